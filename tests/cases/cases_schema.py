@@ -1642,6 +1642,31 @@ def restored_tablets_delete_is_undone_if_it_never_catches_up(f):
     arrives(f, depot, "SELECT row_data ->> 'id', row_data ->> '_deleted' FROM siding.conflicts", [("1", "true")])
 
 
+@case("wrong", "SCHEMA-263")
+def dismissed_update_of_a_collected_row_comes_back_as_a_delete(f):
+    """A tablet that is then lost delivers a late update, which is dismissed. Another tablet gets the update and its dismissal at once."""
+    flags = ("--collect-every-ms", "200")
+    depot, tablet = f.pair("CREATE TABLE readings (id int PRIMARY KEY, mm int)", "INSERT INTO readings VALUES (1, 10)", flags=flags)
+    other = f.add("other", [depot], (1,), flags=flags)
+    f.settle()
+    tablet.stop(), shutil.copytree(tablet.dir, f.dir / "copy"), tablet.start()
+    depot.run(["BEGIN; CREATE TEMP TABLE copy AS TABLE readings; TRUNCATE readings; INSERT INTO readings TABLE copy; COMMIT"])
+    f.sync()
+    f.require(until(lambda: not any(node.rows("TABLE siding.collection") for node in (depot, other)), 60), "set-up: nothing was collected")
+    other.cut()
+    tablet.stop(), tablet.cut(), shutil.rmtree(tablet.dir), shutil.copytree(f.dir / "copy", tablet.dir), tablet.start()
+    depot.rows("CREATE TABLE bulk AS SELECT gen_random_uuid() FROM generate_series(1, 400000)")
+    tablet.rows("UPDATE readings SET mm = 7002")
+    tablet.heal(Profile(0.256, 20, 0))
+    f.require(until(lambda: depot.rows("TABLE siding.conflicts"), 120), "set-up: the update did not arrive")
+    tablet.stop()
+    depot.rows("SELECT siding.dismiss(row_id) FROM siding.conflicts")
+    other.heal()
+    f.sync(other, seconds=240)
+    for node in depot, other:
+        f.expect(not listed(node), f"stays-dismissed: {node.name} lists {listed(node)}")
+
+
 @case("loss", "SCHEMA-5")
 def late_delete_of_a_collected_row_is_listed_everywhere_until_dismissed(f):
     """The same in a scoped table, for a row that has moved and one that has not. Rows that the tablet leaves alone are not listed."""

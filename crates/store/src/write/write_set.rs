@@ -253,7 +253,8 @@ impl WriteSet {
             if seen.has_moved() {
                 deleted.value.extend(tag_of_delete_in(scope));
             }
-            if yields {
+            // A row that was collected is dead already. The dismissal of its late updates must not pass for a late delete.
+            if yields || seen.is_deleted() {
                 deleted.version = Version::YIELDING;
             }
             cells.push(deleted);
