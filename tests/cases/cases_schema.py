@@ -2473,6 +2473,14 @@ def returning_makes_up_only_for_what_reaches_the_client_or_a_table(f):
     expect_listed_unless_seen(f, [(export, it) for it in unseen] + others, [(export, it) for it in seen] + [(in_cm, "DELETE FROM {0} RETURNING mm / 10")])
 
 
+@expected_failure
+@case("loss", "SCHEMA-264")
+def another_part_of_a_value_hides_what_an_export_missed(f):
+    """A transaction exports a part of a value, and its DELETE returns another part, which the same outermost function makes."""
+    parts = [("mm / 10", "mm / 100000"), ("abs(mm - 1)", "abs(mm % 2)")]
+    expect_listed_unless_seen(f, [(f"BEGIN; SELECT id, {exported} FROM {{0}}", f"DELETE FROM {{0}} RETURNING {returned}") for exported, returned in parts], [])
+
+
 @case("loss", "SCHEMA-201")
 def query_that_keeps_nothing_hides_what_an_export_missed(f):
     """The same for a later query or lock, which gives a hash, another row's values, or only a key after an export that had locked the rows."""
