@@ -3260,6 +3260,16 @@ def composite_type_shares_its_name_with_an_index_or_a_sequence(f):
         f.expect(got == ["ERROR 42P07"] * 2, f"as-postgresql: {got}")
 
 
+@case("wrong", "SCHEMA-265")
+def composite_types_name_is_not_taken_for_a_relations(f):
+    """IF NOT EXISTS must pass over a composite type's name, and a table must not bring an index of that name into the type's schema."""
+    with connect(f.add("depot").port) as conn:
+        conn.execute("CREATE TYPE span AS (n int); CREATE SCHEMA yard; CREATE TABLE notes (n int); CREATE TABLE yard.jobs (n int); CREATE INDEX span ON yard.jobs (n)")
+        steps = ["CREATE SEQUENCE IF NOT EXISTS span", "CREATE INDEX IF NOT EXISTS span ON notes (n)", "ALTER TABLE yard.jobs SET SCHEMA public", "SELECT (ROW(1)::span).n"]
+        got = [ask(conn, sql) for sql in steps]
+        f.expect(got == ["CREATE SEQUENCE", "CREATE INDEX", "ERROR 42P07", [("1",)]], f"as-postgresql: {got}")
+
+
 @case("wrong", "SCHEMA-172")
 def kept_type_shares_its_name_with_a_table(f):
     """One depot drops a type and gives its name to a table, while another uses the type. A dump could not restore both under one name."""

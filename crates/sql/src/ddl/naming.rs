@@ -74,7 +74,10 @@ impl Runner {
         name: &str,
         if_not_exists: bool,
     ) -> Result<bool> {
-        if self.catalog().relation_named(schema, name).is_none() {
+        let catalog = self.catalog();
+        if catalog.relation_named(schema, name).is_none()
+            && !catalog.has_composite_named(schema, name)
+        {
             return Ok(true);
         }
         self.fail_or_skip(

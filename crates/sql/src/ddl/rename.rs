@@ -107,6 +107,13 @@ impl Runner {
                 .collect(),
             _ => Vec::new(),
         };
+        if let Definition::Table(table) = &definition
+            && table.schema != schema
+        {
+            for index in &self.table(table.oid)?.indexes {
+                self.relation_is_new(schema, &index.name, false)?;
+            }
+        }
         self.relocate(definition, Some(schema), None)?;
         let catalog = self.catalog();
         let mut owned = catalog
