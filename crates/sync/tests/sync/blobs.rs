@@ -553,7 +553,6 @@ fn a_query_gives_up_after_thirty_seconds_without_progress_and_keeps_what_came() 
 }
 
 #[test]
-#[should_panic(expected = "the keeper never asks again")] // Open bug: PROM-200
 fn a_relayed_attachment_that_arrives_between_two_reads_reaches_its_keeper() {
     let mut fleet = fleet(&["all", "a", "a"]);
     fleet.configure(1, None, true);
@@ -801,6 +800,32 @@ fn an_attachment_that_was_found_and_is_lost_again_is_listed_again() {
         fleet.settle_slowly();
         assert_eq!(fleet.lost(0), []);
     }
+}
+
+#[test]
+#[should_panic(expected = "the second loss is not listed")] // Open bug: PHOTO-20
+fn an_attachment_that_is_lost_again_is_listed_although_a_depot_is_away() {
+    let mut fleet = fleet(&["all", "all"]);
+    let id = fleet.photograph(0, 'a', &noise(0, MB), ATTACHMENT);
+    let lose_and_wait = |fleet: &mut Fleet| {
+        fleet.store(0).blobs().evict(&id).unwrap();
+        fleet.restart(0);
+        // Twice as long as the other depot is waited for.
+        for _ in 0..60 {
+            fleet.settle_slowly();
+        }
+    };
+    lose_and_wait(&mut fleet);
+    assert_eq!(fleet.lost(0), [id]);
+
+    let blobs = fleet.store(0).blobs();
+    let found = blobs.stage(&noise(0, MB)).unwrap();
+    blobs.put(&[(id.row, found)]).unwrap();
+    fleet.settle_slowly();
+    assert_eq!(fleet.lost(0), []);
+
+    lose_and_wait(&mut fleet);
+    assert_eq!(fleet.lost(0), [id], "the second loss is not listed");
 }
 
 /// Writes an entry of the list of lost attachments, as a lying depot could.
