@@ -11,5 +11,6 @@
 
 **Cost.** About 50 bytes for each row that a transaction locks. A late write is listed although the client got it, if that query was rolled back. `PERFORM *` is still taken for a query that may have copied,
 so a DELETE after it lists what has arrived since the transaction first used the table.
+A lock that showed only keys and was rolled back counts for no more than a query of keys, so a DELETE after it lists nothing.
 
 **What cannot be told.** A client or a function that fetches a value has been shown it, whatever it then does.
