@@ -1661,6 +1661,31 @@ def restored_tablets_delete_is_undone_if_it_never_catches_up(f):
     arrives(f, depot, "SELECT row_data ->> 'id', row_data ->> '_deleted' FROM siding.conflicts", [("1", "true")])
 
 
+@case("wrong", "SCHEMA-263")
+def dismissed_update_of_a_collected_row_comes_back_as_a_delete(f):
+    """A tablet that is then lost delivers a late update, which is dismissed. Another tablet gets the update and its dismissal at once."""
+    flags = ("--collect-every-ms", "200")
+    depot, tablet = f.pair("CREATE TABLE readings (id int PRIMARY KEY, mm int)", "INSERT INTO readings VALUES (1, 10)", flags=flags)
+    other = f.add("other", [depot], (1,), flags=flags)
+    f.settle()
+    tablet.stop(), shutil.copytree(tablet.dir, f.dir / "copy"), tablet.start()
+    depot.run(["BEGIN; CREATE TEMP TABLE copy AS TABLE readings; TRUNCATE readings; INSERT INTO readings TABLE copy; COMMIT"])
+    f.sync()
+    f.require(until(lambda: not any(node.rows("TABLE siding.collection") for node in (depot, other)), 60), "set-up: nothing was collected")
+    other.cut()
+    tablet.stop(), tablet.cut(), shutil.rmtree(tablet.dir), shutil.copytree(f.dir / "copy", tablet.dir), tablet.start()
+    depot.rows("CREATE TABLE bulk AS SELECT gen_random_uuid() FROM generate_series(1, 400000)")
+    tablet.rows("UPDATE readings SET mm = 7002")
+    tablet.heal(Profile(0.256, 20, 0))
+    f.require(until(lambda: depot.rows("TABLE siding.conflicts"), 120), "set-up: the update did not arrive")
+    tablet.stop()
+    depot.rows("SELECT siding.dismiss(row_id) FROM siding.conflicts")
+    other.heal()
+    f.sync(other, seconds=240)
+    for node in depot, other:
+        f.expect(not listed(node), f"stays-dismissed: {node.name} lists {listed(node)}")
+
+
 @case("loss", "SCHEMA-5")
 def late_delete_of_a_collected_row_is_listed_everywhere_until_dismissed(f):
     """The same in a scoped table, for a row that has moved and one that has not. Rows that the tablet leaves alone are not listed."""
@@ -2247,7 +2272,9 @@ def second_copy_that_has_lost_the_update_hides_what_a_migration_missed(f):
     """A second copy has a key and a row for each row. But it has since lost the updated row or column, or never had more than a test of that."""
     first, staging = "CREATE TABLE new_{0} AS TABLE {0}", "CREATE TABLE staged_{0} (LIKE {0} INCLUDING ALL); INSERT INTO staged_{0} TABLE {0}"
     report = "CREATE TABLE staged_{0} AS SELECT id, mm > 0 AS is_worn, note FROM {0}; CREATE INDEX ON staged_{0} (id)"
-    seconds = [(staging, "DELETE FROM staged_{0} WHERE id < 5"), (staging, "ALTER TABLE staged_{0} DROP mm"), (report,)]
+    top_up = "CREATE TABLE staged_{0} (LIKE {0} INCLUDING ALL); INSERT INTO staged_{0} TABLE third_{0} UNION ALL SELECT * FROM {0} WHERE id > 9"
+    seconds = [(staging, "DELETE FROM staged_{0} WHERE id < 5"), (staging, "ALTER TABLE staged_{0} DROP mm"), (report,),
+               ("CREATE TABLE third_{0} AS TABLE new_{0}; DROP TABLE new_{0}", top_up)]
     expect_listed_unless_copied(f, [(first, *second, "DROP TABLE {0}") for second in seconds], [])
 
 
@@ -2257,6 +2284,39 @@ def update_from_an_earlier_transactions_copy_undoes_a_late_update(f):
     """One transaction copies a table, and a later one writes a column back from that copy."""
     write_back = "UPDATE {0} t SET mm = s.mm * 10 FROM scratch_{0} s WHERE s.id = t.id"
     expect_listed_unless_copied(f, [("CREATE TABLE scratch_{0} AS TABLE {0}", write_back)], [])
+
+
+@case("loss", "SCHEMA-260")
+def backup_hides_what_a_migration_with_an_earlier_input_missed(f):
+    """A migration takes some values from a report or an earlier pass. A backup just before the DROP must not stand in for it."""
+    new = "CREATE TABLE early_{0} AS TABLE {0}; COMMIT; CREATE TABLE new_{0} (LIKE {0} INCLUDING ALL); INSERT INTO new_{0} "
+    join = new + "SELECT id, t.mm, e.note FROM {0} t JOIN early_{0} e USING (id)"
+    union = new + "TABLE early_{0} UNION ALL SELECT * FROM {0} WHERE id NOT IN (SELECT id FROM early_{0})"
+    backups = ["CREATE TABLE old_{0} (LIKE {0} INCLUDING ALL); INSERT INTO old_{0} TABLE {0}; COMMIT; ", "CREATE TABLE old_{0} AS TABLE {0}; "]
+    expect_listed_unless_copied(f, [(first, backup + "DROP TABLE {0}") for first in (join, union) for backup in backups], [])
+
+
+@case("loss", "SCHEMA-261")
+def top_up_from_a_staging_table_hides_what_a_migration_missed(f):
+    """A staging table goes with the original. Before that it is read, but it is empty, or only fills gaps, or the statement is undone."""
+    first, staging = "CREATE TABLE new_{0} AS TABLE {0}", "CREATE TABLE staged_{0} (LIKE {0} INCLUDING ALL); INSERT INTO staged_{0} TABLE {0}"
+    gaps, mark = "SELECT * FROM staged_{0} WHERE id NOT IN (SELECT id FROM new_{0}); ", "UPDATE new_{0} SET note = 'migrated'; "
+    drop = "DROP TABLE staged_{0}, {0}; COMMIT"
+    missed = ["TRUNCATE staged_{0}; COMMIT; INSERT INTO new_{0} TABLE staged_{0}; ", "INSERT INTO new_{0} " + gaps + mark,
+              "CREATE TABLE newer_{0} AS TABLE new_{0} UNION ALL " + gaps, "BEGIN; SAVEPOINT s; INSERT INTO new_{0} TABLE staged_{0}; ROLLBACK TO s; " + mark,
+              "UPDATE new_{0} n SET mm = coalesce(n.mm, s.mm), note = coalesce(n.note, s.note) FROM staged_{0} s WHERE s.id = n.id; "]
+    copied = ["TRUNCATE new_{0}; INSERT INTO new_{0} TABLE staged_{0}; " + mark, "UPDATE new_{0} n SET mm = s.mm, note = s.note FROM staged_{0} s WHERE s.id = n.id; "]
+    expect_listed_unless_copied(f, *([(first, staging, step + drop) for step in steps] for steps in (missed, copied)))
+
+
+@case("loss", "SCHEMA-262")
+def top_up_through_a_third_table_hides_what_the_first_copy_missed(f):
+    """The second pass takes the first one's values from a copy of those, which an earlier transaction has made, or its own."""
+    first, drop = "CREATE TABLE new_{0} AS TABLE {0}", "DROP TABLE {0}"
+    newer = "CREATE TABLE newer_{0} (LIKE {0} INCLUDING ALL); INSERT INTO newer_{0} TABLE "
+    top_up = newer + "third_{0} UNION ALL SELECT * FROM {0} WHERE id NOT IN (SELECT id FROM third_{0})"
+    thirds = [f"CREATE {kind} TABLE third_{{0}} AS TABLE new_{{0}}; {end}" for kind in ("", "TEMP") for end in ("", "COMMIT; ")]
+    expect_listed_unless_copied(f, [(first, third + top_up, drop) for third in thirds], [(first, thirds[0] + newer + "{0}", drop)])
 
 
 @case("loss", "SCHEMA-200")
@@ -2447,6 +2507,14 @@ def returning_makes_up_only_for_what_reaches_the_client_or_a_table(f):
     others = [(in_cm, "DELETE FROM {0} RETURNING mm % 2"), (copy, "DELETE FROM {0} RETURNING mm IS NULL, note"),
               (copy, f"BEGIN; DELETE FROM {{0}} WHERE id = 9 RETURNING *; {gone} SELECT count(*) FROM gone")]
     expect_listed_unless_seen(f, [(export, it) for it in unseen] + others, [(export, it) for it in seen] + [(in_cm, "DELETE FROM {0} RETURNING mm / 10")])
+
+
+@expected_failure
+@case("loss", "SCHEMA-264")
+def another_part_of_a_value_hides_what_an_export_missed(f):
+    """A transaction exports a part of a value, and its DELETE returns another part, which the same outermost function makes."""
+    parts = [("mm / 10", "mm / 100000"), ("abs(mm - 1)", "abs(mm % 2)")]
+    expect_listed_unless_seen(f, [(f"BEGIN; SELECT id, {exported} FROM {{0}}", f"DELETE FROM {{0}} RETURNING {returned}") for exported, returned in parts], [])
 
 
 @case("loss", "SCHEMA-201")
@@ -3409,6 +3477,16 @@ def composite_type_shares_its_name_with_an_index_or_a_sequence(f):
         conn.execute("CREATE TYPE sites_pkey AS (n int); CREATE TABLE sites (id int PRIMARY KEY)")
         got = [ask(conn, sql) for sql in ("CREATE SEQUENCE sites_pkey", "CREATE TYPE sites_pkey1 AS (n int)")]
         f.expect(got == ["ERROR 42P07"] * 2, f"as-postgresql: {got}")
+
+
+@case("wrong", "SCHEMA-265")
+def composite_types_name_is_not_taken_for_a_relations(f):
+    """IF NOT EXISTS must pass over a composite type's name, and a table must not bring an index of that name into the type's schema."""
+    with connect(f.add("depot").port) as conn:
+        conn.execute("CREATE TYPE span AS (n int); CREATE SCHEMA yard; CREATE TABLE notes (n int); CREATE TABLE yard.jobs (n int); CREATE INDEX span ON yard.jobs (n)")
+        steps = ["CREATE SEQUENCE IF NOT EXISTS span", "CREATE INDEX IF NOT EXISTS span ON notes (n)", "ALTER TABLE yard.jobs SET SCHEMA public", "SELECT (ROW(1)::span).n"]
+        got = [ask(conn, sql) for sql in steps]
+        f.expect(got == ["CREATE SEQUENCE", "CREATE INDEX", "ERROR 42P07", [("1",)]], f"as-postgresql: {got}")
 
 
 @case("wrong", "SCHEMA-172")
