@@ -17,3 +17,5 @@ So it never shows the row, and the new delete reaches every node as any other do
 **What is left.** A node that had the row removed by a live set takes it back, and shows it until it repairs with a node that collected it. Its note does not name the row. Its survey finds the place vacant,
 but so it does if a stolen mate has sent a head without its row, and repair must then bring that row. Deleting it on the survey's word was not tried, since it could delete live rows everywhere.
 `repair_spreads_no_row_with_a_lost_delete_to_a_node_that_had_it_removed_by_a_live_set` is expected to fail.
+
+An attack on this fix found [STORE-220](store-220-a-forged-tombstone-had-a-row-of-the-catalog-deleted.md).

@@ -128,7 +128,10 @@ impl MissedDeletes {
             let mut deleted = BTreeSet::new();
             for item in copy.item_keys(scope, Dot::MIN..=Dot::MAX) {
                 let (place, key) = item?;
-                if !old_database.collected.has(scope, place) || !deleted.insert(key) {
+                // Only users' rows are ever collected. The note can name another's place if a thief has put a tombstone there.
+                let is_collected =
+                    key.table >= TableId::FIRST_USER && old_database.collected.has(scope, place);
+                if !is_collected || !deleted.insert(key) {
                     continue;
                 }
                 let mut seen = copy.document(key)?;
