@@ -23,3 +23,7 @@ Two other ways were considered, and not tried. A head cannot be taken back to be
 **What is left.** If `rows/OWN-HEADS` is lost too, or out of date after a power cut, the rows show as before until repair brings their deletes. A root alone can also be a row that was inserted with no values, so
 not all can be held back. `a_sync_brings_no_row_whose_delete_was_lost_with_the_note_of_heads` is expected to fail.
 A row also shows if its values can be read, or come from a peer that has not seen the delete. The node then has no trace of the delete.
+
+**Second reading (9ac2ac07).** The two tests lost only their marks as expected failures, and check what they did. They and the controls passed 30 of 30 runs on a busy machine.
+On real nodes, lost rows with only a key or a default came with the first batch. Those with nothing but NULLs came a moment later, by repair, so their transaction can show in part until then, while the loss is listed.
+An attack on this fix found [STORE-221](store-221-overwritten-places-counted-as-holes.md).
