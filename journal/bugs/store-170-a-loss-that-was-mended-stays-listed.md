@@ -13,3 +13,6 @@ with `rows/OWN-HEADS`, and lists what the other depot never got. What the trial 
 **Tests.** `loss_stays_listed_after_two_depots_have_mended_each_other`. In its control, `commit_that_neither_depot_can_read_is_listed_after_they_have_mended_each_other`, the lost record has an unsynced commit.
 
 **Cost.** Such a loss is listed a moment later, by the second salvage. If the depot that made the offer is gone for good before that, it is not listed, like the unsynced writes of any depot that is gone.
+
+**Second reading (5f7b271f).** The case checks what it did, and both passed 10 of 10 runs on a busy machine. But in the control a later record has the head of the lost commit, so the trial lists that itself.
+`commit_that_is_lost_with_its_head_is_listed_after_two_depots_have_mended_each_other` leaves it to the second salvage. By hand, the loss was also listed if the record was the log's last, and if `rows/OWN-HEADS` was gone.

@@ -1041,7 +1041,7 @@ def compaction_by_levels_sticks_on_a_full_disk(f):
         f.expect(states[-30:] != ["53100"] * 30, f"recovers: {shutil.disk_usage(disk).free >> 20} MB are free, and updates keep getting 53100")
 
 
-def mend_each_other_after_a_lost_record(f, has_unsynced_commit):
+def mend_each_other_after_a_lost_record(f, has_unsynced_commit, its_region=1):
     """The depot that makes the offer has lost a record of its log, and so its heads. Gives the other depot."""
     depot = f.add("depot")
     enrol_until(depot, lambda it: it >= "8")
@@ -1055,7 +1055,7 @@ def mend_each_other_after_a_lost_record(f, has_unsynced_commit):
         f.settle()
     depot.stop()
     if has_unsynced_commit:
-        other.rows("INSERT INTO readings VALUES (0, 1, 0, 'only in the lost record')")
+        other.rows(f"INSERT INTO readings VALUES (0, {its_region}, 0, 'only in the lost record')")
         other.rows("UPDATE readings SET mm = 1 WHERE id = 20001")
     other.kill()
     path = max((other.dir / "rows").glob("*.log"), key=lambda it: it.stat().st_size)
@@ -1084,4 +1084,11 @@ def loss_stays_listed_after_two_depots_have_mended_each_other(f):
 def commit_that_neither_depot_can_read_is_listed_after_they_have_mended_each_other(f):
     """The same, but the lost record has a commit that the other depot never got."""
     depot = mend_each_other_after_a_lost_record(f, has_unsynced_commit=True)
+    f.expect(listed(depot), "listed-rightly: a commit is lost, and nothing is listed")
+
+
+@case("held", "STORE-170")
+def commit_that_is_lost_with_its_head_is_listed_after_two_depots_have_mended_each_other(f):
+    """The same, but no later record has a head of that commit's scope, so only the second salvage can tell of it."""
+    depot = mend_each_other_after_a_lost_record(f, has_unsynced_commit=True, its_region=2)
     f.expect(listed(depot), "listed-rightly: a commit is lost, and nothing is listed")
