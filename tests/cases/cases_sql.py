@@ -203,6 +203,18 @@ def for_update_of_a_sorted_view_keeps_its_old_partner(f):
     f.expect(found == "south", f"row: the job is given to {found}")
 
 
+@expected_failure
+@case("wrong", "SQL-221")
+def for_update_of_a_sorted_view_locks_rows_that_where_rules_out(f):
+    """A join has a volatile condition. PostgreSQL still tests WHERE before it locks the rows of a view with ORDER BY."""
+    node = f.add("node")
+    node.run(["CREATE TABLE crews AS SELECT 1 AS id", "CREATE TABLE jobs (id int PRIMARY KEY, crew int)", "INSERT INTO jobs VALUES (1, 1), (2, 1)",
+              "CREATE VIEW sorted AS SELECT * FROM jobs ORDER BY id"])
+    with connect(node.port) as holder, connect(node.port) as conn:
+        script(f, holder, "BEGIN", "SELECT FROM jobs WHERE id = 1 FOR UPDATE")
+        script(f, conn, ("SELECT j.id FROM sorted j JOIN crews c ON c.id = j.crew AND random() < 2 WHERE j.id = 2 FOR UPDATE OF j NOWAIT", "2"))
+
+
 STATUSES = ["CREATE TABLE statuses (id int PRIMARY KEY, name text)",
             "CREATE FUNCTION status_id(text) RETURNS int STABLE LANGUAGE sql AS 'SELECT id FROM statuses WHERE name = $1'"]
 FILL = "INSERT INTO statuses VALUES (1, 'open'), (2, 'closed')"

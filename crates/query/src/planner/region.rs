@@ -43,7 +43,7 @@ impl<'a> Region<'a> {
         };
         region.add_conditions(&conditions, None);
         region.gather(planner, node, Members::BITS as usize);
-        region.narrow_locks();
+        region.narrow_locks(planner);
         for index in 0..region.conditions.len() {
             region.conditions[index].reads =
                 region.writers(&region.conditions[index].expr.columns());
@@ -101,13 +101,14 @@ impl<'a> Region<'a> {
         }
     }
 
-    /// Given `a = b` and `b = 2`, adds `a = 2` if `a` is from a member that locks rows. Such a member is not run with
-    /// the conditions of a join, so it would otherwise lock all of its rows.
-    fn narrow_locks(&mut self) {
+    /// Adds what the conditions imply about a member that locks rows, such as `a = 2` given `a = b` and `b = 2`. Such a
+    /// member is not run with the conditions of a join, so it would otherwise lock all of its rows.
+    fn narrow_locks(&mut self, planner: &Planner) {
         let mut locking: Members = 0;
         for (index, member) in self.members.iter().enumerate() {
             member.node.walk(&mut |node| {
-                if matches!(node.step, Step::Lock(_)) {
+                // A semi join's columns are out of sight of the region's conditions.
+                if matches!(node.step, Step::Lock(_)) && member.kind != JoinKind::Semi {
                     locking |= 1 << index;
                 }
             });
@@ -115,33 +116,57 @@ impl<'a> Region<'a> {
         if locking == 0 {
             return;
         }
+        let sources = |expr: &Expr| self.writers(&expr.columns());
+        let is_about_locks = |expr: &Expr| sources(expr) != 0 && sources(expr) & !locking == 0;
+        let is_required = |member: &Member| matches!(member.kind, JoinKind::Inner | JoinKind::Semi);
+
+        // What holds for each of the region's rows.
+        let (mut facts, mut constants) = (Vec::new(), Vec::new());
+        for (index, member) in self.members.iter().enumerate() {
+            if is_required(member) && locking & (1 << index) == 0 {
+                add_facts(member.node, &mut facts, &mut constants);
+            }
+        }
+        for condition in &self.conditions {
+            if (condition.owner).is_none_or(|owner| is_required(&self.members[owner])) {
+                facts.push(condition.expr.clone());
+            }
+        }
+        facts.retain(|fact| !planner.is_volatile(fact));
+        constants.retain(|(_, value)| sources(value) == 0 && !planner.is_volatile(value));
+
+        let mut implied = Vec::new();
+        for fact in facts.iter_mut().filter(|fact| !is_about_locks(fact)) {
+            if let Some(rewritten) = planner.rewritten(fact, &constants) {
+                *fact = rewritten;
+            }
+            if is_about_locks(fact) {
+                implied.push(fact.clone());
+            } else if matches!(fact.kind, ExprKind::Or(_)) {
+                implied.extend(plain_part(fact, &is_about_locks));
+            }
+        }
+
         let mut equalities: Vec<(&Expr, &Expr)> = Vec::new();
-        for condition in self.conditions.iter().filter(|it| it.owner.is_none()) {
+        for fact in &facts {
             if let ExprKind::Compare {
                 comparison: Comparison::Equal,
                 left,
                 right,
-            } = &condition.expr.kind
+            } = &fact.kind
             {
                 equalities.extend([(&**left, &**right), (&**right, &**left)]);
             }
         }
-        let sources = |expr: &Expr| self.writers(&expr.columns());
         let (mut fixed, mut links): (Vec<_>, Vec<_>) = equalities
             .into_iter()
             .filter(|(key, _)| sources(key) != 0)
             .partition(|(_, value)| sources(value) == 0);
-        let mut implied = Vec::new();
         while let Some((key, value)) = fixed.pop() {
             for (_, other) in links.extract_if(.., |(side, _)| side.peel() == key.peel()) {
                 fixed.push((other, value));
-                if sources(other) & !locking == 0 {
-                    let kind = ExprKind::Compare {
-                        comparison: Comparison::Equal,
-                        left: Box::new(other.clone()),
-                        right: Box::new(value.clone()),
-                    };
-                    implied.push(Expr::new(kind, Type::BOOL));
+                if is_about_locks(other) {
+                    implied.push(equal(other.clone(), value.clone()));
                 }
             }
         }
@@ -178,6 +203,62 @@ impl<'a> Region<'a> {
             .filter(|(_, member)| writes(member))
             .fold(0, |all, (index, _)| all | 1 << index)
     }
+}
+
+/// Adds the conditions that a subquery's rows meet, and the values of one that has no FROM.
+///
+/// A column that only renames another counts as equal to it, which is true wherever a condition equates it to a third.
+fn add_facts(node: &Node, facts: &mut Vec<Expr>, constants: &mut Vec<(Slot, Expr)>) {
+    match &node.step {
+        Step::Values(values) if values.rows.len() == 1 => {
+            return constants.extend(values.slots.iter().copied().zip(values.rows[0].clone()));
+        }
+        Step::Project(columns) if matches!(node.inputs[0].step, Step::Unit) => {
+            return constants.extend_from_slice(columns);
+        }
+        Step::Project(columns) => {
+            for (slot, expr) in columns.iter().filter(|(_, it)| it.as_column().is_some()) {
+                facts.push(equal(Expr::column(*slot, expr.ty.clone()), expr.clone()));
+            }
+        }
+        Step::Filter(conditions) => facts.extend_from_slice(conditions),
+        _ => return,
+    }
+    add_facts(&node.inputs[0], facts, constants);
+}
+
+/// What a condition implies by its wanted comparisons alone. Those that compute something are left out, since they might
+/// fail without the tests before them.
+fn plain_part(condition: &Expr, is_wanted: &impl Fn(&Expr) -> bool) -> Option<Expr> {
+    let is_plain = |operand: &Expr| {
+        matches!(
+            operand.peel().kind,
+            ExprKind::Column(_) | ExprKind::Constant(_) | ExprKind::Parameter(_)
+        )
+    };
+    match &condition.kind {
+        ExprKind::Compare { left, right, .. } if is_plain(left) && is_plain(right) => {
+            is_wanted(condition).then(|| condition.clone())
+        }
+        ExprKind::Or(parts) => {
+            let parts = parts.iter().map(|part| plain_part(part, is_wanted));
+            Some(Expr::or(parts.collect::<Option<_>>()?))
+        }
+        ExprKind::And(parts) => {
+            let parts = Vec::from_iter(parts.iter().filter_map(|part| plain_part(part, is_wanted)));
+            (!parts.is_empty()).then(|| Expr::and(parts))
+        }
+        _ => None,
+    }
+}
+
+fn equal(left: Expr, right: Expr) -> Expr {
+    let kind = ExprKind::Compare {
+        comparison: Comparison::Equal,
+        left: Box::new(left),
+        right: Box::new(right),
+    };
+    Expr::new(kind, Type::BOOL)
 }
 
 /// What is left of a join, and its two sides, given that conditions above it may drop the rows that it makes up.

@@ -93,6 +93,21 @@ SELECT j.id FROM sorted j JOIN crews c ON c.id = j.crew WHERE c.id = 2 FOR UPDAT
 SELECT j.id FROM (SELECT * FROM jobs FOR UPDATE NOWAIT) j JOIN crews c ON c.id = j.crew JOIN crews d ON d.id = c.id WHERE 2::int8 = d.id;
 > id int4
 > 2
+SELECT j.id FROM sorted j JOIN (VALUES (2)) v (id) ON v.id = j.id FOR UPDATE OF j NOWAIT;
+> id int4
+> 2
+WITH given AS (SELECT 1 AS after) SELECT j.id FROM guarded j, given WHERE j.id > given.after FOR UPDATE OF j NOWAIT;
+> id int4
+> 2
+SELECT j.id FROM sorted j JOIN (SELECT id AS crew, upper(name) FROM crews WHERE id = 2) c USING (crew) FOR UPDATE OF j NOWAIT;
+> id int4
+> 2
+SELECT j.id FROM sorted j JOIN crews c ON c.id = j.crew WHERE EXISTS (SELECT FROM crews d WHERE d.id = j.id AND d.id = 2) FOR UPDATE OF j NOWAIT;
+> id int4
+> 2
+SELECT j.id FROM sorted j JOIN crews c ON c.id = j.crew WHERE (j.id, c.name) IN ((2, 'south'), (3, 'east')) FOR UPDATE OF j NOWAIT;
+> id int4
+> 2
 b: COMMIT;
 > COMMIT
 -- A cursor still knows its row.
