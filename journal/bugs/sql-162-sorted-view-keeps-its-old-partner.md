@@ -11,4 +11,4 @@ or a query for one crew would lock the jobs of all. A row that is locked early c
 
 **Tests.** The cases `for_update_of_a_sorted_view_keeps_its_old_partner` and `lock_in_a_sorted_subquery_hides_what_an_export_missed`, and the script `queries/subqueries_are_locked_before_a_join`.
 
-**Cost.** As in PostgreSQL, such a query also locks the rows that the join or an outer `LIMIT` then leaves out. A volatile condition does not spare them either, nor does an equality inside a lateral subquery. `SKIP LOCKED` still locks only the rows that it returns.
+**Cost.** As in PostgreSQL, such a query also locks the rows that the join or an outer `LIMIT` then leaves out. It can lock [more than PostgreSQL does](sql-221-early-locks-take-too-many-rows.md). `SKIP LOCKED` still locks only the rows that it returns.

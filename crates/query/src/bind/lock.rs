@@ -152,6 +152,13 @@ impl Binder<'_> {
         tables: &mut TablesToLock,
         done: &mut Vec<TableSlots>,
     ) -> Result<()> {
+        if let Step::Filter(conditions) = &mut node.step {
+            // The planner takes the other conditions below the locks, but never moves a volatile one.
+            conditions.retain(|condition| {
+                !(is_volatile(condition, &self.subqueries)
+                    && test_before_lock(&mut node.inputs[0], condition, tables))
+            });
+        }
         let joins_or_sorts = matches!(node.step, Step::Join(_) | Step::Sort(_));
         for input in &mut node.inputs {
             self.lock_before_use(input, tables, done)?;
@@ -285,6 +292,36 @@ pub(super) fn needs_own_plan(query: &Node) -> bool {
 fn comes_from_apart(node: &Node) -> bool {
     let passes_rows_on = matches!(node.step, Step::Filter(_) | Step::Project(_));
     node.stands_apart || (passes_rows_on && comes_from_apart(&node.inputs[0]))
+}
+
+/// Tests a join's condition on the one subquery that it reads, if that is about to be locked. Says whether it was moved.
+fn test_before_lock(node: &mut Node, condition: &Expr, tables: &TablesToLock) -> bool {
+    let sides = match &node.step {
+        Step::Join(join) if join.kind == JoinKind::Inner => 2,
+        Step::Join(join) if join.kind == JoinKind::Left => 1,
+        _ => return false,
+    };
+    let joined = node.writes();
+    for side in &mut node.inputs[..sides] {
+        let own = side.writes();
+        if !reads_any(condition, |slot| own.contains(&slot))
+            || reads_any(condition, |slot| {
+                joined.contains(&slot) && !own.contains(&slot)
+            })
+        {
+            continue;
+        }
+        if !comes_from_apart(side) {
+            return test_before_lock(side, condition, tables);
+        }
+        let is_locked = (tables.iter())
+            .any(|(table, _, wait)| own.contains(&table.first) && *wait != Wait::Skip);
+        if is_locked {
+            *side = side.take().filter(vec![condition.clone()]);
+        }
+        return is_locked;
+    }
+    false
 }
 
 /// How large a condition may grow by being rewritten for an earlier step of a recheck.

@@ -108,6 +108,11 @@ SELECT j.id FROM sorted j JOIN crews c ON c.id = j.crew WHERE EXISTS (SELECT FRO
 SELECT j.id FROM sorted j JOIN crews c ON c.id = j.crew WHERE (j.id, c.name) IN ((2, 'south'), (3, 'east')) FOR UPDATE OF j NOWAIT;
 > id int4
 > 2
+CREATE FUNCTION my_crew() RETURNS int VOLATILE LANGUAGE plpgsql AS 'BEGIN RETURN 2; END';
+> CREATE FUNCTION
+SELECT j.id FROM sorted j LEFT JOIN crews c ON c.id = j.crew JOIN crews d ON d.id = j.id WHERE j.crew = my_crew() FOR UPDATE OF j NOWAIT;
+> id int4
+> 2
 b: COMMIT;
 > COMMIT
 -- A cursor still knows its row.
