@@ -19,7 +19,7 @@ use std::path::{Path, PathBuf};
 use crate::{Error, Result};
 
 /// Changes whenever an older Siding could misread the folder.
-pub const FORMAT: u32 = 6;
+pub const FORMAT: u32 = 7;
 
 /// It is written once the first database has been made.
 pub(crate) const KEY_FILE: &str = "node.key";
