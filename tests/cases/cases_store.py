@@ -546,6 +546,7 @@ def slow_thread(f, name, ms):
     return {"LD_PRELOAD": preloaded(f, SLOW_THREAD), "SLOW_THREAD": name, "SLOW_MS": str(ms), "SLOW_FAULT": str(f.dir / "fault")}
 
 
+@by_hand("now and then the stalled thread is opening a table, and holds a lock of RocksDB's that a commit needs")
 @case("stuck", "STORE-2")
 def node_notices_that_it_has_outgrown_its_disk_while_it_compacts(f):
     """Something else takes most of the disk during a long compaction. The node must not wait for that to end, while commits fill the rest."""
