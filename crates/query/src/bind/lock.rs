@@ -156,7 +156,7 @@ impl Binder<'_> {
             // The planner takes the other conditions below the locks, but never moves a volatile one.
             conditions.retain(|condition| {
                 !(is_volatile(condition, &self.subqueries)
-                    && test_before_lock(&mut node.inputs[0], condition, tables))
+                    && self.test_before_lock(&mut node.inputs[0], condition, tables))
             });
         }
         let joins_or_sorts = matches!(node.step, Step::Join(_) | Step::Sort(_));
@@ -181,6 +181,39 @@ impl Binder<'_> {
             node.height = node.height.max(input.height + 1);
         }
         Ok(())
+    }
+
+    /// Tests a join's condition on the one subquery that it reads, if that is about to be locked. Says whether it was moved.
+    fn test_before_lock(&self, node: &mut Node, condition: &Expr, tables: &TablesToLock) -> bool {
+        let is_fixed = |condition: &Expr| is_volatile(condition, &self.subqueries);
+        let sides = match &node.step {
+            // The planner takes no other condition below such a join, and one of them may guard this one.
+            Step::Join(join) if join.conditions.iter().any(is_fixed) => return false,
+            Step::Join(join) if join.kind == JoinKind::Inner => 2,
+            Step::Join(join) if join.kind == JoinKind::Left => 1,
+            _ => return false,
+        };
+        let joined = node.writes();
+        for side in &mut node.inputs[..sides] {
+            let own = side.writes();
+            if !reads_any(condition, |slot| own.contains(&slot))
+                || reads_any(condition, |slot| {
+                    joined.contains(&slot) && !own.contains(&slot)
+                })
+            {
+                continue;
+            }
+            if !comes_from_apart(side) {
+                return self.test_before_lock(side, condition, tables);
+            }
+            let is_locked = (tables.iter())
+                .any(|(table, _, wait)| own.contains(&table.first) && *wait != Wait::Skip);
+            if is_locked {
+                *side = side.take().filter(vec![condition.clone()]);
+            }
+            return is_locked;
+        }
+        false
     }
 
     /// Takes from `tables` those that it has dealt with.
@@ -292,36 +325,6 @@ pub(super) fn needs_own_plan(query: &Node) -> bool {
 fn comes_from_apart(node: &Node) -> bool {
     let passes_rows_on = matches!(node.step, Step::Filter(_) | Step::Project(_));
     node.stands_apart || (passes_rows_on && comes_from_apart(&node.inputs[0]))
-}
-
-/// Tests a join's condition on the one subquery that it reads, if that is about to be locked. Says whether it was moved.
-fn test_before_lock(node: &mut Node, condition: &Expr, tables: &TablesToLock) -> bool {
-    let sides = match &node.step {
-        Step::Join(join) if join.kind == JoinKind::Inner => 2,
-        Step::Join(join) if join.kind == JoinKind::Left => 1,
-        _ => return false,
-    };
-    let joined = node.writes();
-    for side in &mut node.inputs[..sides] {
-        let own = side.writes();
-        if !reads_any(condition, |slot| own.contains(&slot))
-            || reads_any(condition, |slot| {
-                joined.contains(&slot) && !own.contains(&slot)
-            })
-        {
-            continue;
-        }
-        if !comes_from_apart(side) {
-            return test_before_lock(side, condition, tables);
-        }
-        let is_locked = (tables.iter())
-            .any(|(table, _, wait)| own.contains(&table.first) && *wait != Wait::Skip);
-        if is_locked {
-            *side = side.take().filter(vec![condition.clone()]);
-        }
-        return is_locked;
-    }
-    false
 }
 
 /// How large a condition may grow by being rewritten for an earlier step of a recheck.

@@ -140,7 +140,8 @@ impl<'a> Region<'a> {
             if let Some(rewritten) = planner.rewritten(fact, &constants) {
                 *fact = rewritten;
             }
-            if is_about_locks(fact) {
+            // One that reads no member is tested first, since it may guard another: `n <> 0 AND id / n > 1`.
+            if sources(fact) == 0 || is_about_locks(fact) {
                 implied.push(fact.clone());
             } else if matches!(fact.kind, ExprKind::Or(_)) {
                 implied.extend(plain_part(fact, &is_about_locks));
@@ -221,7 +222,11 @@ fn add_facts(node: &Node, facts: &mut Vec<Expr>, constants: &mut Vec<(Slot, Expr
                 facts.push(equal(Expr::column(*slot, expr.ty.clone()), expr.clone()));
             }
         }
-        Step::Filter(conditions) => facts.extend_from_slice(conditions),
+        Step::Filter(conditions) => {
+            // Those further in come first, since they may guard these.
+            add_facts(&node.inputs[0], facts, constants);
+            return facts.extend_from_slice(conditions);
+        }
         _ => return,
     }
     add_facts(&node.inputs[0], facts, constants);

@@ -115,6 +115,19 @@ SELECT j.id FROM sorted j LEFT JOIN crews c ON c.id = j.crew JOIN crews d ON d.i
 > 2
 b: COMMIT;
 > COMMIT
+-- No condition is tested before the one that guards it.
+WITH given AS (SELECT 'north'::text AS term) SELECT j.id FROM sorted j, given WHERE term ~ '^[0-9]+$' AND j.id = term::int FOR UPDATE OF j;
+> id int4
+SELECT j.id FROM sorted j, (SELECT * FROM (VALUES (0)) v (n) WHERE n <> 0) given WHERE j.id / n > 1 FOR UPDATE OF j;
+> id int4
+SELECT j.id FROM sorted j JOIN crews c ON c.id = j.crew AND j.id <> 1 AND random() < 2 WHERE my_crew() / (j.id - 1) > 0 FOR UPDATE OF j;
+> id int4
+> 2
+SELECT c.id, (SELECT j.id FROM sorted j, (SELECT n, n + 1 AS next FROM (SELECT c.id - 1 AS n) v WHERE c.id <> 1) given WHERE j.id = 2 / n FOR UPDATE OF j) AS job
+FROM crews c WHERE c.id < 3 ORDER BY 1;
+> id int4 | job int4
+> 1 | NULL
+> 2 | 2
 -- A cursor still knows its row.
 BEGIN;
 > BEGIN
