@@ -2731,6 +2731,29 @@ def child_stays_in_doubt_on_other_nodes(f):
     f.expect(got == [(21,), (22,), (33,)] and len(listed(north)) == 3, f"kept-and-listed: {got}, {listed(north)}")
 
 
+@case("wrong", "SCHEMA-290")
+def cascade_spares_a_child_whose_key_was_only_used_again(f):
+    """Defects shift their keys, so that none ever has a twin. Their orders get a foreign key or a scoped parent afterwards, and a delete must take them."""
+    shift = [f"UPDATE {{0}}_defects SET id = {n + 1} WHERE id = {n}" for n in (3, 2, 1)]
+    plain_key = "ALTER TABLE {0} ADD CONSTRAINT key FOREIGN KEY (defect) REFERENCES {0}_defects"
+    key, drop_key = plain_key + " ON DELETE CASCADE ON UPDATE CASCADE", "ALTER TABLE {0} DROP CONSTRAINT key"
+    scope, fill = "SELECT siding.set_scope_column('{0}_defects', 'region')", "INSERT INTO {0} SELECT id FROM {0}_defects"
+    # What the depot runs before it has a peer, and after.
+    tables = {"scoped": ([key, fill, *shift], [scope]),
+              "by_hand": ([scope], [key, fill, drop_key, *shift, "UPDATE {0} SET defect = defect + 1", key]),
+              "reassigned": ([scope], [key, fill, drop_key, *shift, "UPDATE {0} SET defect = 5 - defect", key]),
+              "given_action": ([scope], [plain_key, *shift, fill, drop_key, key])}
+    create = ["CREATE TABLE {0}_defects (id int PRIMARY KEY, region int NOT NULL DEFAULT 1)", "CREATE TABLE {0} (defect int)", "INSERT INTO {0}_defects VALUES (1), (2), (3)"]
+    depot, tablet = f.pair(*(sql.format(table) for table, (before, _) in tables.items() for sql in create + before))
+    depot.run([sql.format(table) for table, (_, after) in tables.items() for sql in after])
+    f.settle()
+    tablet.run([f"DELETE FROM {table}_defects WHERE id = 2" for table in tables])
+    f.settle()
+    depot.run([f"DELETE FROM {table}_defects WHERE id = 3" for table in tables])
+    got = [depot.rows(f"TABLE {table}") for table in tables]
+    f.expect(got == [[(4,)]] * len(tables), f"cascades: the orders are {got}")
+
+
 @case("held", "SCHEMA-7")
 def twins_renumbered_at_once_take_their_own_children(f):
     """One statement renumbers both twins, with a cascade. Each must take its own remarks."""

@@ -35,7 +35,7 @@ use crate::catalog::{Catalog, Oid, ReferentialAction, ScopeRule, Table, stored};
 use crate::errors::{from_members, from_store};
 use crate::keys::{Link, Reference};
 use crate::layout::{CellSource, LazyRow};
-use crate::renumbering::{self, FormerKeys, Parentage};
+use crate::renumbering::{self, Acknowledgement, FormerKeys, Parentage};
 use crate::snapshot::Snapshot;
 use crate::writes::{RowVersion, push_change};
 
@@ -306,6 +306,18 @@ impl Snapshot {
         Ok(false)
     }
 
+    /// Whether a child says that it means this renumbered row, whichever others have had its key before.
+    fn acknowledges(&self, link: &Link, child: &RowVersion, parent: RowId) -> Result<bool> {
+        Ok(match link.child_key().acknowledged_parent(child)? {
+            Some(Acknowledgement::Made(meant)) => self
+                .former_keys(link, parent)?
+                .is_some_and(|it| it.alias == meant),
+            // Its key was set while the foreign key was dropped, and may be meant for any row.
+            Some(Acknowledgement::Carried(_)) => true,
+            None => false,
+        })
+    }
+
     /// What a child that names no parent should name. `holders` are the rows with its `key` that it
     /// may have been written under. There is at least one.
     fn unnoted_parent(
@@ -315,15 +327,23 @@ impl Snapshot {
         holders: &[RowId],
         has_renumbered: bool,
     ) -> Result<RowId> {
+        if let [only] = holders
+            && has_renumbered
+        {
+            let version = self.version(link.child, child)?.unwrap_or_default();
+            if link.note_in(&version)? == Some(IN_DOUBT) {
+                if self.has_former_twin(link, *only)? {
+                    return Ok(IN_DOUBT);
+                }
+            } else if self.acknowledges(link, &version, *only)? {
+                return Ok(*only);
+            }
+        }
         if has_renumbered && self.renumbered_candidate(link, child, holders)?.is_some() {
             return Ok(IN_DOUBT);
         }
         if let [only] = holders {
-            let version = self.version(link.child, child)?.unwrap_or_default();
-            let stays_in_doubt = has_renumbered
-                && link.note_in(&version)? == Some(IN_DOUBT)
-                && self.has_former_twin(link, *only)?;
-            return Ok(if stays_in_doubt { IN_DOUBT } else { *only });
+            return Ok(*only);
         }
         let twin = self.twin_of_child(link, key, child)?;
         Ok(twin.filter(|it| holders.contains(it)).unwrap_or(IN_DOUBT))
