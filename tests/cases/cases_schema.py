@@ -3235,6 +3235,17 @@ def later_namesake_takes_a_stored_call_of_a_built_in(f):
     f.expect((got := answer(depot, "INSERT INTO tracks DEFAULT VALUES RETURNING *")) == [("4", "2", "100", "4")], f"same-function: {got}")
 
 
+@case("promise", "SCHEMA-291")
+def namesake_of_special_syntax_does_not_restore(f):
+    """A default calls a user's `btrim` and its kin. The catalogs must not show them as `TRIM(...)`, which means the built-in one."""
+    depot = f.add("depot")
+    depot.run([constant_function(f'"{name}"', parameters, 1) for name, parameters in
+               [("btrim", "a int"), ("timezone", "a int, b int"), ("position", "a int, b int"), ("extract", "a bigint, b int")]])
+    depot.rows('CREATE TABLE tracks (n int DEFAULT btrim(1) + timezone(1, 2) + "position"(1, 2) + "extract"(1::bigint, 2))')
+    shown = depot.one("SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'tracks'::regclass")
+    f.expect((got := answer(depot, f"SELECT {shown}")) == [("4",)], f"restores: {shown} gives {got}")
+
+
 @case("wrong", "PROM-120")
 def entry_shows_what_a_using_made_of_a_null(f):
     """Two depots rewrite a column, and one does so again without the other's rows. Their entries must have the values that those rows last showed."""

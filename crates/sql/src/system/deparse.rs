@@ -358,12 +358,14 @@ impl Deparser<'_> {
             && given == arguments.len()
             && function.arguments.last().is_some_and(Type::is_array);
         // Whether a call was written as one is not kept, so these are printed as they are usually written.
-        let special_syntax = matches!(
-            function.name.as_str(),
-            "extract" | "timezone" | "btrim" | "position"
-        );
+        let special_syntax = function.schema == "pg_catalog"
+            && matches!(
+                function.name.as_str(),
+                "extract" | "timezone" | "btrim" | "position"
+            );
         let mut arguments = self.list(&arguments[..given]);
-        if function.name == "extract"
+        if special_syntax
+            && function.name == "extract"
             && let Some(ast::Expr::Cast { operand, .. }) = arguments.first()
         {
             arguments[0] = (**operand).clone();
