@@ -3235,6 +3235,15 @@ def later_namesake_takes_a_stored_call_of_a_built_in(f):
     f.expect((got := answer(depot, "INSERT INTO tracks DEFAULT VALUES RETURNING *")) == [("4", "2", "100", "4")], f"same-function: {got}")
 
 
+@case("wrong", "SCHEMA-292")
+def check_cannot_call_a_namesake_as_a_field(f):
+    """`tracks.length` calls a user's function of the row, which has the name of a built-in one."""
+    depot = f.add("depot")
+    depot.run(["CREATE TABLE tracks (a int, b int)", "CREATE FUNCTION length(tracks) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1.b - $1.a'"])
+    got = [ask(connect(depot.port), sql) for sql in ("ALTER TABLE tracks ADD CHECK (tracks.length > 0)", "INSERT INTO tracks VALUES (1, 2)", "INSERT INTO tracks VALUES (2, 1)")]
+    f.expect(got == ["ALTER TABLE", "INSERT 0 1", "ERROR 23514"], f"checks: {got}")
+
+
 @case("promise", "SCHEMA-291")
 def namesake_of_special_syntax_does_not_restore(f):
     """A default calls a user's `btrim` and its kin. The catalogs must not show them as `TRIM(...)`, which means the built-in one."""
