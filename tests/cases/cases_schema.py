@@ -3244,6 +3244,16 @@ def check_cannot_call_a_namesake_as_a_field(f):
     f.expect(got == ["ALTER TABLE", "INSERT 0 1", "ERROR 23514"], f"checks: {got}")
 
 
+@expected_failure
+@case("wrong", "SCHEMA-293")
+def later_namesake_takes_a_copied_call_of_a_built_in(f):
+    """LIKE copies a generated column that calls the built-in `sqrt`, after a user's has come that fits better."""
+    depot = f.add("depot")
+    depot.run(["CREATE TABLE tracks (a int, b int GENERATED ALWAYS AS (sqrt(a)) STORED)", constant_function("public.sqrt", "n int", 100),
+               "CREATE TABLE copy (LIKE tracks INCLUDING ALL)"])
+    f.expect((got := answer(depot, "INSERT INTO copy VALUES (16) RETURNING b")) == [("4",)], f"same-function: {got}")
+
+
 @case("promise", "SCHEMA-291")
 def namesake_of_special_syntax_does_not_restore(f):
     """A default calls a user's `btrim` and its kin. The catalogs must not show them as `TRIM(...)`, which means the built-in one."""
