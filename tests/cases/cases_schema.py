@@ -2731,6 +2731,29 @@ def child_stays_in_doubt_on_other_nodes(f):
     f.expect(got == [(21,), (22,), (33,)] and len(listed(north)) == 3, f"kept-and-listed: {got}, {listed(north)}")
 
 
+@case("wrong", "SCHEMA-290")
+def cascade_spares_a_child_whose_key_was_only_used_again(f):
+    """Defects shift their keys, so that none ever has a twin. Their orders get a foreign key or a scoped parent afterwards, and a delete must take them."""
+    shift = [f"UPDATE {{0}}_defects SET id = {n + 1} WHERE id = {n}" for n in (3, 2, 1)]
+    plain_key = "ALTER TABLE {0} ADD CONSTRAINT key FOREIGN KEY (defect) REFERENCES {0}_defects"
+    key, drop_key = plain_key + " ON DELETE CASCADE ON UPDATE CASCADE", "ALTER TABLE {0} DROP CONSTRAINT key"
+    scope, fill = "SELECT siding.set_scope_column('{0}_defects', 'region')", "INSERT INTO {0} SELECT id FROM {0}_defects"
+    # What the depot runs before it has a peer, and after.
+    tables = {"scoped": ([key, fill, *shift], [scope]),
+              "by_hand": ([scope], [key, fill, drop_key, *shift, "UPDATE {0} SET defect = defect + 1", key]),
+              "reassigned": ([scope], [key, fill, drop_key, *shift, "UPDATE {0} SET defect = 5 - defect", key]),
+              "given_action": ([scope], [plain_key, *shift, fill, drop_key, key])}
+    create = ["CREATE TABLE {0}_defects (id int PRIMARY KEY, region int NOT NULL DEFAULT 1)", "CREATE TABLE {0} (defect int)", "INSERT INTO {0}_defects VALUES (1), (2), (3)"]
+    depot, tablet = f.pair(*(sql.format(table) for table, (before, _) in tables.items() for sql in create + before))
+    depot.run([sql.format(table) for table, (_, after) in tables.items() for sql in after])
+    f.settle()
+    tablet.run([f"DELETE FROM {table}_defects WHERE id = 2" for table in tables])
+    f.settle()
+    depot.run([f"DELETE FROM {table}_defects WHERE id = 3" for table in tables])
+    got = [depot.rows(f"TABLE {table}") for table in tables]
+    f.expect(got == [[(4,)]] * len(tables), f"cascades: the orders are {got}")
+
+
 @case("held", "SCHEMA-7")
 def twins_renumbered_at_once_take_their_own_children(f):
     """One statement renumbers both twins, with a cascade. Each must take its own remarks."""
@@ -3210,6 +3233,36 @@ def later_namesake_takes_a_stored_call_of_a_built_in(f):
                "CREATE TRIGGER skip BEFORE INSERT ON tracks FOR EACH ROW WHEN (sqrt(NEW.a) > 50) EXECUTE FUNCTION skip()", constant_function("public.sqrt", "n int", 100),
                "ALTER TABLE tracks ADD c int DEFAULT sqrt(16) CHECK (sqrt(c) = 100), ADD d int DEFAULT sqrt(16.0)"])
     f.expect((got := answer(depot, "INSERT INTO tracks DEFAULT VALUES RETURNING *")) == [("4", "2", "100", "4")], f"same-function: {got}")
+
+
+@case("wrong", "SCHEMA-292")
+def check_cannot_call_a_namesake_as_a_field(f):
+    """`tracks.length` calls a user's function of the row, which has the name of a built-in one."""
+    depot = f.add("depot")
+    depot.run(["CREATE TABLE tracks (a int, b int)", "CREATE FUNCTION length(tracks) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1.b - $1.a'"])
+    got = [ask(connect(depot.port), sql) for sql in ("ALTER TABLE tracks ADD CHECK (tracks.length > 0)", "INSERT INTO tracks VALUES (1, 2)", "INSERT INTO tracks VALUES (2, 1)")]
+    f.expect(got == ["ALTER TABLE", "INSERT 0 1", "ERROR 23514"], f"checks: {got}")
+
+
+@expected_failure
+@case("wrong", "SCHEMA-293")
+def later_namesake_takes_a_copied_call_of_a_built_in(f):
+    """LIKE copies a generated column that calls the built-in `sqrt`, after a user's has come that fits better."""
+    depot = f.add("depot")
+    depot.run(["CREATE TABLE tracks (a int, b int GENERATED ALWAYS AS (sqrt(a)) STORED)", constant_function("public.sqrt", "n int", 100),
+               "CREATE TABLE copy (LIKE tracks INCLUDING ALL)"])
+    f.expect((got := answer(depot, "INSERT INTO copy VALUES (16) RETURNING b")) == [("4",)], f"same-function: {got}")
+
+
+@case("promise", "SCHEMA-291")
+def namesake_of_special_syntax_does_not_restore(f):
+    """A default calls a user's `btrim` and its kin. The catalogs must not show them as `TRIM(...)`, which means the built-in one."""
+    depot = f.add("depot")
+    depot.run([constant_function(f'"{name}"', parameters, 1) for name, parameters in
+               [("btrim", "a int"), ("timezone", "a int, b int"), ("position", "a int, b int"), ("extract", "a bigint, b int")]])
+    depot.rows('CREATE TABLE tracks (n int DEFAULT btrim(1) + timezone(1, 2) + "position"(1, 2) + "extract"(1::bigint, 2))')
+    shown = depot.one("SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'tracks'::regclass")
+    f.expect((got := answer(depot, f"SELECT {shown}")) == [("4",)], f"restores: {shown} gives {got}")
 
 
 @case("wrong", "PROM-120")
