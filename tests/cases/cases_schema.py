@@ -3265,6 +3265,18 @@ def namesake_of_special_syntax_does_not_restore(f):
     f.expect((got := answer(depot, f"SELECT {shown}")) == [("4",)], f"restores: {shown} gives {got}")
 
 
+@expected_failure
+@case("wrong", "SCHEMA-294")
+def namesake_of_a_type_does_not_restore(f):
+    """A default calls a user's `text` on a row that is cast to a composite type. What the catalogs show must call it too."""
+    depot = f.add("depot")
+    depot.run(["CREATE TYPE point_on_track AS (km int, m int)", "CREATE FUNCTION text(point_on_track) RETURNS text RETURN 'own'",
+               "CREATE TABLE marks (place text DEFAULT text(ROW(1, 2)::point_on_track))", "INSERT INTO marks DEFAULT VALUES"])
+    f.require(depot.one("SELECT place FROM marks") == "own", "set-up: the default does not call the function")
+    shown = depot.one("SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'marks'::regclass")
+    f.expect((got := answer(depot, f"SELECT {shown}")) == [("own",)], f"restores: {shown} gives {got}")
+
+
 @case("wrong", "PROM-120")
 def entry_shows_what_a_using_made_of_a_null(f):
     """Two depots rewrite a column, and one does so again without the other's rows. Their entries must have the values that those rows last showed."""
