@@ -8,7 +8,7 @@ A tablet of both scopes took the half in b from it, and showed one row gone and 
 **Cause.** A sender that shows a scope was taken to have seen to the old halves there. But it sees to nothing for the heads of a scope that it hides, and it sends those too.
 
 **Fix.** A copy counts as seen to only if the sender shows both its scope and that of the head which names it (`require_fellow_copies` in `sync/src/staging/transfer.rs`, and `offers_that_cover` in `sync/src/apply/readiness.rs`).
-Copies that a head names only through its writer's list in the global scope are judged as before. No run has shown a tear there, and none was built by hand, for lack of time.
+Copies that a head names only through its writer's list in the global scope were left out, which was [SYNC-240](sync-240-listed-copies-of-a-hidden-head.md).
 
 **Tests.** `a_peer_has_seen_to_nothing_for_a_head_in_a_scope_that_it_hides` and `a_scope_is_not_gained_on_the_word_of_a_peer_that_hides_the_head`.
 

@@ -333,8 +333,10 @@ impl<'a> Judge<'a> {
                 let listed = other.requirements.listed_copies.iter();
                 copies.extend(listed.filter(|copy| copy.writer == writer));
             }
-            let seen_to = scopes_of_maker(&transfer.manifest, transfer.peer, self.authority);
-            copies.retain(|copy| !seen_to.contains(copy.scope));
+            if !requirements.hidden_list_writers.contains(&writer) {
+                let seen_to = scopes_of_maker(&transfer.manifest, transfer.peer, self.authority);
+                copies.retain(|copy| !seen_to.contains(copy.scope));
+            }
             dependencies.to_mut().extend(copies);
         }
         Ok(dependencies)

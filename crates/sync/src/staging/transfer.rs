@@ -112,6 +112,8 @@ pub(crate) struct Requirements {
     /// The writers whose heads count on the fellow copies that their heads of the global scope list. Another transfer may
     /// bring that head.
     pub list_writers: BTreeSet<WriterId>,
+    /// Those of them with such a head in a scope that the batch's maker has hidden. It has seen to none of their copies.
+    pub hidden_list_writers: BTreeSet<WriterId>,
     /// The scopes of the fellow copies among its dependencies.
     pub scopes_of_copies: BTreeSet<ScopeId>,
     /// The scopes from which this node was to make copies itself, so that those are not among its dependencies.
@@ -185,6 +187,9 @@ impl Addition {
         for (scope, copy) in self.fellow_copies.drain(..) {
             if copy.scope == ScopeId::GLOBAL {
                 self.requirements.list_writers.insert(copy.writer);
+                if !seen_to.contains(scope) {
+                    self.requirements.hidden_list_writers.insert(copy.writer);
+                }
             } else if !seen_to.contains(copy.scope) || !seen_to.contains(scope) {
                 self.requirements.dependencies.insert(copy);
                 self.requirements.scopes_of_copies.insert(copy.scope);
@@ -530,6 +535,7 @@ impl Transfer {
         self.memory += (known.dependencies.len() - count_before) * 2 * size_of::<Dependency>();
         self.memory += size_of_val(&added.listed_copies[..]);
         known.list_writers.extend(added.list_writers);
+        known.hidden_list_writers.extend(added.hidden_list_writers);
         known.scopes_of_copies.extend(added.scopes_of_copies);
         known.scopes_to_copy_from.extend(added.scopes_to_copy_from);
         known.listed_copies.extend(added.listed_copies);

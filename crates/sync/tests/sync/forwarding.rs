@@ -1038,3 +1038,37 @@ fn a_peer_has_seen_to_nothing_for_a_head_in_a_scope_that_it_hides() {
 fn a_scope_is_not_gained_on_the_word_of_a_peer_that_hides_the_head() {
     meet_a_peer_that_hides_one_old_half_and_lacks_the_other("b");
 }
+
+/// A transaction is forwarded to `count` scopes. A peer takes its part in the first, hides that, and gains the second from before.
+#[test]
+fn a_peer_that_hides_a_head_has_seen_to_none_of_its_listed_copies() {
+    let (writer, hider, stale, reader) = (1, 2, 3, 4);
+    for count in [2, 140] {
+        let names = Vec::from_iter(('\u{4e00}'..).take(count));
+        let [first, second, both] = [0..1, 1..2, 0..2].map(|it| String::from_iter(&names[it]));
+        let mut fleet = Fleet::new(Tuning::REAL, &["all", "a", &first, &second, &both]);
+        let keys = fleet.insert(FIRST, "a", count);
+        fleet.sync(writer, FIRST);
+        let moves = Vec::from_iter(keys.iter().copied().zip(names.iter().copied()));
+        scatter(&fleet, FIRST, &moves);
+        fleet.restart(FIRST);
+        fleet.sync(stale, FIRST);
+        fleet.sync(reader, FIRST);
+        fleet.update(writer, &keys, b"late");
+        fleet.sync(writer, FIRST);
+        fleet.sync(hider, FIRST);
+        fleet.set_scopes(hider, &second);
+        (FIRST..=reader).for_each(|node| fleet.inform(node));
+        let hidden = [scope(names[0])].into();
+        fleet.store(hider).hide_scopes(&hidden).unwrap();
+        fleet.sync(hider, stale);
+        assert_eq!(fleet.rows(hider), 1);
+
+        for peer in [hider, FIRST] {
+            fleet.sync(peer, reader);
+            let shown = [keys[0], keys[1]].map(|key| shows(&fleet, reader, key, b"late"));
+            assert_eq!(shown, [peer == FIRST; 2], "{count} scopes");
+        }
+        assert!(fleet.sync(hider, reader).ends[1].session.status().in_sync);
+    }
+}
