@@ -2754,6 +2754,19 @@ def cascade_spares_a_child_whose_key_was_only_used_again(f):
     f.expect(got == [[(4,)]] * len(tables), f"cascades: the orders are {got}")
 
 
+@case("loss", "OTHER-240")
+def later_cascade_takes_a_child_that_a_plain_key_gave_to_a_twin(f):
+    """A defect got its twin's key by an update. The twin is renumbered, and the remarks' key is then given a cascade. A delete must take only the defect's own remark."""
+    schema = [*SCOPED_DEFECTS, "CREATE TABLE remarks (defect int CONSTRAINT key REFERENCES defects, note text)"]
+    north, _ = apart(f, schema, ["INSERT INTO defects VALUES (7, 1)", "INSERT INTO remarks VALUES (7, 'north')"],
+                     ["INSERT INTO defects VALUES (6, 2)", "UPDATE defects SET id = 7", "INSERT INTO remarks VALUES (7, 'south')"])
+    f.settle()
+    north.run(["UPDATE defects SET id = 8 WHERE region = 1",
+               "ALTER TABLE remarks DROP CONSTRAINT key, ADD FOREIGN KEY (defect) REFERENCES defects ON DELETE CASCADE", "DELETE FROM defects WHERE region = 2"])
+    got = north.rows("TABLE remarks")
+    f.expect(got == [(7, "north")] and len(listed(north)) == 1, f"kept-and-listed: {got}, {listed(north)}")
+
+
 @case("held", "SCHEMA-7")
 def twins_renumbered_at_once_take_their_own_children(f):
     """One statement renumbers both twins, with a cascade. Each must take its own remarks."""
