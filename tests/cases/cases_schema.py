@@ -2767,6 +2767,20 @@ def later_cascade_takes_a_child_that_a_plain_key_gave_to_a_twin(f):
     f.expect(got == [(7, "north")] and len(listed(north)) == 1, f"kept-and-listed: {got}, {listed(north)}")
 
 
+@expected_failure
+@case("loss", "OTHER-241")
+def cascade_takes_a_twins_child_that_was_shifted_by_hand(f):
+    """While their foreign key is dropped, a twin is renumbered, and the other's key is shifted with the orders'. Its delete must spare the first one's order."""
+    north, _ = apart(f, [*SCOPED_DEFECTS, "CREATE TABLE orders (defect int)", ORDERS_KEY], ["INSERT INTO defects VALUES (7, 1)", "INSERT INTO orders VALUES (7)"],
+                     ["INSERT INTO defects VALUES (6, 2)", "UPDATE defects SET id = 7"])
+    f.settle()
+    north.run(["ALTER TABLE orders DROP CONSTRAINT orders_defect_fkey", "UPDATE defects SET id = 8 WHERE region = 1",
+               "UPDATE defects SET id = 9 WHERE region = 1", "UPDATE defects SET id = 8 WHERE region = 2", "UPDATE orders SET defect = defect + 1", ORDERS_KEY])
+    before = listed(north)
+    north.rows("DELETE FROM defects WHERE region = 2")
+    f.expect(north.rows("TABLE orders") or listed(north), f"kept-or-listed: the order is gone, and so is its entry {before}")
+
+
 @case("held", "SCHEMA-7")
 def twins_renumbered_at_once_take_their_own_children(f):
     """One statement renumbers both twins, with a cascade. Each must take its own remarks."""
