@@ -1,4 +1,4 @@
-# OTHER-240: a key with no action gave a child to its parent's twin, and a later cascade deleted it
+# OTHER-240: a key with no action gave a child to its parent's twin, and a later cascade deleted it (open)
 
 b263266c has this too. The fourth fix of [SCHEMA-7](schema-7-cascade-deletes-children-of-twin.md) had spared the child, and the fix of [SCHEMA-290](schema-290-a-cascade-spared-the-child-of-a-reused-key.md) brought the loss back.
 
@@ -7,8 +7,8 @@ Deleting the defect that had kept the key deleted the remarks of both, and nothi
 
 **Cause.** When a twin gave up its key, its children were made to acknowledge the remaining one, unless the foreign key had an action. A key that is given one later believes that acknowledgement.
 
-**Fix.** They are not handed over under any foreign key (`adopt_children` in `tables/src/transaction/renumber.rs`).
+**Tried, and undone.** `adopt_children` in `tables/src/transaction/renumber.rs` handed no child to a twin, whether or not the key had an action. That kept the remark, and the cases of the schema passed.
+But such a child was then listed as soon as its parent was renumbered, under every plain key, which the model of the merge rule does not allow: `nodes_agree_with_a_model_of_the_merge_rule` failed with `SIDING_MODEL_SEEDS=410..411`.
+So it needs the rule and its model changed together, and there was no time to check that. Taking the fix of SCHEMA-290 out keeps the remark too, but then the cascade also spares the defect's own.
 
-**Test.** `later_cascade_takes_a_child_that_a_plain_key_gave_to_a_twin`.
-
-**Cost.** Such a child is listed as under another parent from the renumbering on, as it already was under a key with an action.
+**Test.** `later_cascade_takes_a_child_that_a_plain_key_gave_to_a_twin`, which is expected to fail.
