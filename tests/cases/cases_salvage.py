@@ -557,3 +557,62 @@ def salvaged_depot_takes_the_last_copies_from_an_offline_tablet(f):
     for node in tablet, depot:
         comes_to(f, "durable", node, "SELECT count(*), max(id) FROM readings", [("20000", "20000")])
         comes_to(f, "listed-rightly", node, "SELECT kind FROM siding.conflicts", [])
+
+
+# While the file $FULL exists, writes to the note of heads find the disk full.
+FULL_FOR_THE_NOTE = r"""
+#define _GNU_SOURCE
+#include <errno.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+ssize_t pwrite64(int fd, const void *bytes, size_t count, off64_t offset) {
+    char name[64], path[4096] = "";
+    snprintf(name, sizeof name, "/proc/self/fd/%d", fd);
+    if (!access(getenv("FULL"), F_OK) && readlink(name, path, sizeof path - 1) > 0 && strstr(path, "OWN-HEADS")) {
+        errno = ENOSPC;
+        return -1;
+    }
+    return syscall(SYS_pwrite64, fd, bytes, count, offset);
+}
+"""
+
+
+def mend_a_log_that_the_depot_has(f, was_full):
+    """A tablet merges a row of region 2, and then some of region 1. Its log is damaged at the first of those."""
+    depot, tablet = f.pair(*READINGS, scopes=(1, 2))
+    tablet.stop()
+    full = f.dir / "full"
+    tablet.env = {"LD_PRELOAD": preloaded(f, FULL_FOR_THE_NOTE), "FULL": str(full)}
+    tablet.start()
+    if was_full:
+        full.touch()
+    depot.rows("INSERT INTO readings VALUES (0, 2, 0, '')")
+    f.sync()
+    full.unlink(missing_ok=True)
+    for n in range(1, 6):
+        depot.rows(f"INSERT INTO readings VALUES ({n}, 1, 0, 'reading number {n}')")
+        f.sync()
+    tablet.kill()
+    path = max((tablet.dir / "rows").glob("*.log"))
+    flip(path, path.read_bytes().index(b"reading number 1"))
+    tablet.start(wait=False)
+    is_mended(f, tablet)
+    f.sync()
+    f.require(tablet.one("SELECT count(*) FROM readings") == 6, "durable: a row is missing")
+    f.expect(not listed(depot), f"listed-rightly: every row is back, and the depot lists {listed(depot)}")
+
+
+@expected_failure
+@case("wrong", "PROM-220")
+def salvage_lists_a_loss_after_the_disk_was_once_full(f):
+    """The disk fills just after a merge is written, and has room again long before the damage. Nothing is lost."""
+    mend_a_log_that_the_depot_has(f, was_full=True)
+
+
+@case("held", "PROM-220")
+def salvage_lists_no_loss_if_the_disk_was_never_full(f):
+    """The same without the full disk."""
+    mend_a_log_that_the_depot_has(f, was_full=False)
