@@ -1062,3 +1062,52 @@ def seen_update_of_a_dropped_input_is_listed(f):
     """D26: two depots rewrite a column from another, which is updated, synced and dropped. The rewrite lacks that update, so the drop lists it."""
     expect_random_migration_to_pass(f, 800546)
     expect_random_migration_to_pass(f, 800574)
+
+
+def regions_shown_after_two_scopings(f, table, depot, other, mate, tablet):
+    """`other` changes a row's region from 2 to 3 and scopes its table. `depot` knows of neither, and scopes the table later."""
+    rule, regions = f"SELECT siding.set_scope_column('{table}', 'region')", set()
+
+    def receipt(name):
+        return f"INSERT INTO receipts VALUES ('{table} {name}')"
+
+    def hears(node, name):
+        def has_heard():
+            sql = f"SELECT (SELECT count(*) FROM receipts WHERE name = '{table} {name}'), (SELECT region FROM {table})"
+            count, region = map(str, node.rows(sql)[0])
+            if node is tablet and count == "1" and name == "later rule":
+                regions.add(region)
+            return count == "1"
+        f.require(until(has_heard, 60, 0.002), f"set-up: {node.name} has not heard of the {name}")
+
+    depot.run([f"CREATE TABLE {table} (id int PRIMARY KEY, region int NOT NULL, note text)", f"INSERT INTO {table} VALUES (1, 2, '')"])
+    f.sync()
+    other.links["depot"].cut(), tablet.links["mate"].cut()
+    other.rows(f"WITH receipt AS ({receipt('update')}) UPDATE {table} SET region = 3")
+    hears(tablet, "update")
+    other.run([rule, receipt("rule")])
+    hears(tablet, "rule")
+    tablet.cut()
+    depot.run([rule, f"UPDATE {table} SET note = 'seen'", receipt("later rule")])
+    hears(mate, "later rule")
+    mate.cut(), tablet.links["mate"].heal()
+    hears(tablet, "later rule")
+    for node in other, mate, tablet:
+        node.heal()
+    f.sync()
+    f.agree(f.nodes, [f"SELECT * FROM {table} WHERE region = 2"])
+    return regions
+
+
+@by_hand("it is a race, which it tries up to 40 times")
+@expected_failure
+@case("wrong", "PROM-222")
+def row_that_two_depots_scope_shows_an_overwritten_value(f):
+    """B10, D15: two depots give a table its scopes, and only the earlier one knows of an update. A tablet that has shown it must not go back."""
+    depot = f.add("depot")
+    depot.rows("CREATE TABLE receipts (name text)")
+    other, mate = f.add("other", [depot]), add_mate(f, "mate", [depot], (2,))
+    tablet = f.add("tablet", [other, mate], (1, 2))
+    for attempt in range(40):
+        regions = regions_shown_after_two_scopings(f, f"defects_{attempt}", depot, other, mate, tablet)
+        f.require("2" not in regions, f"whole: in attempt {attempt} the tablet showed the update's receipt, and the region that it had overwritten")
