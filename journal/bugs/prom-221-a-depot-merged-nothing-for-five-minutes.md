@@ -1,4 +1,4 @@
-# PROM-221: a depot finished no merge for five minutes (open, with no test)
+# PROM-221: a depot finished no large merge for five minutes (open, with no test)
 
 **How it showed.** In fault seed 951003, with 20 nodes on 4 overloaded cores, at 7170d632. The faults had ended, and several crews had just returned with about 100,000 rows. The other depots had merged those within 30 s.
 The first depot took in no files for 291 s, although its peers stayed connected, and it logged nothing. The strict node, which needs that depot, refused every write meanwhile with `58000`.
