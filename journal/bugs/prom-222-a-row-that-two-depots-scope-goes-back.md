@@ -8,8 +8,8 @@ It hears of the earlier rule, and the row leaves. It then hears of the later one
 In seed 8029 of `record.py`, a regional depot of regions 1 and 2 showed region 3 and then region 2 in such a row, just after two depots had scoped its table. The record has no heads, so that it took these very steps is not proven.
 
 **Cause.** By reading. The earlier depot's `withdrawal` (`tables/src/scopes.rs`) erases the update's value in the global scope, and keeps it in region 3, which the tablet lacks. The later move wins, and brings the old value in region 2.
-A withdrawal hides nothing in a row's other fragments (`counts_in_other_fragments` in `store/src/crdt/document.rs`), and the row is kept out of sight only while it lacks the insert's values. Why about half of all attempts escape is not known.
+A withdrawal hides nothing in a row's other fragments (`counts_in_other_fragments` in `store/src/crdt/document.rs`), and the row is kept out of sight only while it lacks the insert's values. Why many attempts escape is not known.
 
 **Not tried.** It was found by the last check, and there was no time for a fix. PROM-18's page says why the row does not wait for its later writes too.
 
-**Test.** The case `row_that_two_depots_scope_shows_an_overwritten_value` is expected to fail. It repeats the steps up to 40 times, and is run by hand. In 10 runs of 10 it failed by the third attempt.
+**Test.** The case `row_that_two_depots_scope_shows_an_overwritten_value` is expected to fail. It repeats the steps up to 40 times, and is run by hand. It failed in 11 runs of 11: by the third attempt on a busy machine, and at the thirteenth on a quieter one.
