@@ -59,3 +59,6 @@ The cost is that, with under three times the folder, large commits and merges ca
 passed 10 times and then hung. Its shim had stalled a compaction that was opening its output, under a lock of RocksDB's table cache that the next commit needed. That is the case's fault and not the node's,
 so it is now run by hand, otherwise unchanged.
 While a large commit waited 3.8 s for compaction's next attempt, commits of 1 and of 512 rows took at most 30 ms. But DDL waited with it, as would a commit of few rows and over 1 MB, since those share its turn.
+
+**The case broke down once more,** in a full run on a fresh machine at 83148f51. None of its checks had failed, so it had raised an exception, whose text was not kept. It then passed 90 of 90 runs here, up to ten at once on four busy cores.
+The likely cause is the case's own `folder_mb`, which asked for the size of each file while compaction was deleting some, only to word a note. It now counts again. The case's workload and checks are unchanged.

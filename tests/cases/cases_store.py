@@ -205,7 +205,11 @@ def salvage_revives_deleted_rows(f):
 
 
 def folder_mb(node):
-    return sum(path.stat().st_size for path in (node.dir / "rows").iterdir()) / 2**20
+    """Counts again if a running node has deleted a file meanwhile."""
+    while True:
+        paths = list((node.dir / "rows").iterdir())
+        with suppress(FileNotFoundError):
+            return sum(path.stat().st_size for path in paths) / 2**20
 
 
 def tables(node):
