@@ -39,6 +39,9 @@ pub(crate) const RELEASES: TableId = TableId(10);
 /// signed as it is. Writing one takes the `schema` right, with which a node could stop any sequence anyway.
 pub const SIGNED_FLOORS: TableId = TableId(11);
 
+/// Who has the right to change the schema, and who asks for it.
+pub const SCHEMA_LINKS: TableId = TableId(13);
+
 pub(crate) const BOOKING: ColumnId = ColumnId(16);
 pub(crate) const REVOKED: ColumnId = ColumnId(17);
 /// Present once the slot that the invite wished for is its own.
@@ -112,7 +115,7 @@ pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
 
 /// Whether the cells of this catalog table rest on the `schema` right, rather than on `members`.
 pub(crate) fn takes_schema_right(table: TableId) -> bool {
-    table.is_schema() || table == SIGNED_FLOORS
+    table.is_schema() || [SIGNED_FLOORS, SCHEMA_LINKS].contains(&table)
 }
 
 pub(crate) fn node_row(node: NodeId) -> RowKey {

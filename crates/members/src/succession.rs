@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use siding_store::{NodeId, ScopeSet};
 
-use crate::certificate::Certificate;
+use crate::certificate::{Certificate, fleet_of};
 use crate::layout::{self, invite_row};
 use crate::slots::Slot;
 use crate::{Member, Refusal, Result, Roster, Scopes};
@@ -30,7 +30,48 @@ struct Issuer {
 
 struct Issuers(BTreeMap<NodeId, Issuer>);
 
+/// Which full depot stands for each node that is or was one. One in good standing stands for itself.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Heirs {
+    pub by_node: BTreeMap<NodeId, NodeId>,
+    pub of_founder: Option<NodeId>,
+}
+
+impl Heirs {
+    /// For a node that is in no fleet.
+    pub fn alone(node: NodeId) -> Self {
+        Self {
+            by_node: BTreeMap::from([(node, node)]),
+            of_founder: Some(node),
+        }
+    }
+
+    pub fn of(&self, node: NodeId) -> Option<NodeId> {
+        self.by_node.get(&node).copied().or(self.of_founder)
+    }
+
+    /// The full depots in good standing, with repeats.
+    pub fn depots(&self) -> impl Iterator<Item = NodeId> {
+        self.by_node.values().copied()
+    }
+}
+
 impl Roster {
+    /// It reads every node's row.
+    pub fn heirs(&self) -> Result<Heirs> {
+        let issuers = self.issuers()?;
+        let mut by_node = BTreeMap::new();
+        for (node, issuer) in &issuers.0 {
+            by_node.extend(issuers.successor_of(issuer).map(|heir| (*node, heir)));
+        }
+        let is_founder = |node: NodeId| fleet_of(node) == self.snapshot.fleet();
+        let founder = by_node.iter().find(|(node, _)| is_founder(**node));
+        Ok(Heirs {
+            of_founder: founder.map(|(_, heir)| *heir),
+            by_node,
+        })
+    }
+
     /// The first slot of each territory that `node` has inherited, in order. It reads every node's row.
     pub fn inherited_slots(&self, node: NodeId) -> Result<Vec<u16>> {
         let issuers = self.issuers()?;

@@ -55,6 +55,7 @@ pub fn declare(library: &mut Library) {
         Body::Scalar(|call| set_scopes(call, || Ok(Scopes::Everything))),
     );
     command("siding.release(node text) -> bool", Body::Scalar(release));
+    command("siding.take_schema() -> void", Body::Scalar(take_schema));
     command("siding.sync_now() -> void", Body::Scalar(sync_now));
     command(
         "siding.set_sync_mode(mode text) -> void",
@@ -66,15 +67,15 @@ pub fn declare(library: &mut Library) {
     );
     command(
         "siding.set_scope_column(table_name regclass, column_name text) -> void",
-        Body::Scalar(set_scope_column),
+        Body::Scalar(|call| changing_schema(call, set_scope_column)),
     );
     command(
         "siding.set_scope_parent(table_name regclass, column_name text) -> void",
-        Body::Scalar(set_scope_parent),
+        Body::Scalar(|call| changing_schema(call, set_scope_parent)),
     );
     command(
         "siding.set_attachment(table_name regclass, column_name text) -> void",
-        Body::Scalar(attachments::set_attachment),
+        Body::Scalar(|call| changing_schema(call, attachments::set_attachment)),
     );
     library
         .scalar(
@@ -265,6 +266,17 @@ fn release(call: &Call) -> Result<Value> {
         .release(call.text(0))
         .map(Value::from)
         .map_err(from_network)
+}
+
+fn take_schema(call: &Call) -> Result<Value> {
+    let runner = administrator(call)?;
+    let interrupt = runner.session.connection.interrupt();
+    void(runner.engine().database.take_schema(interrupt))
+}
+
+/// Makes a call that may change the schema.
+fn changing_schema(call: &Call, body: fn(&Call) -> Result<Value>) -> Result<Value> {
+    runner(call)?.changing_schema(|| body(call))
 }
 
 fn settle(call: &Call) -> Result<Value> {

@@ -43,8 +43,24 @@ use crate::statement::Inputs;
 impl Runner {
     /// Runs a statement of DDL, and gives its tag.
     pub fn define(&self, statement: &Written, inputs: Inputs) -> Result<Cow<'static, str>> {
-        self.transaction
-            .run_ddl(|| self.apply_ddl(statement, inputs))
+        self.changing_schema(|| {
+            self.transaction
+                .run_ddl(|| self.apply_ddl(statement, inputs))
+        })
+    }
+
+    /// Runs a statement that may change the schema. If it has to wait for the right to, it is undone and run again.
+    pub fn changing_schema<T>(&self, statement: impl Fn() -> Result<T>) -> Result<T> {
+        let notices = self.session.notices.borrow().len();
+        let (mark, mut is_repeat) = (self.mark(), false);
+        self.transaction.changing_schema(|| {
+            if std::mem::replace(&mut is_repeat, true) {
+                self.roll_back_to(&mark);
+                self.forget_snapshot();
+                self.session.notices.borrow_mut().truncate(notices);
+            }
+            statement()
+        })
     }
 
     fn apply_ddl(&self, statement: &Written, inputs: Inputs) -> Result<Cow<'static, str>> {

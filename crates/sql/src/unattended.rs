@@ -167,6 +167,12 @@ impl Interpreter for Unattended {
         runner.commit().map(|()| value)
     }
 
+    fn check_schema(&self) -> Result<()> {
+        let runner = Runner::begin(&self.session(false, Settings::default())?, timestamp_now());
+        runner.transaction.hold_schema_to_check()?;
+        runner.commit()
+    }
+
     fn judge(&self, interrupt: &Arc<Interrupt>) -> Result<Box<dyn Judge>> {
         Ok(Box::new(ConfinedSession {
             session: self.session(true, Settings::default())?,

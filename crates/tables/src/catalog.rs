@@ -23,6 +23,7 @@ use siding_values::{Expr, ExprKind, Type};
 pub use advice::*;
 pub use definition::*;
 pub use identity::{ObjectKind, array_type_oid, is_users, row_type_oid};
+pub(crate) use objects::Digest;
 use objects::Objects;
 pub use parts::is_unfit;
 pub use spelling::mentions_column;
@@ -221,6 +222,22 @@ impl Catalog {
     /// Differs between any two catalogs of one process, so a plan is good for as long as this stays the same.
     pub fn version(&self) -> u64 {
         self.version
+    }
+
+    pub(crate) fn digest(&self) -> Digest {
+        self.objects.digest
+    }
+
+    /// What the digest would be with some cells of some definitions overwritten.
+    pub(crate) fn digest_with<'a>(
+        &self,
+        changes: impl Iterator<Item = (Oid, &'a stored::Cells)>,
+    ) -> Digest {
+        let mut objects = self.objects.clone();
+        for (oid, cells) in changes {
+            objects.write(oid, cells);
+        }
+        objects.digest
     }
 
     /// With [`PUBLIC_SCHEMA`] unless it was dropped, and without [`TEMPORARY_SCHEMA`] and the system's schemas.

@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use siding_members::Roster;
-use siding_store::Store;
+use siding_store::{NodeId, Store};
 use siding_values::{Result, bail, error};
 
 use crate::catalog::{Catalog, Oid, identity};
@@ -15,7 +15,9 @@ use crate::connection::{Connection, Shared};
 use crate::derive::StoredSchema;
 use crate::errors::from_members;
 use crate::interpreter::Interpreter;
+use crate::interrupt::Interrupt;
 use crate::locks::{Locks, Owner};
+use crate::ownership::Ownership;
 use crate::sample::Samples;
 use crate::sequences::Sequences;
 use crate::serializable::History;
@@ -33,6 +35,7 @@ pub struct Database {
     pub(crate) samples: Samples,
     pub(crate) sequences: Arc<Sequences>,
     pub(crate) checker: Checker,
+    pub(crate) ownership: Arc<Ownership>,
     /// The memory that uncommitted writes and temporary tables take, and may take.
     pending_bytes: AtomicUsize,
     pending_bytes_max: AtomicUsize,
@@ -56,6 +59,7 @@ impl Database {
     pub fn new(store: Arc<Store>) -> Result<Arc<Self>> {
         crate::unreadable::load(&store.snapshot())?;
         let sequences = Arc::new(Sequences::new(&store));
+        let ownership = Arc::new(Ownership::new(&store));
         Ok(Arc::new(Self {
             locks: Locks::default(),
             history: Arc::default(),
@@ -63,7 +67,8 @@ impl Database {
             local_commits: LocalCommits::default(),
             copied_vectors: CopiedVectors::default(),
             samples: Samples::default(),
-            checker: Checker::new(&store, &sequences),
+            checker: Checker::new(&store, &sequences, &ownership),
+            ownership,
             sequences,
             pending_bytes: AtomicUsize::new(0),
             pending_bytes_max: AtomicUsize::new(usize::MAX),
@@ -115,7 +120,19 @@ impl Database {
     /// Starts looking into what merges leave behind, until this is closed or dropped. Some of that takes SQL: giving
     /// late rows a volatile default, and holding rows to checks that call users' functions.
     pub fn start_upkeep(&self, interpreter: Arc<dyn Interpreter>) -> Result<()> {
+        self.ownership.start(Arc::clone(&interpreter));
         self.checker.start(interpreter)
+    }
+
+    /// The full depot that owns the schema, as far as this node has heard.
+    pub fn schema_owner(&self) -> Result<Option<NodeId>> {
+        self.ownership.owner()
+    }
+
+    /// Makes this node the owner of the schema, by force if the right does not come soon.
+    pub fn take_schema(&self, interrupt: &Interrupt) -> Result<()> {
+        self.require_schema_rights()?;
+        self.ownership.take(interrupt)
     }
 
     /// Does at once what is otherwise done in the background: looks into all that merges have left to look into.

@@ -20,6 +20,9 @@ pub trait Interpreter: Send + Sync {
         interrupt: &Arc<Interrupt>,
     ) -> Result<Value>;
 
+    /// Checks the schema after a fork, in a transaction that [holds it for that](crate::Transaction::hold_schema_to_check).
+    fn check_schema(&self) -> Result<()>;
+
     /// A session for conditions that call users' functions, which stops when `interrupt` says so.
     fn judge(&self, interrupt: &Arc<Interrupt>) -> Result<Box<dyn Judge>>;
 }

@@ -75,6 +75,10 @@ impl Interrupt {
         self.state.lock().lock_timeout = lock_timeout;
     }
 
+    pub(crate) fn lock_timeout(&self) -> Option<Duration> {
+        self.state.lock().lock_timeout
+    }
+
     /// Fails if an error was raised or the deadline has passed. Cheap enough to call for every row.
     #[inline]
     pub fn check(&self) -> Result<()> {

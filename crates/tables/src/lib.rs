@@ -30,6 +30,7 @@ mod heirs;
 mod interpreter;
 mod interrupt;
 mod locks;
+mod ownership;
 mod sample;
 mod scan;
 mod sequences;

@@ -23,6 +23,7 @@ mod renumber;
 mod repair;
 mod rescoping;
 mod rows;
+mod schema_right;
 mod shared_copies;
 mod twins;
 mod unique;
@@ -50,6 +51,7 @@ use self::copies::Copies;
 use self::merges::{Sight, catalog_of};
 use self::renumber::Renumbered;
 use self::repair::Dismissal;
+use self::schema_right::SchemaRight;
 use crate::catalog::stored::Cells;
 use crate::catalog::{Catalog, Oid};
 use crate::connection::Connection;
@@ -104,6 +106,7 @@ struct State {
     checks: Vec<Check>,
     timing: Timing,
     definitions: Vec<(Tick, Oid, Cells)>,
+    schema_right: SchemaRight,
     /// The children that an action of each foreign key has left to its parent's twin.
     left_to_twins: foldhash::HashSet<(Oid, siding_store::RowId)>,
     /// Those in doubt that a cascade is about to give a new key, which says nothing of whose they are.
@@ -378,6 +381,7 @@ impl Transaction {
         }
         // First, since freeing a large transaction's memory takes a while.
         self.release_locks_from(0);
+        self.release_schema();
         *self.connection.interrupt().waited.lock() = std::time::Duration::ZERO;
         if !is_committed {
             self.connection.0.roll_back(self.start());

@@ -7,8 +7,12 @@ use std::sync::Arc;
 use imbl::{OrdMap, OrdSet};
 use siding_values::Settings;
 
+use super::identity::stable_hash;
 use super::stored::{self, Cells};
 use super::{Definition, Oid, PUBLIC_SCHEMA, Schema};
+
+/// The same on any two nodes that have the same definitions, whoever wrote them and whenever.
+pub(crate) type Digest = u128;
 
 /// Every object that there has ever been. Columns are given by OID.
 #[derive(Clone, Debug)]
@@ -20,12 +24,14 @@ pub(crate) struct Objects {
     parts: OrdMap<Oid, OrdSet<Oid>>,
     /// For each table, the sorted columns that each foreign key to it has ever pointed to.
     referenced: OrdMap<Oid, OrdSet<Vec<Oid>>>,
+    pub digest: Digest,
 }
 
 #[derive(Debug)]
 pub(crate) struct Object {
     pub cells: Cells,
     pub definition: Option<Definition>,
+    digest: Digest,
 }
 
 impl Object {
@@ -63,12 +69,14 @@ impl Default for Objects {
         let public = Arc::new(Object {
             cells: Cells::new(),
             definition,
+            digest: 0,
         });
         Self {
             all: OrdMap::unit(PUBLIC_SCHEMA, public),
             roots: OrdSet::unit(PUBLIC_SCHEMA),
             parts: OrdMap::new(),
             referenced: OrdMap::new(),
+            digest: 0,
         }
     }
 }
@@ -119,7 +127,12 @@ impl Objects {
             .map(|object| object.cells.clone())
             .unwrap_or_default();
         cells.extend(changed.clone());
+        // The time of a creation is not known until it is committed.
+        let timeless = cells.iter().filter(|(cell, _)| **cell != stored::CREATED_AT);
+        let digest = stable_hash(&(oid, Vec::from_iter(timeless)));
+        self.digest ^= digest ^ self.get(oid).map_or(0, |old| old.digest);
         let object = Object {
+            digest,
             definition: stored::decode(oid, &cells),
             cells,
         };

@@ -25,6 +25,7 @@ use crate::errors::from_store;
 use crate::heirs;
 use crate::interpreter::Interpreter;
 use crate::interrupt::Interrupt;
+use crate::ownership::Ownership;
 use crate::sequences::{LOANS, Sequences};
 use crate::snapshot::Snapshot;
 
@@ -57,6 +58,7 @@ pub(crate) struct Checker {
 struct Work {
     store: Arc<Store>,
     sequences: Arc<Sequences>,
+    ownership: Arc<Ownership>,
     /// The requests that the founder should answer, and when to step in. Their authors repeat them, so they are not stored.
     overheard: Mutex<BTreeMap<RowKey, Instant>>,
     bell: Arc<Bell>,
@@ -104,13 +106,14 @@ impl Bell {
 }
 
 impl Checker {
-    pub fn new(store: &Arc<Store>, sequences: &Arc<Sequences>) -> Self {
+    pub fn new(store: &Arc<Store>, sequences: &Arc<Sequences>, ownership: &Arc<Ownership>) -> Self {
         let (store, sequences) = (Arc::clone(store), Arc::clone(sequences));
         let (overheard, bell, interrupt, interpreter, should_review, should_hurry, turn, settling) =
             Default::default();
         let work = Arc::new(Work {
             store,
             sequences,
+            ownership: Arc::clone(ownership),
             overheard,
             bell,
             interrupt,
@@ -138,6 +141,7 @@ impl Checker {
             Arc::downgrade(work),
             Arc::clone(work),
         );
+        work.report(work.ownership.tend());
         bell.ring();
         work.store.listen(move |_| bell.ring());
         work.store.follow_merges(move |began, first_note| {
@@ -208,13 +212,15 @@ impl Work {
                 !is_burst || waited > LONGEST_PATIENCE
             };
             if self.is_ready() {
+                self.report(self.ownership.tend());
                 self.report(self.step_in());
                 if self.should_hurry.swap(false, Ordering::Relaxed) || is_due {
                     self.report(self.round().map(|review| rest = review * REST_PER_REVIEW));
                     put_off_at = None;
                 }
             }
-            if put_off_at.is_some() || !self.overheard.lock().is_empty() {
+            let owes_check = self.ownership.owes_check().unwrap_or(false);
+            if owes_check || put_off_at.is_some() || !self.overheard.lock().is_empty() {
                 self.bell.ring();
             }
         }
@@ -227,6 +233,7 @@ impl Work {
     }
 
     fn follow_merge(&self, began: Instant, first_note: u64) {
+        self.report(self.ownership.tend());
         self.report(self.sequences.follow_merge(&self.store));
         let stored = self.store.snapshot();
         let is_urgent = StoredSchema::has_noted_unsettled(&**stored.schema(), began);

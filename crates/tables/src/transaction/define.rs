@@ -197,6 +197,7 @@ impl Transaction {
                 .any(|(_, it, cells)| *it == oid && cells.contains_key(&stored::ROUTINE))
         };
         if !is_temporary(oid) && (is_changed || !self.is_endorsed(oid, digest)?) {
+            self.require_schema_right()?;
             self.stage(oid, Cells::from([(stored::ENDORSEMENT, digest.to_vec())]));
         }
         Ok(())
@@ -276,7 +277,7 @@ impl Transaction {
     fn lock_definition(&self, definition: &Definition, old: Option<&Definition>) -> Result<()> {
         let (heading, is_new) = (definition.heading(), old.is_none());
         if !is_temporary(heading.oid) {
-            self.database().require_schema_rights()?;
+            self.require_schema_right()?;
             self.require_newest_schema()?;
         }
         let lock = |oid, mode| self.lock_table(oid, mode, Wait::Block);
