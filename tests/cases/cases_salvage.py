@@ -3,9 +3,9 @@ import os
 import shutil
 import time
 
-from cases_store import (READINGS, comes_back, flip, folder_mb, insert, limping_tablet, log, manifest, preloaded, records, salvage,
+from steps_store import (READINGS, comes_back, flip, folder_mb, insert, limping_tablet, log, manifest, preloaded, records, salvage,
                          small_disk, tables)
-from cases_sync import CONTROL, back_up, comes_to, listening, restore
+from steps_sync import CONTROL, back_up, comes_to, listening, restore
 from rig import LAN, Profile, Skip, answer, by_hand, case, connect, expected_failure, listed, until
 
 

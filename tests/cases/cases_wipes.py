@@ -17,7 +17,7 @@ from contextlib import contextmanager
 import psycopg
 
 from cases_delivery import SCHEMA, add_hub, back_up, restore
-from cases_photos import delivered, digest, jpeg, read
+from steps_photos import delivered, digest, jpeg, read
 from rig import LAN, Profile, by_hand, case, connect, errors, until
 
 FATES = ["unharmed", "restored", "lost", "revoked"]

@@ -16,7 +16,7 @@ Tablets change depots, the depots migrate one table in turn while every node kee
 A seed fixes the choices and the style of a run, and not how the processes interleave. Full disks need the right to mount a tmpfs.
 Give a run two cores: the checks of time allow 5.5 s for a strict commit, 3 s for a small one, and 62 s to agree.
 
-To step round the bugs of cases_promises.py: --without lost_deletes,forwarded_halves,new_scopes,photos
+To step round the bugs of cases_promises_*.py: --without lost_deletes,forwarded_halves,new_scopes,photos
 """
 import argparse
 import hashlib

@@ -23,7 +23,8 @@ SECONDS_MAX = 3600
 def labels_of(name):
     """All that --case may say to choose this case."""
     kind, function = rig.CASES[name]
-    labels = {name, kind, function.__module__.removeprefix("cases_"), function.bug}
+    module = function.__module__.removeprefix("cases_")
+    labels = {name, kind, module, module.partition("_")[0], function.bug}
     return (labels | {"open"} if function.is_expected_to_fail else labels) - {None}
 
 
@@ -68,7 +69,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--bin", default="target/release/siding")
     parser.add_argument("--case", action="append", metavar="NAME",
-                        help="a case, a bug (SYNC-1), an area (sync), a kind (loss) or `open`; may be repeated. Default: all")
+                        help="a case, a bug (SYNC-1), an area (sync), a file (sync_moves), a kind (loss) or `open`; may be repeated. Default: all")
     parser.add_argument("--quick", action="store_true", help="leave out the cases that are run by hand, as scripts/test does")
     parser.add_argument("--list", action="store_true")
     parser.add_argument("--jobs", type=int, default=4, help="cases at once")

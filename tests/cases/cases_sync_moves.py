@@ -1,0 +1,121 @@
+"""Rows that move between scopes."""
+
+from rig import answer, case, expected_failure, until
+from steps_sync import CONTROL, DEFECTS, TWO_DEFECTS, back_up, comes_to, founder, leave, listening, restore
+
+
+@case("wrong", "SYNC-17")
+def two_moved_rows_bring_half_a_transaction(f):
+    """One offline UPDATE closes two defects that have been handed to regions 3 and 4. A tablet of both hears from a mate of region 3, and shows one closed."""
+    depot = founder(f, *DEFECTS, TWO_DEFECTS)
+    writer, mate = f.add("writer", [depot], (1, 2)), listening(f, "mate", [depot], (3,))
+    reader = f.add("reader", [depot, mate], (3, 4))
+    f.settle()
+    leave(writer, depot)
+    depot.rows("UPDATE defects SET region = region + 2")
+    f.sync(mate, reader)
+    leave(reader, mate if CONTROL else depot)
+    writer.rows("UPDATE defects SET note = 'closed'")
+    writer.heal()
+    f.sync(writer, mate)
+    query = "SELECT id, note FROM defects ORDER BY id"
+    f.expect(not until(lambda: len({note for _, note in reader.rows(query)}) > 1, 10), f"whole: the reader shows {reader.rows(query)}")
+    reader.heal()
+    comes_to(f, "converges", reader, query, [("1", "closed"), ("2", "closed")])
+
+
+@case("stuck", "SYNC-18")
+def lost_old_half_of_a_move_holds_tablet(f):
+    """A depot hands a defect from region 2 to region 1, and is restored before a node of region 2 has heard. The tablet has all that the client wrote."""
+    depot, tablet = f.pair(*DEFECTS, TWO_DEFECTS)
+    steps = [lambda: back_up(f, depot), lambda: depot.rows("UPDATE defects SET region = 1 WHERE id = 2")]
+    for step in steps[::-1] if CONTROL else steps:
+        step()
+    f.settle()
+    restore(f, depot)
+    tablet.rows("UPDATE defects SET note = 'mended' WHERE id = 2")
+    comes_to(f, "converges", depot, "SELECT region, note FROM defects WHERE id = 2", [("1", "mended")], 30)
+
+
+@expected_failure
+@case("wrong", "SYNC-19")
+def writer_that_knows_of_no_move_brings_half_a_transaction(f):
+    """One offline UPDATE closes two defects, one of which has been handed to region 3. A tablet that has both hears from the writer itself, and shows one closed."""
+    depot = founder(f, *DEFECTS, TWO_DEFECTS)
+    writer = listening(f, "writer", [depot], (1, 2))
+    reader = f.add("reader", [depot, writer], (2, 3))
+    f.settle()
+    leave(writer, depot)
+    depot.rows("UPDATE defects SET region = 3 WHERE id = 1")
+    f.require(until(lambda: len(answer(reader, "SELECT id FROM defects")) == 2, 30), "set-up: the reader did not get the moved row")
+    leave(reader, writer if CONTROL else depot)
+    writer.rows("UPDATE defects SET note = 'closed'")
+    query = "SELECT id, note FROM defects ORDER BY id"
+    f.expect(not until(lambda: len({note for _, note in reader.rows(query)}) > 1, 20), f"whole: the reader shows {reader.rows(query)}")
+
+
+@case("wrong", "SYNC-17")
+def rows_moved_to_many_regions_bring_half_a_transaction(f):
+    """One offline UPDATE closes 140 defects that have each been handed to another region. A tablet of two of those must show both closed, or neither."""
+    depot = founder(f, *DEFECTS, "INSERT INTO defects SELECT i, 1, 'a' FROM generate_series(1, 140) i")
+    writer, mate = f.add("writer", [depot], (1,)), listening(f, "mate", [depot], (3,))
+    reader = f.add("reader", [depot, mate], (3, 4))
+    f.settle()
+    leave(writer, depot)
+    depot.rows(f"UPDATE defects SET region = id + 2 WHERE id <= {2 if CONTROL else 140}")
+    f.sync(mate, reader)
+    leave(reader, depot)
+    writer.rows("UPDATE defects SET note = 'closed'")
+    writer.heal()
+    f.sync(writer, mate)
+    query = "SELECT id, note FROM defects ORDER BY id"
+    f.expect(not until(lambda: len({note for _, note in reader.rows(query)}) > 1, 60), f"whole: the reader shows {reader.rows(query)}")
+    reader.heal()
+    comes_to(f, "converges", reader, query, [("1", "closed"), ("2", "closed")])
+
+
+@case("wrong", "SYNC-17")
+def gained_region_brings_half_a_transaction_of_moved_rows(f):
+    """One offline UPDATE closes two defects that have been handed to regions 3 and 4. A tablet of 3 that gains 4 from a stale mate must not show just one closed."""
+    depot = founder(f, *DEFECTS, TWO_DEFECTS)
+    writer, mate = f.add("writer", [depot], (1, 2)), listening(f, "mate", [depot], (4,))
+    reader = f.add("reader", [depot, mate], (3,))
+    courier = f.add("courier", [depot, mate], (5,))
+    f.settle()
+    leave(writer, depot)
+    depot.rows("UPDATE defects SET region = region + 2")
+    f.sync(mate, reader)
+    leave(mate, depot)
+    writer.rows("UPDATE defects SET note = 'closed'")
+    writer.heal()
+    query = "SELECT id, note FROM defects ORDER BY id"
+    f.require(until(lambda: reader.rows(query) == [(1, "closed")], 60), "set-up: the reader did not get its half")
+    leave(reader, depot)
+    depot.rows("SELECT siding.set_scopes('reader', ARRAY['3', '4'])")
+    f.sync(courier)
+    f.expect(not until(lambda: len({note for _, note in reader.rows(query)}) > 1, 60), f"whole: the reader shows {reader.rows(query)}")
+    reader.heal()
+    comes_to(f, "converges", reader, query, [("1", "closed"), ("2", "closed")])
+
+
+@expected_failure
+@case("wrong", "SYNC-60")
+def tablet_that_changes_region_loses_sight_of_its_own_update(f):
+    """A tablet delivers an update in region 1, and is given region 2 instead. A depot that lacks the update has moved the row there."""
+    depot = f.add("depot")
+    depot.run(["CREATE TABLE defects (id int PRIMARY KEY, region int NOT NULL, visits int)", "SELECT siding.set_scope_column('defects', 'region')",
+               "INSERT INTO defects VALUES (1, 1, 0)"])
+    other = f.add("other", [depot])
+    tablet = f.add("tablet", [depot, other], (1,))
+    f.settle()
+    other.cut(), tablet.links["other"].cut()
+    tablet.rows("UPDATE defects SET visits = visits + 1")
+    f.require(until(lambda: depot.one("SELECT visits FROM defects"), 60), "set-up: the update did not arrive")
+    depot.rows("SELECT siding.set_scopes('tablet', ARRAY['2'])")
+    f.require(until(lambda: not tablet.rows("TABLE defects"), 60), "set-up: the tablet kept region 1")
+    tablet.cut()
+    other.rows("UPDATE defects SET region = 2")
+    other.rows("SELECT siding.set_scopes('tablet', ARRAY['2'])")
+    tablet.links["other"].heal()
+    is_stale = until(lambda: tablet.rows("SELECT 1 FROM defects WHERE visits = 0"), 60)
+    f.expect(not is_stale, "own: the tablet shows the row without its own update")

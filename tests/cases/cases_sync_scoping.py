@@ -1,0 +1,214 @@
+"""Tables that are given scopes when they have rows."""
+import os
+
+from rig import answer, case, errors, expected_failure, listed, until
+from steps_sync import DEFECTS, NOTES, TWO_DEFECTS, comes_to, founder, leave
+
+
+@case("loss", "SYNC-61")
+def release_of_a_lost_scoping_erases_other_regions(f):
+    """A depot gives a table its scopes and is lost, and only a tablet of region 1 has heard. The other depot has every row, and must keep them."""
+    depot = f.add("depot")
+    depot.run(["CREATE TABLE defects (id int PRIMARY KEY, region int NOT NULL, note text)",
+               "CREATE TABLE notes (id int PRIMARY KEY, defect int REFERENCES defects, scan bytea, jpeg bytea)", "SELECT siding.set_attachment('notes', 'jpeg')",
+               "INSERT INTO defects VALUES (1, 1, 'open'), (2, 2, 'open'), (3, 2, 'open'), (4, 3, 'open')"])
+    depot.rows("INSERT INTO notes VALUES (1, 3, %s, %s)", [os.urandom(200_000), os.urandom(200_000)])
+    lost = f.add("lost", [depot])
+    first = f.add("first", [lost, depot], (1,))
+    second = f.add("second", [depot], (2,))
+    f.settle()
+    lost.cut(), first.links["depot"].cut()
+    lost.rows("SELECT siding.set_scope_column('defects', 'region'), siding.set_scope_parent('notes', 'defect')")
+    f.require(until(lambda: first.rows("TABLE siding.scope_rules"), 60), "set-up: the rule did not arrive")
+    lost.kill(), first.links["lost"].cut()
+    second.rows("UPDATE defects SET note = 'mended' WHERE id = 2")
+    f.sync(second)
+    queries = ["SELECT * FROM defects ORDER BY id", "SELECT id, defect, md5(scan), md5(jpeg) FROM notes"]
+    before = [answer(depot, query) for query in queries]
+    first.links["depot"].heal()
+    f.require(until(lambda: "siding.release" in str(errors(depot)), 90), "set-up: nothing is held back")
+    depot.rows("SELECT siding.release('first')")
+    f.require(until(lambda: depot.rows("TABLE siding.scope_rules") and second.rows("TABLE siding.scope_rules"), 60), "sync: the release did nothing")
+    until(lambda: [answer(depot, query) for query in queries] == before, 30)
+    after = [answer(depot, query) for query in queries]
+    f.expect(after == before, f"kept: the depot had {before}, and now has {after}")
+    f.agree([depot, second], ["SELECT * FROM defects WHERE region = 2 ORDER BY id", queries[1]])
+    # The depot was not lost after all.
+    second.rows("UPDATE defects SET note = 'closed' WHERE id = 3")
+    lost.start().heal()
+    f.agree([depot, lost], [*queries, "SELECT siding.fingerprint()"])
+    f.agree([lost, second], ["SELECT * FROM defects WHERE region = 2 ORDER BY id", queries[1]])
+    notes = lost.rows("SELECT note FROM defects ORDER BY id")
+    f.expect(notes == [("open",), ("mended",), ("closed",), ("open",)], f"kept: the notes are {notes}")
+
+
+@case("loss", "SYNC-62")
+def release_of_a_lost_move_out_of_the_global_scope_hides_the_row(f):
+    """A depot gives a region to a row that had none, and is lost when only a tablet of another region has heard. The other depot must keep the row."""
+    depot = founder(f, "CREATE TABLE defects (id int PRIMARY KEY, region int, note text)")
+    lost = f.add("lost", [depot])
+    first = f.add("first", [lost, depot], (1,))
+    second = f.add("second", [depot], (2,))
+    f.settle()
+    leave(second, depot)
+    second.rows("INSERT INTO defects VALUES (1, NULL, 'open')")
+    depot.run(["ALTER TABLE defects ALTER region SET NOT NULL", DEFECTS[1]])
+    second.heal()
+    f.settle()
+    lost.cut(), first.links["depot"].cut()
+    lost.rows("UPDATE defects SET region = 2")
+    f.require(until(lambda: not first.rows("TABLE defects"), 60), "set-up: the move did not arrive")
+    lost.kill(), first.links["lost"].cut()
+    first.links["depot"].heal()
+    f.require(until(lambda: "siding.release" in str(errors(depot)), 90), "set-up: nothing is held back")
+    depot.rows("SELECT siding.release('first')")
+    first.rows("INSERT INTO defects VALUES (2, 1, 'later')")
+    f.require(until(lambda: not errors(depot) or "siding.release" not in str(errors(depot)), 60), "sync: the release did nothing")
+    comes_to(f, "kept", depot, "SELECT id, note FROM defects ORDER BY id", [("1", "open"), ("2", "later")], 30)
+    depot.rows("UPDATE defects SET region = 2 WHERE id = 1")
+    comes_to(f, "kept", second, "TABLE defects", [("1", "2", "open")])
+
+
+@case("held", "SYNC-61")
+def released_half_of_a_scoping_turns_up_after_all(f):
+    """The tablet of region 2 had the other half, and has worked on those rows. The depot has parked them meanwhile, and must take that work."""
+    depot = founder(f, DEFECTS[0], "INSERT INTO defects SELECT id, 2, 'open' FROM generate_series(1, 4) id", "INSERT INTO defects VALUES (5, 1, 'open')")
+    lost = f.add("lost", [depot])
+    first, second = f.add("first", [lost, depot], (1,)), f.add("second", [lost, depot], (2,))
+    f.settle()
+    lost.cut(), first.links["depot"].cut(), second.links["depot"].cut()
+    lost.rows(DEFECTS[1])
+    for tablet, count in ((first, 1), (second, 4)):
+        f.require(until(lambda: len(tablet.rows("TABLE defects")) == count, 60), "set-up: the rule did not arrive")
+    lost.kill(), first.links["lost"].cut(), second.links["lost"].cut()
+    second.run(["DELETE FROM defects WHERE id = 1", "UPDATE defects SET note = 'done' WHERE id = 2", "UPDATE defects SET note = NULL WHERE id = 3"])
+    first.links["depot"].heal()
+    f.require(until(lambda: "siding.release" in str(errors(depot)), 90), "set-up: nothing is held back")
+    depot.rows("SELECT siding.release('first')")
+    first.rows("INSERT INTO defects VALUES (6, 1, 'later')")
+    comes_to(f, "kept", depot, "SELECT count(*) FROM defects", [("6",)], 60)
+    second.links["depot"].heal()
+    rows = [("2", "2", "done"), ("3", "2", None), ("4", "2", "open")]
+    comes_to(f, "merged", depot, "SELECT * FROM defects WHERE region = 2 ORDER BY id", rows, 60)
+    depot.rows("UPDATE defects SET note = 'seen' WHERE id = 4")
+    comes_to(f, "merged", second, "SELECT * FROM defects ORDER BY id", [*rows[:2], ("4", "2", "seen")], 60)
+
+
+@case("held", "SYNC-62")
+def released_half_of_a_move_out_of_the_global_scope_turns_up_after_all(f):
+    """The same for rows that had no region, which stay parked until the other half brings one."""
+    depot = founder(f, "CREATE TABLE defects (id int PRIMARY KEY, region int, note text)")
+    lost = f.add("lost", [depot])
+    first, second = f.add("first", [lost, depot], (1,)), f.add("second", [lost, depot], (2,))
+    f.settle()
+    second.cut()
+    second.rows("INSERT INTO defects SELECT id, NULL, 'open' FROM generate_series(1, 3) id")
+    depot.run(["ALTER TABLE defects ALTER region SET NOT NULL", DEFECTS[1]])
+    second.heal()
+    f.settle()
+    lost.cut(), first.links["depot"].cut(), second.links["depot"].cut()
+    lost.rows("UPDATE defects SET region = 2")
+    f.require(until(lambda: not first.rows("TABLE defects") and second.rows("SELECT FROM defects WHERE region = 2"), 60), "set-up: the move did not arrive")
+    lost.kill(), first.links["lost"].cut(), second.links["lost"].cut()
+    second.run(["DELETE FROM defects WHERE id = 1", "UPDATE defects SET note = 'done' WHERE id = 2"])
+    first.links["depot"].heal()
+    f.require(until(lambda: "siding.release" in str(errors(depot)), 90), "set-up: nothing is held back")
+    depot.rows("SELECT siding.release('first')")
+    first.rows("INSERT INTO defects VALUES (6, 1, 'later')")
+    comes_to(f, "kept", depot, "SELECT count(*) FROM defects", [("4",)], 60)
+    second.links["depot"].heal()
+    comes_to(f, "merged", depot, "SELECT * FROM defects WHERE id < 6 ORDER BY id", [("2", "2", "done"), ("3", "2", "open")], 60)
+    depot.rows("UPDATE defects SET note = 'seen' WHERE id = 3")
+    comes_to(f, "merged", second, "SELECT * FROM defects ORDER BY id", [("2", "2", "done"), ("3", "2", "seen")], 60)
+
+
+@case("wrong", "SYNC-63")
+def child_that_changed_parent_before_the_rule_stays_with_the_old_one(f):
+    """An offline tablet gives a note to another defect, while the depot gives both tables their scopes. The note must go where its defect is."""
+    change_parent_before_the_rule(f, "ON DELETE CASCADE", "UPDATE notes SET defect = 1", "1")
+
+
+@case("wrong", "SYNC-63")
+def child_that_was_given_a_late_parent_before_the_rule_stays_with_the_old_one(f):
+    """The same for a foreign key with no action, and a defect that the tablet inserts too."""
+    change_parent_before_the_rule(f, "", "INSERT INTO defects VALUES (3, 1, 'open'); UPDATE notes SET defect = 3", "3")
+
+
+@expected_failure
+@case("wrong", "SYNC-63")
+def child_that_was_given_a_new_scoped_parent_before_the_rule_stays_with_the_old_one(f):
+    """The same where defects had their scopes already, and one statement of the tablet inserts the defect and gives it the note."""
+    depot, tablet = f.pair(*DEFECTS, TWO_DEFECTS, "CREATE TABLE notes (id int PRIMARY KEY, defect int REFERENCES defects)", "INSERT INTO notes VALUES (1, 2)")
+    leave(tablet, depot)
+    tablet.rows("WITH new AS (INSERT INTO defects VALUES (3, 1, 'open')) UPDATE notes SET defect = 3")
+    depot.rows("SELECT siding.set_scope_parent('notes', 'defect')")
+    tablet.heal()
+    f.sync()
+    comes_to(f, "follows", tablet, "TABLE notes", [("1", "3")], 20)
+    f.expect(not listed(depot), f"no-false-conflict: the depot lists {listed(depot)}")
+
+
+@expected_failure
+@case("wrong", "SYNC-63")
+def child_that_was_given_a_repeated_key_before_the_rule_stays_with_the_old_parent(f):
+    """The same where two defects of the tablet's region had the new key."""
+    depot, tablet = f.pair(*DEFECTS, TWO_DEFECTS, "CREATE TABLE notes (id int PRIMARY KEY, defect int REFERENCES defects)", "INSERT INTO notes VALUES (1, 2)")
+    leave(tablet, depot)
+    for node in (depot, tablet):
+        node.rows("INSERT INTO defects VALUES (3, 1, 'open')")
+    tablet.heal()
+    f.sync()
+    leave(tablet, depot)
+    tablet.rows("UPDATE notes SET defect = 3")
+    depot.rows("SELECT siding.set_scope_parent('notes', 'defect')")
+    tablet.heal()
+    f.sync()
+    comes_to(f, "follows", tablet, "TABLE notes", [("1", "3")], 20)
+
+
+@case("held")
+def control_child_of_a_late_key_does_not_follow_an_impostor(f):
+    """SYNC-63: the defect that the tablet meant has been deleted, and a tablet of region 3 has given its key to another."""
+    depot, tablet = f.pair(DEFECTS[0], TWO_DEFECTS, "CREATE TABLE notes (id int PRIMARY KEY, defect int REFERENCES defects)", "INSERT INTO notes VALUES (1, 2)")
+    leave(tablet, depot)
+    tablet.rows("UPDATE notes SET defect = 1")
+    depot.run([DEFECTS[1], "SELECT siding.set_scope_parent('notes', 'defect')", "DELETE FROM defects WHERE id = 1"])
+    thief = f.add("thief", [depot], (3,))
+    f.require(until(lambda: answer(thief, "TABLE notes") == [], 60), "set-up: the thief has no schema")
+    thief.rows("INSERT INTO defects VALUES (1, 3, 'mine')")
+    f.require(until(lambda: depot.rows("SELECT 1 FROM defects WHERE region = 3"), 60), "set-up: the impostor did not arrive")
+    tablet.heal()
+    f.sync()
+    f.expect(until(lambda: "foreign_key" in str(listed(depot)), 60), f"listed: the depot lists {listed(depot)}")
+    f.expect(not until(lambda: thief.rows("TABLE notes"), 3), "kept: the thief has the note")
+
+
+def change_parent_before_the_rule(f, action, statement, defect):
+    depot, tablet = f.pair(DEFECTS[0], TWO_DEFECTS, f"CREATE TABLE notes (id int PRIMARY KEY, defect int REFERENCES defects {action})", "INSERT INTO notes VALUES (1, 2)")
+    leave(tablet, depot)
+    tablet.rows(statement)
+    depot.run([DEFECTS[1], "SELECT siding.set_scope_parent('notes', 'defect')"])
+    tablet.heal()
+    f.sync()
+    comes_to(f, "follows", tablet, "TABLE notes", [("1", defect)], 20)
+    f.expect(not listed(depot), f"no-false-conflict: the depot lists {listed(depot)}")
+
+
+@case("wrong", "SYNC-114")
+def late_row_without_a_scope_is_not_listed(f):
+    """A table is given a scope column while a tablet is away. The tablet's new row has NULL there, and so goes to every tablet."""
+    depot, tablet = f.pair(NOTES)
+    other = f.add("other", [depot], (2,))
+    leave(tablet, depot)
+    tablet.rows("INSERT INTO notes VALUES (1, 'late')")
+    depot.run(["ALTER TABLE notes ADD region int", "SELECT siding.set_scope_column('notes', 'region')"])
+    tablet.heal()
+    f.sync()
+    for node in (depot, tablet):
+        comes_to(f, "listed", node, "SELECT kind, constraint_name FROM siding.conflicts", [("not_null", "notes_region_not_null")], 15)
+    f.expect((state := tablet.state("UPDATE notes SET note = 'edited'")) is None, f"no-worse: {state}")
+    f.sync()
+    depot.rows("UPDATE notes SET region = 1")
+    f.sync()
+    f.expect((got := [answer(node, "TABLE notes") for node in (tablet, other)]) == [[("1", "edited", "1")], []], f"scopes: {got}")
+    f.expect(not listed(depot), f"listed: {listed(depot)}")

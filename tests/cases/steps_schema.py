@@ -1,0 +1,170 @@
+"""Steps that the cases of the schema share."""
+import threading
+import time
+
+import psycopg
+from rig import answer, connect, listed, until
+
+EPOCH_TO_TIME = "ALTER TABLE visits ALTER seen TYPE timestamptz USING to_timestamp(seen)"
+VISITS = ["CREATE TABLE visits (id int PRIMARY KEY, seen int)", "CREATE TABLE notes (body text)"]
+
+
+def ask(conn, sql):
+    """Rows as text, the command tag, or 'ERROR' and the SQLSTATE."""
+    try:
+        cursor = conn.execute(sql)
+    except psycopg.Error as e:
+        return f"ERROR {e.sqlstate}"
+    if not cursor.description:
+        return cursor.statusmessage
+    return [tuple(None if value is None else str(value) for value in row) for row in cursor.fetchall()]
+
+
+def in_background(conn, sql):
+    """Starts a statement that is expected to wait. Gives a function that waits for its answer."""
+    outcome = []
+    thread = threading.Thread(target=lambda: outcome.append(ask(conn, sql)), daemon=True)
+    thread.start()
+    thread.join(1)
+
+    def finish():
+        thread.join(30)
+        return outcome[0] if outcome else "no answer"
+    return finish
+
+
+def two_depots(f, *schema):
+    north = f.add("north")
+    north.run(schema)
+    south = f.add("south", [north])
+    f.settle()
+    return north, south
+
+
+def apart(f, schema, on_north, on_south):
+    """Two depots each run their statements while the link is cut, the southern one later. Then they meet."""
+    north, south = two_depots(f, *schema)
+    south.cut()
+    north.run(on_north)
+    time.sleep(0.1)
+    south.run(on_south)
+    south.heal()
+    return north, south
+
+
+def migrated_while_offline(f, schema, on_tablet, on_depot):
+    depot, tablet = f.pair(*schema)
+    tablet.cut()
+    tablet.run(on_tablet)
+    depot.run(on_depot)
+    tablet.heal()
+    f.sync()
+    return depot
+
+
+def arrives(f, node, sql, wanted, seconds=40):
+    until(lambda: answer(node, sql) == wanted, seconds, 0.5)
+    return f.expect((got := answer(node, sql)) == wanted, f"syncs: after {seconds} s, {sql} on {node.name} gives {got}, not {wanted}")
+
+
+def lets_merge(node):
+    """Gives a peer's change time to arrive. A node may rightly hold it back while a transaction is open."""
+    node.sync(5)
+
+
+# A merge between the steps of a migration
+
+def merged_during(f, before, after, trigger):
+    """A depot runs one transaction. Between its two halves a connected tablet's insert and update arrive; without `trigger`, after its commit."""
+    depot, tablet = f.pair("CREATE TABLE readings (id int PRIMARY KEY, mm int)", "INSERT INTO readings VALUES (1, 10)")
+    with connect(depot.port) as admin:
+        for sql in before:
+            admin.execute(sql)
+        trigger or tablet.cut()
+        tablet.run(["INSERT INTO readings VALUES (2, 7001)", "UPDATE readings SET mm = 7002 WHERE id = 1"])
+        trigger and lets_merge(tablet)
+        for sql in [*after, "COMMIT"]:
+            ask(admin, sql)
+    tablet.heal()
+    f.sync()
+    return depot
+
+
+def expect_kept(f, depot, values, *tables):
+    seen = [answer(depot, f"SELECT * FROM {table}") for table in tables], listed(depot)
+    lost = [value for value in values if value not in str(seen)]
+    f.expect(not lost, f"kept-or-listed: the tablet's {lost} are gone; the tables and siding.conflicts have {seen}")
+
+
+# Offline writes that a migration swallows
+
+LIMITS = ["CREATE TABLE limits (id int PRIMARY KEY, mph int)", "INSERT INTO limits VALUES (1, 20), (2, 40)"]
+
+
+def merged_past_the_lock(f, before, after):
+    """As `merged_during`, on a depot where another session commits too, so that the transaction sees the tablet's writes."""
+    depot, tablet = f.pair("CREATE TABLE readings (id int PRIMARY KEY, mm int)", "INSERT INTO readings VALUES (1, 10), (3, 30)", "CREATE TABLE log (n int)")
+    with connect(depot.port) as admin:
+        for sql in ["BEGIN", *before]:
+            admin.execute(sql)
+        tablet.run(["INSERT INTO readings VALUES (2, 7001)", "UPDATE readings SET mm = 7002 WHERE id = 1", "DELETE FROM readings WHERE id = 3"])
+        f.sync()
+        depot.rows("INSERT INTO log VALUES (1)")
+        for sql in [*after, "COMMIT"]:
+            admin.execute(sql)
+    f.sync()
+    return depot
+
+
+def differs_from_postgresql(f, setup, query, wanted):
+    node = f.add("alone")
+    node.run(setup)
+    f.expect((got := answer(node, query)) == wanted, f"as-postgresql: {query} gives {got}, not {wanted}")
+
+
+SPARES = ["CREATE TYPE sev AS ENUM ('low', 'high')", "CREATE SEQUENCE numbers", "CREATE FUNCTION three() RETURNS int LANGUAGE sql AS 'SELECT 3'"]
+
+
+def listed_after(f, steps):
+    """For each pair of statements, a session runs the first on a new table, a tablet's update arrives, and the session runs the second.
+    Gives the first statements of the pairs after which that update is listed."""
+    tables = [f"readings{n}" for n in range(len(steps))]
+    depot, tablet = f.pair("CREATE TABLE other AS SELECT i AS id, 0 AS n FROM generate_series(1, 200) i",
+                           *[f"CREATE TABLE {table} (id int PRIMARY KEY, day int, mm int);"
+                             f"INSERT INTO {table} SELECT i, i, 10 FROM generate_series(1, 200) i" for table in tables])
+    for table, (before, after) in zip(tables, steps):
+        with connect(depot.port) as conn:
+            conn.execute(before.format(table))
+            # An update that is under way when a change of type arrives gets 40001.
+            f.sync()
+            tablet.rows(f"UPDATE {table} SET mm = 7002 WHERE id = 1")
+            f.sync()
+            conn.execute(after.format(table))
+    named = {name for name, in depot.rows("SELECT table_name::text FROM siding.conflicts WHERE row_data->>'mm' = '7002'")}
+    return [before for table, (before, _) in zip(tables, steps) if table in named]
+
+
+def expect_all_listed(f, steps):
+    steps = [(f"{before} -- {n}", after) for n, (before, after) in enumerate(steps)]
+    named = listed_after(f, steps)
+    f.expect(len(named) == len(steps), f"kept-or-listed: nothing is listed after {[before for before, _ in steps if before not in named]}")
+
+
+def expect_listed_unless_copied(f, missed, copied):
+    """Each migration has a first copy, after which a tablet's update arrives, and later steps that end in a DROP."""
+    migrations = {f"readings{n}": it for n, it in enumerate(missed + copied)}
+    depot, tablet = f.pair(*[f"CREATE TABLE {table} (id int PRIMARY KEY, mm int, note text); INSERT INTO {table} SELECT generate_series(1, 9), 10" for table in migrations])
+    for table, (first, *later) in migrations.items():
+        with connect(depot.port) as admin:
+            admin.execute(first.format(table))
+            f.sync()
+            tablet.rows(f"UPDATE {table} SET mm = 7002 WHERE id = 1")
+            f.sync()
+            for sql in later:
+                admin.execute(sql.format(table))
+    got = answer(depot, "SELECT table_name, row_data->>'mm' FROM siding.conflicts ORDER BY 1")
+    f.expect(got == [(table, "7002") for table in [*migrations][:len(missed)]], f"listed-unless-copied: {got}")
+
+
+def constant_function(name, parameters, value):
+    return f"CREATE FUNCTION {name}({parameters}) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT {value}'"
