@@ -4,6 +4,7 @@ import shutil
 import time
 
 from rig import LAN, Profile, answer, by_hand, case, errors, expected_failure, fleet, listed, until
+from steps_schema import take_schema
 from steps_promises import DEFECTS, scope_taken_while_away, siding
 
 
@@ -439,9 +440,11 @@ def regions_shown_after_two_scopings(f, table, depot, other, mate, tablet):
     other.links["depot"].cut(), tablet.links["mate"].cut()
     other.rows(f"WITH receipt AS ({receipt('update')}) UPDATE {table} SET region = 3")
     hears(tablet, "update")
+    take_schema(other)
     other.run([rule, receipt("rule")])
     hears(tablet, "rule")
     tablet.cut()
+    take_schema(depot)
     depot.run([rule, f"UPDATE {table} SET note = 'seen'", receipt("later rule")])
     hears(mate, "later rule")
     mate.cut(), tablet.links["mate"].heal()

@@ -462,6 +462,8 @@ def schema(t):
     """depot2 changes indexes and constraints. The other depots change types and columns, and may contradict each other."""
     choice, rng = t.rng.randrange(5), t.rng
     t.scopes.add(GLOBAL)
+    if t.id % 2:  # The others borrow the right. These fork the schema whenever its owner is out of reach.
+        t.sql("SELECT siding.take_schema()")
     if rng.random() < 0.08:
         sql = rng.choice(["SELECT siding.set_scope_column('later', 'region')"] * 3 + ["SELECT siding.set_attachment('photos', 'body')"])
         t.scopes |= set(REGIONS)
@@ -1319,6 +1321,7 @@ class Checker:
             node, kind = self.nodes[e["node"]], e.get("kind") or e.get("in") or e["field"]
             allowed = ordinary | expected.get(kind, set()) | ({"58000", "08007"} if node["quorum"] else set()) | ({"53100", "58030"} if node["on_tmpfs"] else set())
             allowed |= {"42501", "23503", "58P01"} if e["node"] == "roamer" else set()
+            allowed |= {"55P03"} if kind in ("schema", "migrate") and "the right to change the schema" in e.get("error", "") else set()
             self.figures[f"state {e.get('state')}"] += "state" in e
             if e.get("state") not in allowed:
                 self.broke("D41", f"{kind} #{e.get('id')} on {e['node']} got {e['state']}: {e['error']}")

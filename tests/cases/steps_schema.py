@@ -1,6 +1,5 @@
 """Steps that the cases of the schema share."""
 import threading
-import time
 
 import psycopg
 from rig import answer, connect, listed, until
@@ -41,12 +40,17 @@ def two_depots(f, *schema):
     return north, south
 
 
+def take_schema(node):
+    """Makes a depot the schema's owner, by force if it is cut off."""
+    node.run(["SET lock_timeout = 200", "SELECT siding.take_schema()"])
+
+
 def apart(f, schema, on_north, on_south):
-    """Two depots each run their statements while the link is cut, the southern one later. Then they meet."""
+    """Two depots each run their statements while the link is cut, the southern one later and by force. Then they meet."""
     north, south = two_depots(f, *schema)
     south.cut()
     north.run(on_north)
-    time.sleep(0.1)
+    take_schema(south)
     south.run(on_south)
     south.heal()
     return north, south

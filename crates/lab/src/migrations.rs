@@ -375,6 +375,11 @@ impl Run {
             .expect("there are some")
             .to_vec();
         let may_write = runners.len() == 1 && runners[0] != "regional";
+        for runner in &runners {
+            // The links are cut, so there is nothing to wait for.
+            let taking = "SET lock_timeout = 1; SELECT siding.take_schema()";
+            self.nodes.rows(runner, taking)?;
+        }
         for _ in 0..self.random.random_range(2..8) {
             let step = self.schema.step(may_write, &mut self.random);
             let settings = kinds::settings(&mut self.random);

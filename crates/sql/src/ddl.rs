@@ -17,13 +17,13 @@ mod literals;
 mod materialized;
 mod naming;
 mod object;
+mod recheck;
 mod rename;
 mod routine;
 mod sequence;
 mod storage;
 mod successors;
 mod table;
-mod text_casts;
 mod types;
 mod view;
 

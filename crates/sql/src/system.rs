@@ -18,6 +18,7 @@ mod pg_types;
 mod pg_views;
 mod relations;
 mod routines;
+mod statements;
 mod views;
 
 use std::collections::BTreeMap;
@@ -32,6 +33,7 @@ use crate::runner::Runner;
 use declaration::Rows;
 pub(crate) use functions::functions;
 pub(crate) use naming::{object_name, object_oid};
+pub(crate) use statements::statements_for;
 pub(crate) use views::view_query;
 
 /// The first administrator, who owns everything.

@@ -169,7 +169,7 @@ impl Interpreter for Unattended {
 
     fn check_schema(&self) -> Result<()> {
         let runner = Runner::begin(&self.session(false, Settings::default())?, timestamp_now());
-        runner.transaction.hold_schema_to_check()?;
+        runner.recheck_schema()?;
         runner.commit()
     }
 

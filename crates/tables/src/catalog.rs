@@ -7,6 +7,7 @@
 mod addition;
 mod advice;
 mod definition;
+mod forks;
 pub(crate) mod identity;
 mod kept;
 mod objects;

@@ -31,6 +31,7 @@ use self::describe::Describer;
 use crate::catalog::Oid;
 use crate::errors::{from_members, from_store};
 use crate::keys::{self, FLAWS, Span};
+use crate::ownership::casualties;
 use crate::snapshot::Snapshot;
 
 /// The store's table of `incomplete` entries that were dismissed, by their row ids, or for lost values by the ids of
@@ -104,6 +105,7 @@ impl Snapshot {
 
         let mut conflicts = describer.conflicts;
         conflicts.extend(incomplete(&self.stored)?);
+        conflicts.extend(dropped_definitions(&self.stored)?);
         conflicts.retain(|it| {
             !matches!(it.kind, "update_delete" | "schema" | "incomplete")
                 || !self.dismissed.contains(&it.row_id)
@@ -192,6 +194,32 @@ pub(crate) fn incomplete(stored: &siding_store::Snapshot) -> Result<Vec<Conflict
             row_data: Json::object([("peer", Json::String(peer.as_str().into()))]).into(),
             written_by: Some(peer),
             written_at: Value::TimestampTz(timestamp(release.released_at)),
+        });
+    }
+    Ok(conflicts)
+}
+
+/// An entry for each definition that was dropped after a fork, and has not been dismissed.
+pub(crate) fn dropped_definitions(stored: &siding_store::Snapshot) -> Result<Vec<Conflict>> {
+    let (roster, mut conflicts) = (Roster::new(stored), Vec::new());
+    for (row_id, casualty, record) in casualties::read(stored)? {
+        let dismissal = stored.document(RowKey::new(DISMISSED_RELEASES, row_id));
+        if !dismissal.map_err(from_store)?.is_empty() {
+            continue;
+        }
+        let data = [("sql", casualty.sql), ("reason", casualty.reason)];
+        let checker = record.seal.as_ref().map(|seal| roster.name(seal.signer));
+        conflicts.push(Conflict {
+            kind: "schema",
+            table_name: casualty.relation,
+            constraint_name: casualty.name,
+            row_id,
+            row_data: Json::object(
+                data.map(|(key, text)| (key, Json::String(text.as_str().into()))),
+            )
+            .into(),
+            written_by: checker.transpose().map_err(from_members)?,
+            written_at: Value::TimestampTz(timestamp(record.version.time.micros)),
         });
     }
     Ok(conflicts)

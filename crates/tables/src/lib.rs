@@ -50,6 +50,7 @@ pub use interrupt::Interrupt;
 pub use keys::KeyRange;
 pub use large::{ATTACHMENT_BYTES, LARGE_VALUE_BYTES, is_stand_in};
 pub use locks::{AdvisoryKey, ListedLock, LockedThing, RowLock, TableLock, Wait};
+pub use ownership::casualties::Casualty;
 pub use sample::{ColumnSample, Sample};
 pub use scan::Scan;
 pub use scopes::deciding_columns;

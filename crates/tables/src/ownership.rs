@@ -18,6 +18,7 @@
 //!
 //! `chain.rs` has the records and `steward.rs` the decisions. This file gives them a store, a clock and a place to wait.
 
+pub(crate) mod casualties;
 mod chain;
 mod records;
 mod steward;
@@ -126,25 +127,25 @@ impl Ownership {
         self.pass_on(state);
     }
 
-    /// Makes this node the owner.
+    /// Makes this node the owner, and checks the schema.
     pub fn take(&self, interrupt: &Interrupt) -> Result<()> {
         let ticket = self.wait_to_enter(PATIENCE_BEFORE_FORCE, interrupt)?;
         if let Err(obstacle) = ticket {
-            let reason = self.explain(obstacle).message;
+            let reason = &self.explain(obstacle).message;
             tracing::info!(reason, "taking the schema by force");
         }
-        let outcome = self.write_taking(interrupt);
+        let outcome = self.write_taking(ticket.ok(), interrupt);
         if let Ok(ticket) = ticket {
             self.leave(ticket);
         }
         outcome.and_then(|()| self.tend())
     }
 
-    fn write_taking(&self, interrupt: &Interrupt) -> Result<()> {
+    fn write_taking(&self, ticket: Option<Ticket>, interrupt: &Interrupt) -> Result<()> {
         let lineage = Lineage::of(&self.store).map_err(from_members)?;
         let state = &mut self.between_commits(interrupt)?;
         let snapshot = self.store.snapshot();
-        let link = self.consult(state, &snapshot, Steward::take)?;
+        let link = self.consult(state, &snapshot, |steward, view| steward.take(view, ticket))?;
         let mut draft = self.draft(vec![link], &snapshot)?;
         draft.put_local(TAKEN_BY_COPY, &lineage.id.to_be_bytes());
         self.store.commit(draft).map(drop).map_err(from_store)
@@ -362,7 +363,7 @@ impl Ownership {
 }
 
 /// Whether a transaction that failed so may succeed if it is run again.
-pub fn is_passing(error: &Error) -> bool {
+fn is_passing(error: &Error) -> bool {
     [
         SqlState::LOCK_NOT_AVAILABLE,
         SqlState::DEADLOCK_DETECTED,

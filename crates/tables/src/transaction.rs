@@ -19,6 +19,7 @@ mod locking;
 mod merges;
 mod numbering;
 mod parents;
+mod recheck;
 mod renumber;
 mod repair;
 mod rescoping;

@@ -250,6 +250,7 @@ impl History<'_> {
             Some("58000" | "08007") => is_write && !self.members[node].guarantors.is_empty(),
             // A write may lose a race for a row, a code, a parent or the dropping of a column.
             Some("40001" | "40P01" | "23503") => is_write,
+            Some("55P03") => is_write && failure.message.contains("the right to change the schema"),
             Some("42501") => {
                 is_write
                     && self

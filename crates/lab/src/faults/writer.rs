@@ -358,6 +358,10 @@ impl Transaction<'_> {
     /// The schema is on every node, so this leaves its mark in every region.
     fn change_schema(&mut self) -> Outcome {
         self.write.marks.extend(0..REGIONS);
+        // The others borrow the right. These fork the schema whenever its owner is out of reach.
+        if self.write.id.is_multiple_of(2) {
+            self.send("SELECT 1 FROM siding.take_schema()".to_owned())?;
+        }
         let present = self.send(super::reader::ADDED_COLUMNS.to_owned())?;
         for row in present.iter().skip(ADDITIONS_MAX - 1) {
             let made = row[0] as Id;

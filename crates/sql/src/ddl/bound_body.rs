@@ -81,7 +81,7 @@ impl Runner {
         Ok(())
     }
 
-    fn dependencies_of(
+    pub(super) fn dependencies_of(
         &self,
         statements: &[DataStatement],
         parameters: &Parameters,

@@ -69,7 +69,7 @@ pub fn contains_type(ty: &Type, oid: Oid) -> bool {
             .is_some_and(|fields| fields.iter().any(|field| contains_type(&field.ty, oid)))
 }
 
-fn next_value_of(sequence: Oid) -> String {
+pub fn next_value_of(sequence: Oid) -> String {
     format!("nextval('{sequence}'::regclass)")
 }
 

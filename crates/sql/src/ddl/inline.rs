@@ -7,9 +7,7 @@ use siding_syntax::ast;
 use siding_syntax::visit::{Visitor, walk_expression};
 use siding_tables::Table;
 use siding_tables::catalog::{Expression, Function, KeySource, ParameterMode};
-use siding_values::{
-    Body, Error, Expr, ExprKind, Field, Result, Test, Type, Value, Volatility, oid,
-};
+use siding_values::{Body, Error, Expr, ExprKind, Field, Result, Test, Type, Volatility};
 
 use super::expression::fields;
 use crate::runner::Runner;
@@ -112,26 +110,8 @@ fn merged_expressions(table: &Table) -> impl Iterator<Item = &Expression> {
     )
 }
 
-/// Whether an expression is part of an index that enforces nothing, and of nothing else.
-fn is_only_for_look_ups(table: &Table, expression: &Expression) -> bool {
-    let is_same = |other: &Expression| other.sql == expression.sql;
-    let plain = table.indexes.iter().filter(|index| !index.unique);
-    let in_plain_indexes = plain
-        .flat_map(|it| it.expressions())
-        .filter(|it| is_same(it));
-    in_plain_indexes.count() == merged_expressions(table).filter(|it| is_same(it)).count()
-}
-
-/// Puts NULL in the place of a cast that has no immutable form, such as that of a date to text.
-///
-/// No query uses an index that has one, so this says what the index is worth, and a dump of it restores.
-fn blank_cast_by_settings(node: &mut Expr) {
-    if let ExprKind::Cast { operand, .. } = &node.kind
-        && operand.as_column().is_some()
-        && node.volatility() != Volatility::Immutable
-    {
-        *node = unless_null(operand, Expr::null(node.ty.clone()));
-    }
+fn is_users_call(part: &Expr) -> bool {
+    matches!(&part.kind, ExprKind::Call { function, .. } if matches!(function.body, Body::Host))
 }
 
 impl Runner {
@@ -224,50 +204,31 @@ impl Runner {
 
     /// The form of one of a table's expressions to show, and to find what it depends on in.
     pub fn as_declared(&self, table: &Table, expression: &Expression) -> Expr {
-        let is_users = |part: &Expr| matches!(&part.kind, ExprKind::Call { function, .. } if matches!(function.body, Body::Host));
-        let mut declared = self
-            .with_calls(table, expression)
-            .filter(|it| it.any(&mut |part| is_users(part)))
-            .unwrap_or_else(|| expression.bound.clone());
-        declared.walk_mut(&mut |node| {
-            if let Some(in_utc) = self.cast_in_utc(node) {
-                *node = in_utc;
-            }
-        });
-        if is_only_for_look_ups(table, expression) {
-            declared.walk_mut(&mut blank_cast_by_settings);
-        }
-        declared.walk_mut(&mut |node| {
-            if let Some(spelled) = self.spell_out_text_cast(node) {
-                *node = spelled;
-            }
-        });
-        declared
+        self.with_calls(table, expression)
+            .filter(|it| it.any(&mut is_users_call))
+            .unwrap_or_else(|| expression.bound.clone())
     }
 
-    /// An immutable form for a cast that depends on the time zone. An index or a generated column has such a
-    /// cast only where another node has changed a column's type meanwhile, and it is then made in UTC.
-    fn cast_in_utc(&self, node: &Expr) -> Option<Expr> {
-        let ExprKind::Cast { operand, .. } = &node.kind else {
-            return None;
+    /// Whether a function that is written out in one of a table's expressions has been replaced since, as only a fork can do.
+    pub(super) fn has_old_bodies(&self, table: &Table, expression: &Expression) -> bool {
+        let Some(mut now) = self.with_calls(table, expression) else {
+            return true;
         };
-        let cast = |operand: Expr, to: &Type| {
-            if operand.ty.is(to) {
-                return operand;
-            }
-            let (operand, explicit) = (Box::new(operand), true);
-            Expr::new(ExprKind::Cast { operand, explicit }, to.clone())
-        };
-        let time = match (operand.ty.base().oid(), node.ty.base().oid()) {
-            (oid::TIMESTAMPTZ, oid::TIMESTAMP | oid::DATE | oid::TIME) => Expr::clone(operand),
-            (oid::TIMESTAMP | oid::DATE, oid::TIMESTAMPTZ) => {
-                cast(Expr::clone(operand), &Type::TIMESTAMP)
-            }
-            _ => return None,
-        };
-        let utc = Expr::constant(Value::text("UTC"), Type::TEXT);
-        let in_utc = Expr::call("timezone", vec![utc, time], self).ok()?;
-        Some(cast(in_utc, &node.ty))
+        if !now.any(&mut is_users_call) {
+            return false;
+        }
+        self.inline(&mut now);
+        if !now.any(&mut is_users_call) {
+            return !expression.bound.any(&mut |part| *part == now);
+        }
+        // A body may name what only its author's `search_path` finds, so a call that stays proves nothing by itself.
+        let catalog = self.catalog();
+        now.any(&mut |part| match &part.kind {
+            ExprKind::Call { function, .. } => catalog
+                .function(function.oid)
+                .is_some_and(|it| only_expression(it).is_none()),
+            _ => false,
+        })
     }
 
     /// Makes a change to a function, unless an index or a generated column would go on using the old body.

@@ -1,21 +1,13 @@
-//! Keeping a new default, check or index from calling a function that has been dropped.
+//! Keeping a new default, check or index to the functions that a query would call.
 //!
-//! A dropped function stays while a peer's view or default uses it, and stored SQL can still call it. So if
-//! `speed_limit(int)` has made way for `speed_limit(bigint)`, a new `speed_limit(1)` is stored as `speed_limit(1::bigint)`.
-//!
-//! A default is also read under each session's `search_path`. So a call whose name is in several schemas is stored with its schema.
+//! A default is read under each session's `search_path`. So a call whose name is in several schemas is stored with its schema.
 
 use std::sync::Arc;
 
-use siding_query::{Calls, Parameters, Prepared};
-use siding_syntax::ast::{self, ParameterMode};
+use siding_syntax::ast;
 use siding_syntax::visit::{Visitor, walk_expression};
-use siding_tables::Oid;
-use siding_tables::catalog::{Catalog, Routine};
 use siding_values::{Context, Expr, ExprKind, Field, Function, Result, error};
 
-use super::expression::type_name;
-use crate::procedural::is_input;
 use crate::runner::Runner;
 
 /// Mistakes are reported by a later binding of the whole expression, which knows its place.
@@ -64,26 +56,13 @@ impl Redirect<'_> {
         if !has_dropped || self.reaches(call, &meant) {
             return Ok(());
         }
-        let mut with_defaults = call.clone();
-        cast_arguments(call, &meant);
-        if self.reaches(call, &meant) {
-            return Ok(());
-        }
-        if let Some(stored) = catalog.function(meant.oid) {
-            write_defaults_out(&mut with_defaults, &stored.routine);
-            cast_arguments(&mut with_defaults, &meant);
-            if self.reaches(&with_defaults, &meant) {
-                *call = with_defaults;
-                return Ok(());
-            }
-        }
-        // Nothing can choose a function that takes the same values as the dropped one, as any type or as a variadic list.
+        // A function that a fork has left both dropped and in use has been given a namesake since.
         let error = error!(
             AMBIGUOUS_FUNCTION,
             "function {} cannot be told from a dropped one of that name", call.name.name
         );
         Err(error.with_hint(
-            "The dropped function stays while another object uses it. Rename one of the two.",
+            "The dropped function stays while another object uses it. SELECT siding.take_schema() gives its calls to the other.",
         ))
     }
 }
@@ -99,34 +78,6 @@ impl Visitor for Redirect<'_> {
     }
 }
 
-/// Gives each call that could be taken for a dropped function's, or its successor's, exactly the arguments of its own.
-struct SpellOut<'a> {
-    catalog: &'a Catalog,
-    calls: &'a Calls,
-}
-
-impl Visitor for SpellOut<'_> {
-    fn expression(&mut self, expr: &mut ast::Expr) {
-        walk_expression(self, expr);
-        if let ast::Expr::Call(call) = expr
-            && let Some(meant) = call.name.position.0.and_then(|it| self.calls.get(&it))
-            && let Some(stored) = self.catalog.function(meant.oid)
-            && shares_name_with_dropped(self.catalog, meant.oid)
-        {
-            write_defaults_out(call, &stored.routine);
-            cast_arguments(call, meant);
-        }
-    }
-}
-
-/// Whether a user's function is one of several of its name, of which one has been dropped.
-fn shares_name_with_dropped(catalog: &Catalog, function: Oid) -> bool {
-    catalog.function(function).is_some_and(|own| {
-        let all = catalog.functions_named(own.schema, &own.name);
-        all.len() > 1 && all.iter().any(|it| catalog.is_dropped_function(it.oid))
-    })
-}
-
 fn function_of(bound: Expr) -> Option<Arc<Function>> {
     match bound.kind {
         ExprKind::Call { function, .. } => Some(function),
@@ -134,69 +85,7 @@ fn function_of(bound: Expr) -> Option<Arc<Function>> {
     }
 }
 
-/// Casts each argument to the type of its parameter, where that has a definite one.
-fn cast_arguments(call: &mut ast::Call, function: &Function) {
-    let is_spread = function.variadic && !call.variadic;
-    let cast = |argument: &mut ast::Expr, position: usize| {
-        let last = function.arguments.len() - 1;
-        let mut ty = function.arguments[position.min(last)].clone();
-        if is_spread
-            && position >= last
-            && let Some(element) = ty.element()
-        {
-            ty = element;
-        }
-        if !ty.is_polymorphic() {
-            *argument = argument.clone().cast(type_name(&ty));
-        }
-    };
-    for (position, argument) in call.arguments.iter_mut().enumerate() {
-        cast(argument, position);
-    }
-    for (name, argument) in &mut call.named_arguments {
-        if let Some(position) = function.argument_names.iter().position(|it| it == name) {
-            cast(argument, position);
-        }
-    }
-}
-
-/// Adds the arguments that a call has left to their defaults.
-fn write_defaults_out(call: &mut ast::Call, routine: &Routine) {
-    let inputs = routine.parameters.iter().filter(|it| is_input(it));
-    for input in inputs.skip(call.arguments.len()) {
-        let default = input.default.as_deref();
-        let Some(Ok(default)) = default.map(siding_syntax::parse_expression) else {
-            continue;
-        };
-        // The default of a variadic parameter is the whole list.
-        call.variadic |= input.mode == ParameterMode::Variadic;
-        if call.named_arguments.is_empty() {
-            call.arguments.push(default);
-        } else if let Some(name) = &input.name
-            && call.named_arguments.iter().all(|(given, _)| given != name)
-        {
-            call.named_arguments.push((name.clone(), default));
-        }
-    }
-}
-
 impl Runner {
-    /// For a dump, which has the dropped functions too: writes a stored statement so that it calls those that it has `used`.
-    pub(crate) fn spell_calls_out(&self, statement: &mut ast::DataStatement, used: &[Oid]) {
-        let catalog = &self.catalog();
-        if !used.iter().any(|it| shares_name_with_dropped(catalog, *it)) {
-            return;
-        }
-        let parameters = Parameters {
-            used: Some(used.to_vec()),
-            ..Parameters::default()
-        };
-        if let Ok(plan) = Prepared::new(self, statement, &parameters) {
-            let calls = plan.calls();
-            SpellOut { catalog, calls }.statement(statement);
-        }
-    }
-
     /// A new expression over a relation's columns, written so that it calls what a query would, each time that it is read.
     pub(super) fn past_dropped_functions(
         &self,

@@ -265,7 +265,14 @@ impl Runner {
         self.store(Definition::Domain(domain))
     }
 
-    fn domain_default(
+    pub(super) fn domain_condition(&self, expr: &ast::Expr, base: &Type) -> Result<Expression> {
+        let value = [Field::new("value", base.clone())];
+        self.stored_expression(expr, ("", &value), "check constraints", |bound| {
+            bound.require(&Type::BOOL, "CHECK", self)
+        })
+    }
+
+    pub(super) fn domain_default(
         &self,
         expr: Option<&ast::Expr>,
         name: &str,
@@ -299,11 +306,7 @@ impl Runner {
                 domain.name
             );
         }
-        let value = [Field::new("value", domain.base.clone())];
-        let condition =
-            self.stored_expression(expr, ("", &value), "check constraints", |bound| {
-                bound.require(&Type::BOOL, "CHECK", self)
-            })?;
+        let condition = self.domain_condition(expr, &domain.base)?;
         let oid = self.transaction.new_oid_by_shape(
             ObjectKind::Constraint,
             domain.oid,

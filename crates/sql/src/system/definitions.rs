@@ -2,9 +2,9 @@
 
 use siding_syntax::Brackets;
 use siding_tables::catalog::{
-    Constraint, ConstraintKind, Deferral, Definition, Domain, DomainCheck, Events, ForeignKey,
-    Index, IndexKey, KeySource, Parameter, ParameterMode, ReferentialAction, Routine, Timing,
-    Trigger, UserType,
+    Constraint, ConstraintKind, Deferral, Definition, Domain, DomainCheck, Events, Expression,
+    ForeignKey, Index, IndexKey, KeySource, Parameter, ParameterMode, ReferentialAction, Routine,
+    Timing, Trigger, UserType,
 };
 use siding_tables::{Oid, Table};
 use siding_values::{ExprKind, Volatility, quote_identifier, quote_literal};
@@ -84,7 +84,7 @@ pub fn event_names(events: Events) -> impl Iterator<Item = &'static str> {
 
 impl Reader<'_> {
     /// Only the pretty form of a definition trusts the search path.
-    fn table_name(&self, oid: Oid, brackets: Brackets) -> Option<String> {
+    pub(super) fn table_name(&self, oid: Oid, brackets: Brackets) -> Option<String> {
         let name = match brackets {
             Brackets::Needed => self.relation_name(oid)?,
             Brackets::All => self
@@ -96,10 +96,24 @@ impl Reader<'_> {
 
     pub(super) fn index_definition(&self, index: &Index, brackets: Brackets) -> Option<String> {
         let table = self.catalog.table(index.table)?;
-        let keys = index
-            .keys
-            .iter()
-            .map(|key| self.index_key(table, key, brackets) + &key_options(key));
+        let key = |it: &Expression| self.key_expression(table, it, brackets);
+        let predicate =
+            |it: &Expression| self.deparse(&self.runner.as_declared(table, it), table, brackets);
+        self.index_statement(index, brackets, key, predicate)
+    }
+
+    pub(super) fn index_statement(
+        &self,
+        index: &Index,
+        brackets: Brackets,
+        write_key: impl Fn(&Expression) -> String,
+        write_predicate: impl Fn(&Expression) -> String,
+    ) -> Option<String> {
+        let table = self.catalog.table(index.table)?;
+        let keys = index.keys.iter().map(|key| match &key.source {
+            KeySource::Column(position) => column_names(table, [position]) + &key_options(key),
+            KeySource::Expression(expression, _) => write_key(expression) + &key_options(key),
+        });
         let options = index
             .options
             .iter()
@@ -120,11 +134,7 @@ impl Reader<'_> {
         .add_if(index.nulls_not_distinct, " NULLS NOT DISTINCT")
         .add_list(" WITH ", &commas(options));
         if let Some(predicate) = &index.predicate {
-            text.add(" WHERE ").add(self.deparse(
-                &self.runner.as_declared(table, predicate),
-                table,
-                brackets,
-            ));
+            text.add(" WHERE ").add(write_predicate(predicate));
         }
         Some(text.0)
     }
@@ -147,21 +157,25 @@ impl Reader<'_> {
         match &key.source {
             KeySource::Column(position) => column_names(table, [position]),
             KeySource::Expression(expression, _) => {
-                let declared = self.runner.as_declared(table, expression);
-                let sql = self.deparse_key(&declared, table, brackets);
-                let is_call = match &declared.kind {
-                    ExprKind::Call { function, .. } => !function.is_operator(),
-                    kind => matches!(
-                        kind,
-                        ExprKind::Coalesce(_)
-                            | ExprKind::NullIf { .. }
-                            | ExprKind::Greatest(_)
-                            | ExprKind::Least(_)
-                    ),
-                };
-                if is_call { sql } else { format!("({sql})") }
+                self.key_expression(table, expression, brackets)
             }
         }
+    }
+
+    fn key_expression(&self, table: &Table, expression: &Expression, brackets: Brackets) -> String {
+        let declared = self.runner.as_declared(table, expression);
+        let sql = self.deparse_key(&declared, table, brackets);
+        let is_call = match &declared.kind {
+            ExprKind::Call { function, .. } => !function.is_operator(),
+            kind => matches!(
+                kind,
+                ExprKind::Coalesce(_)
+                    | ExprKind::NullIf { .. }
+                    | ExprKind::Greatest(_)
+                    | ExprKind::Least(_)
+            ),
+        };
+        if is_call { sql } else { format!("({sql})") }
     }
 
     pub(super) fn domains(&self) -> impl Iterator<Item = &Domain> {

@@ -48,7 +48,6 @@ fn rewritten_query(
 
 /// Rewrites a stored statement so that, even if it is stored anew, it means what it meant when it came to depend on these objects.
 fn qualify(reader: &Reader, depends_on: &[Oid], statement: &mut DataStatement) {
-    reader.runner.spell_calls_out(statement, depends_on);
     // Only a trial shows which names stay without a qualifier.
     let mut trial = Qualifier::new(reader, depends_on);
     trial.statement(&mut statement.clone());

@@ -120,6 +120,15 @@ impl Objects {
         self.referenced.get(&table).into_iter().flatten()
     }
 
+    pub fn forget_drop(&mut self, oid: Oid) {
+        if let Some(object) = self.all.remove(&oid) {
+            let mut cells = object.cells.clone();
+            cells.remove(&stored::DROPPED);
+            self.digest ^= object.digest;
+            self.write(oid, &cells);
+        }
+    }
+
     /// Overwrites some of an object's cells.
     pub fn write(&mut self, oid: Oid, changed: &Cells) {
         let mut cells = self
@@ -128,7 +137,9 @@ impl Objects {
             .unwrap_or_default();
         cells.extend(changed.clone());
         // The time of a creation is not known until it is committed.
-        let timeless = cells.iter().filter(|(cell, _)| **cell != stored::CREATED_AT);
+        let timeless = cells
+            .iter()
+            .filter(|(cell, _)| **cell != stored::CREATED_AT);
         let digest = stable_hash(&(oid, Vec::from_iter(timeless)));
         self.digest ^= digest ^ self.get(oid).map_or(0, |old| old.digest);
         let object = Object {

@@ -24,8 +24,9 @@ pub(super) fn read(snapshot: &Snapshot) -> Result<Chain> {
     let mut chain = Chain::default();
     for row in snapshot.rows(SCHEMA_LINKS).documents() {
         let (key, document) = row.map_err(from_store)?;
+        // The rest are those of `casualties.rs`.
         let Ok(run) = RunId::try_from(key.row.0) else {
-            continue;
+            break;
         };
         if let Some(Ok(link)) = document.value(LINK).map(postcard::from_bytes) {
             chain.links.insert(run, link);

@@ -22,6 +22,9 @@ const REQUEST_LIFE: Duration = Duration::from_secs(5);
 const FIRST_CLAIM_AFTER: Duration = Duration::from_secs(4);
 const LATER_CLAIM_AFTER: Duration = Duration::from_secs(8);
 
+/// The digest of no schema. That of an empty one is 0.
+const NO_SCHEMA: Digest = Digest::MAX;
+
 /// All that a decision goes by.
 pub(super) struct View<'a> {
     pub chain: &'a Chain,
@@ -175,11 +178,18 @@ impl Steward {
     }
 
     /// Makes this node the owner. Unless it has the right, that is by force, and may be a fork.
-    pub fn take(&mut self, view: &View) -> Write {
+    ///
+    /// The link vouches for no schema, so a check follows. That would void the tickets of other transactions than the
+    /// one with `own`, and so is left out if there are any.
+    pub fn take(&mut self, view: &View, own: Option<Ticket>) -> Write {
+        let own = own.is_some_and(|it| self.is_good(view, &it));
+        self.claim(view, self.count_users(view) > usize::from(own))
+    }
+
+    fn claim(&mut self, view: &View, may_vouch: bool) -> Write {
         assert!(!self.is_committing());
-        let unchecked = view.chain.leading_tip();
-        let unchecked = unchecked.filter(|_| !view.chain.vouches_for(view.schema));
-        let schema = unchecked.map_or(view.schema, |tip| tip.schema);
+        let vouches = may_vouch && view.chain.vouches_for(view.schema);
+        let schema = if vouches { view.schema } else { NO_SCHEMA };
         let mut link = self.next_link(view, self.run.node, None, schema);
         link.term = link.term.saturating_add(1).max(view.micros);
         Write::Link(self.run.id, link)
@@ -218,9 +228,10 @@ impl Steward {
             && self.count_users(view) == 0
             && view.chain.vouches_for(view.schema);
         if must_ask && self.has_waited_for_founder(view) {
-            writes.push(self.take(view));
+            writes.push(self.claim(view, true));
         } else if let Some(tip) = view.chain.leading_tip()
             && loan.is_some_and(|it| it.node == self.run.node && it != self.run)
+            && !view.may_be_behind
         {
             // An earlier run had it. If there was a fork meanwhile, the owner will check it.
             let is_vouched = view.chain.vouches_for(view.schema);

@@ -54,7 +54,13 @@ impl Disk {
     fn heirs(&self) -> Heirs {
         let nodes = || (0..DEPOTS).map(node_id);
         let first = nodes().find(|it| !self.revoked.contains(it)).unwrap();
-        let heir = |node| if self.revoked.contains(&node) { first } else { node };
+        let heir = |node| {
+            if self.revoked.contains(&node) {
+                first
+            } else {
+                node
+            }
+        };
         Heirs {
             by_node: nodes().map(|node| (node, heir(node))).collect(),
             of_founder: Some(first),
@@ -186,7 +192,10 @@ impl Fleet {
 
     fn tend(&mut self, at: usize) {
         let (is_at_rest, writes) = self.consult(at, |steward, view| {
-            (steward.is_at_rest(view.chain, view.schema), steward.tend(view))
+            (
+                steward.is_at_rest(view.chain, view.schema),
+                steward.tend(view),
+            )
         });
         assert!(!is_at_rest || writes.is_empty());
         for write in writes {
@@ -256,7 +265,9 @@ impl Fleet {
         let before = stable_hash(&changes);
         changes.extend((!ticket.is_for_check()).then_some(change));
         let after = stable_hash(&changes);
-        let link = self.consult(at, |steward, view| steward.begin_commit(view, ticket, after));
+        let link = self.consult(at, |steward, view| {
+            steward.begin_commit(view, ticket, after)
+        });
         self.void_tickets += usize::from(link.is_none());
         let link = link?;
         assert!(
@@ -291,7 +302,7 @@ impl Fleet {
             self.depots[at].disk = self.depots[at].backup.clone();
             self.restart(at);
         } else if self.happens(Fault::Force, 0.003) && !self.depots[at].steward.is_committing() {
-            let link = self.consult(at, Steward::take);
+            let link = self.consult(at, |steward, view| steward.take(view, None));
             self.write(at, link);
         } else if self.happens(Fault::Revocation, 0.0003) {
             let revoked = node_id(self.random.random_range(0..2));
@@ -307,7 +318,8 @@ impl Fleet {
                 continue;
             }
             self.inject(at);
-            let (session, may_begin) = (self.random.random_range(0..3), self.random.random_bool(0.2));
+            let (session, may_begin) =
+                (self.random.random_range(0..3), self.random.random_bool(0.2));
             self.advance(at, session, may_begin);
             self.in_flight.push((to, self.depots[at].disk.clone()));
             if self.in_flight.len() > 6 {

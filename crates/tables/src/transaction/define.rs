@@ -328,7 +328,7 @@ impl Transaction {
             .map_or(Ok(()), Err)
     }
 
-    fn stage(&self, oid: Oid, cells: Cells) {
+    pub(super) fn stage(&self, oid: Oid, cells: Cells) {
         let committed_version = self
             .connection
             .0

@@ -52,10 +52,11 @@ impl Transaction {
         let seen = latest.stored.document(key).map_err(from_store)?;
         let remedy = match catalog.table(key.table.0) {
             _ if key.table == DISMISSED_RELEASES => {
-                let released = conflicts::incomplete(&latest.stored)?;
+                let mut rowless = conflicts::incomplete(&latest.stored)?;
+                rowless.extend(conflicts::dropped_definitions(&latest.stored)?);
                 let unsalvaged = conflicts::salvage_losses(&latest.stored)?;
                 let mut records = Vec::new();
-                if released.iter().any(|entry| entry.row_id == row)
+                if rowless.iter().any(|entry| entry.row_id == row)
                     || unsalvaged.iter().any(|(id, _)| *id == row)
                 {
                     records.push(key);

@@ -13,6 +13,7 @@ use crate::catalog::Catalog;
 use crate::catalog::identity::is_temporary;
 use crate::catalog::stored::DEFINITIONS;
 use crate::errors::schema_moved;
+use crate::ownership::casualties::{self, Casualty};
 use crate::ownership::{Committing, Ticket};
 
 #[derive(Default)]
@@ -20,6 +21,7 @@ pub(super) struct SchemaRight {
     ticket: Option<Ticket>,
     /// The innermost statement that can be run again.
     trial: Option<Trial>,
+    casualties: Vec<Casualty>,
 }
 
 #[derive(Clone, Copy)]
@@ -37,7 +39,10 @@ impl Transaction {
     pub fn hold_schema(&self) -> Result<()> {
         self.database().require_schema_rights()?;
         if !self.holds_schema() {
-            let ticket = self.database().ownership.enter(self.connection.interrupt())?;
+            let ticket = self
+                .database()
+                .ownership
+                .enter(self.connection.interrupt())?;
             self.state.lock().schema_right.ticket = Some(ticket);
             self.catch_up_with_merges();
         }
@@ -67,13 +72,21 @@ impl Transaction {
 
     /// Makes this the transaction that checks the schema after a fork. False if no check is due.
     pub fn hold_schema_to_check(&self) -> Result<bool> {
-        assert!(!self.holds_schema(), "the check is a transaction of its own");
+        assert!(
+            !self.holds_schema(),
+            "the check is a transaction of its own"
+        );
         let ticket = self.database().ownership.enter_to_check()?;
         self.state.lock().schema_right.ticket = ticket;
         Ok(ticket.is_some())
     }
 
-    fn holds_schema(&self) -> bool {
+    /// Has the check's commit list these in `siding.conflicts`.
+    pub fn list_casualties(&self, casualties: Vec<Casualty>) {
+        self.state.lock().schema_right.casualties = casualties;
+    }
+
+    pub(super) fn holds_schema(&self) -> bool {
         self.state.lock().schema_right.ticket.is_some()
     }
 
@@ -88,14 +101,16 @@ impl Transaction {
         let Some(mut trial) = self.state.lock().schema_right.trial else {
             let began_at = database.store().snapshot().sequence();
             self.hold_schema()?;
-            return if has_moved(began_at) { Err(schema_moved()) } else { Ok(()) };
+            return if has_moved(began_at) {
+                Err(schema_moved())
+            } else {
+                Ok(())
+            };
         };
         let ticket = database.ownership.try_enter()?;
         trial.was_stopped = ticket.is_none() || has_moved(trial.began_at);
-        self.state.lock().schema_right = SchemaRight {
-            ticket,
-            trial: Some(trial),
-        };
+        let right = &mut self.state.lock().schema_right;
+        (right.ticket, right.trial) = (ticket, Some(trial));
         if trial.was_stopped {
             return Err(schema_moved());
         }
@@ -109,7 +124,9 @@ impl Transaction {
             return Ok(None);
         };
         let mut changes = state.definitions.clone();
+        let dropped = state.schema_right.casualties.clone();
         drop(state);
+        casualties::write(&dropped, &self.database().store().snapshot(), draft)?;
         changes.retain(|(_, oid, _)| !is_temporary(*oid));
         // All was rolled back to a savepoint, so the end of the transaction returns the right.
         if draft.scopes().is_empty() && !ticket.is_for_check() {

@@ -285,7 +285,7 @@ impl Transaction {
 }
 
 /// Every node computes these for every row that it merges, and must get the same.
-fn require_portable(expression: &Expr, place: &str) -> Result<()> {
+pub(super) fn require_portable(expression: &Expr, place: &str) -> Result<()> {
     if expression.volatility() != siding_values::Volatility::Immutable {
         bail!(
             INVALID_OBJECT_DEFINITION,
