@@ -53,6 +53,11 @@ pub fn enrol(fleet: &Fleet, name: &str, depot: &Node, scopes: &[&str]) -> (Node,
     (node, link)
 }
 
+/// Makes a depot the schema's owner, by force if it is cut off.
+pub fn take_schema(depot: &Node) {
+    depot.run("SET lock_timeout = 200; SELECT siding.take_schema()");
+}
+
 /// What a node logs before it gives up.
 pub fn refusal(node: NodeBuilder) -> String {
     let mut node = node.spawn().unwrap();

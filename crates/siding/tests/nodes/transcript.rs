@@ -4,6 +4,7 @@
 //! -- @tablet      what follows goes to this node: depot, depot2, tablet (scope 3) or tablet4 (scope 4)
 //! -- @depot b     or to its session of this name
 //! -- @sync        all nodes sync, and are then cut off from each other again
+//! -- @take        the current node takes the schema by force, so that it can change it while it is cut off
 //! -- @restart     the current node is stopped and started; with @kill it is killed instead
 //! SELECT 1, 2;    a statement ends with the line that ends in a semicolon
 //! --> 1 | 2       each row, or `ERROR 23505`, or `nothing`; with no such line it only has to succeed
@@ -189,6 +190,7 @@ fn run(script: &str, yard: &mut Yard) {
     while let Some((number, line)) = script.next() {
         match line.strip_prefix("-- @") {
             Some("sync") => yard.sync_all(),
+            Some("take") => take_schema(&yard.nodes[speaker.0]),
             Some(end @ ("restart" | "kill")) => {
                 clients.retain(|(node, _), _| *node != speaker.0);
                 let node = yard.nodes.get_mut(speaker.0).unwrap();

@@ -10,6 +10,7 @@ CREATE VIEW replaced AS SELECT x FROM a;
 INSERT INTO a VALUES (1, 10, 20, 'open'); INSERT INTO b VALUES (1, 30);
 -- @sync
 -- @depot2
+-- @take
 CREATE VIEW plain AS SELECT id, x, y FROM a WHERE x < y;
 CREATE VIEW joined AS SELECT a.x, y, z, yard.twice(x) FROM a JOIN b USING (id) WHERE state = 'open'::yard.state;
 CREATE VIEW stacked AS SELECT * FROM narrow WHERE z > 0;

@@ -9,6 +9,7 @@ DELETE FROM t WHERE id < 5;
 -- @depot
 UPDATE t SET flag = 0 WHERE id = 3; UPDATE t SET pence = 400 WHERE id = 4;
 -- @depot2
+-- @take
 ALTER TABLE t ALTER flag TYPE bool USING flag::bool;
 -- @depot
 ALTER TABLE t ALTER flag TYPE bool USING flag::bool;

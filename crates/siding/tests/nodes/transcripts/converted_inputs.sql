@@ -7,6 +7,7 @@ INSERT INTO loads SELECT n, 10, 2, 0 FROM generate_series(1, 5) n;
 ALTER TABLE loads ALTER amount TYPE bigint USING amount * factor + extra;
 -- @depot2
 UPDATE loads SET factor = 3 WHERE id = 1;
+-- @take
 ALTER TABLE loads ALTER factor TYPE numeric(4, 1), ALTER extra TYPE bigint;
 UPDATE loads SET factor = 4.5 WHERE id = 2;
 -- @tablet
@@ -30,6 +31,7 @@ SELECT siding.dismiss(row_id) FROM siding.conflicts WHERE row_data->>'id' IN ('2
 --> t
 --> t
 -- @depot
+-- @take
 ALTER TABLE loads ALTER factor TYPE text;
 -- @sync
 ALTER TABLE loads ALTER factor TYPE text USING factor || 'x';

@@ -120,6 +120,7 @@ ALTER TABLE fares ALTER fare TYPE text USING '£' || fare;
 ALTER TABLE fares ALTER zone TYPE numeric, ALTER code TYPE text USING shout('c' || code);
 INSERT INTO fares VALUES (2, '£2.00', 2.5, 'C2'); SELECT pg_sleep(0.01);
 -- @depot2
+-- @take
 ALTER TABLE fares ALTER fare TYPE numeric(6, 2) USING fare / 100.0;
 ALTER TABLE fares ALTER zone TYPE text, ALTER code TYPE numeric;
 INSERT INTO fares VALUES (3, 3, 'outer', 3);
@@ -138,6 +139,7 @@ INSERT INTO loads SELECT n, 'old', 1, 2 FROM generate_series(1, 4) n;
 -- @sync
 -- @depot
 UPDATE loads SET word = NULL WHERE id = 1; UPDATE loads SET factor = 1 WHERE id = 2;
+-- @take
 ALTER TABLE loads ALTER word TYPE text USING shout(word), ALTER amount TYPE bigint USING amount * factor;
 -- @depot2
 ALTER TABLE loads ALTER word TYPE text USING shout(word), ALTER amount TYPE bigint USING amount * factor;

@@ -11,6 +11,7 @@ INSERT INTO parents SELECT n, CASE WHEN n % 3 = 0 THEN 'depot' ELSE 'other' END 
 WHERE n < 3000 OR n % 97 = 1 OR n BETWEEN 15000 AND 15500;
 INSERT INTO children SELECT id FROM parents, generate_series(1, 2) WHERE id < 2000 OR id % 101 = 0;
 -- @sync
+-- @take
 CREATE VIEW expected AS
 SELECT _row_id AS row_id, 'parents_pkey' AS name FROM parents WHERE id + 0 IN (SELECT id FROM parents GROUP BY id HAVING count(*) > 1)
 UNION ALL SELECT _row_id, 'parents_code_key' FROM parents WHERE code || '' IN (SELECT code FROM parents GROUP BY code HAVING count(*) > 1)

@@ -114,6 +114,7 @@ TABLE sourced;
 -- So does giving its table a scope, even if another depot makes the view meanwhile. The refresh of a
 -- tablet that has not heard of the scope does not replace that of a depot which has.
 -- @depot2
+-- @take
 CREATE MATERIALIZED VIEW unaware AS SELECT id FROM parts;
 -- @depot
 REFRESH MATERIALIZED VIEW stock_count;

@@ -71,6 +71,7 @@ SELECT id, what, mine, theirs FROM clash ORDER BY id;
 SELECT kind, row_data->'what' FROM siding.conflicts ORDER BY 1;
 --> not_null | null
 --> schema | 1
+-- @take
 DROP TABLE clash;
 
 -- A view's column, and a column's type, are dropped under them.
@@ -78,6 +79,7 @@ CREATE TABLE base (a int, b int); CREATE TYPE doomed AS ENUM ('x');
 -- @sync
 CREATE VIEW stale AS SELECT b FROM base; ALTER TABLE base ADD kind doomed; INSERT INTO base VALUES (1, NULL, 'x');
 -- @depot
+-- @take
 ALTER TABLE base DROP b; DROP TYPE doomed;
 -- @sync
 TABLE base;
@@ -97,6 +99,7 @@ UPDATE prices SET pence = 150 WHERE id = 1;
 ALTER TABLE prices ALTER paid TYPE bool USING paid::bool, ALTER pence TYPE numeric USING pence / 100.0;
 UPDATE prices SET pence = 9, paid = true WHERE id = 2; SELECT pg_sleep(0.01);
 -- @depot2
+-- @take
 ALTER TABLE prices ALTER paid TYPE bool USING paid::bool, ALTER pence TYPE numeric USING pence / 100.0;
 -- @sync
 SELECT id, paid, round(pence, 1) FROM prices ORDER BY id;
@@ -110,6 +113,7 @@ SELECT kind, row_data->'id', row_data->'paid', written_by FROM siding.conflicts;
 -- @tablet
 DELETE FROM prices WHERE id = 1;
 -- @depot
+-- @take
 ALTER TABLE prices ADD luck float8 DEFAULT random(); UPDATE prices SET luck = 7 WHERE id = 2; SELECT pg_sleep(0.01);
 -- @depot2
 ALTER TABLE prices ADD luck float8 DEFAULT random();
@@ -118,6 +122,7 @@ SELECT count(luck), max(luck), (SELECT count(*) FROM siding.conflicts) FROM pric
 --> 2 | 7 | 0
 
 -- A late row takes a new column's default even if the column's type has changed since.
+-- @take
 ALTER TABLE prices ADD checked int DEFAULT 1;
 ALTER TABLE prices ALTER checked DROP DEFAULT, ALTER checked TYPE bool USING checked::bool;
 -- @tablet

@@ -25,6 +25,7 @@ SELECT kind, row_data FROM siding.conflicts;
 
 -- Dropping and adding it once more, here on a node that renumbered nothing, changes nothing.
 -- @depot2
+-- @take
 ALTER TABLE visits DROP CONSTRAINT at_site;
 -- @sync
 ALTER TABLE visits ADD CONSTRAINT at_site FOREIGN KEY (site) REFERENCES sites;
@@ -33,6 +34,7 @@ SELECT row_data, siding.dismiss(row_id) FROM siding.conflicts;
 
 -- A column's first foreign key takes the rows as they are.
 -- @depot
+-- @take
 CREATE TABLE notes (id int PRIMARY KEY, site int);
 -- @sync
 -- @tablet

@@ -50,6 +50,7 @@ SELECT count(*) FROM siding.conflicts;
 ALTER TABLE items DROP spare; ALTER TABLE items ADD spare int;
 -- @depot2
 UPDATE items SET spare = 'late' WHERE id = 2;
+-- @take
 CREATE INDEX on_spare ON items (spare);
 -- @sync
 SELECT count(spare), to_regclass('on_spare') FROM items;
@@ -60,6 +61,7 @@ SELECT kind, row_data->>'spare', written_by, siding.dismiss(row_id) FROM siding.
 -- Changes to different properties, and different additions, are all kept.
 ALTER TABLE items RENAME label TO name; ALTER TABLE items ADD theirs int DEFAULT 2; ALTER TYPE grade ADD VALUE 'theirs';
 -- @depot
+-- @take
 ALTER TABLE items ALTER label SET DEFAULT 'new'; ALTER TABLE items ADD ours int DEFAULT 1; ALTER TYPE grade ADD VALUE 'ours';
 -- @sync
 INSERT INTO items (id, grade) VALUES (6, 'theirs') RETURNING name, ours, theirs, made;
@@ -73,6 +75,7 @@ SELECT cardinality(enum_range(NULL::grade));
 CREATE TABLE both_made (id serial PRIMARY KEY, item int REFERENCES items); INSERT INTO both_made (item) VALUES (1);
 ALTER TABLE items ALTER price TYPE int USING price * 100;
 -- @depot2
+-- @take
 CREATE TABLE both_made (id serial PRIMARY KEY, item int REFERENCES items); INSERT INTO both_made (item) VALUES (2);
 ALTER TABLE items ALTER price TYPE int USING price * 100;
 -- @sync
@@ -89,6 +92,7 @@ CREATE TABLE first (n int); INSERT INTO first VALUES (1); CREATE SCHEMA yard;
 -- @sync
 ALTER TABLE first RENAME TO second; DROP SCHEMA yard;
 -- @depot
+-- @take
 CREATE TABLE second (n int); INSERT INTO second VALUES (2); CREATE TABLE yard.sheds (n int); INSERT INTO yard.sheds VALUES (3);
 -- @sync
 SELECT count(*), count(DISTINCT relname) FROM pg_class WHERE relname LIKE 'second%';

@@ -12,6 +12,7 @@ INSERT INTO readings VALUES (1, 1), (2, 2); INSERT INTO photos VALUES (1, 1), (2
 UPDATE defects SET note = 'late' WHERE id = 2; DELETE FROM defects WHERE id = 3; UPDATE defects SET region = 4 WHERE id = 4;
 INSERT INTO readings VALUES (3, 2);
 -- @depot2
+-- @take
 SELECT siding.set_scope_column('defects', 'region');
 -- @depot
 BEGIN;
@@ -35,6 +36,7 @@ TABLE held;
 
 -- Another rule moves them again.
 -- @depot
+-- @take
 SELECT siding.set_scope_column('defects', 'crew'); ALTER TABLE defects DROP spare;
 -- @sync
 SELECT count(*) FROM siding.conflicts;
@@ -52,6 +54,7 @@ CREATE TABLE crews (region int, spare text); INSERT INTO crews VALUES (3, 'x');
 -- @sync
 SELECT siding.set_scope_column('crews', 'region');
 -- @depot2
+-- @take
 ALTER TABLE crews DROP spare;
 -- @sync
 SELECT count(*) FROM siding.conflicts;

@@ -8,6 +8,7 @@ INSERT INTO loads VALUES (6, 10, 100, NULL, NULL), (7, 10, 100, NULL, NULL);
 ALTER TABLE loads ALTER amount TYPE bigint USING amount * factor + extra;
 -- @depot2
 UPDATE loads SET factor = 3 WHERE id = 1; UPDATE loads SET extra = 1 WHERE id IN (2, 7);
+-- @take
 ALTER TABLE loads ALTER weight TYPE bigint USING weight * factor;
 ALTER TABLE loads ALTER extra TYPE text USING CASE WHEN random() < 2 THEN coalesce(extra, -1) END;
 UPDATE loads SET factor = 4 WHERE id = 3; UPDATE loads SET extra = '9' WHERE id = 4;
@@ -34,6 +35,7 @@ SELECT siding.dismiss(row_id) FROM siding.conflicts WHERE row_data->>'id' IN ('2
 --> t
 -- @sync
 -- @depot
+-- @take
 ALTER TABLE loads ALTER amount TYPE text USING concat(amount, factor, extra);
 ALTER TABLE loads ALTER extra TYPE int USING CASE WHEN random() < 2 THEN extra::int END;
 ALTER TABLE loads DROP factor;
@@ -50,6 +52,7 @@ INSERT INTO fares VALUES (1, 10, 2), (2, 10, 2), (3, 10, NULL);
 ALTER TABLE fares ALTER price TYPE bigint USING price * zone;
 -- @depot2
 UPDATE fares SET zone = 3 WHERE id = 1;
+-- @take
 ALTER TABLE fares DROP zone;
 -- @sync
 SELECT row_data, siding.dismiss(row_id) FROM siding.conflicts WHERE table_name = 'fares';
