@@ -366,7 +366,7 @@ impl Run {
             &["depot"],
             &["depot"],
             &["depot2"],
-            &["regional"],
+            &["depot2"],
             &["depot", "depot2"],
             &["depot2", "depot"],
         ];
@@ -374,7 +374,7 @@ impl Run {
             .choose(&mut self.random)
             .expect("there are some")
             .to_vec();
-        let may_write = runners.len() == 1 && runners[0] != "regional";
+        let may_write = runners.len() == 1;
         for _ in 0..self.random.random_range(2..8) {
             let step = self.schema.step(may_write, &mut self.random);
             let settings = kinds::settings(&mut self.random);

@@ -202,7 +202,7 @@ impl Roster {
     ) -> Result<Vec<(&'a Cell, M)>> {
         let mut late = Vec::new();
         let may_write = |member: &Member| match takes_schema_right(item.key.table) {
-            true => member.present_rights().schema,
+            true => member.shut_out.is_none() && member.may_change_schema(),
             false => member.present_rights().members,
         };
         if may_write(sender) {

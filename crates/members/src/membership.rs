@@ -311,13 +311,17 @@ impl Membership {
     pub fn create_invites(&self, terms: &Terms, count: usize) -> Result<Vec<Invite>> {
         let _turn = self.turn.lock();
         let (roster, own) = self.administrator()?;
-        Self::check_within(&own, &terms.scopes, terms.rights)?;
+        Self::check_within(&own, &terms.scopes)?;
         if count > crate::SLOTS.into() {
             return Err(Error::Invalid("at most 4096 invites can be made at once"));
         }
         let issued_at = self.now();
         let expires_at = issued_at.saturating_add(terms.lifetime.as_secs_f64().ceil() as u64);
-        let issues = terms.rights.with(&terms.scopes).members;
+        let rights = Rights {
+            members: terms.may_invite,
+            schema: false,
+        };
+        let issues = rights.with(&terms.scopes).members;
         let lineage = Lineage::of(&self.store)?;
         let mut slots = roster.bookings(issued_at)?.slots;
         slots.inherit(roster.inherited_slots(own.node)?);
@@ -333,7 +337,7 @@ impl Membership {
                 issuer: own.node,
                 slot,
                 scopes,
-                rights: terms.rights,
+                rights,
                 issued_at,
                 expires_at,
             };
@@ -524,7 +528,7 @@ impl Membership {
     pub fn set_scopes(&self, name: &str, scopes: &Scopes) -> Result<bool> {
         let _turn = self.turn.lock();
         let (roster, own) = self.administrator()?;
-        Self::check_within(&own, scopes, Rights::NONE)?;
+        Self::check_within(&own, scopes)?;
         let mut change = Change::default();
         let mut is_standing = false;
         for node in roster.named_for_scopes(name)? {
@@ -643,11 +647,11 @@ impl Membership {
         }
     }
 
-    fn check_within(own: &Member, scopes: &Scopes, rights: Rights) -> Result<()> {
+    fn check_within(own: &Member, scopes: &Scopes) -> Result<()> {
         scopes.check_size()?;
-        if !own.scopes.includes(scopes) || own.rights.union(rights) != own.rights {
+        if !own.scopes.includes(scopes) {
             return Err(Error::Denied(
-                "a node cannot give scopes or rights that it does not have",
+                "a node cannot give scopes that it does not have",
             ));
         }
         Ok(())

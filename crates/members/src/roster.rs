@@ -50,6 +50,13 @@ pub struct Member {
     pub namesakes: Vec<NodeId>,
 }
 
+impl Member {
+    /// Only a full depot may, since the schema says where the rows of every scope go.
+    pub fn may_change_schema(&self) -> bool {
+        self.scopes == Scopes::Everything
+    }
+}
+
 /// A decision to stop waiting for the rest of a transaction.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Release {
@@ -117,7 +124,7 @@ impl Roster {
             .collect()
     }
 
-    /// Whether some node was invited with scopes, and with the right to change the schema.
+    /// Whether an earlier release has invited some node with scopes, and with the right to change the schema.
     pub fn has_scoped_schema_author(&self) -> Result<bool> {
         for history in self.histories() {
             for certificate in history?.certificates {

@@ -71,8 +71,9 @@ impl fmt::Display for Scopes {
 pub struct Rights {
     /// Invite, revoke, change scopes and release held-back batches.
     pub members: bool,
-    /// Change the schema.
-    pub schema: bool,
+    /// Sign definitions. It comes with holding everything. Earlier releases also gave it to nodes with scopes, whose
+    /// signatures stay good, but which [may make no more](crate::Member::may_change_schema).
+    pub(crate) schema: bool,
 }
 
 impl Rights {
@@ -106,8 +107,8 @@ impl Rights {
 #[derive(Clone, Debug)]
 pub struct Terms {
     pub scopes: Scopes,
-    /// Rights beyond those that come with the scopes.
-    pub rights: Rights,
+    /// Whether a node with scopes is to have the [`members`](Rights::members) right.
+    pub may_invite: bool,
     /// How long the invite can be used for. The node then stays until it is revoked.
     pub lifetime: Duration,
 }
@@ -117,7 +118,7 @@ impl Terms {
     pub fn new(scopes: Scopes) -> Self {
         Self {
             scopes,
-            rights: Rights::NONE,
+            may_invite: false,
             lifetime: Duration::from_secs(7 * 86_400),
         }
     }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use siding_syntax::ast;
 use siding_tables::catalog::{Timing, Trigger, View};
-use siding_tables::{LockedRow, Oid, RowId, Snapshot, Table, Transaction};
+use siding_tables::{LockedRow, Oid, Snapshot, Table, Transaction};
 use siding_values::{Context, Field, Function, Result, Type, Value};
 
 use crate::Memory;
@@ -18,47 +18,6 @@ pub trait Host: Context {
 
     /// The relation with this name in the search path, or 42P01.
     fn relation(&self, name: &ast::Name) -> Result<Relation>;
-
-    /// Fails if the statement may not use `relation`, however it was found.
-    fn check_may_read(&self, relation: &Relation) -> Result<()>;
-
-    /// Whether each row that the statement reads in `table` is to be put to [`Self::check_may_see`].
-    fn watches_rows(&self, table: &Table) -> bool;
-
-    /// Fails if the statement may not read this row, of which only the columns that decide its scope are given.
-    fn check_may_see(
-        &self,
-        snapshot: &Snapshot,
-        table: &Arc<Table>,
-        id: RowId,
-        row: &[Value],
-    ) -> Result<()>;
-
-    /// Fails if the statement may not update or delete `row`.
-    fn check_may_change(&self, table: &Arc<Table>, row: &LockedRow) -> Result<()>;
-
-    /// Fails if an upsert may not update `existing`, whose key the BEFORE triggers have given to the row `offered`.
-    fn check_may_divert(
-        &self,
-        table: &Arc<Table>,
-        offered: &[Value],
-        existing: &LockedRow,
-    ) -> Result<()>;
-
-    /// Fails if the statement may not keep this row, which it has just inserted or updated.
-    fn check_written(&self, table: &Arc<Table>, row: &[Value]) -> Result<()>;
-
-    /// How often code with limits has stored something in this transaction. It never goes down.
-    fn limited_stores(&self) -> u64;
-
-    /// Fails if the row `seen`, for which the BEFORE trigger `trigger` has stored something, may not end up as `new`.
-    fn check_may_reroute(
-        &self,
-        table: &Arc<Table>,
-        trigger: &Trigger,
-        seen: &[Value],
-        new: &[Value],
-    ) -> Result<()>;
 
     /// The type with this name and modifier, or 42704.
     fn data_type(&self, name: &ast::TypeName) -> Result<Type>;

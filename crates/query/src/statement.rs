@@ -287,20 +287,6 @@ impl Prepared {
         host.transaction().note_copying(&copying);
     }
 
-    /// Whether all that it reads, itself or through views, are tables for which `is_allowed` holds.
-    pub fn reads_only(&self, is_allowed: impl Fn(&Table) -> bool) -> bool {
-        let mut reads_more = false;
-        self.bound.plan.walk(&mut |node| {
-            reads_more |= match &node.step {
-                Step::Scan(scan) => !is_allowed(&scan.slots.table),
-                Step::Write(write) => write.on_conflict.is_some(),
-                Step::Virtual(_) => true,
-                _ => false,
-            }
-        });
-        !reads_more
-    }
-
     /// The tables that the statement inserts into, updates or deletes from.
     pub fn targets(&self) -> impl Iterator<Item = Oid> {
         let locks = self.bound.uses.locks.iter();

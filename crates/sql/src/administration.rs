@@ -10,7 +10,7 @@ mod rules;
 use std::time::Duration;
 
 pub use relations::{relation, relations, rows};
-use siding_members::{Rights, Scopes, Terms};
+use siding_members::{Scopes, Terms};
 use siding_store::{Dot, Reached, ScopeId};
 use siding_tables::catalog::ScopeRule;
 use siding_tables::{RowId, Table, TableLock, Wait, from_coded, from_members, from_store};
@@ -200,11 +200,15 @@ fn invites(call: &Call, count: i64, first: usize) -> Result<Vec<String>> {
     let terms = Terms {
         scopes: scopes(call.value(first))?,
         lifetime: duration(call.value(first + 1))?,
-        rights: Rights {
-            members: call.value(first + 2).is_true(),
-            schema: call.value(first + 3).is_true(),
-        },
+        may_invite: call.value(first + 2).is_true(),
     };
+    if call.value(first + 3).is_true() && terms.scopes != Scopes::Everything {
+        let error = error!(
+            FEATURE_NOT_SUPPORTED,
+            "a node with scopes cannot be given the right to change the schema"
+        );
+        return Err(error.with_hint("Run migrations on a depot that holds everything."));
+    }
     Ok(membership
         .create_invites(&terms, count as usize)
         .map_err(from_members)?

@@ -11,7 +11,6 @@ use siding_values::{Error, Result, Type, Value, bail, error};
 
 use crate::Notification;
 use crate::names::{Found, column_position, undefined_relation, undefined_schema};
-use crate::reach::Reach;
 use crate::runner::{Effect, Runner};
 use crate::settings::{DEFINITIONS, parse_boolean};
 use crate::statement::{Inputs, PlanCache, Results};
@@ -37,14 +36,6 @@ fn counts_as_query(statement: &Statement) -> bool {
 impl Runner {
     /// Runs a statement, or for a query or a write only starts it.
     pub fn execute(&self, statement: &Statement, inputs: Inputs) -> Result<Results> {
-        let is_plain = matches!(
-            statement,
-            Statement::Data(_) | Statement::Call(_) | Statement::Notify { .. }
-        );
-        // A definition would get this node's signature, and a setting could keep a value for later.
-        if !is_plain {
-            self.check_reach(Reach::Everything, "run such a statement")?;
-        }
         self.forget_snapshot();
         let results = self.dispatch(statement, inputs)?;
         if self.in_block.get() && self.depth.get() == 0 && counts_as_query(statement) {

@@ -117,7 +117,7 @@ impl Runner {
             Written::CreateTable(create) => self.create_table(create),
             Written::CreateTableAs(create) => {
                 return Ok(self
-                    .filling_table(|| self.create_table_as(create, inputs))?
+                    .create_table_as(create, inputs)?
                     .map_or(tag, |count| format!("SELECT {count}").into()));
             }
             Written::AlterTable(alter) => self.alter_table(alter),

@@ -29,10 +29,7 @@ pub fn runner<'a>(call: &Call<'a>) -> Result<&'a Runner> {
     if call.function.volatility == siding_values::Volatility::Volatile {
         runner.check_not_attempting()?;
     }
-    if runner.is_guarded && call.function.schema == "siding" {
-        runner.check_unguarded(format_args!("call siding.{}()", call.function.name))?;
-    }
-    runner.check_reach_to_call(call.function)?;
+    runner.check_may_keep_value(call.function)?;
     Ok(runner)
 }
 

@@ -13,6 +13,7 @@ mod engine;
 mod logins;
 mod memory;
 mod merges;
+mod scoped_authors;
 mod session;
 mod state;
 
@@ -24,8 +25,6 @@ mod ddl;
 mod names;
 mod portal;
 mod procedural;
-mod reach;
-mod relatives;
 mod roles;
 mod runner;
 mod settings;

@@ -16,7 +16,6 @@ use siding_values::{Context, Error, Result, Value, error};
 
 use crate::Format;
 use crate::memory::{Budget, statement_bytes};
-use crate::reach::Reach;
 use crate::runner::Runner;
 use crate::statement::{Inputs, Results, Statement};
 
@@ -90,14 +89,6 @@ impl Portal {
     pub fn reserve(&mut self, runner: &Runner, bytes: usize) -> Result<()> {
         self.memory = Some(Budget::of(runner, CURSOR_BYTES + bytes)?);
         Ok(())
-    }
-
-    /// Whether its statement has started, and may have more rows to make.
-    pub fn is_under_way(&self) -> bool {
-        let Ok(cursor) = self.cursor.try_borrow() else {
-            return true;
-        };
-        cursor.as_ref().is_some_and(|it| !it.exhausted)
     }
 
     /// Whether it is an open cursor on this table, or part of the way through a query on it.
@@ -333,8 +324,6 @@ impl Runner {
         if let Some(error) = self.needs_block("DECLARE CURSOR").filter(|_| !declare.hold) {
             return Err(error);
         }
-        // Its query would go on with the reach of whoever fetches from it.
-        self.check_reach(Reach::Everything, "open a cursor")?;
         let plan = self.plan(&declare.statement, inputs)?;
         let text = Arc::clone(&self.session.activity.progress.lock().query);
         let formats = if declare.binary {
@@ -359,8 +348,6 @@ impl Runner {
 
     /// FETCH, or MOVE if the rows are to be discarded.
     pub fn fetch(&self, name: &str, direction: FetchDirection, discard: bool) -> Result<Results> {
-        // It may be the client's, or hold a value that other such code has left in it.
-        self.check_reach(Reach::Everything, "read a cursor")?;
         let portal = self.session.portal(name, "cursor")?;
         let (mut rows, mut count, mut budget) = (Vec::new(), 0u64, Budget::new(self));
         let mut cursor = portal.cursor(self)?;

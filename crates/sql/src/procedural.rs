@@ -34,12 +34,11 @@ use siding_values::{
 pub use trigger::{Postponed, TriggerState};
 
 use crate::memory::{Budget, LARGE_VARIABLE_BYTES};
-use crate::reach::Reach;
 use crate::runner::Runner;
 use crate::statement::{Inputs, Results};
 
 /// The bodies that a session has parsed, by function and trigger, since their plans differ by table, and by
-/// whether they ran as [foreign code](crate::authors), and with what reach.
+/// whether they ran as [foreign code](crate::authors).
 #[derive(Default)]
 pub struct RoutineCache {
     bodies: RefCell<BTreeMap<BodyKey, Cached<Function, Body>>>,
@@ -52,7 +51,7 @@ pub struct RoutineCache {
     conditions: trigger::Conditions,
 }
 
-type BodyKey = (Oid, Oid, bool, Reach);
+type BodyKey = (Oid, Oid, bool);
 
 /// What was made from a definition, and is good for as long as the definition stays the same.
 type Cached<Definition, Made> = (Arc<Definition>, Rc<Made>);
@@ -417,26 +416,19 @@ impl Runner {
         Ok(!is_own)
     }
 
-    /// The scopes that the author of this function or trigger has ever held, if this node holds another.
-    pub fn narrower_author(&self, oid: Oid) -> Result<Option<ScopeSet>> {
+    /// Whether this node holds a scope that the author of this function or trigger has never held.
+    pub fn has_narrower_author(&self, oid: Oid) -> Result<bool> {
         let mut authors = self.routine_cache().authors.borrow_mut();
         let scopes = match authors.entry(oid) {
             Entry::Occupied(known) => known.into_mut(),
             Entry::Vacant(place) => place.insert(self.transaction.scopes_of_author(oid)?),
         };
-        let is_narrower =
-            *scopes != ScopeSet::Everything && self.transaction.holds_more_than(scopes);
-        Ok(is_narrower.then(|| scopes.clone()))
+        Ok(*scopes != ScopeSet::Everything && self.transaction.holds_more_than(scopes))
     }
 
     fn body(&self, function: &Arc<Function>, trigger: Oid) -> Result<Rc<Body>> {
         let bodies = &self.routine_cache().bodies;
-        let key = (
-            function.oid,
-            trigger,
-            self.runs_foreign_code.get(),
-            self.reach(),
-        );
+        let key = (function.oid, trigger, self.runs_foreign_code.get());
         if let Some((known, body)) = bodies.borrow().get(&key)
             && (Arc::ptr_eq(known, function) || known == function)
         {
@@ -561,10 +553,8 @@ impl Runner {
         if is_foreign && !call.function.is_in_stored_sql {
             self.note_call(&function);
         }
-        let grant = self.grant_for_call(&function, call)?;
-        self.within(grant, self.course_of_call(), || {
-            self.foreign_if(is_foreign, || self.call_routine(&function, call))
-        })
+        self.check_author_of(&function)?;
+        self.foreign_if(is_foreign, || self.call_routine(&function, call))
     }
 
     fn call_routine(&self, function: &Arc<Function>, call: &Call) -> Result<Value> {

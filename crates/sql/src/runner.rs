@@ -22,7 +22,6 @@ use siding_values::{Context, Error, Result, Settings, Type, bail, error};
 
 use crate::memory::Budget;
 use crate::procedural::TriggerState;
-use crate::reach::Limits;
 use crate::settings::{Modes, Values};
 use crate::state::SessionState;
 use crate::steps::StepLimit;
@@ -63,8 +62,6 @@ pub struct Runner {
     pub impostor: RefCell<Option<String>>,
     /// Whether the client's own code has [called](Self::note_call) any function of another's.
     pub has_called_foreign_code: Cell<bool>,
-    /// What the code of a node with other scopes may do, while it is running.
-    pub limits: Limits,
     /// Whether a CALL is being bound, to which procedures are visible.
     pub binding_call: Cell<bool>,
     /// The functions whose parameters' defaults are being bound.
@@ -77,9 +74,6 @@ pub struct Runner {
     /// The labels that this transaction has added to enums.
     pub new_labels: RefCell<Vec<Oid>>,
     pub confinement: Option<Confinement>,
-    /// Whether it evaluates, with no client, a default that a node with scopes could have written. That
-    /// may use sequences and read unscoped tables, and so cannot show that node any other scope.
-    pub is_guarded: bool,
     /// Set if it has no client, and then in the place of its connection's interrupt.
     pub step_limit: Option<StepLimit>,
     /// The `depth` at which the outermost call of [`Context::undoing_on_error`] was made, if one is under way.
@@ -129,7 +123,6 @@ impl Runner {
             runs_foreign_code: Cell::new(session.activity.process_id == 0),
             impostor: RefCell::default(),
             has_called_foreign_code: Cell::new(false),
-            limits: Limits::default(),
             binding_call: Cell::new(false),
             binding_defaults: RefCell::default(),
             triggers: TriggerState::default(),
@@ -137,7 +130,6 @@ impl Runner {
             literals: RefCell::default(),
             new_labels: RefCell::default(),
             confinement: None,
-            is_guarded: false,
             step_limit: None,
             depth_of_attempt: Cell::new(None),
             attempt_was_stopped: Cell::new(false),
@@ -327,7 +319,6 @@ impl Runner {
                 "{command} is not allowed in a non-volatile function"
             );
         }
-        self.check_unguarded(format_args!("run {command}"))?;
         self.check_may_change_sequence(command)
     }
 

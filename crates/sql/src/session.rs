@@ -254,7 +254,6 @@ impl Session {
         runner.statement_started_at.set(now);
         runner.has_given_up_attempts.set(false);
         runner.forget_snapshot();
-        runner.forget_reads();
         let deadline = runner
             .values()
             .statement_timeout

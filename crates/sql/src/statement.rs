@@ -424,12 +424,7 @@ impl Runner {
     }
 
     pub fn check_may_run(&self, plan: &Prepared) -> Result<()> {
-        // The client's own plan is looked at only if it calls limited code.
-        if self.depth.get() > 0 || !self.running.borrow().is_empty() {
-            self.note_reads(plan);
-        }
         if plan.writes() {
-            self.check_reach_to_write(plan)?;
             for table in plan.targets() {
                 self.transaction.note_write_attempt(table);
             }
@@ -472,7 +467,6 @@ impl Runner {
             .columns()
             .and_then(<[_]>::first)
             .map_or(Type::TEXT, |column| column.ty.clone());
-        self.note_reads(&plan);
         Ok((plan.evaluate(self, inputs.values, || self.snapshot())?, ty))
     }
 }

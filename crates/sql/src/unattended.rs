@@ -1,6 +1,6 @@
 //! Running the schema's SQL with no client, for rows that came from other nodes.
 //!
-//! A default may do what a writer may, unless a node with scopes [could have written it](Runner::is_guarded). A check must give the same verdict on every node, so the functions that it calls run
+//! A default may do what a writer may. A check must give the same verdict on every node, so the functions that it calls run
 //! *confined*: they can bind no relation, and no built-in function that looks beyond its arguments and the time.
 //!
 //! Both must end, so they have a [`StepLimit`]. A row for which a check needs more steps, or more than
@@ -75,8 +75,6 @@ impl Endless {
 pub struct Unattended {
     engine: Weak<Engine>,
     endless: Arc<Endless>,
-    /// What [`Self::has_scoped_author`] has found, and for which version of the schema.
-    has_scoped_author: Mutex<Option<(u64, bool)>>,
 }
 
 impl Unattended {
@@ -84,23 +82,7 @@ impl Unattended {
         Self {
             engine,
             endless: Arc::default(),
-            has_scoped_author: Mutex::default(),
         }
-    }
-
-    /// Whether a node that may not read everything has ever had the right to change the schema. Who
-    /// signed a definition would not tell, since a depot signs it anew when it alters it.
-    fn has_scoped_author(&self, runner: &Runner) -> Result<bool> {
-        let (mut known, version) = (self.has_scoped_author.lock(), runner.catalog().version());
-        if let Some((_, answer)) = known.filter(|(found_for, _)| *found_for == version) {
-            return Ok(answer);
-        }
-        let roster = runner.engine().network.membership().roster();
-        let answer = roster
-            .has_scoped_schema_author()
-            .map_err(siding_tables::from_members)?;
-        *known = Some((version, answer));
-        Ok(answer)
     }
 
     fn session(&self, is_confined: bool, formats: Settings) -> Result<Rc<SessionState>> {
@@ -155,7 +137,6 @@ impl Interpreter for Unattended {
             return Err(out_of_steps());
         }
         runner.step_limit = Some(StepLimit::new(DEFAULT_STEPS, interrupt));
-        runner.is_guarded = self.has_scoped_author(&runner)?;
         let outcome = default.eval(&[], &runner);
         // A function may have turned the node's stopping into an error of its own.
         interrupt.check()?;
@@ -276,17 +257,4 @@ impl Confinement {
 
 fn strayed() -> Error {
     Error::unsupported("a check that depends on more than its row")
-}
-
-impl Runner {
-    /// Fails if it is [guarded](Self::is_guarded).
-    pub fn check_unguarded(&self, action: impl std::fmt::Display) -> Result<()> {
-        if self.is_guarded {
-            return Err(error!(
-                INSUFFICIENT_PRIVILEGE,
-                "a default for a late row cannot {action}, since a node with scopes may change the schema"
-            ));
-        }
-        Ok(())
-    }
 }

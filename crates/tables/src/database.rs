@@ -156,10 +156,10 @@ impl Database {
         let member = Roster::new(&self.store.snapshot())
             .local()
             .map_err(from_members)?;
-        if member.is_some_and(|member| !member.rights.schema) {
+        if member.is_some_and(|member| !member.may_change_schema()) {
             bail!(
                 INSUFFICIENT_PRIVILEGE,
-                "permission denied: this node may not change the schema; make the change on a depot"
+                "permission denied: this node may not change the schema; make the change on a depot that holds everything"
             );
         }
         Ok(())

@@ -7,6 +7,7 @@
 //! another version), `snapshot()`, `start_writing()`, scans and writes, `check_constraints()`.
 
 mod attachments;
+pub(crate) mod authorship;
 mod change_type;
 mod columns;
 mod commit;

@@ -3,7 +3,7 @@
 //! ```text
 //! tablet3 - depot - depot2 - tablet4
 //!             |
-//!          regional      holds region 3, and may change the schema
+//!          regional      holds region 3
 //! ```
 
 use std::collections::BTreeMap;
@@ -38,7 +38,7 @@ impl Nodes {
             fleet,
         };
         nodes.enrol("depot2", "depot", "")?;
-        nodes.enrol("regional", "depot", "ARRAY['3'], may_change_schema => true")?;
+        nodes.enrol("regional", "depot", "ARRAY['3']")?;
         for (name, region, depot) in TABLETS {
             nodes.enrol(name, depot, &format!("ARRAY['{region}']"))?;
         }

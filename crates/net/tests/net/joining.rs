@@ -3,7 +3,7 @@
 use std::sync::mpsc;
 use std::time::Duration;
 
-use siding_members::{Rights, Scopes, Terms};
+use siding_members::{Scopes, Terms};
 
 use crate::node::{Node, PATIENCE, Stopped, eventually};
 
@@ -252,10 +252,7 @@ fn only_nodes_with_the_right_administer_and_they_give_no_more_than_they_have() {
     );
 
     let terms = Terms {
-        rights: Rights {
-            members: true,
-            schema: false,
-        },
+        may_invite: true,
         ..Terms::new(Scopes::only(["3", "4"]))
     };
     let invite = founder
@@ -271,10 +268,7 @@ fn only_nodes_with_the_right_administer_and_they_give_no_more_than_they_have() {
         .ready();
     for more in [
         Terms::new(Scopes::only(["5"])),
-        Terms {
-            rights: Rights::ALL,
-            ..own_scope
-        },
+        Terms::new(Scopes::Everything),
     ] {
         assert_eq!(
             regional

@@ -326,20 +326,13 @@ impl<'p> Operator<'p> for Grouping<'p> {
 }
 
 /// `count(*)` of a whole table, which the snapshot knows without reading a row.
-pub struct KnownCount<'p> {
-    /// It is read only if the host is to judge each row.
-    input: Input<'p>,
-    table: &'p Table,
+pub struct KnownCount {
     slot: Slot,
     count: u64,
     is_due: bool,
 }
 
-pub fn known_count<'p>(
-    aggregate: &Aggregate,
-    input: &'p Node,
-    shared: &Shared<'p>,
-) -> Option<KnownCount<'p>> {
+pub fn known_count(aggregate: &Aggregate, input: &Node, shared: &Shared) -> Option<KnownCount> {
     let (Step::Scan(scan), [call], [], [_]) = (
         &input.step,
         &aggregate.calls[..],
@@ -352,23 +345,14 @@ pub fn known_count<'p>(
     let count = (counts_all && matches!(scan.access, Access::Full))
         .then(|| shared.snapshot.count(&scan.slots.table))??;
     Some(KnownCount {
-        input: shared.operator(input),
-        table: &scan.slots.table,
         slot: call.slot,
         count,
         is_due: false,
     })
 }
 
-impl<'p> Operator<'p> for KnownCount<'p> {
-    fn open(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<()> {
-        if run
-            .session
-            .is_some_and(|host| host.watches_rows(self.table))
-        {
-            self.input.open(run, frame)?;
-            while self.input.next(run, frame)? {}
-        }
+impl<'p> Operator<'p> for KnownCount {
+    fn open(&mut self, _: &Run<'_, 'p>, _: &mut [Value]) -> Result<()> {
         self.is_due = true;
         Ok(())
     }

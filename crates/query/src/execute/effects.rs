@@ -137,9 +137,6 @@ impl Writer {
         deleted: Option<&LockedRow>,
         new: &mut Vec<Value>,
     ) -> Result<bool> {
-        // The triggers that may have copied the row, each with the row as it saw it.
-        let mut copiers = Vec::new();
-        let mut is_skipped = false;
         for firing in self.firings(timing, true) {
             let has_new = self.event != Event::Delete;
             if let (WriteTarget::Table(table), Event::Update) = (&self.target, self.event) {
@@ -150,32 +147,18 @@ impl Writer {
                     }
                 }
             }
-            let stores_before = host.limited_stores();
             match host.fire_trigger(Firing {
                 old,
                 new: has_new.then_some(new),
                 deleted,
                 ..firing
             })? {
-                Some(row) if has_new => {
-                    let seen = std::mem::replace(new, row);
-                    if host.limited_stores() != stores_before {
-                        copiers.push((firing.trigger, seen));
-                    }
-                }
+                Some(row) if has_new => *new = row,
                 Some(_) => {}
-                None => {
-                    is_skipped = true;
-                    break;
-                }
+                None => return Ok(false),
             }
         }
-        if let WriteTarget::Table(table) = &self.target {
-            for (trigger, seen) in copiers {
-                host.check_may_reroute(table, trigger, &seen, new)?;
-            }
-        }
-        Ok(!is_skipped)
+        Ok(true)
     }
 
     fn keeps_rows(&self) -> bool {
@@ -286,7 +269,6 @@ impl Effects {
     /// Inserts a row that the BEFORE triggers have seen.
     pub fn insert(&mut self, host: &dyn Host, writer: &Writer, new: &mut [Value]) -> Result<RowId> {
         let id = host.transaction().insert(writer.table()?, new, host)?;
-        host.check_written(writer.table()?, new)?;
         self.note(host, writer, &[], new).map(|()| id)
     }
 
@@ -315,7 +297,6 @@ impl Effects {
         }
         host.transaction()
             .update_by_action(writer.table()?, old, new, acted_on, host)?;
-        host.check_written(writer.table()?, new)?;
         self.find_orphans(host, writer, old, Some(new))?;
         self.note(host, writer, &old.values, new).map(|()| true)
     }
@@ -343,7 +324,6 @@ impl Effects {
         old: &LockedRow,
         new: &mut Vec<Value>,
     ) -> Result<bool> {
-        host.check_may_change(writer.table()?, old)?;
         if writer.has_before_triggers() {
             let (transaction, before) = (host.transaction(), host.transaction().snapshot());
             if !writer.before(host, Some(old), new)? {

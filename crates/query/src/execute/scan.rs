@@ -43,8 +43,6 @@ pub struct TableScan<'p> {
     only: KeyRange,
     /// The rows so far, if the parts may overlap.
     seen: Option<(HashSet<RowId, foldhash::fast::RandomState>, Reservation)>,
-    /// Reads the columns that decide a row's scope, if the host is to judge each row.
-    watcher: Option<siding_tables::Scan>,
 }
 
 enum Part<'p> {
@@ -62,7 +60,6 @@ impl<'p> TableScan<'p> {
             is_reading: false,
             only: KeyRange::equal(Vec::new()),
             seen: None,
-            watcher: None,
         }
     }
 
@@ -254,14 +251,6 @@ impl<'p> Operator<'p> for TableScan<'p> {
             );
         }
         run.check_interrupt()?;
-        if self.watcher.is_none() && run.session.is_some_and(|host| host.watches_rows(table)) {
-            let deciding = siding_tables::deciding_columns(table);
-            self.watcher = Some(siding_tables::Scan::new(
-                &run.shared.snapshot,
-                table,
-                deciding,
-            ));
-        }
         let reader = self.reader.get_or_insert_with(|| {
             siding_tables::Scan::lazy(&run.shared.snapshot, table, &self.scan.wanted)
         });
@@ -317,12 +306,6 @@ impl<'p> Operator<'p> for TableScan<'p> {
                     }
                     reservation.grow(2 * size_of::<RowId>())?;
                 }
-                if let Some(watcher) = &mut self.watcher {
-                    let mut row = vec![Value::Null; slots.table.columns.len()];
-                    watcher.read(id, &mut row)?;
-                    run.session()
-                        .check_may_see(&run.shared.snapshot, &slots.table, id, &row)?;
-                }
                 frame[slots.row_id()].set(row_id_value(id));
                 return Ok(true);
             }
@@ -341,9 +324,7 @@ impl<'p> Operator<'p> for TableScan<'p> {
     where
         'p: 'a,
     {
-        // A helper's thread could not ask the host about its rows.
-        let may_share = self.is_reading && self.watcher.is_none();
-        self.reader.as_mut().filter(|_| may_share)
+        self.reader.as_mut().filter(|_| self.is_reading)
     }
 }
 

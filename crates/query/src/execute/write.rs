@@ -220,15 +220,11 @@ impl<'p> WriteRows<'p> {
             return Ok(writer.instead(run.session(), None, &mut self.row)?
                 && self.show_row(None, run, frame).map(|()| true)?);
         };
-        let may_be_diverted = self.write.on_conflict.is_some() && writer.has_before_triggers();
-        let as_given = may_be_diverted.then(|| self.row.clone());
         if !writer.before(run.session(), None, &mut self.row)? {
             return Ok(false);
         }
-        let is_diverted = as_given.is_some_and(|row| self.has_other_keys_than(table, &row));
         if let Some(on_conflict) = &self.write.on_conflict
-            && let Some(is_written) =
-                self.resolve_conflict(table, on_conflict, is_diverted, run, frame)?
+            && let Some(is_written) = self.resolve_conflict(table, on_conflict, run, frame)?
         {
             return Ok(is_written);
         }
@@ -236,36 +232,11 @@ impl<'p> WriteRows<'p> {
         self.show_row(Some(id), run, frame).map(|()| true)
     }
 
-    /// Whether the new row differs from `other` in a column of which ON CONFLICT's keys are made.
-    fn has_other_keys_than(&self, table: &Table, other: &[Value]) -> bool {
-        let arbiters = self.write.on_conflict.iter().flat_map(|it| &it.indexes);
-        let mut columns = Vec::new();
-        for index in arbiters.filter_map(|oid| table.index(*oid)) {
-            for key in &index.keys {
-                if let KeySource::Column(position) = key.source {
-                    columns.push(position);
-                }
-            }
-            for expression in index.expressions() {
-                columns.extend(expression.bound.columns());
-            }
-        }
-        for position in columns.clone() {
-            if let Some(generated) = &table.columns[position].generated {
-                columns.extend(generated.bound.columns());
-            }
-        }
-        columns
-            .iter()
-            .any(|it| !self.row[*it].is_identical(&other[*it]))
-    }
-
     /// If the new row conflicts with one that exists, does what ON CONFLICT says, and says whether that wrote it.
     fn resolve_conflict(
         &mut self,
         table: &Arc<Table>,
         on_conflict: &OnConflict,
-        is_diverted: bool,
         run: &Run,
         frame: &mut [Value],
     ) -> Result<Option<bool>> {
@@ -293,12 +264,6 @@ impl<'p> WriteRows<'p> {
             )? != Some(id)
             {
                 continue;
-            }
-            // No scan has found this row, and the condition is about to see it.
-            run.session().check_may_change(table, &existing)?;
-            if is_diverted {
-                run.session()
-                    .check_may_divert(table, &self.row, &existing)?;
             }
             frame[on_conflict.excluded..][..self.row.len()].clone_from_slice(&self.row);
             frame[write.first..write.row_id()].clone_from_slice(&existing.values);

@@ -306,10 +306,12 @@ fn ddl_beats_definitions_with_the_greatest_version() {
          CREATE VIEW v AS SELECT 1 AS n; CREATE FUNCTION f() RETURNS int LANGUAGE sql AS 'SELECT 1';
          INSERT INTO t (b) VALUES (7)",
     );
-    let invite = depot.value("SELECT siding.create_invite(ARRAY['3'], may_change_schema => true)");
+    let invite = depot.value("SELECT siding.create_invite()");
     let thief = fleet.node("thief").join(invite);
     let mut thief = thief.peer(depot.sync_address()).start().unwrap();
     let (honest, _link) = enrol(&fleet, "honest", &depot, &["4"]);
+    // A former depot's signature still counts.
+    depot.run("SELECT siding.set_scopes('thief', ARRAY['3'])");
     thief.wait_for_sync().unwrap();
     tamper(&mut thief, |store| forge_cells(store, DEFINITIONS, raise));
     sync_all(&[&thief, &honest]);

@@ -85,35 +85,3 @@ fn writes_that_race_with_conversions_are_converted_exactly_once() {
         assert_sound(node);
     }
 }
-
-#[test]
-fn a_node_that_holds_some_scopes_migrates_the_rows_of_all() {
-    let fleet = fleet();
-    let depot = found(
-        &fleet,
-        "CREATE TABLE fares (region int, price int); SELECT siding.set_scope_column('fares', 'region');
-        INSERT INTO fares VALUES (3, 150), (4, 250)",
-    );
-    let invite = depot.value("SELECT siding.create_invite(ARRAY['3'], may_change_schema => true)");
-    let regional = fleet
-        .node("regional")
-        .join(invite)
-        .peer(depot.sync_address());
-    let regional = regional.start().unwrap();
-    regional.run("ALTER TABLE fares ADD token uuid DEFAULT gen_random_uuid(), ALTER price TYPE numeric(4, 2) USING price / 100.0");
-    regional.fails(
-        "ALTER TABLE fares ALTER price TYPE numeric USING price * region",
-        "42501",
-    );
-    // It could not erase the other scopes' values, which would all be listed as late writes.
-    regional.fails("ALTER TABLE fares DROP token", "42501");
-    regional.fails("DROP TABLE fares", "42501");
-    regional.run("ALTER TABLE fares ADD twice numeric GENERATED ALWAYS AS (price * 2) STORED");
-    regional.run("ALTER TABLE fares DROP twice");
-    regional.wait_for_sync().unwrap();
-    depot.expect(
-        "SELECT price, token IS NOT NULL FROM fares ORDER BY region",
-        &["1.50|t", "2.50|t"],
-    );
-    depot.expect("SELECT * FROM siding.conflicts", &[]);
-}

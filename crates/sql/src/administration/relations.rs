@@ -243,7 +243,7 @@ fn nodes(runner: &Runner, _: &Snapshot) -> Rows {
             (member.node == local).into(),
             scopes,
             member.rights.members.into(),
-            member.rights.schema.into(),
+            member.may_change_schema().into(),
             shut_out.map(|reason| reason.to_string()).into(),
             last_seen
                 .get(&member.node)

@@ -134,7 +134,7 @@ impl Runner {
     }
 
     fn populate(&self, view: Oid) -> Result<()> {
-        self.foreign_if(true, || self.filling_table(|| self.load_from_query(view)))
+        self.foreign_if(true, || self.load_from_query(view))
     }
 
     fn load_from_query(&self, view: Oid) -> Result<()> {

@@ -89,7 +89,6 @@ impl Runner {
         })?;
         self.transaction.forget_earlier_authors(oid)?;
         self.note_author(&function)?;
-        self.warn_of_reach();
         if self.overloads_called(&function) != called {
             return Err(Error::unsupported(
                 "an overload that a column's default or a trigger's condition would switch to",
@@ -324,7 +323,8 @@ impl Runner {
         let mut function = Function::clone(&old);
         self.apply_function_options(&mut function.routine, options)?;
         if function != *old {
-            self.transaction.keep_scopes_of_author(function.oid)?;
+            // The options share a cell with the body, which this node would sign without having written it.
+            self.check_author_of(&old)?;
         }
         self.keeping_inlined_bodies(|| self.store(Definition::Function(function.clone())))?;
         self.keep_author(&old, &function)

@@ -240,7 +240,6 @@ impl<'a> Frame<'a> {
         let error = match outcome {
             Ok(flow) => return Ok(flow),
             Err(error) if self.runner.attempt_was_stopped.get() => return Err(error),
-            Err(error) if !self.runner.may_catch_errors() => return Err(error),
             Err(error) => error,
         };
         let covers = |conditions: &Vec<Option<SqlState>>| {

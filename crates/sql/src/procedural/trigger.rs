@@ -14,7 +14,6 @@ use siding_values::{Array, Error, Result, Type, Value};
 use super::interpreter::Frame;
 use super::{Body, Cached, Wanted};
 use crate::names::SIDING_SCHEMA;
-use crate::reach::Course;
 use crate::runner::{Effect, Runner};
 use crate::statement::{Inputs, PlanCache};
 
@@ -243,14 +242,13 @@ impl Runner {
         &self,
         trigger: &Trigger,
         row_type: &Type,
-        mut rows: [Value; 2],
+        rows: [Value; 2],
         operation: &str,
         tables: Vec<TransitionTable>,
         deleted: Option<&LockedRow>,
     ) -> Result<Value> {
         let function = self.stored_function(trigger.function)?;
-        let grant = self.grant_for_trigger(trigger, &function, &mut rows, !tables.is_empty())?;
-        let new = rows[0].clone();
+        self.check_author_of_trigger(trigger, &function)?;
         let passed_on = RefCell::new(BTreeSet::new());
         let run = || {
             let Body::Procedural(program) = &*self.body(&function, trigger.oid)? else {
@@ -285,17 +283,12 @@ impl Runner {
             firing_on.borrow_mut().pop();
             result
         };
-        self.within(grant, Course::Undecided, || {
-            let result = self.foreign_if(true, || self.nested(Some(&function.routine), run))?;
-            if trigger.timing != Timing::After {
-                self.check_reach_to_return(trigger.table, &new, &result)?;
-            }
-            if let Some(row) = deleted {
-                let positions = Vec::from_iter(passed_on.take());
-                self.transaction.see_in_trigger(row, &positions)?;
-            }
-            Ok(result)
-        })
+        let result = self.foreign_if(true, || self.nested(Some(&function.routine), run))?;
+        if let Some(row) = deleted {
+            let positions = Vec::from_iter(passed_on.take());
+            self.transaction.see_in_trigger(row, &positions)?;
+        }
+        Ok(result)
     }
 
     fn condition_holds(
@@ -324,15 +317,14 @@ impl Runner {
             .borrow_mut()
             .insert(trigger.oid, (Arc::clone(trigger), Rc::clone(&condition)));
         let function = self.stored_function(trigger.function)?;
-        let mut rows = rows.clone();
-        let grant = self.grant_for_trigger(trigger, &function, &mut rows, false)?;
+        self.check_author_of_trigger(trigger, &function)?;
         let (types, variables) = ([row_type.clone(), row_type.clone()], row_variables());
         let inputs = Inputs {
             variables: &variables,
             ..Inputs::new(&condition.plan, &types, &rows)
         };
         let evaluate = || self.evaluate(&condition.expr, Some(&Type::BOOL), inputs);
-        let (value, _) = self.within(grant, Course::Storing, || self.foreign_if(true, evaluate))?;
+        let (value, _) = self.foreign_if(true, evaluate)?;
         Ok(value.is_true())
     }
 

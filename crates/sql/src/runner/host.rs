@@ -5,8 +5,7 @@ use std::sync::Arc;
 
 use siding_query::{Firing, Host, Relation};
 use siding_syntax::ast;
-use siding_tables::catalog::{ScopeRule, Table, Trigger};
-use siding_tables::{LockedRow, Oid, RowId, Snapshot, Transaction};
+use siding_tables::{Oid, Snapshot, Transaction};
 use siding_values::{
     Call, Context, EnumLabel, Function, Result, Settings, SqlState, Type, Value, error,
 };
@@ -70,7 +69,7 @@ impl Context for Runner {
     }
 
     fn check_may_seed(&self, function: &siding_values::Function) -> Result<()> {
-        self.check_reach_to_call(function)
+        self.check_may_keep_value(function)
     }
 
     fn undoing_on_error(&self, work: &dyn Fn() -> Result<Value>) -> Result<Value> {
@@ -131,67 +130,6 @@ impl Host for Runner {
         self.triggers
             .transition_table(name)
             .map_or_else(|| self.readable_relation(name), Ok)
-    }
-
-    fn check_may_read(&self, relation: &Relation) -> Result<()> {
-        self.check_reach_to_read(relation)?;
-        let is_for_all_nodes = match relation {
-            Relation::Table(table) => table.scope == ScopeRule::Global,
-            // What it reads is checked in its turn.
-            Relation::View(_) => true,
-            Relation::Virtual(it) => self.catalog().sequence(it.oid).is_some(),
-        };
-        if is_for_all_nodes {
-            return Ok(());
-        }
-        self.check_unguarded(format_args!("read \"{}\"", relation.name()))
-    }
-
-    fn watches_rows(&self, table: &Table) -> bool {
-        self.is_limited() && table.scope != ScopeRule::Global
-    }
-
-    fn check_may_see(
-        &self,
-        snapshot: &Snapshot,
-        table: &Arc<Table>,
-        id: RowId,
-        row: &[Value],
-    ) -> Result<()> {
-        self.check_reach_to_see(snapshot, table, id, row)
-    }
-
-    fn check_may_change(&self, table: &Arc<Table>, row: &LockedRow) -> Result<()> {
-        self.note_store();
-        self.check_reach_to_change(table, row)
-    }
-
-    fn check_may_divert(
-        &self,
-        table: &Arc<Table>,
-        offered: &[Value],
-        existing: &LockedRow,
-    ) -> Result<()> {
-        self.check_reach_to_divert(table, offered, existing)
-    }
-
-    fn check_written(&self, table: &Arc<Table>, row: &[Value]) -> Result<()> {
-        self.note_store();
-        self.check_reach_to_keep(table, row)
-    }
-
-    fn limited_stores(&self) -> u64 {
-        self.limits.stores()
-    }
-
-    fn check_may_reroute(
-        &self,
-        table: &Arc<Table>,
-        trigger: &Trigger,
-        seen: &[Value],
-        new: &[Value],
-    ) -> Result<()> {
-        self.check_reach_to_reroute(table, trigger, seen, new)
     }
 
     fn data_type(&self, name: &ast::TypeName) -> Result<Type> {

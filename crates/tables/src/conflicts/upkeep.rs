@@ -20,6 +20,7 @@ use crate::layout::{LazyRow, RowBuffers};
 use crate::renumbering::Parentage;
 use crate::scopes::{self, Locator};
 use crate::snapshot::Snapshot;
+use crate::transaction::authorship::check_author_of_default;
 use crate::type_history::ConversionId;
 
 /// The time of a default that was filled in. It is the earliest, so that anybody's own write of the column wins.
@@ -159,7 +160,10 @@ impl Upkeep<'_> {
                 .digest_of_functions(&fill.expression);
             let outcome = if functions == fill.functions {
                 let interrupt = &self.snapshot.reader.interrupt;
-                interpreter.default_value(&fill.expression, &fill.settings, interrupt)
+                check_author_of_default(&self.snapshot.stored, column.oid, &fill.expression)
+                    .and_then(|()| {
+                        interpreter.default_value(&fill.expression, &fill.settings, interrupt)
+                    })
             } else {
                 Err(error!(
                     INVALID_FUNCTION_DEFINITION,

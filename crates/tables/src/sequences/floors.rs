@@ -99,7 +99,7 @@ impl Viewpoint {
     pub fn new(sequence: &Sequence, column_max: i64, member: Option<&Member>) -> Self {
         Self {
             seat: member.map_or(0, |member| member.seat),
-            may_sign: member.is_none_or(|member| member.rights.schema),
+            may_sign: member.is_none_or(|member| member.may_change_schema()),
             // A sequence that cycles never runs out.
             cap: match sequence.cycle {
                 true => RANK_LIMIT,

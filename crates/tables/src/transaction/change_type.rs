@@ -71,7 +71,6 @@ impl Transaction {
         };
         let is_rewrite = matches!(method, Method::Rewrite { .. });
         if is_rewrite {
-            self.require_all_rows(&table)?;
             self.sweep_at_commit(&table, &before, SweepKind::EraseConverted(position), None);
         }
         let formula = using.sql.map(|sql| stable_hash(&sql) as Formula);
@@ -109,22 +108,6 @@ impl Transaction {
             self.fence_children(old, formula, context)?;
         }
         self.validate_column(old, position, &NoSession)
-    }
-
-    /// What is done to each row now would not be done to those of the scopes that this node lacks.
-    pub(super) fn require_all_rows(&self, table: &Table) -> Result<()> {
-        let holds_all = table.scope == ScopeRule::Global
-            || !self.is_shared(table.oid)
-            || self.holds_everything();
-        if holds_all {
-            return Ok(());
-        }
-        let error = error!(
-            INSUFFICIENT_PRIVILEGE,
-            "this change must write to every row of table \"{}\", and this node holds only some scopes",
-            table.name
-        );
-        Err(error.with_hint("Run the statement on a node that holds everything."))
     }
 
     /// Writes what `convert` makes of each row of `before`, where the column would not read that anyway.
@@ -197,7 +180,6 @@ impl Transaction {
         }
         let (table, position) = self.lock_column(column)?;
         let old = &table.columns[position];
-        self.require_all_rows(&table)?;
         let (lifted_by, reader, before) = match reliance {
             Reliance::Input(reader, read) => {
                 (None, Some(reader), self.overlay(read.stored.clone()))

@@ -134,9 +134,6 @@ impl Transaction {
         let position = table
             .position_of(column.oid)
             .ok_or_else(|| vanished(column.oid))?;
-        if column.generated.is_none() {
-            self.require_all_rows(table)?;
-        }
         let removal = self.drop_after_copies(column.oid, table)?;
         self.sweep_at_commit(
             table,

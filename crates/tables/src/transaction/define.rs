@@ -6,7 +6,6 @@
 use std::sync::Arc;
 
 use siding_members::{Roster, Scopes};
-use siding_store::ScopeSet;
 use siding_values::{Context, Error, Result, Settings, error};
 
 use super::Transaction;
@@ -217,62 +216,6 @@ impl Transaction {
         Ok(signer.is_some_and(|it| it.shut_out.is_none() && it.scopes == Scopes::Everything))
     }
 
-    /// The scopes that every node which has signed the code of this function or trigger has held. It is
-    /// everything for one that is not committed.
-    pub fn scopes_of_author(&self, oid: Oid) -> Result<ScopeSet> {
-        let now = self.database().store().snapshot();
-        let definition = now.document(stored::key(oid)).map_err(from_store)?;
-        let mut scopes = match definition.value(stored::EARLIER_AUTHORS) {
-            Some(bytes) => postcard::from_bytes(bytes).unwrap_or(ScopeSet::only([])),
-            None => ScopeSet::Everything,
-        };
-        for seal in stored::code_cells(&definition).filter_map(|cell| cell.seal.as_ref()) {
-            let author = Roster::new(&now).member(seal.signer);
-            if let Some(author) = author.map_err(from_members)? {
-                scopes = scopes.intersection(&author.ever_held);
-            }
-        }
-        Ok(scopes)
-    }
-
-    /// To be called before the options of a function are changed. They share a cell with its body, which this
-    /// node then signs without having written it.
-    pub fn keep_scopes_of_author(&self, oid: Oid) -> Result<()> {
-        let state = self.state.lock();
-        let mut changes = state.definitions.iter().filter(|(_, it, _)| *it == oid);
-        // The committed author is of no concern once the transaction has replaced the function.
-        let is_settled = changes.any(|(.., cells)| cells.contains_key(&stored::ROUTINE));
-        drop(state);
-        let scopes = self.scopes_of_author(oid)?;
-        if !is_settled && scopes != ScopeSet::Everything {
-            self.set_earlier_authors(oid, &scopes)?;
-        }
-        Ok(())
-    }
-
-    /// To be called when a function has been written anew, which makes this node its only author.
-    pub fn forget_earlier_authors(&self, oid: Oid) -> Result<()> {
-        let catalog = self.catalog();
-        let object = catalog.objects.get(oid);
-        if object.is_some_and(|it| it.cells.contains_key(&stored::EARLIER_AUTHORS)) {
-            self.set_earlier_authors(oid, &ScopeSet::Everything)?;
-        }
-        Ok(())
-    }
-
-    fn set_earlier_authors(&self, oid: Oid, scopes: &ScopeSet) -> Result<()> {
-        self.database().require_schema_rights()?;
-        self.lock_table(oid, TableLock::AccessExclusive, Wait::Block)?;
-        let cells = Cells::from([(stored::EARLIER_AUTHORS, stored::to_bytes(scopes))]);
-        self.stage(oid, cells);
-        Ok(())
-    }
-
-    /// Whether this node holds some scope that is not among `scopes`.
-    pub fn holds_more_than(&self, scopes: &ScopeSet) -> bool {
-        scopes.union(self.database().store().snapshot().holdings()) != *scopes
-    }
-
     fn lock_definition(&self, definition: &Definition, old: Option<&Definition>) -> Result<()> {
         let (heading, is_new) = (definition.heading(), old.is_none());
         if !is_temporary(heading.oid) {
@@ -327,7 +270,7 @@ impl Transaction {
             .map_or(Ok(()), Err)
     }
 
-    fn stage(&self, oid: Oid, cells: Cells) {
+    pub(super) fn stage(&self, oid: Oid, cells: Cells) {
         let committed_version = self
             .connection
             .0
@@ -363,10 +306,8 @@ impl Transaction {
         match &definition {
             _ if catalog.definition(oid).is_none() => return Ok(()),
             Definition::Table(_) => {
-                // The rows that it did not delete would all be listed as late writes.
                 let mut removal = None;
                 if let Some(table) = catalog.table(oid) {
-                    self.require_all_rows(table)?;
                     removal = self.drop_after_copies(oid, table)?;
                 }
                 self.remove_rows(oid, removal)?;

@@ -86,61 +86,6 @@ impl Transaction {
         }
     }
 
-    /// The scopes to which a row's values belong, as `snapshot` shows them: the one that the row is
-    /// stored in, and the one that the commit will put it in. They differ if the transaction has moved it.
-    pub fn scopes_of_row(
-        &self,
-        snapshot: &crate::Snapshot,
-        table: &Arc<Table>,
-        id: RowId,
-        values: &[Value],
-    ) -> Result<[Option<ScopeId>; 2]> {
-        let document = snapshot.stored.document(table.key(id));
-        let stored = document.map_err(from_store)?.scope();
-        let stored = stored.filter(|scope| *scope != ScopeId::GLOBAL);
-        if stored.is_some() && snapshot.own_write(table, id).is_none() {
-            return Ok([stored; 2]);
-        }
-        let coming = self.scope_of_values(table, values)?;
-        Ok([stored.or(coming), coming])
-    }
-
-    /// The same for a row that is locked, and so is at its newest version.
-    pub fn scopes_of_locked_row(&self, row: &super::LockedRow) -> Result<[Option<ScopeId>; 2]> {
-        self.scopes_of_row(&self.latest(), &row.table, row.id, &row.values)
-    }
-
-    /// The scope that these values give a row, if that is known yet. It takes no lock.
-    pub fn scope_of_values(&self, table: &Arc<Table>, values: &[Value]) -> Result<Option<ScopeId>> {
-        let latest = self.latest();
-        if values.len() != table.columns.len() {
-            return Ok(None);
-        }
-        match table.scope {
-            ScopeRule::Global => Ok(Some(ScopeId::GLOBAL)),
-            ScopeRule::Depots | ScopeRule::LOST_COLUMN => Ok(None),
-            ScopeRule::Column(position) => {
-                let (value, column) = (&values[position], &table.columns[position]);
-                Ok((!value.is_null()).then(|| crate::scopes::scope_of(value, &column.data_type)))
-            }
-            ScopeRule::Parent(_) => {
-                let (catalog, mut key) = (self.catalog(), Vec::new());
-                let link = table.scope_key.as_ref().and_then(|key| catalog.link(key));
-                let Some(link) = link.filter(|link| {
-                    link.child.extends(table) && link.parent_key(values, &mut key) == Reference::Key
-                }) else {
-                    return Ok(None);
-                };
-                let parents = latest.parents(&link, &key)?;
-                if parents.is_empty() {
-                    return Ok(None);
-                }
-                let mut locator = Locator::new(&catalog, &latest, KnownParents::default());
-                Ok(locator.under_any(&link, &parents).ok().map(|it| it.scope))
-            }
-        }
-    }
-
     /// The scope of a new row's parent, if it has one yet. It only goes into the row's id, which
     /// changes at the commit if this turns out to be wrong.
     pub(super) fn likely_scope(&self, table: &Arc<Table>, values: &[Value]) -> Result<ScopeId> {
