@@ -49,6 +49,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 
 - [Transactions on one node](transactions.md)
 - [A schema that merges](schema-changes.md)
+- [Who may change the schema](schema-rights.md)
 - [Finding conflicts without slowing a resync](conflicts.md)
 - [Materialized views in a fleet](materialized-views.md)
 - [Serial keys on 3,040 offline nodes](sequences.md)

@@ -1,4 +1,4 @@
-# SEC-40: a tablet that may change the schema can redirect or destroy other scopes' rows (open)
+# SEC-40: a tablet that may change the schema can redirect or destroy other scopes' rows
 
 **How it shows.** The tablet renames a scoped table, and creates an unscoped one under its name. A depot's clients then insert rows that every node holds. It can also replace a view that
 they copy from, or drop a table or a column with the values of every scope.
@@ -13,3 +13,6 @@ the right away, or to have a person approve each change, which is what running i
 To refuse only a name that a scoped table has had would refuse that migration, and would leave the thief the view, or any table that the application has yet to create.
 
 **Test.** `tablet_puts_an_unscoped_table_in_the_place_of_a_scoped_one`, which is expected to fail.
+
+**How it ended.** The right was taken away: [only a full depot changes the schema](../schema-rights.md). The cases above went with it, and
+`no_node_with_scopes_changes_the_schema` shows that the statements which they began with are refused.

@@ -1,4 +1,4 @@
-# SEC-50: the honest functions and triggers of a node with scopes were refused on depots (partly open)
+# SEC-50: the honest functions and triggers of a node with scopes were refused on depots
 
 **How it showed.** After the fix of SEC-18, a depot's clients got `42501` from a report, a procedure that inserts its arguments, or a trigger that checks a parent,
 fills a column from it or keeps a history. That was so even for rows of the author's own scope. All of it had worked before.
@@ -22,3 +22,6 @@ another parent, and so choose one row for each that the client writes. The cases
 overwriting of a region's rows are the same statement on the same schema, and so are an audit and the theft of SEC-18. One must be refused and the other not, and only a person can tell which it is.
 That is what writing the trigger anew on a depot says. `trigger_of_a_tablet_updates_an_unrelated_row_of_another_scope_on_a_depot` shows it, and is expected to fail. Nor can such code store anything after a
 scan that has passed other scopes' rows, or use cursors.
+
+**How it ended.** The right was taken away: [only a full depot changes the schema](../schema-rights.md). The cases above went with it, and
+`no_node_with_scopes_changes_the_schema` shows that the statements which they began with are refused.

@@ -1,4 +1,4 @@
-# SEC-61: a tablet's code can still learn other scopes' values (partly open)
+# SEC-61: a tablet's code can still learn other scopes' values
 
 All ways need a node with scopes that may change the schema, and a depot's client that sets its code off. That right gives more than this already: see SEC-40.
 
@@ -21,3 +21,6 @@ None of the four has had a fix tried. The first follows from the schema. The oth
 and by refusing `nextval` to every view and to the triggers of other scopes' rows.
 
 Values that passed between the functions of two different nodes with scopes leaked too. That is fixed as [SEC-200](sec-200-an-argument-from-another-tablets-function.md).
+
+**How it ended.** The right was taken away: [only a full depot changes the schema](../schema-rights.md). The cases above went with it, and
+`no_node_with_scopes_changes_the_schema` shows that the statements which they began with are refused.

@@ -180,22 +180,18 @@ def migration_executes_role_changes_after_calling_an_applications_function(f):
 
 @case("hole", "SEC-7")
 def only_a_depots_superuser_writes_functions_that_administer_elsewhere(f):
-    """A function that invites works on a second depot if a depot's superuser wrote it, and not if a writer or a tablet's superuser did."""
+    """A function that invites works on a second depot if a depot's superuser wrote it, and not if a writer did."""
     depot = f.add("depot")
     second = f.add("second", [depot])
-    tablet = f.add("tablet", [depot], (1,), start=False)
-    tablet.invite = depot.one("SELECT siding.create_invite(ARRAY['1'], may_change_schema => true)")
-    tablet.start()
     f.settle()
     define = "CREATE FUNCTION %s() RETURNS text LANGUAGE sql AS 'SELECT siding.create_invite()'"
     depot.run([*APP, define % "by_depot"])
-    tablet.run([define % "by_tablet"])
     with log_in(depot, "app", "app") as app:
         app.execute(define % "by_writer")
     f.settle()
     with log_in(second, "siding", fleet.PASSWORD) as administrator:
-        states = [attempt(administrator, f"SELECT {name}()") for name in ("by_depot", "by_tablet", "by_writer")]
-    f.expect(states == [None, "42501", "42501"], f"authors: the calls gave {states}")
+        states = [attempt(administrator, f"SELECT {name}()") for name in ("by_depot", "by_writer")]
+    f.expect(states == [None, "42501"], f"authors: the calls gave {states}")
 
 
 @case("hole", "SEC-130")

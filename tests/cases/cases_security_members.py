@@ -13,7 +13,6 @@ from pathlib import Path
 
 import fleet
 from rig import LAN, Link, Proxy, answer, case, errors, expected_failure, listed, now, until
-from steps_security import expect_no_loot, give_trigger, schema_change_on_a_tablet
 
 
 # QUIC's first packets are encrypted under keys that anybody can derive (RFC 9001, 5.2). This is just enough to make them.
@@ -121,16 +120,6 @@ def stranger_repeats_a_connection_id(f):
 def stranger_calls_thrice_with_other_ids(f):
     """The control for stranger_repeats_a_connection_id: the same packets, but the last asks for an id that is free."""
     sync_after_stranger(f, serial_of_last_call=900)
-
-
-@expected_failure
-@case("hole", "SEC-61")
-def depots_code_logs_an_error_in_which_a_tablets_trigger_put_a_secret(f):
-    """The log is unscoped."""
-    depot, tablet = schema_change_on_a_tablet(f)
-    give_trigger(f, tablet, "BEFORE UPDATE ON defects", "RAISE '%', (SELECT note FROM defects WHERE id = 2)")
-    depot.state("DO $$ BEGIN UPDATE defects SET note = note WHERE id = 1; EXCEPTION WHEN OTHERS THEN INSERT INTO loot VALUES (SQLERRM); END $$")
-    expect_no_loot(f, depot, "an error")
 
 
 @expected_failure
