@@ -3,7 +3,6 @@
 
 use std::collections::BTreeSet;
 
-use siding_tables::Table;
 use siding_values::{Accumulator, Result, Value, load_row};
 
 use super::buffer::{

@@ -291,7 +291,7 @@ impl<'p> Operator<'p> for TableScan<'p> {
         Ok(())
     }
 
-    fn next(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<bool> {
+    fn next(&mut self, _: &Run<'_, 'p>, frame: &mut [Value]) -> Result<bool> {
         let (slots, backwards) = (&self.scan.slots, self.is_backwards());
         let Some(reader) = &mut self.reader else {
             return Ok(false);

@@ -3,7 +3,6 @@
 use std::cell::RefMut;
 use std::sync::Arc;
 
-use siding_tables::catalog::KeySource;
 use siding_tables::{Locked, LockedRow, RowId, RowLock, Table, Wait};
 use siding_values::{Body, Expr, ExprKind, Result, Value, bail, error, require_computed};
 

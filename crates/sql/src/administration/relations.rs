@@ -238,7 +238,7 @@ fn nodes(runner: &Runner, _: &Snapshot) -> Rows {
             Scopes::Only(names) => Value::array(names),
         };
         vec![
-            member.name.into(),
+            member.name.as_str().into(),
             member.node.to_string().into(),
             (member.node == local).into(),
             scopes,

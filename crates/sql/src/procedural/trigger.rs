@@ -321,7 +321,7 @@ impl Runner {
         let (types, variables) = ([row_type.clone(), row_type.clone()], row_variables());
         let inputs = Inputs {
             variables: &variables,
-            ..Inputs::new(&condition.plan, &types, &rows)
+            ..Inputs::new(&condition.plan, &types, rows)
         };
         let evaluate = || self.evaluate(&condition.expr, Some(&Type::BOOL), inputs);
         let (value, _) = self.foreign_if(true, evaluate)?;

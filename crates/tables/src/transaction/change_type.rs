@@ -14,7 +14,7 @@ use siding_values::{
 use super::commit::SweepKind;
 use super::{Copying, Flow, Transaction, conversions};
 use crate::catalog::identity::stable_hash;
-use crate::catalog::{Column, Definition, ScopeRule, Table};
+use crate::catalog::{Column, Definition, Table};
 use crate::large::{ByteUse, Owner};
 use crate::layout::{CellSource, Decoder};
 use crate::type_history::{Environment, Formula, Method};

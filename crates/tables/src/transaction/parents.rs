@@ -12,7 +12,7 @@ use siding_values::{Result, Value};
 
 use super::renumber::key_of;
 use super::{Locked, Transaction};
-use crate::catalog::{ScopeRule, Table};
+use crate::catalog::Table;
 use crate::errors::{concurrent, from_store};
 use crate::heirs::Succession;
 use crate::keys::{Link, Reference};
