@@ -42,7 +42,7 @@ def commit_unconfirmed(f, writer, peer, sql, meanwhile=lambda: None):
     client = threading.Thread(target=lambda: states.append(writer.state(sql)))
     with connect(peer.port) as conn:
         client.start()
-        until(lambda: conn.execute("SELECT * FROM siding.in_doubt").fetchall() or states, 10, 0.005)
+        until(lambda: conn.execute("SELECT * FROM siding.in_doubt WHERE written_by = %s", [writer.name]).fetchall() or states, 10, 0.005)
     link.cut(up=True, down=False)
     meanwhile()
     client.join()

@@ -31,7 +31,7 @@ impl EarlierFile {
     }
 
     /// A value's bytes, if the file has them and they are sound. Values must be asked for in order.
-    /// It fails if there is no telling, as when the file has another version's format.
+    /// It fails if there is no telling, as when the file has a later release's format.
     pub fn find(&mut self, id: BlobId) -> Result<Option<Vec<u8>>> {
         if !self.is_opened {
             self.reader = open(&self.path)?;

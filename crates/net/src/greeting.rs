@@ -20,7 +20,7 @@ use crate::LastSeen;
 use crate::fleet::delivery::{Enquiry, Statement};
 
 /// The version of all that peers say to each other, sync's frames included.
-pub const VERSION: u16 = 5;
+pub const VERSION: u16 = 6;
 const MAGIC: &[u8] = b"siding";
 
 /// The limit on a frame of this lane, which is also all that a stranger can make a node read.

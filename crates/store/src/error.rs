@@ -13,9 +13,20 @@ pub enum Error {
     #[error("the folder {0} is in use by another node; stop that node or choose another folder")]
     InUse(PathBuf),
     #[error(
-        "the folder has format {found} and this version of Siding reads format {supported}; use the release that made the folder"
+        "the data has format {found}, which is newer than Siding {}; install the release that wrote it, or a later one",
+        env!("CARGO_PKG_VERSION")
     )]
-    Format { found: u32, supported: u32 },
+    NewerFormat { found: u32 },
+    #[error(
+        "the data has format {found}, which is from before 0.2.0 or from no release, and cannot be upgraded; \
+         run the Siding that wrote it, and move the rows with pg_dump"
+    )]
+    OlderFormat { found: u32 },
+    #[error(
+        "upgrading the folder needs {needed_mb} MB of free disk space, and there are {free_mb} MB; free some and start again. \
+         Until then the earlier release still opens the folder"
+    )]
+    NoRoomToUpgrade { needed_mb: u64, free_mb: u64 },
     #[error("the folder already holds another fleet's data; use an empty folder")]
     OtherFleet,
     #[error("the disk is full; free some space and try again")]
@@ -54,8 +65,8 @@ impl Error {
     pub fn sqlstate(&self) -> &'static str {
         match self {
             Self::InUse(_) | Self::ScopeChanged => "55006",
-            Self::Format { .. } | Self::OtherFleet => "55000",
-            Self::DiskFull => "53100",
+            Self::NewerFormat { .. } | Self::OlderFormat { .. } | Self::OtherFleet => "55000",
+            Self::DiskFull | Self::NoRoomToUpgrade { .. } => "53100",
             Self::RowTooBig | Self::ValueTooBig => "54000",
             Self::BlobUnavailable(_) => "58P01",
             Self::Damaged(_) | Self::KeyLost | Self::Malformed(_) => "XX001",

@@ -29,6 +29,7 @@ use crate::rocks::log_files::{
 use crate::rocks::packed::Shape;
 use crate::rocks::table_file::{Change, Gap, Kind, TableFile};
 use crate::rocks::watermark::{LIST_PREFIX, Level, SPARE_LIST, current_list};
+use crate::upgrade::{Format, format_of_damaged};
 use crate::{Document, Dot, DotSet, Fingerprint, Result, ScopeId, Seq, WriterId};
 
 pub(crate) struct DamagedDatabase {
@@ -45,6 +46,8 @@ pub(crate) struct DamagedDatabase {
     /// The first sequence number of the oldest file that has lost both rows and items, and so perhaps all trace of a delete.
     pub(crate) traceless_from: Option<u64>,
     pub(crate) collected: CollectedPlaces,
+    /// Scans give heads in the present format, and local records in this one.
+    pub(crate) format: Format,
 }
 
 struct Table {
@@ -69,6 +72,7 @@ impl DamagedDatabase {
             may_lack_tables: false,
             traceless_from: None,
             collected: CollectedPlaces::read_for_salvage(rows),
+            format: format_of_damaged(rows)?,
         };
         database.read_tables(rows)?;
         database.read_logs(rows)?;
@@ -295,14 +299,19 @@ impl DamagedDatabase {
             if newest.kind != Kind::Put {
                 return Ok(());
             }
+            if space != keys::HEAD {
+                return visit(&newest.key, &newest.value);
+            }
+            // One that cannot be decoded is visited as empty, which cannot be decoded either.
+            let value = |it: &Change| self.format.upgrade_stored_head(&it.value).unwrap_or_default();
             // A head says itself when it was written.
-            for rival in rivals(history).filter(|_| space == keys::HEAD) {
-                let written_at = |it: &Change| decode_head(&it.value).ok().map(|(at, _)| at);
+            for rival in rivals(history) {
+                let written_at = |it: &Change| decode_head(&value(it)).ok().map(|(at, _)| at);
                 if written_at(rival) > written_at(newest) {
                     newest = rival;
                 }
             }
-            visit(&newest.key, &newest.value)
+            visit(&newest.key, &value(newest))
         })
     }
 

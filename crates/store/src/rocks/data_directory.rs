@@ -9,7 +9,7 @@
 //! scratch/   files that a publish is working on; emptied at every start
 //! ```
 //!
-//! The layers above keep files of their own beside these, and so does `repair/salvage.rs`.
+//! The layers above keep files of their own beside these, and so do `repair/salvage.rs` and `upgrade/folder.rs`.
 
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{ErrorKind, Write};
@@ -18,8 +18,9 @@ use std::path::{Path, PathBuf};
 
 use crate::{Error, Result};
 
-/// Changes whenever an older Siding could misread the folder.
-pub const FORMAT: u32 = 7;
+/// Changes, once for a release, whenever an older Siding could misread the folder. `upgrade.rs` reads the earlier ones.
+pub const FORMAT: u32 = 8;
+pub(crate) const FORMAT_FILE: &str = "FORMAT";
 
 /// It is written once the first database has been made.
 pub(crate) const KEY_FILE: &str = "node.key";
@@ -37,8 +38,8 @@ impl Drop for Folder {
 }
 
 impl Folder {
-    /// Opens the folder for this process alone, making it if need be. A folder of another format is left untouched.
-    pub(crate) fn open(path: &Path) -> Result<Self> {
+    /// Takes the folder for this process alone, making it if need be. Its format may be any.
+    pub(crate) fn lock(path: &Path) -> Result<Self> {
         let in_context = |error: std::io::Error| Error::Io(format!("{}: {error}", path.display()));
         DirBuilder::new()
             .recursive(true)
@@ -54,11 +55,21 @@ impl Folder {
             Err(TryLockError::WouldBlock) => return Err(Error::InUse(path.to_owned())),
             locked => locked.map_err(|error| in_context(error.into()))?,
         }
-        let folder = Self {
+        Ok(Self {
             path: path.to_owned(),
             lock,
-        };
-        folder.check_format()?;
+        })
+    }
+
+    /// [Locks](Self::lock) a folder that is new or of the present format, and makes it ready for use.
+    pub(crate) fn open(path: &Path) -> Result<Self> {
+        let folder = Self::lock(path)?;
+        match read_format(path)? {
+            Some(FORMAT) => {}
+            Some(found) if found > FORMAT => return Err(Error::NewerFormat { found }),
+            Some(found) => return Err(Error::OlderFormat { found }),
+            None => folder.write_format()?,
+        }
         // The folder itself stays, since a full disk might have no room for a new one.
         fs::create_dir_all(folder.scratch())?;
         for file in fs::read_dir(folder.scratch())? {
@@ -72,23 +83,8 @@ impl Folder {
         Ok(folder)
     }
 
-    /// Every format is a number, so anything else is damage.
-    fn check_format(&self) -> Result<()> {
-        let found = self.read("FORMAT")?.and_then(|bytes| {
-            String::from_utf8(bytes)
-                .ok()?
-                .strip_suffix('\n')?
-                .parse()
-                .ok()
-        });
-        match found {
-            Some(FORMAT) => Ok(()),
-            Some(found) => Err(Error::Format {
-                found,
-                supported: FORMAT,
-            }),
-            None => self.write("FORMAT", format!("{FORMAT}\n").as_bytes()),
-        }
+    pub(crate) fn write_format(&self) -> Result<()> {
+        self.write(FORMAT_FILE, format!("{FORMAT}\n").as_bytes())
     }
 
     pub(crate) fn path(&self) -> &Path {
@@ -165,6 +161,16 @@ impl Folder {
             .map_err(|failure| failure.error)?;
         self.sync()
     }
+}
+
+/// Every format is a number, so anything else is damage, and counts as no file.
+pub(crate) fn read_format(directory: &Path) -> Result<Option<u32>> {
+    let bytes = match fs::read(directory.join(FORMAT_FILE)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+        read => read?,
+    };
+    let text = String::from_utf8_lossy(&bytes);
+    Ok(text.strip_suffix('\n').and_then(|it| it.parse().ok()))
 }
 
 #[cfg(test)]

@@ -53,7 +53,7 @@ fn a_folder_in_use_or_of_a_newer_format_is_refused() {
     assert!(matches!(open(), Some(Error::InUse(_))));
     drop(store);
     std::fs::write(folder.path().join("FORMAT"), format!("{}\n", FORMAT + 1)).unwrap();
-    assert!(matches!(open(), Some(Error::Format { .. })));
+    assert!(matches!(open(), Some(Error::NewerFormat { .. })));
 }
 
 #[test]

@@ -1,0 +1,78 @@
+//! Reading what earlier releases have stored.
+//!
+//! Each earlier format has a file here that says how it differs from the next. A folder (`upgrade/folder.rs`), a backup and a
+//! damaged database all go through [`Format`], so a step is written once. To change something that is stored:
+//!
+//! | what changes | what to do |
+//! | --- | --- |
+//! | A head | Convert it in the last format's `StoredHead`. Its old signature must still verify. |
+//! | A local record | Rewrite or remove it in that format's `upgrade_locals`. One that is added there can ask a higher layer for work. |
+//! | A derived key, such as an index entry or a fingerprint | Set that format's `HAS_OTHER_DERIVED_KEYS`. |
+//! | A document: a row, a definition or a member | Its decoder goes on reading the old bytes. |
+//!
+//! Documents are never rewritten, since they are signed and fingerprinted, and a node cannot sign for others. Postcard has no
+//! names, so add a cell or an enum's last variant, and not a field.
+
+mod folder;
+mod format_7;
+
+use std::collections::BTreeMap;
+
+pub(crate) use self::folder::{format_of_damaged, node_id, upgrade_folder};
+use crate::read::ranges::encode_head;
+use crate::{Error, FORMAT, Head, NodeId, Result, VersionVector};
+
+/// A node's local records, by the keys that [`Snapshot::local`](crate::Snapshot::local) takes.
+pub type Locals = BTreeMap<Vec<u8>, Vec<u8>>;
+
+/// A format that this release can read. Those between two releases were never anybody's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Format {
+    /// That of 0.3.0.
+    Seven,
+    Present,
+}
+
+impl Format {
+    pub fn from_number(number: u32) -> Result<Self> {
+        match number {
+            7 => Ok(Self::Seven),
+            FORMAT => Ok(Self::Present),
+            found if found > FORMAT => Err(Error::NewerFormat { found }),
+            found => Err(Error::OlderFormat { found }),
+        }
+    }
+
+    /// Decodes a [`Head`] as this format serialised it.
+    pub fn decode_head(self, bytes: &[u8]) -> Result<Head> {
+        let head = match self {
+            Self::Seven => postcard::from_bytes::<format_7::StoredHead>(bytes).map(Head::from),
+            Self::Present => postcard::from_bytes(bytes),
+        };
+        head.map_err(|_| Error::damaged("a head"))
+    }
+
+    /// Brings all local records of `node`, whose heads are `heads`, into the present format.
+    pub fn upgrade_locals(
+        self,
+        locals: &mut Locals,
+        _node: NodeId,
+        _heads: &VersionVector,
+    ) -> Result<()> {
+        if self <= Self::Seven {
+            format_7::upgrade_locals(locals)?;
+        }
+        Ok(())
+    }
+
+    fn has_other_derived_keys(self) -> bool {
+        self <= Self::Seven && format_7::HAS_OTHER_DERIVED_KEYS
+    }
+
+    /// The present form of the value under a head's key.
+    pub(crate) fn upgrade_stored_head(self, value: &[u8]) -> Result<Vec<u8>> {
+        let (sequence, head) =
+            postcard::take_from_bytes(value).map_err(|_| Error::damaged("a head"))?;
+        Ok(encode_head(sequence, &self.decode_head(head)?))
+    }
+}

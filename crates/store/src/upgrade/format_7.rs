@@ -1,0 +1,55 @@
+//! From format 7, which 0.3.0 wrote, to format 8. The types here describe old bytes, so they never change.
+
+use serde::Deserialize;
+
+use super::Locals;
+use crate::{Dependency, Head, Horizon, Origin, Result, ScopeId, Seq, Signature, WriterId};
+
+/// Whether the upgrade must derive every key again, which takes as long as `siding.check()`.
+pub(super) const HAS_OTHER_DERIVED_KEYS: bool = false;
+
+/// How the keys begin of the local records that nothing reads any more.
+const OBSOLETE_LOCALS: &[&[u8]] = &[];
+
+pub(super) type StoredDependency = (ScopeId, WriterId, Seq);
+
+#[derive(Deserialize)]
+pub(super) struct StoredHead {
+    pub position: Seq,
+    pub needs: Vec<StoredDependency>,
+    pub redoable: Vec<StoredDependency>,
+    pub tail: Seq,
+    pub written_at: u64,
+    pub latest: u64,
+    pub undecided: Vec<u64>,
+    pub horizon: Horizon,
+    pub origin: Origin,
+    pub signature: Option<Signature>,
+}
+
+impl From<StoredHead> for Head {
+    fn from(old: StoredHead) -> Self {
+        let dependency = |(scope, writer, position)| Dependency {
+            scope,
+            writer,
+            position,
+        };
+        Self {
+            position: old.position,
+            needs: old.needs.into_iter().map(dependency).collect(),
+            redoable: old.redoable.into_iter().map(dependency).collect(),
+            tail: old.tail,
+            written_at: old.written_at,
+            latest: old.latest,
+            undecided: old.undecided,
+            horizon: old.horizon,
+            origin: old.origin,
+            signature: old.signature,
+        }
+    }
+}
+
+pub(super) fn upgrade_locals(locals: &mut Locals) -> Result<()> {
+    locals.retain(|key, _| !OBSOLETE_LOCALS.iter().any(|it| key.starts_with(it)));
+    Ok(())
+}

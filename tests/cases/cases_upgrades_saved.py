@@ -1,0 +1,162 @@
+"""What each earlier release has stored opens whole. tests/releases/README.md tells of the saved fleets."""
+import json
+import os
+import shutil
+import subprocess
+import tarfile
+import time
+from pathlib import Path
+
+from rig import LAN, Skip, answer, by_hand, case, errors, now, skewed, until
+from steps_security import attempt, log_in
+from steps_upgrades import answers, build, join, lay_out, summary
+
+RELEASES = Path(__file__).parent.parent / "releases"
+HOUR, YEAR = 3600, 366 * 86400
+
+
+def as_of_today(release, stage, name, sql, lines):
+    """What a node must answer now, if it answered `lines` in that release. The stage is `apart` or `synced`.
+
+    Every difference belongs here, with its reason, and under "Upgrade steps" in CHANGELOG.md.
+    """
+    return lines
+
+
+class Saved:
+    """A release's saved fleet, unpacked and cut off. Its nodes' clocks show `age` seconds after the saving, whatever the date is."""
+
+    def __init__(self, f, release, age=HOUR):
+        with tarfile.open(RELEASES / f"{release}.tar.xz") as archive:
+            archive.extractall(f.dir)
+        self.f, self.release, self.record = f, release, json.loads((f.dir / "answers.json").read_text())
+        self.env = skewed(round(self.record["saved_at"] + age - time.time()))
+        self.nodes = lay_out(f)
+        for node in self.nodes.values():
+            node.env = self.env
+            node.cut()
+
+    def restore(self, node, file):
+        shutil.rmtree(node.dir, ignore_errors=True)
+        done = subprocess.run([self.f.opts.bin, "restore", "--data", node.dir, self.f.dir / file],
+                              env={**os.environ, **self.env}, capture_output=True, text=True)
+        self.f.require(done.returncode == 0, f"restores: {file}: {done.stderr}")
+
+    def start(self):
+        for node in [node.start(wait=False) for node in self.nodes.values()]:
+            node.ready()
+
+    def expect(self, stage, seconds=60):
+        end = now() + seconds
+        for name, node in self.nodes.items():
+            for sql, lines in self.record[stage][name].items():
+                wanted = as_of_today(self.release, stage, name, sql, lines)
+                if not until(lambda: summary(node, sql) == wanted, end - now() if stage == "synced" else 0, 0.5):
+                    got = summary(node, sql)
+                    lacks, extra = [it for it in wanted if it not in got], [it for it in got if it not in wanted]
+                    self.f.expect(False, f"{stage}-{name}: {sql[:70]} lacks {lacks[:3]} and has {extra[:3]}")
+
+    def sync(self):
+        for node in self.nodes.values():
+            node.heal(LAN)
+            node.rows("SELECT siding.sync_now()")
+        self.f.require(self.f.sync(), f"delivers: the head office says {errors(self.nodes['head'])}")
+        self.expect("synced")
+
+    def goes_on(self):
+        """What the old release has set up still does its work."""
+        f, head, north = self.f, self.nodes["head"], self.nodes["north"]
+        for node in (head, north):
+            with log_in(node, "report", "report") as report:
+                f.expect(attempt(report, "CALL note(30)") == "42501", f"logins: a reader writes on {node.name}")
+                f.expect(report.execute("SHOW statement_timeout").fetchone() == ("88s",), f"logins: a setting is lost on {node.name}")
+        with log_in(north, "app", "app") as app:
+            app.execute("INSERT INTO defects (id, region, severity) VALUES (70, 1, 'high'); INSERT INTO readings (defect) VALUES (70)")
+            app.execute("INSERT INTO checks VALUES (3); UPDATE bridges SET state = 'upgraded' WHERE id = 6")
+        self.nodes["borrower"].rows("INSERT INTO kinds (name) VALUES ('upgraded')")
+        head.run(["SELECT siding.settle(id, true) FROM siding.in_doubt", "INSERT INTO checks VALUES (4)",
+                  "INSERT INTO depot.samples DEFAULT VALUES", "INSERT INTO readings (defect) VALUES (9)",
+                  "UPDATE defects SET region = 1 WHERE id = 7", "UPDATE bridges SET region = 1 WHERE id = 7"])
+        f.expect(head.state("INSERT INTO depot.samples (urgency) VALUES ('low')") == "23514", "goes-on: a domain's check is lost")
+        f.sync()
+        head.rows("ALTER TABLE notes ADD seen bool")
+        f.sync()
+        for sql, wanted in [
+            ("SELECT count(*) FROM audit WHERE what = 'grave 70'", "1"),
+            ("SELECT count(*) FROM checks WHERE crew = 'north crew' AND stamp = 'checked ' || id", "4"),
+            ("SELECT count(*) FROM defects WHERE id IN (7, 90, 91)", "3"),
+            ("SELECT count(*) FROM bridges WHERE id = 7 OR state = 'upgraded'", "2"),
+            ("SELECT count(DISTINCT id) + count(DISTINCT ticket) FROM depot.samples WHERE verdict = 'very high' AND mph = 60", "4"),
+            ("SELECT count(DISTINCT id) FROM kinds", "3"),
+            ("SELECT count(*) - count(DISTINCT id) FROM readings", "0"),
+            ("SELECT count(seen) FROM notes", "0"),
+        ]:
+            for node in (head, north):
+                f.expect((got := answer(node, sql)) == [(wanted,)], f"goes-on: {sql} gives {got} on {node.name}")
+
+    def check(self):
+        self.start()
+        self.expect("apart")
+        self.sync()
+        self.goes_on()
+
+
+def backups_and_seeds(f, release):
+    saved = Saved(f, release)
+    head, north = saved.nodes["head"], saved.nodes["north"]
+    for node in (head, north):
+        saved.restore(node, f"{node.name}.backup")
+    saved.check()
+    for name, scopes, like in [("all", None, head), ("one", (1,), north)]:
+        node = f.add(name, [head], scopes, start=False)
+        node.env = saved.env
+        saved.restore(node, f"{name}.seed")
+        join(node)
+        f.agree([like, node], [f"SELECT * FROM {table} t ORDER BY t::text" for table in ("defects", "notes", "bridges", "parts", "worst")])
+
+
+@case("held")
+def folders_of_0_3_0(f):
+    """Every node of a fleet of 0.3.0 answers as it did, and the fleet then syncs to what 0.3.0 would have come to."""
+    Saved(f, "0.3.0").check()
+
+
+@case("held")
+def folders_of_0_3_0_a_year_on(f):
+    """The same, if they have lain for a year."""
+    Saved(f, "0.3.0", YEAR).check()
+
+
+@case("held")
+def backups_and_seeds_of_0_3_0(f):
+    """The same with a depot and a tablet that come from backups. New nodes then start from seeds."""
+    backups_and_seeds(f, "0.3.0")
+
+
+@by_hand("it writes a saved fleet, and scripts/releases runs it")
+@case("held")
+def save_release(f):
+    """Builds a fleet with --bin, and writes its folders, backups, seeds and answers to the file that SAVE_TO names."""
+    if "SAVE_TO" not in os.environ:
+        raise Skip("SAVE_TO is not set")
+    nodes, out = build(f), f.dir / "out"
+    out.mkdir()
+    for command, name, file, *flags in [("backup", "head", "head.backup"), ("backup", "north", "north.backup", "--one-file"),
+                                        ("seed", "head", "all.seed"), ("seed", "head", "one.seed", "--scopes", "1")]:
+        subprocess.run([f.opts.bin, command, "--data", nodes[name].dir, out / file, *flags], check=True, capture_output=True)
+    record = {"apart": answers(nodes), "saved_at": time.time()}
+    for name, node in nodes.items():
+        node.kill() if name == "crashed" else node.stop()
+        shutil.copytree(node.dir, out / name, ignore=shutil.ignore_patterns("*.sock", "LOG", "LOG.old.*"))
+
+    # The release itself shows what the fleet must come to.
+    for node in nodes.values():
+        node.heal(LAN)
+        node.start()
+    while f.sync() and record.get("synced") != (latest := answers(nodes)):
+        record["synced"] = latest
+        time.sleep(6)
+    (out / "answers.json").write_text(json.dumps(record, indent=1))
+    with tarfile.open(os.environ["SAVE_TO"], "w:xz") as archive:
+        for path in sorted(out.iterdir()):
+            archive.add(path, path.name)
