@@ -6,7 +6,7 @@ import hashlib
 import shutil
 
 from rig import LAN, answer, until
-from steps_strict import commit_unconfirmed
+from steps_strict import commit_unconfirmed, restart
 
 # Each node's peers and scopes.
 NODES = {
@@ -164,6 +164,10 @@ def build(f):
     collect_rows(f, **nodes)
     write_code_on_a_tablet(f, **nodes)
     fork_the_schema(f, **nodes)
+    # A start turns the WAL into a table, so the folders have both.
+    for node in nodes.values():
+        restart(node)
+    settle(f)
     nodes["late"].cut()
     nodes["late"].is_away = True
     make_conflicts(f, **nodes)
@@ -203,7 +207,8 @@ def collect_rows(f, head, **_):
 def write_code_on_a_tablet(f, author, **_):
     author.run([
         "CREATE FUNCTION crew_name() RETURNS text LANGUAGE sql AS $$ SELECT 'north crew' $$",
-        "CREATE TABLE checks (id int PRIMARY KEY, crew text DEFAULT crew_name(), stamp text, CHECK (id > 0))",
+        "CREATE TABLE checks (id int PRIMARY KEY, crew text DEFAULT crew_name(), stamp text, region int NOT NULL DEFAULT 1, CHECK (id > 0))",
+        "SELECT siding.set_scope_column('checks', 'region')",
         "CREATE FUNCTION stamped() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.stamp := 'checked ' || NEW.id; RETURN NEW; END $$",
         "CREATE TRIGGER stamp BEFORE INSERT ON checks FOR EACH ROW EXECUTE FUNCTION stamped()",
         "CREATE VIEW own_defects AS SELECT id, note FROM defects WHERE id < 1000",

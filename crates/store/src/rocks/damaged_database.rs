@@ -303,7 +303,11 @@ impl DamagedDatabase {
                 return visit(&newest.key, &newest.value);
             }
             // One that cannot be decoded is visited as empty, which cannot be decoded either.
-            let value = |it: &Change| self.format.upgrade_stored_head(&it.value).unwrap_or_default();
+            let value = |it: &Change| {
+                self.format
+                    .upgrade_stored_head(&it.value)
+                    .unwrap_or_default()
+            };
             // A head says itself when it was written.
             for rival in rivals(history) {
                 let written_at = |it: &Change| decode_head(&value(it)).ok().map(|(at, _)| at);
