@@ -2,8 +2,6 @@
 
 import psycopg
 
-from rig import answer
-
 # Logins that may write, and are not administrators.
 
 APP = ["CREATE USER app PASSWORD 'app'", "GRANT pg_write_all_data TO app"]
