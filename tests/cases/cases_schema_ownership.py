@@ -39,6 +39,11 @@ def expect_all_may_change(f, depots, earlier=()):
         f.expect(not listed(depot), f"nothing-listed: {listed(depot)}")
 
 
+def expect_no_fork(f):
+    checkers = [node.name for node in f.nodes if "checked the schema" in Path(f"{node.dir}.log").read_text()]
+    f.expect(not checkers, f"no-fork: {checkers} had to check the schema")
+
+
 @contextmanager
 def writing_notes(f, nodes):
     """Each node inserts all the while. No insert may fail, and every depot must get them all."""
@@ -139,6 +144,7 @@ def holder_fails(f, is_owner, fault):
         fault(holder)
         f.settle()
         expect_all_may_change(f, [north, south], ["committed"])
+    expect_no_fork(f)
 
 
 def restart(node):
@@ -186,6 +192,7 @@ def holder_is_paused(f):
                 conn.execute("COMMIT")
             f.settle()
         expect_all_may_change(f, [north, south], ["paused_north", "paused_south"])
+    expect_no_fork(f)
 
 
 def holder_is_removed(f, holder_name, removal):
@@ -250,7 +257,7 @@ def only_depot_is_restored_and_contradicts_itself(f):
     tablet.heal()
     for number, node in enumerate([depot, tablet]):
         arrives(f, node, "SELECT kind, table_name, row_data ->> 'sql' FROM siding.conflicts",
-                [("schema", "notes", "ALTER TABLE public.notes ALTER body SET DEFAULT 'none'::text")])
+                [("schema", "notes", "ALTER TABLE public.notes ALTER body SET DEFAULT 'none'::pg_catalog.text")])
         f.expect(not (state := node.state(f"INSERT INTO notes VALUES ({number})")), f"writable: {state}")
     tablet.rows("SELECT siding.dismiss(row_id) FROM siding.conflicts")
     arrives(f, depot, "TABLE siding.conflicts", [])
@@ -290,6 +297,7 @@ def migrate_on_both(f, client, tables):
         list(pool.map(migrate, depots))
     f.sync()
     f.expect(not (dropped := answer(depots[0], "SELECT * FROM siding.conflicts WHERE kind = 'schema'")), f"nothing-dropped: {dropped}")
+    expect_no_fork(f)
     f.note("listed:", answer(depots[0], "SELECT kind, table_name, count(*) FROM siding.conflicts GROUP BY 1, 2"))
     migrate(f.add("alone"))
     f.agree(f.nodes, ["SELECT table_name, column_name, data_type, character_maximum_length, is_nullable, column_default FROM information_schema.columns "

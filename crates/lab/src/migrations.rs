@@ -366,7 +366,7 @@ impl Run {
             &["depot"],
             &["depot"],
             &["depot2"],
-            &["regional"],
+            &["depot2"],
             &["depot", "depot2"],
             &["depot2", "depot"],
         ];
@@ -374,7 +374,7 @@ impl Run {
             .choose(&mut self.random)
             .expect("there are some")
             .to_vec();
-        let may_write = runners.len() == 1 && runners[0] != "regional";
+        let may_write = runners.len() == 1;
         for runner in &runners {
             // The links are cut, so there is nothing to wait for.
             let taking = "SET lock_timeout = 1; SELECT siding.take_schema()";

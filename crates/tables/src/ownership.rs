@@ -216,7 +216,7 @@ impl Ownership {
                 Err(_) if Database::catalog_of(&self.store.snapshot()).digest() != checked => {}
                 // It stays owed, and the background thread comes back to it.
                 Err(error) if is_passing(&error) => break,
-                outcome => return outcome,
+                outcome => return outcome.inspect(|()| tracing::info!("checked the schema")),
             }
         }
         Ok(())
