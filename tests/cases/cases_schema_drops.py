@@ -3,9 +3,8 @@
 Where a case has the argument `trigger`, `trigger=False` runs the same steps without the cause, and passes."""
 import itertools
 
-from steps_photos import postgres
-from rig import answer, case, connect, expected_failure, listed
-from steps_schema import SPARES, apart, arrives, ask, constant_function, differs_from_postgresql
+from rig import answer, case, connect, listed
+from steps_schema import SPARES, apart, arrives, ask, constant_function, differs_from_postgresql, expect_checked, take_schema
 
 
 @case("stuck", "SCHEMA-15")
@@ -191,7 +190,7 @@ def dropped_extension_blocks_inserts(f):
 
 @case("wrong", "SCHEMA-133")
 def dropped_function_takes_its_successors_calls(f):
-    """One depot gives a function a new signature, by DROP and CREATE, while another uses it in a view. Only the view may go on calling the old one."""
+    """One depot gives a function a new signature, by DROP and CREATE, while another uses it in a view. Nothing may go on calling the old one."""
     def create(name, parameter, mph):
         return f"CREATE FUNCTION {name}({parameter}) RETURNS int LANGUAGE sql AS 'SELECT {mph}'"
     nodes = apart(f, [create("speed_limit", "int", 60), create("load_limit", "int", 60)], ["CREATE VIEW limits AS SELECT speed_limit(1), load_limit(1)"],
@@ -199,7 +198,7 @@ def dropped_function_takes_its_successors_calls(f):
     f.settle()
     for node in nodes:
         got = [answer(node, "SELECT speed_limit(1), load_limit(1)"), answer(node, "TABLE limits")]
-        f.expect(got == [[("20", "20")], [("60", "60")]], f"stays-replaced: {node.name} gives {got}")
+        f.expect(got == [[("20", "20")]] * 2, f"stays-replaced: {node.name} gives {got}")
 
 
 @case("wrong", "SCHEMA-165")
@@ -216,7 +215,7 @@ def new_default_calls_a_dropped_function(f):
 
 @case("wrong", "SCHEMA-165")
 def new_expressions_call_a_dropped_function(f):
-    """So must all else that is written after the drop, on both depots. A default that was written meanwhile keeps the dropped function."""
+    """So must all else that is written after the drop, on both depots. So must what was written meanwhile."""
     def create(name, parameters, mph):
         return f"CREATE FUNCTION {name}({parameters}) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT {mph}'"
     successors = {"wider": "n bigint", "longer": "n int, m int DEFAULT 0", "spread": "VARIADIC n bigint[]", "generic": "n anyelement"}
@@ -235,18 +234,17 @@ def new_expressions_call_a_dropped_function(f):
                       f"ALTER TABLE t{n} ALTER converted TYPE int USING {column}, ADD added int DEFAULT {one}",
                       f"CREATE VIEW v{n} AS SELECT a, b, c, d, e, converted, added, {column} AS called, given{n}() FROM t{n}"])
         checks += [(f"INSERT INTO t{n} (id, converted) VALUES (2, 20) RETURNING a", [("20",)]), (f"SELECT DISTINCT * FROM v{n}", [("20",) * 9])]
-    nodes[0].rows("CREATE TABLE later (mph int DEFAULT spread(1))")
-    checks += [("INSERT INTO later DEFAULT VALUES RETURNING mph", [("20",)]), ("INSERT INTO earlier DEFAULT VALUES RETURNING mph", [("60",)]), ("TABLE limits", [("60",) * 4])]
+    nodes[0].rows("CREATE TABLE later (mph int DEFAULT (spread(1) + generic(1)) / 2)")
+    checks += [("INSERT INTO later DEFAULT VALUES RETURNING mph", [("20",)]), ("INSERT INTO earlier DEFAULT VALUES RETURNING mph", [("20",)]), ("TABLE limits", [("20",) * 4])]
     for node in nodes:
         f.settle()
         for sql, wanted in checks:
             f.expect((got := answer(node, sql)) == wanted, f"stays-replaced: {sql} on {node.name} gives {got}")
-    f.expect((state := nodes[0].state("CREATE TABLE unclear (mph int DEFAULT generic(1))")) == "42725", f"refused: {state}")
 
 
 @case("wrong", "SCHEMA-241")
 def successors_defaults_are_written_out_wrongly(f):
-    """A successor's default may be a variadic list, or a literal of another type than its parameter. The call must be shown with it, for a dump."""
+    """A successor's default may be a variadic list, or a literal of another type than its parameter. What a dump has must call it too."""
     successors = [constant_function("listed", "n int, VARIADIC crews text[] DEFAULT '{}'", "20 + cardinality(crews)"),
                   constant_function("typed", "n int, m bigint DEFAULT 0", 20), constant_function("typed", "n int, m int", 40),
                   constant_function("rounded", "n int, m int DEFAULT 19.9", "m")]
@@ -258,37 +256,22 @@ def successors_defaults_are_written_out_wrongly(f):
         got = answer(north, f"CREATE TABLE t{n} (mph int DEFAULT {call})") or answer(north, f"INSERT INTO t{n} DEFAULT VALUES RETURNING mph")
         if f.expect(got == [("20",)], f"stays-replaced: {call} gives {got}"):
             shown = north.one(f"SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 't{n}'::regclass")
-            f.expect("," in shown and answer(north, f"SELECT {shown}") == got, f"dumps: {call} is shown as {shown}")
+            f.expect(answer(north, f"SELECT {shown}") == got, f"dumps: {call} is shown as {shown}")
 
 
 @case("stuck", "SCHEMA-241")
 def deep_call_of_a_successor_ignores_its_timeout(f):
-    """Storing a default of 500 nested calls takes half a minute while their dropped namesake is kept."""
-    north, _ = apart(f, [constant_function("wider", "n int", 60)], ["CREATE VIEW limits AS SELECT wider(1)"],
-                     ["DROP FUNCTION wider", constant_function("wider", "n bigint", 20)])
-    f.settle()
+    """Storing a default of 500 nested calls takes half a minute if their name is in two schemas."""
+    north = f.add("north")
+    north.run(["CREATE SCHEMA metric", constant_function("wider", "n int", 60), constant_function("metric.wider", "n bigint", 20),
+               "ALTER DATABASE siding SET search_path = public, metric"])
     state = north.state(f"SET statement_timeout = 500; CREATE TABLE deep (mph int DEFAULT {'wider(' * 500}1{')' * 500})")
     f.expect(state == "57014", f"times-out: it gave {state}")
 
 
 @case("promise", "SCHEMA-243")
-def view_over_a_dropped_function_does_not_restore(f):
-    """The successor has one more parameter, with a default. A dump has both functions, and a new view must call the successor once it is restored."""
-    functions = [constant_function("longer", "n int", 60), constant_function("longer", "n int, m int DEFAULT 0", 20)]
-    north, _ = apart(f, functions[:1], ["CREATE VIEW limits AS SELECT longer(1)"], ["DROP FUNCTION longer", functions[1]])
-    f.settle()
-    definitions = [sql for sql, in north.rows("SELECT pg_get_functiondef(oid) FROM pg_proc WHERE proname = 'longer'")]
-    restored = f.add("restored")
-    restored.run(definitions)
-    north.rows("CREATE VIEW later AS SELECT longer(1)")
-    restored.rows("CREATE VIEW later AS " + north.one("SELECT pg_get_viewdef('later'::regclass)"))
-    got = [answer(node, "TABLE later") for node in (north, restored)]
-    f.expect(got == [[("20",)]] * 2, f"restores: the view and its copy give {got}")
-
-
-@case("promise", "SCHEMA-243")
 def each_call_of_a_dropped_function_or_its_successor_restores(f):
-    """The same for other pairs, for the view that keeps the dropped function, and for a function's unquoted body."""
+    """A view calls functions while another depot gives them successors. It, a later view and an unquoted body call those, also once restored."""
     pairs = {"longer": ("n int", "n int, m bigint DEFAULT 0"), "shorter": ("n int, m int DEFAULT 0", "n int"), "wider": ("n int", "n bigint"),
              "narrower": ("n bigint", "n int"), "listing": ("n int", "n int, VARIADIC m text[] DEFAULT '{}'")}
     query = "SELECT " + ", ".join(f"{name}(1) AS {name}" for name in pairs) + " GROUP BY wider(1)"
@@ -301,21 +284,28 @@ def each_call_of_a_dropped_function_or_its_successor_restores(f):
     restored.run([f"CREATE VIEW {name} AS {sql}" for name, sql in north.rows("SELECT viewname, definition FROM pg_views WHERE schemaname = 'public'")])
     for node in north, restored:
         got = [node.rows(sql) for sql in ("TABLE limits", "TABLE later", "SELECT total()")]
-        f.expect(got == [[(60,) * 5], [(20,) * 5], [(40,)]], f"restores: {node.name} has {got}")
+        f.expect(got == [[(20,) * 5], [(20,) * 5], [(40,)]], f"restores: {node.name} has {got}")
 
 
-@expected_failure
 @case("promise", "SCHEMA-243")
 def view_over_a_dropped_function_does_not_restore_in_postgresql(f):
-    """PostgreSQL has no call that reaches the shorter function of such a pair, and the dump has the view that calls it."""
-    north, _ = apart(f, [constant_function("longer", "n int", 60)], ["CREATE VIEW limits AS SELECT longer(1)"],
-                     ["DROP FUNCTION longer", constant_function("longer", "n int, m int DEFAULT 0", 20)])
+    """The successor has one more parameter, with a default. PostgreSQL has no call that would reach the dropped function."""
+    depots = apart(f, [constant_function("longer", "n int", 60)], ["CREATE VIEW limits AS SELECT longer(1)"],
+                   ["DROP FUNCTION longer", constant_function("longer", "n int, m int DEFAULT 0", 20)])
+    expect_checked(f, depots, [], [("TABLE limits", [("20",)])])
+
+
+@case("wrong", "SCHEMA-165")
+def kept_function_gets_a_namesake_later(f):
+    """No new default may call the dropped one. The next check gives its calls to the namesake."""
+    depots = north, _ = apart(f, [constant_function("wider", "n int", 60)], ["CREATE VIEW limits AS SELECT wider(1)"], ["DROP FUNCTION wider"])
     f.settle()
-    with postgres() as (_, restored):
-        for sql, in north.rows("SELECT pg_get_functiondef(oid) FROM pg_proc WHERE pronamespace = 'public'::regnamespace"):
-            restored.execute(sql)
-        got = ask(restored, "CREATE VIEW limits AS " + north.one("SELECT pg_get_viewdef('limits'::regclass)"))
-    f.expect(got == "CREATE VIEW", f"restores: {got}")
+    north.rows(constant_function("wider", "n bigint", 20))
+    create = "CREATE TABLE sections (mph int DEFAULT wider(1))"
+    f.expect((state := north.state(create)) == "42725", f"refused: {state}")
+    take_schema(north)
+    north.rows(create)
+    expect_checked(f, depots, [], [("TABLE limits", [("20",)]), ("INSERT INTO sections DEFAULT VALUES RETURNING mph", [("20",)])])
 
 
 @case("stuck", "SCHEMA-15")

@@ -3,8 +3,8 @@
 Where a case has the argument `trigger`, `trigger=False` runs the same steps without the cause, and passes."""
 import itertools
 
-from rig import answer, case, connect, expected_failure, listed
-from steps_schema import EPOCH_TO_TIME, SPARES, VISITS, apart, arrives, ask, two_depots
+from rig import answer, case, connect, listed
+from steps_schema import EPOCH_TO_TIME, SPARES, VISITS, apart, arrives, ask, expect_checked, take_schema, two_depots
 
 
 # A merged schema that stops sync, or a table
@@ -29,6 +29,7 @@ def check_meets_type_change_stops_tablet(f, trigger=True):
     tablet.cut()
     tablet.run(["INSERT INTO visits VALUES (1, 1700000040)", "INSERT INTO notes VALUES ('a week of work')"])
     north.rows(EPOCH_TO_TIME)
+    take_schema(south)
     south.rows("ALTER TABLE visits ADD CHECK (seen % 60 = 0)" if trigger else "ALTER TABLE visits ADD CHECK (id % 60 > 0)")
     south.heal()
     f.sync(south)
@@ -170,123 +171,53 @@ def second_create_domain_brings_a_dropped_check_back(f):
 
 
 @case("promise", "SCHEMA-2")
-def check_that_met_a_type_change_does_not_restore(f):
-    """One depot changes a column's type while another adds a CHECK for the old one. What pg_dump would write for the table's constraints must be valid."""
-    north, _ = apart(f, VISITS, [EPOCH_TO_TIME], ["ALTER TABLE visits ADD CHECK (seen / 86400 > 0)"])
-    f.sync()
-    for definition, in north.rows("SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conrelid = 'visits'::regclass AND contype = 'c'"):
-        f.expect(not (state := north.state(f"CREATE TEMP TABLE restored (LIKE visits, {definition})")), f"restores: {definition} gets {state}")
+def what_met_a_type_change_does_not_restore(f):
+    """One depot changes a column's type while another adds checks, an index and a generated column for the old one."""
+    depots = apart(f, VISITS, [EPOCH_TO_TIME], ["ALTER TABLE visits ADD CHECK (seen / 86400 > 0)", "CREATE INDEX by_day ON visits ((seen / 86400)) WHERE seen > 0",
+                                                "ALTER TABLE visits ADD CHECK (seen > 0 AND id > 0)", "ALTER TABLE visits ADD day int GENERATED ALWAYS AS (seen / 86400) STORED"])
+    expect_checked(f, depots, ["visits_seen_check CHECK", "INDEX by_day", "visits_check CHECK", "ADD day integer GENERATED"],
+                   [("INSERT INTO visits VALUES (1, now())", "INSERT 0 1")])
 
 
-@case("promise", "SCHEMA-2")
-def index_and_generated_column_that_met_a_type_change_restore(f):
-    """The same for an index, a generated column, and a CHECK of which one part still fits. That part is enforced."""
-    north, _ = apart(f, VISITS, [EPOCH_TO_TIME], ["CREATE INDEX by_day ON visits ((seen / 86400)) WHERE seen > 0", "ALTER TABLE visits ADD CHECK (seen > 0 AND id > 0)",
-                                                  "ALTER TABLE visits ADD day int GENERATED ALWAYS AS (seen / 86400) STORED"])
-    f.sync()
-    check = north.one("SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conrelid = 'visits'::regclass AND contype = 'c'")
-    index = north.one("SELECT pg_get_indexdef('by_day'::regclass)").replace("by_day", "again").replace("public.visits", "restored")
-    day = north.one("SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'visits'::regclass")
-    for sql in (f"CREATE TABLE restored (id int, seen timestamptz, day int GENERATED ALWAYS AS ({day}) STORED, {check})", index, "INSERT INTO restored VALUES (1, now())"):
-        f.expect(not (state := north.state(sql)), f"restores: {sql} gets {state}")
-    f.expect(north.state("INSERT INTO restored VALUES (0, now())") == "23514", "enforced: the part that fits is not")
+def met_type_changes(f, forms):
+    """Each form has a column's old and new type, and an expression of the old one, which a generated column, a unique index and a predicate get."""
+    uses = "ALTER TABLE visits{0} ADD part{0} text GENERATED ALWAYS AS ({1}) STORED; CREATE UNIQUE INDEX key{0} ON visits{0} (({1})); CREATE INDEX some{0} ON visits{0} (seen) WHERE {1} > ''"
+    return apart(f, [SPARES[0], *[f"CREATE TABLE visits{n} (seen {old})" for n, (old, _, _) in enumerate(forms)]],
+                 [f"ALTER TABLE visits{n} ALTER seen TYPE {new} USING seen::{new}" for n, (_, new, _) in enumerate(forms)],
+                 [uses.format(n, part) for n, (_, _, part) in enumerate(forms)])
 
 
-@case("promise", "SCHEMA-70")
-def index_that_casts_back_by_the_time_zone_does_not_restore(f):
-    """One depot gives a column a time zone while another indexes its date. What pg_dump would write for the index must be valid."""
-    north, _ = apart(f, ["CREATE TABLE visits (seen timestamp)"], ["ALTER TABLE visits ALTER seen TYPE timestamptz"], ["CREATE INDEX by_day ON visits ((seen::date))"])
-    f.sync()
-    index = north.one("SELECT pg_get_indexdef('by_day'::regclass)").replace("by_day", "again")
-    f.expect(not (state := north.state(index)), f"restores: {index} gets {state}")
+def expect_all_dropped(f, forms):
+    expect_checked(f, met_type_changes(f, forms), [f" {name}{n} " for n in range(len(forms)) for name in ("part", "key", "some")],
+                   [(f"INSERT INTO visits{n} VALUES (NULL) RETURNING *", [(None,)]) for n in range(len(forms))])
 
 
 @case("promise", "SCHEMA-70")
-def every_cast_back_by_the_time_zone_restores_with_its_meaning(f):
-    """The same for a generated column and a predicate, and for other pairs of types. The copy must compute what the original does."""
-    forms = [("timestamp", "timestamptz", "extract(hour FROM seen)"), ("date", "timestamptz", "seen - date '2027-01-01'"),
-             ("timestamptz", "timestamp", "extract(hour FROM seen AT TIME ZONE 'Asia/Tokyo')"), ("timestamptz", "date", "extract(hour FROM seen AT TIME ZONE 'Asia/Tokyo')")]
-    north, _ = apart(f, [f"CREATE TABLE visits{n} (seen {old})" for n, (old, _, _) in enumerate(forms)],
-                     [f"ALTER TABLE visits{n} ALTER seen TYPE {new}" for n, (_, new, _) in enumerate(forms)],
-                     [f"ALTER TABLE visits{n} ADD part int GENERATED ALWAYS AS ({part}) STORED; CREATE INDEX late{n} ON visits{n} (seen) WHERE {part} > 1"
-                      for n, (_, _, part) in enumerate(forms)])
-    f.sync()
-    for n, (_, new, _) in enumerate(forms):
-        part = north.one(f"SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'visits{n}'::regclass")
-        index = north.one(f"SELECT pg_get_indexdef('late{n}'::regclass)").replace("late", "again").replace("visits", "restored")
-        for sql in f"CREATE TABLE restored{n} (seen {new}, part int GENERATED ALWAYS AS ({part}) STORED)", index:
-            f.require(not (state := north.state(sql)), f"restores: {sql} gets {state}")
-        north.run(["SET timezone = 'America/Denver'", *(f"INSERT INTO {table}{n} VALUES ('2027-07-01 23:30')" for table in ("visits", "restored"))])
-        rows = [north.rows(f"TABLE {table}{n}") for table in ("visits", "restored")]
-        f.expect(rows[0] == rows[1], f"same: {part} gives {rows}")
-
-
-def expect_index_of_text_restores(f, create):
-    north, _ = apart(f, ["CREATE TABLE visits (seen text)"], ["ALTER TABLE visits ALTER seen TYPE date USING seen::date"], [create])
-    f.sync()
-    index = north.one("SELECT pg_get_indexdef('by_year'::regclass)").replace("by_year", "again")
-    f.expect(not (state := north.state(index)), f"restores: {index} gets {state}")
+def cast_back_by_the_time_zone_does_not_restore(f):
+    """One depot gives a column a time zone, or takes it away, while another computes from it what then depends on the session."""
+    in_tokyo = "extract(hour FROM seen AT TIME ZONE 'Asia/Tokyo')::text"
+    expect_all_dropped(f, [("timestamp", "timestamptz", "(seen::date - date '2027-01-01')::text"), ("timestamp", "timestamptz", "extract(hour FROM seen)::text"),
+                           ("date", "timestamptz", "(seen - date '2027-01-01')::text"), ("timestamptz", "timestamp", in_tokyo), ("timestamptz", "date", in_tokyo)])
 
 
 @case("promise", "SCHEMA-70")
-def index_that_casts_back_to_text_does_not_restore(f):
-    """One depot makes a column of text a date while another indexes its first letters. No immutable SQL turns a date into text."""
-    expect_index_of_text_restores(f, "CREATE INDEX by_year ON visits (left(seen, 4)) WHERE seen <> ''")
+def cast_back_to_or_from_text_does_not_restore(f):
+    """The same between text and types whose text depends on the session."""
+    expect_all_dropped(f, [*[("text", new, "upper(seen)") for new in ("date", "timestamp", "timestamptz", "sev", "interval", "int[]")],
+                           ("date", "text", "(seen - date '2027-01-01')::text"), ("timestamp", "varchar(40)", "extract(epoch FROM seen)::text"),
+                           ("sev", "text", "(seen > 'low')::text")])
 
 
 @case("promise", "SCHEMA-70")
-def unique_index_that_casts_back_to_text_does_not_restore(f):
-    """The same for a unique index, which a dump must not replace by one that enforces nothing."""
-    expect_index_of_text_restores(f, "CREATE UNIQUE INDEX by_year ON visits (left(seen, 4))")
-
-
-@case("promise", "SCHEMA-70")
-def generated_column_that_casts_back_to_text_does_not_restore(f):
-    """The same for a generated column, without which its whole table is not restored."""
-    north, _ = apart(f, ["CREATE TABLE visits (seen text)"], ["ALTER TABLE visits ALTER seen TYPE date USING seen::date"],
-                     ["ALTER TABLE visits ADD year text GENERATED ALWAYS AS (left(seen, 4)) STORED"])
-    f.settle()
-    year = north.one("SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'visits'::regclass")
-    table = f"CREATE TABLE restored (seen date, year text GENERATED ALWAYS AS ({year}) STORED)"
-    f.expect(not (state := north.state(table)), f"restores: {table} gets {state}")
-
-
-def expect_casts_back_restore(f, forms):
-    """Each form has a column's old and new type, an expression of the old one, and values of the new. The restored column must compute what the original does."""
-    north, _ = apart(f, [SPARES[0], *[f"CREATE TABLE visits{n} (seen {old})" for n, (old, *_) in enumerate(forms)]],
-                     [f"ALTER TABLE visits{n} ALTER seen TYPE {new} USING seen::{new}" for n, (_, new, *_) in enumerate(forms)],
-                     [f"ALTER TABLE visits{n} ADD part text GENERATED ALWAYS AS ({part}) STORED" for n, (_, _, part, _) in enumerate(forms)])
-    f.settle()
-    for n, (_, new, _, values) in enumerate(forms):
-        part = north.one(f"SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'visits{n}'::regclass")
-        sql = f"CREATE TABLE restored{n} (seen {new}, part text GENERATED ALWAYS AS ({part}) STORED)"
-        f.require(not (state := north.state(sql)), f"restores: {sql} gets {state}")
-        rows = ", ".join(["(NULL)", *(f"('{value}')" for value in values)])
-        north.run(["SET timezone = 'America/Denver'; SET datestyle = German", *(f"INSERT INTO {table}{n} VALUES {rows}" for table in ("visits", "restored"))])
-        parts = [north.rows(f"SELECT part FROM {table}{n} ORDER BY seen") for table in ("visits", "restored")]
-        f.expect(parts[0] == parts[1] and len(set(parts[0])) == len(values) + 1, f"same: {part} gives {parts}")
-
-
-@case("promise", "SCHEMA-70")
-def cast_back_to_or_from_text_restores_with_its_meaning(f):
-    """The same for other pairs of types, and for odd values."""
-    times = ["2027-07-01 23:30", "0044-03-15 01:02:03.25 BC", "12345-01-02 00:00:00.000001", "infinity", "-infinity"]
-    expect_casts_back_restore(f, [*[(old, new, "upper(seen)", times) for old, new in [("text", "date"), ("varchar(40)", "timestamp"), ("text", "timestamptz")]],
-                                  ("text", "sev", "upper(seen)", ["low", "high"]), ("sev", "text", "(seen > 'low')::text", ["low", "high"]),
-                                  ("date", "text", "(seen - date '2027-01-01')::text", ["2027-07-01", "0999-01-02"]),
-                                  ("timestamp", "varchar(40)", "extract(epoch FROM seen)::text", ["2027-07-01 23:30:01.25", "2027-07-01T00:00:00"])])
-
-
-@expected_failure
-@case("promise", "SCHEMA-70")
-def cast_back_of_an_interval_to_text_does_not_restore(f):
-    """The same for a cast that is not spelled out."""
-    expect_casts_back_restore(f, [("text", "interval", "upper(seen)", ["1 day"])])
+def what_fits_the_new_type_is_bound_anew(f):
+    """It then computes in the new type, as if it had been added after the change."""
+    expect_checked(f, met_type_changes(f, [("int", "bigint", "(seen / 2)::text")]), [],
+                   [("INSERT INTO visits0 VALUES (6000000000) RETURNING part0", [("3000000000",)]), ("INSERT INTO visits0 VALUES (6000000000), (6000000001)", "ERROR 23505")])
 
 
 @case("wrong", "SCHEMA-65")
 def index_that_casts_back_answers_under_other_settings(f):
-    """An index that met a change of type is computed in UTC and ISO. A session with other settings must find what a scan finds."""
+    """An index has met a change of type. A session with unusual settings must find what a scan finds."""
     forms = [("timestamp", "timestamptz", "((seen::date))", "seen::timestamp::date = '2027-07-01'", 1), ("text", "date", "(left(seen, 4))", "left(seen::text, 4) = '2027'", 0),
              ("timestamp", "timestamptz", "(id) WHERE seen::date > '2027-07-01'", "id = 1 AND seen::timestamp::date > '2027-07-01'", 0)]
     north, _ = apart(f, [f"CREATE TABLE visits{n} (id int, seen {form[0]})" for n, form in enumerate(forms)],
@@ -301,7 +232,6 @@ def index_that_casts_back_answers_under_other_settings(f):
             f.expect(found == wanted, f"as-a-scan: {condition} finds {found} rows")
 
 
-@expected_failure
 @case("wrong", "SCHEMA-2")
 def check_that_met_a_type_change_holds_nothing(f):
     """One depot turns seconds into a time while another checks that they are positive. A time before 1970 must be refused or listed."""
@@ -310,7 +240,6 @@ def check_that_met_a_type_change_holds_nothing(f):
     f.expect(north.state("INSERT INTO visits VALUES (1, to_timestamp(-1))") or listed(north), "enforced: the row is taken, and nothing is listed")
 
 
-@expected_failure
 @case("stuck", "SCHEMA-2")
 def generated_column_that_met_a_type_change_refuses_rows(f):
     """The other depot adds a generated column instead. The table must go on taking rows."""

@@ -3,13 +3,11 @@
 Afterwards the table takes rows and has its values, every view reads, and the dump restores in PostgreSQL. Each pair has a schema of its own, and
 a batch of pairs shares one fork."""
 import itertools
-import os
-import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
-from rig import answer, by_hand, case, fleet
-from steps_photos import POSTGRES, postgres
-from steps_schema import take_schema, two_depots
+from rig import answer, by_hand, case
+from steps_photos import postgres
+from steps_schema import failure_to_restore, take_schema, two_depots
 
 SCHEMA = """
 CREATE TYPE sev AS ENUM ('low', 'high'); CREATE DOMAIN km AS int; CREATE SEQUENCE s;
@@ -94,11 +92,8 @@ def problems_in(depot, url, schema):
     for sql in uses:
         if state := depot.state(f"BEGIN; {sql}; ROLLBACK"):
             yield f"{sql} gets {state}"
-    dump = subprocess.run([POSTGRES / "pg_dump", "-h", "127.0.0.1", "-p", str(depot.port), "-U", "siding", "--no-owner", "--no-security-labels", "-n", schema],
-                          env={**os.environ, "PGPASSWORD": fleet.PASSWORD}, capture_output=True, text=True)
-    restore = subprocess.run([POSTGRES / "psql", "-Xq", "-v", "ON_ERROR_STOP=1", url], input=dump.stdout, capture_output=True, text=True)
-    if dump.returncode or restore.returncode:
-        yield f"the dump does not restore: {dump.stderr}{restore.stderr}"
+    if failure := failure_to_restore(depot, url, "-n", schema):
+        yield f"the dump does not restore: {failure}"
 
 
 def expect_sound(f, pairs, is_forked):

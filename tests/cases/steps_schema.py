@@ -1,8 +1,11 @@
 """Steps that the cases of the schema share."""
+import os
+import subprocess
 import threading
 
 import psycopg
-from rig import answer, connect, listed, until
+from rig import answer, connect, fleet, listed, until
+from steps_photos import POSTGRES, postgres
 
 EPOCH_TO_TIME = "ALTER TABLE visits ALTER seen TYPE timestamptz USING to_timestamp(seen)"
 VISITS = ["CREATE TABLE visits (id int PRIMARY KEY, seen int)", "CREATE TABLE notes (body text)"]
@@ -54,6 +57,29 @@ def apart(f, schema, on_north, on_south):
     south.run(on_south)
     south.heal()
     return north, south
+
+
+def failure_to_restore(node, url, *options):
+    """What goes wrong when a node's dump is restored in the PostgreSQL at `url`. Empty if nothing does."""
+    dump = subprocess.run([POSTGRES / "pg_dump", "-h", "127.0.0.1", "-p", str(node.port), "-U", "siding", "--no-owner", "--no-security-labels", *options],
+                          env={**os.environ, "PGPASSWORD": fleet.PASSWORD}, capture_output=True, text=True)
+    restore = subprocess.run([POSTGRES / "psql", "-Xq", "-v", "ON_ERROR_STOP=1", url], input=dump.stdout, capture_output=True, text=True)
+    return f"it fails: {dump.stderr}{restore.stderr}" if dump.returncode or restore.returncode else ""
+
+
+def expect_checked(f, depots, dropped=(), answers=()):
+    """After a fork, both depots list one definition for each piece of SQL in `dropped`, and no other.
+    The dump restores in PostgreSQL, and all three give these answers to these statements."""
+    f.settle()
+    with postgres() as (url, restored):
+        f.expect(not (failure := failure_to_restore(depots[0], url)), f"restores: {failure}")
+        for name, conn in [("PostgreSQL", restored), *((depot.name, connect(depot.port)) for depot in depots)]:
+            for sql, wanted in answers:
+                with conn.transaction(force_rollback=True):
+                    f.expect((got := ask(conn, sql)) == wanted, f"works: {sql} on {name} gives {got}")
+    for depot in depots:
+        entries = [sql for sql, in depot.rows("SELECT row_data ->> 'sql' FROM siding.conflicts WHERE kind = 'schema' AND row_data ? 'sql'")]
+        f.expect(len(entries) == len(dropped) and all(any(part in sql for sql in entries) for part in dropped), f"listed: {depot.name} has {entries}")
 
 
 def migrated_while_offline(f, schema, on_tablet, on_depot):
