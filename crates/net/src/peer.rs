@@ -12,3 +12,4 @@ pub(crate) mod report;
 pub(crate) mod schedule;
 pub(crate) mod table;
 pub(crate) mod udp;
+pub(crate) mod waits;

@@ -53,4 +53,5 @@ pub use replica::task::ApplyTask;
 pub use session::flush::Flush;
 pub use session::job::{Demand, Job};
 pub use session::questions::Ticket;
+pub use session::waits::Wait;
 pub use session::{Role, Session, Status};

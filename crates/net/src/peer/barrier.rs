@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use siding_store::NodeId;
+use siding_store::{NodeId, ScopeSet};
 use siding_sync::Ticket;
 
 use crate::greeting::Run;
@@ -29,38 +29,62 @@ enum Target {
 struct Question {
     target: Target,
     asked: Option<(Arc<Connection>, Ticket)>,
+    is_settled: bool,
 }
 
 impl Node {
     pub fn wait_for_sync(&self, timeout: Duration, cancelled: &dyn Fn() -> bool) -> bool {
         let started = Instant::now();
-        let targets = self.targets();
         let dials = self.peers.lock().dials.len();
         if (0..dials).any(|index| self.is_doubled(index)) {
             self.hurry();
         }
+        let wait_until = |is_done: &mut dyn FnMut() -> bool| loop {
+            let seen = self.progress.count();
+            if is_done() {
+                return true;
+            }
+            let left = timeout.saturating_sub(started.elapsed());
+            if left.is_zero() || cancelled() {
+                return false;
+            }
+            self.progress.wait(seen, left.min(CANCEL_INTERVAL));
+        };
+        let targets = self.targets();
         // What the first round brings from one peer, the second takes to the others.
         let rounds = targets.len().min(2);
         (0..rounds).all(|_| {
-            let mut open: Vec<_> = targets
-                .iter()
-                .map(|target| Question {
-                    target: *target,
-                    asked: None,
-                })
-                .collect();
-            loop {
-                let seen = self.progress.count();
-                open.retain_mut(|question| {
-                    self.may_have_moved(question.target, started) || !self.is_answered(question)
-                });
-                let left = timeout.saturating_sub(started.elapsed());
-                if open.is_empty() || left.is_zero() || cancelled() {
-                    return open.is_empty();
+            let mut questions = Vec::from_iter(targets.iter().map(|target| Question {
+                target: *target,
+                asked: None,
+                is_settled: false,
+            }));
+            wait_until(&mut || {
+                for question in questions.iter_mut().filter(|it| !it.is_settled) {
+                    question.is_settled = !self.may_have_moved(question.target, started)
+                        && self.is_answered(question);
                 }
-                self.progress.wait(seen, left.min(CANCEL_INTERVAL));
-            }
+                questions.iter().all(|it| it.is_settled) && self.is_served_by(&questions)
+            })
         })
+    }
+
+    /// Whether those who have answered hold all of this tablet's scopes between them, and have brought them.
+    /// Mates alone are asked only for what they have.
+    fn is_served_by(&self, questions: &[Question]) -> bool {
+        let (mut served, mut has_depot) = (ScopeSet::only([]), false);
+        for question in questions {
+            let Some((asked, _)) = &question.asked else {
+                continue;
+            };
+            has_depot |= self.is_depot(asked.peer);
+            // A depot may gain the scope after it has answered, and on a later connection.
+            let newest = self.peers.lock().connection_to(asked.peer).cloned();
+            for connection in newest.iter().chain([asked]) {
+                served = served.union(&connection.session.served_scopes());
+            }
+        }
+        !has_depot || self.unserved_scopes(&served).is_empty()
     }
 
     fn targets(&self) -> Vec<Target> {

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use siding_members::Member;
 use siding_store::{NodeId, ScopeId};
+use siding_sync::Wait;
 
 use crate::error::Trouble;
 use crate::fleet::collection::scope_name;
@@ -272,6 +273,22 @@ impl Node {
         let [sending, receiving] = live
             .map(|connection| connection.paces.transfers())
             .unwrap_or_default();
+        let is_uploading = sending.is_some_and(|it| it.done < it.total);
+        let wait = live
+            .and_then(|connection| connection.session.wait(Instant::now()))
+            .filter(|wait| *wait != Wait::Acknowledgement || !is_uploading);
+        // To be in sync with a depot is taken to mean up to date, so the scopes that it lacks count too.
+        let [out_of_sync, unserved] = match node {
+            Some(node) if status.in_sync && self.is_depot(node) => self.scopes_out_of_sync(),
+            _ => Default::default(),
+        };
+        let unserved = (!unserved.is_empty()).then(|| {
+            let names = unserved.iter().map(|scope| scope_name(*scope, members()));
+            format!(
+                "waiting for a peer that holds scope {}, which this depot lacks; give this node one as a --peer",
+                list_names(&names.collect())
+            )
+        });
         PeerReport {
             node,
             name: node
@@ -280,7 +297,7 @@ impl Node {
             address,
             connected: live.is_some(),
             transport: live.map(|connection| connection.line.transport),
-            in_sync: status.in_sync,
+            in_sync: status.in_sync && out_of_sync.is_empty(),
             last_synced_at: synced
                 .chain([synced_now])
                 .fold(peer.last_synced_at, Option::max),
@@ -296,7 +313,9 @@ impl Node {
                 .or(waiting)
                 .or(trouble.map(|trouble| trouble.to_string()))
                 .or(is_hiding.then(|| HIDING.to_owned()))
-                .or(shares_name.then(|| SHARED_NAME.to_owned())),
+                .or(shares_name.then(|| SHARED_NAME.to_owned()))
+                .or(unserved)
+                .or(wait.map(|wait| self.explain_wait(wait))),
             sending,
             receiving,
             held_back,

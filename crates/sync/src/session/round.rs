@@ -161,7 +161,7 @@ pub(crate) struct Round {
     acknowledged: (u64, bool),
     pub is_over_peers_quota: bool,
     has_settled: bool,
-    began: Instant,
+    pub began: Instant,
     hand_over: Option<HandOver>,
     has_handed_over: bool,
 }

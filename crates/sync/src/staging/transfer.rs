@@ -254,9 +254,9 @@ pub(crate) struct Timing {
     pub interval: Duration,
     /// Whether its connection has fallen silent.
     pub is_silent: bool,
-    /// How often it has been challenged, and when it may be again.
-    pub challenges: u32,
-    pub spared_until: Instant,
+    /// How many races it has won, and until when it may drag on the strength of the last.
+    pub races_won: u32,
+    pub spared_until: Option<Instant>,
 }
 
 impl Timing {
@@ -269,8 +269,8 @@ impl Timing {
             kept_at: None,
             interval: Duration::ZERO,
             is_silent: false,
-            challenges: 0,
-            spared_until: now,
+            races_won: 0,
+            spared_until: None,
         }
     }
 

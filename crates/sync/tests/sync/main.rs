@@ -16,6 +16,7 @@ mod passing;
 mod relays;
 mod resuming;
 mod settling;
+mod silence;
 mod simulation;
 mod strictness;
 mod transfers;
