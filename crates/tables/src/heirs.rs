@@ -27,6 +27,7 @@ use siding_values::Result;
 
 use crate::errors::from_store;
 use crate::keys::Link;
+use crate::portions::Portions;
 use crate::snapshot::Snapshot;
 
 /// What the local keys start with that record the parents' keys which this depot has lately
@@ -114,14 +115,13 @@ pub(crate) fn own_keys(stored: &siding_store::Snapshot) -> Result<OwnKeys> {
 /// Deletes the records that have not been written again since they were read.
 pub(crate) fn forget_own_keys(store: &Store, records: OwnKeys) -> Result<()> {
     let now = store.snapshot();
-    let mut write_set = store.draft(&now);
-    write_set.skip_gate();
+    let mut portions = Portions::new(store, &now);
     for (key, value) in records.0 {
         if now.local(&key).map_err(from_store)?.as_deref() == Some(&value) {
-            write_set.delete_local(&key);
+            portions.draft()?.delete_local(&key);
         }
     }
-    store.commit(write_set).map(drop).map_err(from_store)
+    portions.finish()
 }
 
 impl Snapshot {

@@ -14,6 +14,7 @@ mod derive;
 mod keys;
 mod large;
 mod layout;
+mod portions;
 mod read_marks;
 mod refreshes;
 mod renumbering;

@@ -2,15 +2,20 @@
 //!
 //! Connections that have not logged in are counted apart from those that have. When there are too many of them the
 //! oldest is closed, so a stranger who opens sockets and says nothing cannot keep real clients out.
+//!
+//! Nor can clients take the file descriptors that the store needs. The system always gives out the lowest number that is
+//! free, so it is enough that no connection keeps a high one.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
+use rustix::process::{Resource, getrlimit};
 use siding_sql::{Engine, Startup};
 use siding_values::{Result, SqlState, error};
 
@@ -24,6 +29,11 @@ use crate::tls::Tls;
 const STACK_SIZE: usize = 64 << 20;
 /// How long sessions get at shutdown to tell their clients, and then again to notice that their sockets are closed.
 const SHUTDOWN_GRACE: Duration = Duration::from_secs(2);
+
+/// A connection gets no session once this share of the process's file descriptors is in use. Beyond the second share it
+/// is not even told so.
+const DESCRIPTORS_FOR_SESSIONS: f64 = 0.75;
+const DESCRIPTORS_FOR_LOGINS: f64 = 0.85;
 
 /// What keeps clients from exhausting a node.
 #[derive(Clone, Copy, Debug)]
@@ -65,6 +75,14 @@ struct Connections {
     accepted: u64,
     refused: u64,
     closed: bool,
+}
+
+impl Connections {
+    fn close_oldest_login(&mut self) {
+        if let Some((_, oldest)) = self.logging_in.pop_first() {
+            close(&oldest);
+        }
+    }
 }
 
 impl Server {
@@ -139,6 +157,10 @@ impl Server {
     }
 
     fn spawn(self: &Arc<Self>, stream: Arc<TcpStream>, address: SocketAddr) -> io::Result<()> {
+        if share_of_descriptors_below(&stream) > DESCRIPTORS_FOR_LOGINS {
+            self.connections.lock().close_oldest_login();
+            return Err(rustix::io::Errno::MFILE.into());
+        }
         let mut channel = Channel::new(Socket::new(stream.clone())?);
         let connection = Connection::register(self, stream, address);
         thread::Builder::new()
@@ -161,6 +183,7 @@ struct Connection {
     number: u64,
     address: SocketAddr,
     server_address: Option<SocketAddr>,
+    is_short_of_descriptors: bool,
 }
 
 impl Connection {
@@ -168,18 +191,18 @@ impl Connection {
         let mut connections = server.connections.lock();
         connections.accepted += 1;
         let (number, server_address) = (connections.accepted, stream.local_addr().ok());
+        let is_short_of_descriptors =
+            share_of_descriptors_below(&stream) > DESCRIPTORS_FOR_SESSIONS;
         connections.logging_in.insert(number, stream);
         if connections.logging_in.len() > server.limits.connections {
-            connections
-                .logging_in
-                .pop_first()
-                .inspect(|(_, oldest)| close(oldest));
+            connections.close_oldest_login();
         }
         Self {
             server: server.clone(),
             number,
             address,
             server_address,
+            is_short_of_descriptors,
         }
     }
 
@@ -229,17 +252,19 @@ impl Connection {
     fn admit(&self) -> Result<()> {
         let mut connections = self.server.connections.lock();
         if connections.sessions.len() < self.server.limits.connections
+            && !self.is_short_of_descriptors
             && let Some(stream) = connections.logging_in.remove(&self.number)
         {
             connections.sessions.insert(self.number, stream);
             return Ok(());
         }
         connections.refused += 1;
-        Err(
-            error!(TOO_MANY_CONNECTIONS, "sorry, too many clients already").with_hint(
-                "Close some connections, or start the node with a higher --max-connections.",
-            ),
-        )
+        let hint = if self.is_short_of_descriptors {
+            "Close some connections, or raise the node's hard limit on open files. Each connection takes two."
+        } else {
+            "Close some connections, or start the node with a higher --max-connections."
+        };
+        Err(error!(TOO_MANY_CONNECTIONS, "sorry, too many clients already").with_hint(hint))
     }
 
     fn log(&self, error: &siding_values::Error) {
@@ -269,4 +294,10 @@ impl Drop for Connection {
 
 fn close(stream: &Arc<TcpStream>) {
     let _ = stream.shutdown(Shutdown::Both);
+}
+
+/// The share of the process's file descriptors that must have been in use when `stream` was accepted.
+fn share_of_descriptors_below(stream: &TcpStream) -> f64 {
+    let limit = getrlimit(Resource::Nofile).current;
+    limit.map_or(0.0, |limit| f64::from(stream.as_raw_fd()) / limit as f64)
 }

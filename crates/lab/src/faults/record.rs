@@ -177,7 +177,7 @@ pub struct Member {
     pub quorum: usize,
     /// The nodes that `siding.reached_depot` may count here.
     pub depots: Vec<usize>,
-    /// Whether its clients commit nothing that touches two regions.
+    /// Whether its clients commit nothing that touches two regions, or that a move could take to a second.
     pub keeps_to_one_region: bool,
 }
 

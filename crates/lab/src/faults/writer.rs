@@ -92,13 +92,23 @@ impl Transaction<'_> {
             Work::Extra { rows, row_bytes } => self.add_load(rows, row_bytes)?,
         }
         self.mark()?;
-        let is_too_wide = self.member.keeps_to_one_region && self.write.marks.len() > 1;
+        let is_too_wide = self.member.keeps_to_one_region && self.may_reach_two_regions();
         let end = if self.random.random_bool(0.02) || is_too_wide {
             "ROLLBACK"
         } else {
             "COMMIT"
         };
         self.send(end.to_owned()).map(drop)
+    }
+
+    /// A write to a row that moves, before it or meanwhile, is forwarded to the row's other regions.
+    fn may_reach_two_regions(&self) -> bool {
+        let write = &*self.write;
+        let mut things = write.inserted.iter().chain(&write.deleted);
+        write.marks.len() > 1
+            || write.updates.iter().any(|update| update.0 >= FIRST_ROAMER)
+            || things.any(|thing| matches!(thing, Thing::Tag { .. }))
+            || write.photo.is_some_and(|change| change.made != write.id)
     }
 
     /// A tablet may have been given another region for a while.

@@ -45,6 +45,7 @@ impl Listener {
         identity: &Identity,
         router: Arc<Router>,
     ) -> io::Result<Listener> {
+        check_receive_buffer(&socket)?;
         Listener::start(io_for(socket, 4 << 20, &router)?, identity, router)
     }
 
@@ -199,6 +200,25 @@ fn dual_stack_socket() -> io::Result<UdpSocket> {
     Ok(socket.into())
 }
 
+/// What the kernel is to keep of a burst of packets while the thread that reads them is busy.
+const RECEIVE_BUFFER_BYTES: usize = 4 << 20;
+
+/// Says so if the system grants less than [`RECEIVE_BUFFER_BYTES`], which it does without an error.
+fn check_receive_buffer(socket: &UdpSocket) -> io::Result<()> {
+    let socket = socket2::SockRef::from(socket);
+    socket.set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
+    // Linux doubles what it grants, for its own bookkeeping.
+    let granted = socket.recv_buffer_size()? / 2;
+    if granted < RECEIVE_BUFFER_BYTES {
+        tracing::info!(
+            granted,
+            hint = format!("run: sysctl -w net.core.rmem_max={RECEIVE_BUFFER_BYTES}"),
+            "the system limits the buffer for sync's packets, so many peers at once will sync more slowly"
+        );
+    }
+    Ok(())
+}
+
 fn io_for(
     socket: UdpSocket,
     queue_bytes: usize,
@@ -209,7 +229,7 @@ fn io_for(
     }
     s2n_quic::provider::io::Default::builder()
         .with_rx_socket(socket)?
-        .with_recv_buffer_size(4 << 20)?
+        .with_recv_buffer_size(RECEIVE_BUFFER_BYTES)?
         .with_internal_recv_buffer_size(queue_bytes)?
         // With offload each slot of the queue takes 64 KB, which an idle tablet should not pay for.
         .with_gro(false)?

@@ -13,8 +13,7 @@ fn every_promise_holds_while_nodes_fail() {
         nodes: 9,
         seconds: 40,
         faults: Vec::new(),
-        // This only bounds a failure. The 60 seconds are for runs that have the machine to themselves.
-        limit_seconds: 300,
+        limit_seconds: 60,
         dir: None,
         urls: Vec::new(),
     };

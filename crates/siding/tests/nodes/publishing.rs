@@ -1,5 +1,10 @@
 //! A peer's work appears all at once, indexes included, while local sessions go on reading and writing the same rows.
 
+use std::io::{BufRead, BufReader, Lines};
+use std::process::{Child, ChildStdout, Command, Stdio};
+
+use siding_fleet::Node;
+
 use crate::support::*;
 
 const ROWS: i64 = 20_000;
@@ -9,6 +14,55 @@ fn schema() -> String {
         "CREATE TABLE t (id int PRIMARY KEY, theirs int, ours int); CREATE INDEX ON t (theirs); CREATE INDEX ON t (ours, theirs);
          INSERT INTO t SELECT n, 0, 0 FROM generate_series(1, {ROWS}) n"
     )
+}
+
+/// Gives one row of `t` a value that is stored as a file, and then an index that has to read that.
+const ADD_FILE: &str =
+    "ALTER TABLE t ADD scan text; UPDATE t SET scan = repeat('x', 100000) WHERE id = 499";
+const INDEX_OF_FILE: &str = "CREATE INDEX slow ON t (md5(scan))";
+
+/// Stops the merge that brings a node [`INDEX_OF_FILE`], until this is dropped. It has a lease on the file, so the kernel
+/// makes whoever opens that wait.
+struct Breakpoint {
+    holder: Child,
+    reports: Lines<BufReader<ChildStdout>>,
+}
+
+impl Breakpoint {
+    const HOLDER: &str = "
+import fcntl, pathlib, signal, sys
+[path] = [path for path in pathlib.Path(sys.argv[1]).rglob('*') if path.is_file() and path.stat().st_size]
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGIO])
+file = path.open()
+fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+print('set', flush=True)
+print('hit' if signal.sigtimedwait([signal.SIGIO], int(sys.argv[2])) else 'missed', flush=True)
+sys.stdin.read()";
+
+    fn set(node: &Node) -> Self {
+        let mut holder = Command::new("python3")
+            .args(["-c", Self::HOLDER])
+            .arg(node.data().join("blobs"))
+            .arg(PATIENCE.as_secs().to_string())
+            .stdin(Stdio::piped())
+            .stdout(Stdio::piped())
+            .spawn()
+            .unwrap();
+        let mut reports = BufReader::new(holder.stdout.take().unwrap()).lines();
+        assert_eq!(reports.next().unwrap().unwrap(), "set");
+        Self { holder, reports }
+    }
+
+    fn wait_for_hit(&mut self) {
+        assert_eq!(self.reports.next().unwrap().unwrap(), "hit");
+    }
+}
+
+impl Drop for Breakpoint {
+    fn drop(&mut self) {
+        // This closes its input first.
+        _ = self.holder.wait();
+    }
 }
 
 #[test]
@@ -111,33 +165,18 @@ fn overlapping_transactions_are_never_torn_on_a_relay_or_beyond_it_while_links_c
 fn local_commits_go_on_while_an_index_from_a_peer_is_built() {
     let fleet = fleet();
     let depot = found(&fleet, &schema());
-    let (other, link) = enrol(&fleet, "other", &depot, &[]);
-    link.cut();
-    // The build must outlast a few commits, and one fsync can take a good part of a second on a busy disk. Many cores
-    // get through most rows sooner than that. The last ones are stored side by side, so they keep one thread busy for seconds.
-    depot.run(&format!(
-        "CREATE INDEX slow ON t (
-             length(md5(repeat(id::text, CASE WHEN id > {ROWS} - 400 THEN 1000000 ELSE 20000 END))), ours
-         )"
-    ));
-
-    // A commit that starts and ends between the arrival of the index and its appearance was not held up by it.
-    let received = "SELECT sum(rows_received) FROM siding.peers";
-    let (session, before, mut commits, mut during) =
-        (session(&other), other.number(received), 0, 0);
-    link.heal();
-    while session.value("SELECT to_regclass('slow') IS NULL") == "t" {
-        let has_arrived = session.number(received) > before;
-        session.run(&format!(
-            "UPDATE t SET ours = ours + 1 WHERE id = {}",
-            1 + commits % (ROWS - 400)
-        ));
-        commits += 1;
-        during += i64::from(has_arrived);
+    depot.run(ADD_FILE);
+    let (other, _link) = enrol(&fleet, "other", &depot, &[]);
+    let (session, mut breakpoint) = (session(&other), Breakpoint::set(&other));
+    depot.run("CREATE INDEX slow ON t (md5(scan), ours)");
+    breakpoint.wait_for_hit();
+    for id in [1, 498, 500, ROWS] {
+        session.run(&format!("UPDATE t SET ours = ours + 1 WHERE id = {id}"));
     }
-    assert!(during > 2, "{during} of {commits}");
+    session.expect("SELECT to_regclass('slow') IS NULL", &["t"]);
+    drop(breakpoint);
     other.wait_for_sync().unwrap();
-    assert_eq!(depot.number("SELECT sum(ours) FROM t"), commits);
+    assert_eq!(depot.number("SELECT sum(ours) FROM t"), 4);
     assert_identical(&[&depot, &other], &["TABLE t"]);
 }
 
@@ -153,15 +192,11 @@ fn commits_of_thousands_of_rows_or_of_megabytes_end_before_a_long_merge_does() {
          INSERT INTO defects (region) VALUES (1);
          INSERT INTO notes SELECT 2 FROM generate_series(1, 600)",
     );
-    let (other, link) = enrol(&fleet, "other", &depot, &[]);
-    link.cut();
-    // So few rows are merged on one thread, which takes seconds however many cores there are.
-    depot.run("CREATE INDEX slow ON t (length(md5(repeat(id::text, 2000000))))");
-
-    let received = "SELECT sum(rows_received) FROM siding.peers";
-    let (session, before) = (session(&other), other.number(received));
-    link.heal();
-    wait_until(|| session.number(received) > before);
+    depot.run(ADD_FILE);
+    let (other, _link) = enrol(&fleet, "other", &depot, &[]);
+    let (session, mut breakpoint) = (session(&other), Breakpoint::set(&other));
+    depot.run(INDEX_OF_FILE);
+    breakpoint.wait_for_hit();
     for write in [
         "INSERT INTO parts (name) SELECT 'bolt' FROM generate_series(1, 2000)",
         "INSERT INTO parts (name) VALUES (repeat('x', 2000000))",
@@ -171,6 +206,7 @@ fn commits_of_thousands_of_rows_or_of_megabytes_end_before_a_long_merge_does() {
         session.run(write);
         session.expect("SELECT to_regclass('slow') IS NULL", &["t"]);
     }
+    drop(breakpoint);
     other.wait_for_sync().unwrap();
     let counts = "SELECT count(*), (SELECT count(*) FROM notes) FROM parts";
     depot.expect(counts, &["2001|0"]);
@@ -187,18 +223,13 @@ fn changes_of_the_schema_end_before_a_long_merge_does_and_its_conflicts_with_the
         "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t SELECT generate_series(100, 499);
          CREATE TABLE notes (id int); INSERT INTO notes VALUES (100), (102)",
     );
-    let (other, link) = enrol(&fleet, "other", &depot, &[]);
-    link.cut();
-    // So few rows are merged on one thread, which takes seconds however many cores there are.
-    depot.run(
-        "DELETE FROM t WHERE id < 102; INSERT INTO t VALUES (500);
-         CREATE INDEX slow ON t (length(md5(repeat(id::text, 2000000))))",
-    );
-
-    let received = "SELECT sum(rows_received) FROM siding.peers";
-    let (session, before) = (session(&other), other.number(received));
-    link.heal();
-    wait_until(|| session.number(received) > before);
+    depot.run(ADD_FILE);
+    let (other, _link) = enrol(&fleet, "other", &depot, &[]);
+    let (session, mut breakpoint) = (session(&other), Breakpoint::set(&other));
+    depot.run(&format!(
+        "DELETE FROM t WHERE id < 102; INSERT INTO t VALUES (500); {INDEX_OF_FILE}"
+    ));
+    breakpoint.wait_for_hit();
     for change in [
         "CREATE TABLE child (id int REFERENCES t); INSERT INTO child VALUES (101), (102)",
         "CREATE FUNCTION one() RETURNS int LANGUAGE sql AS 'SELECT 1'",
@@ -210,6 +241,7 @@ fn changes_of_the_schema_end_before_a_long_merge_does_and_its_conflicts_with_the
         session.run(change);
         session.expect("SELECT to_regclass('slow') IS NULL", &["t"]);
     }
+    drop(breakpoint);
     other.wait_for_sync().unwrap();
     for node in [&depot, &other] {
         node.expect("SELECT count(*), sum(grade), one() FROM t", &["399|2793|1"]);

@@ -10,6 +10,9 @@
 //! ```
 //!
 //! Appending can spoil no record as long as RocksDB is not writing at the same time.
+//!
+//! RocksDB does not promise any of this. Its reader skips zeros in a branch of `log_reader.cc` that it keeps for old files only.
+//! So its version is pinned, and `rocksdb_is_as_the_store_relies_on_it` fails on any other.
 
 use std::fs::File;
 use std::io::{self, Write};

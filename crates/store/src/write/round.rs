@@ -79,6 +79,25 @@ impl Follow {
         self.children.extend(other.children);
     }
 
+    /// Whether the parents have more than `limit` descendants, stored or staged.
+    pub(crate) fn leads_to_more_than(&self, limit: usize, staged: &Staged) -> Result<bool> {
+        let (mut generation, mut count) = (Vec::from_iter(self.parents.iter().copied()), 0);
+        while !generation.is_empty() {
+            let mut parents = std::mem::take(&mut generation);
+            parents.sort_unstable();
+            parents.dedup();
+            generation = staged.children(&parents)?;
+            for of_one_table in parents.chunk_by(|one, next| one.table == next.table) {
+                generation.extend(stored_children(&staged.basis, of_one_table, limit + 1)?);
+            }
+            count += generation.len();
+            if count > limit {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     pub(crate) fn is_empty(&self) -> bool {
         self.parents.is_empty() && self.children.is_empty()
     }
@@ -191,8 +210,26 @@ impl<'a> Round<'a> {
             displace_overfull(key, &mut self.load(key)?.new);
             self.merge(key, Document::default(), placer)?;
             self.look_into(key);
+            // Its children were with it in the last round, and those that were written since look for it themselves.
+            if self.to_follow.parents.contains(&key) && self.has_stayed_put(key)? {
+                self.to_follow.parents.remove(&key);
+            }
         }
         Ok(bytes)
+    }
+
+    /// Whether all that decides where the children of the row `key` belong is as the publish last had it.
+    fn has_stayed_put(&self, key: RowKey) -> Result<bool> {
+        let staged = self.staged.expect("only a publish catches up");
+        let Row { prepared, new, .. } = &self.rows[&key];
+        let earlier = match prepared {
+            Some(prepared) => &prepared.document,
+            None => &staged.basis.document(key)?,
+        };
+        let scopes = |row: &Document| Vec::from_iter(row.fragments().map(|cells| cells[0].scope));
+        Ok(earlier.location_cell() == new.location_cell()
+            && earlier.is_here() == new.is_here()
+            && scopes(earlier) == scopes(new))
     }
 
     /// Displaces the cells of `wave` that a smaller merge has put where the publish has another row.
@@ -316,10 +353,17 @@ impl<'a> Round<'a> {
                 // Earlier files took the row from `base` to `document`, and will land on top of `stored`. So take away
                 // the keys of both, write all of the new ones, and count only the way from `stored`.
                 Some(Prepared { document, base }) => {
-                    for (gone, schema) in [(&document, prepared_schema), (&stored, stored_schema)] {
-                        out.document(key, gone, Document::EMPTY);
-                        out.pointers(schema, key, gone, Document::EMPTY);
-                    }
+                    // Notes of that would say that the row has lost all of its keys, and make suspects of its children.
+                    out.without_notes(|out| {
+                        for (gone, schema) in
+                            [(&document, prepared_schema), (&stored, stored_schema)]
+                        {
+                            out.document(key, gone, Document::EMPTY);
+                            out.pointers(schema, key, gone, Document::EMPTY);
+                        }
+                    });
+                    // This notes the keys that it really loses.
+                    out.derive(|out| schema.derive(key, &stored, &new, out));
                     out.document(key, Document::EMPTY, &new);
                     out.pointers(schema, key, Document::EMPTY, &new);
                     out.sums(key, &document, &base);

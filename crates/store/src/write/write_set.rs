@@ -66,7 +66,7 @@ pub struct WriteSet {
     pub(crate) scopes_with_writes: BTreeSet<ScopeId>,
     /// Whether all that it has written to users' rows in the depots' scope is that they come or go. `None` until there is any.
     pub(crate) only_moves_in_depots: Option<bool>,
-    /// The rows that move to another scope, until there are too many for a medium commit.
+    /// The rows that get another scope or parent, until there are too many for a medium commit.
     moved: Vec<RowKey>,
     /// The wall clock when the draft began, which says what is in the future and needs a floor.
     began: u64,
@@ -213,9 +213,11 @@ impl WriteSet {
                 ..link.clone()
             });
             cells.push(link);
-            if self.moved.len() <= self.shared.options.medium_rows() {
-                self.moved.push(key);
-            }
+        }
+        // Its children are read even if it only changes its parent within one scope.
+        let is_relocated = previous.is_some_and(|previous| previous != location);
+        if is_relocated && self.moved.len() <= self.shared.options.medium_rows() {
+            self.moved.push(key);
         }
         Ok(cells)
     }

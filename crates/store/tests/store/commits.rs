@@ -237,3 +237,28 @@ fn commits_in_a_scope_that_was_handed_over_stay_delivered_after_a_crash() {
     drop(delivered);
     assert_eq!(node.restart().store.unsynced(&|_| true), None);
 }
+
+/// Before you name another version here, read what `rocks/wal_padding.rs` and the readers of RocksDB's files assume of it.
+#[test]
+fn rocksdb_is_as_the_store_relies_on_it() {
+    let node = Node::depot();
+    let files = std::fs::read_dir(node.folder.path().join("rows")).unwrap();
+    let paths = files.map(|file| file.unwrap().path());
+    let newest = paths
+        .filter(|path| path.to_str().unwrap().contains("/OPTIONS-"))
+        .max();
+    let options = std::fs::read_to_string(newest.unwrap()).unwrap();
+    for setting in [
+        "rocksdb_version=11.8.1",
+        "async_wal_precreate=false",
+        "recycle_log_file_num=0",
+        "wal_compression=kNoCompression",
+        "periodic_compaction_seconds=0",
+        "ttl=0",
+    ] {
+        assert!(
+            options.lines().any(|line| line.trim() == setting),
+            "{setting}"
+        );
+    }
+}

@@ -210,6 +210,41 @@ fn commits_pass_a_merge_of_one_row_that_moves_many_children() {
     assert_same_once_merged(&node, &peer);
 }
 
+/// The move comes while the merge makes its last round without the commit lock, so it is found under that lock.
+#[test]
+fn commits_pass_a_merge_whose_rows_have_their_parent_moved_at_the_last_moment() {
+    let (node, peer, [from, to]) = (Node::depot(), Node::depot(), [ScopeId(1), ScopeId(2)]);
+    let [parent, contested] = peer.insert(Location::of(from), 2)[..] else {
+        unreachable!()
+    };
+    node.pull(&peer);
+    peer.set(&[contested], LEFT, 1);
+    let child = Location {
+        scope: from,
+        parent: Some(parent),
+    };
+    let children = peer.insert(child, ROWS);
+    let (publication, hits) = (node.fetch(&peer), node.breakpoint.set(contested));
+    std::thread::scope(|threads| {
+        threads.spawn(|| node.store.publish(publication).unwrap());
+        let merging = hits.recv().unwrap();
+        node.set(&[contested], RIGHT, 2);
+        let hits = node.breakpoint.set(contested);
+        drop(merging);
+
+        let catching_up = hits.recv().unwrap();
+        node.relocate(parent, Location::of(to));
+        let hits = node.breakpoint.set(children[ROWS - 1]);
+        drop(catching_up);
+
+        let _moving_children = hits.recv().unwrap();
+        assert_ends(threads.spawn(|| _ = node.insert(child, 1)));
+    });
+    let moved = node.rows().into_values().filter(|(scope, ..)| *scope == to);
+    assert_eq!(moved.count(), 1 + ROWS + 1);
+    assert_same_once_merged(&node, &peer);
+}
+
 /// Has `peer` catch up with `node`, and compares their documents and their indexes.
 fn assert_same_once_merged(node: &Node, peer: &Node) {
     node.assert_sound();

@@ -6,6 +6,7 @@ use rand::prelude::*;
 use siding_sync::Wait;
 
 use crate::fleet::{Fleet, Tuning};
+use crate::link::Step;
 
 const NORTH: usize = 0;
 const SOUTH: usize = 1;
@@ -95,9 +96,17 @@ fn all_crews_pass_a_depot_that_crawls() {
     for crew in CREWS {
         fleet.connect(crew, NORTH);
     }
-    // Alone, it would take over a minute.
+    fleet.link(slow).is_silent = true;
     for tick in 1..150 {
-        fleet.link(slow).is_silent = tick % 30 != 0;
+        // A frame in 3 s is no stall, and all of them would take over a minute.
+        if tick % 30 == 0 {
+            let (now, link) = (fleet.now, fleet.link(slow));
+            link.is_silent = false;
+            for step in [Step::TakeJob, Step::RunJob, Step::DeliverBulk] {
+                assert!(link.step(0, step, now).unwrap());
+            }
+            link.is_silent = true;
+        }
         fleet.flight().unwrap();
         fleet.pass(Duration::from_millis(100));
     }

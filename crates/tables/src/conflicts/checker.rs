@@ -1,6 +1,6 @@
 //! The background thread that boils notes down to suspects.
 //!
-//! It clears a batch of notes and stores their suspects in one atomic write, so any snapshot has one or the other. It
+//! It stores the suspects of a batch of notes before it clears those, so any snapshot has one or the other. It
 //! is never needed for a right answer, only for a quick one, and so it can wait for a resync to get out of the way.
 //!
 //! Rows that need `upkeep.rs` are the exception, since users can see that they do. The merge that brings them sees
@@ -25,6 +25,7 @@ use crate::errors::from_store;
 use crate::heirs;
 use crate::interpreter::Interpreter;
 use crate::interrupt::Interrupt;
+use crate::portions::Portions;
 use crate::sequences::{LOANS, Sequences};
 use crate::snapshot::Snapshot;
 
@@ -335,13 +336,14 @@ impl Work {
     }
 
     fn check(&self, snapshot: &Snapshot, pages: &[NotePage]) -> Result<()> {
-        let mut draft = self.store.draft(&snapshot.stored);
-        draft.skip_gate();
+        let mut portions = Portions::new(&self.store, &snapshot.stored);
         for suspect in verify::suspects(snapshot, pages)? {
-            draft.put_local(&local_key(&suspect), &[]);
+            portions.draft()?.put_local(&local_key(&suspect), &[]);
         }
-        pages.iter().for_each(|page| draft.clear_notes(page.number));
-        self.store.commit(draft).map(drop).map_err(from_store)
+        for page in pages {
+            portions.draft()?.clear_notes(page.number);
+        }
+        portions.finish()
     }
 
     /// Forgets the suspects that are innocent. One that becomes guilty again can only do so by a merge, which notes it.
@@ -351,8 +353,8 @@ impl Work {
     /// tablet, and every round goes through the suspects, so the next does once they have doubled.
     fn review(&self, all: bool) -> Result<()> {
         let snapshot = self.snapshot();
-        let (upkeep, mut draft) = (self.upkeep(&snapshot), self.store.draft(&snapshot.stored));
-        draft.skip_gate();
+        let upkeep = self.upkeep(&snapshot);
+        let mut portions = Portions::new(&self.store, &snapshot.stored);
         let mut kept = 0;
         for suspect in suspects(&snapshot.stored) {
             let suspect = suspect?;
@@ -361,9 +363,10 @@ impl Work {
                 && verify::guilty_rows(&snapshot, &suspect)?.is_empty()
                 && !verify::is_waiting(&snapshot, &suspect)?
             {
-                follower
-                    .into_iter()
-                    .try_for_each(|(upkeep, key)| upkeep.settle(key, &mut draft))?;
+                let draft = portions.draft()?;
+                if let Some((upkeep, key)) = follower {
+                    upkeep.settle(key, draft)?;
+                }
                 draft.delete_local(&local_key(&suspect));
             } else {
                 kept += 1;
@@ -375,7 +378,7 @@ impl Work {
             self.should_review.store(true, Ordering::Relaxed);
             self.bell.ring();
         }
-        self.store.commit(draft).map(drop).map_err(from_store)
+        portions.finish()
     }
 }
 

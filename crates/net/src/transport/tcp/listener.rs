@@ -7,10 +7,12 @@
 use std::collections::{HashMap, VecDeque};
 use std::io;
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
+use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use rustix::process::{Resource, getrlimit};
 use tokio::net::TcpStream;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::AbortHandle;
@@ -99,6 +101,13 @@ struct Acceptor {
     links: mpsc::Sender<Link>,
 }
 
+/// Whether `stream` has one of the last eighth of the process's file descriptors, which are for the store. Callers and
+/// SQL clients are each kept well below that, but not the two together.
+fn takes_spare_descriptor(stream: &impl AsRawFd) -> bool {
+    let limit = getrlimit(Resource::Nofile).current;
+    limit.is_some_and(|limit| stream.as_raw_fd() as u64 >= limit - limit / 8)
+}
+
 impl Acceptor {
     async fn run(mut self) {
         loop {
@@ -110,6 +119,9 @@ impl Acceptor {
                 continue;
             }
             self.make_room();
+            if takes_spare_descriptor(&stream) {
+                continue;
+            }
             // While all are taken, callers wait in the kernel's backlog.
             let permit = self.permits.clone().acquire_owned().await;
             let permit = permit.expect("the semaphore is never closed");

@@ -1,0 +1,49 @@
+"""A tablet is in sync only once all of its scopes have been served."""
+from rig import Link, case, errors, until
+from fleet import free_port
+from link import LAN
+
+IN_SYNC = "SELECT name, in_sync FROM siding.peers ORDER BY 1"
+
+
+def regions(f):
+    """A head office with a job in each of three regions, and a regional depot for each of the first two."""
+    office = f.add("office")
+    office.run(["CREATE TABLE jobs (region int NOT NULL)", "SELECT siding.set_scope_column('jobs', 'region')", "INSERT INTO jobs VALUES (1), (2), (3)"])
+    depots = [f.add(name, [office], (region,), start=False) for region, name in enumerate(["east", "west"], 1)]
+    for depot in depots:
+        depot.sync_port = free_port()
+        depot.invite = office.one(f"SELECT siding.create_invite(ARRAY['{depot.scopes[0]}'], may_invite => true)")
+        depot.start()
+    return office, *depots
+
+
+def calls_only(f, tablet, *depots):
+    f.settle()
+    tablet.stop()
+    tablet.peers, tablet.links = depots, {depot.name: Link(f.emu, depot.sync_port, LAN) for depot in depots}
+    return tablet
+
+
+@case("wrong", "SYNC-250")
+def tablet_is_in_sync_with_a_depot_that_lacks_its_scope(f):
+    office, east, _ = regions(f)
+    tablet = calls_only(f, f.add("tablet", [office], (1, 2)), east)
+    office.run(["INSERT INTO jobs VALUES (1)", "INSERT INTO jobs VALUES (2)"])
+    tablet.start()
+    f.require(until(lambda: tablet.one("SELECT count(*) FROM jobs") == 3, 60), "set-up: the first region's job must arrive")
+    f.expect(not tablet.sync(3), "wait_for_sync: true without the second region's job")
+    f.expect(tablet.rows(IN_SYNC) == [("east", False)], "in_sync: true without the second region's job")
+    f.expect(until(lambda: "holds scope 2," in str(errors(tablet)), 30), f"named: {errors(tablet)}")
+
+    office.rows("SELECT siding.set_scopes('east', ARRAY['1', '2'])")
+    f.expect(tablet.sync() and tablet.one("SELECT count(*) FROM jobs") == 4, "wait_for_sync: once the depot has the scope")
+    f.expect(until(lambda: tablet.rows(IN_SYNC) == [("east", True)] and not errors(tablet), 30), f"in_sync: {errors(tablet)}")
+
+
+@case("held")
+def two_regional_depots_serve_a_tablet_together(f):
+    office, east, west = regions(f)
+    tablet = calls_only(f, f.add("tablet", [office], (1, 2)), east, west).start()
+    f.expect(tablet.sync() and east.sync(), f"wait_for_sync: {errors(tablet)}")
+    f.expect(until(lambda: tablet.rows(IN_SYNC) == [("east", True), ("west", True)], 30), f"in_sync: {errors(tablet)}")
