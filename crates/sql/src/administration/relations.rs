@@ -238,12 +238,12 @@ fn nodes(runner: &Runner, _: &Snapshot) -> Rows {
             Scopes::Only(names) => Value::array(names),
         };
         vec![
-            member.name.into(),
+            member.name.as_str().into(),
             member.node.to_string().into(),
             (member.node == local).into(),
             scopes,
             member.rights.members.into(),
-            member.rights.schema.into(),
+            member.may_change_schema().into(),
             shut_out.map(|reason| reason.to_string()).into(),
             last_seen
                 .get(&member.node)
