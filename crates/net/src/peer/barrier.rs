@@ -53,20 +53,33 @@ impl Node {
         let targets = self.targets();
         // What the first round brings from one peer, the second takes to the others.
         let rounds = targets.len().min(2);
-        (0..rounds).all(|_| {
+        let mut rounds_done = 0;
+        while rounds_done < rounds {
             let mut questions = Vec::from_iter(targets.iter().map(|target| Question {
                 target: *target,
                 asked: None,
                 is_settled: false,
             }));
-            wait_until(&mut || {
+            let are_all_settled = wait_until(&mut || {
                 for question in questions.iter_mut().filter(|it| !it.is_settled) {
                     question.is_settled = !self.may_have_moved(question.target, started)
                         && self.is_answered(question);
                 }
-                questions.iter().all(|it| it.is_settled) && self.is_served_by(&questions)
-            })
-        })
+                questions.iter().all(|it| it.is_settled)
+            });
+            if !are_all_settled {
+                return false;
+            }
+            if self.is_served_by(&questions) {
+                rounds_done += 1;
+                continue;
+            }
+            // These answers say nothing of a scope that a depot gains later, so all are then asked again.
+            if !wait_until(&mut || self.is_served_by(&questions)) {
+                return false;
+            }
+        }
+        true
     }
 
     /// Whether those who have answered hold all of this tablet's scopes between them, and have brought them.
