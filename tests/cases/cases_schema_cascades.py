@@ -3,7 +3,7 @@
 Where a case has the argument `trigger`, `trigger=False` runs the same steps without the cause, and passes."""
 import itertools
 
-from rig import LAN, Link, answer, case, connect, expected_failure, fleet, listed, until
+from rig import LAN, Link, answer, case, connect, fleet, listed, until
 from steps_schema import apart, arrives, ask, in_background, lets_merge, migrated_while_offline
 
 
@@ -250,6 +250,8 @@ def cascade_spares_a_child_whose_key_was_only_used_again(f):
     create = ["CREATE TABLE {0}_defects (id int PRIMARY KEY, region int NOT NULL DEFAULT 1)", "CREATE TABLE {0} (defect int)", "INSERT INTO {0}_defects VALUES (1), (2), (3)"]
     depot, tablet = f.pair(*(sql.format(table) for table, (before, _) in tables.items() for sql in create + before))
     depot.run([sql.format(table) for table, (_, after) in tables.items() for sql in after])
+    # An order that got another defect while its key was dropped is listed, and is spared until it is dismissed.
+    depot.rows("SELECT siding.dismiss(row_id) FROM siding.conflicts WHERE table_name = 'reassigned'")
     f.settle()
     tablet.run([f"DELETE FROM {table}_defects WHERE id = 2" for table in tables])
     f.settle()
@@ -258,7 +260,6 @@ def cascade_spares_a_child_whose_key_was_only_used_again(f):
     f.expect(got == [[(4,)]] * len(tables), f"cascades: the orders are {got}")
 
 
-@expected_failure
 @case("loss", "OTHER-240")
 def later_cascade_takes_a_child_that_a_plain_key_gave_to_a_twin(f):
     """A defect got its twin's key by an update. The twin is renumbered, and the remarks' key is then given a cascade. A delete must take only the defect's own remark."""
@@ -272,7 +273,6 @@ def later_cascade_takes_a_child_that_a_plain_key_gave_to_a_twin(f):
     f.expect(got == [(7, "north")] and len(listed(north)) == 1, f"kept-and-listed: {got}, {listed(north)}")
 
 
-@expected_failure
 @case("loss", "OTHER-241")
 def cascade_takes_a_twins_child_that_was_shifted_by_hand(f):
     """While their foreign key is dropped, a twin is renumbered, and the other's key is shifted with the orders'. Its delete must spare the first one's order."""
@@ -472,11 +472,12 @@ def cascade_meets_a_mates_order(f, mates_scopes, on_mate, on_depot, at_first=(),
     return tablet.rows("TABLE orders")
 
 
-@expected_failure
-@case("wrong", "SCHEMA-71")
+@case("promise", "SCHEMA-71")
 def tablet_cascade_spares_a_mates_child_that_no_depot_has_had(f):
-    """The same where the order comes straight from its writer. The tablet cannot tell it from that of an unseen twin."""
-    f.expect(not cascade_meets_a_mates_order(f, (1,), [], ["INSERT INTO defects VALUES (7, 1)"]), "cascades: the order is left")
+    """The same where the order comes straight from its writer. The tablet cannot tell it from that of an unseen twin, so it keeps and lists it."""
+    f.expect(cascade_meets_a_mates_order(f, (1,), [], ["INSERT INTO defects VALUES (7, 1)"]), "kept: the order is gone")
+    tablet = next(node for node in f.nodes if node.name == "tablet")
+    f.expect(until(lambda: listed(tablet) == [("foreign_key", "orders", {"defect": 7})], 30), f"listed: {listed(tablet)}")
 
 
 @case("held", "SCHEMA-71")

@@ -2,7 +2,7 @@
 
 Where a case has the argument `trigger`, `trigger=False` runs the same steps without the cause, and passes."""
 
-from rig import case, expected_failure
+from rig import case
 
 
 @case("promise", "SCHEMA-12")
@@ -118,13 +118,34 @@ def function_that_inserts_a_counted_variable_passes_over_keys(f):
     expect_new_small_keys_from(f, "n := nextval('numbers'); INSERT INTO jobs (id) SELECT n")
 
 
-@expected_failure
 @case("wrong", "STRICT-130")
 def small_sequence_that_reaches_its_key_by_an_argument_repeats_keys(f):
     """The same by way of another function's argument."""
     expect_new_keys_after(f, "CREATE FUNCTION insert_job(n bigint) RETURNS void LANGUAGE plpgsql AS $$BEGIN INSERT INTO jobs VALUES (n); END$$",
                           "CREATE FUNCTION add_job() RETURNS void LANGUAGE plpgsql AS $$BEGIN PERFORM insert_job(nextval('numbers')); END$$",
                           "ALTER TABLE jobs ALTER id DROP DEFAULT", insert="SELECT add_job() FROM generate_series(1, 20)", is_small=True)
+
+
+@case("wrong", "STRICT-130")
+def sequence_that_only_a_client_calls_repeats_keys(f):
+    """The same where no stored code names the sequence."""
+    expect_new_keys_after(f, insert="INSERT INTO jobs SELECT nextval('numbers') FROM generate_series(1, 20)")
+
+
+@case("held", "STRICT-130")
+def values_that_are_put_off_are_handed_out_last(f):
+    """Half of a small sequence's values are keys of an unrelated table. A tablet gets as many as of a sequence that it used up before, each once."""
+    _, tablet = f.pair("CREATE TABLE assets (id int PRIMARY KEY)", "CREATE SEQUENCE early MAXVALUE 9999", "CREATE SEQUENCE late MAXVALUE 9999",
+                       "CREATE FUNCTION use_up(name regclass) RETURNS SETOF bigint LANGUAGE plpgsql AS "
+                       "$$BEGIN LOOP RETURN NEXT nextval(name); END LOOP; EXCEPTION WHEN SQLSTATE '2200H' THEN END$$")
+    f.settle()
+    tablet.cut()
+    early = [value for value, in tablet.rows("SELECT use_up('early')")]
+    keys = early[:len(early) // 2]
+    tablet.rows(f"INSERT INTO assets SELECT unnest(ARRAY{keys})")
+    late = [value for value, in tablet.rows("SELECT use_up('late')")]
+    f.expect(sorted(late) == sorted(early), f"serial-keys: {len(late)} values, and {len(early)} without the keys")
+    f.expect(sorted(late[-len(keys):]) == sorted(keys), "serial-keys: a key came before a free value")
 
 
 @case("held", "SCHEMA-93")

@@ -347,23 +347,9 @@ def keys_that_a_disk_snapshot_repeats_are_listed(f):
     f.expect(until(lambda: count_listed() == shared, 60, 0.2), f"listed: {count_listed()} of {shared} rows")
 
 
-@expected_failure
 @case("promise", "STRICT-10")
-def tablet_repeats_keys_after_a_disk_snapshot(f):
-    """An offline tablet's disk goes back to a snapshot. Its serial values must be new."""
-    _, tablet = f.pair(*DEFECTS)
-    tablet.cut()
-    snapshot_disk(tablet)
-    taken = take_keys(tablet, 20_000)
-    revert_disk(tablet)
-    repeated = taken & take_keys(tablet.start(), 1000)
-    f.expect(not repeated, f"serial-keys: {len(repeated)} of 1000 keys were handed out twice")
-
-
-@expected_failure
-@case("promise", "STRICT-10")
-def tablet_repeats_keys_after_a_second_restore(f):
-    """An offline tablet is twice restored from one copy, and takes 100,000 serial values each time. They must all differ."""
+def keys_that_a_second_restore_repeats_are_listed(f):
+    """An offline tablet is twice restored from one copy, and cannot know what it delivered in between. Every row is kept, and each repeat is listed."""
     founder = f.add("founder")
     founder.run(DEFECTS)
     tablet = f.add("tablet", [f.add("depot", [founder])], (1,))
@@ -371,8 +357,17 @@ def tablet_repeats_keys_after_a_second_restore(f):
     back_up(tablet)
     shutil.copytree(f"{tablet.dir}.copy", f"{tablet.dir}.spare")
     restore(tablet)
-    taken = take_keys(tablet, 100_000)
+    tablet.rows(add_defects(100_000))
+    tablet.heal()
+    f.settle()
+    tablet.cut()
     os.rename(f"{tablet.dir}.spare", f"{tablet.dir}.copy")
     restore(tablet)
-    repeated = taken & take_keys(tablet, 100_000)
-    f.expect(not repeated, f"serial-keys: {len(repeated)} of 100,000 keys were handed out twice")
+    tablet.rows(add_defects(100_000))
+    tablet.heal()
+    f.settle()
+    f.expect(founder.one("SELECT count(*) FROM defects") == 200_000, "kept: rows are gone")
+    shared = founder.one("SELECT coalesce(sum(n), 0) FROM (SELECT count(*) FROM defects GROUP BY id) AS keys (n) WHERE n > 1")
+    def count_listed():
+        return founder.one("SELECT count(*) FROM siding.conflicts WHERE kind = 'unique'")
+    f.expect(until(lambda: count_listed() == shared, 60, 0.2), f"listed: {count_listed()} of {shared} rows")

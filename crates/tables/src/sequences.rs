@@ -16,7 +16,6 @@
 mod address_set;
 mod columns;
 mod count;
-mod counting_code;
 mod floors;
 mod held;
 mod inheritance;

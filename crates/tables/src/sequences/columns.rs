@@ -5,8 +5,7 @@ use std::sync::Arc;
 use foldhash::{HashMap, HashSet};
 use siding_values::Type;
 
-use super::counting_code::CountingCode;
-use crate::catalog::{Catalog, Column, Oid, Sequence, Table};
+use crate::catalog::{Catalog, Column, Oid, Table};
 
 /// The columns that each sequence is known to fill, each given by its table and its position.
 pub(crate) struct Columns<'a> {
@@ -49,15 +48,20 @@ impl<'a> Columns<'a> {
         columns
     }
 
-    /// [`Self::filled_by`], and the integer columns that functions, triggers or a domain fill from the sequence.
-    pub fn keyed_by(&self, sequence: &Sequence, is_small: bool) -> Vec<(&'a Arc<Table>, usize)> {
-        let mut columns = self.filled_by(sequence.oid);
-        let code = CountingCode::of(self.catalog, sequence);
+    /// The other integer columns that begin a unique index, and that code or a client may fill from the sequence.
+    ///
+    /// If the sequence has a column of its own, those that have another sequence are left out.
+    pub fn maybe_filled_by(&self, sequence: Oid) -> Vec<(&'a Arc<Table>, usize)> {
+        let has_column = self.filled.contains_key(&sequence);
+        let taken = self.filled.values().flatten().filter(|_| has_column);
+        let mut seen = HashSet::from_iter(taken.map(|(table, position)| (table.oid, *position)));
+        let mut columns = Vec::new();
         for table in self.catalog.tables().filter(|table| !table.is_temporary()) {
-            for position in code.fills(table, is_small) {
-                let is_known =
-                    |(known, at): &(&Arc<Table>, usize)| (known.oid, *at) == (table.oid, position);
-                if !columns.iter().any(is_known) {
+            for index in table.indexes.iter().filter(|index| index.unique) {
+                if let Some(position) = index.keys.first().and_then(|part| part.position())
+                    && table.columns[position].data_type.base().is_integer()
+                    && seen.insert((table.oid, position))
+                {
                     columns.push((table, position));
                 }
             }

@@ -5,7 +5,10 @@
 //! marks. So a node also looks into the columns themselves, and passes over any key that is there.
 //! For a column that no index begins with, see `unindexed.rs`.
 //!
-//! The founder's plain count does so only in a sequence that another node may have made, or that has
+//! Code can put a sequence's values into any column, so a node also avoids the keys of the columns that it
+//! only may fill. But they could be all that it has of a small sequence. So it puts them off until it has no others.
+//!
+//! The founder's plain count puts nothing off, and passes over keys only in a sequence that another node may have made, or that has
 //! been redefined. Otherwise a key that is taken fails the insert, as in PostgreSQL.
 
 use std::collections::BTreeSet;
@@ -15,7 +18,6 @@ use std::sync::Arc;
 use siding_store::TableId;
 use siding_values::{Result, Value};
 
-use super::layout::Layout;
 use super::{Columns, Subject};
 use crate::catalog::{Index, Table};
 use crate::keys::KeyRange;
@@ -27,18 +29,33 @@ pub(super) const LOOKED_AHEAD: u64 = 1024;
 /// Gives the newest rows that the caller of `nextval` can see.
 pub(crate) type Rows<'a> = &'a dyn Fn() -> Snapshot;
 
-/// What is known of the columns that one sequence fills, under one version of the catalog.
+/// What is known of the columns that concern one sequence, under one version of the catalog.
 #[derive(Clone)]
 pub(super) struct HeldKeys {
+    pub filled: ColumnKeys,
+    pub maybe_filled: ColumnKeys,
+}
+
+impl HeldKeys {
+    pub fn new(subject: Subject) -> Self {
+        let (columns, oid) = (Columns::of(subject.catalog), subject.sequence.oid);
+        Self {
+            filled: ColumnKeys::new(columns.filled_by(oid)),
+            maybe_filled: ColumnKeys::new(columns.maybe_filled_by(oid)),
+        }
+    }
+}
+
+#[derive(Clone, Default)]
+pub(super) struct ColumnKeys {
     /// Each by its table and its position.
     columns: Vec<(Arc<Table>, usize)>,
     /// The values that were last looked up, and those of them that are keys.
     window: Option<(RangeInclusive<i64>, BTreeSet<i64>)>,
 }
 
-impl HeldKeys {
-    pub fn new(subject: Subject, layout: &Layout) -> Self {
-        let columns = Columns::of(subject.catalog).keyed_by(subject.sequence, layout.is_small());
+impl ColumnKeys {
+    fn new(columns: Vec<(&Arc<Table>, usize)>) -> Self {
         let owned = |(table, position): (&Arc<Table>, usize)| (Arc::clone(table), position);
         Self {
             columns: columns.into_iter().map(owned).collect(),
@@ -79,6 +96,16 @@ impl HeldKeys {
         let is_held = keys.contains(&value);
         self.window = Some((window, keys));
         Ok(is_held)
+    }
+
+    /// If `value` is a key: the furthest one towards `last` that was looked up with it.
+    pub fn furthest_from(&mut self, value: i64, last: i64, rows: Rows) -> Result<Option<i64>> {
+        if !self.contains(value, last, rows)? {
+            return Ok(None);
+        }
+        let (_, keys) = self.window.as_ref().expect("it has the value");
+        let ahead = keys.range(value.min(last)..=value.max(last));
+        Ok(ahead.copied().max_by_key(|key| key.abs_diff(value)))
     }
 
     /// The columns that [`Self::contains`] cannot look into. A temporary table has no other node's keys.

@@ -45,9 +45,6 @@ const PLAIN_MAX: i128 = 1 << 28;
 /// With more values than this, each run of a node can have its own.
 const WIDE_MIN: i128 = 1 << 44;
 
-/// With fewer values than this, the lanes lie among the numbers that an application may choose itself.
-const SPARSE_MIN: i128 = 1 << 30;
-
 /// The fewest values that are worth setting aside for each slot.
 const SHARE_MIN: i128 = 64;
 
@@ -200,11 +197,6 @@ impl Layout {
     /// Whether there are so many values that each run of a node can have its own.
     pub fn is_wide(&self) -> bool {
         self.weights == WIDE
-    }
-
-    /// Whether the keys of a column that has nothing to do with the sequence could fill a whole lane.
-    pub fn is_small(&self) -> bool {
-        (self.end - self.first) / self.step < SPARSE_MIN
     }
 
     pub fn rank(&self, value: i64) -> Rank {

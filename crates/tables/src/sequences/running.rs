@@ -14,7 +14,7 @@ use super::Subject;
 use super::columns::Columns;
 use super::count::{Count, Position, Stretch, Terms};
 use super::floors::{Change, Floor, Floors, Viewpoint};
-use super::held::{HeldKeys, LOOKED_AHEAD, Rows};
+use super::held::{ColumnKeys, HeldKeys, LOOKED_AHEAD, Rows};
 use super::inheritance::Inheritance;
 use super::layout::{Lane, Layout};
 use super::loans::{self, Need, Request};
@@ -356,7 +356,8 @@ impl Running {
             && snapshot.last_merge() > self.read_at
         {
             for table in snapshot.merged_since(self.read_at) {
-                held.note_merge(table);
+                held.filled.note_merge(table);
+                held.maybe_filled.note_merge(table);
             }
         }
         if has_new_members {
@@ -497,6 +498,9 @@ impl Running {
                 return self.wait_or_fail(sequence);
             }
         }
+        if is_shared && !self.terms.layout.is_wide() {
+            self.put_off_keys(subject, rows)?;
+        }
         let mut warning = None;
         if self.taken >= self.saved_until {
             if is_shared {
@@ -525,6 +529,29 @@ impl Running {
         Ok(Next::Value { value, warning })
     }
 
+    /// Moves on in the lanes while the next value is a key of a column that the sequence may fill. That uses nothing up.
+    fn put_off_keys(&mut self, subject: Subject, rows: Rows) -> Result<()> {
+        let (layout, start) = (self.terms.layout, self.count.position);
+        let mut put_off = 0;
+        while let Some(stretch) = self.stretch.filter(Stretch::is_in_lane) {
+            let held = self.held.get_or_insert_with(|| HeldKeys::new(subject));
+            let (value, last) = looked_ahead(stretch, &layout);
+            let Some(key) = held.maybe_filled.furthest_from(value, last, rows)? else {
+                break;
+            };
+            let next = layout.rank(key) + layout.step;
+            put_off += (next - stretch.first) / layout.step;
+            self.count.position = Position::before(next, &layout);
+            if put_off >= self.count.left(&self.terms).into() {
+                held.maybe_filled = ColumnKeys::default();
+                self.count.position = start;
+            }
+            self.turn();
+            self.find_stretch();
+        }
+        Ok(())
+    }
+
     /// Whether the first value of the stretch is a key already, and is to be passed over.
     fn is_next_held(&mut self, subject: Subject, rows: Rows) -> Result<bool> {
         let Some(stretch) = self
@@ -534,12 +561,12 @@ impl Running {
             return Ok(false);
         };
         let layout = self.terms.layout;
-        let last = stretch.first + i128::from(stretch.count.min(LOOKED_AHEAD) - 1) * layout.step;
-        let held = self
+        let held = &mut self
             .held
-            .get_or_insert_with(|| HeldKeys::new(subject, &layout));
-        let value = layout.value(stretch.first);
-        if held.contains(value, layout.value(last), rows)? {
+            .get_or_insert_with(|| HeldKeys::new(subject))
+            .filled;
+        let (value, last) = looked_ahead(stretch, &layout);
+        if held.contains(value, last, rows)? {
             return Ok(true);
         }
         // Each run leaps in a wide lane, so that is not worth reading a table for.
@@ -994,6 +1021,12 @@ fn terms(sequence: &Sequence, column_max: i64, member: Option<&Member>, floors: 
         floor: floors.highest().of_lanes(&layout),
         plain_floor: floors.others.narrow,
     }
+}
+
+/// The first value of a stretch, and the last that is looked up with it.
+fn looked_ahead(stretch: Stretch, layout: &Layout) -> (i64, i64) {
+    let last = stretch.first + i128::from(stretch.count.min(LOOKED_AHEAD) - 1) * layout.step;
+    (layout.value(stretch.first), layout.value(last))
 }
 
 fn local_key(sequence: Oid) -> Vec<u8> {
