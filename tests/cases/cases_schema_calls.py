@@ -1,6 +1,6 @@
 """Stored calls of functions that have namesakes."""
 
-from rig import answer, case, connect, expected_failure
+from rig import answer, case, connect
 from steps_schema import ask, constant_function
 
 
@@ -77,7 +77,6 @@ def check_cannot_call_a_namesake_as_a_field(f):
     f.expect(got == ["ALTER TABLE", "INSERT 0 1", "ERROR 23514"], f"checks: {got}")
 
 
-@expected_failure
 @case("wrong", "SCHEMA-293")
 def later_namesake_takes_a_copied_call_of_a_built_in(f):
     """LIKE copies a generated column that calls the built-in `sqrt`, after a user's has come that fits better."""
@@ -98,7 +97,6 @@ def namesake_of_special_syntax_does_not_restore(f):
     f.expect((got := answer(depot, f"SELECT {shown}")) == [("4",)], f"restores: {shown} gives {got}")
 
 
-@expected_failure
 @case("wrong", "SCHEMA-294")
 def namesake_of_a_type_does_not_restore(f):
     """A default calls a user's `text` on a row that is cast to a composite type. What the catalogs show must call it too."""

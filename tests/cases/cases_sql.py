@@ -5,7 +5,7 @@ import threading
 
 import psycopg
 from fleet import PASSWORD
-from rig import answer, case, connect, expected_failure, until
+from rig import answer, case, connect, until
 
 SMALL = ("--cache-mb", "64", "--memory-mb", "1024")
 
@@ -156,14 +156,16 @@ def polymorphic_function_has_no_variable_for_its_result(f):
 @case("wrong", "SQL-175")
 def view_over_a_temporary_sequence_is_temporary(f):
     """A view that only calls `nextval` on a temporary sequence is a permanent one."""
-    session(f, "CREATE TEMP SEQUENCE numbers", "CREATE VIEW next AS SELECT nextval('numbers')",
+    session(f, "CREATE TEMP SEQUENCE numbers", "BEGIN", "CREATE VIEW next AS SELECT nextval('numbers')",
             ("SELECT relpersistence FROM pg_class WHERE relname = 'next'", "p"))
 
 
 @case("wrong", "SQL-200")
 def default_draws_from_another_nodes_temporary_sequence(f):
     """A default or a view that names a temporary sequence reaches a peer, where it has nothing to do with a session's own one."""
-    depot, tablet = f.pair("CREATE TEMP SEQUENCE numbers; CREATE TABLE jobs (id int DEFAULT nextval('numbers'))")
+    # The sum hides the dependency, which would be refused. Earlier releases stored such defaults.
+    depot, tablet = f.pair("CREATE TEMP SEQUENCE numbers; DO $$BEGIN "
+                           "EXECUTE format('CREATE TABLE jobs (id int DEFAULT nextval(%s + 0))', 'numbers'::regclass::oid); END$$")
     with connect(tablet.port) as conn:
         script(f, conn, "CREATE TEMP SEQUENCE mine")
         found = outcome(conn, "INSERT INTO jobs DEFAULT VALUES RETURNING id")
@@ -171,25 +173,25 @@ def default_draws_from_another_nodes_temporary_sequence(f):
         script(f, conn, ("DROP SEQUENCE mine", "DROP SEQUENCE"))
 
 
-@expected_failure
 @case("wrong", "SQL-201")
 def view_outlasts_its_temporary_sequence(f):
-    """A view that calls `nextval` on a temporary sequence is dropped when the sequence's session ends."""
-    node = f.add("node")
-    with connect(node.port) as conn:
-        script(f, conn, "CREATE TEMP SEQUENCE numbers", "CREATE VIEW next AS SELECT nextval('numbers')")
-    f.expect(until(lambda: node.one("SELECT to_regclass('next') IS NULL"), 5), "dropped: the view is still there")
+    """A permanent definition that calls `nextval` on a temporary sequence would fail on every other node, so it cannot be committed."""
+    session(f, "CREATE TEMP SEQUENCE numbers", "CREATE TABLE jobs AS SELECT 'tamp' AS name",
+            ("CREATE VIEW next AS SELECT nextval('numbers')", "ERROR 0A000"), ("CREATE FUNCTION next() RETURNS bigint RETURN nextval('numbers')", "ERROR 0A000"),
+            ("ALTER TABLE jobs ADD id int DEFAULT nextval('numbers')", "ERROR 0A000"), ("SELECT to_regclass('next') IS NULL", "t"),
+            "CREATE TEMP VIEW next AS SELECT nextval('numbers')",
+            "BEGIN", "ALTER TABLE jobs ADD id int DEFAULT nextval('numbers')", "ALTER TABLE jobs ALTER id DROP DEFAULT", ("COMMIT", "COMMIT"))
 
 
-@expected_failure
 @case("wrong", "SQL-143")
 def cascade_spares_another_sessions_temporary_view(f):
     """DROP ... CASCADE drops the temporary views of other sessions too."""
     node = f.add("node")
     with connect(node.port) as owner, connect(node.port) as other:
-        script(f, owner, "CREATE TABLE jobs (id int PRIMARY KEY)", "CREATE TEMP VIEW mine AS TABLE jobs")
+        script(f, owner, "CREATE TABLE jobs (id int PRIMARY KEY)", "CREATE TEMP VIEW mine AS TABLE jobs", "CREATE TEMP VIEW above AS TABLE mine",
+               "CREATE TEMP VIEW apart AS SELECT 1")
         script(f, other, "DROP TABLE jobs CASCADE")
-        script(f, owner, ("CREATE TEMP VIEW mine AS SELECT 1", "CREATE VIEW"))
+        script(f, owner, ("CREATE TEMP VIEW mine AS SELECT 1", "CREATE VIEW"), ("TABLE above", "ERROR 42P01"), ("TABLE apart", "1"))
 
 
 @case("wrong", "SQL-162")
@@ -203,7 +205,6 @@ def for_update_of_a_sorted_view_keeps_its_old_partner(f):
     f.expect(found == "south", f"row: the job is given to {found}")
 
 
-@expected_failure
 @case("wrong", "SQL-221")
 def for_update_of_a_sorted_view_locks_rows_that_where_rules_out(f):
     """A join has a volatile condition. PostgreSQL still tests WHERE before it locks the rows of a view with ORDER BY."""
@@ -213,6 +214,9 @@ def for_update_of_a_sorted_view_locks_rows_that_where_rules_out(f):
     with connect(node.port) as holder, connect(node.port) as conn:
         script(f, holder, "BEGIN", "SELECT FROM jobs WHERE id = 1 FOR UPDATE")
         script(f, conn, ("SELECT j.id FROM sorted j JOIN crews c ON c.id = j.crew AND random() < 2 WHERE j.id = 2 FOR UPDATE OF j NOWAIT", "2"))
+        for rest in ["LEFT JOIN crews c ON c.id = j.crew AND random() < 2 WHERE j.id = 2", "JOIN abs(2) v (id) ON v.id = j.id",
+                     "CROSS JOIN LATERAL (SELECT j.id + 1) v (n) WHERE v.n = 3"]:
+            script(f, conn, (f"SELECT j.id FROM sorted j {rest} FOR UPDATE OF j NOWAIT", "2"))
 
 
 STATUSES = ["CREATE TABLE statuses (id int PRIMARY KEY, name text)",
@@ -901,13 +905,15 @@ def cascade_to_one_field_drops_the_whole_column(f):
                "BEGIN", ("DROP TYPE place, side CASCADE", "DROP TYPE"), ("TABLE defects", "1"), "ROLLBACK", ("DROP SCHEMA rail CASCADE", "DROP SCHEMA"))
 
 
-@expected_failure
 @case("wrong", "SQL-114")
 def cascade_to_one_field_drops_the_whole_type(f):
     """PostgreSQL keeps a composite type that no column has, too, with its other fields."""
     with connect(f.add("node").port) as conn:
         script(f, conn, "CREATE TYPE side AS ENUM ('up')", "CREATE TYPE place AS (mileage int, side side)",
                ("DROP TYPE side CASCADE", "DROP TYPE"), ("SELECT (ROW(12)::place).mileage", "12"))
+        script(f, conn, "CREATE TYPE side AS ENUM ('up')", "CREATE TYPE span AS (a side, length int, b side)",
+               "CREATE FUNCTION length_of(it span) RETURNS int RETURN it.length", ("DROP TYPE side CASCADE", "ERROR 0A000"),
+               "DROP FUNCTION length_of", ("DROP TYPE side", "ERROR 2BP01"), "DROP TYPE side CASCADE", ("SELECT (ROW(3)::span).length", "3"))
 
 
 @case("wrong", "SQL-115")

@@ -4,7 +4,7 @@ import shutil
 import subprocess
 import time
 
-from rig import LAN, Link, answer, case, expected_failure, until
+from rig import LAN, Link, answer, case, until
 from steps_strict import DEFECTS, add_defects, back_up, restart, restore, revert_disk, snapshot_disk
 
 # The smallint column keeps the values of kinds.id under 2^15, so most tablets have to borrow them.
@@ -320,10 +320,6 @@ def founder_obeys_restart_and_setval_below_loaded_keys(f):
     depot.run(["ALTER SEQUENCE a_id_seq RESTART", "SELECT setval('b_id_seq', 10)"])
     found = answer(depot, "SELECT nextval('a_id_seq'), nextval('b_id_seq')")
     f.expect(found == [("1", "11")], f"obeys-setval: {found}")
-
-
-def take_keys(node, count):
-    return {key for key, in node.rows(f"SELECT nextval('defects_id_seq') FROM generate_series(1, {count})")}
 
 
 @case("promise", "STRICT-10")

@@ -126,16 +126,17 @@ impl Planner<'_> {
                 )
             }
             Step::Join(join) => {
-                let is_full =
-                    region::reduced(join.kind, &node.inputs, conditions.iter()).0 == JoinKind::Full;
-                match is_full
-                    || join
-                        .conditions
-                        .iter()
-                        .any(|condition| self.is_volatile(condition))
-                {
-                    true => self.filter(self.join_as_written(node, join), conditions),
-                    false => self.region(node, conditions, goal),
+                let is_volatile = join.conditions.iter().any(|it| self.is_volatile(it));
+                match region::reduced(join.kind, &node.inputs, conditions.iter()).0 {
+                    JoinKind::Inner if is_volatile => {
+                        let [left, right] = [0, 1].map(|side| node.inputs[side].clone());
+                        let pairs = left.join(JoinKind::Inner, right, Vec::new());
+                        self.plan(&pairs.filter(join.conditions.clone()), conditions, goal)
+                    }
+                    kind if is_volatile || kind == JoinKind::Full => {
+                        self.join_as_written(node, join, conditions)
+                    }
+                    _ => self.region(node, conditions, goal),
                 }
             }
             Step::Project(assignments) => self.project(node, assignments, conditions, goal),

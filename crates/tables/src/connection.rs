@@ -1,6 +1,6 @@
 //! What lasts as long as a client's session: temporary objects and their rows, advisory locks, and `currval`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 
 use foldhash::HashMap;
@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use siding_values::Result;
 
 use crate::catalog::stored::Cells;
-use crate::catalog::{Catalog, Oid, Table, identity};
+use crate::catalog::{Catalog, Definition, Oid, Table, identity};
 use crate::database::Database;
 use crate::derive::StoredSchema;
 use crate::interrupt::Interrupt;
@@ -65,6 +65,30 @@ const CHANGE_BYTES: usize = 1 << 10;
 /// parsed. The factor was measured with views and functions of 1 MB each.
 pub(crate) fn definition_bytes(cells: &Cells) -> usize {
     7 * cells.values().map(Vec::len).sum::<usize>()
+}
+
+/// Adds a connection's objects to the catalog. A view or a function goes instead if another session or node has dropped
+/// what it depends on.
+fn add_temporary(stored: &Catalog, objects: &mut BTreeMap<Oid, Cells>) -> Catalog {
+    let mut gone = BTreeSet::new();
+    loop {
+        let catalog = stored.with(objects.iter().map(|(oid, cells)| (*oid, cells)));
+        let is_dropped = |oid: &Oid| {
+            gone.contains(oid)
+                || stored.objects.get(*oid).is_some() && catalog.definition(*oid).is_none()
+        };
+        let is_broken = |oid: &Oid| match catalog.definition(*oid) {
+            Some(Definition::View(view)) => view.query.depends_on.iter().any(is_dropped),
+            Some(Definition::Function(it)) => it.routine.depends_on().iter().any(is_dropped),
+            _ => false,
+        };
+        let broken = Vec::from_iter(objects.keys().copied().filter(is_broken));
+        if broken.is_empty() {
+            return catalog;
+        }
+        gone.extend(broken);
+        objects.retain(|oid, _| !gone.contains(oid));
+    }
 }
 
 impl State {
@@ -157,16 +181,11 @@ impl Shared {
         state
             .catalog
             .take_if(|(version, _)| *version != stored.version());
-        let objects = state
-            .temporary_objects
-            .iter()
-            .map(|(oid, cells)| (*oid, cells));
-        Arc::clone(
-            &state
-                .catalog
-                .get_or_insert_with(|| (stored.version(), Arc::new(stored.with(objects))))
-                .1,
-        )
+        let (_, catalog) = state.catalog.get_or_insert_with(|| {
+            let catalog = add_temporary(&stored, &mut state.temporary_objects);
+            (stored.version(), Arc::new(catalog))
+        });
+        Arc::clone(catalog)
     }
 
     /// Adds to a table's log at a new tick.

@@ -185,10 +185,7 @@ impl Binder<'_> {
 
     /// Tests a join's condition on the one subquery that it reads, if that is about to be locked. Says whether it was moved.
     fn test_before_lock(&self, node: &mut Node, condition: &Expr, tables: &TablesToLock) -> bool {
-        let is_fixed = |condition: &Expr| is_volatile(condition, &self.subqueries);
         let sides = match &node.step {
-            // The planner takes no other condition below such a join, and one of them may guard this one.
-            Step::Join(join) if join.conditions.iter().any(is_fixed) => return false,
             Step::Join(join) if join.kind == JoinKind::Inner => 2,
             Step::Join(join) if join.kind == JoinKind::Left => 1,
             _ => return false,

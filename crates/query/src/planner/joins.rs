@@ -107,10 +107,14 @@ impl Planner<'_> {
         )
     }
 
-    /// A join that cannot be moved: a full one, or one with a volatile condition.
-    pub(super) fn join_as_written(&self, node: &Node, join: &Join) -> Node {
-        let [left, right] =
-            [0, 1].map(|side| self.plan(&node.inputs[side], Vec::new(), &Goal::default()));
+    /// A join that cannot be moved: a full one, or an outer one with a volatile condition.
+    pub(super) fn join_as_written(&self, node: &Node, join: &Join, conditions: Vec<Expr>) -> Node {
+        let right_slots = node.inputs[1].writes();
+        let (above, on_left): (Vec<_>, Vec<_>) = conditions.into_iter().partition(|condition| {
+            join.kind == JoinKind::Full || reads_any(condition, |slot| right_slots.contains(&slot))
+        });
+        let left = self.plan(&node.inputs[0], on_left, &Goal::default());
+        let right = self.plan(&node.inputs[1], Vec::new(), &Goal::default());
         let (left_slots, all_slots) = (left.writes(), node.writes());
         let is_lateral = right
             .outer_reads([])
@@ -124,15 +128,13 @@ impl Planner<'_> {
             true => left.join(join.kind, right, join.conditions.clone()),
             false => self.hash_join(join.kind, left, right, join.conditions.clone()),
         };
-        Node {
-            estimate: Estimate {
-                rows,
-                startup: total,
-                total,
-                sorted: 0,
-            },
-            ..node
-        }
+        let estimate = Estimate {
+            rows,
+            startup: total,
+            total,
+            sorted: 0,
+        };
+        self.filter(Node { estimate, ..node }, above)
     }
 
     /// Tests conditions on a relation that is read whole. If one equates a column with an outer value, as in a

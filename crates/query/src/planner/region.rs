@@ -133,7 +133,8 @@ impl<'a> Region<'a> {
             }
         }
         facts.retain(|fact| !planner.is_volatile(fact));
-        constants.retain(|(_, value)| sources(value) == 0 && !planner.is_volatile(value));
+        constants
+            .retain(|(_, value)| sources(value) & !locking == 0 && !planner.is_volatile(value));
 
         let mut implied = Vec::new();
         for fact in facts.iter_mut().filter(|fact| !is_about_locks(fact)) {
@@ -206,7 +207,7 @@ impl<'a> Region<'a> {
     }
 }
 
-/// Adds the conditions that a subquery's rows meet, and the values of one that has no FROM.
+/// Adds the conditions that a subquery's rows meet, and the values of one that has no FROM, or of a plain function.
 ///
 /// A column that only renames another counts as equal to it, which is true wherever a condition equates it to a third.
 fn add_facts(node: &Node, facts: &mut Vec<Expr>, constants: &mut Vec<(Slot, Expr)>) {
@@ -216,6 +217,15 @@ fn add_facts(node: &Node, facts: &mut Vec<Expr>, constants: &mut Vec<(Slot, Expr
         }
         Step::Project(columns) if matches!(node.inputs[0].step, Step::Unit) => {
             return constants.extend_from_slice(columns);
+        }
+        Step::Expand(expand) if matches!(node.inputs[0].step, Step::Unit) => {
+            if let [only] = &expand.calls[..]
+                && !only.spread
+                && matches!(&only.call.kind, ExprKind::Call { function, .. } if !function.returns_set)
+            {
+                constants.push((only.slots[0], only.call.clone()));
+            }
+            return;
         }
         Step::Project(columns) => {
             for (slot, expr) in columns.iter().filter(|(_, it)| it.as_column().is_some()) {

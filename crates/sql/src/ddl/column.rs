@@ -533,7 +533,7 @@ impl Runner {
             self.make_generated(
                 table.oid,
                 &table.columns[position].name,
-                &parse_expression(&expression.sql)?,
+                &self.restate(before, expression)?,
             )?;
         }
         for index in before
@@ -541,7 +541,7 @@ impl Runner {
             .iter()
             .filter(|index| super::index::columns(index).contains(&position))
         {
-            let written = super::index::as_written(before, index)?;
+            let written = super::index::as_written(self, before, index)?;
             self.store(Definition::Index(self.bind_index(
                 &table,
                 &written,
@@ -559,7 +559,7 @@ impl Runner {
                     if condition.bound.columns().contains(&position) =>
                 {
                     let condition = self.condition(
-                        &parse_expression(&condition.sql)?,
+                        &self.restate(before, condition)?,
                         &table,
                         "check constraints",
                     )?;

@@ -7,13 +7,12 @@ use std::collections::BTreeSet;
 
 use siding_syntax::parse_expression;
 use siding_tables::catalog::{
-    Column, ConstraintKind, Definition, Expression, KeySource, Relation, UserType, array_type_oid,
-    row_type_oid,
+    Column, ConstraintKind, Definition, Expression, KeySource, Relation, TEMPORARY_SCHEMA,
+    UserType, array_type_oid, row_type_oid,
 };
 use siding_tables::{Catalog, Oid, Table, TableLock, Wait};
 use siding_values::{Error, Result, bail, error};
 
-use super::column::contains_type;
 use super::expression::{is_of_type, uses};
 use super::{index, routine};
 use crate::runner::Runner;
@@ -26,6 +25,8 @@ enum Target {
     Default(Oid),
     /// Of this domain, that check.
     Check(Oid, Oid),
+    /// Of this composite type, the field at that position.
+    Field(Oid, usize),
 }
 
 /// What depends on one object.
@@ -77,7 +78,8 @@ fn whole(definition: &Definition) -> Option<Oid> {
 
 impl Target {
     fn oid(self) -> Oid {
-        let (Self::Object(oid) | Self::Default(oid) | Self::Check(oid, _)) = self;
+        let (Self::Object(oid) | Self::Default(oid) | Self::Check(oid, _) | Self::Field(oid, _)) =
+            self;
         oid
     }
 
@@ -107,7 +109,12 @@ impl Target {
             Definition::Sequence(sequence) => format!("sequence {}", sequence.name),
             Definition::View(view) => format!("view {}", view.name),
             Definition::Enum(ty) => format!("type {}", ty.name),
-            Definition::Composite(ty) => format!("type {}", ty.name),
+            Definition::Composite(ty) => match self {
+                Self::Field(_, at) => {
+                    format!("column {} of composite type {}", ty.fields[at].0, ty.name)
+                }
+                _ => format!("type {}", ty.name),
+            },
             Definition::Domain(ty) => {
                 let mut checks = ty.checks.iter();
                 match checks.find(|it| self == Self::Check(ty.oid, it.oid)) {
@@ -199,15 +206,20 @@ impl Dependents {
                 .filter(|column| is_of_type(&column.data_type, oid))
                 .map(|column| column.oid),
         );
-        let is_based = |ty: &&UserType| match ty {
-            UserType::Enum(_) => false,
-            UserType::Domain(domain) => is_of_type(&domain.base, oid),
-            UserType::Composite(composite) => composite
-                .fields
-                .iter()
-                .any(|(_, field)| is_of_type(field, oid)),
-        };
-        self.add_others(catalog.types().filter(is_based).map(UserType::oid));
+        for ty in catalog.types() {
+            match ty {
+                UserType::Enum(_) => {}
+                UserType::Domain(domain) => {
+                    self.add_others(is_of_type(&domain.base, oid).then_some(domain.oid))
+                }
+                UserType::Composite(composite) => {
+                    let fields = composite.fields.iter().enumerate();
+                    let fields = fields.filter(|(_, (_, ty))| is_of_type(ty, oid));
+                    self.others
+                        .extend(fields.map(|(at, _)| Target::Field(composite.oid, at)));
+                }
+            }
+        }
         let functions = catalog.functions().filter(|function| {
             let parameters = function
                 .routine
@@ -425,6 +437,9 @@ impl Runner {
                 );
             }
         }
+        let goes_anyway = |target: &Target| matches!(target, Target::Field(oid, _) if seen.contains(&Target::Object(*oid)));
+        doomed.retain(|target| !goes_anyway(target));
+        cascaded.retain(|(target, _)| !goes_anyway(target));
         (doomed, cascaded)
     }
 
@@ -484,7 +499,6 @@ impl Runner {
                 );
             }
         }
-        check_no_fields_lost(&catalog, &doomed, &cascaded)?;
         self.remove(&catalog, &doomed)
     }
 
@@ -519,6 +533,7 @@ impl Runner {
     fn remove(&self, catalog: &Catalog, doomed: &[Target]) -> Result<()> {
         let all = BTreeSet::from_iter(doomed);
         let goes = |oid| all.contains(&Target::Object(oid));
+        self.require_fields_unused(catalog, &all)?;
         for &target in doomed.iter().rev() {
             match (target, catalog.definition(target.oid())) {
                 (_, Some(definition)) if whole(&definition).is_some_and(goes) => {}
@@ -530,6 +545,11 @@ impl Runner {
                         domain.checks.retain(|it| it.oid != check);
                         self.store(Definition::Domain(domain))?;
                     }
+                }
+                (Target::Field(oid, _), Some(Definition::Composite(old)))
+                    if self.catalog().definition(oid).is_some() =>
+                {
+                    self.keep_fields(old, |at| !all.contains(&Target::Field(oid, at)))?
                 }
                 (Target::Object(oid), Some(Definition::Extension(_))) => {
                     let functions = functions_of_extension(catalog, oid);
@@ -543,36 +563,44 @@ impl Runner {
         }
         Ok(())
     }
-}
 
-/// Fails if a cascade reaches a composite type through one field, and goes on to a column of a table that stays.
-///
-/// PostgreSQL drops only that field, which cannot be done here. To drop the column would destroy its other fields.
-fn check_no_fields_lost(
-    catalog: &Catalog,
-    doomed: &[Target],
-    cascaded: &[(Target, Target)],
-) -> Result<()> {
-    let goes = |oid| doomed.contains(&Target::Object(oid));
-    for (target, _) in cascaded {
-        let Some(UserType::Composite(composite)) = catalog.user_type(target.oid()) else {
-            continue;
-        };
-        if goes(composite.schema) {
-            continue;
-        }
-        for table in catalog.tables().filter(|it| !goes(it.oid)) {
-            let mut columns = table.columns.iter();
-            if let Some(column) = columns.find(|it| contains_type(&it.data_type, composite.oid)) {
+    /// Fails if a composite type would lose a field while something that stays uses the type.
+    fn require_fields_unused(&self, catalog: &Catalog, doomed: &BTreeSet<&Target>) -> Result<()> {
+        for target in doomed.iter().filter(|it| matches!(it, Target::Field(..))) {
+            let ty = Target::Object(target.oid());
+            let users = self.dependents(catalog, ty).others;
+            if let Some(user) = users.iter().find(|user| !doomed.contains(user)) {
+                let (ty, user) = (ty.describe(catalog), user.describe(catalog));
                 let error = Error::unsupported(format_args!(
-                    "dropping a field of type \"{}\" while column \"{}.{}\" uses it",
-                    composite.name, table.name, column.name
+                    "dropping a field of {ty} while {user} uses it"
                 ));
-                return Err(error.with_hint("Give that column another type first, or drop it."));
+                return Err(error.with_hint("Give that another type first, or drop it."));
             }
         }
+        Ok(())
     }
-    Ok(())
+
+    /// Fails if the transaction has made a permanent object depend on a temporary one, which no other node has.
+    pub(crate) fn require_lasting_dependencies(&self) -> Result<()> {
+        let changed = self.transaction.changed_definitions();
+        if changed.is_empty() {
+            return Ok(());
+        }
+        let catalog = self.catalog();
+        let temporary = contents_of_schema(&catalog, TEMPORARY_SCHEMA);
+        let (_, cascaded) = self.doomed(&catalog, &temporary);
+        let Some((user, cause)) = cascaded.iter().find(|it| changed.contains(&it.0.oid())) else {
+            return Ok(());
+        };
+        let (user, cause) = (user.describe(&catalog), cause.describe(&catalog));
+        Err(error!(
+            FEATURE_NOT_SUPPORTED,
+            "{user} cannot depend on temporary {cause}"
+        )
+        .with_hint(
+            "Make both temporary or both permanent, or end the dependency in the same transaction.",
+        ))
+    }
 }
 
 fn functions_of_extension(catalog: &Catalog, oid: Oid) -> Vec<&'static str> {

@@ -1,7 +1,6 @@
 //! Indexes.
 
 use siding_syntax::ast::{self, NamedOption, OptionValue};
-use siding_syntax::parse_expression;
 use siding_tables::catalog::{Definition, Index, IndexKey, KeySource, ObjectKind};
 use siding_tables::{Oid, Table, TableLock};
 use siding_values::{Error, Result, bail, error};
@@ -33,11 +32,11 @@ pub fn columns(index: &Index) -> Vec<usize> {
 }
 
 /// The statement that would create this index.
-pub fn as_written(table: &Table, index: &Index) -> Result<ast::CreateIndex> {
+pub fn as_written(runner: &Runner, table: &Table, index: &Index) -> Result<ast::CreateIndex> {
     let key = |key: &IndexKey| {
         let expr = match &key.source {
             KeySource::Column(position) => ast::Expr::column(&table.columns[*position].name),
-            KeySource::Expression(expression, _) => parse_expression(&expression.sql)?,
+            KeySource::Expression(expression, _) => runner.restate_key(table, expression)?,
         };
         let [collation, operator_class] =
             [&key.collation, &key.operator_class].map(|name| name.as_ref().map(ast::Name::bare));
@@ -70,7 +69,7 @@ pub fn as_written(table: &Table, index: &Index) -> Result<ast::CreateIndex> {
         filter: index
             .predicate
             .as_ref()
-            .map(|predicate| parse_expression(&predicate.sql))
+            .map(|predicate| runner.restate(table, predicate))
             .transpose()?,
         storage: index.options.iter().map(option).collect(),
     })

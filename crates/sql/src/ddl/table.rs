@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use siding_query::{Event, Firing, Loader};
 use siding_syntax::ast::{self, DataStatement, NamedOption, OnCommit, Persistence, TableElement};
-use siding_syntax::parse_expression;
 use siding_tables::catalog::{
     Column, Constraint, ConstraintKind, Definition, ObjectKind, ScopeRule, Sequence,
     TEMPORARY_SCHEMA, TableAdvice, TableDefinition, Timing,
@@ -105,7 +104,7 @@ impl Runner {
                             column.generated.as_ref().filter(|_| options.generated)
                         {
                             generated
-                                .push((column.name.clone(), parse_expression(&expression.sql)?));
+                                .push((column.name.clone(), self.restate(&model, expression)?));
                         }
                     }
                     models.push((model, options));
@@ -191,7 +190,7 @@ impl Runner {
     ) -> Result<()> {
         for constraint in model.constraints.iter().filter(|_| options.constraints) {
             if let ConstraintKind::Check(condition) = &constraint.kind {
-                let kind = ast::ConstraintKind::Check(parse_expression(&condition.sql)?);
+                let kind = ast::ConstraintKind::Check(self.restate(model, condition)?);
                 let name = Some(constraint.name.clone());
                 let check = ast::Constraint {
                     name,
@@ -223,7 +222,7 @@ impl Runner {
             };
             let written = ast::CreateIndex {
                 name: None,
-                ..super::index::as_written(model, index)?
+                ..super::index::as_written(self, model, index)?
             };
             let index = self.build_index(&target, &written, label)?;
             if let Some(owner) = owner {

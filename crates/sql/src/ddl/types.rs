@@ -224,6 +224,28 @@ impl Runner {
         }))
     }
 
+    /// Replaces a composite type that nothing uses by one with only some of its fields.
+    ///
+    /// That gets another OID, so that a late value of a dropped column is still read as it was written.
+    pub(super) fn keep_fields(
+        &self,
+        old: Composite,
+        is_kept: impl Fn(usize) -> bool,
+    ) -> Result<()> {
+        let comment = self.catalog().comment(old.oid, 0).map(str::to_owned);
+        self.transaction.drop_object(old.oid)?;
+        let oid = (self.transaction).new_oid(ObjectKind::Composite, old.schema, &old.name)?;
+        let fields = old.fields.into_iter().enumerate();
+        let fields = fields
+            .filter_map(|(at, field)| is_kept(at).then_some(field))
+            .collect();
+        self.store(Definition::Composite(Composite { oid, fields, ..old }))?;
+        match comment {
+            Some(comment) => self.transaction.set_comment(oid, 0, Some(comment)),
+            None => Ok(()),
+        }
+    }
+
     pub(super) fn create_domain(&self, create: &ast::CreateDomain) -> Result<()> {
         let shape = self.shape_of(&create.type_name);
         let (schema, oid) = self.place_type(&create.name, ObjectKind::Domain, &shape)?;

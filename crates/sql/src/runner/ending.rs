@@ -135,6 +135,7 @@ impl Runner {
         }
         self.relay_warnings();
         self.clear_temporary_tables()?;
+        self.require_lasting_dependencies()?;
         self.current_snapshot.take();
         let _notifying = self.take_turn_to_notify()?;
         let logins = &self.engine().logins;

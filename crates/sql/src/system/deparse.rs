@@ -6,17 +6,33 @@
 use siding_syntax::ast::{self, IsTest, Literal, Name, Position, Quantifier};
 use siding_syntax::{Brackets, parse_expression};
 use siding_tables::Table;
-use siding_tables::catalog::{Column, Routine, is_unfit};
+use siding_tables::catalog::{Column, Expression, Routine, is_unfit};
 use siding_values::{
-    Comparison, Expr, ExprKind, Field, Function, Subscript, Test, Type, Value, oid,
+    Comparison, Expr, ExprKind, Field, Function, Result, Subscript, Test, Type, Value, oid,
 };
 
 use super::Reader;
+use crate::runner::Runner;
 
 /// Deparses expressions in which `Column(n)` is the nth of `columns`.
 struct Deparser<'a> {
     reader: &'a Reader<'a>,
     columns: &'a [ast::Expr],
+}
+
+impl Runner {
+    /// A stored expression, to be bound for another table or type. Unlike its stored text, this has the casts that chose
+    /// its functions, so a namesake that has come since does not take a call.
+    pub(crate) fn restate(&self, table: &Table, expression: &Expression) -> Result<ast::Expr> {
+        let declared = self.as_declared(table, expression);
+        parse_expression(&Reader::new(self).deparse(&declared, table, Brackets::All))
+    }
+
+    /// The same for the key of an index.
+    pub(crate) fn restate_key(&self, table: &Table, key: &Expression) -> Result<ast::Expr> {
+        let declared = self.as_declared(table, key);
+        parse_expression(&Reader::new(self).deparse_key(&declared, table, Brackets::All))
+    }
 }
 
 impl Reader<'_> {
@@ -268,6 +284,9 @@ impl Deparser<'_> {
                 self.cast(ast::Expr::Array(vec![], position), &expr.ty)
             }
             ExprKind::Array(items) => ast::Expr::Array(self.list(items), position),
+            ExprKind::Row(items) if expr.ty.oid() != oid::RECORD => {
+                self.cast(ast::Expr::Row(self.list(items)), &expr.ty)
+            }
             ExprKind::Row(items) => ast::Expr::Row(self.list(items)),
             ExprKind::Field { record, index } => self.field(record, *index),
             ExprKind::Subscript {

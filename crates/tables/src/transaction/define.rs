@@ -3,6 +3,7 @@
 //! A change is a few cells of a definition's document. They are laid over the committed catalog for this transaction,
 //! and go to the store with its rows.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use siding_members::{Roster, Scopes};
@@ -58,6 +59,13 @@ impl Transaction {
         candidates
             .find(|oid| !is_taken(*oid))
             .ok_or_else(|| error!(PROGRAM_LIMIT_EXCEEDED, "there are no OIDs left"))
+    }
+
+    /// The permanent objects that the transaction has created, changed or dropped.
+    pub fn changed_definitions(&self) -> BTreeSet<Oid> {
+        let state = self.state.lock();
+        let changed = state.definitions.iter().map(|(_, oid, _)| *oid);
+        changed.filter(|oid| !is_temporary(*oid)).collect()
     }
 
     /// Runs one statement of DDL. All that it does to an object which it creates is part of that creation.
