@@ -477,7 +477,7 @@ def tablet_cascade_spares_a_mates_child_that_no_depot_has_had(f):
     """The same where the order comes straight from its writer. The tablet cannot tell it from that of an unseen twin, so it keeps and lists it."""
     f.expect(cascade_meets_a_mates_order(f, (1,), [], ["INSERT INTO defects VALUES (7, 1)"]), "kept: the order is gone")
     tablet = next(node for node in f.nodes if node.name == "tablet")
-    f.expect(until(lambda: listed(tablet) == [("foreign_key", "orders", {"defect": 7})], 30), f"listed: {listed(tablet)}")
+    f.expect(until(lambda: listed(tablet) == [("foreign_key", "orders", '{"defect": 7}')], 30), f"listed: {listed(tablet)}")
 
 
 @case("held", "SCHEMA-71")
