@@ -1,4 +1,4 @@
-# OTHER-240: a key with no action gave a child to its parent's twin, and a later cascade deleted it (open)
+# OTHER-240: a key with no action gave a child to its parent's twin, and a later cascade deleted it
 
 b263266c has this too. The fourth fix of [SCHEMA-7](schema-7-cascade-deletes-children-of-twin.md) had spared the child, and the fix of [SCHEMA-290](schema-290-a-cascade-spared-the-child-of-a-reused-key.md) brought the loss back.
 
@@ -12,4 +12,7 @@ But such a child was then listed as soon as its parent was renumbered, under eve
 So it needs the rule and its model changed together, and there was no time to check that. Taking the fix of SCHEMA-290 out keeps the remark too, but then the cascade also spares the defect's own.
 The model also disagrees with the node on seed 301, without that change and at b263266c: the node lists one more child of a key with an action. That was not looked into.
 
-**Test.** `later_cascade_takes_a_child_that_a_plain_key_gave_to_a_twin`, which is expected to fail.
+**Fix.** That same change, with the model given the rule too. The model was wrong on seed 301, where it made this very mistake. On seed 213 it lacked the documented sparing of a child that was written in sight of twins.
+Node and model agree on seeds 200 to 423.
+
+**Test.** `later_cascade_takes_a_child_that_a_plain_key_gave_to_a_twin`.

@@ -20,7 +20,7 @@ each that was written before the fleet had a second node.
 
 **What is left.** A child that still has no cell is spared by other tablets and listed, if it is older than their parent or its writer has had a scope that they lack. That is one that came
 straight from a mate, one whose parent came after it or is in a scope that its writer never had, and one whose key two rows had. Without a depot's word the tablet holds the same rows whether the child is its parent's or an unseen twin's,
-so it cannot be right in both histories, and it takes the side that loses nothing. `tablet_cascade_spares_a_mates_child_that_no_depot_has_had` is expected to fail.
+so it cannot be right in both histories, and it takes the side that loses nothing. This is a limit in docs/guarantees.md, and no fix. `tablet_cascade_spares_a_mates_child_that_no_depot_has_had` asked for the delete, which contradicts the second control below. It now asserts that the child is kept and listed.
 
 **A fix that was tried, and undone.** The tablet went by the depot's rule where the child's writer has had only scopes that the tablet has, and took the child whatever its age (`may_have_unseen_parent` in `twins.rs`).
 The open case then passed, as did the other cases of SCHEMA-7 and SCHEMA-71. But two new ones lost an order, unlisted. In both, a mate writes an order for defect 7, and then the tablet makes and deletes a defect 7 of its own.

@@ -15,3 +15,5 @@ or if such a function writes its table and it begins a unique index and has no d
 **What is left.** A node cannot know where a client will put a value that it has asked for, nor a function that puts the sequence's or the column's name together as it runs. `OWNED BY` tells it.
 To pass over the keys of *every* column without a default was only reasoned about. All of a tablet's sequences have the same lane, so tables that a client numbers from a sequence each would use up each other's values, and
 the tablet would run out offline.
+
+The reading of code has since been replaced: see [STRICT-130](strict-130-another-tables-keys-use-up-a-sequence.md).

@@ -1,4 +1,4 @@
-# SQL-114: a cascade to one field of a composite type dropped whole columns (partly open)
+# SQL-114: a cascade to one field of a composite type dropped whole columns
 
 **How it showed.** `DROP TYPE side CASCADE`, where a field of the type `place` was a `side`, dropped every column of type `place` with all of its values. PostgreSQL drops that one field.
 
@@ -10,5 +10,5 @@
 
 **Cost.** None.
 
-**What is left.** A composite type that no such column has is still dropped whole, with what depends on it, and the cascade's notice names it. `cascade_to_one_field_drops_the_whole_type` is expected to fail.
-No fix was tried: it takes a way to alter a type's fields, which other nodes may be writing values of.
+**Second fix.** A composite type that no column had was still dropped whole. A field is now a dependent of its own. If nothing that stays uses the type, it is defined again without the field, under a new OID, so that late values
+are never read with the wrong fields. Otherwise the statement fails with 0A000. The test is `cascade_to_one_field_drops_the_whole_type`.

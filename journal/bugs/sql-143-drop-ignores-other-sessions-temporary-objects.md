@@ -11,5 +11,5 @@
 **Cost.** While another session has temporary objects, such a statement resolves the catalog once more. `CASCADE` does not reach into another session. To that one it is like a peer's drop,
 which cannot know of it: a temporary table keeps its column, and a temporary view fails.
 
-**Still open.** PostgreSQL drops those objects, which `cascade_spares_another_sessions_temporary_view` shows, and it is expected to fail. No fix has been tried.
-Temporary objects are in their session's own memory, and a transaction has no way to change another session's when it commits.
+**Second fix.** A transaction cannot change another session's memory. But each session rebuilds its catalog when the schema changes, and then lets go of its views and functions that depend on something dropped (`add_temporary` in `connection.rs`).
+That covers a peer's drop too. A temporary table still keeps its column. The test is `cascade_spares_another_sessions_temporary_view`.

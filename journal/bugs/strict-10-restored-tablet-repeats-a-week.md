@@ -13,7 +13,7 @@
 **What is left.** With 32 bits, a copy that is offline can still repeat values: if its original took more than the jump, if two copies of one backup jump to the
 same part, or if it is a snapshot of the whole disk and so does not know that it is a copy. It cannot know of those rows, and they are listed as `unique`. Once it has them, it
 passes over their keys.
-The open cases are `tablet_repeats_keys_after_a_second_restore` and `tablet_repeats_keys_after_a_disk_snapshot`.
+This is a limit in docs/guarantees.md, and no fix. Two cases that asked for no repeats at all were deleted, for the reason below, and `keys_that_a_second_restore_repeats_are_listed` was added.
 The case `keys_that_a_disk_snapshot_repeats_are_listed` shows the listing, and that the repeats end.
 
 **Why that cannot be fixed.** An offline tablet that starts from a given disk cannot tell what other runs from that same disk have done: nothing, as after a crash, or anything that it might do itself.

@@ -1,4 +1,4 @@
-# STRICT-130: the keys of an unrelated column used up a small sequence (partly open)
+# STRICT-130: the keys of an unrelated column used up a small sequence
 
 **How it showed.** A function ran `UPDATE assets SET ticket = nextval('tickets') WHERE id = $1`, where the sequence had `MAXVALUE 9999` and the assets were numbered from 1 to 9999. On a tablet its first call failed
 with `2200H`, and so did every later one. It had worked before the fix of [SCHEMA-93](schema-93-trigger-or-nested-function-repeats-keys.md).
@@ -10,6 +10,9 @@ begin a unique index (`fills` in `sequences/counting_code.rs`).
 
 **Tests.** `keys_of_another_table_use_up_a_small_sequence`, and the controls `function_that_inserts_from_a_small_sequence_passes_over_keys` and `function_that_inserts_a_counted_variable_passes_over_keys`.
 
-**Cost.** A small sequence whose values reach a key in a more roundabout way, such as by an argument, needs `OWNED BY`, as it did before that fix.
+**Second fix.** That still repeated keys that reached the column by an argument, and no reading of code would find a client's. So `counting_code.rs` is deleted, with its 296 lines.
+In its narrow lanes a node now puts off the keys of every integer column that begins a unique index (`put_off_keys` in `running.rs`). A wrong guess uses nothing up, since the count goes round to what it has put off.
+It moves past the last key of up to 1,024 values at once, because each gap is stored in its marks. Wide lanes need none of this, as each run leaps at random.
+The tests are `small_sequence_that_reaches_its_key_by_an_argument_repeats_keys`, `sequence_that_only_a_client_calls_repeats_keys` and `values_that_are_put_off_are_handed_out_last`.
 
-Without that its keys can repeat, and the insert fails with `23505`. `small_sequence_that_reaches_its_key_by_an_argument_repeats_keys` is expected to fail. To follow every argument was not tried.
+**Cost.** A column that code fills needs `OWNED BY` if it begins no unique index, or for the founder's plain count. PostgreSQL gives `23505` there too.

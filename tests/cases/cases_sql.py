@@ -157,7 +157,7 @@ def polymorphic_function_has_no_variable_for_its_result(f):
 def view_over_a_temporary_sequence_is_temporary(f):
     """A view that only calls `nextval` on a temporary sequence is a permanent one."""
     session(f, "CREATE TEMP SEQUENCE numbers", "BEGIN", "CREATE VIEW next AS SELECT nextval('numbers')",
-            ("SELECT relpersistence FROM pg_class WHERE relname = 'next'", "p"))
+            ("SELECT relpersistence FROM pg_class WHERE relname = 'next'", "p"), "ROLLBACK")
 
 
 @case("wrong", "SQL-200")
