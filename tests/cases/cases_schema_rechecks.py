@@ -17,7 +17,7 @@ def rule_that_has_lost_what_it_uses_vanishes_unlisted(f):
                     "CREATE TRIGGER skip BEFORE INSERT ON jobs FOR EACH ROW EXECUTE FUNCTION skip()",
                     "CREATE VIEW short AS SELECT cm FROM jobs", "CREATE VIEW shorter AS TABLE short", "CREATE FUNCTION longest() RETURNS int RETURN (SELECT max(mm) FROM jobs)",
                     "ALTER TABLE jobs ALTER id SET DEFAULT longest()"])
-    expect_checked(f, depots, ["UNIQUE (id, mm)", "CHECK (mm > id)", "REFERENCES public.crews(id)", "ADD cm integer", "INDEX by_cm", "TRIGGER skip", "VIEW public.short ",
+    expect_checked(f, depots, ["UNIQUE (id, mm)", "CHECK ((mm > id))", "REFERENCES public.crews(id)", "ADD cm integer", "INDEX by_cm", "TRIGGER skip", "VIEW public.short ",
                                "VIEW public.shorter", "FUNCTION public.longest", "SET DEFAULT public.longest()"], [("INSERT INTO jobs VALUES (2) RETURNING *", [("2",)])])
 
 

@@ -58,9 +58,16 @@ transcripts!(
 
 #[test]
 fn the_examples_of_the_guide_to_conflicts() {
-    let blocks = include_str!("../../../../docs/conflicts.md")
-        .split("```sql")
-        .skip(1);
+    run_examples(include_str!("../../../../docs/conflicts.md"));
+}
+
+#[test]
+fn the_examples_of_the_guide_to_the_schema() {
+    run_examples(include_str!("../../../../docs/schema.md"));
+}
+
+fn run_examples(guide: &str) {
+    let blocks = guide.split("```sql").skip(1);
     run_on_a_fleet(
         &blocks
             .filter_map(|block| block.split("```").next())

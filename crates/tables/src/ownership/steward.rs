@@ -39,6 +39,19 @@ pub(super) struct View<'a> {
     pub micros: u64,
 }
 
+impl View<'_> {
+    /// What a link that changes nothing vouches for.
+    fn schema_to_pass_on(&self) -> Option<Digest> {
+        if self.chain.is_inherited() {
+            None
+        } else if self.chain.vouches_for(self.schema) {
+            Some(self.schema)
+        } else {
+            Some(NO_SCHEMA)
+        }
+    }
+}
+
 /// Why a transaction cannot have the right yet.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Obstacle {
@@ -169,7 +182,7 @@ impl Steward {
         self.commit = Some(Commit {
             returns_right: borrower != loan,
         });
-        Some(self.link(view, self.owner(view), borrower, schema))
+        Some(self.link(view, self.owner(view), borrower, Some(schema)))
     }
 
     /// Whether or not it succeeded.
@@ -183,13 +196,15 @@ impl Steward {
     /// one with `own`, and so is left out if there are any.
     pub fn take(&mut self, view: &View, own: Option<Ticket>) -> Write {
         let own = own.is_some_and(|it| self.is_good(view, &it));
-        self.claim(view, self.count_users(view) > usize::from(own))
+        let schema = match self.count_users(view) > usize::from(own) {
+            true => view.schema_to_pass_on(),
+            false => Some(NO_SCHEMA),
+        };
+        self.claim(view, schema)
     }
 
-    fn claim(&mut self, view: &View, may_vouch: bool) -> Write {
+    fn claim(&mut self, view: &View, schema: Option<Digest>) -> Write {
         assert!(!self.is_committing());
-        let vouches = may_vouch && view.chain.vouches_for(view.schema);
-        let schema = if vouches { view.schema } else { NO_SCHEMA };
         let mut link = self.next_link(view, self.run.node, None, schema);
         link.term = link.term.saturating_add(1).max(view.micros);
         Write::Link(self.run.id, link)
@@ -228,22 +243,19 @@ impl Steward {
             && self.count_users(view) == 0
             && view.chain.vouches_for(view.schema);
         if must_ask && self.has_waited_for_founder(view) {
-            writes.push(self.claim(view, true));
-        } else if let Some(tip) = view.chain.leading_tip()
-            && loan.is_some_and(|it| it.node == self.run.node && it != self.run)
+            writes.push(self.claim(view, view.schema_to_pass_on()));
+        } else if loan.is_some_and(|it| it.node == self.run.node && it != self.run)
             && !view.may_be_behind
         {
             // An earlier run had it. If there was a fork meanwhile, the owner will check it.
-            let is_vouched = view.chain.vouches_for(view.schema);
-            let schema = if is_vouched { view.schema } else { tip.schema };
-            writes.push(self.link(view, self.owner(view), None, schema));
+            writes.push(self.link(view, self.owner(view), None, view.schema_to_pass_on()));
         } else if is_idle {
             let borrower = match loan {
                 Some(_) => None,
                 None => self.answer_requests(view, &mut writes),
             };
             if borrower != loan || view.chain.links.is_empty() {
-                writes.push(self.link(view, self.owner(view), borrower, view.schema));
+                writes.push(self.link(view, self.owner(view), borrower, view.schema_to_pass_on()));
             }
         }
         writes
@@ -328,7 +340,13 @@ impl Steward {
         self.last_number
     }
 
-    fn link(&mut self, view: &View, owner: NodeId, borrower: Option<Run>, schema: Digest) -> Write {
+    fn link(
+        &mut self,
+        view: &View,
+        owner: NodeId,
+        borrower: Option<Run>,
+        schema: Option<Digest>,
+    ) -> Write {
         Write::Link(self.run.id, self.next_link(view, owner, borrower, schema))
     }
 
@@ -337,7 +355,7 @@ impl Steward {
         view: &View,
         owner: NodeId,
         borrower: Option<Run>,
-        schema: Digest,
+        schema: Option<Digest>,
     ) -> Link {
         let earlier = view.chain.links.get(&self.run.id);
         let mut follows = earlier.map(|it| it.follows.clone()).unwrap_or_default();

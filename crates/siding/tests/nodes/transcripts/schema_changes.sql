@@ -55,6 +55,8 @@ CREATE INDEX on_spare ON items (spare);
 -- @sync
 SELECT count(spare), to_regclass('on_spare') FROM items;
 --> 0 | NULL
+SELECT kind, row_data->>'sql', siding.dismiss(row_id) FROM siding.conflicts WHERE constraint_name = 'on_spare';
+--> schema | CREATE INDEX on_spare ON public.items USING btree (spare) | t
 SELECT kind, row_data->>'spare', written_by, siding.dismiss(row_id) FROM siding.conflicts;
 --> schema | late | depot2 | t
 

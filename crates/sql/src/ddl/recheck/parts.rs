@@ -8,13 +8,11 @@ use siding_tables::catalog::{
 use siding_tables::{Casualty, Oid};
 use siding_values::{Result, Type, bail, quote_identifier};
 
-use super::Recheck;
+use super::{LOST_INPUT, Recheck, unless_forbidden};
 use crate::ddl::column::next_value_of;
 use crate::ddl::expression::collation;
 use crate::ddl::{index, storage};
 use crate::runner::Runner;
-
-const LOST_INPUT: &str = "something that it uses was dropped";
 
 impl Recheck<'_> {
     pub(super) fn parts_of_relations(&mut self) -> Result<()> {
@@ -122,6 +120,7 @@ impl Recheck<'_> {
             self.runner
                 .bind_default(&written, &column.name, &column.data_type)
                 .map(drop)
+                .or_else(unless_forbidden)
         })?;
         match fault {
             Some(reason) => self.give_up_clause(column, &format!("SET DEFAULT {sql}"), reason),

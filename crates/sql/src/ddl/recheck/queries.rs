@@ -1,5 +1,6 @@
 //! Checking views and functions after a fork.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use siding_query::{Parameters, Prepared};
@@ -8,14 +9,14 @@ use siding_tables::catalog::{Definition, Function, ObjectKind, TableDefinition, 
 use siding_tables::{Catalog, Oid};
 use siding_values::{Result, bail};
 
-use super::Recheck;
+use super::{LOST_INPUT, Recheck};
 use crate::ddl::statements;
 use crate::runner::Runner;
 
 impl Recheck<'_> {
     pub(super) fn views(&mut self) -> Result<()> {
         let runner = self.runner;
-        for (oid, _) in runner.catalog().queries() {
+        for oid in views_from_the_bottom(&runner.catalog()) {
             let mut is_retyped = false;
             self.drop_unless(oid, || check_view(runner, oid).map(|it| is_retyped = it))?;
             self.needs_another_pass |= is_retyped;
@@ -32,6 +33,22 @@ impl Recheck<'_> {
             }
         }
         Ok(())
+    }
+}
+
+/// Each view comes after those that it reads, which may be mended by then. A fork can have made a cycle, which comes last.
+fn views_from_the_bottom(catalog: &Catalog) -> Vec<Oid> {
+    let (mut waiting, mut ordered) = (BTreeMap::from_iter(catalog.queries()), Vec::new());
+    loop {
+        let is_ready =
+            |query: &ViewQuery| !query.depends_on.iter().any(|it| waiting.contains_key(it));
+        let ready = Vec::from_iter(waiting.keys().copied().filter(|it| is_ready(waiting[it])));
+        if ready.is_empty() {
+            ordered.extend(waiting.keys());
+            return ordered;
+        }
+        waiting.retain(|it, _| ready.binary_search(it).is_err());
+        ordered.extend(ready);
     }
 }
 
@@ -129,6 +146,10 @@ fn check_function(runner: &Runner, old: &Arc<Function>) -> Result<()> {
         return Ok(());
     };
     if let Some(usable) = stand_ins(&runner.catalog(), &body.depends_on)? {
+        // This node would sign a body that it may not run.
+        if runner.check_author_of(old).is_err() {
+            bail!(UNDEFINED_OBJECT, "{LOST_INPUT}");
+        }
         let mut parameters = runner.body_parameters(&old.name, &old.routine);
         parameters.used = Some(usable);
         (body.depends_on, _) =
