@@ -9,6 +9,7 @@ import time
 import psycopg
 from rig import Link, Profile, Skip, answer, by_hand, case, connect, errors, expected_failure, fleet, listed, until
 from steps_photos import ATTACH, MB, PROMPT, SCOPE, TABLE, back_up, count, delivered, digest, files, go_offline, jpeg, local, lose_depot_after_undo, mate_delivers_without_the_value, read, restore, retake, siding, take, wipe_once_delivered
+from steps_schema import take_schema
 
 
 @case("loss", "PHOTO-3")
@@ -78,6 +79,7 @@ def attachment_missed_by_a_racing_using_reads_null(f):
     second = f.add("second", [first])
     f.settle()
     go_offline(second)
+    take_schema(second)
     second.rows(ATTACH)
     retake(second, 1, 9)
     take(second, [2])
@@ -607,6 +609,7 @@ def author_with_a_late_change_waits_for_a_value_that_the_depot_lacks(f):
     lost = f.add("lost", [depot])
     f.sync(lost)
     lost.cut()
+    take_schema(lost)
     lost.rows("CREATE TABLE forged (id int)")
     depot.run(["SELECT siding.revoke('lost')", "SELECT siding.distrust('lost')"])
     to_depot = author.links["depot"]

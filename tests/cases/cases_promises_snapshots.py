@@ -6,6 +6,7 @@ import time
 import psycopg
 from rig import answer, case, connect, fleet, listed, until
 from steps_promises import LIMITS, TO_KMH
+from steps_schema import take_schema
 
 TO_TEXT = ["ALTER TABLE limits ALTER speed TYPE text USING speed || unit"]
 SWAP = ["CREATE TABLE fresh AS SELECT * FROM limits", "DROP TABLE limits", "ALTER TABLE fresh RENAME TO limits"]
@@ -88,6 +89,7 @@ def write_under_the_losing_cast(f, loser):
     other.cut()
     depot.run([f"ALTER TABLE assets ALTER size TYPE {loser}", "UPDATE assets SET size = '488'"])
     time.sleep(0.1)
+    take_schema(other)
     other.rows("ALTER TABLE assets ALTER size TYPE bigint")
     other.heal()
     f.sync()
@@ -111,6 +113,7 @@ def text_under_losing_cast_is_cut_short(f):
     depot.run(["ALTER TABLE assets ALTER tags TYPE text, ALTER flags TYPE text",
                "INSERT INTO assets VALUES (1, '{abc}', '101'), (2, '{abcdef}', NULL), (3, NULL, '10101')"])
     time.sleep(0.1)
+    take_schema(other)
     other.rows("ALTER TABLE assets ALTER tags TYPE varchar(3)[], ALTER flags TYPE varbit(3)")
     other.heal()
     f.sync()
@@ -240,6 +243,7 @@ def no_label_fits_between_two_concurrent_ones(f):
     f.settle()
     other.cut()
     depot.rows("ALTER TYPE urgency ADD VALUE 'soon' BEFORE 'high'")
+    take_schema(other)
     other.rows("ALTER TYPE urgency ADD VALUE 'medium' BEFORE 'high'")
     other.heal()
     f.sync()

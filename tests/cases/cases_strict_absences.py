@@ -2,6 +2,7 @@
 
 from rig import LAN, Link, answer, case, errors, expected_failure, fleet, skewed, until
 from steps_strict import DEFECTS, add_defects, back_up, restart, restore
+from steps_schema import take_schema
 
 DAY = 86400
 
@@ -117,6 +118,7 @@ def outlive_the_inviter(f, days=0, is_distrusted=False, changes_schema=False):
     restart(depot)
     depot.rows("SELECT * FROM siding.create_invites(5, ARRAY['1'])")
     if changes_schema:
+        take_schema(depot)
         depot.rows("CREATE TABLE forged (id int)")
     mate = f.add("mate", [depot], (1, 2))
     guest = f.add("guest", [depot], (1,), start=False)

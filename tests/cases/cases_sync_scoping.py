@@ -3,6 +3,7 @@ import os
 
 from rig import answer, case, errors, expected_failure, listed, until
 from steps_sync import DEFECTS, NOTES, TWO_DEFECTS, comes_to, founder, leave
+from steps_schema import take_schema
 
 
 @case("loss", "SYNC-61")
@@ -18,6 +19,7 @@ def release_of_a_lost_scoping_erases_other_regions(f):
     second = f.add("second", [depot], (2,))
     f.settle()
     lost.cut(), first.links["depot"].cut()
+    take_schema(lost)
     lost.rows("SELECT siding.set_scope_column('defects', 'region'), siding.set_scope_parent('notes', 'defect')")
     f.require(until(lambda: first.rows("TABLE siding.scope_rules"), 60), "set-up: the rule did not arrive")
     lost.kill(), first.links["lost"].cut()
@@ -77,6 +79,7 @@ def released_half_of_a_scoping_turns_up_after_all(f):
     first, second = f.add("first", [lost, depot], (1,)), f.add("second", [lost, depot], (2,))
     f.settle()
     lost.cut(), first.links["depot"].cut(), second.links["depot"].cut()
+    take_schema(lost)
     lost.rows(DEFECTS[1])
     for tablet, count in ((first, 1), (second, 4)):
         f.require(until(lambda: len(tablet.rows("TABLE defects")) == count, 60), "set-up: the rule did not arrive")

@@ -349,7 +349,7 @@ impl Ownership {
                 "the fleet has no full depot in good standing".to_owned(),
                 "Start this node with a new invite in --join.",
             ),
-            Obstacle::Fork | Obstacle::Commit => (
+            Obstacle::Fork | Obstacle::Leaving => (
                 "another change of the schema has yet to finish on this depot".to_owned(),
                 "End the transactions that have been open here for long, and try again.",
             ),

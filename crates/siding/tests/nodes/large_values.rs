@@ -496,6 +496,7 @@ fn an_index_that_races_with_the_rule_lists_the_attachments_until_it_is_dropped()
     let (other, link) = enrol(&fleet, "other", &depot, &[]);
     link.cut();
     depot.run("SELECT siding.set_attachment('photos', 'jpeg')");
+    take_schema(&other);
     other.run("CREATE INDEX by_hash ON photos (md5(jpeg))");
     link.heal();
     other.wait_for_sync().unwrap();
@@ -558,6 +559,7 @@ fn attachments_are_converted_when_a_change_of_type_raced_with_the_rule() {
         depot.run("SELECT siding.set_attachment('photos', 'jpeg')");
         depot.run("INSERT INTO photos (id, jpeg) VALUES (3, noise(2))");
         let digests = depot.rows(&format!("SELECT md5({converted}) FROM photos ORDER BY id"));
+        take_schema(&other);
         other.run(&format!("ALTER TABLE photos ALTER jpeg TYPE {change}"));
         other.run("CREATE INDEX ON photos (md5(jpeg::text))");
         link.heal();
@@ -586,6 +588,7 @@ fn an_attachment_that_does_not_fit_a_raced_type_is_an_error_until_it_is_replaced
     link.cut();
     depot.run("SELECT siding.set_attachment('photos', 'jpeg')");
     depot.run("INSERT INTO photos (id, jpeg) VALUES (1, noise(2)), (2, noise(2))");
+    take_schema(&other);
     other.run("ALTER TABLE photos ALTER jpeg TYPE varchar(10)");
     link.heal();
     other.wait_for_sync().unwrap();

@@ -1,7 +1,7 @@
 //! Indexes.
 
 use siding_syntax::ast::{self, NamedOption, OptionValue};
-use siding_tables::catalog::{Definition, Index, IndexKey, KeySource, ObjectKind};
+use siding_tables::catalog::{Definition, Expression, Index, IndexKey, KeySource, ObjectKind};
 use siding_tables::{Oid, Table, TableLock};
 use siding_values::{Error, Result, bail, error};
 
@@ -33,10 +33,21 @@ pub fn columns(index: &Index) -> Vec<usize> {
 
 /// The statement that would create this index.
 pub fn as_written(runner: &Runner, table: &Table, index: &Index) -> Result<ast::CreateIndex> {
+    let write_key = |it: &Expression| runner.restate_key(table, it);
+    written_with(table, index, write_key, |it| runner.restate(table, it))
+}
+
+/// The same, with its expressions as these functions give them.
+pub fn written_with(
+    table: &Table,
+    index: &Index,
+    write_key: impl Fn(&Expression) -> Result<ast::Expr>,
+    write_predicate: impl Fn(&Expression) -> Result<ast::Expr>,
+) -> Result<ast::CreateIndex> {
     let key = |key: &IndexKey| {
         let expr = match &key.source {
             KeySource::Column(position) => ast::Expr::column(&table.columns[*position].name),
-            KeySource::Expression(expression, _) => runner.restate_key(table, expression)?,
+            KeySource::Expression(expression, _) => write_key(expression)?,
         };
         let [collation, operator_class] =
             [&key.collation, &key.operator_class].map(|name| name.as_ref().map(ast::Name::bare));
@@ -66,11 +77,7 @@ pub fn as_written(runner: &Runner, table: &Table, index: &Index) -> Result<ast::
             .iter()
             .map(|&position| table.columns[position].name.clone())
             .collect(),
-        filter: index
-            .predicate
-            .as_ref()
-            .map(|predicate| runner.restate(table, predicate))
-            .transpose()?,
+        filter: index.predicate.as_ref().map(write_predicate).transpose()?,
         storage: index.options.iter().map(option).collect(),
     })
 }

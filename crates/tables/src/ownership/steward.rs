@@ -17,6 +17,9 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_secs(2);
 /// A request that has not been said again for so long is refused. Its run may be dead, and could not return the right.
 const REQUEST_LIFE: Duration = Duration::from_secs(5);
 
+/// Transactions that overlap could keep the right for ever. So no new one joins them once another run has waited this long.
+const TURN: Duration = Duration::from_secs(2);
+
 /// In a fleet with no link, how long the founder has to answer before a depot that waits takes its place.
 /// If several wait, all but one give it longer, and so hear of that one's claim first.
 const FIRST_CLAIM_AFTER: Duration = Duration::from_secs(4);
@@ -60,8 +63,8 @@ pub(super) enum Obstacle {
     MayBeBehind,
     /// The schema has to be checked first.
     Fork,
-    /// A commit of this node is under way, and may be returning the right.
-    Commit,
+    /// The right is about to leave this node, when its present users have ended.
+    Leaving,
 }
 
 /// One transaction's share in the right. It is void once the node hears that another has used the right.
@@ -86,6 +89,8 @@ pub(super) struct Steward {
     tickets: Vec<Ticket>,
     checks_begun: u64,
     commit: Option<Commit>,
+    /// Whether a transaction has used the right since it came here.
+    has_had_turn: bool,
     /// How many transactions wait for the right, and since when some have.
     waiting: usize,
     waiting_since: Duration,
@@ -114,6 +119,7 @@ impl Steward {
             tickets: Vec::new(),
             checks_begun: 0,
             commit: None,
+            has_had_turn: false,
             waiting: 0,
             waiting_since: Duration::ZERO,
             asked_at: Duration::ZERO,
@@ -135,11 +141,12 @@ impl Steward {
     /// Lets a transaction share the right, until [`Self::leave`].
     pub fn enter(&mut self, view: &View) -> Result<Ticket, Obstacle> {
         self.require_right(view)?;
-        if self.commit.is_some_and(|commit| commit.returns_right) {
-            return Err(Obstacle::Commit);
+        if self.commit.is_some_and(|commit| commit.returns_right) || self.must_yield(view) {
+            return Err(Obstacle::Leaving);
         } else if !view.chain.vouches_for(view.schema) {
             return Err(Obstacle::Fork);
         }
+        self.has_had_turn = true;
         Ok(self.issue(view, None))
     }
 
@@ -223,6 +230,7 @@ impl Steward {
     pub fn tend(&mut self, view: &View) -> Vec<Write> {
         self.hear_requests(view);
         let has_right = self.require_right(view).is_ok();
+        self.has_had_turn &= has_right;
         let must_ask = self.waiting > 0 && !has_right;
         let has_asked = view.chain.requests.contains_key(&self.run.id);
         let mut writes = Vec::new();
@@ -239,7 +247,7 @@ impl Steward {
 
         let loan = view.chain.borrower(view.heirs);
         let is_idle = has_right
-            && self.waiting == 0
+            && (self.waiting == 0 || self.must_yield(view))
             && self.count_users(view) == 0
             && view.chain.vouches_for(view.schema);
         if must_ask && self.has_waited_for_founder(view) {
@@ -294,6 +302,12 @@ impl Steward {
     fn count_users(&self, view: &View) -> usize {
         let tickets = self.tickets.iter();
         tickets.filter(|it| self.is_good(view, it)).count()
+    }
+
+    fn must_yield(&self, view: &View) -> bool {
+        let is_overdue =
+            |it: &Heard| (it.first_at + TURN..it.last_at + REQUEST_LIFE).contains(&view.now);
+        self.has_had_turn && self.heard.values().any(is_overdue)
     }
 
     fn hear_requests(&mut self, view: &View) {

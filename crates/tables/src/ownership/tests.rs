@@ -409,6 +409,20 @@ fn depots_that_all_keep_changing_the_schema_take_turns() {
 }
 
 #[test]
+fn transactions_that_overlap_do_not_keep_the_right_from_another_depot() {
+    let mut fleet = Fleet::new(1, &[]).found();
+    let mut ticket = fleet.consult(0, Steward::enter).ok();
+    fleet.advance(1, 0, true);
+    while let Some(earlier) = ticket.filter(|_| fleet.now < 2 * PATIENCE) {
+        ticket = fleet.consult(0, Steward::enter).ok();
+        fleet.depots[0].steward.leave(earlier);
+        fleet.run_in_step(1, 5 * TICK, false);
+    }
+    fleet.assert_comes_to_rest(1);
+    assert_eq!((fleet.time_outs, fleet.committed.len()), (0, 1));
+}
+
+#[test]
 fn a_fleet_with_no_link_and_no_founder_gets_one_owner() {
     for seed in 0..SEEDS {
         let mut fleet = Fleet::new(seed, &[]);

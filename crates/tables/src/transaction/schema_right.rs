@@ -142,6 +142,10 @@ impl Transaction {
         if draft.scopes().is_empty() && !ticket.is_for_check() {
             return Ok(None);
         }
+        // Like other upkeep, the check is promised to no client. A strict node must not hold a merge up to tell its peers.
+        if ticket.is_for_check() {
+            draft.skip_gate();
+        }
         let schema_after =
             |catalog: &Catalog| catalog.digest_with(changes.iter().map(|it| (it.1, &it.2)));
         let (ownership, interrupt) = (&self.database().ownership, self.connection.interrupt());

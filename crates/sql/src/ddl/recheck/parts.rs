@@ -3,7 +3,7 @@
 use siding_syntax::ast::Name;
 use siding_syntax::parse_expression;
 use siding_tables::catalog::{
-    Column, Constraint, ConstraintKind, Definition, Index, KeySource, Sequence, Trigger,
+    Column, Constraint, ConstraintKind, Definition, Expression, Index, KeySource, Sequence, Trigger,
 };
 use siding_tables::{Casualty, Oid};
 use siding_values::{Result, Type, bail, quote_identifier};
@@ -186,7 +186,8 @@ fn check_index(runner: &Runner, old: &Index) -> Result<()> {
             .expressions()
             .any(|it| runner.has_old_bodies(&table, it));
     if is_outdated {
-        let written = index::as_written(&table, old)?;
+        let as_stored = |it: &Expression| parse_expression(&it.sql);
+        let written = index::written_with(&table, old, as_stored, as_stored)?;
         let new = runner.bind_index(&table, &written, old.oid, old.name.clone())?;
         return runner.transaction.redefine(Definition::Index(new));
     }
