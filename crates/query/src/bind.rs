@@ -37,7 +37,6 @@ use siding_values::{
 
 pub use collation::check_collation;
 pub use from::record_offset;
-pub use lock::watching;
 pub use naming::column_name;
 pub use relation::row_type;
 use scope::{Column, Item, Level, Place};
@@ -312,7 +311,6 @@ impl<'a> Binder<'a> {
             common_tables,
             slots,
             hoisted: Vec::new(),
-            shown: Default::default(),
         };
         Ok(Bound {
             plan,

@@ -2,28 +2,20 @@
 //!
 //! A migration's later steps need to know, so that they erase nothing which arrived after the copy.
 
-mod showing;
-
 use std::collections::{BTreeMap, BTreeSet};
 
-use siding_tables::{Copying, Flow, Form, Oid, Showing, Table, TableLock};
+use siding_tables::{Copying, Flow, Oid, Showing, Table, TableLock};
 use siding_values::{Expr, ExprKind};
 
 use crate::Command;
 use crate::bind::Bound;
 use crate::plan::{Action, Plan, Slot, Step, SubqueryKind, Write, WriteTarget};
 
-pub use showing::KEEPING_FUNCTIONS;
-use showing::form_of_arguments;
-pub(crate) use showing::{Trace, shown_rows};
-
 /// Traces values back to the columns that they are made of. What only chooses rows is not among those.
 struct Origins<'a> {
     plan: &'a Plan,
     /// What each computed slot is computed from.
     formulas: BTreeMap<Slot, Vec<&'a Expr>>,
-    /// For the slot of an aggregate or a window function, the form in which it has its formulas' values.
-    forms: BTreeMap<Slot, Form>,
     /// The slots that each slot of a WITH query's reader takes its values from.
     aliases: BTreeMap<Slot, Slot>,
     /// The slots at which a trace ends without a result.
@@ -38,7 +30,7 @@ impl<'a> Origins<'a> {
     fn new(plan: &'a Plan) -> Self {
         let mut formulas = BTreeMap::<Slot, Vec<&Expr>>::new();
         let (mut aliases, mut dead_ends) = (BTreeMap::new(), BTreeSet::new());
-        let (mut returned, mut forms) = (BTreeMap::new(), BTreeMap::new());
+        let mut returned = BTreeMap::new();
         let mut excluded = BTreeSet::new();
         let mut add = |slot: Slot, formula| formulas.entry(slot).or_default().push(formula);
         plan.walk(&mut |node| match &node.step {
@@ -62,15 +54,12 @@ impl<'a> Origins<'a> {
             Step::Aggregate(groups) => {
                 groups.keys.iter().for_each(|it| add(it.0, &it.1));
                 for call in &groups.calls {
-                    let form = form_of_arguments(&call.aggregate.function, call.filter.is_some());
-                    forms.insert(call.slot, form);
                     let arguments = &call.aggregate.arguments;
                     arguments.iter().for_each(|it| add(call.slot, it));
                 }
             }
             Step::Window(window) => {
                 for call in &window.calls {
-                    forms.insert(call.slot, form_of_arguments(&call.function.function, true));
                     let arguments = &call.function.arguments;
                     arguments.iter().for_each(|it| add(call.slot, it));
                 }
@@ -104,25 +93,11 @@ impl<'a> Origins<'a> {
         Self {
             plan,
             formulas,
-            forms,
             aliases,
             dead_ends,
             excluded,
             returned,
         }
-    }
-
-    /// The columns that go into one of `values` together with another column.
-    fn blended(&self, values: &'a [Expr]) -> Vec<Oid> {
-        let mut blended = Vec::new();
-        for value in values {
-            let mut columns = self.of([value]);
-            columns.retain(|(column, table)| column != table);
-            if columns.len() > 1 {
-                blended.extend(columns.iter().map(|(column, _)| column));
-            }
-        }
-        blended
     }
 
     /// The columns that `values` are made of, and their tables, in the form of [`Copying::sources`].
@@ -185,7 +160,6 @@ pub(crate) fn of_result(bound: &Bound, target: Oid) -> Copying {
     }
     Copying {
         copied: Flow::all(copied, target).collect(),
-        blended: Origins::new(&bound.plan).blended(&bound.plan.outputs),
         ..of_reads(bound)
     }
 }
@@ -252,7 +226,6 @@ pub(crate) fn shown(bound: &Bound) -> Option<Showing> {
             Some(Showing {
                 tables: read.map(|(table, _)| *table).collect(),
                 columns: origins.iter().map(|(column, _)| *column).collect(),
-                forms: Trace::of_result(&bound.plan).columns(&bound.plan),
             })
         }
     }
@@ -291,7 +264,6 @@ pub(crate) fn of_writes(bound: &Bound) -> Option<Copying> {
                     Action::Insert(values) => {
                         let flows = Flow::all(origins.of(values), write.target.oid());
                         copying.copied.extend(flows);
-                        copying.blended.extend(origins.blended(values));
                     }
                     Action::Update { columns, .. } => {
                         for (position, value) in columns {
@@ -371,35 +343,4 @@ fn add_update<'a>(
             copying.overwritten.push(table.columns[*position].oid);
         }
     }
-
-    // `SET depth = coalesce(depth, mm)` keeps what an earlier copy has put there.
-    let mut renewed = Vec::from_iter(columns.iter().map(|(position, _)| *position));
-    renewed.retain(|position| !all_read.contains(position));
-    let mut targets = Vec::from_iter(renewed.iter().map(|it| table.columns[*it].oid));
-    if write.command != Command::Update
-        && origins.is_some_and(|it| sets_all_that_is_inserted(write, table, &renewed, it))
-    {
-        targets.push(table.oid);
-    }
-    copying.updated.push((table.oid, targets));
-}
-
-/// Whether `set` has the position of each column that an upsert or a MERGE copies to in a new row, other than unique keys.
-fn sets_all_that_is_inserted<'a>(
-    write: &'a Write,
-    table: &Table,
-    set: &[usize],
-    origins: &Origins<'a>,
-) -> bool {
-    let unique_indexes = table.indexes.iter().filter(|it| it.unique);
-    let keys = unique_indexes.flat_map(|it| &it.keys);
-    let keys = Vec::from_iter(keys.filter_map(|it| it.position()));
-    write.all_clauses().all(|clause| {
-        let Action::Insert(values) = &clause.action else {
-            return true;
-        };
-        values.iter().enumerate().all(|(position, value)| {
-            set.contains(&position) || keys.contains(&position) || origins.of([value]).is_empty()
-        })
-    })
 }

@@ -30,7 +30,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use siding_tables::{Form, Oid, Snapshot};
+use siding_tables::{Oid, Snapshot};
 use siding_values::{
     Body, Category, Context, Error, Expr, ExprKind, Result, Value, Volatility, error, load_row,
 };
@@ -98,8 +98,6 @@ struct Shared<'p> {
     effects: RefCell<Option<effects::Effects>>,
     /// How many rows the statement itself, as opposed to its WITH clause, has written.
     written: Cell<u64>,
-    /// Whether the caller throws the rows away that it asks for.
-    is_discarding: bool,
     measurements: Option<Rc<Measurements>>,
 }
 
@@ -123,15 +121,6 @@ impl<'a, 'p> Run<'a, 'p> {
     fn session(&self) -> &'a dyn Host {
         self.session
             .expect("the planner gives helpers no step that needs the session")
-    }
-
-    /// What is [shown](Plan::shown) of the current row of the table whose slots start at `first`.
-    fn shown_of(&self, first: Slot) -> &'p [(usize, Form)] {
-        let plan = self.shared.plan;
-        if self.shared.is_discarding && !plan.outputs.is_empty() {
-            return &[];
-        }
-        plan.shown.get(&first).map_or(&[], Vec::as_slice)
     }
 }
 
@@ -218,7 +207,6 @@ impl<'p> Shared<'p> {
             virtual_rows: RefCell::default(),
             effects: RefCell::new(None),
             written: Cell::new(0),
-            is_discarding: false,
             measurements: None,
         }
     }
@@ -455,11 +443,6 @@ impl<'p> Execution<'p> {
             phase: Phase::Ready,
             returned: 0,
         }
-    }
-
-    /// Says whether the next rows are thrown away, so that nobody sees their values.
-    pub fn set_discarding(&mut self, is_discarding: bool) {
-        self.shared.is_discarding = is_discarding;
     }
 
     /// The number for the command tag.

@@ -134,8 +134,6 @@ pub struct Firing<'a> {
     /// All that the statement wrote, for an AFTER trigger that has a `REFERENCING` clause.
     pub old_table: &'a [Vec<Value>],
     pub new_table: &'a [Vec<Value>],
-    /// The row that a DELETE takes, if it may have a peer's write which the transaction has not been shown.
-    pub deleted: Option<&'a LockedRow>,
 }
 
 /// The three things that can happen to a row.

@@ -20,7 +20,6 @@ mod row_log;
 mod statement;
 
 pub use bind::{Calls, check_collation, column_name, record_offset, row_type};
-pub use copying::KEEPING_FUNCTIONS;
 pub use execute::Loader;
 pub use explain::ExplainOptions;
 use host::fires;

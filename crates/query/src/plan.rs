@@ -15,7 +15,7 @@ mod write;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use siding_tables::{Form, RowLock, Table, Wait};
+use siding_tables::{RowLock, Table, Wait};
 use siding_values::key::Order;
 use siding_values::{Expr, Text, Type};
 
@@ -53,12 +53,7 @@ pub struct Plan {
     pub slots: Arc<Vec<SlotInfo>>,
     /// Parts of conditions that are the same for all rows. They stand there as parameters, from [`FIRST_HOISTED`] on.
     pub hoisted: Vec<Expr>,
-    /// What the caller gets of the rows that it locks, watches or deletes.
-    pub shown: ShownRows,
 }
-
-/// By a table's first slot, the positions of some of its columns, each with a form in which it is shown.
-pub type ShownRows = BTreeMap<Slot, Vec<(usize, Form)>>;
 
 pub const FIRST_HOISTED: usize = 1 << 20;
 
@@ -326,15 +321,11 @@ pub struct Limit {
 #[derive(Clone, Debug, Default)]
 pub struct Lock {
     pub tables: Vec<(TableSlots, RowLock, Wait)>,
-    /// Whether it comes before a join or a sort, so that its rows may never reach the client.
-    pub is_early: bool,
-    /// The tables of the query's early locks. Their rows count as seen only here, and `WHERE CURRENT OF` finds them here.
+    /// The tables that the query has locked before a join or a sort. `WHERE CURRENT OF` finds their rows here.
     pub locked_below: Vec<TableSlots>,
     pub recheck: Vec<Recheck>,
     /// The slots that it fills from the rows that it has locked, so that no step below has to keep them.
     pub supplied: Vec<Slot>,
-    /// Whether it locks nothing, and only tells the transaction which rows a plain query has returned.
-    pub only_watches: bool,
 }
 
 impl Lock {

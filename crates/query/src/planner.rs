@@ -80,7 +80,6 @@ impl Planned {
             common_tables: vec![None; bound.common_tables.len()],
             slots: bound.slots.clone(),
             hoisted: bound.hoisted.clone(),
-            shown: bound.shown.clone(),
         };
         planner.finish(&mut plan);
         Self {

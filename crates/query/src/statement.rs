@@ -11,7 +11,7 @@ use siding_tables::{Copying, Oid, Showing, Snapshot, Table, TableLock, Wait};
 use siding_values::{Expr, Field, Result, Type, Value, require_computed};
 
 use crate::Host;
-use crate::bind::{Binder, Bound, watching};
+use crate::bind::{Binder, Bound};
 use crate::copying;
 use crate::execute::{Execution, Measurements, WithParameters};
 use crate::explain::{ExplainOptions, Explainer};
@@ -167,7 +167,6 @@ impl Prepared {
 
     fn simplified(mut bound: Bound, host: &dyn Host) -> Self {
         simplify(&mut bound.plan, host);
-        bound.plan.shown = copying::shown_rows(&bound.plan);
         Self {
             copying: copying::of_writes(&bound),
             showing: copying::shown(&bound),
@@ -393,28 +392,6 @@ impl Prepared {
         plans[0].clone()
     }
 
-    /// The plan of a plain query that may show its transaction what was merged into a row after FOR UPDATE.
-    fn watching_plan(
-        &self,
-        host: &dyn Host,
-        snapshot: &Snapshot,
-        parameters: &[Value],
-    ) -> Option<Arc<Planned>> {
-        let is_watched = |table| host.transaction().may_have_unseen_merges(snapshot, table);
-        let mut tables = self.bound.uses.locks.iter();
-        if !tables.any(|(table, _)| is_watched(*table)) || self.writes_or_locks() {
-            return None;
-        }
-        let plan = watching(&self.bound.plan, is_watched)?;
-        let context = WithParameters {
-            host,
-            parameters,
-            hoisted: &plan.hoisted,
-        };
-        let facts = Facts::new(snapshot, &context);
-        Some(Arc::new(Planned::new(&plan, &self.bound.catalog, &facts)))
-    }
-
     /// Whether it reads a table's rows from its snapshot. An INSERT checks its target's keys against the newest rows.
     fn scans(&self, table: Oid) -> bool {
         let mut is_read = false;
@@ -448,9 +425,7 @@ impl Prepared {
         let tables = read.map(|(oid, _)| *oid);
         host.transaction()
             .require_readable(&snapshot, tables, |column| self.needs_column(column))?;
-        let planned = self
-            .watching_plan(host, &snapshot, &parameters)
-            .unwrap_or_else(|| self.plan(host, &snapshot, &parameters));
+        let planned = self.plan(host, &snapshot, &parameters);
         let running = Running::new(planned, |planned| {
             Execution::new(planned, host, snapshot, parameters, None)
         });
@@ -514,7 +489,6 @@ impl Prepared {
                 parameters,
                 measurements.clone(),
             );
-            execution.set_discarding(true);
             let (outcome, passed) = siding_tables::count_stored_keys(|| -> Result<()> {
                 while execution.next(host, &mut row)? {}
                 Ok(())
@@ -561,12 +535,6 @@ impl Rows {
             .with_dependent_mut(|_, execution| execution.next(host, &mut self.row))?;
         require_computed(&self.row)?;
         Ok(found.then_some(&self.row))
-    }
-
-    /// Says whether the next rows are thrown away, so that nobody sees their values.
-    pub fn set_discarding(&mut self, is_discarding: bool) {
-        self.running
-            .with_dependent_mut(|_, execution| execution.set_discarding(is_discarding));
     }
 
     /// For `WHERE CURRENT OF`: the `_row_id` of the row of a table that the last row came from. `None` unless the query

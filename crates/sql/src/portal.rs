@@ -373,10 +373,7 @@ impl Runner {
             }
             Ok(())
         };
-        cursor.results.set_discarding(discard);
-        let outcome = cursor.fetch(self, direction, portal.scroll != Some(false), &mut visit);
-        cursor.results.set_discarding(false);
-        outcome?;
+        cursor.fetch(self, direction, portal.scroll != Some(false), &mut visit)?;
         Ok(match discard {
             true => Results::done(format!("MOVE {count}")),
             false => Results::listed(

@@ -7,7 +7,6 @@ mod cursors;
 mod embedded;
 mod interpreter;
 mod parser;
-mod passed_on;
 mod program;
 mod raise;
 mod sql;

@@ -390,11 +390,6 @@ impl Runner {
         }
     }
 
-    /// Whether the client is sure to get the last [`Self::report`], which had this severity.
-    pub fn has_shown(&self, severity: &str) -> bool {
-        self.values().shows(severity) && self.session.notice_bytes.get() < NOTICE_LIMIT
-    }
-
     pub fn notice(&self, report: Error) {
         self.report("NOTICE", report);
     }

@@ -585,16 +585,8 @@ impl Results {
         Ok(rows)
     }
 
-    /// Says whether the next rows are thrown away, so that a later DELETE does not count their values as seen.
-    pub fn set_discarding(&mut self, is_discarding: bool) {
-        if let Self::Running { rows, .. } = self {
-            rows.set_discarding(is_discarding);
-        }
-    }
-
     /// Runs to the end, and says how many rows were written or returned in all.
     pub fn finish(&mut self, runner: &Runner) -> Result<u64> {
-        self.set_discarding(true);
         while self.next(runner)?.is_some() {}
         Ok(match self {
             Self::Running { rows, .. } => rows.count(),

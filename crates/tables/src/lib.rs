@@ -55,6 +55,6 @@ pub use scopes::deciding_columns;
 pub use siding_store::{Portion, Reader, RowId, Store, count_stored_keys};
 pub use snapshot::{Disagreement, Snapshot};
 pub use transaction::{
-    Attachment, Copying, Flow, Form, Isolation, Locked, LockedRow, PendingChecks, Savepoint,
-    Showing, Transaction, Using,
+    Attachment, Copying, Flow, Isolation, Locked, LockedRow, PendingChecks, Savepoint, Showing,
+    Transaction, Using,
 };

@@ -39,7 +39,7 @@ pub use change_type::Using;
 pub use constraints::PendingChecks;
 pub(crate) use conversions::source_of as source_of_conversion;
 pub(crate) use copies::{CopiedVectors, SessionCopies, cell_for_overwritten};
-pub use copies::{Copying, Flow, Form, Showing};
+pub use copies::{Copying, Flow, Showing};
 pub use locking::{Locked, LockedRow};
 pub(crate) use merges::LocalCommits;
 pub(crate) use parents::{KnownParents, REMEMBERED_MAX};
@@ -143,7 +143,6 @@ struct State {
 pub struct Savepoint {
     tick: Tick,
     locks: usize,
-    sight: usize,
     timing: Timing,
     attempt: Option<siding_store::Attempt>,
 }
@@ -328,7 +327,6 @@ impl Transaction {
         Savepoint {
             tick: self.connection.0.state.lock().tick,
             locks: state.locks.len(),
-            sight: state.sight.mark(),
             timing: state.timing.clone(),
             attempt: state.attempt,
         }
@@ -359,7 +357,6 @@ impl Transaction {
         state.sweeps.retain(|(at, _)| *at < tick);
         state.dismissed.retain(|(at, _)| *at < tick);
         state.restarts.retain(|(at, ..)| *at < tick);
-        state.sight.roll_back_to(savepoint.sight);
         state.timing = savepoint.timing.clone();
         drop(state);
         self.forget_parents();

@@ -1,13 +1,12 @@
 //! Binding FOR UPDATE and its kin, and noting what must be checked again when a locked row turns out to have changed.
 
 use siding_syntax::ast::{self, LockWait};
-use siding_tables::{Oid, RowLock, TableLock, Wait};
+use siding_tables::{RowLock, TableLock, Wait};
 use siding_values::{Expr, ExprKind, Result, Test, Text, Type, bail, error};
 
 use super::{Binder, at, is_volatile};
-use crate::copying::Trace;
 use crate::plan::{
-    JoinKind, Lock, Node, Plan, Recheck, Slot, Slots, Step, SubqueryKind, TableSlots, add_reads,
+    JoinKind, Lock, Node, Recheck, Slot, Slots, Step, SubqueryKind, TableSlots, add_reads,
     reads_any, substitute,
 };
 
@@ -171,10 +170,7 @@ impl Binder<'_> {
                     .collect();
                 if !own.is_empty() {
                     done.extend(own.iter().map(|(table, ..)| table.clone()));
-                    let lock = Lock {
-                        is_early: true,
-                        ..self.new_lock(input, own)?
-                    };
+                    let lock = self.new_lock(input, own)?;
                     *input = input.take().then(Step::Lock(lock));
                 }
             }
@@ -234,38 +230,6 @@ impl Binder<'_> {
         }
         Ok(())
     }
-}
-
-/// A plain query's `plan` that also tells the transaction which rows of some tables it returns. `None` if it returns none.
-pub fn watching(plan: &Plan, is_watched: impl Fn(Oid) -> bool) -> Option<Plan> {
-    let (mut tables, mut nodes) = (Vec::new(), vec![&plan.root]);
-    while let Some(node) = nodes.pop() {
-        match &node.step {
-            Step::Scan(scan) if is_watched(scan.slots.table.oid) => {
-                tables.push((scan.slots.clone(), RowLock::KeyShare, Wait::Skip));
-            }
-            Step::Filter(_) | Step::Project(_) | Step::Sort(_) | Step::Limit(_) => {
-                nodes.extend(&node.inputs);
-            }
-            Step::Join(join) if join.kind == JoinKind::Inner => nodes.extend(&node.inputs),
-            Step::Join(join) if join.kind == JoinKind::Left => nodes.push(&node.inputs[0]),
-            _ => {}
-        }
-    }
-    if tables.is_empty() {
-        return None;
-    }
-    let result = Trace::of_result(plan);
-    let mut plan = plan.clone();
-    for (table, ..) in &tables {
-        result.add_row(table, &mut plan.shown);
-    }
-    plan.root = plan.root.then(Step::Lock(Lock {
-        tables,
-        only_watches: true,
-        ..Lock::default()
-    }));
-    Some(plan)
 }
 
 /// Lists the tables under a node, each with the reason why its rows cannot be locked, if there is one.

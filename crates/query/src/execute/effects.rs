@@ -32,8 +32,6 @@ pub struct Effects {
     sequence: Vec<usize>,
     /// For each of those rows and each of its AFTER triggers, whether the WHEN condition held as the row was written.
     conditions_held: Vec<bool>,
-    /// The [`Firing::deleted`] of those rows that have one, by their places in `sequence`.
-    deleted: BTreeMap<usize, LockedRow>,
     actions: VecDeque<Orphans>,
     /// The tables that the statement itself inserts into or updates.
     filled_tables: Vec<Oid>,
@@ -93,7 +91,6 @@ impl Writer {
                 new: None,
                 old_table: &[],
                 new_table: &[],
-                deleted: None,
             })
         })
     }
@@ -109,14 +106,8 @@ impl Writer {
         old: Option<&LockedRow>,
         new: &mut Vec<Value>,
     ) -> Result<bool> {
-        let deleted = old.filter(|row| self.may_show_late_write(host, row));
         let old = old.map(|row| &row.values[..]);
-        self.intercept(host, Timing::Before, old, deleted, new)
-    }
-
-    /// Whether this row is to be the [`Firing::deleted`] of its triggers.
-    fn may_show_late_write(&self, host: &dyn Host, row: &LockedRow) -> bool {
-        self.event == Event::Delete && host.transaction().may_have_unseen_write(row)
+        self.intercept(host, Timing::Before, old, new)
     }
 
     /// As [`Self::before`], for the triggers that stand in for a write to a view.
@@ -126,7 +117,7 @@ impl Writer {
         old: Option<&[Value]>,
         new: &mut Vec<Value>,
     ) -> Result<bool> {
-        self.intercept(host, Timing::InsteadOf, old, None, new)
+        self.intercept(host, Timing::InsteadOf, old, new)
     }
 
     fn intercept(
@@ -134,7 +125,6 @@ impl Writer {
         host: &dyn Host,
         timing: Timing,
         old: Option<&[Value]>,
-        deleted: Option<&LockedRow>,
         new: &mut Vec<Value>,
     ) -> Result<bool> {
         // The triggers that may have copied the row, each with the row as it saw it.
@@ -154,7 +144,6 @@ impl Writer {
             match host.fire_trigger(Firing {
                 old,
                 new: has_new.then_some(new),
-                deleted,
                 ..firing
             })? {
                 Some(row) if has_new => {
@@ -197,7 +186,6 @@ impl Effects {
             written: Vec::new(),
             sequence: Vec::new(),
             conditions_held: Vec::new(),
-            deleted: BTreeMap::new(),
             actions: VecDeque::new(),
             filled_tables,
             changed: Default::default(),
@@ -327,11 +315,6 @@ impl Effects {
         }
         host.transaction().delete(writer.table()?, old)?;
         self.find_orphans(host, writer, old, None)?;
-        if writer.keeps_rows() && writer.may_show_late_write(host, old) {
-            self.reservation
-                .grow(size_of::<LockedRow>() + size_of_row(&old.values))?;
-            self.deleted.insert(self.sequence.len(), old.clone());
-        }
         self.note(host, writer, &old.values, &[]).map(|()| true)
     }
 
@@ -640,7 +623,6 @@ impl Effects {
                     new,
                     old_table,
                     new_table,
-                    deleted: self.deleted.get(&place),
                     ..firing
                 })?;
             }

@@ -31,17 +31,10 @@ impl<'p> LockRows<'p> {
                 continue;
             };
             let transaction = run.session().transaction();
-            let shown = run.shown_of(slots.first);
-            if self.lock.only_watches {
-                transaction.see_in(&run.shared.snapshot, &slots.table, id, shown)?;
-                continue;
-            }
             let locked =
                 transaction.lock_row(&run.shared.snapshot, &slots.table, id, *mode, *wait)?;
-            if let Locked::Same(row) | Locked::Changed(row) = &locked
-                && !self.lock.is_early
-            {
-                transaction.keep_as_seen(row, shown)?;
+            if let Locked::Same(row) | Locked::Changed(row) = &locked {
+                transaction.note_locked_row(row);
             }
             match locked {
                 Locked::Same(mut row) => {
@@ -58,21 +51,6 @@ impl<'p> LockRows<'p> {
             }
         }
         Ok(!has_changed || still_qualifies(&self.lock.recheck, run, frame, &mut self.overwritten)?)
-    }
-
-    /// Tells the transaction that the rows which early locks have taken are in the result.
-    fn see_rows_locked_below(&self, run: &Run, frame: &[Value]) -> Result<()> {
-        for slots in &self.lock.locked_below {
-            if let Some(id) = as_row_id(&frame[slots.row_id()]) {
-                run.session().transaction().keep_as_seen_in(
-                    &run.shared.snapshot,
-                    &slots.table,
-                    id,
-                    run.shown_of(slots.first),
-                )?;
-            }
-        }
-        Ok(())
     }
 }
 
@@ -98,7 +76,6 @@ impl<'p> Operator<'p> for LockRows<'p> {
                 return Ok(false);
             }
             if self.lock_current(run, frame)? {
-                self.see_rows_locked_below(run, frame)?;
                 return Ok(true);
             }
         }

@@ -198,14 +198,7 @@ impl<'p> WriteRows<'p> {
             (Action::Delete, Some(old)) => {
                 let writer = self.writer(Event::Delete);
                 let is_done = match &old {
-                    Old::Stored(old) => {
-                        let is_deleted = effects(run).delete(run.session(), &writer, old)?;
-                        if is_deleted {
-                            let returned = run.shown_of(self.write.first);
-                            run.session().transaction().see_returned(old, returned)?;
-                        }
-                        is_deleted
-                    }
+                    Old::Stored(old) => effects(run).delete(run.session(), &writer, old)?,
                     Old::Shown(old) => writer.instead(run.session(), Some(old), &mut Vec::new())?,
                 };
                 Ok(is_done)

@@ -231,9 +231,7 @@ impl Planner<'_> {
             _ => {}
         }
         node.step.add_reads(&mut needed);
-        if let Step::Lock(lock) = &mut node.step
-            && !lock.only_watches
-        {
+        if let Step::Lock(lock) = &mut node.step {
             for (slots, ..) in &lock.tables {
                 for (slot, column) in slots.columns().zip(&slots.table.columns) {
                     let is_compared = lock.recheck.iter().any(|it| it.needs_old_value_of(slot));

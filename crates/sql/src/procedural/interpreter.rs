@@ -1,7 +1,5 @@
 //! Runs a PL/pgSQL program: its blocks, branches, loops and returns.
 
-use std::cell::RefCell;
-use std::collections::BTreeSet;
 use std::collections::VecDeque;
 use std::rc::Rc;
 
@@ -11,7 +9,6 @@ use siding_values::{
     Array, Coercion, Context, Error, Field, Result, SqlState, Type, Value, bail, can_coerce, error,
 };
 
-use super::passed_on::{OLD, fields_passed_on};
 use super::program::{
     Action, Block, DeclaredType, Handlers, Loop, Program, Slot, Source, Sql, Step, Target,
 };
@@ -36,8 +33,6 @@ pub struct Frame<'a> {
     pub caught: Option<Error>,
     /// For the statement that the last EXECUTE was given.
     pub dynamic_memory: Option<Budget>,
-    /// For a trigger whose caller wants to know: the positions of the fields of `OLD` that it has passed on.
-    pub passed_on: Option<&'a RefCell<BTreeSet<usize>>>,
     name: String,
     wanted: Wanted<'a>,
     outputs: Vec<Slot>,
@@ -120,7 +115,6 @@ impl<'a> Frame<'a> {
             row_count: 0,
             caught: None,
             dynamic_memory: None,
-            passed_on: None,
             name,
             wanted,
             outputs: Vec::new(),
@@ -233,7 +227,6 @@ impl<'a> Frame<'a> {
     /// Runs statements so that an error undoes their writes, but not their assignments, and goes to a handler.
     fn guarded(&mut self, body: &'a [Step], handlers: &'a Handlers) -> Result<Flow> {
         let mark = self.runner.mark();
-        let passed_before = self.passed_on.map(|it| (it, it.borrow().clone()));
         let was_atomic = self.runner.is_atomic.replace(true);
         let outcome = self.steps(body);
         self.runner.is_atomic.set(was_atomic);
@@ -256,9 +249,6 @@ impl<'a> Frame<'a> {
             return Err(error);
         };
         self.runner.roll_back_to(&mark);
-        if let Some((passed_on, before)) = passed_before {
-            passed_on.replace(before);
-        }
         // A write that failed may have found its work done, as a repeated INSERT finds its key.
         self.runner.transaction.keep_attempts();
         self.runner.take_steps(HANDLER_STEPS)?;
@@ -287,26 +277,11 @@ impl<'a> Frame<'a> {
             self.place = (step.line, step.action.description());
             self.runner.forget_snapshot();
             match self.step(&step.action)? {
-                Flow::Next => self.note_passed_on(&step.action),
+                Flow::Next => {}
                 flow => return Ok(flow),
             }
         }
         Ok(Flow::Next)
-    }
-
-    /// To be called after a step has run.
-    fn note_passed_on(&self, action: &Action) {
-        let Some(passed_on) = self.passed_on else {
-            return;
-        };
-        let has_had_effect = match action {
-            Action::Raise(raise) => raise.severity.is_some_and(|it| self.runner.has_shown(it)),
-            _ => self.row_count > 0,
-        };
-        if has_had_effect && let Some(fields) = self.types[OLD].fields() {
-            let positions = fields_passed_on(action, fields);
-            passed_on.borrow_mut().extend(positions);
-        }
     }
 
     fn step(&mut self, action: &'a Action) -> Result<Flow> {

@@ -1,14 +1,14 @@
 //! Fires triggers. They fire where a statement runs, and never when its rows are merged on another node.
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 
 use siding_query::{Event, Firing, Relation, Variable, VirtualRelation};
 use siding_syntax::ast;
+use siding_tables::Oid;
 use siding_tables::catalog::{Timing, Trigger};
-use siding_tables::{LockedRow, Oid};
 use siding_values::{Array, Error, Result, Type, Value};
 
 use super::interpreter::Frame;
@@ -49,8 +49,6 @@ pub struct Postponed {
     row_type: Type,
     rows: [Value; 2],
     operation: &'static str,
-    /// See [`Firing::deleted`].
-    deleted: Option<LockedRow>,
     pub has_fired: Cell<bool>,
 }
 
@@ -179,7 +177,6 @@ impl Runner {
                 row_type,
                 rows,
                 operation,
-                deleted: firing.deleted.cloned(),
                 has_fired: Cell::new(false),
             });
             return self
@@ -192,7 +189,6 @@ impl Runner {
             rows,
             operation,
             transition_tables(firing),
-            firing.deleted,
         )?;
         Ok(result.as_record().map(|record| record.values.clone()))
     }
@@ -226,14 +222,12 @@ impl Runner {
                     row_type,
                     rows,
                     operation,
-                    deleted,
                     ..
                 } = &*postponed;
                 self.defer(Effect::Fired(Rc::clone(&postponed)));
                 if self.catalog().definition(trigger.oid).is_some() {
                     self.forget_snapshot();
-                    let (rows, deleted) = (rows.clone(), deleted.as_ref());
-                    self.run_trigger(trigger, row_type, rows, operation, Vec::new(), deleted)?;
+                    self.run_trigger(trigger, row_type, rows.clone(), operation, Vec::new())?;
                 }
             }
         }
@@ -246,12 +240,10 @@ impl Runner {
         mut rows: [Value; 2],
         operation: &str,
         tables: Vec<TransitionTable>,
-        deleted: Option<&LockedRow>,
     ) -> Result<Value> {
         let function = self.stored_function(trigger.function)?;
         let grant = self.grant_for_trigger(trigger, &function, &mut rows, !tables.is_empty())?;
         let new = rows[0].clone();
-        let passed_on = RefCell::new(BTreeSet::new());
         let run = || {
             let Body::Procedural(program) = &*self.body(&function, trigger.oid)? else {
                 return Err(Error::unsupported(
@@ -267,7 +259,6 @@ impl Runner {
                     set: false,
                 },
             );
-            frame.passed_on = deleted.map(|_| &passed_on);
             let rows = rows.into_iter().map(|row| (row, row_type.clone()));
             for (slot, variable) in rows
                 .chain(description(trigger, row_type, operation))
@@ -289,10 +280,6 @@ impl Runner {
             let result = self.foreign_if(true, || self.nested(Some(&function.routine), run))?;
             if trigger.timing != Timing::After {
                 self.check_reach_to_return(trigger.table, &new, &result)?;
-            }
-            if let Some(row) = deleted {
-                let positions = Vec::from_iter(passed_on.take());
-                self.transaction.see_in_trigger(row, &positions)?;
             }
             Ok(result)
         })

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use siding_values::{Context, Expr, Result, Volatility, bail, cell};
 
 use super::commit::{Sweep, SweepKind};
-use super::copy_records::Removal;
+use super::copy_records::EarlierCopies;
 use super::define::lock_that_admits_readers;
 use super::{Transaction, conversions};
 use crate::catalog::{Catalog, Column, Definition, Fill, Oid, Storage, Table};
@@ -137,31 +137,31 @@ impl Transaction {
         if column.generated.is_none() {
             self.require_all_rows(table)?;
         }
-        let removal = self.drop_after_copies(column.oid, table)?;
+        let copies = self.copies_before_drop(column.oid, table)?;
         self.sweep_at_commit(
             table,
             &self.latest(),
             SweepKind::EraseDropped(position),
-            removal,
+            copies,
         );
         Ok(())
     }
 
     /// Has the commit do this to the rows of `rows`, leaving out the late writes among them.
-    /// There is a `removal` if an earlier transaction has copied them.
+    /// Those include what earlier transactions' `copies` lack.
     pub(super) fn sweep_at_commit(
         &self,
         table: &Arc<Table>,
         rows: &Snapshot,
         kind: SweepKind,
-        removal: Option<Removal>,
+        copies: Option<EarlierCopies>,
     ) {
         let was_used = self.reader.first_uses.lock().contains_key(&table.oid);
         let sweep = Sweep {
             table: Arc::clone(table),
             seen: rows.stored.clone(),
             late: self.late_writes(table.oid, &rows.stored),
-            removal,
+            copies,
             was_used,
             kind,
         };

@@ -364,12 +364,12 @@ impl Transaction {
             _ if catalog.definition(oid).is_none() => return Ok(()),
             Definition::Table(_) => {
                 // The rows that it did not delete would all be listed as late writes.
-                let mut removal = None;
+                let mut copies = None;
                 if let Some(table) = catalog.table(oid) {
                     self.require_all_rows(table)?;
-                    removal = self.drop_after_copies(oid, table)?;
+                    copies = self.copies_before_drop(oid, table)?;
                 }
-                self.remove_rows(oid, removal)?;
+                self.remove_rows(oid, copies)?;
             }
             Definition::Column(column) => self.prepare_to_drop(&catalog, column)?,
             Definition::Constraint(constraint) => {

@@ -9,7 +9,7 @@ use siding_store::{ColumnId, Location, RowId, TableId};
 use siding_values::{Context, NoSession, Result, Value, Volatility, bail};
 
 use super::commit::SweepKind;
-use super::copy_records::Removal;
+use super::copy_records::EarlierCopies;
 use super::{LockedRow, Transaction};
 use crate::catalog::{ConstraintKind, Oid, ScopeRule, Table};
 use crate::conflicts::checks::Hearing;
@@ -305,11 +305,11 @@ impl Transaction {
     /// Deletes every row. The caller sees to foreign keys.
     pub fn truncate(&self, table: Oid) -> Result<()> {
         self.state.lock().copies.thinned.insert(table);
-        self.remove_rows(table, self.truncate_after_copy(table)?)
+        self.remove_rows(table, self.copy_before_truncate(table))
     }
 
-    /// The same, with a `removal` if an earlier transaction has copied them.
-    pub(super) fn remove_rows(&self, table: Oid, removal: Option<Removal>) -> Result<()> {
+    /// The same, leaving the writes that earlier transactions' `copies` lack.
+    pub(super) fn remove_rows(&self, table: Oid, copies: Option<EarlierCopies>) -> Result<()> {
         // REFRESH CONCURRENTLY must let readers in. The other statements that empty a view have locked those out already.
         let is_view = (self.catalog().table(table)).is_some_and(|it| it.materialized.is_some());
         let mode = if is_view {
@@ -330,7 +330,7 @@ impl Transaction {
         if let Some(participant) = &self.state.lock().participant {
             participant.footprint.lock().write(table.oid, None);
         }
-        self.sweep_at_commit(&table, &self.latest(), SweepKind::Delete, removal);
+        self.sweep_at_commit(&table, &self.latest(), SweepKind::Delete, copies);
         Ok(())
     }
 
