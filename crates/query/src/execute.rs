@@ -41,7 +41,7 @@ pub use measure::Measurements;
 
 use crate::Host;
 use crate::host::forward_to_host;
-use crate::plan::{FIRST_HOISTED, Node, Plan, Slot, Step};
+use crate::plan::{FIRST_HOISTED, Node, Plan, Step};
 use crate::planner::Planned;
 
 /// The state of one node.

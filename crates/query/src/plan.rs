@@ -12,7 +12,6 @@ mod grouping;
 mod slots;
 mod write;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use siding_tables::{RowLock, Table, Wait};

@@ -4,7 +4,7 @@
 //! order: referential actions (which are writes too, and may set off more), checks, AFTER triggers for each row, and
 //! AFTER triggers for the statement.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -610,7 +610,7 @@ impl Effects {
         host.transaction().check_constraints(self.checks)?;
         let mut fired = vec![0; self.writers.len()];
         let mut conditions_held = self.conditions_held.into_iter();
-        for (place, number) in self.sequence.into_iter().enumerate() {
+        for number in self.sequence {
             let [old_table, new_table] = &self.written[number];
             let [old, new] =
                 [old_table, new_table].map(|rows| rows.get(fired[number]).map(Vec::as_slice));

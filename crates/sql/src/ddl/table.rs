@@ -396,7 +396,6 @@ impl Runner {
                     new: None,
                     old_table: &[],
                     new_table: &[],
-                    deleted: None,
                 };
                 self.fire_as(firing, "TRUNCATE")?;
             }

@@ -163,3 +163,17 @@ pub(super) fn stored_records(stored: &Snapshot, table: Oid) -> Result<Vec<CopyRe
     let records = records.decoded(|_, bytes| Ok(CopyRecord::decode(bytes)));
     records.map(|it| it.map_err(from_store)?).collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_record_of_44c84449_is_read() {
+        // Table 1 went to 2 with the objects 1 and 3. Both were traced, the copy was whole and fresh, and it had seen nothing.
+        let record = CopyRecord::decode(&[1, 2, 2, 1, 3, 2, 1, 3, 1, 1, 0, 0, 10, 12]).unwrap();
+        assert_eq!((record.table, record.target), (1, 2));
+        assert_eq!(record.objects, BTreeSet::from([1, 3]));
+        assert_eq!((record.first_at, record.last_at), (5, 6));
+    }
+}
