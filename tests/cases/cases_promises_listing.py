@@ -17,7 +17,7 @@ def handover_lists_update_that_delete_saw(f):
 
 @case("wrong", "PROM-9")
 def update_is_listed_although_the_locking_delete_saw_it(f):
-    """D16: a peer's update arrives after FOR UPDATE. The transaction locks the row again, sees the update, and deletes the row. Nothing is lost."""
+    """D16: a peer's update arrives after FOR UPDATE. The transaction locks the row again, sees the update, and deletes the row. It is listed all the same."""
     depot, tablet = f.pair(*DEFECTS, "INSERT INTO defects VALUES (1, 1, 'open')")
     with connect(depot.port) as conn:
         conn.execute("BEGIN; SELECT note FROM defects FOR UPDATE")
@@ -25,7 +25,7 @@ def update_is_listed_although_the_locking_delete_saw_it(f):
         f.sync()
         seen = conn.execute("SELECT note FROM defects FOR UPDATE").fetchall() + conn.execute("DELETE FROM defects RETURNING note").fetchall()
         conn.execute("COMMIT")
-    f.expect(seen != [("mended",)] * 2 or not listed(depot), f"listed: the delete saw {seen}, and the depot lists {listed(depot)}")
+    f.expect(seen == [("mended",)] * 2 and "mended" in str(listed(depot)), f"listed: the delete saw {seen}, and the depot lists {listed(depot)}")
 
 
 def late_updates_of_a_collected_row(f, is_open):
@@ -130,12 +130,12 @@ def update_is_listed_although_the_deletes_trigger_saw_it(f):
         f.sync()
         conn.execute("DELETE FROM assets; COMMIT")
     f.require(depot.rows("TABLE removed") == [("cracked",)], "set-up: the trigger did not see the update")
-    f.expect(not listed(depot), f"listed: the delete saw the update, and the depot lists {listed(depot)}")
+    f.expect("cracked" in str(listed(depot)), f"listed: the delete saw the update, and the depot lists {listed(depot)}")
 
 
 @case("wrong", "PROM-73")
-def delete_has_seen_just_what_its_trigger_passes_on(f):
-    """A late update and a late insert are seen if a trigger stores or reports their values, whenever it fires. Not if it tests them, or stores others."""
+def delete_lists_late_writes_whatever_its_trigger_passes_on(f):
+    """A late update and a late insert are listed, whether a trigger stores their values, reports them, tests them, or stores others."""
     after, whole = "TRIGGER t AFTER DELETE ON {0} FOR EACH ROW", "INSERT INTO removed VALUES (to_jsonb(OLD))"
     seen = [(after, "RAISE NOTICE 'gone %', to_jsonb(OLD)"), ("TRIGGER t BEFORE DELETE ON {0} FOR EACH ROW", "INSERT INTO removed SELECT OLD.id || OLD.note"),
             ("CONSTRAINT TRIGGER t AFTER DELETE ON {0} INITIALLY DEFERRED FOR EACH ROW", "INSERT INTO removed SELECT ROW(OLD.*)::text")]
@@ -154,7 +154,7 @@ def delete_has_seen_just_what_its_trigger_passes_on(f):
         f.sync()
         conn.execute("".join(f"DELETE FROM {table};" for table in tables) + "COMMIT")
     counts = dict(depot.rows("SELECT table_name::text, count(*) FROM siding.conflicts GROUP BY 1"))
-    f.expect(counts == dict.fromkeys([*tables][len(seen):], 2), f"listed-unless-seen: {counts}")
+    f.expect(counts == dict.fromkeys(tables, 2), f"listed: {counts}")
 
 
 @contextmanager
@@ -260,14 +260,14 @@ def cascade_fails_on_a_restored_depots_own_child(f):
 
 @case("wrong", "PROM-9")
 def update_is_listed_although_a_plain_select_saw_it(f):
-    """D16: a peer's update arrives after FOR UPDATE. The transaction reads it with a plain SELECT, and deletes the row. Nothing must be listed."""
+    """D16: a peer's update arrives after FOR UPDATE. The transaction reads it with a plain SELECT, and deletes the row. It is listed all the same."""
     depot, tablet = f.pair(*DEFECTS, "INSERT INTO defects VALUES (1, 1, 'open')")
     with connect(depot.port) as conn:
         conn.execute("BEGIN; SELECT note FROM defects FOR UPDATE")
         tablet.rows("UPDATE defects SET note = 'mended'")
         f.require(until(lambda: conn.execute("SELECT note FROM defects").fetchall() == [("mended",)], 60), "set-up: the update did not arrive")
         conn.execute("DELETE FROM defects; COMMIT")
-    f.expect(not listed(depot), f"listed: the transaction had read the update, and the depot lists {listed(depot)}")
+    f.expect("mended" in str(listed(depot)), f"listed: the transaction had read the update, and the depot lists {listed(depot)}")
 
 
 def update_that_collection_overlooks(f, scope, *on_depot):
@@ -316,7 +316,8 @@ def rebuild_lists_a_value_that_the_depot_had_read(f):
     f.sync()
     depot.run(["BEGIN", "SELECT max(edition) FROM limits", "CREATE TABLE rebuilt (id int, speed int, edition int)", "INSERT INTO rebuilt SELECT id, speed, 2 FROM limits",
                "DROP TABLE limits", "COMMIT"])
-    f.expect(not listed(depot), f"not-listed: {listed(depot)}")
+    editions = depot.rows("SELECT row_data->>'edition' FROM siding.conflicts")
+    f.expect(editions == [("1",)] * 2, f"listed: the first copy lacks both updates, and the list has {listed(depot)}")
 
 
 @case("wrong", "PROM-82")
@@ -328,12 +329,13 @@ def rebuild_lists_a_value_that_an_earlier_migration_had_read(f):
     tablet.rows("UPDATE limits SET edition = 1, speed = 70")
     f.sync()
     depot.run(["BEGIN", "SELECT max(edition) FROM limits", "CREATE TABLE rebuilt AS SELECT id, speed, 2 AS edition FROM limits", "DROP TABLE limits", "COMMIT"])
-    f.expect(not listed(depot), f"not-listed: {listed(depot)}")
+    editions = depot.rows("SELECT row_data->>'edition' FROM siding.conflicts")
+    f.expect(editions == [("1",)] * 2, f"listed: the first copy lacks both updates, and the list has {listed(depot)}")
 
 
 @case("loss", "SCHEMA-170")
 def undone_delete_has_seen_nothing(f):
-    """A delete archives a peer's late update, and is undone. Another delete then archives nothing, so the update must be listed."""
+    """A delete archives a peer's late update, and is undone. The update must be listed, whether or not the next delete archives it."""
     delete, quietly = "DELETE FROM {0}", "SET LOCAL archive.is_on = false; DELETE FROM {0}; SET LOCAL archive.is_on = true"
     unseen = [f"SAVEPOINT s; {delete}; ROLLBACK TO s; {quietly}",
               f"DO $$ BEGIN {delete}; RAISE 'undone'; EXCEPTION WHEN OTHERS THEN NULL; END $$; {quietly}",
@@ -354,7 +356,7 @@ def undone_delete_has_seen_nothing(f):
             conn.execute(sql.format(table))
         conn.execute("COMMIT")
     found = {table for table, in depot.rows("SELECT table_name::text FROM siding.conflicts")}
-    f.expect(found == {table for table, sql in steps.items() if sql in unseen}, f"listed-unless-seen: {sorted(found)}")
+    f.expect(found == set(steps), f"listed: {sorted(found)}")
 
 
 def expect_random_migration_to_pass(f, seed):

@@ -8,7 +8,7 @@ import time
 from pathlib import Path
 
 from rig import answer, case, connect, expected_failure, fleet, listed, skewed
-from steps_schema import LIMITS, apart, arrives, ask, expect_all_listed, expect_kept, expect_listed_unless_copied, in_background, listed_after, merged_during, merged_past_the_lock, migrated_while_offline, two_depots
+from steps_schema import LIMITS, apart, arrives, ask, expect_all_listed, expect_kept, expect_listed_after_first_copy, in_background, listed_after, merged_during, merged_past_the_lock, migrated_while_offline, two_depots
 
 
 @case("loss", "SCHEMA-1")
@@ -192,8 +192,8 @@ def drop_lists_what_a_copy_through_the_client_missed(f):
 
 
 @case("held", "SCHEMA-1")
-def removal_lists_nothing_that_a_copy_had_or_never_wanted(f):
-    """A second copy has what the first one missed, and a look-up is no copy. Nor does a copy concern other sessions' deletes, or other columns."""
+def removal_goes_by_the_first_copy_and_not_by_a_look_up(f):
+    """A second copy does not make up for the first. But a look-up is no copy. Nor does a copy concern other sessions' deletes, or other columns."""
     depot, tablet = f.pair(*[f"CREATE TABLE {name} AS SELECT i AS id, 10 AS mm, 0 AS junk FROM generate_series(1, 9) i" for name in ("twice", "looked", "other")],
                            "CREATE TABLE archive (id int, mm int)")
     with connect(depot.port) as admin, connect(depot.port) as clerk:
@@ -207,7 +207,8 @@ def removal_lists_nothing_that_a_copy_had_or_never_wanted(f):
         admin.execute("INSERT INTO archive SELECT id, mm FROM twice")
         admin.execute("DROP TABLE twice, looked")
     f.sync()
-    f.expect(not listed(depot), f"nothing-listed: {listed(depot)}")
+    got = answer(depot, "SELECT table_name, row_data->>'mm' FROM siding.conflicts")
+    f.expect(got == [("twice", "7002")], f"listed: {got}")
 
 
 @case("wrong", "SCHEMA-60")
@@ -217,7 +218,7 @@ def filter_is_taken_for_a_copy(f):
     steps = [("CREATE TABLE report AS SELECT count(*) FROM {}", drop), ("INSERT INTO other SELECT id, 0 FROM {} WHERE mm > 0", drop),
               ("UPDATE other SET n = 1 WHERE id IN (SELECT day FROM {})", drop), ("INSERT INTO {0} SELECT id + 200, day, mm FROM {0}", drop),
               ("UPDATE other o SET n = 2 FROM {} r WHERE r.day = o.id AND r.mm > 0", "ALTER TABLE {} DROP mm"),
-              ("INSERT INTO other SELECT id, mm FROM {}", "DELETE FROM {} WHERE id = 1"), ("INSERT INTO other SELECT id, mm FROM {}", "DELETE FROM {} RETURNING *")]
+              ("INSERT INTO other SELECT id, mm FROM {}", "DELETE FROM {} WHERE id = 1")]
     f.expect(not (wrong := listed_after(f, steps)), f"listed-unless-seen: after {wrong}")
 
 
@@ -337,14 +338,14 @@ def later_copy_elsewhere_hides_what_the_first_missed(f):
 
 
 @case("held", "SCHEMA-91")
-def migration_supersedes_an_earlier_backup(f):
-    """An update arrives after a backup or a report, and before the migration's copy. It lives on, and is not listed."""
+def drop_goes_by_a_backup_from_before_the_migration(f):
+    """An update arrives after a backup or a report, and before the migration's copy. Nothing tells which of the copies matters, so it is listed."""
     drop, report = "DROP TABLE {0}", "INSERT INTO other SELECT id, mm FROM {0} WHERE id < 150"
     steps = [(BACK_UP, "CREATE TABLE {0}_new AS TABLE {0}; " + drop), (BACK_UP, f"{COPY_WITH_KEY}; COMMIT; {drop}"), (report, f"{COPY_WITH_KEY}; COMMIT; {drop}"),
              (BACK_UP + "; DROP TABLE {0}_spare", "CREATE TABLE {0}_new AS TABLE {0}; COMMIT; " + drop),
              (COPY_WITH_KEY, "TRUNCATE {0}_new; INSERT INTO {0}_new TABLE {0}; COMMIT; " + drop),
              (BACK_UP, "ALTER TABLE {0} ADD depth int; UPDATE {0} SET depth = mm; COMMIT; ALTER TABLE {0} DROP mm")]
-    f.expect(not (wrong := listed_after(f, [(f"{before} -- {n}", after) for n, (before, after) in enumerate(steps)])), f"listed-unless-seen: after {wrong}")
+    expect_all_listed(f, steps)
 
 
 @case("wrong", "SCHEMA-100")
@@ -383,7 +384,7 @@ def removal_erases_what_a_clients_copy_to_an_older_table_missed(f):
     """One transaction reads a table, and writes as many rows to another. Or small batches do. Every kind of removal lists what they missed."""
     by_client = "BEGIN; TABLE {0}; INSERT INTO other SELECT generate_series(1, 200), 10; COMMIT"
     in_batches = "; COMMIT; ".join(f"INSERT INTO other SELECT id, mm FROM {{0}} WHERE id % 4 = {batch}" for batch in range(4))
-    removals = ["DROP TABLE {}", "ALTER TABLE {} DROP mm", "TRUNCATE {}", "DELETE FROM {}"]
+    removals = ["DROP TABLE {}", "ALTER TABLE {} DROP mm", "TRUNCATE {}", "DELETE FROM {}", "DELETE FROM {} RETURNING *"]
     expect_all_listed(f, [*itertools.product([by_client, in_batches], removals)])
 
 
@@ -427,15 +428,15 @@ UNCOPIED = ["CREATE TABLE readings AS SELECT i AS id, 10 AS mm FROM generate_ser
 def temporary_copy_hides_what_a_migration_missed(f):
     """A session copies a table, later compares that with a second copy in a temporary table with a key, and drops the original."""
     temporary = "CREATE TEMP TABLE scratch (LIKE {0} INCLUDING ALL); INSERT INTO scratch TABLE {0}"
-    expect_listed_unless_copied(f, [("CREATE TABLE new_{0} AS TABLE {0}", temporary, "DROP TABLE {0}")], [])
+    expect_listed_after_first_copy(f, [("CREATE TABLE new_{0} AS TABLE {0}", temporary, "DROP TABLE {0}")])
 
 
 @case("loss", "SCHEMA-138")
 def emptied_copy_hides_what_a_migration_missed(f):
-    """A table is copied, later passes through a staging table with a key, and is dropped. That second copy keeps the update only while it has rows."""
+    """A table is copied, later passes through a staging table with a key, and is dropped. The update is listed, whether or not that second copy keeps its rows."""
     first, staging = "CREATE TABLE new_{0} AS TABLE {0}", "CREATE TABLE staged_{0} (LIKE {0} INCLUDING ALL); INSERT INTO staged_{0} TABLE {0}"
     missed = [(first, staging, empty, "DROP TABLE {0}") for empty in ["TRUNCATE staged_{0}", "DELETE FROM staged_{0}"]]
-    expect_listed_unless_copied(f, missed, [(first, staging, "DROP TABLE {0}")])
+    expect_listed_after_first_copy(f, missed + [(first, staging, "DROP TABLE {0}")])
 
 
 @case("loss", "SCHEMA-160")
@@ -444,12 +445,12 @@ def copy_that_goes_with_the_drop_hides_what_a_migration_missed(f):
     first, staging = "CREATE TABLE new_{0} AS TABLE {0}", "CREATE TABLE staged_{0} (LIKE {0} INCLUDING ALL); INSERT INTO staged_{0} TABLE {0}"
     ends = ["TRUNCATE staged_{0}; DROP TABLE {0}", "DELETE FROM staged_{0}; DROP TABLE {0}", "DROP TABLE staged_{0}, {0}", "DROP TABLE {0}, staged_{0}"]
     kept = (first, staging, "DELETE FROM staged_{0} WHERE id = 9; DROP TABLE {0}")
-    expect_listed_unless_copied(f, [(first, staging, end) for end in ends], [kept])
+    expect_listed_after_first_copy(f, [(first, staging, end) for end in ends] + [kept])
 
 
 @case("loss", "SCHEMA-136")
 def top_up_hides_what_the_first_copy_missed(f):
-    """A migration's second pass writes every row of the copy, but leaves the values that are there. Only one that copies them again makes up for the first."""
+    """A migration's second pass writes every row of the copy, but leaves the values that are there. Not even one that copies them again makes up for the first."""
     table, column = "CREATE TABLE new_{0} (LIKE {0} INCLUDING ALL); INSERT INTO new_{0} TABLE {0}", "ALTER TABLE {0} ADD depth int; UPDATE {0} SET depth = mm"
     upsert, drop_table, drop_column = "INSERT INTO new_{0} TABLE {0} ON CONFLICT (id) DO ", "DROP TABLE {0}", "ALTER TABLE {0} DROP mm"
     missed = [(table, upsert + "NOTHING; UPDATE new_{0} SET note = 'migrated'", drop_table), (table, upsert + "UPDATE SET note = excluded.note", drop_table),
@@ -458,14 +459,14 @@ def top_up_hides_what_the_first_copy_missed(f):
               (column, "UPDATE {0} SET depth = coalesce(depth, mm); " + drop_column)]
     copied = [(table, upsert + "UPDATE SET mm = excluded.mm, note = excluded.note", drop_table), (column, "UPDATE {0} SET depth = mm", drop_column),
               (table, "TRUNCATE new_{0}; INSERT INTO new_{0} TABLE {0}; UPDATE new_{0} SET note = 'migrated'", drop_table)]
-    expect_listed_unless_copied(f, missed, copied)
+    expect_listed_after_first_copy(f, missed + copied)
 
 
 @case("loss", "SCHEMA-163")
 def top_up_through_a_self_join_hides_what_the_first_copy_missed(f):
     """The same, where the second pass takes the values that are there from a join of the table with itself."""
     top_up = "UPDATE {0} t SET depth = coalesce(o.depth, t.mm) FROM {0} o WHERE o.id = t.id"
-    expect_listed_unless_copied(f, [("ALTER TABLE {0} ADD depth int; UPDATE {0} SET depth = mm", top_up, "ALTER TABLE {0} DROP mm")], [])
+    expect_listed_after_first_copy(f, [("ALTER TABLE {0} ADD depth int; UPDATE {0} SET depth = mm", top_up, "ALTER TABLE {0} DROP mm")])
 
 
 @case("loss", "SCHEMA-163")
@@ -485,19 +486,19 @@ def copy_made_from_an_earlier_one_hides_what_that_missed(f):
               (column, "CREATE TABLE new_{0} AS SELECT id, coalesce(depth, mm) AS mm FROM {0}; " + drop_table)]
     copied = [(column, "CREATE TABLE new_{0} AS TABLE {0}; " + drop_table), (column, "UPDATE {0} t SET depth = o.mm FROM {0} o WHERE o.id = t.id", drop_column),
               (column, "UPDATE {0} SET depth = mm * u.factor FROM (VALUES (10)) u (factor)", drop_column)]
-    expect_listed_unless_copied(f, missed, copied)
+    expect_listed_after_first_copy(f, missed + copied)
 
 
 @case("loss", "SCHEMA-164")
 def temporary_copy_in_the_dropping_transaction_hides_what_a_migration_missed(f):
     """A session copies a table. A later transaction copies it again, to a temporary table, and drops it."""
     end = "CREATE TEMP TABLE scratch (LIKE {0} INCLUDING ALL); INSERT INTO scratch TABLE {0}; DROP TABLE {0}"
-    expect_listed_unless_copied(f, [("CREATE TABLE new_{0} AS TABLE {0}", end)], [])
+    expect_listed_after_first_copy(f, [("CREATE TABLE new_{0} AS TABLE {0}", end)])
 
 
 @case("loss", "SCHEMA-164")
 def copy_that_does_not_outlast_the_removal_hides_what_a_migration_missed(f):
-    """The same for TRUNCATE and DELETE, and for a staging table that goes later in the transaction. One that is copied on keeps the update."""
+    """The same for TRUNCATE and DELETE, and for a staging table that goes later in the transaction, or is copied on."""
     first, temporary = "CREATE TABLE new_{0} AS TABLE {0}", "CREATE TEMP TABLE staged_{0} AS TABLE {0}; "
     staging = "CREATE TABLE staged_{0} (LIKE {0} INCLUDING ALL); INSERT INTO staged_{0} TABLE {0}; "
     rebuild = "DROP TABLE {0}; CREATE TABLE {0} AS TABLE staged_{0}; DROP TABLE staged_{0}"
@@ -507,10 +508,9 @@ def copy_that_does_not_outlast_the_removal_hides_what_a_migration_missed(f):
               (first + "; CREATE TABLE newer_{0} AS TABLE new_{0}; DROP TABLE new_{0}", temporary, "DROP TABLE {0}")]
     copied = [(first, temporary + rebuild), (first, staging, rebuild), (first, temporary + "TRUNCATE {0}; INSERT INTO {0} TABLE staged_{0}"),
               (first, temporary + "CREATE TABLE newer_{0} AS TABLE {0}; DROP TABLE {0}")]
-    expect_listed_unless_copied(f, missed, copied)
+    expect_listed_after_first_copy(f, missed + copied)
 
 
-@expected_failure
 @case("loss", "SCHEMA-204")
 def second_copy_that_has_lost_the_update_hides_what_a_migration_missed(f):
     """A second copy has a key and a row for each row. But it has since lost the updated row or column, or never had more than a test of that."""
@@ -519,7 +519,7 @@ def second_copy_that_has_lost_the_update_hides_what_a_migration_missed(f):
     top_up = "CREATE TABLE staged_{0} (LIKE {0} INCLUDING ALL); INSERT INTO staged_{0} TABLE third_{0} UNION ALL SELECT * FROM {0} WHERE id > 9"
     seconds = [(staging, "DELETE FROM staged_{0} WHERE id < 5"), (staging, "ALTER TABLE staged_{0} DROP mm"), (report,),
                ("CREATE TABLE third_{0} AS TABLE new_{0}; DROP TABLE new_{0}", top_up)]
-    expect_listed_unless_copied(f, [(first, *second, "DROP TABLE {0}") for second in seconds], [])
+    expect_listed_after_first_copy(f, [(first, *second, "DROP TABLE {0}") for second in seconds])
 
 
 @case("loss", "SCHEMA-260")
@@ -529,7 +529,7 @@ def backup_hides_what_a_migration_with_an_earlier_input_missed(f):
     join = new + "SELECT id, t.mm, e.note FROM {0} t JOIN early_{0} e USING (id)"
     union = new + "TABLE early_{0} UNION ALL SELECT * FROM {0} WHERE id NOT IN (SELECT id FROM early_{0})"
     backups = ["CREATE TABLE old_{0} (LIKE {0} INCLUDING ALL); INSERT INTO old_{0} TABLE {0}; COMMIT; ", "CREATE TABLE old_{0} AS TABLE {0}; "]
-    expect_listed_unless_copied(f, [(first, backup + "DROP TABLE {0}") for first in (join, union) for backup in backups], [])
+    expect_listed_after_first_copy(f, [(first, backup + "DROP TABLE {0}") for first in (join, union) for backup in backups])
 
 
 @case("loss", "SCHEMA-261")
@@ -542,7 +542,7 @@ def top_up_from_a_staging_table_hides_what_a_migration_missed(f):
               "CREATE TABLE newer_{0} AS TABLE new_{0} UNION ALL " + gaps, "BEGIN; SAVEPOINT s; INSERT INTO new_{0} TABLE staged_{0}; ROLLBACK TO s; " + mark,
               "UPDATE new_{0} n SET mm = coalesce(n.mm, s.mm), note = coalesce(n.note, s.note) FROM staged_{0} s WHERE s.id = n.id; "]
     copied = ["TRUNCATE new_{0}; INSERT INTO new_{0} TABLE staged_{0}; " + mark, "UPDATE new_{0} n SET mm = s.mm, note = s.note FROM staged_{0} s WHERE s.id = n.id; "]
-    expect_listed_unless_copied(f, *([(first, staging, step + drop) for step in steps] for steps in (missed, copied)))
+    expect_listed_after_first_copy(f, [(first, staging, step + drop) for step in missed + copied])
 
 
 @case("loss", "SCHEMA-262")
@@ -552,14 +552,14 @@ def top_up_through_a_third_table_hides_what_the_first_copy_missed(f):
     newer = "CREATE TABLE newer_{0} (LIKE {0} INCLUDING ALL); INSERT INTO newer_{0} TABLE "
     top_up = newer + "third_{0} UNION ALL SELECT * FROM {0} WHERE id NOT IN (SELECT id FROM third_{0})"
     thirds = [f"CREATE {kind} TABLE third_{{0}} AS TABLE new_{{0}}; {end}" for kind in ("", "TEMP") for end in ("", "COMMIT; ")]
-    expect_listed_unless_copied(f, [(first, third + top_up, drop) for third in thirds], [(first, thirds[0] + newer + "{0}", drop)])
+    expect_listed_after_first_copy(f, [(first, third + top_up, drop) for third in thirds] + [(first, thirds[0] + newer + "{0}", drop)])
 
 
 @case("loss", "SCHEMA-200")
 def later_removal_erases_what_an_earlier_one_would_have_listed(f):
     """A transaction drops a column that was copied, and then empties or rebuilds its table. What the copy has missed must still be listed."""
     column, drop = "ALTER TABLE {0} ADD depth int; UPDATE {0} SET depth = mm", "ALTER TABLE {0} DROP mm; CREATE TABLE new_{0} AS TABLE {0}; "
-    expect_listed_unless_copied(f, [(column, drop + "DROP TABLE {0}"), (column, "UPDATE {0} SET note = ''", drop + "TRUNCATE {0}")], [])
+    expect_listed_after_first_copy(f, [(column, drop + "DROP TABLE {0}"), (column, "UPDATE {0} SET note = ''", drop + "TRUNCATE {0}")])
 
 
 @expected_failure
@@ -586,7 +586,7 @@ def drop_destroys_what_another_depots_copy_missed(f):
 
 @case("loss", "SCHEMA-1")
 def drop_lists_just_what_another_depots_copy_lacks(f):
-    """The same for a column, and for the dropping depot's own write. What the copy has is not listed, and neither is what a second copy has made up for."""
+    """The same for a column, and for the dropping depot's own write. What the copy has is not listed. A second copy does not make up for it."""
     tables = ["readings", "gauges", "twice"]
     north, south = two_depots(f, *[f"CREATE TABLE {table} AS SELECT i AS id, 10 AS mm FROM generate_series(1, 9) i" for table in tables])
     south.run([f"UPDATE {table} SET mm = 7001 WHERE id = 1" for table in tables])
@@ -600,7 +600,7 @@ def drop_lists_just_what_another_depots_copy_lacks(f):
     south.run(["DROP TABLE readings, twice", "ALTER TABLE gauges DROP mm"])
     f.settle()
     for node in north, south:
-        arrives(f, node, "SELECT table_name, row_data->>'mm' FROM siding.conflicts ORDER BY 1", [("gauges", "7002"), ("readings", "7002")])
+        arrives(f, node, "SELECT table_name, row_data->>'mm' FROM siding.conflicts ORDER BY 1", [("gauges", "7002"), ("readings", "7002"), ("twice", "7002")])
 
 
 @case("loss", "SCHEMA-1")
@@ -621,8 +621,8 @@ def drop_destroys_what_a_function_or_a_using_missed(f):
 
 
 @case("held", "PROM-121")
-def drop_goes_by_the_later_of_two_rewrites(f):
-    """Two depots rewrite a column from another, which one of them then updates. Whoever drops it lists the update, unless its depot made the later rewrite."""
+def drop_goes_by_both_of_two_rewrites(f):
+    """Two depots rewrite a column from another, which one of them then updates. Whoever drops it lists the update, which is a peer's to one of the rewrites."""
     tables = {f"t{writer}{dropper}": (writer, dropper) for writer in (0, 1) for dropper in (0, 1)}
     rewrites = [f"ALTER TABLE {table} ALTER a TYPE text USING concat(a, b)" for table in tables]
     nodes = apart(f, [f"CREATE TABLE {table} AS SELECT 'a' AS a, 'b' AS b" for table in tables], rewrites, rewrites)
@@ -634,4 +634,53 @@ def drop_goes_by_the_later_of_two_rewrites(f):
         f.settle()
     for node in nodes:
         got = answer(node, "SELECT table_name::text, row_data->>'b' FROM siding.conflicts ORDER BY 1")
-        f.expect(got == [("t00", "new"), ("t01", "new")], f"listed-unless-seen: {node.name} has {got}")
+        f.expect(got == [(table, "new") for table in tables], f"listed: {node.name} has {got}")
+
+
+@case("loss", "DEFAULT-5")
+def migration_by_trigger_erases_a_late_update(f):
+    """PostgreSQL keeps this update wherever it falls among the steps."""
+    depot, tablet = f.pair("CREATE TABLE readings (id int PRIMARY KEY, mm int)", "INSERT INTO readings SELECT generate_series(1, 9), 10")
+    tablet.cut()
+    tablet.rows("UPDATE readings SET mm = 7002 WHERE id = 1")
+    depot.run(["ALTER TABLE readings ADD depth int",
+               "CREATE FUNCTION fill() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.depth = NEW.mm; RETURN NEW; END'",
+               "CREATE TRIGGER fill BEFORE INSERT OR UPDATE ON readings FOR EACH ROW EXECUTE FUNCTION fill()",
+               "UPDATE readings SET id = id"])
+    tablet.heal()
+    f.sync()
+    depot.run(["DROP TRIGGER fill ON readings", "ALTER TABLE readings DROP mm"])
+    f.sync()
+    f.expect(depot.one("SELECT depth FROM readings WHERE id = 1") == 7002 or "7002" in str(listed(depot)), f"kept-or-listed: {listed(depot)}")
+
+
+FILL = "CREATE OR REPLACE FUNCTION fill() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.day = NEW.mm; RETURN NEW; END'"
+ADD_TRIGGER = "CREATE TRIGGER fill BEFORE INSERT OR UPDATE ON {0} FOR EACH ROW EXECUTE FUNCTION fill()"
+
+
+@case("loss", "DEFAULT-5")
+def trigger_counts_as_a_copy_after_it_is_gone_and_on_other_depots(f):
+    """One transaction adds a trigger, fires it and drops it. Another depot then drops the column, or the table."""
+    tables = ["gauges", "readings"]
+    north, tablet = f.pair(FILL, *[f"CREATE TABLE {table} AS SELECT 1 AS id, 0 AS day, 10 AS mm" for table in tables])
+    south = f.add("south", [north])
+    f.settle()
+    north.run([(ADD_TRIGGER + "; UPDATE {0} SET id = id; DROP TRIGGER fill ON {0}").format(table) for table in tables])
+    f.settle()
+    tablet.run([f"UPDATE {table} SET mm = 7002" for table in tables])
+    f.settle()
+    south.run(["ALTER TABLE gauges DROP mm", "DROP TABLE readings"])
+    arrives(f, north, "SELECT table_name, row_data->>'mm' FROM siding.conflicts ORDER BY 1", [(table, "7002") for table in tables])
+
+
+@case("held", "DEFAULT-5")
+def trigger_that_every_writer_has_had_is_no_copy(f):
+    """One trigger is from before any node joined, and another came with its table. A drop lists nothing for them."""
+    create = "CREATE TABLE {0} (id int PRIMARY KEY, day int, mm int)"
+    depot, tablet = f.pair(FILL, create.format("early"), ADD_TRIGGER.format("early"))
+    depot.rows(f"{create}; {ADD_TRIGGER}".format("together"))
+    f.sync()
+    tablet.run([f"INSERT INTO {table} VALUES (1, 0, 7001)" for table in ("early", "together")])
+    f.sync()
+    depot.rows("DROP TABLE early, together")
+    f.expect(not listed(depot), f"nothing-listed: {listed(depot)}")

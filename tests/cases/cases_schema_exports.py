@@ -4,7 +4,7 @@ Where a case has the argument `trigger`, `trigger=False` runs the same steps wit
 import itertools
 
 from rig import answer, case, connect, expected_failure, listed, until
-from steps_schema import arrives, ask, expect_all_listed, expect_kept, expect_listed_unless_copied, listed_after, merged_during, merged_past_the_lock
+from steps_schema import arrives, ask, expect_all_listed, expect_kept, expect_listed_after_first_copy, listed_after, merged_during, merged_past_the_lock
 
 
 @case("loss", "SCHEMA-1")
@@ -38,8 +38,8 @@ def migration_finishes_beside_merges(f):
 
 
 @case("wrong", "PROM-9")
-def delete_after_for_update_lists_just_what_it_did_not_read(f):
-    """A peer's update arrives after FOR UPDATE. It counts as seen only if a later lock or RETURNING reads its column."""
+def delete_after_for_update_lists_even_what_it_read_again(f):
+    """A peer's update arrives after FOR UPDATE. It is listed, even if a later lock or RETURNING reads its column."""
     depot, tablet = f.pair("CREATE TABLE readings (id int PRIMARY KEY, mm int)", "INSERT INTO readings SELECT id, 0 FROM generate_series(1, 4) id")
     with connect(depot.port) as conn:
         conn.execute("BEGIN; SELECT * FROM readings FOR UPDATE")
@@ -50,12 +50,12 @@ def delete_after_for_update_lists_just_what_it_did_not_read(f):
         conn.execute("SELECT id FROM readings WHERE id = 3 FOR UPDATE; DELETE FROM readings WHERE id = 3")
         conn.execute("DELETE FROM readings WHERE id = 4 RETURNING id; COMMIT")
     got = answer(depot, "SELECT row_data ->> 'mm' FROM siding.conflicts ORDER BY 1")
-    f.expect(got == [("7003",), ("7004",)], f"listed-unless-seen: {got}")
+    f.expect(got == [(f"700{n}",) for n in range(1, 5)], f"listed: {got}")
 
 
 @case("wrong", "PROM-9")
-def delete_after_for_update_lists_just_what_no_plain_select_returned(f):
-    """A peer's update arrives after FOR UPDATE. A plain SELECT counts as seeing it only if it returns that row, and reads that column."""
+def delete_after_for_update_lists_even_what_a_plain_select_returned(f):
+    """A peer's update arrives after FOR UPDATE. It is listed, whatever a plain SELECT then returns."""
     depot, tablet = f.pair("CREATE TABLE readings (id int PRIMARY KEY, mm int, ref int)", "CREATE INDEX ON readings (mm)",
                            "INSERT INTO readings SELECT id, 0, id FROM generate_series(1, 7) id")
     with connect(depot.port) as conn:
@@ -70,7 +70,7 @@ def delete_after_for_update_lists_just_what_no_plain_select_returned(f):
         conn.execute("EXPLAIN ANALYZE SELECT mm FROM readings WHERE id = 5")
         conn.execute("DELETE FROM readings; COMMIT")
     got = answer(depot, "SELECT row_data ->> 'mm' FROM siding.conflicts ORDER BY 1")
-    f.expect(got == [("7003",), ("7004",), ("7005",)], f"listed-unless-seen: {got}")
+    f.expect(got == [(f"700{n}",) for n in range(1, 8)], f"listed: {got}")
 
 
 @case("wrong", "SCHEMA-25")
@@ -184,14 +184,14 @@ def delete_takes_a_value_for_seen_that_was_never_shown(f):
 
 
 @case("wrong", "SCHEMA-61")
-def delete_lists_an_update_that_its_transaction_has_read(f):
+def delete_lists_an_update_only_after_a_query_of_values(f):
     """A transaction queries, writes and deletes. An update that arrives meanwhile is listed only if it may be missing from a copy that the client made."""
     write, delete = "UPDATE other SET n = 1 WHERE id = 1", "DELETE FROM {0} WHERE id = 1; COMMIT"
     unseen = [(f"BEGIN; SELECT {columns} FROM {{}}; {write}", f"{query}; {delete}") for columns, query in
               [("mm", "SELECT day FROM {0}"), ("id, mm", "SELECT mm FROM {0} WHERE id = 2"), ("sum(mm)", "SELECT 1")]]
-    seen = [(f"BEGIN; SELECT * FROM {{}} WHERE id = 2; {write}", "SELECT mm FROM {0} WHERE id = 1;" + delete),
-            ("BEGIN; TABLE {}", f"TABLE {{0}} ORDER BY mm DESC LIMIT 1; {write}; {delete}"),
-            (f"BEGIN; SELECT count(*) FROM {{}}; {write}", delete), (f"BEGIN; SELECT EXISTS (SELECT * FROM {{}} WHERE mm > 0); {write}", delete)]
+    unseen += [(f"BEGIN; SELECT * FROM {{}} WHERE id = 2; {write}", "SELECT mm FROM {0} WHERE id = 1;" + delete),
+               ("BEGIN; TABLE {}", f"TABLE {{0}} ORDER BY mm DESC LIMIT 1; {write}; {delete}")]
+    seen = [(f"BEGIN; SELECT count(*) FROM {{}}; {write}", delete), (f"BEGIN; SELECT EXISTS (SELECT * FROM {{}} WHERE mm > 0); {write}", delete)]
     f.expect((named := listed_after(f, unseen + seen)) == [before for before, _ in unseen], f"listed-unless-seen: listed after {named}")
 
 
@@ -210,7 +210,7 @@ def upsert_is_taken_for_writing_a_copy_back(f):
 def update_from_an_earlier_transactions_copy_undoes_a_late_update(f):
     """One transaction copies a table, and a later one writes a column back from that copy."""
     write_back = "UPDATE {0} t SET mm = s.mm * 10 FROM scratch_{0} s WHERE s.id = t.id"
-    expect_listed_unless_copied(f, [("CREATE TABLE scratch_{0} AS TABLE {0}", write_back)], [])
+    expect_listed_after_first_copy(f, [("CREATE TABLE scratch_{0} AS TABLE {0}", write_back)])
 
 
 @case("loss", "SCHEMA-28")
@@ -221,7 +221,7 @@ def delete_destroys_what_an_export_missed(f):
 
 @case("loss", "SCHEMA-28")
 def delete_destroys_what_any_kind_of_export_missed(f):
-    """The same for COPY, a cursor and a function, and for FOR UPDATE, which cannot lock a row that is yet to come. A second export misses nothing."""
+    """The same for COPY, a cursor and a function, and for FOR UPDATE, which cannot lock a row that is yet to come. A second export changes nothing."""
     exports = ["COPY {} TO STDOUT", "DECLARE c CURSOR FOR TABLE {}; FETCH ALL c; CLOSE c", "SELECT json_agg(r) FROM {} r", "SELECT * FROM {} FOR UPDATE",
                "DO $$ BEGIN RAISE NOTICE '%', (SELECT mm FROM {}); END $$"]
     again = ["TABLE {}", "LOCK {0}; TABLE {0}", "COPY {} TO STDOUT"]
@@ -243,12 +243,13 @@ def delete_destroys_what_any_kind_of_export_missed(f):
             run(conn, after.format(table))
             conn.execute(f"DELETE FROM {table}; COMMIT")
     counts = dict(depot.rows("SELECT table_name::text, count(*) FROM siding.conflicts GROUP BY 1"))
-    f.expect(counts == dict.fromkeys(tables[:len(exports)], 2), f"listed-unless-seen: {counts}")
+    f.expect(counts == dict.fromkeys(tables, 2), f"listed: {counts}")
 
 
-def expect_listed_unless_seen(f, unseen, seen):
-    """Each transaction has two halves, between which a tablet's insert and update arrive. The second half deletes both rows."""
-    halves = {f"readings{n}": it for n, it in enumerate(unseen + seen)}
+def expect_late_writes_listed(f, late, in_time=()):
+    """Each transaction has two halves, between which a tablet's insert and update arrive. The second half deletes both rows.
+    They are listed, except by the transactions `in_time`, whose first half has read no values."""
+    halves = {f"readings{n}": it for n, it in enumerate([*late, *in_time])}
     depot, tablet = f.pair("CREATE TABLE archive (id int PRIMARY KEY, body text)", "INSERT INTO archive VALUES (0, '')",
                            *[f"CREATE TABLE {table} (id int PRIMARY KEY, mm int, note text); INSERT INTO {table} VALUES (1, 10)" for table in halves])
     for table, (before, after) in halves.items():
@@ -259,85 +260,84 @@ def expect_listed_unless_seen(f, unseen, seen):
             f.sync()
             conn.execute(f"{after.format(table)}; COMMIT")
     counts = dict(depot.rows("SELECT table_name::text, count(*) FROM siding.conflicts GROUP BY 1"))
-    f.expect(counts == dict.fromkeys([*halves][:len(unseen)], 2), f"listed-unless-seen: {counts}")
+    f.expect(counts == dict.fromkeys([*halves][:len(late)], 2), f"listed: {counts}")
 
 
 @case("loss", "SCHEMA-130")
 def lock_by_key_hides_what_an_export_missed(f):
-    """A transaction exports a table, and then locks its rows by their keys to delete them. Only a lock that shows the values makes up for the export."""
+    """A transaction exports a table, and then locks its rows by their keys to delete them. Not even a lock that shows the values makes up for the export."""
     export, by_key = "BEGIN; TABLE {0}", "SELECT id FROM {0} FOR UPDATE; DELETE FROM {0}"
-    unseen = [(export, by_key), (export, "DELETE FROM {0} WHERE id IN (SELECT id FROM {0} FOR UPDATE SKIP LOCKED)"),
+    hidden = [(export, by_key), (export, "DELETE FROM {0} WHERE id IN (SELECT id FROM {0} FOR UPDATE SKIP LOCKED)"),
               ("BEGIN; LOCK {0} IN SHARE MODE; TABLE {0}", f"SELECT siding.wait_for_sync(); {by_key}")]
-    seen = [(export, "SELECT * FROM {0} FOR UPDATE; DELETE FROM {0}"), (export, f"TABLE {{0}}; {by_key}"), ("BEGIN; SELECT count(*) FROM {0}", by_key)]
-    expect_listed_unless_seen(f, unseen, seen)
+    shown = [(export, "SELECT * FROM {0} FOR UPDATE; DELETE FROM {0}"), (export, f"TABLE {{0}}; {by_key}")]
+    expect_late_writes_listed(f, hidden + shown, in_time=[("BEGIN; SELECT count(*) FROM {0}", by_key)])
 
 
 @case("loss", "SCHEMA-161")
 def lock_with_a_condition_hides_what_an_export_missed(f):
     """The same where the lock chooses its rows by the column that has changed, but does not show it."""
     export, old = "BEGIN; TABLE {0}", "FROM {0} WHERE mm > 0 FOR UPDATE"
-    unseen = [(export, f"SELECT id {old}; DELETE FROM {{0}}"), (export, f"DELETE FROM {{0}} WHERE id IN (SELECT id {old} SKIP LOCKED)"),
+    hidden = [(export, f"SELECT id {old}; DELETE FROM {{0}}"), (export, f"DELETE FROM {{0}} WHERE id IN (SELECT id {old} SKIP LOCKED)"),
               (export, f"WITH old AS (SELECT * {old}) DELETE FROM {{0}} WHERE id IN (SELECT id FROM old)")]
-    seen = [(export, f"SELECT id, mm {old}; DELETE FROM {{0}}"), (export, f"WITH old AS (SELECT * {old}) TABLE old; DELETE FROM {{0}}"),
-            (export, f"DELETE FROM {{0}} WHERE id IN (SELECT id {old}) RETURNING *"), ("BEGIN; SELECT count(*) FROM {0}", f"SELECT id {old}; DELETE FROM {{0}}")]
-    expect_listed_unless_seen(f, unseen, seen)
+    shown = [(export, f"SELECT id, mm {old}; DELETE FROM {{0}}"), (export, f"WITH old AS (SELECT * {old}) TABLE old; DELETE FROM {{0}}"),
+            (export, f"DELETE FROM {{0}} WHERE id IN (SELECT id {old}) RETURNING *")]
+    expect_late_writes_listed(f, hidden + shown, in_time=[("BEGIN; SELECT count(*) FROM {0}", f"SELECT id {old}; DELETE FROM {{0}}")])
 
 
 @case("loss", "SQL-162")
 def lock_in_a_sorted_subquery_hides_what_an_export_missed(f):
-    """The same where a sorted subquery's rows are locked before a join. Those that the join leaves out have not been seen."""
+    """The same where a sorted subquery's rows are locked before a join."""
     export, lock = "BEGIN; TABLE {0}", "SELECT * FROM (TABLE {0} ORDER BY id) r JOIN archive a ON a.id %s r.id FOR UPDATE OF r; DELETE FROM {0}"
-    expect_listed_unless_seen(f, unseen=[(export, lock % ">")], seen=[(export, lock % "<")])
+    expect_late_writes_listed(f, [(export, lock % ">"), (export, lock % "<")])
 
 
 @case("loss", "SCHEMA-131")
 def returning_hides_what_a_copy_missed_of_other_rows(f):
-    """After an export or a copy, RETURNING makes up only for the rows and the values that it gives."""
+    """After an export or a copy, RETURNING makes up for nothing, whichever rows and values it gives."""
     export, copy = "BEGIN; SELECT id, mm FROM {0}", "CREATE TABLE old_{0} AS TABLE {0}"
     deletes = ["BEGIN; DELETE FROM {0} WHERE id = 9 RETURNING *; DELETE FROM {0}", "BEGIN; DELETE FROM {0} WHERE mm > 0 RETURNING note"]
-    seen = [(export, "DELETE FROM {0} RETURNING mm"), (copy, "DELETE FROM {0} RETURNING *")]
-    expect_listed_unless_seen(f, [*itertools.product([export, copy], deletes)], seen)
+    shown = [(export, "DELETE FROM {0} RETURNING mm"), (copy, "DELETE FROM {0} RETURNING *")]
+    expect_late_writes_listed(f, [*itertools.product([export, copy], deletes), *shown])
 
 
 @case("loss", "SCHEMA-162")
 def returning_that_keeps_nothing_hides_what_an_export_missed(f):
     """RETURNING names the columns, but the client gets only a count or a test of them."""
     deletes = ["WITH gone AS (DELETE FROM {0} RETURNING *) SELECT count(*) FROM gone", "DELETE FROM {0} RETURNING mm IS NULL, note"]
-    expect_listed_unless_seen(f, [("BEGIN; TABLE {0}", delete) for delete in deletes], [])
+    expect_late_writes_listed(f, [("BEGIN; TABLE {0}", delete) for delete in deletes])
 
 
 @case("loss", "SCHEMA-162")
-def returning_makes_up_only_for_what_reaches_the_client_or_a_table(f):
-    """The rows that a DELETE returns are hashed, filtered or passed over on their way. A part of a value is enough only if the export had no more."""
+def returning_does_not_make_up_for_an_export_wherever_its_rows_go(f):
+    """The rows that a DELETE returns are hashed, filtered or passed over on their way, or get to the client or a table whole."""
     export, gone = "BEGIN; TABLE {0}", "WITH gone AS (DELETE FROM {0} RETURNING *) "
     store = "INSERT INTO archive SELECT id + (SELECT max(id) FROM archive), {} FROM gone".format
-    unseen = ["DELETE FROM {0} RETURNING md5({0}::text)", gone + "SELECT 1", gone + "SELECT * FROM gone WHERE mm < 100", gone + "TABLE gone OFFSET 2",
+    hidden = ["DELETE FROM {0} RETURNING md5({0}::text)", gone + "SELECT 1", gone + "SELECT * FROM gone WHERE mm < 100", gone + "TABLE gone OFFSET 2",
               gone + "SELECT id, sum(mm), max(note) FROM gone GROUP BY id", gone + store("note"), gone + "INSERT INTO archive SELECT 0, gone::text FROM gone ON CONFLICT DO NOTHING"]
-    seen = [gone + "TABLE gone ORDER BY mm", gone + "SELECT json_agg(gone) FROM gone", gone + store("gone::text"), "DELETE FROM {0} RETURNING to_jsonb({0})",
+    shown = [gone + "TABLE gone ORDER BY mm", gone + "SELECT json_agg(gone) FROM gone", gone + store("gone::text"), "DELETE FROM {0} RETURNING to_jsonb({0})",
             "DELETE FROM {0} RETURNING coalesce(mm, 0)::bigint, note"]
     in_cm, copy = "BEGIN; SELECT id, mm / 10 FROM {0}", "CREATE TABLE old_{0} AS TABLE {0}"
     others = [(in_cm, "DELETE FROM {0} RETURNING mm % 2"), (copy, "DELETE FROM {0} RETURNING mm IS NULL, note"),
               (copy, f"BEGIN; DELETE FROM {{0}} WHERE id = 9 RETURNING *; {gone} SELECT count(*) FROM gone")]
-    expect_listed_unless_seen(f, [(export, it) for it in unseen] + others, [(export, it) for it in seen] + [(in_cm, "DELETE FROM {0} RETURNING mm / 10")])
+    expect_late_writes_listed(f, [(export, it) for it in hidden] + others + [(export, it) for it in shown] + [(in_cm, "DELETE FROM {0} RETURNING mm / 10")])
 
 
-@expected_failure
 @case("loss", "SCHEMA-264")
 def another_part_of_a_value_hides_what_an_export_missed(f):
     """A transaction exports a part of a value, and its DELETE returns another part, which the same outermost function makes."""
     parts = [("mm / 10", "mm / 100000"), ("abs(mm - 1)", "abs(mm % 2)")]
-    expect_listed_unless_seen(f, [(f"BEGIN; SELECT id, {exported} FROM {{0}}", f"DELETE FROM {{0}} RETURNING {returned}") for exported, returned in parts], [])
+    expect_late_writes_listed(f, [(f"BEGIN; SELECT id, {exported} FROM {{0}}", f"DELETE FROM {{0}} RETURNING {returned}") for exported, returned in parts])
 
 
 @case("loss", "SCHEMA-201")
 def query_that_keeps_nothing_hides_what_an_export_missed(f):
     """The same for a later query or lock, which gives a hash, another row's values, or only a key after an export that had locked the rows."""
     export, delete = "BEGIN; TABLE {0}", "; DELETE FROM {0}"
-    unseen = ["SELECT md5(r::text) FROM {0} r", "SELECT mm IS NULL, note FROM {0} FOR UPDATE", "WITH old AS (SELECT * FROM {0} FOR UPDATE) SELECT * FROM old WHERE mm < 100",
+    hidden = ["SELECT md5(r::text) FROM {0} r", "SELECT mm IS NULL, note FROM {0} FOR UPDATE", "WITH old AS (SELECT * FROM {0} FOR UPDATE) SELECT * FROM old WHERE mm < 100",
               "SELECT * FROM {0} OFFSET 2 FOR UPDATE", "SELECT b.* FROM {0} a LEFT JOIN {0} b ON b.id = a.id + 2"]
-    seen = ["SELECT to_json(r) FROM {0} r", "SELECT * FROM {0} ORDER BY mm LIMIT 2 FOR UPDATE SKIP LOCKED", "SELECT json_agg(r) FROM (SELECT * FROM {0} FOR UPDATE) r"]
+    shown = ["SELECT to_json(r) FROM {0} r", "SELECT * FROM {0} ORDER BY mm LIMIT 2 FOR UPDATE SKIP LOCKED", "SELECT json_agg(r) FROM (SELECT * FROM {0} FOR UPDATE) r"]
     locked = [("BEGIN; SELECT * FROM {0} FOR UPDATE", f"SELECT id FROM {{0}} WHERE mm > 0 {lock}{delete}") for lock in ("", "FOR UPDATE")]
-    expect_listed_unless_seen(f, [(export, it + delete) for it in unseen] + locked, [(export, it + delete) for it in seen])
+    expect_late_writes_listed(f, [(export, it + delete) for it in hidden] + locked + [(export, it + delete) for it in shown])
 
 
 @case("loss", "SCHEMA-202")
@@ -345,11 +345,11 @@ def rows_that_are_thrown_away_hide_what_an_export_missed(f):
     """The same where nobody gets the later query's rows, or where it is undone together with the copy that was made of them."""
     export, delete = "BEGIN; TABLE {0}", "; DELETE FROM {0}"
     copy = "FOR r IN TABLE {0} LOOP INSERT INTO archive SELECT max(id) + 1, r::text FROM archive; END LOOP"
-    unseen = ["DO $$ BEGIN PERFORM * FROM {0} FOR UPDATE; END $$", "EXPLAIN ANALYZE DELETE FROM {0} RETURNING *", "DECLARE c CURSOR FOR TABLE {0}; MOVE ALL c",
+    hidden = ["DO $$ BEGIN PERFORM * FROM {0} FOR UPDATE; END $$", "EXPLAIN ANALYZE DELETE FROM {0} RETURNING *", "DECLARE c CURSOR FOR TABLE {0}; MOVE ALL c",
               f"DO $$ DECLARE r record; BEGIN {copy}; RAISE 'undone'; EXCEPTION WHEN OTHERS THEN NULL; END $$", "SAVEPOINT s; SELECT * FROM {0} FOR UPDATE; ROLLBACK TO s"]
-    seen = ["DECLARE c CURSOR FOR TABLE {0}; MOVE 0 c; FETCH ALL c", "SAVEPOINT s; TABLE {0}; RELEASE s; SAVEPOINT t; ROLLBACK TO t",
+    shown = ["DECLARE c CURSOR FOR TABLE {0}; MOVE 0 c; FETCH ALL c", "SAVEPOINT s; TABLE {0}; RELEASE s; SAVEPOINT t; ROLLBACK TO t",
             "DO $$ BEGIN WITH gone AS (DELETE FROM {0} RETURNING *) INSERT INTO archive SELECT id + 100, gone::text FROM gone; END $$"]
-    expect_listed_unless_seen(f, [(export, it + delete) for it in unseen], [(export, it + delete) for it in seen])
+    expect_late_writes_listed(f, [(export, it + delete) for it in hidden + shown])
 
 
 @case("loss", "SCHEMA-132")
@@ -359,10 +359,10 @@ def trigger_that_keeps_nothing_hides_what_an_export_missed(f):
         return (f"CREATE FUNCTION {{0}}() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN {body}; RETURN OLD; END $$;"
                 "CREATE TRIGGER t AFTER DELETE ON {0} FOR EACH ROW EXECUTE FUNCTION {0}(); COMMIT; BEGIN; TABLE {0}", "DELETE FROM {0}")
     store = "INSERT INTO archive VALUES ((SELECT max(id) + 1 FROM archive), {})".format
-    unseen = ["RAISE DEBUG '%', OLD", store("md5(OLD::text)"), store("coalesce(OLD.id::text, OLD::text)"),
+    hidden = ["RAISE DEBUG '%', OLD", store("md5(OLD::text)"), store("coalesce(OLD.id::text, OLD::text)"),
               "INSERT INTO archive VALUES (0, OLD::text) ON CONFLICT (id) DO UPDATE SET body = 'again'"]
-    seen = ["RAISE WARNING '%', OLD", store("jsonb_build_object('id', OLD.id, 'mm', coalesce(OLD.mm, 0), 'note', OLD.note)")]
-    expect_listed_unless_seen(f, [*map(halves, unseen)], [*map(halves, seen)])
+    shown = ["RAISE WARNING '%', OLD", store("jsonb_build_object('id', OLD.id, 'mm', coalesce(OLD.mm, 0), 'note', OLD.note)")]
+    expect_late_writes_listed(f, [*map(halves, hidden + shown)])
 
 
 @expected_failure
@@ -373,8 +373,8 @@ def delete_destroys_what_an_earlier_transactions_export_missed(f):
 
 
 @case("held", "SCHEMA-28")
-def delete_after_a_look_up_lists_nothing(f):
-    """An update arrives between a query and a delete. It is not listed if the query only found a key, or if RETURNING or FOR UPDATE shows the value."""
+def delete_after_a_look_up_of_keys_lists_nothing(f):
+    """An update arrives between a query and a delete. It is not listed if the query only found a key. After any other it is, although RETURNING or FOR UPDATE shows it."""
     depot, tablet = f.pair("CREATE TABLE readings (id int PRIMARY KEY, mm int)", "CREATE TABLE notes (body text)", "INSERT INTO readings VALUES (1, 10), (2, 10)")
     for n, (query, returning) in enumerate([("SELECT id FROM readings WHERE mm = 10", ""), ("TABLE readings", "RETURNING mm")], 1):
         with connect(depot.port) as conn:
@@ -382,13 +382,14 @@ def delete_after_a_look_up_lists_nothing(f):
             tablet.rows(f"UPDATE readings SET mm = 7002 WHERE id = {n}")
             f.sync()
             conn.execute(f"DELETE FROM readings WHERE id = {n} {returning}; COMMIT")
-        f.expect(not listed(depot), f"nothing-listed: after {query} there is {listed(depot)}")
+        f.expect(len(listed(depot)) == n - 1, f"listed: after {query} there is {listed(depot)}")
     with connect(depot.port) as conn:
         conn.execute("BEGIN; TABLE readings")
         tablet.rows("INSERT INTO readings VALUES (3, 7003)")
         f.sync()
-        conn.execute("SELECT * FROM readings FOR UPDATE; INSERT INTO notes VALUES ('seen'); DELETE FROM readings; COMMIT")
-    f.expect(not listed(depot), f"nothing-listed: after FOR UPDATE there is {listed(depot)}")
+        conn.execute("SELECT * FROM readings FOR UPDATE; INSERT INTO notes VALUES ('shown'); DELETE FROM readings; COMMIT")
+    got = answer(depot, "SELECT row_data->>'id', row_data->>'mm' FROM siding.conflicts ORDER BY 1")
+    f.expect(got == [("2", "7002"), ("3", "7003")], f"listed: {got}")
 
 
 @case("loss", "SCHEMA-28")

@@ -150,9 +150,9 @@ def expect_all_listed(f, steps):
     f.expect(len(named) == len(steps), f"kept-or-listed: nothing is listed after {[before for before, _ in steps if before not in named]}")
 
 
-def expect_listed_unless_copied(f, missed, copied):
+def expect_listed_after_first_copy(f, migrations):
     """Each migration has a first copy, after which a tablet's update arrives, and later steps that end in a DROP."""
-    migrations = {f"readings{n}": it for n, it in enumerate(missed + copied)}
+    migrations = {f"readings{n}": it for n, it in enumerate(migrations)}
     depot, tablet = f.pair(*[f"CREATE TABLE {table} (id int PRIMARY KEY, mm int, note text); INSERT INTO {table} SELECT generate_series(1, 9), 10" for table in migrations])
     for table, (first, *later) in migrations.items():
         with connect(depot.port) as admin:
@@ -163,7 +163,7 @@ def expect_listed_unless_copied(f, missed, copied):
             for sql in later:
                 admin.execute(sql.format(table))
     got = answer(depot, "SELECT table_name, row_data->>'mm' FROM siding.conflicts ORDER BY 1")
-    f.expect(got == [(table, "7002") for table in [*migrations][:len(missed)]], f"listed-unless-copied: {got}")
+    f.expect(got == [(table, "7002") for table in sorted(migrations)], f"listed: {got}")
 
 
 def constant_function(name, parameters, value):
