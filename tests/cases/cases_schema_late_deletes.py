@@ -185,3 +185,20 @@ def offline_delete_is_undone_by_a_tablets_reinsert(f):
                                    ["BEGIN; CREATE TEMP TABLE copy AS TABLE readings; DELETE FROM readings; INSERT INTO readings TABLE copy; COMMIT"],
                                    ["DELETE FROM readings WHERE id = 1"])
     f.expect(depot.rows("TABLE readings") == [(2,)] or len(listed(depot)) == 1, f"kept-or-listed: the row is back, and {listed(depot)} is listed")
+
+
+@case("wrong", "SCHEMA-204")
+def late_delete_of_a_row_that_only_a_second_copy_has(f):
+    """A tablet's insert arrives between a backup and a rebuild. The tablet deletes it offline, and it lives on in the new table."""
+    depot, tablet = f.pair("CREATE TABLE readings (id int PRIMARY KEY, mm int)")
+    depot.rows("CREATE TABLE spare AS TABLE readings")
+    tablet.rows("INSERT INTO readings VALUES (1, 7001)")
+    f.sync()
+    tablet.cut()
+    tablet.rows("DELETE FROM readings")
+    depot.rows("CREATE TABLE rebuilt AS TABLE readings; DROP TABLE readings")
+    entries = "SELECT kind, row_data->>'id', row_data->>'mm', row_data->>'_deleted' FROM siding.conflicts"
+    f.expect((got := depot.rows(entries)) == [("schema", "1", "7001", None)], f"listed: {got}")
+    tablet.heal()
+    f.sync()
+    f.expect((got := depot.rows(entries)) == [("schema", "1", None, "true")], f"listed: {got}")

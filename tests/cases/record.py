@@ -1418,6 +1418,12 @@ class Checker:
         doubtful = [t for t in self.writes[cell] if t not in final.visible and self.txns[t]["outcome"] != "no" and not self.txns[t].get("receipts")]
         return [t for t in present + doubtful if not any(self.beats(cell, o, t) for o in present)], doubtful
 
+    def had_at_start(self, t, txn):
+        """Whether the node of `t` certainly had `txn` when `t` began. What arrives later may be listed, although a delete returns it."""
+        other = self.txns[txn]
+        is_own = (other["node"], other["life"]) == (t["node"], t["life"])
+        return is_own or self.first_shown.get((t["node"], t["life"], txn), {"t1": 1e11})["t1"] < t["t0"]
+
     def lost_updates(self):
         """update_delete lists the updates that no delete saw, and no others."""
         if not (final := self.finals.get("depot1")):
@@ -1442,7 +1448,7 @@ class Checker:
                 seen = [{w["fields"][field][1], *self.past(cell, w["fields"][field][1])} - {None} for _, w in deletes]
                 winners, doubtful = self.candidates(cell, final)
                 about = f"{self.table[uid]} {uid}.{field}, deleted by {[self.name(t['id']) for t, _ in deletes]}"
-                if shown in set.intersection(*seen):
+                if shown in set.intersection(*seen) and all(self.had_at_start(t, shown) for t, _ in deletes):
                     self.broke("D16", f"{about}: the write of {self.name(shown)} is listed, although the delete saw it")
                 elif winners and not doubtful and not set.union(*seen) & set(winners):
                     self.figures["updates lost to a delete"] += 1
@@ -1712,7 +1718,10 @@ class View:
             note = json.loads(data) if (kind, table) == ("schema", "notes") else None
             is_overwritten = note and (note["uid"], note["code"]) in self.c.new_codes and any(map(self.may_show, self.c.cascades[note["uid"]]))
             self.c.figures["listed under a cascade"] += bool(is_overwritten)
-            if kind == "schema" and table != "extras" and not is_overwritten:
+            # A migration that drops lists what another depot's has written since an earlier one copied.
+            migrations = [t for t in self.c.txns.values() if t["kind"] == "migrate" and t["outcome"] != "no"] if table == "limits" else []
+            is_after_copy = len({(t["node"], t["life"]) for t in migrations}) > 1
+            if kind == "schema" and table != "extras" and not is_overwritten and not is_after_copy:
                 self.broke("D26", f"a value that fits is listed as schema: {table} {data}", (kind, table, data[:30]))
 
 

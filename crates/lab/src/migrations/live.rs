@@ -23,10 +23,15 @@ const SETUP: &str = "
     SELECT siding.set_scope_column('gauges', 'region');
     CREATE TABLE archive (id bigint, mm bigint);
     CREATE TABLE chatter (n int);
+    CREATE FUNCTION fill() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.copy = NEW.mm; RETURN NEW; END';
+    CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO archive VALUES (NEW.id, NEW.mm); RETURN NULL; END';
     INSERT INTO gauges SELECT -id, 3 + id % 2, 'first', 0 FROM generate_series(1, 50) id";
 
-/// Each is one transaction. `{}` stands for its number.
-const KINDS: [&[&str]; 6] = [
+/// Ends one of a migration's transactions, so that all which the tablets have sent is in sight of the next.
+const NEXT: &str = "COMMIT; BEGIN";
+
+/// The statements of each kind of migration. `{}` stands for its number.
+const KINDS: [&[&str]; 8] = [
     &[
         "ALTER TABLE gauges ADD copy bigint",
         "UPDATE gauges SET copy = mm",
@@ -53,6 +58,30 @@ const KINDS: [&[&str]; 6] = [
     ],
     &["ALTER TABLE gauges ALTER mm TYPE bigint USING mm + (random() * 0)::bigint"],
     &["ALTER TYPE phase ADD VALUE 'phase {}'"],
+    // No statement names both columns, and the trigger does not fire on a tablet that has yet to hear of it.
+    &[
+        "ALTER TABLE gauges ADD copy bigint",
+        NEXT,
+        "CREATE TRIGGER fill BEFORE INSERT OR UPDATE ON gauges FOR EACH ROW EXECUTE FUNCTION fill()",
+        NEXT,
+        "UPDATE gauges SET id = id",
+        NEXT,
+        "DROP TRIGGER fill ON gauges",
+        "ALTER TABLE gauges DROP mm",
+        "ALTER TABLE gauges RENAME copy TO mm",
+    ],
+    &[
+        "CREATE TRIGGER keep AFTER UPDATE OF id ON gauges FOR EACH ROW EXECUTE FUNCTION keep()",
+        NEXT,
+        "UPDATE gauges SET id = id",
+        NEXT,
+        "CREATE TABLE rebuilt (LIKE gauges INCLUDING ALL)",
+        "SELECT siding.set_scope_column('rebuilt', 'region')",
+        // To drop a table unread is also to dismiss what is listed for it.
+        "SELECT count(*) FROM gauges",
+        "DROP TABLE gauges",
+        "ALTER TABLE rebuilt RENAME TO gauges",
+    ],
 ];
 
 /// Each row's last acknowledged value, or `None` if that was its delete.
