@@ -684,3 +684,11 @@ def trigger_that_every_writer_has_had_is_no_copy(f):
     f.sync()
     depot.rows("DROP TABLE early, together")
     f.expect(not listed(depot), f"nothing-listed: {listed(depot)}")
+
+
+@case("loss", "DEFAULT-5")
+def late_values_of_two_columns_with_one_name_are_both_listed(f):
+    """A tablet writes a column and the one that is to replace it. That takes the first one's name, and is then dropped too."""
+    depot = migrated_while_offline(f, ["CREATE TABLE readings (id int PRIMARY KEY, mm int, depth int)"], ["INSERT INTO readings VALUES (1, 7001)", "UPDATE readings SET depth = 7002"],
+                                   ["ALTER TABLE readings DROP mm", "ALTER TABLE readings RENAME depth TO mm", "ALTER TABLE readings DROP mm"])
+    arrives(f, depot, "SELECT row_data->>'mm', row_data->>'mm (2)' FROM siding.conflicts", [("7002", "7001")])

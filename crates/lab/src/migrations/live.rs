@@ -53,7 +53,7 @@ const KINDS: [&[&str]; 8] = [
         "LOCK TABLE gauges",
         "INSERT INTO archive SELECT id, mm FROM gauges",
         // To delete a row is also to dismiss what is listed for it.
-        "INSERT INTO archive SELECT (row_data->>'id')::bigint, (row_data->>'mm')::bigint FROM siding.conflicts WHERE table_name = 'gauges'",
+        "INSERT INTO archive SELECT (row_data->>'id')::bigint, value::bigint FROM siding.conflicts, jsonb_each_text(row_data) WHERE table_name = 'gauges' AND key LIKE 'mm%'",
         "DELETE FROM gauges",
     ],
     &["ALTER TABLE gauges ALTER mm TYPE bigint USING mm + (random() * 0)::bigint"],
@@ -200,8 +200,10 @@ fn judge(nodes: &Nodes, acknowledged: &Acknowledged) -> Result<()> {
         let texts = found.into_iter().flatten().flatten();
         texts.map(|text| Ok(text.parse()?)).collect()
     };
+    // Each column that was called `mm` can have a value in an entry, the earlier ones as `mm (2)` and so on.
     let values = numbers(&format!(
-        "SELECT mm FROM gauges UNION SELECT mm FROM archive UNION SELECT (row_data->>'mm')::bigint {LISTED} ORDER BY 1"
+        "SELECT mm FROM gauges UNION SELECT mm FROM archive UNION
+        SELECT value::bigint FROM (SELECT row_data {LISTED}) listed, jsonb_each_text(row_data) WHERE key LIKE 'mm%' ORDER BY 1"
     ))?;
     let undeleted = numbers(&format!(
         "SELECT id FROM gauges EXCEPT SELECT (row_data->>'id')::bigint {LISTED} AND row_data ? '_deleted' ORDER BY 1"

@@ -415,17 +415,17 @@ impl<'a> Describer<'a> {
         Ok(large.into())
     }
 
-    /// The row's values by name. Of two values with one name, the later counts.
+    /// The row's values by name. A listed value is shown over one that queries return.
     fn data(&self, subject: &Subject) -> Result<Json> {
         let (key, document) = (subject.key, &subject.document);
-        let mut data = Vec::new();
+        let (mut data, mut listed) = (Vec::new(), Vec::new());
         match &subject.shown {
             Shown::Row => data = self.visible(key, document)?,
             Shown::LateCells(late) => {
                 data = self.visible(key, document)?;
                 for (cell, missing) in late {
                     if let Some(bytes) = document.value(*cell).or(missing.as_deref()) {
-                        data.push(self.as_written(key, *cell, bytes));
+                        listed.push((*cell, self.as_written(key, *cell, bytes)));
                     }
                 }
             }
@@ -435,7 +435,7 @@ impl<'a> Describer<'a> {
             }
             Shown::Cells(columns) => {
                 for cell in columns.iter().filter_map(|it| document.cell(*it)) {
-                    data.push(self.value(key, cell));
+                    listed.push((cell.column, self.value(key, cell)));
                 }
                 if document.has_unseen_delete() {
                     data.push((
@@ -445,10 +445,58 @@ impl<'a> Describer<'a> {
                 }
             }
         }
+        data.extend(self.with_distinct_names(key.table.0, listed));
         let fields = data.iter();
         Ok(Json::object(
             fields.map(|(name, value)| (name.as_str(), value.clone())),
         ))
+    }
+
+    /// Of two values of one column, the later counts. But a dropped column and its successor can have one name, and
+    /// neither must hide the other's value. So the earlier becomes `name (2)`.
+    fn with_distinct_names(
+        &self,
+        table: Oid,
+        values: Vec<(ColumnId, (String, Json))>,
+    ) -> Vec<(String, Json)> {
+        let mut names = HashSet::from_iter(values.iter().map(|(_, (name, _))| name.clone()));
+        if names.len() == values.len() {
+            return values.into_iter().map(|(_, field)| field).collect();
+        }
+        let (mut fields, mut columns) = (Vec::<(String, Json)>::new(), HashSet::default());
+        for (cell, mut field) in values.into_iter().rev() {
+            let column = self.column_ever(table, cell).map(|it| it.oid);
+            if column.is_some_and(|it| !columns.insert(it)) || fields.contains(&field) {
+                continue;
+            }
+            if fields.iter().any(|(name, _)| *name == field.0) {
+                let mut numbered = (2u32..).map(|number| format!("{} ({number})", field.0));
+                let free = numbered.find(|it| names.insert(it.clone()));
+                field.0 = free.expect("there are more numbers than columns");
+            }
+            fields.push(field);
+        }
+        fields
+    }
+
+    /// The column, perhaps dropped, that has or had its values in `cell`, or for which that keeps one.
+    fn column_ever(&self, table: Oid, cell: ColumnId) -> Option<&'a Column> {
+        let cell = self.kept_cell(table, cell);
+        let mut columns = self.catalog.columns_ever(table).map(|(column, _)| column);
+        columns.find(|it| it.storage.history.cells(it.oid).any(|(own, _)| own == cell))
+    }
+
+    /// If `cell` only keeps a value that another cell has lost, that other. Otherwise itself.
+    fn kept_cell(&self, table: Oid, cell: ColumnId) -> ColumnId {
+        let mut choices = self
+            .catalog
+            .table(table)
+            .into_iter()
+            .flat_map(|it| &it.layout.choices);
+        let cell = choices
+            .find(|it| it.chosen == cell)
+            .map_or(cell, |it| it.column);
+        flaws::overwritten_cell(self.catalog, table, cell).unwrap_or(cell)
     }
 
     fn visible(&self, key: RowKey, document: &Document) -> Result<Vec<(String, Json)>> {
@@ -480,15 +528,7 @@ impl<'a> Describer<'a> {
     fn as_written(&self, key: RowKey, cell: ColumnId, bytes: &[u8]) -> (String, Json) {
         let (table, inline) = (key.table.0, self.with_bytes(key, bytes));
         let (named, bytes) = cell::split_conversion(inline.as_deref().unwrap_or(bytes));
-        let mut choices = self
-            .catalog
-            .table(table)
-            .into_iter()
-            .flat_map(|it| &it.layout.choices);
-        let cell = choices
-            .find(|it| it.chosen == cell)
-            .map_or(cell, |it| it.column);
-        let cell = flaws::overwritten_cell(self.catalog, table, cell).unwrap_or(cell);
+        let cell = self.kept_cell(table, cell);
         let mut name = format!("column {}", cell.0);
         let mut typed = None;
         for (column, _) in self.catalog.columns_ever(table) {
