@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use siding_syntax::ast;
 use siding_tables::catalog::{Timing, Trigger, View};
-use siding_tables::{LockedRow, Oid, Snapshot, Table, Transaction};
+use siding_tables::{Oid, Snapshot, Table, Transaction};
 use siding_values::{Context, Field, Function, Result, Type, Value};
 
 use crate::Memory;
