@@ -395,7 +395,6 @@ impl Runner {
                     new: None,
                     old_table: &[],
                     new_table: &[],
-                    deleted: None,
                 };
                 self.fire_as(firing, "TRUNCATE")?;
             }

@@ -315,11 +315,11 @@ impl Transaction {
         match &definition {
             _ if catalog.definition(oid).is_none() => return Ok(()),
             Definition::Table(_) => {
-                let mut removal = None;
+                let mut copies = None;
                 if let Some(table) = catalog.table(oid) {
-                    removal = self.drop_after_copies(oid, table)?;
+                    copies = self.copies_before_drop(oid, table)?;
                 }
-                self.remove_rows(oid, removal)?;
+                self.remove_rows(oid, copies)?;
             }
             Definition::Column(column) => self.prepare_to_drop(&catalog, column)?,
             Definition::Constraint(constraint) => {
