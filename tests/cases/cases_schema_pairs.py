@@ -55,7 +55,7 @@ PAIRS = list(itertools.combinations(range(len(STATEMENTS)), 2))
 CLASHES = [(0, 8), (0, 11), (0, 13), (1, 13), (2, 6), (2, 8), (2, 11), (2, 13), (3, 7), (3, 11),
            (4, 11), (4, 13), (8, 9), (9, 12), (10, 12), (10, 31), (15, 16), (24, 25), (24, 26), (24, 27)]
 # Those that lose a definition in a fork. The last three of them would work if a column were cast back to its old type.
-LOSSES = {*CLASHES} - {(10, 31)}
+LOSSES = {*CLASHES} - {(9, 12), (10, 31)}
 BATCH = 31
 
 

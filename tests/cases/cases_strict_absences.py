@@ -221,6 +221,8 @@ def carry_late_changes(f, *changes, tells_mate=False, scopes=(1,), meanwhile=lam
     mate = f.add("mate", [depot], (1,))
     f.settle()
     depot.cut()
+    if any(sql.startswith(("CREATE", "ALTER")) for sql in changes):
+        take_schema(depot)
     depot.run(changes)
     f.sync(tablet, *[mate] * tells_mate)
     depot.kill()
@@ -330,6 +332,7 @@ def mates_work_passes_a_late_change_and_the_distrusted_depots_does_not(f):
     mate.rows(insert, [1, "early"])
     f.settle()
     depot.cut()
+    take_schema(depot)
     depot.rows("CREATE TABLE forged (id int)")
     depot.rows(insert, [2, "forged"])
     mate.rows(insert, [1, "late"])
