@@ -376,9 +376,7 @@ impl Run {
             .to_vec();
         let may_write = runners.len() == 1;
         for runner in &runners {
-            // The links are cut, so there is nothing to wait for.
-            let taking = "SET lock_timeout = 1; SELECT siding.take_schema()";
-            self.nodes.rows(runner, taking)?;
+            self.nodes.take_schema(runner)?;
         }
         for _ in 0..self.random.random_range(2..8) {
             let step = self.schema.step(may_write, &mut self.random);

@@ -90,6 +90,7 @@ type Acknowledged = BTreeMap<i64, Option<i64>>;
 /// Fails with what was lost or wrong. The statements of the migrations are added to `script`.
 pub fn run(nodes: &Nodes, seed: u64, script: &mut Vec<String>) -> Result<()> {
     const CONNECTED: [Name; 3] = ["tablet3", "tablet4", "depot2"];
+    nodes.take_schema("depot")?;
     nodes.connect("depot")?.batch_execute(SETUP)?;
     nodes.sync(&["depot2", "tablet3", "tablet4"])?;
     nodes.heal(&CONNECTED)?;

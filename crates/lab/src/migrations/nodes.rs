@@ -87,6 +87,12 @@ impl Nodes {
         Ok(())
     }
 
+    /// Lets a depot change the schema. It is cut off, so there is nothing to wait for.
+    pub fn take_schema(&self, name: Name) -> Result<()> {
+        let taking = "SET lock_timeout = 1; SELECT siding.take_schema()";
+        self.rows(name, taking).map(drop)
+    }
+
     pub fn crash(&mut self, name: Name) -> Result<()> {
         let node = self.nodes.get_mut(name).context("there is no such node")?;
         node.kill();

@@ -525,6 +525,7 @@ fn attachments_are_read_rightly_whatever_raced_with_the_rule() {
         let (other, link) = enrol(&fleet, "other", &depot, &[]);
         link.cut();
         depot.run("SELECT siding.set_attachment('photos', 'jpeg')");
+        take_schema(&other);
         other.run(race);
         link.heal();
         other.wait_for_sync().unwrap();

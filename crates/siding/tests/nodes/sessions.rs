@@ -109,6 +109,7 @@ fn a_view_that_missed_a_rename_reads_no_other_table_of_the_old_name() {
     let depot = found(&fleet, "CREATE TABLE t AS SELECT 1 AS a");
     let (other, link) = enrol(&fleet, "other", &depot, &[]);
     link.cut();
+    take_schema(&other);
     other.run("CREATE VIEW v AS SELECT a FROM t");
     depot.run("ALTER TABLE t RENAME TO u; CREATE TABLE t AS SELECT 2 AS a");
     link.heal();

@@ -42,6 +42,7 @@ SELECT kind, row_data->'id', row_data->>'grade', row_data->'km', siding.dismiss(
 
 -- ADD COLUMN sends a peer the column and no row.
 -- @depot
+-- @take
 CREATE TABLE big AS SELECT generate_series(1, 3000) AS n;
 -- @sync
 -- @depot2
