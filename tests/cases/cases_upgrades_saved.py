@@ -23,33 +23,20 @@ def as_of_today(release, stage, name, sql, lines):
     return lines
 
 
-class Saved:
-    """A release's saved fleet, unpacked and cut off. Its nodes' clocks show `age` seconds after the saving, whatever the date is."""
+class Upgraded:
+    """The fleet that a release has built, and a record of what its nodes answered in that release."""
 
-    def __init__(self, f, release, age=HOUR):
-        with tarfile.open(RELEASES / f"{release}.tar.xz") as archive:
-            archive.extractall(f.dir)
-        self.f, self.release, self.record = f, release, json.loads((f.dir / "answers.json").read_text())
-        self.env = skewed(round(self.record["saved_at"] + age - time.time()))
-        self.nodes = lay_out(f)
-        for node in self.nodes.values():
-            node.env = self.env
-            node.cut()
+    def __init__(self, f, release, nodes, record):
+        self.f, self.release, self.nodes, self.record = f, release, nodes, record
 
-    def restore(self, node, file):
-        shutil.rmtree(node.dir, ignore_errors=True)
-        done = subprocess.run([self.f.opts.bin, "restore", "--data", node.dir, self.f.dir / file],
-                              env={**os.environ, **self.env}, capture_output=True, text=True)
-        self.f.require(done.returncode == 0, f"restores: {file}: {done.stderr}")
-
-    def start(self):
-        for node in [node.start(wait=False) for node in self.nodes.values()]:
-            node.ready()
-
-    def expect(self, stage, seconds=60):
-        end = now() + seconds
-        for name, node in self.nodes.items():
+    def expect(self, stage, nodes=None, only=("",)):
+        """Compares the answers to the queries that have one of the words in `only`."""
+        end = now() + 60
+        for node in nodes or self.nodes.values():
+            name = node.name
             for sql, lines in self.record[stage][name].items():
+                if not any(words in sql for words in only):
+                    continue
                 wanted = as_of_today(self.release, stage, name, sql, lines)
                 if not until(lambda: summary(node, sql) == wanted, end - now() if stage == "synced" else 0, 0.5):
                     got = summary(node, sql)
@@ -94,6 +81,29 @@ class Saved:
             for node in (head, north):
                 f.expect((got := answer(node, sql)) == [(wanted,)], f"goes-on: {sql} gives {got} on {node.name}")
 
+
+class Saved(Upgraded):
+    """A release's saved fleet, unpacked and cut off. Its nodes' clocks show `age` seconds after the saving, whatever the date is."""
+
+    def __init__(self, f, release, age=HOUR):
+        with tarfile.open(RELEASES / f"{release}.tar.xz") as archive:
+            archive.extractall(f.dir)
+        super().__init__(f, release, lay_out(f), json.loads((f.dir / "answers.json").read_text()))
+        self.env = skewed(round(self.record["saved_at"] + age - time.time()))
+        for node in self.nodes.values():
+            node.env = self.env
+            node.cut()
+
+    def restore(self, node, file):
+        shutil.rmtree(node.dir, ignore_errors=True)
+        done = subprocess.run([self.f.opts.bin, "restore", "--data", node.dir, self.f.dir / file],
+                              env={**os.environ, **self.env}, capture_output=True, text=True)
+        self.f.require(done.returncode == 0, f"restores: {file}: {done.stderr}")
+
+    def start(self):
+        for node in [node.start(wait=False) for node in self.nodes.values()]:
+            node.ready()
+
     def check(self):
         self.start()
         self.expect("apart")
@@ -131,6 +141,18 @@ def folders_of_0_3_0_a_year_on(f):
 def backups_and_seeds_of_0_3_0(f):
     """The same with a depot and a tablet that come from backups. New nodes then start from seeds."""
     backups_and_seeds(f, "0.3.0")
+
+
+@case("held")
+def folders_of_0_2_0(f):
+    """Every node of a fleet of 0.2.0 answers as it did, and the fleet then syncs to what 0.2.0 would have come to."""
+    Saved(f, "0.2.0").check()
+
+
+@case("held")
+def backups_and_seeds_of_0_2_0(f):
+    """The same with a depot and a tablet that come from backups. New nodes then start from seeds."""
+    backups_and_seeds(f, "0.2.0")
 
 
 @by_hand("it writes a saved fleet, and scripts/releases runs it")

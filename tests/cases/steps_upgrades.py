@@ -4,6 +4,8 @@ An old release's own binary builds it, so `build` may use only what every releas
 """
 import hashlib
 import shutil
+import subprocess
+import urllib.request
 
 from rig import LAN, answer, until
 from steps_strict import commit_unconfirmed, restart
@@ -126,6 +128,15 @@ def summary(node, sql):
 
 def answers(nodes):
     return {name: {sql: summary(node, sql) for sql in queries_of(name)} for name, node in nodes.items()}
+
+
+def status(f, node, binary=None):
+    done = subprocess.run([binary or f.opts.bin, "status", "--data", node.dir], capture_output=True, text=True)
+    return done.stdout + done.stderr
+
+
+def metrics(port):
+    return urllib.request.urlopen(f"http://127.0.0.1:{port}/metrics").read().decode()
 
 
 def lay_out(f):

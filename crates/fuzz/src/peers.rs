@@ -32,6 +32,7 @@ pub const GREETINGS: Target = Target {
             .unwrap();
         let run = Run { number: 1, id: 2 };
         let hello = Hello {
+            release: siding_net::Release::own(),
             credential,
             run,
             is_read_only: true,

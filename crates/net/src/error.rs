@@ -72,6 +72,9 @@ impl Trouble {
             Self::Link(_) => {
                 "the node works on, and redials; if the peer is up, check its address and that UDP or TCP reaches it"
             }
+            Self::Rejecting(Rejection::Version { .. }) => {
+                "both go on working, and will sync once they run the same release"
+            }
             Self::Rejected(_) | Self::Rejecting(_) => {
                 "the two will not sync until this is mended; siding.nodes lists the members"
             }
@@ -94,6 +97,14 @@ impl Trouble {
                     | Rejection::Duplicate
             ),
             _ => false,
+        }
+    }
+
+    /// The version of the peer's greeting, if that is what is wrong.
+    pub fn other_version(&self) -> Option<u16> {
+        match self {
+            Self::Rejecting(Rejection::Version { refused, .. }) => Some(*refused),
+            _ => None,
         }
     }
 

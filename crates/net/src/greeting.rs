@@ -16,10 +16,10 @@ use siding_members::{Credential, Refusal, Witness};
 use siding_store::NodeId;
 use siding_sync::Progress;
 
-use crate::LastSeen;
 use crate::fleet::delivery::{Enquiry, Statement};
+use crate::{LastSeen, Outdated, Release};
 
-/// The version of all that peers say to each other, sync's frames included.
+/// The version of all that peers say to each other, sync's frames included. `release.rs` names each one's release.
 pub const VERSION: u16 = 6;
 const MAGIC: &[u8] = b"siding";
 
@@ -39,6 +39,7 @@ pub struct Run {
 pub struct Hello {
     pub credential: Credential,
     pub run: Run,
+    pub release: Release,
     /// Whether the sender started on a full disk, and stores nothing in this run. Its next run then has the same
     /// number, so this one is not remembered.
     pub is_read_only: bool,
@@ -61,8 +62,12 @@ pub struct Hello {
 /// Why one node will not talk to another. "It" is the node that is refused.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
 pub enum Rejection {
+    /// The refused node cannot read this, and comes to its own.
     #[error(
-        "it speaks version {refused} of the peer protocol and the other speaks {refusing}; upgrade the older node"
+        "it runs Siding {} and this node {}; upgrade {}",
+        Release::Speaking(*refused),
+        Release::own(),
+        Outdated::beside(*refused)
     )]
     Version { refused: u16, refusing: u16 },
     #[error("its greeting is malformed")]

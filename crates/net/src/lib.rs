@@ -26,6 +26,7 @@ mod network;
 mod node;
 mod peer;
 mod platform;
+mod release;
 mod signal;
 mod strict;
 mod timer;
@@ -40,6 +41,7 @@ pub use network::{CopyProgress, Network};
 pub use peer::pace::Transfer;
 pub use peer::report::PeerReport;
 pub use peer::schedule::SyncMode;
+pub use release::{Outdated, Release};
 pub use siding_sync::blobs::{
     Exchange, Undelivered, excuse_missing, forget_backups, note_backed_up,
 };

@@ -1,6 +1,6 @@
 //! `siding status`.
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use siding_status::{Selection, Show};
 
 use crate::control::{self, Request};
@@ -29,6 +29,9 @@ pub struct Options {
 }
 
 pub fn run(options: &Options) -> Result<()> {
+    if let Some(progress) = siding_store::upgrade_progress(&options.folder.data) {
+        bail!("the node is upgrading its folder: {progress}");
+    }
     let selection = Selection {
         search: options.search.clone().unwrap_or_default(),
         show: if options.offline {

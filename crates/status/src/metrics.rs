@@ -20,6 +20,11 @@ const NODE: &[Metric<Report>] = &[
         |report| flag(report.node.healthy),
     ),
     (
+        "needs_upgrade",
+        "Whether the node cannot sync with a peer until it is upgraded.",
+        |report| flag(report.node.needs_upgrade),
+    ),
+    (
         "warnings",
         "Things that need an operator; the status page lists them.",
         |it| count(it.warnings.len() as u64),
@@ -106,6 +111,11 @@ const PEER: &[Metric<Node>] = &[
         "peer_held_back",
         "Whether a batch of the peer's waits for the rest of a transaction.",
         |peer| flag(peer.traffic.as_ref()?.held_back),
+    ),
+    (
+        "peer_needs_upgrade",
+        "Whether the peer cannot sync with this node until it is upgraded.",
+        |peer| peer.traffic.as_ref().and(flag(peer.needs_upgrade)),
     ),
     (
         "peer_last_seen_timestamp_seconds",

@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
 use siding_members::Member;
-use siding_net::{LastSeen, PeerReport, Transfer};
+use siding_net::{LastSeen, Outdated, PeerReport, Transfer};
 use siding_store::NodeId;
 
 const PAGE_NODES: usize = 50;
@@ -47,6 +47,10 @@ pub(crate) struct Node {
     pub key: Option<String>,
     pub address: Option<String>,
     pub holds: Option<String>,
+    /// The release that it ran when it was last seen.
+    pub version: Option<String>,
+    /// Whether that is an earlier one, with which this node cannot sync.
+    pub needs_upgrade: bool,
     pub state: &'static str,
     #[serde(skip)]
     pub group: Show,
@@ -137,13 +141,7 @@ pub(crate) fn gather(
         let by = sighting
             .and_then(|sighting| members.get(&sighting.by))
             .map(|depot| depot.name.clone());
-        describe(
-            id,
-            id.and_then(|id| members.get(&id)),
-            peer,
-            sighting.map(|sighting| seconds(sighting.at)),
-            by,
-        )
+        describe(id, id.and_then(|id| members.get(&id)), peer, sighting, by)
     };
     let met = BTreeSet::from_iter(peers.iter().filter_map(|peer| peer.node));
     let others = members
@@ -161,9 +159,11 @@ fn describe(
     id: Option<NodeId>,
     member: Option<&Member>,
     peer: Option<&PeerReport>,
-    last_seen_at: Option<u64>,
+    sighting: Option<&LastSeen>,
     last_seen_by: Option<String>,
 ) -> Node {
+    let last_seen_at = sighting.map(|it| seconds(it.at));
+    let release = sighting.and_then(|it| it.release);
     let is_lately = last_seen_at
         .is_some_and(|at| at.saturating_add(LATELY_SECONDS) > seconds(SystemTime::now()));
     let (state, group) = match peer {
@@ -195,6 +195,8 @@ fn describe(
             .map(|peer| peer.address.clone())
             .filter(|address| !address.is_empty()),
         holds: member.map(|member| member.scopes.to_string()),
+        version: release.map(|it| it.to_string()),
+        needs_upgrade: peer.is_some_and(|it| it.outdated == Some(Outdated::Peer)),
         state,
         group,
         last_seen_at,

@@ -5,7 +5,7 @@ use std::time::SystemTime;
 
 use serde::Serialize;
 use siding_members::Member;
-use siding_net::PeerReport;
+use siding_net::{Outdated, PeerReport};
 use siding_store::{Reached, ScopeSet};
 
 use crate::conflicts::Conflict;
@@ -51,6 +51,8 @@ pub(crate) struct ThisNode {
     pub name: String,
     pub key: String,
     pub version: &'static str,
+    /// Whether it has met a peer of a later release, with which it cannot sync.
+    pub needs_upgrade: bool,
     pub holds: String,
     /// Whether `nodes` has the whole fleet, and not just the peers.
     pub lists_fleet: bool,
@@ -88,7 +90,7 @@ impl Watcher {
         let (roster, mut peers, mut warnings) =
             (network.membership().roster(), network.peers(), Vec::new());
         let own = roster.local().unwrap_or_default();
-        let mut node = self.describe(own.as_ref());
+        let mut node = self.describe(own.as_ref(), &peers);
         if audience == Audience::Anybody {
             self.hide_addresses(&mut node, &mut peers);
         }
@@ -173,7 +175,7 @@ impl Watcher {
         }
     }
 
-    fn describe(&self, own: Option<&Member>) -> ThisNode {
+    fn describe(&self, own: Option<&Member>, peers: &[PeerReport]) -> ThisNode {
         let Sources {
             store,
             network,
@@ -187,6 +189,9 @@ impl Watcher {
             name: own.map_or_else(|| store.node().to_string(), |own| own.name.clone()),
             key: store.node().to_string(),
             version: env!("CARGO_PKG_VERSION"),
+            needs_upgrade: peers
+                .iter()
+                .any(|it| it.outdated == Some(Outdated::ThisNode)),
             holds: own.map_or_else(String::new, |own| own.scopes.to_string()),
             lists_fleet: *snapshot.holdings() == ScopeSet::Everything
                 || network.local_address().is_some(),
@@ -224,6 +229,14 @@ fn warnings_about(peers: &[PeerReport], survey: Option<&Survey>) -> impl Iterato
     let refusing = names(|peer| peer.is_refusing).map(|names| {
         format!("This node is refused by {names}. The last error in siding.peers says what to do.")
     });
+    let newer = names(|peer| peer.outdated == Some(Outdated::ThisNode)).map(|names| {
+        format!(
+            "This node cannot sync with the later release of Siding on {names}. Upgrade this node."
+        )
+    });
+    let older = names(|peer| peer.outdated == Some(Outdated::Peer)).map(|names| {
+        format!("This node cannot sync with an earlier release of Siding. Upgrade {names}.")
+    });
     let cloned = names(|peer| peer.is_cloned).map(|names| {
         format!(
             "Copies of one folder are running as {names}. They have one key, so revoking one revokes all. Let them \
@@ -250,7 +263,7 @@ fn warnings_about(peers: &[PeerReport], survey: Option<&Survey>) -> impl Iterato
             survey.in_doubt
         )
     });
-    [refusing, cloned, held_back, skewed, in_doubt]
+    [refusing, newer, older, cloned, held_back, skewed, in_doubt]
         .into_iter()
         .flatten()
 }

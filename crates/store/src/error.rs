@@ -27,6 +27,10 @@ pub enum Error {
          Until then the earlier release still opens the folder"
     )]
     NoRoomToUpgrade { needed_mb: u64, free_mb: u64 },
+    #[error(
+        "{0}, so nothing was upgraded; go on with the earlier release, and report this as a bug"
+    )]
+    NotUpgradable(String),
     #[error("the folder already holds another fleet's data; use an empty folder")]
     OtherFleet,
     #[error("the disk is full; free some space and try again")]
@@ -69,7 +73,9 @@ impl Error {
             Self::DiskFull | Self::NoRoomToUpgrade { .. } => "53100",
             Self::RowTooBig | Self::ValueTooBig => "54000",
             Self::BlobUnavailable(_) => "58P01",
-            Self::Damaged(_) | Self::KeyLost | Self::Malformed(_) => "XX001",
+            Self::Damaged(_) | Self::NotUpgradable(_) | Self::KeyLost | Self::Malformed(_) => {
+                "XX001"
+            }
             Self::Io(_) => "58030",
             Self::OutOfScope(_) => "42501",
             Self::Refused(_) => "58000",

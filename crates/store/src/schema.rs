@@ -54,6 +54,11 @@ pub trait Schema: Any + Send + Sync {
         Ok(Vec::new())
     }
 
+    /// A sentence about each definition in `snapshot` that this schema has had to do without.
+    fn unreadable_definitions(&self, _snapshot: &Snapshot) -> Result<Vec<String>> {
+        Ok(Vec::new())
+    }
+
     /// For each unique index of `table`, the columns that decide a row's entry in it.
     fn unique_keys(&self, _table: TableId) -> Vec<Vec<ColumnId>> {
         Vec::new()

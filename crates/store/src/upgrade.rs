@@ -14,20 +14,33 @@
 //! names, so add a cell or an enum's last variant, and not a field.
 
 mod folder;
+mod format_4;
 mod format_7;
+mod progress;
 
 use std::collections::BTreeMap;
 
 pub(crate) use self::folder::{format_of_damaged, node_id, upgrade_folder};
+pub use self::progress::upgrade_progress;
 use crate::read::ranges::encode_head;
-use crate::{Error, FORMAT, Head, NodeId, Result, VersionVector};
+use crate::{Error, FORMAT, Head, NodeId, Result, Store, VersionVector};
 
 /// A node's local records, by the keys that [`Snapshot::local`](crate::Snapshot::local) takes.
 pub type Locals = BTreeMap<Vec<u8>, Vec<u8>>;
 
+/// The node whose local records are upgraded.
+pub struct Owner<'a> {
+    pub node: NodeId,
+    pub heads: &'a VersionVector,
+    /// The [`Snapshot::replacement`](crate::Snapshot::replacement) under which those records are known to be the latest.
+    pub replacement: u64,
+}
+
 /// A format that this release can read. Those between two releases were never anybody's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Format {
+    /// That of 0.2.0.
+    Four,
     /// That of 0.3.0.
     Seven,
     Present,
@@ -36,6 +49,7 @@ pub enum Format {
 impl Format {
     pub fn from_number(number: u32) -> Result<Self> {
         match number {
+            4 => Ok(Self::Four),
             7 => Ok(Self::Seven),
             FORMAT => Ok(Self::Present),
             found if found > FORMAT => Err(Error::NewerFormat { found }),
@@ -46,19 +60,19 @@ impl Format {
     /// Decodes a [`Head`] as this format serialised it.
     pub fn decode_head(self, bytes: &[u8]) -> Result<Head> {
         let head = match self {
+            Self::Four => postcard::from_bytes::<format_4::StoredHead>(bytes)
+                .map(|head| format_7::StoredHead::from(head).into()),
             Self::Seven => postcard::from_bytes::<format_7::StoredHead>(bytes).map(Head::from),
             Self::Present => postcard::from_bytes(bytes),
         };
         head.map_err(|_| Error::damaged("a head"))
     }
 
-    /// Brings all local records of `node`, whose heads are `heads`, into the present format.
-    pub fn upgrade_locals(
-        self,
-        locals: &mut Locals,
-        _node: NodeId,
-        _heads: &VersionVector,
-    ) -> Result<()> {
+    /// Brings all of a node's local records into the present format.
+    pub fn upgrade_locals(self, locals: &mut Locals, owner: &Owner) -> Result<()> {
+        if self <= Self::Four {
+            format_4::upgrade_locals(locals, owner)?;
+        }
         if self <= Self::Seven {
             format_7::upgrade_locals(locals)?;
         }
@@ -66,7 +80,7 @@ impl Format {
     }
 
     fn has_other_derived_keys(self) -> bool {
-        self <= Self::Seven && format_7::HAS_OTHER_DERIVED_KEYS
+        self == Self::Four || (self == Self::Seven && format_7::HAS_OTHER_DERIVED_KEYS)
     }
 
     /// The present form of the value under a head's key.
@@ -74,5 +88,16 @@ impl Format {
         let (sequence, head) =
             postcard::take_from_bytes(value).map_err(|_| Error::damaged("a head"))?;
         Ok(encode_head(sequence, &self.decode_head(head)?))
+    }
+}
+
+impl Store {
+    /// Fails if an earlier release has stored a definition that this one cannot read. Its object would just be missing.
+    pub fn check_definitions(&self) -> Result<()> {
+        let snapshot = self.snapshot();
+        match snapshot.schema().unreadable_definitions(&snapshot)?.pop() {
+            Some(problem) => Err(Error::NotUpgradable(problem)),
+            None => Ok(()),
+        }
     }
 }

@@ -14,6 +14,7 @@ mod parts;
 mod resolve;
 mod spelling;
 pub(crate) mod stored;
+pub(crate) mod unreadable;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

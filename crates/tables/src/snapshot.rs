@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use siding_store::{RowId, RowKey, TableId};
 use siding_values::{Result, Value};
 
+use crate::catalog::unreadable::unreadable_definitions;
 use crate::catalog::{Catalog, Column, Oid, Table};
 use crate::database::Database;
 use crate::derive::StoredSchema;
@@ -176,7 +177,7 @@ impl Snapshot {
     }
 
     /// `siding.check()`: every disagreement between rows, indexes and fingerprints, and
-    /// every large value that is damaged.
+    /// every large value or definition that cannot be read.
     pub fn check(&self) -> Result<Vec<Disagreement>> {
         let (database, catalog) = (
             self.reader
@@ -209,6 +210,13 @@ impl Snapshot {
             .check(&self.stored, report)
             .map_err(from_store)?;
         self.check_blobs(&mut found)?;
+        for problem in unreadable_definitions(&self.stored).map_err(from_store)? {
+            found.push(Disagreement {
+                object: "schema".to_owned(),
+                row_id: None,
+                problem,
+            });
+        }
         Ok(found)
     }
 

@@ -12,6 +12,7 @@ mod datetime;
 mod encoding;
 mod error;
 mod expr;
+pub mod format_4;
 mod forms;
 mod function;
 mod hstore;

@@ -1,4 +1,4 @@
-//! When each node was last heard from, by this node or, if this is a depot, by any other depot.
+//! When each node was last heard from, and which release it ran: by this node or, if this is a depot, by any other depot.
 //!
 //! Depots pass the times on to each other as notices, outside sync: as rows, 3,000 tablets' comings and goings would be sent
 //! to 3,000 tablets. They are kept in a file beside the database, since a write to the store would give every session
@@ -13,10 +13,12 @@ use siding_store::{NodeId, ScopeSet, Store};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
-use crate::greeting::encode;
+use crate::error::Trouble;
+use crate::greeting::{Rejection, VERSION, encode};
 use crate::node::Node;
 use crate::peer::connection::Connection;
-use crate::timer;
+use crate::transport::Line;
+use crate::{Release, timer};
 
 const FILE: &str = "last-seen";
 /// The least time between two writes, or two notices to one depot, however many peers come and go.
@@ -35,16 +37,35 @@ const SIGHTINGS_MAX: usize = 1 << 16;
 pub struct LastSeen {
     pub at: SystemTime,
     pub by: NodeId,
+    /// `None` if an earlier release heard it.
+    pub release: Option<Release>,
 }
 
 pub(crate) type LastSeenTable = BTreeMap<NodeId, LastSeen>;
 
+/// The file has one and then the other. That of 0.3.0 and earlier ends after the times.
+type StoredTimes = BTreeMap<NodeId, (SystemTime, NodeId)>;
+type StoredReleases = BTreeMap<NodeId, Release>;
+
 /// A file that cannot be read costs only the times.
 pub(crate) fn load(store: &Store) -> LastSeenTable {
-    store
-        .spare(FILE)
-        .and_then(|bytes| postcard::from_bytes(&bytes).ok())
-        .unwrap_or_default()
+    let bytes = store.spare(FILE).unwrap_or_default();
+    let (times, rest): (StoredTimes, _) = postcard::take_from_bytes(&bytes).unwrap_or_default();
+    let releases: StoredReleases = postcard::from_bytes(rest).unwrap_or_default();
+    let sighting = |(node, (at, by))| {
+        let release = releases.get(&node).copied();
+        (node, LastSeen { at, by, release })
+    };
+    times.into_iter().map(sighting).collect()
+}
+
+fn save(store: &Store, sightings: &LastSeenTable) -> siding_store::Result<()> {
+    let (mut times, mut releases) = (StoredTimes::new(), StoredReleases::new());
+    for (node, sighting) in sightings {
+        times.insert(*node, (sighting.at, sighting.by));
+        releases.extend(sighting.release.map(|release| (*node, release)));
+    }
+    store.keep_spare(FILE, &encode(&(times, releases)))
 }
 
 pub(crate) async fn keep_saving(node: Arc<Node>) {
@@ -63,7 +84,7 @@ pub(crate) async fn keep_saving(node: Arc<Node>) {
 
 /// What one depot has been told.
 pub(crate) struct Gossip {
-    told: BTreeMap<NodeId, SystemTime>,
+    told: LastSeenTable,
     woken: watch::Receiver<()>,
     is_due: bool,
 }
@@ -88,10 +109,9 @@ impl Gossip {
             let is_news = |(seen, sighting): &(NodeId, LastSeen)| {
                 let age = |told| sighting.at.duration_since(told).unwrap_or_default();
                 *seen != connection.peer
-                    && self
-                        .told
-                        .get(seen)
-                        .is_none_or(|told| age(*told) >= NEWS_AFTER)
+                    && self.told.get(seen).is_none_or(|told| {
+                        age(told.at) >= NEWS_AFTER || told.release != sighting.release
+                    })
             };
             let sightings = if connection.is_resting() {
                 LastSeenTable::new()
@@ -99,8 +119,7 @@ impl Gossip {
                 node.sightings()
             };
             let news = Vec::from_iter(sightings.into_iter().filter(is_news).take(NOTICE_SIGHTINGS));
-            self.told
-                .extend(news.iter().map(|(seen, sighting)| (*seen, sighting.at)));
+            self.told.extend(news.iter().copied());
             self.is_due = news.len() == NOTICE_SIGHTINGS;
             if !news.is_empty() {
                 return news;
@@ -129,23 +148,51 @@ impl Node {
                 LastSeen {
                     at: it.last_heard(),
                     by: self.id,
+                    release: Some(it.release),
                 },
             )
         }));
         sightings
     }
 
+    /// Takes in that the node on `line` has another version of the greeting. Its hello cannot be read, but the
+    /// handshake has proved its key. Only members count, or strangers could make the tables grow.
+    pub fn note_other_release(&self, line: &Line, version: u16) {
+        let peer = NodeId(line.peer_key);
+        let member = self.authority.member(peer);
+        if member.is_none_or(|member| member.shut_out.is_some()) {
+            return;
+        }
+        let sighting = LastSeen {
+            at: SystemTime::now(),
+            by: self.id,
+            release: Some(Release::Speaking(version)),
+        };
+        let mut peers = self.peers.lock();
+        peers.last_seen.insert(peer, sighting);
+        let known = peers.met.entry(peer).or_default();
+        known.address = Some(line.address);
+        // A configured peer's trouble is kept with its address, and a caller's is logged first.
+        if line.dialled && !line.is_named {
+            known.trouble = Some(Trouble::Rejecting(Rejection::Version {
+                refused: version,
+                refusing: VERSION,
+            }));
+        }
+        self.wakers.sightings.notify_one();
+    }
+
     /// Takes in what another depot has told. They are saved with this node's own next sighting.
     pub fn hear_of(&self, sightings: Vec<(NodeId, LastSeen)>) {
         let (known, now) = (&mut self.peers.lock().last_seen, SystemTime::now());
-        for (seen, LastSeen { at, by }) in sightings {
+        for (seen, LastSeen { at, by, release }) in sightings {
             // A clock that is ahead must not hide every later sighting.
             let at = at.min(now);
             let is_later = known
                 .get(&seen)
                 .map_or(known.len() < SIGHTINGS_MAX, |known| known.at < at);
             if is_later && seen != self.id && by != self.id {
-                known.insert(seen, LastSeen { at, by });
+                known.insert(seen, LastSeen { at, by, release });
                 self.wakers.gossip.send_replace(());
             }
         }
@@ -154,7 +201,7 @@ impl Node {
     pub fn save_sightings(&self) {
         let sightings = self.sightings();
         if !sightings.is_empty()
-            && let Err(error) = self.store.keep_spare(FILE, &encode(&sightings))
+            && let Err(error) = save(&self.store, &sightings)
         {
             tracing::warn!(%error, "could not save when the peers were last seen; check the disk's free space");
         }

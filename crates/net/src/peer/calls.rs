@@ -20,7 +20,7 @@ use crate::greeting::{
 use crate::node::{HOW_TO_CHANGE_FLEETS, Node};
 use crate::peer::connection::{self, Connection, Opened};
 use crate::transport::{FrameWriter, Line, Link, Listener, TcpListener};
-use crate::{Result, local};
+use crate::{Release, Result, local};
 
 /// A greeting may take this long, and [`GREETING_ROUND_TRIPS`] besides.
 const GREETING_LIMIT: Duration = Duration::from_secs(15);
@@ -153,6 +153,9 @@ async fn within_limits<T>(
     }
     outcome.inspect_err(|trouble| {
         node.note_mending_peer(NodeId(line.peer_key), trouble);
+        if let Some(version) = trouble.other_version() {
+            node.note_other_release(line, version);
+        }
         line.close();
     })
 }
@@ -268,6 +271,7 @@ impl Node {
         Ok(Hello {
             credential: self.membership.credential()?,
             run: self.catch_up.run,
+            release: Release::own(),
             is_read_only: self.store.is_read_only(),
             joining: self.has_no_copy_to_give(),
             may_go_back: self.store.may_go_back(),

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant, SystemTime};
 use siding_members::Member;
 use siding_store::{NodeId, ScopeId};
 
+use crate::Outdated;
 use crate::error::Trouble;
 use crate::fleet::collection::scope_name;
 use crate::greeting::Rejection;
@@ -46,6 +47,8 @@ pub struct PeerReport {
     pub held_back: bool,
     /// Whether it does not take this node for a member of its fleet.
     pub is_refusing: bool,
+    /// Which of the two must be upgraded, if their releases cannot sync.
+    pub outdated: Option<Outdated>,
     /// Whether two copies of its folder are connected at once.
     pub is_cloned: bool,
     pub round_trip_micros: Option<i64>,
@@ -229,6 +232,7 @@ impl Node {
             (None, absence) => failure.or(absence),
         };
         let is_refusing = matches!(trouble, Some(Trouble::Rejected(Rejection::Membership(_))));
+        let other_version = trouble.as_ref().and_then(Trouble::other_version);
         let shares_name = node.is_some_and(|node| self.has_live_namesake(node));
         let members =
             || members.get_or_init(|| self.membership.roster().members().unwrap_or_default());
@@ -301,6 +305,7 @@ impl Node {
             receiving,
             held_back,
             is_refusing,
+            outdated: other_version.map(Outdated::beside),
             is_cloned: is_cloned(peer),
             round_trip_micros: live
                 .map(|connection| connection.line.reading().round_trip.as_micros() as i64),

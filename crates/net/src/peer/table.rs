@@ -205,6 +205,7 @@ impl Peers {
             LastSeen {
                 at: ended.last_heard(),
                 by: self.own,
+                release: Some(ended.release),
             },
         );
         let peer = self.met.entry(ended.peer).or_default();

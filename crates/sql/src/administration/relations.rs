@@ -38,7 +38,7 @@ const RELATIONS: &[(&str, &str, Reader)] = &[
     (
         "nodes",
         "name text, key text, is_local bool, scopes _text, may_invite bool, may_change_schema bool, shut_out text, \
-         last_seen_at timestamptz, shares_name bool",
+         last_seen_at timestamptz, shares_name bool, version text",
         nodes,
     ),
     (
@@ -233,6 +233,11 @@ fn nodes(runner: &Runner, _: &Snapshot) -> Rows {
         } else {
             member.shut_out
         };
+        let release = if member.node == local {
+            Some(siding_net::Release::own())
+        } else {
+            last_seen.get(&member.node).and_then(|it| it.release)
+        };
         let scopes = match &member.scopes {
             Scopes::Everything => Value::Null,
             Scopes::Only(names) => Value::array(names),
@@ -252,6 +257,7 @@ fn nodes(runner: &Runner, _: &Snapshot) -> Rows {
             sharers
                 .is_some_and(|nodes| nodes.contains(&member.node))
                 .into(),
+            release.map(|it| it.to_string()).into(),
         ]
     };
     Ok(members.into_iter().map(row).collect())

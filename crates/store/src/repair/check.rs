@@ -5,6 +5,8 @@
 //! a summary that no longer matches, and once that is mended, as a fingerprint that differs from the peers'.
 
 use std::cmp::Ordering;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use crate::read::ranges::{decode_head, head_key};
 use crate::read::snapshot::row_key;
@@ -67,10 +69,21 @@ impl std::fmt::Display for Disagreement {
     }
 }
 
+/// How far a comparison has come.
+#[derive(Clone, Copy)]
+pub(crate) enum Step {
+    Read { rows: u64 },
+    Compared { keys: u64 },
+}
+
+type Onlooker<'a> = &'a (dyn Fn(Step) + Sync);
+
+const KEYS_IN_A_STEP: u64 = 1 << 16;
+
 impl Store {
     /// Reads every row, index entry and summary of `snapshot`, and calls `report` for each disagreement.
     pub fn check(&self, snapshot: &Snapshot, mut report: impl FnMut(Disagreement)) -> Result<()> {
-        compare(&self.shared, snapshot, &mut report)
+        compare(&self.shared, snapshot, &|_| (), &mut report)
     }
 
     /// Puts right all that [`Store::check`] would report, while commits go on, and says how many keys that was.
@@ -78,15 +91,21 @@ impl Store {
         // Looking first keeps large publishes from waiting for a scan that nearly always finds nothing.
         let mut count = 0;
         self.check(&self.snapshot(), |_| count += 1)?;
-        if count == 0 {
-            return Ok(0);
+        if count > 0 {
+            self.derive_anew(&|_| ())?;
         }
+        Ok(count)
+    }
+
+    /// Writes every derived key that is not as the documents say.
+    pub(crate) fn derive_anew(&self, onlooker: Onlooker) -> Result<()> {
         let mut publisher = Publisher::begin(&self.shared, Size::Large);
         let (mut spool, mut totals, mut failure) =
             (Spool::new(&self.shared), Totals::default(), Ok(()));
         compare(
             &self.shared,
             &publisher.staged.basis,
+            onlooker,
             &mut |Disagreement {
                       key,
                       stored,
@@ -112,17 +131,17 @@ impl Store {
         failure?;
         publisher.staged.plan.stale = Stale::Everything;
         publisher.staged.add(spool.finish()?, totals);
-        publisher.finish(Terms::default(), |_, _| Ok(()))?;
-        Ok(count)
+        publisher.finish(Terms::default(), |_, _| Ok(())).map(drop)
     }
 }
 
 fn compare(
     shared: &Shared,
     snapshot: &Snapshot,
+    onlooker: Onlooker,
     report: &mut dyn FnMut(Disagreement),
 ) -> Result<()> {
-    let mut staged = derive_everything(shared, snapshot)?;
+    let (mut staged, mut compared) = (derive_everything(shared, snapshot, onlooker)?, 0);
     let runs = staged.take_unwritten(shared, false)?;
     for space in [
         keys::BLOB_NAME,
@@ -173,6 +192,10 @@ fn compare(
                     expected: wanted.map(<[u8]>::to_vec),
                 });
             }
+            compared += 1;
+            if compared % KEYS_IN_A_STEP == 0 {
+                onlooker(Step::Compared { keys: compared });
+            }
             if order.is_le() {
                 expected = made.next_latest()?;
             }
@@ -184,7 +207,8 @@ fn compare(
     Ok(())
 }
 
-fn derive_everything(shared: &Shared, snapshot: &Snapshot) -> Result<Staged> {
+fn derive_everything(shared: &Shared, snapshot: &Snapshot, onlooker: Onlooker) -> Result<Staged> {
+    let read = AtomicU64::new(0);
     let rewriter = || Rewriter::new(Spool::new(shared), snapshot.fleet(), None);
     let chunks = Chunk::scan(
         [keys::DOCUMENT, keys::GRAVE]
@@ -204,10 +228,14 @@ fn derive_everything(shared: &Shared, snapshot: &Snapshot) -> Result<Staged> {
         |chunks| {
             let mut out = rewriter();
             for chunk in chunks {
+                let mut count = 0;
                 for (key, document) in chunk.decode()? {
+                    count += 1;
                     out.pointers(&**snapshot.schema(), key, Document::EMPTY, &document);
                     out.sums(key, Document::EMPTY, &document);
                 }
+                let rows = read.fetch_add(count, Relaxed) + count;
+                onlooker(Step::Read { rows });
             }
             spooled(out)
         },

@@ -81,7 +81,8 @@ impl Level {
             writes: reader.u64()?,
             list_number: reader.u64()?,
             list_length: reader.u64()?,
-            is_ingesting: reader.array()? == [1],
+            // Format 4 lacks it.
+            is_ingesting: reader.array() == Some([1]),
         };
         (crc32c::crc32c(numbers) == u32::from_be_bytes(*checksum)).then_some(level)
     }

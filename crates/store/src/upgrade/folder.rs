@@ -16,7 +16,8 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Instant;
 
-use super::{Format, Locals};
+use super::progress::Progress;
+use super::{Format, Locals, Owner};
 use crate::read::ranges::{decode_head, head_key};
 use crate::repair::reprieve::{MENDING, put_back_if_given_up};
 use crate::repair::salvage::{self, CONDEMNED, DAMAGED, LIMPING};
@@ -26,7 +27,7 @@ use crate::rocks::health::{bytes_in, room_for};
 use crate::rocks::keys::{self, Sink};
 use crate::{Error, FORMAT, NodeId, NodeKey, Options, Result, Schema, Store, VersionVector};
 
-const WORK: &str = "upgrade";
+pub(super) const WORK: &str = "upgrade";
 const FINISHED: &str = "rows.upgraded";
 /// For the WAL and the other small files of the twin.
 const SLACK_BYTES: u64 = 8 << 20;
@@ -105,6 +106,7 @@ fn make_twin(
     }
     let path = folder.path().join(WORK);
     let work = Folder::open(&path)?;
+    let progress = Progress::start(&path)?;
     for name in [KEY_FILE, LIMPING] {
         if let Some(bytes) = folder.read(name)? {
             work.write(name, &bytes)?;
@@ -120,8 +122,10 @@ fn make_twin(
     // Opening it also shows that this release can start on it, while there is still a way back.
     let store = Store::open_as_it_is(&path, options.clone(), schema.clone())?;
     store.shared.engine.read_only.clone().map_or(Ok(()), Err)?;
+    store.check_definitions()?;
     if format.has_other_derived_keys() {
-        store.mend()?;
+        let rows = store.snapshot().user_rows();
+        store.derive_anew(&|step| progress.show(step, rows))?;
     }
     store.close();
     drop(store);
@@ -171,8 +175,16 @@ fn rewrite_records(engine: &Engine, format: Format) -> Result<()> {
         let (key, value) = entry?;
         old.insert(key[1..].to_vec(), value.into());
     }
-    let (mut new, node) = (old.clone(), node_id(engine, engine.db.get(keys::KEY)?)?);
-    format.upgrade_locals(&mut new, node, &heads)?;
+    let replacement = engine.db.get(keys::REPLACEMENT)?;
+    let owner = Owner {
+        node: node_id(engine, engine.db.get(keys::KEY)?)?,
+        heads: &heads,
+        replacement: replacement
+            .as_deref()
+            .map_or(0, salvage::decode_replacement),
+    };
+    let mut new = old.clone();
+    format.upgrade_locals(&mut new, &owner)?;
     for key in old.keys().filter(|key| !new.contains_key(*key)) {
         writes.delete(&keys::prefixed(keys::LOCAL, key));
     }

@@ -114,6 +114,7 @@ pub struct EnumLabel {
     pub name: String,
     /// With `suborder`, its place among the labels. Neither ever changes.
     pub order: f32,
+    #[serde(deserialize_with = "siding_values::format_4::suborder")]
     pub suborder: Vec<i64>,
 }
 

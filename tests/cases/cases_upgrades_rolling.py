@@ -1,0 +1,95 @@
+"""Upgrades beside an earlier release's own binary, which `scripts/releases roll VERSION` builds."""
+import os
+
+from cases_upgrades_faults import cut_short, expect_whole, fill_up, refusal, saved_tablet
+from cases_upgrades_saved import Upgraded
+from rig import LAN, Skip, answer, by_hand, case, fleet, until
+from steps_store import small_disk
+from steps_upgrades import answers, build, metrics, status
+
+NEEDS_BINARY = "it needs an earlier release's binary"
+
+
+def old_release():
+    if "OLD_BINARY" not in os.environ:
+        raise Skip("OLD_BINARY is not set")
+    return os.environ["OLD_VERSION"], os.environ["OLD_BINARY"]
+
+
+@by_hand(NEEDS_BINARY)
+@case("held")
+def depots_first_and_tablets_as_they_return(f):
+    """The depots are upgraded while the tablets are away. Each tablet comes back, works on, is told, is upgraded and delivers."""
+    (release, old), new = old_release(), f.opts.bin
+    f.opts.bin = old
+    nodes = build(f)
+    upgraded, head = Upgraded(f, release, nodes, {"apart": answers(nodes)}), nodes["head"]
+    http = fleet.free_port()
+    head.flags = [*head.flags, "--http-listen", f"127.0.0.1:{http}"]
+    depots = [nodes[name] for name in ("head", "second", "regional")]
+    tablets = [node for node in nodes.values() if node not in depots]
+
+    def upgrade(node):
+        node.kill() if node.name == "crashed" else node.stop()
+        f.runs(node, new).start()
+        upgraded.expect("apart", [node])
+
+    for depot in depots:
+        upgrade(depot)
+    for depot in depots:
+        depot.heal(LAN)
+    f.sync(*depots)
+    for number, tablet in enumerate(tablets):
+        name, depot = tablet.name, tablet.peers[0]
+        # It stops being strict, and forgets its old connection.
+        tablet.stop()
+        tablet.heal(LAN)
+        tablet.start()
+        told = f"SELECT last_error FROM siding.peers WHERE name = '{name}'"
+        f.expect(until(lambda: f"it runs Siding {release} and this node" in str(answer(depot, told)), 30), f"says-which: {answer(depot, told)}")
+        f.expect(until(lambda: "upgrade the older node" in status(f, tablet, old), 30), f"says-which: {status(f, tablet, old)}")
+        version = f"SELECT version FROM siding.nodes WHERE name = '{name}'"
+        f.expect(until(lambda: head.one(version) == release, 30), f"version: the head office has {head.one(version)} for {name}")
+        if depot is head:
+            f.expect(f"Upgrade {name}." in status(f, head, new), f"says-which: {status(f, head, new)}")
+            f.expect(f'siding_peer_needs_upgrade{{peer="{name}"}} 1' in metrics(http), f"says-which: no metric names {name}")
+        tablet.rows(f"CALL note({100 + number}, 'while refused')")
+        f.expect(not tablet.one("SELECT siding.reached_depot()"), f"truthful: {name} has delivered to another release")
+        tablet.cut()
+        upgraded.record["apart"].update(answers({name: tablet}))
+        upgrade(tablet)
+        tablet.heal(LAN)
+        f.sync(tablet)
+        f.expect(until(lambda: head.one(version) not in (release, None), 30), f"version: the head office still has {release} for {name}")
+    f.sync()
+    for tablet in tablets:
+        f.expect(until(lambda: tablet.one("SELECT siding.reached_depot()"), 60), f"delivers: {tablet.name}")
+    f.expect(head.one("SELECT count(*) FROM notes WHERE body = 'while refused'") == len(tablets), "delivers: a note is missing")
+    f.expect("Upgrade" not in status(f, head, new), f"says-which: a warning stays: {status(f, head, new)}")
+    upgraded.goes_on()
+
+
+@by_hand(NEEDS_BINARY)
+@case("held")
+def old_release_opens_what_was_not_upgraded(f):
+    """After an upgrade that had no room, or was killed before it took effect, the earlier release has all that it had."""
+    release, old = old_release()
+    saved, tablet = saved_tablet(f, release)
+    number = (tablet.dir / "FORMAT").read_text()
+
+    def old_release_works_on():
+        f.runs(tablet, old).start().rows("CREATE USER afterwards")
+        tablet.stop()
+        f.runs(tablet, f.opts.bin).start()
+        f.expect(tablet.state("DROP USER afterwards") is None, "whole: what the old release did after the attempt is lost")
+        expect_whole(saved, tablet)
+
+    for _ in cut_short(saved, tablet, "kill"):
+        if (tablet.dir / "FORMAT").read_text() == number:
+            old_release_works_on()
+    with small_disk(f, tablet, 64) as disk:
+        fill_up(disk, 4)
+        f.expect("needs" in refusal(tablet), "refuses: it does not say what it needs")
+        f.runs(tablet, old).start().stop()
+        (disk / "filler").unlink()
+        old_release_works_on()
