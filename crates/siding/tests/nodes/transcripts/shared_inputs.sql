@@ -36,11 +36,18 @@ SELECT siding.dismiss(row_id) FROM siding.conflicts WHERE row_data->>'id' IN ('2
 -- @depot
 ALTER TABLE loads ALTER amount TYPE text USING concat(amount, factor, extra);
 ALTER TABLE loads ALTER extra TYPE int USING CASE WHEN random() < 2 THEN extra::int END;
-ALTER TABLE loads DROP factor;
 -- @sync
 SELECT id FROM listed;
 --> 3
 --> 4
+-- A drop also lists the writes that came after the first USING had read the column.
+ALTER TABLE loads DROP factor;
+-- @sync
+SELECT id FROM listed;
+--> 1
+--> 3
+--> 4
+--> 6
 
 -- The same if the other depot dropped the column, although the value is gone with it.
 -- @depot
