@@ -21,4 +21,7 @@ for both keys. An invite names nobody, so no node can tell the two apart. `sidin
 No fix was built, since an invite would have to name its node. In one history a tablet is emptied, and joins with a new invite under its name, while its old key stays silent for good. In the other the tablet is away for a week, and a thief
 joins with that invite under that name. The depot has the same records in both until the tablet returns. In the first, `set_scopes` by name must reach the new key, and in the second it must not. To ask for a key
 whenever a name has two would refuse that call for every tablet that has ever been emptied.
-The case `holder_of_a_stolen_invite_takes_an_absent_tablets_name` shows it, and is expected to fail.
+The case `holder_of_a_stolen_invite_takes_an_absent_tablets_name` shows it.
+
+**How it ended.** That cost was accepted: `set_scopes` fails with `42P09` if two keys in good standing have the name. The old key of an emptied tablet should be revoked anyway, since collection
+waits for it, and the name then works again. The case passes unchanged.

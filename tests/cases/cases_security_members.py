@@ -12,7 +12,7 @@ from pathlib import Path
 
 
 import fleet
-from rig import LAN, Link, Proxy, answer, case, errors, expected_failure, listed, now, until
+from rig import LAN, Link, Proxy, answer, case, errors, listed, now, until
 
 
 # QUIC's first packets are encrypted under keys that anybody can derive (RFC 9001, 5.2). This is just enough to make them.
@@ -122,10 +122,9 @@ def stranger_calls_thrice_with_other_ids(f):
     sync_after_stranger(f, serial_of_last_call=900)
 
 
-@expected_failure
 @case("hole", "SEC-9")
 def holder_of_a_stolen_invite_takes_an_absent_tablets_name(f):
-    """It looks like that tablet after it was emptied and enrolled again, and so is given its new scopes too."""
+    """It looks like that tablet after it was emptied and enrolled again, and must not be given its new scopes."""
     depot, tablet = f.pair("CREATE TABLE defects (id int PRIMARY KEY, region int, note text)", "SELECT siding.set_scope_column('defects', 'region')",
                            "INSERT INTO defects VALUES (2, 2, 'secret')")
     tablet.stop()
@@ -136,6 +135,72 @@ def holder_of_a_stolen_invite_takes_an_absent_tablets_name(f):
     depot.state("SELECT siding.set_scopes('tablet', ARRAY['2'])")
     has_leaked = until(lambda: ("secret",) in list(answer(thief, "SELECT note FROM defects")), 60)
     f.expect(not has_leaked, "scopes: the thief shows the note of region 2")
+
+
+@case("hole", "SEC-9")
+def emptied_tablet_is_given_scopes_by_key_until_its_old_key_is_revoked(f):
+    """Nothing tells it from that thief."""
+    depot, tablet = f.pair()
+    old_key = tablet.one("SELECT key FROM siding.nodes WHERE is_local")
+    tablet.stop()
+    f.sync(tablet.enrol())
+    new_key = tablet.one("SELECT key FROM siding.nodes WHERE is_local")
+    calls = ["set_scopes('tablet', '{2}')", f"set_scopes('{new_key}', '{{3}}')", f"revoke('{old_key}')", "set_scopes('tablet', '{4}')"]
+    states = [depot.state(f"SELECT siding.{call}") for call in calls]
+    f.expect(states == ["42P09", None, None, None], f"named: the calls gave {states}")
+    scopes = dict(answer(depot, "SELECT key, scopes FROM siding.nodes WHERE name = 'tablet'"))
+    f.expect(scopes == {old_key: "{1}", new_key: "{4}"}, f"scopes: {scopes}")
+
+
+def head_office_and_region(f):
+    head = f.add("head")
+    regional = f.add("regional", [head], (1,), start=False)
+    regional.invite = head.one("SELECT siding.create_invite(ARRAY['1'], may_invite => true)")
+    regional.start()
+    f.settle()
+    return head, regional
+
+
+FULL_DEPOTS = "SELECT name FROM siding.nodes WHERE may_change_schema AND shut_out IS NULL ORDER BY 1"
+
+
+@case("held")
+def last_full_depot_is_neither_revoked_nor_narrowed_by_accident(f):
+    """An unused invite is no full depot, and nor is a revoked or a narrowed one."""
+    head, regional = head_office_and_region(f)
+    head.rows("SELECT siding.create_invite()")
+    for name in "second", "third":
+        f.add(name, [head])
+    f.settle()
+    regional.run(["SELECT siding.revoke('second')", "SELECT siding.set_scopes('third', '{1}')"])
+    f.sync(regional)
+    key = head.one("SELECT key FROM siding.nodes WHERE is_local")
+    for node in regional, head:
+        for call in "revoke('head')", f"revoke('{key}')", "revoke('head', force => false)", "set_scopes('head', '{1}')":
+            state = node.state(f"SELECT siding.{call}")
+            f.expect(state == "55000", f"refused: {call} gave {state} on {node.name}")
+        f.expect(node.rows(FULL_DEPOTS) == [("head",)], f"kept: {node.name} knows of {node.rows(FULL_DEPOTS)}")
+
+
+def give_up_the_last_full_depot(f, call):
+    head, regional = head_office_and_region(f)
+    head.stop()
+    regional.rows(f"SELECT siding.{call}")
+    f.expect(not regional.rows(FULL_DEPOTS), "forced: the head office is still a full depot")
+    state = regional.state("SELECT siding.revoke('head')")
+    f.expect(state is None, f"afterwards: a revocation gave {state}")
+
+
+@case("held")
+def last_full_depot_is_revoked_by_force(f):
+    """As after its theft."""
+    give_up_the_last_full_depot(f, "revoke('head', force => true)")
+
+
+@case("held")
+def last_full_depot_is_narrowed_by_force(f):
+    """The same for a change of its scopes."""
+    give_up_the_last_full_depot(f, "set_scopes('head', '{1}', force => true)")
 
 
 @case("hole", "SEC-45")

@@ -13,9 +13,14 @@ pub enum Error {
     #[error("this node knows of no node named \"{0}\"")]
     UnknownNode(String),
     #[error(
-        "more than one node in use is named \"{name}\"; give the key of the one that you mean: {keys} (see siding.nodes)"
+        "more than one node is named \"{name}\"; give the key of the one that you mean: {keys} (see siding.nodes)"
     )]
     SharedName { name: String, keys: String },
+    #[error(
+        "\"{0}\" is the last node that holds everything, and without one the fleet can never change its schema or \
+         get another; enrol another full depot first, or if this one is stolen, call from a regional depot with force => true"
+    )]
+    LastFullDepot(String),
     #[error("{0}")]
     Invalid(&'static str),
     #[error(transparent)]
@@ -27,7 +32,7 @@ impl Error {
     pub fn sqlstate(&self) -> &'static str {
         match self {
             Self::BadInvite | Self::Invalid(_) => "22023",
-            Self::NotEnrolled => "55000",
+            Self::NotEnrolled | Self::LastFullDepot(_) => "55000",
             Self::Denied(_) => "42501",
             Self::UnknownNode(_) => "42704",
             Self::SharedName { .. } => "42P09",

@@ -13,6 +13,7 @@ use siding_store::{ColumnId, Dependency, Location, NodeId, RowKey, ScopeSet, Sto
 
 use crate::admission::Enrolment;
 use crate::certificate::{Certificate, Offer, Rescoping, Witness, encode, fleet_of};
+use crate::head_office::LastFullDepot;
 use crate::lapse::Standing;
 use crate::latecomers::admission_column;
 use crate::layout::{self, Booking, Kind, invite_row, node_row, release_row};
@@ -456,11 +457,17 @@ impl Membership {
     /// Like the calls below, it fails if two nodes that are in use have the name.
     /// Returns the keys that were in good standing until now.
     pub fn revoke(&self, name: &str) -> Result<BTreeSet<NodeId>> {
+        self.revoke_with(name, LastFullDepot::Keep)
+    }
+
+    /// [`Self::revoke`], which may also take the fleet's last full depot.
+    pub fn revoke_with(&self, name: &str, last: LastFullDepot) -> Result<BTreeSet<NodeId>> {
         let _turn = self.turn.lock();
         let (roster, own) = self.administrator()?;
         let mut nodes = roster.named(name)?;
         nodes.remove(&own.node);
         if nodes.is_empty() {
+            last.check(&roster, &BTreeSet::from([own.node]))?;
             return Err(Error::Invalid(
                 "a node cannot revoke itself; revoke it from another node",
             ));
@@ -496,6 +503,7 @@ impl Membership {
                  if that one is not yours either, find it in siding.nodes and revoke it",
             ));
         }
+        last.check(&roster, &revoked)?;
         self.commit(change)?;
         self.review_revocations()?;
         Ok(revoked)
@@ -526,12 +534,26 @@ impl Membership {
     /// A node that is shut out comes back with the scopes of a new invite, and an invite names nobody.
     /// So a change is refused while there is an unused one, which would undo it.
     pub fn set_scopes(&self, name: &str, scopes: &Scopes) -> Result<bool> {
+        self.set_scopes_with(name, scopes, LastFullDepot::Keep)
+    }
+
+    /// [`Self::set_scopes`], which may also narrow the fleet's last full depot.
+    pub fn set_scopes_with(
+        &self,
+        name: &str,
+        scopes: &Scopes,
+        last: LastFullDepot,
+    ) -> Result<bool> {
         let _turn = self.turn.lock();
         let (roster, own) = self.administrator()?;
         Self::check_within(&own, scopes)?;
         let mut change = Change::default();
         let mut is_standing = false;
-        for node in roster.named_for_scopes(name)? {
+        let nodes = roster.named_for_scopes(name)?;
+        if *scopes != Scopes::Everything {
+            last.check(&roster, &nodes)?;
+        }
+        for node in nodes {
             if node == own.node {
                 return Err(Error::Invalid(
                     "a node cannot change its own scopes; change them from another node",

@@ -88,7 +88,8 @@ impl Roster {
     ///
     /// A stolen tablet can certify further keys with its invite, under any name. Such a key has either
     /// lost the invite, and is left out, or has taken it from another, and must be asked for by its key.
-    /// So must one that has renamed itself.
+    /// So must one that has renamed itself. And whoever steals an unused invite can join under any name,
+    /// looking just like a namesake that was emptied. So a name never gives scopes to two keys in good standing.
     pub(crate) fn named_for_scopes(&self, name: &str) -> Result<BTreeSet<NodeId>> {
         let named = self.named(name)?;
         let (mut standing, mut revoked) = (BTreeSet::new(), BTreeSet::new());
@@ -109,7 +110,9 @@ impl Roster {
                 _ => {}
             }
         }
-        if is_disputed && standing.len() + revoked.len() > 1 {
+        if standing.len() > 1 {
+            Err(shared_name(name, &standing))
+        } else if is_disputed && standing.len() + revoked.len() > 1 {
             Err(shared_name(name, &named))
         } else if !standing.is_empty() {
             Ok(standing)

@@ -10,7 +10,7 @@ mod rules;
 use std::time::Duration;
 
 pub use relations::{relation, relations, rows};
-use siding_members::{Scopes, Terms};
+use siding_members::{LastFullDepot, Scopes, Terms};
 use siding_store::{Dot, Reached, ScopeId};
 use siding_tables::catalog::ScopeRule;
 use siding_tables::{RowId, Table, TableLock, Wait, from_coded, from_members, from_store};
@@ -44,15 +44,18 @@ pub fn declare(library: &mut Library) {
         &format!("siding.create_invites(count int4, {terms}) -> text"),
         Body::Set(|call| call.rows(invites(call, call.value(0).as_int().unwrap_or(0), 1)?)),
     );
-    command("siding.revoke(node text) -> void", Body::Scalar(revoke));
+    command(
+        "siding.revoke(node text, force bool = false) -> void",
+        Body::Scalar(revoke),
+    );
     command("siding.distrust(node text) -> void", Body::Scalar(distrust));
     command(
-        "siding.set_scopes(node text, scopes text[]) -> void",
-        Body::Scalar(|call| set_scopes(call, || scopes(call.value(1)))),
+        "siding.set_scopes(node text, scopes text[], force bool = false) -> void",
+        Body::Scalar(|call| set_scopes(call, forced(call.value(2)), || scopes(call.value(1)))),
     );
     command(
         "siding.set_all_scopes(node text) -> void",
-        Body::Scalar(|call| set_scopes(call, || Ok(Scopes::Everything))),
+        Body::Scalar(|call| set_scopes(call, LastFullDepot::Keep, || Ok(Scopes::Everything))),
     );
     command("siding.release(node text) -> bool", Body::Scalar(release));
     command("siding.sync_now() -> void", Body::Scalar(sync_now));
@@ -217,10 +220,21 @@ fn invites(call: &Call, count: i64, first: usize) -> Result<Vec<String>> {
         .collect())
 }
 
+/// What the argument `force` means.
+fn forced(force: &Value) -> LastFullDepot {
+    if force.is_true() {
+        LastFullDepot::GiveUp
+    } else {
+        LastFullDepot::Keep
+    }
+}
+
 fn revoke(call: &Call) -> Result<Value> {
     let (runner, name) = (administrator(call)?, call.text(0));
     let membership = runner.engine().network.membership();
-    let revoked = membership.revoke(name).map_err(from_members)?;
+    let revoked = membership
+        .revoke_with(name, forced(call.value(1)))
+        .map_err(from_members)?;
     // A second device that has been offline ever since looks just like an emptied one.
     if revoked.len() > 1 {
         let keys = Vec::from_iter(revoked.iter().map(ToString::to_string)).join(", ");
@@ -246,11 +260,15 @@ fn distrust(call: &Call) -> Result<Value> {
     )
 }
 
-fn set_scopes(call: &Call, scopes: impl FnOnce() -> Result<Scopes>) -> Result<Value> {
+fn set_scopes(
+    call: &Call,
+    last: LastFullDepot,
+    scopes: impl FnOnce() -> Result<Scopes>,
+) -> Result<Value> {
     let (runner, name) = (administrator(call)?, call.text(0));
     let membership = runner.engine().network.membership();
     let is_standing = membership
-        .set_scopes(name, &scopes()?)
+        .set_scopes_with(name, &scopes()?, last)
         .map_err(from_members)?;
     if !is_standing {
         let warning = error!(

@@ -1,0 +1,36 @@
+//! A fleet keeps a full depot, its head office.
+//!
+//! Only a full depot changes the schema, and no node can give more than it holds. So a fleet that has lost its last one
+//! can never have another. Each call is judged by what its node knows, since revoking must work in a partition.
+
+use std::collections::BTreeSet;
+
+use siding_store::NodeId;
+
+use crate::{Error, Result, Roster, Scopes};
+
+/// What a revocation or a change of scopes does if it would leave the fleet with no full depot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LastFullDepot {
+    /// The call fails.
+    Keep,
+    /// The call goes ahead, as it must after a theft.
+    GiveUp,
+}
+
+impl LastFullDepot {
+    /// Judges a call after which none of `leaving` is a full depot.
+    pub(crate) fn check(self, roster: &Roster, leaving: &BTreeSet<NodeId>) -> Result<()> {
+        if self == Self::GiveUp {
+            return Ok(());
+        }
+        let mut full_depots = roster.members()?;
+        full_depots.retain(|it| it.shut_out.is_none() && it.scopes == Scopes::Everything);
+        match full_depots.first() {
+            Some(last) if full_depots.iter().all(|it| leaving.contains(&it.node)) => {
+                Err(Error::LastFullDepot(last.name.clone()))
+            }
+            _ => Ok(()),
+        }
+    }
+}
