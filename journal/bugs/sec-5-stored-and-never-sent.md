@@ -21,10 +21,11 @@ counts every head that it merges against its signer, and still refuses only the 
 a local key for each node whose heads have been merged. Two batches that bring different rows for one *new* place were SEC-20. **Left:**
 a mate that has not heard of the thief's heads, or has them only from a seed, can take one allowance, and passes it on. To refuse that mate would be to refuse its own work.
 And two signed cells that a thief has put at one place on two nodes both spread, but those nodes' fingerprints go on differing.
-`a_tablet_cannot_make_further_heads_through_a_mate_that_has_not_heard` and `two_signed_cells_for_one_place_leave_no_difference` show these, and are expected to fail.
+`two_signed_cells_for_one_place_leave_no_difference` shows the second, and is expected to fail.
 
 The allowance cannot be closed. A mate that has not heard sees the same batch from the thief as from an honest tablet that has used none of its allowance, and must take it. The mate's own work then rests on it.
-Each mate adds one allowance at most, and none once it has heard of the revocation.
+Each mate adds one allowance at most, and none once it has heard of the revocation. So this is a limit, and was not fixed. Its first test asked the depot to refuse the honest mate's batch, which would
+have stopped those two from converging. `a_mate_that_has_not_heard_passes_on_one_allowance_of_heads_and_no_more` asserts the bound instead.
 
 The two signed cells could be closed, but no fix has been tried. An unsigned cell that is displaced gets a later version, and so replaces itself at the old place. A signed one cannot. To let a displaced copy win
 the tie fails, since the thief chooses the old place and can make it the greater. The place would have to go to the lesser row on every node, which takes a merge that can move a stored cell which no change beats.
