@@ -8,7 +8,7 @@ import time
 from pathlib import Path
 
 from rig import LAN, Skip, answer, by_hand, case, errors, now, skewed, until
-from steps_security import attempt, log_in
+from steps_security import attempt, log_in, make_code_anew
 from steps_upgrades import answers, build, join, lay_out, summary
 
 RELEASES = Path(__file__).parent.parent / "releases"
@@ -74,6 +74,7 @@ class Saved:
             app.execute("INSERT INTO defects (id, region, severity) VALUES (70, 1, 'high'); INSERT INTO readings (defect) VALUES (70)")
             app.execute("INSERT INTO checks VALUES (3); UPDATE bridges SET state = 'upgraded' WHERE id = 6")
         self.nodes["borrower"].rows("INSERT INTO kinds (name) VALUES ('upgraded')")
+        make_code_anew(head)
         head.run(["SELECT siding.settle(id, true) FROM siding.in_doubt", "INSERT INTO checks VALUES (4)",
                   "INSERT INTO depot.samples DEFAULT VALUES", "INSERT INTO readings (defect) VALUES (9)",
                   "UPDATE defects SET region = 1 WHERE id = 7", "UPDATE bridges SET region = 1 WHERE id = 7"])

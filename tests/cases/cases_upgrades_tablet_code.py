@@ -1,16 +1,7 @@
 """Code that a node with scopes wrote under 0.3.0, which let it change the schema."""
-import re
-import subprocess
-from pathlib import Path
-
-import fleet
 from cases_upgrades_saved import Saved
 from rig import answer, case
-
-
-def documented_adoption():
-    page = (Path(__file__).parents[2] / "docs/security.md").read_text()
-    return re.search(r"## Definitions by a node with scopes.*?```text\n(.*?)```", page, re.DOTALL)[1]
+from steps_security import make_code_anew
 
 
 @case("hole", "SEC-40")
@@ -30,8 +21,7 @@ def tablets_old_code_fails_on_a_depot_until_it_is_made_anew(f):
     north.rows("INSERT INTO checks VALUES (3)")
     f.expect((state := author.state("CREATE TABLE more ()")) == "42501", f"refused: its author's next change gave {state}")
 
-    url = f"postgresql://siding:{fleet.PASSWORD}@127.0.0.1:{head.port}/siding"
-    subprocess.run(["psql", "-Xq", "-v", "ON_ERROR_STOP=1", url], input=documented_adoption(), text=True, check=True)
+    make_code_anew(head)
     head.rows("SELECT siding.distrust('author')")
     head.run(uses)
     f.sync()

@@ -916,7 +916,11 @@ class Faults:
 
     def new_scopes(self, node, rng):
         scopes = [str(s) for s in rng.sample(REGIONS, rng.choice([1, 1, 2]))]
-        self.order(rng, f"SELECT siding.set_scopes('{node.name}', ARRAY{scopes})")
+        try:
+            name = node.one("SELECT key FROM siding.nodes WHERE is_local")  # Its name also stands for the keys from before a wipe.
+        except psycopg.Error:
+            name = node.name
+        self.order(rng, f"SELECT siding.set_scopes('{name}', ARRAY{scopes})")
 
     def revoke(self, node, rng):
         """The tablet is shut out, goes on writing, and joins again. Its old copies have a key that is no good."""

@@ -1,6 +1,12 @@
 """Steps that the cases of security share."""
 
+import re
+import subprocess
+from pathlib import Path
+
 import psycopg
+
+import fleet
 
 # Logins that may write, and are not administrators.
 
@@ -20,3 +26,11 @@ def attempt(conn, *statements):
         except psycopg.Error as e:
             state = e.sqlstate
     return state
+
+
+def make_code_anew(depot):
+    """Runs the manual's upgrade step for the functions and triggers of nodes with scopes."""
+    page = (Path(__file__).parents[2] / "docs/security.md").read_text()
+    script = re.search(r"## Definitions by a node with scopes.*?```text\n(.*?)```", page, re.DOTALL)[1]
+    url = f"postgresql://siding:{fleet.PASSWORD}@127.0.0.1:{depot.port}/siding"
+    subprocess.run(["psql", "-Xq", "-v", "ON_ERROR_STOP=1", url], input=script, text=True, check=True)

@@ -267,7 +267,7 @@ impl Clients {
         }
     }
 
-    fn own_key(&self, node: usize) -> Option<String> {
+    pub(super) fn own_key(&self, node: usize) -> Option<String> {
         let sql = "SELECT key FROM siding.nodes WHERE is_local";
         texts(&mut self.connect(node)?, sql).ok()?.concat().pop()
     }

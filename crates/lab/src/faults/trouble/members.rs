@@ -93,12 +93,14 @@ impl Victim<'_> {
     pub(super) fn set_scopes(&self, added: Option<Region>) -> bool {
         let member = &self.fleet.members[self.node];
         let scopes = Vec::from_iter(member.regions.iter().copied().chain(added));
+        // The name will not do once the node has been emptied, since its former key is not revoked.
+        let node = self
+            .clients
+            .own_key(self.node)
+            .unwrap_or_else(|| member.name.clone());
         self.clients.run(
             0,
-            &format!(
-                "SELECT siding.set_scopes('{}', ARRAY{scopes:?}::text[])",
-                member.name
-            ),
+            &format!("SELECT siding.set_scopes('{node}', ARRAY{scopes:?}::text[])"),
         )
     }
 }
