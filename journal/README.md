@@ -69,6 +69,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 ## Operating and checking
 
 - [Moving in, watching and backing up](operating.md)
+- [Upgrading in place](upgrades.md)
 - [The simulation](simulation.md)
 - [Fault runs](fault-runs.md)
 - [Running on other kernels](platforms.md)

@@ -1,7 +1,5 @@
 """An upgrade that is killed, loses power, fills the disk or meets damage loses nothing."""
-import fcntl
 import itertools
-import os
 import re
 import shutil
 import struct
@@ -39,7 +37,6 @@ WRAP(rename, (const char *a, const char *b), (a, b))
 WRAP(unlink, (const char *a), (a))
 WRAP(unlinkat, (int a, const char *b, int c), (a, b, c))
 """
-EXT4_IOC_SHUTDOWN, WITHOUT_FLUSH = 0x8004587D, struct.pack("I", 2)
 
 
 def saved_tablet(f, release):
@@ -78,13 +75,15 @@ def cut_short(saved, tablet, harm):
         if folder != tablet.dir:
             subprocess.run(["sync", "--file-system", folder], check=True)
         if is_past_the_end:
+            f.note(step, "steps")
             return f.require(step > 20, f"set-up: the upgrade took only {step} steps")
 
 
 def at_every_step(f, release, harm):
     saved, tablet = saved_tablet(f, release)
-    for _ in cut_short(saved, tablet, harm):
-        expect_whole(saved, tablet.start())
+    with small_disk(f, tablet, 64):
+        for _ in cut_short(saved, tablet, harm):
+            expect_whole(saved, tablet.start())
 
 
 @case("held")
@@ -101,20 +100,19 @@ def upgrade_fills_the_disk_at_every_step(f):
 
 @contextmanager
 def own_ext4(f, node):
-    """Moves the folder to an ext4 image, and gives a function that drops all that was not synced there."""
+    """Moves the folder to an ext4 image, and gives a function that drops all that has not reached the image."""
     image, disk = f.dir / "ext4", f.dir / "ext4-disk"
     disk.mkdir()
     mount = ["mount", "-o", "loop,commit=600", image, disk]
-    for command in (["mkfs.ext4", "-q", image, "96M"], mount):
+    for command in (["mkfs.ext4", "-q", image, "32M"], mount):
         if not shutil.which(command[0]) or subprocess.run(command, capture_output=True).returncode:
             raise Skip("cannot mount an ext4 image")
 
     def cut_power():
-        handle = os.open(disk, os.O_RDONLY)
-        assert os.path.ismount(disk)
-        fcntl.ioctl(handle, EXT4_IOC_SHUTDOWN, WITHOUT_FLUSH)
-        os.close(handle)
-        subprocess.run(["umount", disk], check=True)
+        # Unmounting would write the rest.
+        shutil.copy(image, f.dir / "at-the-cut")
+        subprocess.run(["umount", "-l", disk], check=True)
+        (f.dir / "at-the-cut").replace(image)
         subprocess.run(mount, check=True)
 
     try:

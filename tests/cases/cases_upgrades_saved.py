@@ -20,6 +20,9 @@ def as_of_today(release, stage, name, sql, lines):
 
     Every difference belongs here, with its reason, and under "Upgrade steps" in CHANGELOG.md.
     """
+    if release == "0.2.0" and "siding.conflicts" in sql:
+        # Since 0.3.0, a value is listed if its column's type lost to another node's.
+        return sorted([*lines, 'schema|crews|NULL|{"id": 1, "van": null, "name": "north", "size": 4}|head'])
     return lines
 
 

@@ -296,6 +296,29 @@ fn a_forged_mark_uses_up_no_other_nodes_values() {
 }
 
 #[test]
+fn a_definition_that_cannot_be_decoded_is_reported() {
+    const DATA_TYPE: ColumnId = ColumnId(35 + 256);
+    let fleet = fleet();
+    let mut depot = found(&fleet, "CREATE TABLE t (gauge int)");
+    tamper(&mut depot, |store| {
+        store.check_definitions().unwrap();
+        forge_cells(store, DEFINITIONS, |cell| {
+            raise(cell);
+            if cell.column == DATA_TYPE {
+                cell.value = [0xff][..].into();
+            }
+        });
+        // This is what stops an upgrade.
+        let refusal = store.check_definitions().unwrap_err();
+        assert_says(&refusal.to_string(), "cannot be read");
+    });
+    depot.expect(
+        "SELECT object FROM siding.check() WHERE problem LIKE 'the definition of \"gauge\" % cannot be read'",
+        &["schema"],
+    );
+}
+
+#[test]
 fn ddl_beats_definitions_with_the_greatest_version() {
     let fleet = fleet();
     let depot = found(

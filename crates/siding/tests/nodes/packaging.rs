@@ -42,6 +42,8 @@ fn the_packages_unit_starts_its_binary_with_its_settings() {
             .args([&package, &root]),
     );
 
+    assert_links_lead_somewhere(&root.join("usr/share/doc/siding"));
+
     let unit = fs::read_to_string(root.join("lib/systemd/system/siding.service")).unwrap();
     let start = unit
         .lines()
@@ -76,6 +78,40 @@ fn the_packages_unit_starts_its_binary_with_its_settings() {
     });
     node.kill().and_then(|()| node.wait()).unwrap();
     is_ready.unwrap();
+
+    let scripts = folder.path().join("scripts");
+    succeeds(
+        Command::new("dpkg-deb")
+            .arg("--control")
+            .args([&package, &scripts]),
+    );
+    let present = siding_store::FORMAT;
+    for format in [2, 4, 7, present, present + 1] {
+        fs::write(data.join("FORMAT"), format!("{format}\n")).unwrap();
+        let mut preinst = Command::new(scripts.join("preinst"));
+        let output = preinst
+            .arg("upgrade")
+            .env("DPKG_ROOT", &root)
+            .output()
+            .unwrap();
+        let opens = siding_store::Format::from_number(format).is_ok();
+        assert_eq!(output.status.success(), opens, "{format}: {output:?}");
+    }
+}
+
+fn assert_links_lead_somewhere(folder: &Path) {
+    for entry in fs::read_dir(folder).unwrap() {
+        let path = entry.unwrap().path();
+        if path.is_dir() {
+            assert_links_lead_somewhere(&path);
+        } else if path.extension() == Some("md".as_ref()) {
+            for link in fs::read_to_string(&path).unwrap().split("](").skip(1) {
+                let target = link.split([')', '#']).next().unwrap();
+                let exists = target.starts_with("http") || folder.join(target).exists();
+                assert!(exists, "{} links to {target}", path.display());
+            }
+        }
+    }
 }
 
 #[test]

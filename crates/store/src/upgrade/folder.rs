@@ -82,11 +82,12 @@ fn is_table(file: &Path) -> bool {
     file.extension() == Some("sst".as_ref())
 }
 
+/// The package's `preinst` reckons the same way.
 fn bytes_needed(folder: &Folder, format: Format) -> u64 {
     let files = fs::read_dir(folder.rows()).into_iter().flatten().flatten();
     let copied = bytes_in(files.map(|it| it.path()).filter(|it| !is_table(it)));
     let sorted = if format.has_other_derived_keys() {
-        2 * room_for(&folder.rows()).used
+        room_for(&folder.rows()).used
     } else {
         0
     };
