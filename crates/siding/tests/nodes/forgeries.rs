@@ -303,10 +303,8 @@ fn a_definition_that_cannot_be_decoded_is_reported() {
     tamper(&mut depot, |store| {
         store.check_definitions().unwrap();
         forge_cells(store, DEFINITIONS, |cell| {
-            raise(cell);
-            if cell.column == DATA_TYPE {
-                cell.value = [0xff][..].into();
-            }
+            cell.value = [0xff][..].into();
+            raise(cell) && cell.column == DATA_TYPE
         });
         // This is what stops an upgrade.
         let refusal = store.check_definitions().unwrap_err();
