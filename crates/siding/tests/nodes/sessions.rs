@@ -3,7 +3,7 @@
 use postgres::{Client, NoTls};
 use siding_fleet::Node;
 
-use crate::support::{Sql, enrol, fleet, found, session};
+use crate::support::{Sql, enrol, fleet, found, session, take_schema};
 
 fn log_in(node: &Node, user: &str, password: &str) -> Result<Client, postgres::Error> {
     let port = node.sql_address().port();
