@@ -9,3 +9,5 @@
 **Test.** `dropped_function_takes_its_successors_calls`.
 
 **Cost.** Such a call is resolved twice. The catalogs and a dump still have both functions, until the view goes.
+
+**Since then** [the check after a fork](../schema-forks.md) gives all calls to the successor. If a kept function gets a namesake later, a new expression that could mean it fails with `42725`.

@@ -16,3 +16,5 @@ So a call that would go to the dropped function is stored with casts to the succ
 **Cost.** Only while a dropped function is kept. Defaults that were written out do not follow a later change of the successor's. No text can choose a successor that takes the same values as `anyelement` or as a variadic list,
 so storing such a call fails with 42725 until one of the two is renamed. `ALTER TYPE` binds the column's checks and indexes anew, as in PostgreSQL, and they then call the successor. So it fails with 0A000 for a generated column
 to which the successor gives other values. `LIKE` binds the checks that it copies anew too, but not the defaults. Deep nesting is slow: 100 nested calls of such a name take under half a second, and 500 take 30 to 50 s.
+
+**Since then** [the check after a fork](../schema-forks.md) gives all calls to the successor. If a kept function gets a namesake later, a new expression that could mean it fails with `42725`.

@@ -10,11 +10,9 @@ that a merge evaluates is now that expression's error. Any other panic of a merg
 **Tests.** The two cases of SCHEMA-2.
 
 **The dump.** `pg_dump` wrote such a CHECK, index or generated column with the cast that does not exist, so it did not restore. The definition is now shown with NULL in that place,
-which is what it does. `check_that_met_a_type_change_does_not_restore` and the case after it show that. It cost nothing.
+which is what it does. It cost nothing.
 
-**What is left.** That part of the CHECK holds nothing until it is added for the new type. It cannot: it speaks of the old values, and a `USING` has no inverse.
-With `USING seen / 10 * interval '1 s'`, both 5 and -5 become 0, of which `seen > 0` passes one and fails the other, so no condition on the new value is right.
-Refusing or listing every row would stop the table for right values too. `check_that_met_a_type_change_holds_nothing` is expected to fail.
-A generated column that no longer fits reads as NULL and is listed, and a dump restores it as NULL. If it is NOT NULL, the restore refuses its table's rows.
-NOT NULL or not, every `INSERT` into the table fails with `22P02`, which names the cause, until the column is dropped. `generated_column_that_met_a_type_change_refuses_rows` is expected to fail.
-No fix was tried: a statement fails for any generated column that cannot be computed.
+**What that left.** That part of the CHECK held nothing, and could not: it speaks of the old values, and a `USING` has no inverse. A generated column that no longer fitted failed every `INSERT`.
+
+**How it ended.** Connected depots can no longer make such a pair, and after a fork [the check](../schema-forks.md) drops and lists the definition.
+`check_that_met_a_type_change_holds_nothing` and `generated_column_that_met_a_type_change_refuses_rows` pass.

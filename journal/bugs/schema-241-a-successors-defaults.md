@@ -13,3 +13,5 @@ The catalogs show all arguments if a namesake could take the shorter call (`has_
 **Tests.** `successors_defaults_are_written_out_wrongly` and `deep_call_of_a_successor_ignores_its_timeout`.
 
 **Cost.** None.
+
+**Since then** [the check after a fork](../schema-forks.md) gives all calls to the successor. If a kept function gets a namesake later, a new expression that could mean it fails with `42725`.

@@ -1,4 +1,4 @@
-# SCHEMA-243: a view does not restore if a kept function and its successor both fit its call (open for PostgreSQL)
+# SCHEMA-243: a view does not restore if a kept function and its successor both fit its call
 
 This came with the fix of [SCHEMA-110](schema-110-column-of-a-dropped-type.md), by which a view keeps a dropped function. The case passes on 737ac3f.
 
@@ -14,6 +14,8 @@ with all of its arguments, each cast to its parameter's type (`spell_calls_out` 
 
 **Cost.** One more binding when such a definition is shown. A restored call no longer follows a later change of the parameter's default.
 
-**What is left.** PostgreSQL refuses the view that calls the shorter function of such a pair, with an error. No call there can reach it, since every list of arguments that fits it fits the longer one too.
-So no text of the view can mend that, and a dump would have to show the function under a name that it does not have. Rename one of the two before the dump.
-`view_over_a_dropped_function_does_not_restore_in_postgresql` is expected to fail.
+**What that left.** PostgreSQL refuses the view that calls the shorter function of such a pair, with an error. No call there can reach it, since every list of arguments that fits it fits the longer one too.
+So no text of the view can mend that, and a dump would have to show the function under a name that it does not have.
+
+**How it ended.** [The check after a fork](../schema-forks.md) lets a dropped function go once it has a namesake, and binds its users anew. `spell_calls_out` is deleted.
+`view_over_a_dropped_function_does_not_restore_in_postgresql` passes.
