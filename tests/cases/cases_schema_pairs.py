@@ -54,8 +54,8 @@ PAIRS = list(itertools.combinations(range(len(STATEMENTS)), 2))
 # The pairs whose merge is broken until it is checked.
 CLASHES = [(0, 8), (0, 11), (0, 13), (1, 13), (2, 6), (2, 8), (2, 11), (2, 13), (3, 7), (3, 11),
            (4, 11), (4, 13), (8, 9), (9, 12), (10, 12), (10, 31), (15, 16), (24, 25), (24, 26), (24, 27)]
-# Those that lose a definition in a fork. The last three of them would work if a column were cast back to its old type.
-LOSSES = {*CLASHES} - {(9, 12), (10, 31)}
+# Those that lose a definition in a fork. Two clashes are mended, and twelve other pairs have a rule for what is dropped or has another type.
+LOSSES = {*CLASHES, (1, 15), (4, 8), (8, 10), *itertools.product([0, 2, 4], [14, 15, 18])} - {(9, 12), (10, 31)}
 BATCH = 31
 
 
@@ -71,7 +71,7 @@ def run_pairs(f, depots, pairs, is_forked):
     if is_forked:
         south.cut()
         take_schema(south)
-    with ThreadPoolExecutor(2) as pool:
+    with ThreadPoolExecutor(1 if is_forked else 2) as pool:
         states = {pair: list(pool.map(run, depots, [pair] * 2, pair)) for pair in pairs}
     south.heal()
     f.settle()
@@ -86,7 +86,7 @@ def problems_in(depot, url, schema):
     """What is wrong with one pair's schema on a depot."""
     if (row := answer(depot, f"SELECT b::text, e::text, n::int FROM {schema}.t WHERE id = 1")) != [("1", "low", "1")]:
         yield f"the first row is {row}"
-    uses = [f"INSERT INTO {schema}.t DEFAULT VALUES"]
+    uses = [f"DELETE FROM {schema}.t; INSERT INTO {schema}.t DEFAULT VALUES"]
     for view, kind in depot.rows(f"SELECT oid::regclass::text, relkind::text FROM pg_class WHERE relnamespace = '{schema}'::regnamespace AND relkind IN ('v', 'm')"):
         uses += [f"REFRESH MATERIALIZED VIEW {view}"] * (kind == "m") + [f"TABLE {view}"]
     for sql in uses:

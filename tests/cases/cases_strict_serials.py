@@ -6,6 +6,7 @@ import time
 
 from rig import LAN, Link, answer, case, until
 from steps_strict import DEFECTS, add_defects, back_up, restart, restore, revert_disk, snapshot_disk
+from steps_schema import take_schema
 
 # The smallint column keeps the values of kinds.id under 2^15, so most tablets have to borrow them.
 KINDS = ["CREATE TABLE kinds (id serial PRIMARY KEY)", "CREATE TABLE uses (kind smallint REFERENCES kinds)"]
@@ -226,6 +227,7 @@ def replace_sequence(f, table):
     depot, tablet = f.pair(table)
     tablet.cut()
     tablet.rows("INSERT INTO notes (body) SELECT 'offline' FROM generate_series(1, 3000)")
+    take_schema(depot)
     depot.run(["CREATE SEQUENCE fresh AS integer OWNED BY notes.id", "ALTER TABLE notes ALTER id SET DEFAULT nextval('fresh')"])
     tablet.heal()
     f.sync()
