@@ -227,7 +227,6 @@ def replace_sequence(f, table):
     depot, tablet = f.pair(table)
     tablet.cut()
     tablet.rows("INSERT INTO notes (body) SELECT 'offline' FROM generate_series(1, 3000)")
-    take_schema(depot)
     depot.run(["CREATE SEQUENCE fresh AS integer OWNED BY notes.id", "ALTER TABLE notes ALTER id SET DEFAULT nextval('fresh')"])
     tablet.heal()
     f.sync()
@@ -257,6 +256,7 @@ def new_default_repeats_the_founders_keys(f):
     f.settle()
     depot.cut()
     founder.rows("INSERT INTO notes SELECT nextval('notes_id_seq') FROM generate_series(1, 1000)")
+    take_schema(depot)
     depot.run(["CREATE SEQUENCE fresh AS integer OWNED BY notes.id", "ALTER TABLE notes ALTER id SET DEFAULT nextval('fresh')",
                "SELECT setval('fresh', max(id)) FROM notes"])
     depot.heal()
