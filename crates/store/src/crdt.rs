@@ -3,11 +3,13 @@
 pub(crate) mod departure;
 pub(crate) mod document;
 pub(crate) mod dot_set;
+pub(crate) mod edit;
 pub(crate) mod fingerprint;
 pub(crate) mod ids;
 pub(crate) mod location;
 pub(crate) mod provenance;
 pub(crate) mod record;
+pub(crate) mod rivals;
 pub(crate) mod rootless;
 pub(crate) mod signature;
 pub(crate) mod stamp;

@@ -4,6 +4,7 @@ pub(crate) mod batch;
 pub(crate) mod brake;
 pub(crate) mod changes;
 pub(crate) mod commit_hook;
+pub(crate) mod editing;
 pub(crate) mod evolution;
 pub(crate) mod group;
 pub(crate) mod merge;

@@ -199,11 +199,12 @@ impl Document {
         })
     }
 
-    /// Whether another fragment has a later write of the cell's column. A conversion is no write.
+    /// Whether another fragment has a later write that has replaced the cell's. A conversion is no write.
     fn has_overwritten(&self, cell: &Cell) -> bool {
         let shown = self.cell(cell.column);
         self.has_fragment(cell.scope)
             && shown.is_some_and(|it| it.version > cell.version.beyond_conversions())
+            && (cell.edit.is_none() || self.has_ended(cell))
     }
 }
 

@@ -1,7 +1,8 @@
 //! A row as a CRDT document, and the merge rule.
 //!
-//! A document is a set of cells, at most one for each scope and column. Merging keeps the greater cell of each pair, so
+//! A document is a set of cells, with at most one *winner* for each scope and column. Merging keeps the greater of each pair, so
 //! it is commutative, associative and idempotent, and cannot fail. A change is just a document with fewer cells.
+//! An update that is beaten by a write which never saw it stays beside the winner, as a *rival* (`crdt/rivals.rs`).
 //!
 //! A row that never moved has cells in one scope. One that moved has a *fragment* in each scope where it has lived.
 //! Each fragment merges by itself, so two nodes agree on a scope whatever else they hold. Queries see the greatest cell
@@ -17,7 +18,8 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 
-use crate::{CellSignature, ColumnId, Dot, Location, RowKey, ScopeId, Version};
+use crate::crdt::rivals;
+use crate::{CellSignature, ColumnId, Dot, Edit, Location, RowKey, ScopeId, Version};
 
 /// A cell's value. The store never looks inside those of users' columns.
 pub type CellValue = SmallVec<[u8; 32]>;
@@ -25,7 +27,7 @@ pub type CellValue = SmallVec<[u8; 32]>;
 /// The value of a [withdrawal](Cell::withdrawal). It reads as NULL, and yields to any key that a delete keeps.
 const WITHDRAWN: &[u8] = &[0];
 
-/// One last-writer-wins register.
+/// One write of a column, or a mark.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Cell {
     pub scope: ScopeId,
@@ -37,12 +39,15 @@ pub struct Cell {
     pub value: CellValue,
     /// The signature of whoever wrote or erased the cell, in catalog tables only.
     pub seal: Option<Arc<CellSignature>>,
+    /// For an update that is kept if it loses, and for a mark. Copies, conversions and erasures of the write keep it.
+    pub edit: Option<Edit>,
 }
 
 impl Cell {
     /// The merge rule. Equal versions are one write, so the value only breaks ties between forms of a [`Location`].
     pub fn compare_writes(&self, other: &Self) -> Ordering {
-        (self.version, self.erased, &self.value).cmp(&(other.version, other.erased, &other.value))
+        let ours = (self.version, self.erased, &self.value, self.edit);
+        ours.cmp(&(other.version, other.erased, &other.value, other.edit))
     }
 
     /// What a delete that saw this write announces in `scope`.
@@ -84,7 +89,7 @@ impl Cell {
     /// Two nodes may announce the same write. Everybody keeps the author's own announcement, and
     /// otherwise the place settles it. So an insert's cells stay at one place with its root, which
     /// is how a live set tells that they were collected with it.
-    fn beats(&self, other: &Self) -> bool {
+    pub(crate) fn beats(&self, other: &Self) -> bool {
         let standing = |cell: &Self| (cell.is_placed_by_author(), cell.place);
         self.compare_writes(other)
             .then_with(|| standing(self).cmp(&standing(other)))
@@ -106,7 +111,7 @@ pub struct Item {
     pub key: RowKey,
     pub scope: ScopeId,
     pub place: Dot,
-    /// In column order. Each has this item's scope and place.
+    /// Each has this item's scope and place. Those of the store's own columns come first, in order.
     pub cells: Vec<Cell>,
 }
 
@@ -118,25 +123,36 @@ pub struct Document {
     /// The cells of unproven fragments, in the same order. Only storage and sync look at them, so
     /// every method leaves them out unless it says otherwise.
     unproven: Vec<Cell>,
+    /// Those of all fragments, in [their order](rivals::order).
+    rivals: Vec<Cell>,
 }
 
 impl Document {
     pub const EMPTY: &'static Self = &Self {
         cells: Vec::new(),
         unproven: Vec::new(),
+        rivals: Vec::new(),
     };
 
     /// The join of `cells`, in whatever order they come.
     pub fn from_cells(cells: Vec<Cell>) -> Self {
-        Self::from_parts(cells, Vec::new())
+        Self::from_parts(cells, Vec::new(), Vec::new())
     }
 
     /// A document that was stored with some of its fragments unproven.
-    pub(crate) fn from_parts(proven: Vec<Cell>, unproven: Vec<Cell>) -> Self {
-        Self {
-            cells: into_order(proven),
-            unproven: into_order(unproven),
+    pub(crate) fn from_parts(proven: Vec<Cell>, unproven: Vec<Cell>, rivals: Vec<Cell>) -> Self {
+        let mut beaten = Vec::new();
+        let mut document = Self {
+            cells: into_winners(proven, &mut beaten),
+            unproven: into_winners(unproven, &mut beaten),
+            rivals,
+        };
+        if !document.rivals.is_sorted_by_key(rivals::order) {
+            beaten.append(&mut document.rivals);
         }
+        beaten.sort_unstable_by_key(rivals::order);
+        document.join_rivals(beaten);
+        document
     }
 
     pub fn is_empty(&self) -> bool {
@@ -150,26 +166,52 @@ impl Document {
         };
         self.cells.len() == other.cells.len()
             && self.unproven.len() == other.unproven.len()
+            && self.rivals.len() == other.rivals.len()
             && self.all_cells().zip(other.all_cells()).all(is_same)
     }
 
-    /// Every cell of every proven fragment.
+    /// The winners of every proven fragment.
     pub fn cells(&self) -> &[Cell] {
         &self.cells
     }
 
-    pub fn into_cells(self) -> Vec<Cell> {
+    /// The same with their rivals.
+    pub(crate) fn proven_cells(&self) -> impl Iterator<Item = &Cell> {
+        let rivals = self.rivals.iter();
+        let rivals = rivals.filter(|cell| cells_in(&self.unproven, cell.scope).is_empty());
+        self.cells.iter().chain(rivals)
+    }
+
+    /// The winners and rivals of every proven fragment.
+    pub fn into_cells(mut self) -> Vec<Cell> {
+        self.rivals
+            .retain(|cell| cells_in(&self.unproven, cell.scope).is_empty());
+        self.cells.append(&mut self.rivals);
         self.cells
     }
 
-    /// Every cell, proven or not.
-    pub fn all_cells(&self) -> impl Iterator<Item = &Cell> {
-        self.cells.iter().chain(&self.unproven)
+    pub(crate) fn has_rivals(&self) -> bool {
+        !self.rivals.is_empty()
     }
 
-    /// Every cell, proven or not. Each fragment's cells are together and in order.
+    /// Those of every fragment, proven or not.
+    pub fn rivals(&self) -> &[Cell] {
+        &self.rivals
+    }
+
+    pub(crate) fn rivals_in(&self, scope: ScopeId) -> &[Cell] {
+        cells_in(&self.rivals, scope)
+    }
+
+    /// Every cell, proven or not: the winners, and then the rivals.
+    pub fn all_cells(&self) -> impl Iterator<Item = &Cell> {
+        self.cells.iter().chain(&self.unproven).chain(&self.rivals)
+    }
+
+    /// The same, in the same order.
     pub fn into_all_cells(mut self) -> Vec<Cell> {
         self.cells.append(&mut self.unproven);
+        self.cells.append(&mut self.rivals);
         self.cells
     }
 
@@ -179,7 +221,9 @@ impl Document {
 
     /// What is left of the row without its proven fragments.
     pub(crate) fn unproven_part(&self) -> Self {
-        Self::from_parts(Vec::new(), self.unproven.clone())
+        let rivals = self.rivals.iter();
+        let rivals = rivals.filter(|cell| !cells_in(&self.unproven, cell.scope).is_empty());
+        Self::from_parts(Vec::new(), self.unproven.clone(), rivals.cloned().collect())
     }
 
     /// Sorts the fragments into the proven and the unproven.
@@ -189,7 +233,8 @@ impl Document {
         if is_sorted_out {
             return;
         }
-        let cells = into_order(std::mem::take(self).into_all_cells());
+        *self = Self::from_cells(std::mem::take(self).into_all_cells());
+        let cells = std::mem::take(&mut self.cells);
         (self.cells, self.unproven) = cells.into_iter().partition(|cell| is_proven(cell.scope));
     }
 
@@ -214,19 +259,44 @@ impl Document {
         self.hide(hidden);
         let is_hidden = |cell: &mut Cell| hidden.contains(&cell.scope);
         let apart = Vec::from_iter(self.unproven.extract_if(.., is_hidden));
+        let rivals = Vec::from_iter(self.rivals.extract_if(.., is_hidden));
         let outcome = change(self);
         self.hide(hidden);
-        self.join(Self::from_parts(Vec::new(), apart));
+        self.join(Self::from_parts(Vec::new(), apart, rivals));
         outcome
     }
 
     /// Merges `other` in, with its unproven cells, and tells whether that changed anything.
     pub fn join(&mut self, other: Self) -> bool {
-        join_cells(&mut self.cells, other.cells) | join_cells(&mut self.unproven, other.unproven)
+        if self.all_cells().next().is_none() {
+            *self = other;
+            return self.all_cells().next().is_some();
+        }
+        let mut has_changed = false;
+        for cell in other.cells {
+            has_changed |= join_cell(&mut self.cells, &mut self.rivals, cell);
+        }
+        for cell in other.unproven {
+            has_changed |= join_cell(&mut self.unproven, &mut self.rivals, cell);
+        }
+        has_changed | self.join_rivals(other.rivals)
+    }
+
+    fn join_rivals(&mut self, rivals: Vec<Cell>) -> bool {
+        let mut has_changed = false;
+        for cell in rivals {
+            let winners = if cells_in(&self.unproven, cell.scope).is_empty() {
+                &mut self.cells
+            } else {
+                &mut self.unproven
+            };
+            has_changed |= join_cell(winners, &mut self.rivals, cell);
+        }
+        has_changed
     }
 
     pub(crate) fn join_cell(&mut self, cell: Cell) -> bool {
-        join_cell(&mut self.cells, cell)
+        join_cell(&mut self.cells, &mut self.rivals, cell)
     }
 
     /// The cell that queries see for `column`.
@@ -280,7 +350,7 @@ impl Document {
 
     /// A withdrawal does only once the row is deleted. A node that lacks the scope where the delete erased the values would
     /// otherwise take its own copies for late writes.
-    fn counts_in_other_fragments(&self, cell: &Cell) -> bool {
+    pub(crate) fn counts_in_other_fragments(&self, cell: &Cell) -> bool {
         let is_deleted = |fragment| find(fragment, ColumnId::DELETED).is_some();
         !self.is_withdrawal(cell) || self.fragments().any(is_deleted)
     }
@@ -419,8 +489,15 @@ impl Document {
 
     /// What a delete remembers of the writes that it saw.
     pub(crate) fn digests(&self) -> CellValue {
-        let mut digests: SmallVec<[_; 4]> =
-            self.columns().map(|cell| cell.version.digest()).collect();
+        let beaten = self
+            .rivals
+            .iter()
+            .filter(|cell| cell.is_change() && self.has_fragment(cell.scope));
+        let mut digests: SmallVec<[_; 4]> = self
+            .columns()
+            .chain(beaten)
+            .map(|cell| cell.version.digest())
+            .collect();
         digests.sort_unstable();
         digests.dedup();
         CellValue::from_slice(digests.as_flattened())
@@ -451,7 +528,7 @@ impl Document {
     /// real delete did not see those, so nothing that stands in for it may say that it did.
     pub(crate) fn remove_late_writes(&mut self, remains: &Self) {
         let mut late = BTreeSet::new();
-        for cell in remains.columns() {
+        for cell in remains.columns().chain(remains.unshown_edits()) {
             if !cell.erased && !remains.was_seen_by_delete(cell) {
                 late.extend(cell.version.sources().map(Version::transaction));
             }
@@ -475,7 +552,13 @@ impl Document {
         self.cells.first().map(|cell| cell.scope) != self.cells.last().map(|cell| cell.scope)
     }
 
-    /// The cells of each scope. No fragment is empty.
+    /// The scopes of the proven fragments and of the rivals, some more than once.
+    pub(crate) fn scopes(&self) -> impl Iterator<Item = ScopeId> {
+        let rivals = self.rivals.chunk_by(|one, next| one.scope == next.scope);
+        self.fragments().chain(rivals).map(|cells| cells[0].scope)
+    }
+
+    /// The winners of each scope. No fragment is empty.
     pub(crate) fn fragments(&self) -> impl Iterator<Item = &[Cell]> {
         self.cells.chunk_by(|left, right| left.scope == right.scope)
     }
@@ -494,7 +577,7 @@ impl Document {
         !cells_in(&self.cells, scope).is_empty()
     }
 
-    /// The cells of one scope, proven or not.
+    /// The winners of one scope, proven or not.
     pub(crate) fn fragment(&self, scope: ScopeId) -> &[Cell] {
         let proven = cells_in(&self.cells, scope);
         if proven.is_empty() {
@@ -502,6 +585,11 @@ impl Document {
         } else {
             proven
         }
+    }
+
+    /// The same with their rivals.
+    pub(crate) fn all_cells_in(&self, scope: ScopeId) -> impl Iterator<Item = &Cell> + Clone {
+        self.fragment(scope).iter().chain(self.rivals_in(scope))
     }
 
     /// The scope and place of each of this row's items, proven or not, in order.
@@ -518,13 +606,29 @@ impl Document {
         places
     }
 
+    /// The scope and place of each item that `other` lacks, has differently, or alone has. They are in order.
+    pub(crate) fn places_differing_from(&self, other: &Self) -> SmallVec<[(ScopeId, Dot); 4]> {
+        let mut places = SmallVec::<[(ScopeId, Dot); 4]>::new();
+        let mut add = |cell: &Cell| {
+            if places.last() != Some(&(cell.scope, cell.place)) {
+                places.push((cell.scope, cell.place));
+            }
+        };
+        visit_differences(&self.cells, &other.cells, Cell::slot, &mut add);
+        visit_differences(&self.unproven, &other.unproven, Cell::slot, &mut add);
+        visit_differences(&self.rivals, &other.rivals, rivals::order, &mut add);
+        places.sort_unstable();
+        places.dedup();
+        places
+    }
+
     /// The cells of one item, proven or not.
     pub(crate) fn cells_at(
         &self,
         scope: ScopeId,
         place: Dot,
     ) -> impl Iterator<Item = &Cell> + Clone {
-        let cells = self.fragment(scope).iter();
+        let cells = self.all_cells_in(scope);
         cells.filter(move |cell| cell.place == place)
     }
 
@@ -535,15 +639,32 @@ impl Document {
 
     /// The same for every cell, proven or not.
     pub(crate) fn all_cells_mut(&mut self) -> impl Iterator<Item = &mut Cell> {
-        self.cells.iter_mut().chain(&mut self.unproven)
+        self.cells
+            .iter_mut()
+            .chain(&mut self.unproven)
+            .chain(&mut self.rivals)
     }
 
     /// Removes cells, proven or not, and tells whether there were any.
     pub(crate) fn retain(&mut self, mut keep: impl FnMut(&Cell) -> bool) -> bool {
-        let len = self.cells.len() + self.unproven.len();
+        let (winners, rivals) = (self.cells.len() + self.unproven.len(), self.rivals.len());
+        let unproven = BTreeSet::from_iter(self.unproven.iter().map(|cell| cell.scope));
         self.cells.retain(&mut keep);
-        self.unproven.retain(keep);
-        self.cells.len() + self.unproven.len() < len
+        self.unproven.retain(&mut keep);
+        self.rivals.retain(keep);
+        if self.cells.len() + self.unproven.len() == winners {
+            return self.rivals.len() < rivals;
+        }
+        // A rival takes the place of a winner that has gone.
+        for cell in std::mem::take(&mut self.rivals) {
+            let winners = if unproven.contains(&cell.scope) {
+                &mut self.unproven
+            } else {
+                &mut self.cells
+            };
+            join_cell(winners, &mut self.rivals, cell);
+        }
+        true
     }
 }
 
@@ -553,8 +674,11 @@ pub(crate) fn is_unseen_delete(deleted: Option<&Cell>, yielded: Option<&Cell>) -
         && deleted.is_some_and(|cell| cell.version > Version::YIELDING)
 }
 
-/// Puts `cells` in order, with only the greatest of each scope and column.
-fn into_order(mut cells: Vec<Cell>) -> Vec<Cell> {
+/// The greatest write of each scope and column, in order. The other edits go to `beaten`.
+fn into_winners(mut cells: Vec<Cell>, beaten: &mut Vec<Cell>) -> Vec<Cell> {
+    if !cells.iter().all(Cell::may_win) {
+        beaten.extend(cells.extract_if(.., |cell| !cell.may_win()));
+    }
     if !cells.is_sorted_by(|left, right| left.slot() < right.slot()) {
         cells.sort_by_key(Cell::slot);
         cells.dedup_by(|later, kept| {
@@ -562,31 +686,56 @@ fn into_order(mut cells: Vec<Cell>) -> Vec<Cell> {
             if same && later.beats(kept) {
                 std::mem::swap(later, kept);
             }
+            if same && later.edit.is_some() {
+                beaten.push(later.clone());
+            }
             same
         });
     }
     cells
 }
 
-fn join_cells(cells: &mut Vec<Cell>, others: Vec<Cell>) -> bool {
-    if cells.is_empty() {
-        *cells = others;
-        return !cells.is_empty();
+fn join_cell(winners: &mut Vec<Cell>, rivals: &mut Vec<Cell>, mut cell: Cell) -> bool {
+    match winners.binary_search_by_key(&cell.slot(), Cell::slot) {
+        Ok(index) => {
+            let winner = &mut winners[index];
+            let has_won = cell.may_win() && cell.beats(winner);
+            if has_won {
+                rivals::remove_ended(rivals, &cell);
+                std::mem::swap(winner, &mut cell);
+            }
+            has_won | (!winner.ends(&cell) && rivals::join(rivals, cell))
+        }
+        Err(_) if !cell.may_win() => rivals::join(rivals, cell),
+        Err(index) => {
+            rivals::remove_ended(rivals, &cell);
+            winners.insert(index, cell);
+            true
+        }
     }
-    let mut has_changed = false;
-    for cell in others {
-        has_changed |= join_cell(cells, cell);
-    }
-    has_changed
 }
 
-fn join_cell(cells: &mut Vec<Cell>, cell: Cell) -> bool {
-    match cells.binary_search_by_key(&cell.slot(), Cell::slot) {
-        Ok(index) if cell.beats(&cells[index]) => cells[index] = cell,
-        Ok(_) => return false,
-        Err(index) => cells.insert(index, cell),
+/// Gives `visit` each cell that only one of two lists has. Both ascend by `key`.
+fn visit_differences<K: Ord>(
+    mut ours: &[Cell],
+    mut theirs: &[Cell],
+    key: impl Fn(&Cell) -> K,
+    mut visit: impl FnMut(&Cell),
+) {
+    while let ([one, our_rest @ ..], [other, their_rest @ ..]) = (ours, theirs) {
+        if one == other {
+            (ours, theirs) = (our_rest, their_rest);
+        } else if key(one) <= key(other) {
+            visit(one);
+            ours = our_rest;
+        } else {
+            visit(other);
+            theirs = their_rest;
+        }
     }
-    true
+    for cell in ours.iter().chain(theirs) {
+        visit(cell);
+    }
 }
 
 /// The part of the ordered `cells` that is in `scope`.
@@ -621,7 +770,7 @@ pub(crate) mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::{HybridTimestamp, WriterId};
+    use crate::{HybridTimestamp, Role, WriterId};
 
     /// Documents drawn from few enough values that cells often collide.
     pub(crate) fn documents() -> impl Strategy<Value = Document> {
@@ -634,8 +783,24 @@ pub(crate) mod tests {
         let place =
             (1..3u64, 1..3u64).prop_map(|(writer, position)| Dot::new(WriterId(writer), position));
         let value = prop::collection::vec(0..2u8, 0..3);
-        let cell = (0..2u64, 15..19u32, version, place, any::<bool>(), value).prop_map(
-            |(scope, column, version, place, erased, value)| {
+        let edit =
+            (1..3u64, 1..4u32, 1..4u32, 0..4u8).prop_map(|(author, first, last, role)| Edit {
+                author: WriterId(author),
+                first,
+                last,
+                role: Role::from_number(role).unwrap(),
+            });
+        let edit = prop::option::weighted(0.8, edit);
+        let cell = (
+            0..2u64,
+            15..18u32,
+            version,
+            place,
+            any::<bool>(),
+            value,
+            edit,
+        )
+            .prop_map(|(scope, column, version, place, erased, value, edit)| {
                 let (scope, column) = (ScopeId(scope), ColumnId(column));
                 Cell {
                     scope,
@@ -645,10 +810,10 @@ pub(crate) mod tests {
                     erased,
                     value: value.into(),
                     seal: None,
+                    edit,
                 }
-            },
-        );
-        prop::collection::vec(cell, 0..10).prop_map(Document::from_cells)
+            });
+        prop::collection::vec(cell, 0..24).prop_map(Document::from_cells)
     }
 
     fn joined(left: &Document, right: &Document) -> Document {
@@ -664,7 +829,7 @@ pub(crate) mod tests {
             prop_assert_eq!(joined(&a, &b), joined(&b, &a));
             prop_assert_eq!(joined(&joined(&a, &b), &c), joined(&a, &joined(&b, &c)));
             prop_assert_eq!(&joined(&a, &a), &a);
-            prop_assert_eq!(joined(&a, &b), Document::from_cells([a.cells(), b.cells()].concat()));
+            prop_assert_eq!(joined(&a, &b), Document::from_cells(a.all_cells().chain(b.all_cells()).cloned().collect()));
         }
     }
 }

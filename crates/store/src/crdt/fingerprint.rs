@@ -32,7 +32,7 @@ impl Fingerprint {
     pub const EMPTY: Self = Self { count: 0, sum: 0 };
     pub(crate) const ONE_ROW: Self = Self { count: 1, sum: 0 };
 
-    /// The summary of one item. It covers every column, version, value and erasure. `buffer` is scratch space.
+    /// The summary of one item. It covers every column, version, value, erasure and edit. `buffer` is scratch space.
     pub(crate) fn of_item<'a>(
         fleet: FleetId,
         (key, scope, place): (RowKey, ScopeId, Dot),
@@ -47,7 +47,10 @@ impl Fingerprint {
             let is_new = version.replace(cell.version) != Some(cell.version);
             put_varint(
                 buffer,
-                u64::from(cell.column.0) << 2 | u64::from(is_new) << 1 | u64::from(cell.erased),
+                u64::from(cell.edit.is_some()) << 34
+                    | u64::from(cell.column.0) << 2
+                    | u64::from(is_new) << 1
+                    | u64::from(cell.erased),
             );
             if is_new {
                 put_varint(buffer, cell.version.time.floors[0]);
@@ -56,6 +59,9 @@ impl Fingerprint {
                 buffer.extend_from_slice(&cell.version.author.0.to_be_bytes());
             }
             put_sized(buffer, &cell.value);
+            if let Some(edit) = cell.edit {
+                edit.encode(cell.version.author, buffer);
+            }
         }
         Self::of_bytes(fleet, buffer)
     }

@@ -5,7 +5,7 @@
 //! that changes, for its own commits and for merges alike:
 //!
 //! - the winning location is copied into each fragment that has yet to learn that the row has left;
-//! - every winning cell is copied into the fragment where the row lives, with its version and a new place;
+//! - every winning cell and every rival is copied into the fragment where the row lives, with its version and a new place;
 //! - a delete is copied into every fragment, and erases the old values there, so that none outlives the row.
 //!
 //! So a late edit or delete in the old scope reaches the new one through any node that holds both, and two nodes that
@@ -127,7 +127,8 @@ pub(crate) fn forward(
     let may_be_collected = !document.has_fragment(home)
         && needs_no_link(key, home)
         && document.cell(ColumnId::DELETED).is_some()
-        && document.columns().all(|cell| cell.erased);
+        && document.columns().all(|cell| cell.erased)
+        && !document.has_beaten_changes();
     if holdings.contains(home) && document.may_enter(home) && !may_be_collected {
         informed.push(home);
         for cell in document.winners() {
@@ -187,6 +188,20 @@ pub(crate) fn forward(
             sources.extend(sources_of(now, document, winner)?);
         }
         copies.extend(erasures_of_seen_writes(now, key, document));
+    }
+    if informed.contains(&home) {
+        // No query shows a rival, so its copy tears nothing. It needs its source only to count as forwarded at all.
+        let needs_sources = sources.is_empty();
+        for rival in document.rivals_missing_from(home) {
+            copies.push(Cell {
+                scope: home,
+                place: Dot::PENDING,
+                ..rival.clone()
+            });
+            if needs_sources {
+                sources.extend(sources_of(now, document, rival)?);
+            }
+        }
     }
     sources.sort_unstable();
     sources.dedup();
@@ -263,12 +278,16 @@ pub(crate) fn rescue(
 /// since: an erasure of that value, and the cell that beats it.
 fn erasures_of_old_values(document: &Document, home: ScopeId) -> Vec<(Cell, &Cell)> {
     let mut erasures = Vec::new();
-    for old in document.cells() {
+    for old in document.proven_cells() {
         if old.scope == home || old.erased || !old.column.is_user() {
             continue;
         }
         let winner = document.cell(old.column).unwrap_or(old);
-        if winner.compare_writes(old).is_le() {
+        if old.may_win() && winner.compare_writes(old).is_le() {
+            continue;
+        }
+        // To erase an edit that was only beaten would end it everywhere.
+        if old.edit.is_some() && !(old.is_edit_with_value() && document.has_ended(old)) {
             continue;
         }
         // An erased key keeps its value, so that a late write is listed with it.
@@ -289,7 +308,11 @@ fn erasures_of_seen_writes(now: &Snapshot, key: RowKey, document: &Document) -> 
         .unwrap_or_default()
         .as_chunks();
     let mut erasures = Vec::new();
-    for cell in document.columns().filter(|cell| !cell.erased) {
+    let edits = document
+        .standing_edits()
+        .into_iter()
+        .filter(|cell| cell.is_change());
+    for cell in document.columns().filter(|cell| !cell.erased).chain(edits) {
         if seen.contains(&cell.version.digest()) && document.was_seen_by_delete(cell) {
             erasures.push(cell.erasure(cell.scope, &now.schema().key_columns(key.table)));
         }
@@ -373,7 +396,7 @@ fn sources_of(now: &Snapshot, document: &Document, cell: &Cell) -> Result<Source
     {
         return Ok(Sources::from_slice(&[(delete.scope, delete.place)]));
     }
-    for other in document.cells().iter().filter(is_alike) {
+    for other in document.proven_cells().filter(is_alike) {
         if other.place.writer == other.version.author {
             sources.push((other.scope, other.place));
         }
@@ -392,7 +415,7 @@ fn sources_of(now: &Snapshot, document: &Document, cell: &Cell) -> Result<Source
     // A conversion or a settled write has no author's place, and may have begun in any of its scopes.
     if sources.is_empty() {
         sources.push((cell.scope, cell.place));
-        for other in document.cells().iter().filter(is_alike) {
+        for other in document.proven_cells().filter(is_alike) {
             sources.push((other.scope, Dot::PENDING));
         }
     }

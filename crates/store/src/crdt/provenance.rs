@@ -139,6 +139,7 @@ impl<'a> Link<'a> {
             erased: false,
             value: CellValue::from_slice(self.0),
             seal: None,
+            edit: None,
         }
     }
 }
@@ -150,6 +151,9 @@ pub(crate) fn unsigned_link(scope: ScopeId, target: ScopeId) -> Cell {
 
 /// Whether no honest node can have written this cell of the row `key`, whatever else it had.
 pub(crate) fn is_forged(key: RowKey, cell: &Cell) -> bool {
+    if cell.edit.is_some() {
+        return key.table < TableId::FIRST_USER || !cell.column.is_user();
+    }
     if key.table < TableId::FIRST_USER {
         return false;
     }
@@ -204,8 +208,7 @@ impl Document {
 
     /// Whether `cell` is a write that this row's fragment lacks.
     pub fn lacks(&self, cell: &Cell) -> bool {
-        let known = self.cell_in(cell.scope, cell.column);
-        known.is_none_or(|known| cell.compare_writes(known).is_gt())
+        !self.has_fragment(cell.scope) || self.is_news_in(cell.scope, cell)
     }
 
     fn signed_links(&self) -> impl Iterator<Item = Link<'_>> {
@@ -248,7 +251,7 @@ impl Document {
         change: &Self,
         mut is_new: impl FnMut(&Cell) -> Result<bool>,
     ) -> Result<()> {
-        if !self.has_unproven_cells() {
+        if !self.has_unproven_cells() && self.scopes().all(|scope| self.has_fragment(scope)) {
             return Ok(());
         }
         for cell in change.cells() {
@@ -277,7 +280,7 @@ impl Document {
     /// the premature cells that only one of them has discarded.
     pub(crate) fn join_since(&mut self, mut other: Self, base: &Self) {
         for old in base.unproven_part().all_cells() {
-            let is_kept = |row: &Self| row.fragment(old.scope).contains(old);
+            let is_kept = |row: &Self| row.all_cells().any(|cell| cell == old);
             if !is_kept(self) || !is_kept(&other) {
                 self.retain(|cell| cell != old);
                 other.retain(|cell| cell != old);

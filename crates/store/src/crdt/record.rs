@@ -1,24 +1,26 @@
 //! A document's bytes on disk.
 //!
 //! ```text
-//! | stamps: varint | bytes of stamps: varint | stamp ... | cell ... |
+//! | stamps: varint | bytes of stamps and edits: varint | stamp ... | [edits] | cell ... |
 //!
 //! stamp: | flags: 1 | scope: 8 | writer: 8 | position: varint | micros: 8 | [floors: 2 varints] | [author: 8] |
 //! cell:  | column: varint | stamp's index << 2 | sealed << 1 | erased: varint | length: varint | value | [seal: 96] |
+//! edits: | count: varint | (the number of a cell: varint | its edit) ... | (a rival: cell | its edit) ... |
 //! ```
 //!
 //! A stamp is a scope, place and version. A row that was inserted and never changed has one, and each later write that
 //! still owns a cell adds another. The flags say whether there are floors, whether the author is
 //! another than the writer, and whether the fragment is unproven. Cells are in the document's order,
-//! the unproven last. Queries need no stamps, so a [`Record`] skips them and reads the values in place.
+//! the unproven last. Queries need no stamps, edits or rivals, so a [`Record`] skips them and reads the values in place.
 
 use std::sync::Arc;
 
+use foldhash::HashMap;
 use smallvec::SmallVec;
 
 use crate::bytes::{Reader, put_varint};
 use crate::{
-    Cell, CellSignature, CellValue, ColumnId, Document, Dot, Error, NodeId, Result, ScopeId,
+    Cell, CellSignature, CellValue, ColumnId, Document, Dot, Edit, Error, NodeId, Result, ScopeId,
     Signature,
 };
 use crate::{HybridTimestamp, Version, WriterId};
@@ -46,7 +48,9 @@ impl Document {
         let mut table = SmallVec::<[u8; 128]>::new();
         // Only the stamps of the cell's own fragment can match.
         let mut fragment_start = 0;
-        for (number, cell) in self.all_cells().enumerate() {
+        let winners = self.all_cells().count() - self.rivals().len();
+        let winners = || self.all_cells().take(winners);
+        for (number, cell) in winners().enumerate() {
             let stamp = (cell.scope, cell.place, cell.version);
             let is_first_unproven = number == self.cells().len();
             if is_first_unproven || stamps.last().is_some_and(|last| last.0 != cell.scope) {
@@ -63,29 +67,75 @@ impl Document {
                 stamps.push(stamp);
             }
         }
+        if self.has_rivals() {
+            stamp_rivals(self.rivals(), &mut stamps, &mut table, &mut indexes);
+        }
         if self.has_fragments() || self.has_unproven_cells() {
             table[0] |= HAS_FRAGMENTS;
+        }
+        let edits = winners().filter(|cell| cell.edit.is_some()).count();
+        if edits > 0 || self.has_rivals() {
+            put_varint(&mut table, edits as u64);
+            let first_rival = indexes.len() - self.rivals().len();
+            for (number, cell) in self.all_cells().enumerate() {
+                let Some(edit) = cell.edit else { continue };
+                if number < first_rival {
+                    put_varint(&mut table, number as u64);
+                } else {
+                    encode_cell(cell, indexes[number], &mut table);
+                }
+                edit.encode(cell.version.author, &mut table);
+            }
         }
         put_varint(out, stamps.len() as u64);
         put_varint(out, table.len() as u64);
         out.extend_from_slice(&table);
-        for (cell, index) in self.all_cells().zip(indexes) {
-            put_varint(out, cell.column.0.into());
-            put_varint(
-                out,
-                index << 2 | if cell.seal.is_some() { SEALED } else { 0 } | u64::from(cell.erased),
-            );
-            put_varint(out, cell.value.len() as u64);
-            out.extend_from_slice(&cell.value);
-            if let Some(seal) = &cell.seal {
-                out.extend_from_slice(&seal.signer.0);
-                out.extend_from_slice(seal.signature.as_bytes());
-            }
+        for (cell, index) in winners().zip(indexes) {
+            encode_cell(cell, index, out);
         }
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self> {
         decode_document(bytes).ok_or_else(damaged)
+    }
+}
+
+/// Adds the stamps that only `rivals` have, and the index of each rival's stamp.
+fn stamp_rivals(
+    rivals: &[Cell],
+    stamps: &mut SmallVec<[Stamp; 4]>,
+    table: &mut SmallVec<[u8; 128]>,
+    indexes: &mut SmallVec<[u64; 32]>,
+) {
+    /// So many stamps are searched one by one. A row that many nodes fight over has hundreds.
+    const SEARCHED_MAX: usize = 16;
+    let searched = stamps.len().max(SEARCHED_MAX);
+    let mut later = HashMap::<Stamp, usize>::default();
+    for cell in rivals {
+        let stamp = (cell.scope, cell.place, cell.version);
+        let index = match stamps.iter().take(searched).position(|it| *it == stamp) {
+            Some(index) => index,
+            None if stamps.len() < searched => stamps.len(),
+            None => *later.entry(stamp).or_insert(stamps.len()),
+        };
+        if index == stamps.len() {
+            encode_stamp(&stamp, table);
+            stamps.push(stamp);
+        }
+        indexes.push(index as u64);
+    }
+}
+
+#[inline]
+fn encode_cell(cell: &Cell, stamp: u64, out: &mut impl Extend<u8>) {
+    let sealed = if cell.seal.is_some() { SEALED } else { 0 };
+    put_varint(out, cell.column.0.into());
+    put_varint(out, stamp << 2 | sealed | u64::from(cell.erased));
+    put_varint(out, cell.value.len() as u64);
+    out.extend(cell.value.iter().copied());
+    if let Some(seal) = &cell.seal {
+        out.extend(seal.signer.0);
+        out.extend(seal.signature.as_bytes().iter().copied());
     }
 }
 
@@ -292,31 +342,43 @@ fn decode_document(bytes: &[u8]) -> Option<Document> {
         .collect::<Option<SmallVec<[(Stamp, bool); 4]>>>()?;
     let mut proven = Vec::with_capacity((reader.0.len() / 8).min(24));
     let mut unproven = Vec::new();
-    while !reader.is_empty() {
-        let RawCell {
-            column,
-            tag,
-            value,
-            seal,
-        } = RawCell::read(&mut reader)?;
-        let &((scope, place, version), is_proven) = stamps.get(usize::try_from(tag >> 2).ok()?)?;
-        let cells = if is_proven {
-            &mut proven
-        } else {
-            &mut unproven
-        };
-        let (erased, value) = (tag & ERASED != 0, CellValue::from_slice(value));
-        cells.push(Cell {
+    let read_cell = |reader: &mut Reader<'_>| {
+        let raw = RawCell::read(reader)?;
+        let &((scope, place, version), is_proven) =
+            stamps.get(usize::try_from(raw.tag >> 2).ok()?)?;
+        let cell = Cell {
             scope,
-            column,
+            column: raw.column,
             version,
             place,
-            erased,
-            value,
-            seal: decode_seal(seal),
-        });
+            erased: raw.tag & ERASED != 0,
+            value: CellValue::from_slice(raw.value),
+            seal: decode_seal(raw.seal),
+            edit: None,
+        };
+        Some((cell, is_proven))
+    };
+    while !reader.is_empty() {
+        match read_cell(&mut reader)? {
+            (cell, true) => proven.push(cell),
+            (cell, false) => unproven.push(cell),
+        }
     }
-    Some(Document::from_parts(proven, unproven))
+    let mut rivals = Vec::new();
+    if !table.is_empty() {
+        for _ in 0..table.varint()? {
+            let number = usize::try_from(table.varint()?).ok()?;
+            let cell = proven.iter_mut().chain(&mut unproven).nth(number)?;
+            cell.edit = Some(Edit::decode(&mut table, cell.version.author)?);
+        }
+        rivals.reserve((table.0.len() / 12).min(2 * stamps.len()));
+        while !table.is_empty() {
+            let (mut cell, _) = read_cell(&mut table)?;
+            cell.edit = Some(Edit::decode(&mut table, cell.version.author)?);
+            rivals.push(cell);
+        }
+    }
+    Some(Document::from_parts(proven, unproven, rivals))
 }
 
 fn decode_seal(bytes: &[u8]) -> Option<Arc<CellSignature>> {

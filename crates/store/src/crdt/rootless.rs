@@ -42,6 +42,7 @@ fn mark(scope: ScopeId, word: Word, digests: CellValue) -> Cell {
         erased,
         value: digests,
         seal: None,
+        edit: None,
     }
 }
 
@@ -66,9 +67,15 @@ pub(crate) fn epitaph(gone: &Document, late: &Document, key_columns: &[ColumnId]
         union(&gone.digests(), said_before),
     ));
     // A move's copy of a write is not overwritten if what overwrites it comes in one step with the live set.
-    for copy in late.columns().filter(|cell| !cell.erased) {
+    for copy in late
+        .columns()
+        .filter(|cell| !cell.erased)
+        .chain(late.unshown_edits())
+    {
         let is_beaten = |winner: &Cell| winner.version > copy.version;
-        if !key_columns.contains(&copy.column) && gone.cell(copy.column).is_some_and(is_beaten) {
+        let is_replaced = gone.cell(copy.column).is_some_and(is_beaten)
+            && (copy.edit.is_none() || gone.has_ended(copy));
+        if !key_columns.contains(&copy.column) && is_replaced {
             cells.push(copy.erasure(copy.scope, &[]));
         }
     }

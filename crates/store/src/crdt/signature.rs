@@ -101,7 +101,8 @@ pub struct CellSignature {
 impl Cell {
     /// The node that signed this cell of the row `key`, if it has a signature and that is good.
     pub fn verified_signer(&self, fleet: FleetId, key: RowKey) -> Option<NodeId> {
-        let seal = self.seal.as_ref()?;
+        // No signed cell is an edit, so the signature need not cover that.
+        let seal = self.seal.as_ref().filter(|_| self.edit.is_none())?;
         seal.signature
             .is_by(seal.signer, &self.signed_message(fleet, key))
             .then_some(seal.signer)

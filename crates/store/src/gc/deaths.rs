@@ -133,6 +133,7 @@ fn stand_in(scope: ScopeId, seen: CellValue) -> Cell {
         erased: false,
         value: seen,
         seal: None,
+        edit: None,
     }
 }
 
@@ -161,6 +162,7 @@ pub(crate) fn last_words(gone: &Document, scope: ScopeId, key_columns: &[ColumnI
     for cell in gone.columns() {
         cells.push(cell.erasure(scope, key_columns));
     }
+    cells.extend(gone.rivals().iter().map(|cell| cell.erasure(scope, &[])));
     Document::from_cells(cells)
 }
 
@@ -168,7 +170,8 @@ pub(crate) fn last_words(gone: &Document, scope: ScopeId, key_columns: &[ColumnI
 /// Giving a table scopes signs no move, so the row's fragment was the only proof of its new scope.
 pub(crate) fn lost_home(document: &Document) -> Option<ScopeId> {
     let home = document.scope().filter(|home| !document.may_enter(*home))?;
-    document.columns().any(|cell| !cell.erased).then_some(home)
+    let has_writes = document.columns().any(|cell| !cell.erased) || document.has_beaten_changes();
+    has_writes.then_some(home)
 }
 
 /// Lets a dead row's late writes into a scope that has a record of it.

@@ -85,7 +85,7 @@ impl CollectedPlaces {
         scope: ScopeId,
         tombstone: &Document,
     ) -> Result<()> {
-        for cell in tombstone.fragment(scope) {
+        for cell in tombstone.all_cells_in(scope) {
             let Dot { writer, position } = cell.place;
             // It is the place of no one row.
             if position == 0 {

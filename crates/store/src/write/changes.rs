@@ -123,12 +123,13 @@ pub(crate) fn join_rows(changes: impl Iterator<Item = (RowKey, Document)>) -> Ch
 }
 
 pub(crate) fn value_bytes(document: &Document) -> usize {
-    document.cells().iter().map(|cell| cell.value.len()).sum()
+    let cells = document.cells().iter().chain(document.rivals());
+    cells.map(|cell| cell.value.len()).sum()
 }
 
 /// Gives the cells of a local transaction their version.
 pub(crate) fn stamp(change: &mut Document, version: Version) {
-    for cell in change.cells_mut() {
+    for cell in change.all_cells_mut() {
         cell.version.stamp(version);
     }
 }

@@ -51,7 +51,7 @@ pub(crate) fn make_room(
         item.join(Document::from_cells(Vec::from_iter(
             change.cells_at(scope, place).cloned(),
         )));
-        fit_in_one_item(item.cells())
+        fit_in_one_item(item.all_cells())
     } else {
         !is_taken(snapshot, key, scope, place)? && fit_in_one_item(change.cells_at(scope, place))
     };
@@ -59,11 +59,7 @@ pub(crate) fn make_room(
         return Ok(());
     }
     let is_there = |cell: &Cell| (cell.scope, cell.place) == (scope, place);
-    let is_news = |cell: &Cell| {
-        let known = crate::crdt::document::find(stored.fragment(scope), cell.column);
-        known.is_none_or(|known| cell.compare_writes(known).is_gt())
-    };
-    change.retain(|cell| !is_there(cell) || is_news(cell));
+    change.retain(|cell| !is_there(cell) || stored.is_news_in(scope, cell));
     displace(key, change, (scope, place));
     Ok(())
 }

@@ -14,13 +14,14 @@ use crate::crdt::stamp::Clock;
 use crate::rocks::keys::{self, Sink};
 use crate::store::{Shared, Size};
 use crate::write::changes::{Changes, join_rows, stamp, value_bytes};
+use crate::write::editing::{Assignment, Editor, IsSame};
 use crate::write::evolution::evolve;
 use crate::write::outbox::Footprint;
 use crate::write::placer::NARROW_SCOPES_MAX;
 use crate::write::round::stored_children;
 use crate::{
     Attempt, Cell, CellValue, ColumnId, Document, Dot, DotSet, Error, Location, Result, RowKey,
-    ScopeId, ScopeSet, Snapshot, TableId, Version,
+    ScopeId, ScopeSet, Snapshot, TableId, Version, WriterId,
 };
 
 /// The most that one write may put into a row, so that every item fits in a frame.
@@ -70,6 +71,8 @@ pub struct WriteSet {
     moved: Vec<RowKey>,
     /// The wall clock when the draft began, which says what is in the future and needs a floor.
     began: u64,
+    /// The author of its [edits](crate::Edit). Which writer commits them depends on how many there are.
+    editor: WriterId,
     /// What the transaction's time must exceed, to beat the values that it replaces.
     pub(crate) replaces: u64,
     /// Notes are kept if there was a merge after this sequence. `None` keeps them anyway.
@@ -96,7 +99,9 @@ impl WriteSet {
         let is_thinned = drafted_at.facts().last_collection > checked_at;
         let (changes, checked_at) = (Changes::new(&shared), Some(checked_at));
         let is_depot = *drafted_at.holdings() == ScopeSet::Everything;
+        let editor = shared.writers.read().ids[0];
         Self {
+            editor,
             footprint: (!is_depot).then(Footprint::default),
             began: Clock::round((shared.options.clock)()),
             shared,
@@ -132,7 +137,7 @@ impl WriteSet {
     }
 
     /// Writes `values` to the row that the transaction saw as `seen`, and moves it if `location` differs from its own.
-    /// Its children move with it. With an empty `seen` this is an insert.
+    /// Its children move with it. With an empty `seen` this is an insert. Each value is an [`Assignment::Overwrite`].
     pub fn update<V: AsRef<[u8]>>(
         &mut self,
         key: RowKey,
@@ -140,8 +145,40 @@ impl WriteSet {
         location: Location,
         values: impl IntoIterator<Item = (ColumnId, V)>,
     ) -> Result<()> {
-        let cells = self.cells_of_update(key, seen, location, values)?;
+        let values = values.into_iter();
+        let values = values.map(|(column, value)| (column, value, Assignment::Overwrite));
+        self.assign(key, seen, location, values, &|_, _| false)
+    }
+
+    /// The same for values that are to be kept if they lose to a write which never saw them.
+    pub fn assign<V: AsRef<[u8]>>(
+        &mut self,
+        key: RowKey,
+        seen: &Document,
+        location: Location,
+        values: impl IntoIterator<Item = (ColumnId, V, Assignment)>,
+        is_same: IsSame<'_>,
+    ) -> Result<()> {
+        let cells = self.cells_of_update(key, seen, location, values, is_same)?;
         self.add(key, Document::from_cells(cells))
+    }
+
+    /// Ends those of the row's [unshown edits](Document::unshown_edits) that `is_ended` picks.
+    pub fn end_edits(
+        &mut self,
+        key: RowKey,
+        seen: &Document,
+        is_ended: impl Fn(&Cell) -> bool,
+    ) -> Result<()> {
+        let mut ended = seen.unshown_edits();
+        ended.retain(|cell| is_ended(cell));
+        let Some(scope) = seen.scope().filter(|_| !ended.is_empty()) else {
+            return Ok(());
+        };
+        let (mut editor, mut marks) = (Editor::new(seen, self.editor), Vec::new());
+        editor.end(ended);
+        editor.write_marks(scope, &mut marks);
+        self.add(key, Document::from_cells(marks))
     }
 
     /// Moves a row on no client's word. The move beats the location in `seen` and no other, so a client's that races it wins.
@@ -154,7 +191,7 @@ impl WriteSet {
         let Some(replaced) = seen.location_cell() else {
             return Ok(());
         };
-        let mut cells = self.cells_of_update::<&[u8]>(key, seen, location, [])?;
+        let mut cells = self.cells_of_update::<&[u8]>(key, seen, location, [], &|_, _| false)?;
         for cell in &mut cells {
             if cell.column == ColumnId::RELOCATION {
                 cell.version = replaced.version.converted();
@@ -168,7 +205,8 @@ impl WriteSet {
         key: RowKey,
         seen: &Document,
         location: Location,
-        values: impl IntoIterator<Item = (ColumnId, V)>,
+        values: impl IntoIterator<Item = (ColumnId, V, Assignment)>,
+        is_same: IsSame<'_>,
     ) -> Result<Vec<Cell>> {
         self.delete_if_collected(key, seen)?;
         let (values, previous) = (values.into_iter(), seen.location());
@@ -188,16 +226,24 @@ impl WriteSet {
                 self.refer_to(parent);
             }
         }
-        for (column, value) in values {
+        let mut editor = Editor::new(seen, self.editor);
+        for (column, value, assignment) in values {
             assert!(column.is_user(), "the other columns are the store's own");
-            self.note_shared_blob(key, seen, column);
-            cells.push(self.cell(
-                seen,
-                location.scope,
-                column,
-                CellValue::from_slice(value.as_ref()),
-            ));
+            // A repeat replaces nothing, so it has no time to beat.
+            let replaced = match assignment {
+                Assignment::Repeat => Document::EMPTY,
+                Assignment::Change | Assignment::Overwrite => seen,
+            };
+            self.note_shared_blob(key, replaced, column);
+            let value = CellValue::from_slice(value.as_ref());
+            let mut cell = self.cell(replaced, location.scope, column, value);
+            // Whoever writes a row has seen its insert, so that is never lost.
+            if !seen.is_empty() {
+                editor.assign(&mut cell, assignment, is_same);
+            }
+            cells.push(cell);
         }
+        editor.write_marks(location.scope, &mut cells);
         if let Some(previous) = previous.filter(|previous| previous.scope != location.scope) {
             // Forwarding would copy it there, but not if the row is collected before this commits.
             cells.push(self.cell(
@@ -267,6 +313,7 @@ impl WriteSet {
             erased: true,
             value: CellValue::from_slice(value),
             seal: None,
+            edit: None,
         };
         if yields {
             cells.push(mark(Version::YIELDING, &[1]));
@@ -281,6 +328,9 @@ impl WriteSet {
         for cell in seen.columns() {
             self.note_replaced(seen, cell);
         }
+        let mut editor = Editor::new(seen, self.editor);
+        editor.end_all_but_winners();
+        editor.write_marks(scope, &mut cells);
         self.add(key, Document::from_cells(cells))
     }
 
@@ -288,10 +338,9 @@ impl WriteSet {
     /// If their author announces them too, they are merged as one write.
     pub fn adopt(&mut self, key: RowKey, change: Document) -> Result<()> {
         let mut change = Document::from_cells(change.into_all_cells());
-        change
-            .cells_mut()
-            .iter_mut()
-            .for_each(|cell| cell.place = Dot::PENDING);
+        for cell in change.all_cells_mut() {
+            cell.place = Dot::PENDING;
+        }
         self.keep_notes();
         // These cells may have been made from the ones that they replace.
         if self.footprint.is_some() {
@@ -463,6 +512,7 @@ impl WriteSet {
             erased: false,
             value,
             seal: None,
+            edit: None,
         }
     }
 
@@ -482,17 +532,16 @@ impl WriteSet {
     }
 
     fn add(&mut self, key: RowKey, change: Document) -> Result<()> {
-        if change.is_empty() {
+        if change.all_cells().next().is_none() {
             return Ok(());
         }
         if value_bytes(&change) > ROW_BYTES_MAX {
             return Err(Error::RowTooBig);
         }
-        self.scopes
-            .extend(change.fragments().map(|fragment| fragment[0].scope));
+        self.scopes.extend(change.scopes());
         self.note_written(key);
         let home = change.scope();
-        for cell in change.cells() {
+        for cell in change.all_cells() {
             self.references.add(key, cell);
             let is_move = cell.column == ColumnId::RELOCATION || cell.column.is_link();
             let is_old_half =

@@ -360,6 +360,7 @@ fn a_tablet_cannot_reach_into_another_scope_by_inventing_a_move() {
                 erased: false,
                 value,
                 seal: None,
+                edit: None,
             };
             batch
                 .add(Item {
@@ -426,6 +427,7 @@ fn a_row_without_a_location_is_no_way_into_another_scope() {
                 erased: false,
                 value,
                 seal: None,
+                edit: None,
             };
             batch
                 .add(Item {
@@ -577,6 +579,7 @@ fn publish_forgery(depot: &Node, key: RowKey, cells: &[(ColumnId, Version, &[u8]
         erased: false,
         value: CellValue::from_slice(value),
         seal: None,
+        edit: None,
     });
     let item = Item {
         key,

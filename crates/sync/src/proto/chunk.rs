@@ -10,13 +10,14 @@
 //!          for each item: the gap in positions, its group, its newest version as a step from the last item's
 //!          for each group: table, its items' row ids, their older versions
 //!            for each column: each item's form (absent, or how its cell is laid out), integers, strings, parents
-//! bytes    | lanes | series | authors | seals | binary strings | text | numbers |
+//! bytes    | lanes | series | authors | seals | binary strings | text | numbers | [edits] |
 //! ```
 //!
 //! A chunk stands alone, so chunks can be made in parallel, cached, and kept when a transfer
 //! breaks.
 
 mod decode;
+mod edits;
 mod encode;
 mod entropy;
 mod numbers;
@@ -33,7 +34,7 @@ pub(crate) use encode::Builder;
 /// The limits of a chunk, which bound the memory that decoding takes. A builder is full before
 /// each.
 pub(crate) const MAX_ITEMS: usize = 1 << 16;
-/// Items times columns, over all groups.
+/// Items times columns, over all groups, and one for each [further cell](edits) of a column.
 const MAX_SLOTS: usize = 1 << 20;
 /// A column counts as at least this many slots, for the memory that it takes when nearly empty.
 const COLUMN_SLOTS: usize = 8;

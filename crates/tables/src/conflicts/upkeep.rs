@@ -194,6 +194,7 @@ impl Upkeep<'_> {
                 erased: false,
                 value: value.into(),
                 seal: None,
+                edit: None,
             });
         }
         draft

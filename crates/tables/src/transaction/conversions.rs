@@ -110,5 +110,6 @@ pub(super) fn converted_cell(
         erased: false,
         value: CellValue::from_slice(value),
         seal: None,
+        edit: None,
     })
 }

@@ -28,6 +28,7 @@ impl Scene {
             erased: false,
             value,
             seal: None,
+            edit: None,
         };
         let here = Location::of(scope("3")).encode();
         let claim = Document::from_cells(vec![

@@ -10,6 +10,7 @@ use siding_store::{
 };
 use siding_values::cell::{View, write_conversion};
 
+use super::edits::EditReader;
 use super::numbers::{NONSENSE, NumberReader};
 use super::strings::{StringColumn, StringReader};
 use super::{
@@ -37,7 +38,6 @@ pub(crate) fn decode(bytes: &[u8], mut accept: impl FnMut(Item) -> Result<()>) -
     let [binary, text] = spelt.each_ref().map(|strings| strings.slices());
     let mut strings = StringReader([&binary, &text]);
     let mut numbers = NumberReader::new(&mut reader, MAX_NUMBERS)?;
-    reader.finish()?;
 
     let count = lanes
         .iter()
@@ -47,6 +47,8 @@ pub(crate) fn decode(bytes: &[u8], mut accept: impl FnMut(Item) -> Result<()>) -
         .ok_or(Error::Malformed("it holds too many rows"))?;
     let mut gaps = numbers.get_symbols(count)?.into_iter();
     let group_count = numbers.get_up_to(count)?;
+    let mut edits = EditReader::new(&mut reader, group_count)?;
+    reader.finish()?;
     let mut group_numbers = numbers.get_symbols(count)?.into_iter();
     let mut versions = Versions::read(&mut numbers, count)?;
     let mut sizes = vec![0; group_count];
@@ -54,9 +56,10 @@ pub(crate) fn decode(bytes: &[u8], mut accept: impl FnMut(Item) -> Result<()>) -
         *sizes.get_mut(*number as usize).ok_or(NONSENSE)? += 1;
     }
     let mut slots = MAX_SLOTS;
-    let read_group = |size| Group::read(&mut numbers, &mut strings, size, &mut slots);
+    let read_group = |group| Group::read(&mut numbers, &mut strings, &mut edits, group, &mut slots);
     let mut groups = sizes
         .into_iter()
+        .enumerate()
         .map(read_group)
         .collect::<Result<Vec<_>>>()?;
 
@@ -64,6 +67,7 @@ pub(crate) fn decode(bytes: &[u8], mut accept: impl FnMut(Item) -> Result<()>) -
         series,
         authors,
         signatures,
+        edits,
         buffer: Vec::new(),
         string: Vec::new(),
         value_bytes: 0,
@@ -121,6 +125,7 @@ struct Shared<'a> {
     series: Vec<u128>,
     authors: Vec<WriterId>,
     signatures: ByteReader<'a>,
+    edits: EditReader,
     /// Scratch space for a cell, and for the string in it.
     buffer: Vec<u8>,
     string: Vec<u8>,
@@ -204,6 +209,7 @@ impl Versions {
 }
 
 struct Group<'a> {
+    number: usize,
     table: TableId,
     rows: RowIds,
     older: Versions,
@@ -214,7 +220,8 @@ impl<'a> Group<'a> {
     fn read(
         numbers: &mut NumberReader,
         strings: &mut StringReader<'a>,
-        size: usize,
+        edits: &mut EditReader,
+        (number, size): (usize, usize),
         slots: &mut usize,
     ) -> Result<Self> {
         let table = TableId(numbers.get_up_to(u32::MAX as usize)? as u32);
@@ -223,14 +230,24 @@ impl<'a> Group<'a> {
         let older = Versions::read(numbers, older_count)?;
         let (mut columns, mut next_id) = (Vec::<Column>::new(), 0);
         for _ in 0..numbers.get_up_to(MAX_SLOTS)? {
-            *slots = slots.checked_sub(size.max(COLUMN_SLOTS)).ok_or(NONSENSE)?;
+            let further_cells = edits.further_cells(number)?;
+            *slots = slots
+                .checked_sub(size.max(COLUMN_SLOTS) + further_cells)
+                .ok_or(NONSENSE)?;
             let id = next_id + numbers.get_up_to(u32::MAX as usize)?;
             next_id = id + 1;
             let forms = numbers.get_column(size)?;
+            let further_forms = numbers.get_column(further_cells)?;
             let laid_out = |form: &&i64, layout| {
                 Form::from_number(**form).is_some_and(|form| form.layout == layout)
             };
-            let count = |layout| forms.iter().filter(|form| laid_out(form, layout)).count();
+            let count = |layout| {
+                forms
+                    .iter()
+                    .chain(&further_forms)
+                    .filter(|form| laid_out(form, layout))
+                    .count()
+            };
             let mut references = vec![rows.counters.as_slice()];
             for column in &columns[columns.len().saturating_sub(REFERENCE_COLUMNS)..] {
                 references.extend([
@@ -248,10 +265,12 @@ impl<'a> Group<'a> {
                 parent_tables: numbers.get_column(children)?.into_iter(),
                 parents: RowIds::read(numbers, children)?,
                 forms: forms.into_iter(),
+                further_forms: further_forms.into_iter(),
             };
             columns.push(column);
         }
         Ok(Self {
+            number,
             table,
             rows,
             older,
@@ -271,31 +290,40 @@ impl<'a> Group<'a> {
         let mut cells = Vec::with_capacity(self.columns.iter().filter(is_present).count());
         let mut older = newest;
         for column in &mut self.columns {
-            let Some(form) = Form::from_number(next(&mut column.forms)?) else {
+            let Some(mut form) = Form::from_number(next(&mut column.forms)?) else {
                 continue;
             };
-            if form.age == Age::Older {
-                older = self.older.next(newest, shared)?;
+            loop {
+                if form.age == Age::Older {
+                    older = self.older.next(newest, shared)?;
+                }
+                let version = if form.age == Age::Newest {
+                    newest
+                } else {
+                    older
+                };
+                let value = column.next_value(form, scope, shared)?;
+                let seal = form
+                    .sealed
+                    .then(|| read_signature(&mut shared.signatures))
+                    .transpose()?;
+                cells.push(Cell {
+                    scope,
+                    column: column.id,
+                    version,
+                    place,
+                    erased: form.erased,
+                    value,
+                    seal,
+                    edit: shared
+                        .edits
+                        .next(self.number, version.author, &shared.authors)?,
+                });
+                if !shared.edits.has_more() {
+                    break;
+                }
+                form = Form::from_number(next(&mut column.further_forms)?).ok_or(NONSENSE)?;
             }
-            let version = if form.age == Age::Newest {
-                newest
-            } else {
-                older
-            };
-            let value = column.next_value(form, scope, shared)?;
-            let seal = form
-                .sealed
-                .then(|| read_signature(&mut shared.signatures))
-                .transpose()?;
-            cells.push(Cell {
-                scope,
-                column: column.id,
-                version,
-                place,
-                erased: form.erased,
-                value,
-                seal,
-            });
         }
         if cells.is_empty() {
             Err(NONSENSE)
@@ -320,6 +348,7 @@ fn read_signature(reader: &mut ByteReader) -> Result<Arc<CellSignature>> {
 struct Column<'a> {
     id: ColumnId,
     forms: IntoIter<i64>,
+    further_forms: IntoIter<i64>,
     integers: IntoIter<i64>,
     strings: StringColumn<'a>,
     parent_tables: IntoIter<i64>,

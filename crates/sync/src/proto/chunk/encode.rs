@@ -7,7 +7,9 @@ use siding_store::{
     Cell, ColumnId, HybridTimestamp, Item, Location, RowId, Seq, TableId, Version, WriterId,
 };
 use siding_values::cell::{View, split_conversion};
+use smallvec::SmallVec;
 
+use super::edits::EditWriter;
 use super::numbers::NumberWriter;
 use super::strings::{StringWriter, Strings};
 use super::{
@@ -31,6 +33,7 @@ pub(crate) struct Builder {
     groups: Vec<Group>,
     names: Names,
     signatures: Vec<u8>,
+    edits: EditWriter,
     slots: usize,
     value_bytes: usize,
     long_value_bytes: usize,
@@ -63,7 +66,7 @@ impl Builder {
         // At worst each cell starts a column in a group of all items so far, and the item lengthens
         // all other columns.
         let most_growth =
-            (self.len() + COLUMN_SLOTS) * item.cells.len() + self.slots / COLUMN_SLOTS;
+            (self.len() + COLUMN_SLOTS + 1) * item.cells.len() + self.slots / COLUMN_SLOTS;
         let is_roomy =
             || self.slots + most_growth <= MAX_SLOTS || self.slots + self.growth(item) <= MAX_SLOTS;
         let is_full = self.len() >= MAX_ITEMS
@@ -86,7 +89,8 @@ impl Builder {
                 .is_err()
         };
         let columns = group.columns.len() + item.cells.iter().filter(is_new).count();
-        (group.rows.counters.len() + 1).max(COLUMN_SLOTS) * columns - group.slots()
+        let further_cells = group.further_cells + item.cells.len();
+        (group.rows.counters.len() + 1).max(COLUMN_SLOTS) * columns + further_cells - group.slots()
     }
 
     pub(crate) fn push(&mut self, item: &Item) {
@@ -127,10 +131,21 @@ impl Builder {
             .resize_with(self.group_keys.values.len(), Group::default);
         let group = &mut self.groups[number];
         self.slots -= group.slots();
-        group.push(item, newest, &mut self.names);
+        // The store has an item's rivals after its winners.
+        let mut cells = SmallVec::<[&Cell; 32]>::from_iter(&item.cells);
+        if !cells.is_sorted_by_key(|cell| cell.column) {
+            cells.sort_by_key(|cell| cell.column);
+        }
+        group.push(item.key.row, &cells, newest, &mut self.names);
         self.slots += group.slots();
 
-        for cell in &item.cells {
+        for (index, cell) in cells.iter().enumerate() {
+            let has_more = cells
+                .get(index + 1)
+                .is_some_and(|next| next.column == cell.column);
+            let authors = &mut self.names.authors;
+            self.edits
+                .push(number, cell, has_more, |it| authors.number(it));
             self.value_bytes += cell.value.len();
             self.long_value_bytes += cell.value.len().saturating_sub(SHORT_VALUE_BYTES);
             if let Some(seal) = &cell.seal {
@@ -140,7 +155,7 @@ impl Builder {
         }
     }
 
-    pub(crate) fn finish(self) -> Result<Vec<u8>> {
+    pub(crate) fn finish(mut self) -> Result<Vec<u8>> {
         let mut bytes = Vec::new();
         bytes.put_varint(self.lanes.len() as u64);
         let mut last_scope = None;
@@ -171,13 +186,20 @@ impl Builder {
         numbers.put(self.groups.len() as u64);
         numbers.put_symbols(&self.group_numbers);
         self.newest.write(&mut numbers);
-        for ((table, _), group) in self.group_keys.values.iter().zip(self.groups) {
+        for (number, group) in self.groups.into_iter().enumerate() {
+            let (table, _) = self.group_keys.values[number];
+            let counts = group
+                .columns
+                .iter()
+                .map(|column| column.further_forms.len());
+            self.edits.count_further_cells(number, counts);
             numbers.put(table.0.into());
             group.write(&mut numbers, &mut strings);
         }
         text::encode(&strings.0[0], false, &mut bytes)?;
         text::encode(&strings.0[1], true, &mut bytes)?;
         numbers.finish(&mut bytes);
+        self.edits.finish(&mut bytes);
         Ok(bytes)
     }
 }
@@ -281,18 +303,19 @@ struct Group {
     older: Versions,
     /// In the order of their ids.
     columns: Vec<Column>,
+    further_cells: usize,
 }
 
 impl Group {
     fn slots(&self) -> usize {
-        self.rows.counters.len().max(COLUMN_SLOTS) * self.columns.len()
+        self.rows.counters.len().max(COLUMN_SLOTS) * self.columns.len() + self.further_cells
     }
 
-    fn push(&mut self, item: &Item, newest: Version, names: &mut Names) {
+    fn push(&mut self, row: RowId, cells: &[&Cell], newest: Version, names: &mut Names) {
         let earlier_items = self.rows.counters.len();
-        self.rows.push(item.key.row, names);
+        self.rows.push(row, names);
         let (mut index, mut older) = (0, None);
-        for cell in &item.cells {
+        for cell in cells {
             let age = if cell.version == newest {
                 Age::Newest
             } else if older.replace(cell.version) == Some(cell.version) {
@@ -318,8 +341,15 @@ impl Group {
                     },
                 );
             }
-            self.columns[index].forms.resize(earlier_items, 0);
-            self.columns[index].push(cell, age, names);
+            let column = &mut self.columns[index];
+            let form = column.push_value(cell, age, names).to_number();
+            if column.forms.len() > earlier_items {
+                column.further_forms.push(form);
+                self.further_cells += 1;
+            } else {
+                column.forms.resize(earlier_items, 0);
+                column.forms.push(form);
+            }
         }
     }
 
@@ -329,9 +359,9 @@ impl Group {
         numbers.put(self.older.steps.len() as u64);
         self.older.write(numbers);
         numbers.put(self.columns.len() as u64);
-        self.columns
-            .iter_mut()
-            .for_each(|column| column.forms.resize(self.rows.counters.len(), 0));
+        for column in &mut self.columns {
+            column.forms.resize(self.rows.counters.len(), 0);
+        }
         let mut next_id = 0;
         for (index, column) in self.columns.iter().enumerate() {
             let mut references = vec![&self.rows.counters[..]];
@@ -341,6 +371,7 @@ impl Group {
             numbers.put(u64::from(column.id) - next_id);
             next_id = u64::from(column.id) + 1;
             numbers.put_column(&column.forms);
+            numbers.put_column(&column.further_forms);
             numbers.put_related(&column.integers, &references);
             strings.put_column(numbers, &column.strings, &references);
             numbers.put_column(&column.parent_tables);
@@ -354,6 +385,8 @@ impl Group {
 struct Column {
     id: u32,
     forms: Vec<i64>,
+    /// Those of the cells that follow an item's first in this column.
+    further_forms: Vec<i64>,
     integers: Vec<i64>,
     strings: Strings,
     parent_tables: Vec<i64>,
@@ -361,7 +394,7 @@ struct Column {
 }
 
 impl Column {
-    fn push(&mut self, cell: &Cell, age: Age, names: &mut Names) {
+    fn push_value(&mut self, cell: &Cell, age: Age, names: &mut Names) -> Form {
         let location = plain_location(cell);
         let (conversion, value) = match location {
             Some(_) => (None, &[][..]),
@@ -390,17 +423,14 @@ impl Column {
                 }
             },
         };
-        self.forms.push(
-            Form {
-                layout,
-                age,
-                erased: cell.erased,
-                sealed: cell.seal.is_some(),
-                tag,
-                conversion,
-            }
-            .to_number(),
-        );
+        Form {
+            layout,
+            age,
+            erased: cell.erased,
+            sealed: cell.seal.is_some(),
+            tag,
+            conversion,
+        }
     }
 }
 

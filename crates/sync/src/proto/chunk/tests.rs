@@ -54,15 +54,30 @@ fn items() -> impl Strategy<Value = Vec<Item>> {
         time: HybridTimestamp { floors, micros },
         author: WriterId(author),
     });
+    let edit =
+        (numbers(), numbers(), numbers(), 0..4u8).prop_map(|(author, first, last, role)| Edit {
+            author: WriterId(author),
+            first: first as u32,
+            last: last as u32,
+            role: Role::from_number(role).unwrap(),
+        });
     let cells = btree_map(
-        numbers().prop_map(|id| id as u32),
-        (version, any::<[bool; 2]>(), values()),
+        (numbers().prop_map(|id| id as u32), 0..3u8),
+        (
+            version,
+            any::<[bool; 2]>(),
+            values(),
+            prop::option::of(edit),
+        ),
         1..5,
     );
     let item =
         |((scope, writer, position), (key, cells)): (_, (_, std::collections::BTreeMap<_, _>))| {
             let (scope, place) = (ScopeId(scope), Dot::new(WriterId(writer), position));
-            let cell = |(column, (version, [erased, sealed], value)): (_, (_, [bool; 2], _))| {
+            let cell = |((column, _), (version, [erased, sealed], value, edit)): (
+                (_, u8),
+                (_, [bool; 2], _, _),
+            )| {
                 let seal = sealed.then(|| {
                     Arc::new(CellSignature {
                         signer: NodeId([position as u8; 32]),
@@ -77,6 +92,7 @@ fn items() -> impl Strategy<Value = Vec<Item>> {
                     erased,
                     value,
                     seal,
+                    edit,
                 }
             };
             Item {
@@ -182,6 +198,7 @@ fn single_cell(position: Seq, column: ColumnId, value: &[u8]) -> Item {
         erased: false,
         value: value.into(),
         seal: None,
+        edit: None,
     };
     Item {
         key: RowKey::new(TableId::FIRST_USER, RowId(position.into())),

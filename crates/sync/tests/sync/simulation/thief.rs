@@ -211,6 +211,7 @@ impl Simulation {
             erased: false,
             value,
             seal: None,
+            edit: None,
         }
     }
 

@@ -1,0 +1,147 @@
+//! Giving a local update its [edits](Edit), and the marks that end what it has knowingly replaced.
+
+use smallvec::SmallVec;
+
+use crate::{Cell, CellValue, Document, Dot, Edit, Role, ScopeId, Version, WriterId};
+
+/// How an update gives a cell its value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Assignment {
+    /// A new value, which is kept if it loses. It ends the edits that have the old value or the new one.
+    Change,
+    /// The value that the column shows already. See [`Role::Repeat`].
+    Repeat,
+    /// A new value, which vanishes if it loses. It ends every edit of its column.
+    Overwrite,
+}
+
+/// Tells whether an edit has the value of another cell of its column, or else the value of a row that has no cell there.
+pub type IsSame<'a> = &'a dyn Fn(&Cell, Option<&Cell>) -> bool;
+
+/// One transaction's edits of one row.
+pub(crate) struct Editor<'a> {
+    seen: &'a Document,
+    author: WriterId,
+    standing: SmallVec<[&'a Cell; 8]>,
+    ended: SmallVec<[&'a Cell; 4]>,
+}
+
+impl<'a> Editor<'a> {
+    /// `seen` must have all that `author` has written to the row, if any cell is to be [assigned](Self::assign).
+    pub(crate) fn new(seen: &'a Document, author: WriterId) -> Self {
+        Self {
+            seen,
+            author,
+            standing: seen.standing_edits(),
+            ended: SmallVec::new(),
+        }
+    }
+
+    /// Gives the new `cell` its edit, and takes in what that replaces.
+    pub(crate) fn assign(&mut self, cell: &mut Cell, assignment: Assignment, is_same: IsSame<'_>) {
+        let (shown, already_ended) = (self.seen.cell(cell.column), self.ended.len());
+        for &old in &self.standing {
+            if old.column != cell.column || !old.is_edit_with_value() {
+                continue;
+            }
+            let is_replaced = match assignment {
+                Assignment::Overwrite => true,
+                Assignment::Change => {
+                    shown.is_some_and(|shown| shown.compare_writes(old).is_eq())
+                        || is_same(old, shown)
+                        || is_same(old, Some(cell))
+                }
+                // To end another author's repeat would take a mark, which is no smaller.
+                Assignment::Repeat => {
+                    old.role() == Some(Role::Repeat)
+                        && self.own_number(old).is_some()
+                        && is_same(old, shown)
+                }
+            };
+            if is_replaced {
+                self.ended.push(old);
+            }
+        }
+        let role = match assignment {
+            Assignment::Change => Role::Change,
+            Assignment::Repeat => Role::Repeat,
+            Assignment::Overwrite => return,
+        };
+
+        // The new range reaches back to the author's last value that is to live on.
+        let (mut last_used, mut last_kept) = (0, 0);
+        for old in self.seen.all_cells().filter(|it| it.column == cell.column) {
+            let Some(number) = self.own_number(old) else {
+                continue;
+            };
+            last_used = last_used.max(number);
+            let mut ended = self.ended[already_ended..].iter();
+            if old.is_edit_with_value() && !ended.any(|it| it.edit == old.edit) {
+                last_kept = last_kept.max(number);
+            }
+        }
+        cell.edit = Some(Edit {
+            author: self.author,
+            first: last_kept.saturating_add(1),
+            last: last_used.saturating_add(1),
+            role,
+        });
+        self.ended
+            .retain(|old| old.column != cell.column || !cell.ends(old));
+    }
+
+    /// Ends these of the row's edits.
+    pub(crate) fn end(&mut self, edits: impl IntoIterator<Item = &'a Cell>) {
+        self.ended.extend(edits);
+    }
+
+    /// For a delete, whose erasures end the winners.
+    pub(crate) fn end_all_but_winners(&mut self) {
+        for &cell in &self.standing {
+            let winner = self.seen.cell(cell.column);
+            if cell.is_edit_with_value() && winner.is_none_or(|it| it.edit != cell.edit) {
+                self.ended.push(cell);
+            }
+        }
+    }
+
+    /// Adds the marks to `cells`. Each takes in the marks next to it, so an author leaves few however often it has lost.
+    pub(crate) fn write_marks(mut self, scope: ScopeId, cells: &mut Vec<Cell>) {
+        if self.ended.is_empty() {
+            return;
+        }
+        let edit = |cell: &Cell| cell.edit.expect("only edits are ended");
+        let series = |cell: &Cell| (cell.column, edit(cell).author);
+        let is_mark = |cell: &&Cell| cell.role() == Some(Role::Mark);
+        self.ended.extend(self.standing.into_iter().filter(is_mark));
+        self.ended
+            .sort_unstable_by_key(|cell| (series(cell), edit(cell).last));
+        let are_adjacent = |one: &&Cell, next: &&Cell| {
+            series(one) == series(next) && edit(next).first <= edit(one).last.saturating_add(1)
+        };
+        for run in self.ended.chunk_by(are_adjacent) {
+            if run.iter().all(is_mark) {
+                continue;
+            }
+            cells.push(Cell {
+                scope,
+                column: run[0].column,
+                version: Version::PENDING,
+                place: Dot::PENDING,
+                erased: false,
+                value: CellValue::new(),
+                seal: None,
+                edit: Some(Edit {
+                    last: edit(run[run.len() - 1]).last,
+                    role: Role::Mark,
+                    ..edit(run[0])
+                }),
+            });
+        }
+    }
+
+    fn own_number(&self, cell: &Cell) -> Option<u32> {
+        let Edit { author, last, .. } = cell.edit?;
+        (author == self.author).then_some(last)
+    }
+}
