@@ -233,6 +233,9 @@ impl<'p> Shared<'p> {
             Step::Gather(gather) => {
                 Box::new(gather::Gathering::new(input(0), &node.inputs[0], gather))
             }
+            Step::Virtual(scan) if scan.relation.key.is_some() => {
+                Box::new(scan::VirtualStream::new(scan))
+            }
             Step::Virtual(scan) => Box::new(scan::VirtualRows::new(scan)),
             Step::Values(values) => Box::new(simple::ValueRows::new(values)),
             Step::Common(scan) => Box::new(common::CommonRows::new(scan)),

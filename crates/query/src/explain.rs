@@ -301,6 +301,9 @@ fn describe(node: &Node, printer: &Printer) -> Entry {
         | Step::Fetch(_) => Entry::new("Result"),
         Step::Gather(_) => Entry::new("Gather"),
         Step::Scan(scan) => describe_scan(scan, printer).on(&scan.slots.table.name, &scan.alias),
+        Step::Virtual(scan) if matches!(scan.access, Access::Rows(_)) => {
+            Entry::new("Index Scan").on(&scan.relation.name, &scan.alias)
+        }
         Step::Virtual(scan) => Entry::new("Seq Scan").on(&scan.relation.name, &scan.alias),
         Step::Values(_) => Entry::new("Values Scan").on("*VALUES*", "*VALUES*"),
         Step::Common(scan) => Entry::new("CTE Scan").on(&scan.name, &scan.name),

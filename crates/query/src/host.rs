@@ -72,6 +72,16 @@ pub trait Host: Context {
     /// The rows of a [`VirtualRelation`]. A statement asks once for each relation that it reads.
     fn virtual_rows(&self, relation: Oid, snapshot: &Snapshot) -> Result<Arc<Vec<Vec<Value>>>>;
 
+    /// The rows of a [`VirtualRelation`] with a [key](VirtualRelation::key): those that have one of `keys`, or else all.
+    /// Only the `wanted` columns need be right.
+    fn virtual_stream(
+        &self,
+        relation: Oid,
+        snapshot: &Snapshot,
+        keys: Option<&[Value]>,
+        wanted: &[usize],
+    ) -> RowStream;
+
     /// Whether a trigger's `WHEN` condition holds.
     fn trigger_condition_holds(&self, firing: Firing) -> Result<bool>;
 
@@ -119,7 +129,12 @@ pub struct VirtualRelation {
     pub schema: String,
     pub name: String,
     pub columns: Vec<Field>,
+    /// For a relation that can be too large to hold: the position of the column by which the host finds its rows.
+    pub key: Option<usize>,
 }
+
+/// Rows that are made as they are asked for.
+pub type RowStream = Box<dyn Iterator<Item = Result<Vec<Value>>>>;
 
 /// One firing of a trigger.
 #[derive(Clone, Copy)]

@@ -24,7 +24,7 @@ pub use copying::KEEPING_FUNCTIONS;
 pub use execute::Loader;
 pub use explain::ExplainOptions;
 use host::fires;
-pub use host::{Event, Firing, Host, Relation, VirtualRelation};
+pub use host::{Event, Firing, Host, Relation, RowStream, VirtualRelation};
 pub use memory::{Memory, MemoryPool, Reservation};
 pub use row_log::RowLog;
 pub use statement::{

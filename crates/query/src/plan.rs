@@ -208,6 +208,8 @@ pub struct VirtualScan {
     pub alias: Text,
     pub first: Slot,
     pub wanted: Vec<usize>,
+    /// [`Access::Rows`] goes by the relation's [key](VirtualRelation::key).
+    pub access: Access,
 }
 
 #[derive(Clone, Debug)]

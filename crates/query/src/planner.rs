@@ -16,6 +16,7 @@ mod estimate;
 mod fetch;
 mod grouping;
 mod joins;
+mod keyed;
 mod parallel;
 mod prune;
 mod region;
@@ -152,6 +153,7 @@ impl Planner<'_> {
             | Step::Restart(_)
             | Step::Fetch(_)
             | Step::Gather(_) => self.filter(self.combine(node, &[]), conditions),
+            Step::Virtual(scan) if scan.relation.key.is_some() => self.keyed_scan(scan, conditions),
             Step::Virtual(_) | Step::Common(_) => self.filter_whole(
                 Node {
                     estimate: self.leaf_estimate(&node.step),

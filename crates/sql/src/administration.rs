@@ -4,12 +4,13 @@
 //! commit at once and by themselves, since they must reach the fleet whatever the session does next.
 
 mod attachments;
+mod lost_updates;
 mod relations;
 mod rules;
 
 use std::time::Duration;
 
-pub use relations::{relation, relations, rows};
+pub use relations::{relation, relations, rows, stream};
 use siding_members::{Rights, Scopes, Terms};
 use siding_store::{Dot, Reached, ScopeId};
 use siding_tables::catalog::ScopeRule;
@@ -29,6 +30,7 @@ const MOST_INVITES: i64 = siding_members::SLOTS as i64;
 const ALL_SCOPES: &str = "[0:0]={everything}";
 
 pub fn declare(library: &mut Library) {
+    lost_updates::declare(library);
     let terms = format!(
         "scopes text[] = {ALL_SCOPES}, valid_for interval = 7 days, may_invite bool = false, may_change_schema bool = false"
     );
@@ -328,17 +330,22 @@ fn set_scope_parent(call: &Call) -> Result<Value> {
 fn dismiss(call: &Call) -> Result<Value> {
     let runner = runner(call)?;
     runner.check_may_write("siding.dismiss()")?;
+    runner
+        .transaction
+        .dismiss(row_argument(call)?)
+        .map(Value::from)
+}
+
+/// The first argument, which is a row's id as `uuid` or as text.
+fn row_argument(call: &Call) -> Result<RowId> {
     let id = match call.value(0).as_str() {
-        Some(text) => Value::from_text(text, &Type::UUID, runner)?,
+        Some(text) => Value::from_text(text, &Type::UUID, &NoSession)?,
         None => call.value(0).clone(),
     };
     let Value::Uuid(id) = id else {
-        return Ok(Value::Null);
+        bail!(NULL_VALUE_NOT_ALLOWED, "a row id cannot be null");
     };
-    runner
-        .transaction
-        .dismiss(RowId(u128::from_be_bytes(id)))
-        .map(Value::from)
+    Ok(RowId(u128::from_be_bytes(id)))
 }
 
 fn wait_for_sync(call: &Call) -> Result<Value> {

@@ -257,6 +257,7 @@ impl Runner {
                     ("is_called", Type::BOOL),
                 ];
                 Readable::Virtual(Arc::new(VirtualRelation {
+                    key: None,
                     oid: sequence.oid,
                     schema: self.schema_name(sequence.schema).unwrap_or_default(),
                     name: sequence.name.clone(),

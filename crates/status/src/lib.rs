@@ -6,6 +6,7 @@
 // The facts.
 mod collection;
 mod conflicts;
+mod lost_updates;
 mod nodes;
 mod report;
 mod sql;
@@ -28,6 +29,7 @@ use siding_sql::Engine;
 use siding_store::Store;
 use siding_wire::Server;
 
+use conflicts::Pages;
 pub use listener::serve;
 pub use nodes::{Selection, Show};
 
@@ -59,7 +61,11 @@ impl Watcher {
     /// The report for a terminal, or in JSON. It has rows, so it is only for someone who could read the node's folder.
     pub fn print(&self, selection: &Selection, json: bool) -> String {
         let mut report = self.report(selection, report::Audience::LoggedIn);
-        self.add_rows(&mut report, self.sources.engine.administrator(), 1);
+        self.add_rows(
+            &mut report,
+            self.sources.engine.administrator(),
+            Pages::FIRST,
+        );
         if json {
             serde_json::to_string_pretty(&report).expect("reports serialise") + "\n"
         } else {

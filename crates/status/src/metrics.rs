@@ -49,6 +49,11 @@ const NODE: &[Metric<Report>] = &[
         "SQL connections refused a session.",
         |it| count(it.node.refused_connections),
     ),
+    (
+        "lost_updates",
+        "Entries in siding.lost_updates.",
+        |report| count(report.survey.as_ref()?.lost_updates),
+    ),
     ("conflicts", "Entries in siding.conflicts.", |report| {
         count(
             report

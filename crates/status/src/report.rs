@@ -9,6 +9,7 @@ use siding_net::PeerReport;
 use siding_store::{Reached, ScopeSet};
 
 use crate::conflicts::Conflict;
+use crate::lost_updates::LostUpdate;
 use crate::nodes::{self, Listing, RunningTransfer, seconds};
 use crate::survey::Survey;
 use crate::{Selection, Sources, Watcher};
@@ -43,6 +44,9 @@ pub(crate) struct Report {
     /// Some of the conflicts, for someone who may see rows.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub rows: Vec<Conflict>,
+    /// Some of the lost updates, likewise.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub lost_rows: Vec<LostUpdate>,
     pub nodes: Listing,
 }
 
@@ -156,6 +160,7 @@ impl Watcher {
             transfers: nodes::transfers(&peers),
             survey,
             rows: Vec::new(),
+            lost_rows: Vec::new(),
             nodes: selection.apply(nodes::gather(&peers, members, &network.last_seen())),
         }
     }

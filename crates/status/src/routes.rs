@@ -39,6 +39,7 @@ struct Visit {
     show: Show,
     page: u32,
     conflicts_page: u32,
+    lost_page: u32,
     #[serde(skip_deserializing)]
     page_rows: u64,
     #[serde(skip_deserializing)]
@@ -210,6 +211,7 @@ impl Site {
         let login = self.login(token);
         (visit.conflicts_page, visit.page_rows) =
             (visit.conflicts_page.max(1), conflicts::PAGE_ROWS);
+        visit.lost_page = visit.lost_page.max(1);
         visit.login = login.as_ref().map(|login| login.name.clone());
         let selection = Selection {
             search: visit.search.clone(),
@@ -218,8 +220,11 @@ impl Site {
         };
         let mut report = self.watcher.report(&selection, audience(login.as_ref()));
         if let Some(login) = login {
-            self.watcher
-                .add_rows(&mut report, login, visit.conflicts_page);
+            let pages = conflicts::Pages {
+                conflicts: visit.conflicts_page,
+                lost_updates: visit.lost_page,
+            };
+            self.watcher.add_rows(&mut report, login, pages);
         }
         Html(views::page(&report, &visit))
     }

@@ -21,6 +21,7 @@ const REST_PER_SURVEY: u32 = 10;
 #[derive(Clone, Serialize)]
 pub(crate) struct Survey {
     pub conflicts: Vec<ConflictCount>,
+    pub lost_updates: u64,
     /// Strict writers' transactions whose outcome is not known here.
     pub in_doubt: u64,
     pub collection: Collection,
@@ -40,7 +41,10 @@ struct Count {
 impl Survey {
     fn take(
         Sources {
-            engine, network, ..
+            store,
+            engine,
+            network,
+            ..
         }: &Sources,
     ) -> Result<Self> {
         let login = || engine.administrator();
@@ -48,6 +52,7 @@ impl Survey {
         let in_doubt = sql::rows::<Count>(engine, login(), "SELECT count(*) FROM siding.in_doubt")?;
         Ok(Self {
             conflicts: sql::rows(engine, login(), conflicts)?,
+            lost_updates: siding_tables::count_lost_updates(&store.snapshot())?,
             in_doubt: in_doubt.iter().map(|row| row.count).sum(),
             collection: Collection::new(network.collections().map_err(Error::internal)?),
         })

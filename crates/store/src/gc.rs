@@ -3,4 +3,5 @@
 pub(crate) mod deaths;
 pub(crate) mod forget;
 pub(crate) mod live_set;
+pub(crate) mod marks;
 pub(crate) mod tombstone;

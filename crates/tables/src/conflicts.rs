@@ -27,7 +27,7 @@ use siding_members::Roster;
 use siding_store::{BlobId, Direction, Loss, RowId, RowKey, TableId};
 use siding_values::{Error, Json, Result, Value, timestamp_from_unix_micros};
 
-use self::describe::Describer;
+pub(crate) use self::describe::Describer;
 use crate::catalog::Oid;
 use crate::errors::{from_members, from_store};
 use crate::keys::{self, FLAWS, Span};
@@ -84,6 +84,8 @@ impl Snapshot {
             self.reader.interrupt.check()?;
             describer.add_flaws(key?)?;
         }
+
+        self.describe_updates_to_review(&mut describer)?;
 
         // Once a keeper has listed such a value, its entry is the same on every node.
         let mut unsendable = self.stored.blob_store().unsendable();
@@ -224,7 +226,7 @@ pub(crate) fn lost_values(stored: &siding_store::Snapshot) -> Result<Vec<(BlobId
     Ok(listed)
 }
 
-fn timestamp(unix_micros: u64) -> i64 {
+pub(crate) fn timestamp(unix_micros: u64) -> i64 {
     // A clock can be wrong by any amount, and a timestamp has its limits.
     const YEAR_9999: u64 = 253_402_000_000_000_000;
     timestamp_from_unix_micros(unix_micros.min(YEAR_9999) as i64)

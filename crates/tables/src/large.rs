@@ -358,7 +358,8 @@ impl Snapshot {
             };
             let key = RowKey::new(TableId(table.oid), row);
             let document = self.stored.document(key).map_err(from_store)?;
-            let mut references = document.columns().filter_map(|cell| cell.blob(key));
+            let cells = document.columns().chain(document.unshown_edits());
+            let mut references = cells.filter_map(|cell| cell.blob(key));
             if let Some((id, is_attachment)) = references.find(|(id, _)| id.hash == *hash) {
                 let source = Source {
                     blobs: Arc::clone(blobs),

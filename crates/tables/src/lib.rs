@@ -14,6 +14,7 @@ mod derive;
 mod keys;
 mod large;
 mod layout;
+mod lost_updates;
 mod read_marks;
 mod refreshes;
 mod renumbering;
@@ -49,6 +50,7 @@ pub use interrupt::Interrupt;
 pub use keys::KeyRange;
 pub use large::{ATTACHMENT_BYTES, LARGE_VALUE_BYTES, is_stand_in};
 pub use locks::{AdvisoryKey, ListedLock, LockedThing, RowLock, TableLock, Wait};
+pub use lost_updates::listing::{LostUpdateQuery, count_lost_updates};
 pub use sample::{ColumnSample, Sample};
 pub use scan::Scan;
 pub use scopes::deciding_columns;
@@ -56,5 +58,5 @@ pub use siding_store::{Portion, Reader, RowId, Store, count_stored_keys};
 pub use snapshot::{Disagreement, Snapshot};
 pub use transaction::{
     Attachment, Copying, Flow, Form, Isolation, Locked, LockedRow, PendingChecks, Savepoint,
-    Showing, Transaction, Using,
+    SetColumns, Showing, Transaction, Using,
 };

@@ -186,6 +186,14 @@ pub(crate) fn withdrawal(
             ..cell.clone()
         }));
     }
+    for cell in seen.unshown_edits().into_iter().filter(|_| leaves) {
+        cells.push(cell.withdrawal());
+        cells.push(Cell {
+            scope: to,
+            version: cell.version.converted(),
+            ..cell.clone()
+        });
+    }
     Document::from_cells(cells)
 }
 

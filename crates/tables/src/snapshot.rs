@@ -19,6 +19,7 @@ use crate::keys::{self, KeyRange, Link, Reference, Span};
 use crate::layout::{Decoder, has_labels_of};
 use crate::scan::{BuiltIndexes, Scan};
 use crate::serializable::Participant;
+use crate::transaction::DismissedUpdates;
 use crate::writes::{RowVersion, TableWrites, Tick, Write, Writes};
 
 const SPARE_READERS_MAX: usize = 16;
@@ -54,6 +55,7 @@ pub(crate) struct Reader {
     pub first_uses: Mutex<BTreeMap<Oid, siding_store::Snapshot>>,
     /// The tables that the transaction has locked other writers out of.
     pub lockouts: Mutex<Vec<Lockout>>,
+    pub dismissed_updates: Mutex<DismissedUpdates>,
 }
 
 /// A lock of SHARE mode or more.

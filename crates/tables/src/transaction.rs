@@ -15,6 +15,7 @@ mod conversions;
 mod copies;
 mod copy_records;
 mod define;
+mod dismiss_updates;
 mod locking;
 mod merges;
 mod numbering;
@@ -40,9 +41,11 @@ pub use constraints::PendingChecks;
 pub(crate) use conversions::source_of as source_of_conversion;
 pub(crate) use copies::{CopiedVectors, SessionCopies, cell_for_overwritten};
 pub use copies::{Copying, Flow, Form, Showing};
+pub(crate) use dismiss_updates::DismissedUpdates;
 pub use locking::{Locked, LockedRow};
 pub(crate) use merges::LocalCommits;
 pub(crate) use parents::{KnownParents, REMEMBERED_MAX};
+pub use rows::SetColumns;
 
 use self::commit::Sweep;
 use self::constraints::{Check, Timing};
@@ -358,6 +361,7 @@ impl Transaction {
         state.ddl_statements.retain(|ticks| ticks.end <= tick);
         state.sweeps.retain(|(at, _)| *at < tick);
         state.dismissed.retain(|(at, _)| *at < tick);
+        self.reader.dismissed_updates.lock().roll_back(tick);
         state.restarts.retain(|(at, ..)| *at < tick);
         state.sight.roll_back_to(savepoint.sight);
         state.timing = savepoint.timing.clone();
@@ -384,6 +388,7 @@ impl Transaction {
         }
         self.connection.0.end_transaction();
         self.reader.first_uses.lock().clear();
+        self.reader.dismissed_updates.lock().roll_back(0);
         let mut state = self.state.lock();
         *state = State {
             is_over: true,

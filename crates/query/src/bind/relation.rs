@@ -85,6 +85,7 @@ impl Binder<'_> {
                     alias: name.into(),
                     first: self.slots.len(),
                     wanted: Vec::new(),
+                    access: Access::Full,
                 };
                 let column = |(number, field): (i16, &Field)| Column {
                     origin: Some((oid, number)),

@@ -12,7 +12,8 @@ use siding_tables::catalog::{
     Constraint, Deferral, ForeignKey, ReferentialAction, Timing, Trigger,
 };
 use siding_tables::{
-    Catalog, Locked, LockedRow, Oid, PendingChecks, RowId, RowLock, Table, Wait, is_stand_in,
+    Catalog, Locked, LockedRow, Oid, PendingChecks, RowId, RowLock, SetColumns, Table, Wait,
+    is_stand_in,
 };
 use siding_values::{Coercion, Error, Expr, Result, SqlState, Type, Value};
 
@@ -297,24 +298,13 @@ impl Effects {
         writer: &Writer,
         old: &LockedRow,
         new: &mut Vec<Value>,
-    ) -> Result<bool> {
-        self.update_by_action(host, writer, old, new, &[])
-    }
-
-    /// The same, where a referential action has set the columns `acted_on`.
-    fn update_by_action(
-        &mut self,
-        host: &dyn Host,
-        writer: &Writer,
-        old: &LockedRow,
-        new: &mut Vec<Value>,
-        acted_on: &[usize],
+        set: SetColumns,
     ) -> Result<bool> {
         if !self.before_change(host, writer, old, new)? {
             return Ok(false);
         }
         host.transaction()
-            .update_by_action(writer.table()?, old, new, acted_on, host)?;
+            .update_columns(writer.table()?, old, new, set, host)?;
         host.check_written(writer.table()?, new)?;
         self.find_orphans(host, writer, old, Some(new))?;
         self.note(host, writer, &old.values, new).map(|()| true)
@@ -570,7 +560,11 @@ impl Effects {
             for (position, value) in &assignments {
                 new[*position] = value.eval(&[], host)?;
             }
-            self.update_by_action(host, &writer, &child, &mut new, &columns)?;
+            let set = SetColumns {
+                by_action: &columns,
+                repeated: &[],
+            };
+            self.update(host, &writer, &child, &mut new, set)?;
         }
         Ok(())
     }

@@ -11,6 +11,7 @@ use siding_values::{Context, Result, Value, bail};
 
 use super::buffer::{Memory, Reservation, size_of_row};
 use super::{Input, Operator, Run};
+use crate::RowStream;
 use crate::plan::{Access, IndexRange, KeyBound, KeyValues, Scan, VirtualScan};
 
 /// How many ranges the lists of values in one scan may multiply out to.
@@ -432,6 +433,54 @@ impl<'p> Operator<'p> for VirtualRows<'p> {
         self.position += 1;
         for position in &self.scan.wanted {
             frame[self.scan.first + position] = row[*position].clone();
+        }
+        Ok(true)
+    }
+}
+
+/// Reads a host's relation that has a key. Its rows are never all in memory.
+pub struct VirtualStream<'p> {
+    scan: &'p VirtualScan,
+    rows: RowStream,
+}
+
+impl<'p> VirtualStream<'p> {
+    pub fn new(scan: &'p VirtualScan) -> Self {
+        let rows = Box::new(std::iter::empty());
+        Self { scan, rows }
+    }
+}
+
+impl<'p> Operator<'p> for VirtualStream<'p> {
+    fn open(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<()> {
+        let keys = match &self.scan.access {
+            Access::Rows(KeyValues::Array(array)) => {
+                let array = array.eval(frame, run)?;
+                Some(
+                    array
+                        .as_array()
+                        .map_or(Vec::new(), |it| it.elements().to_vec()),
+                )
+            }
+            Access::Rows(list) => {
+                let values = list.expressions().iter().map(|it| it.eval(frame, run));
+                Some(values.collect::<Result<_>>()?)
+            }
+            Access::Full | Access::Index { .. } => None,
+        };
+        let (oid, snapshot) = (self.scan.relation.oid, &run.shared.snapshot);
+        self.rows = run
+            .session()
+            .virtual_stream(oid, snapshot, keys.as_deref(), &self.scan.wanted);
+        run.check_interrupt()
+    }
+
+    fn next(&mut self, _: &Run<'_, 'p>, frame: &mut [Value]) -> Result<bool> {
+        let Some(mut row) = self.rows.next().transpose()? else {
+            return Ok(false);
+        };
+        for position in &self.scan.wanted {
+            frame[self.scan.first + position] = std::mem::take(&mut row[*position]);
         }
         Ok(true)
     }

@@ -4,7 +4,7 @@ use std::cell::RefMut;
 use std::sync::Arc;
 
 use siding_tables::catalog::KeySource;
-use siding_tables::{Locked, LockedRow, RowId, RowLock, Table, Wait};
+use siding_tables::{Locked, LockedRow, RowId, RowLock, SetColumns, Table, Wait};
 use siding_values::{Body, Expr, ExprKind, Result, Value, bail, error, require_computed};
 
 use super::buffer::Overwritten;
@@ -12,7 +12,7 @@ use super::effects::{Effects, Writer};
 use super::lock::still_qualifies;
 use super::scan::{as_row_id, row_id_value};
 use super::{Input, Operator, Run, evaluate_lazily_into};
-use crate::plan::{Action, Clause, OnConflict, Write, WriteTarget};
+use crate::plan::{Action, Clause, OnConflict, Slot, Write, WriteTarget, reads_any};
 use crate::{Command, Event};
 
 pub struct WriteRows<'p> {
@@ -189,7 +189,11 @@ impl<'p> WriteRows<'p> {
                 let writer = self.writer(Event::Update);
                 let is_done = match &old {
                     Old::Stored(old) => {
-                        effects(run).update(run.session(), &writer, old, &mut self.row)?
+                        let set = SetColumns {
+                            by_action: &[],
+                            repeated: &self.repeated(shared, columns, &old.values),
+                        };
+                        effects(run).update(run.session(), &writer, old, &mut self.row, set)?
                     }
                     Old::Shown(old) => writer.instead(run.session(), Some(old), &mut self.row)?,
                 };
@@ -212,6 +216,29 @@ impl<'p> WriteRows<'p> {
             }
             (Action::Nothing, _) | (_, None) => Ok(false),
         }
+    }
+
+    /// Those of an update's `columns` that have been given their `old` values by an expression which does not read them.
+    fn repeated(
+        &self,
+        shared: &[(Slot, Expr)],
+        columns: &[(usize, Expr)],
+        old: &[Value],
+    ) -> Vec<usize> {
+        let mut repeated = Vec::new();
+        for &(position, ref value) in columns {
+            let is_own = |slot| slot == self.write.first + position;
+            let leads_to_own = |slot| {
+                is_own(slot)
+                    || shared
+                        .iter()
+                        .any(|(it, row)| *it == slot && reads_any(row, is_own))
+            };
+            if self.row[position].is_identical(&old[position]) && !reads_any(value, leads_to_own) {
+                repeated.push(position);
+            }
+        }
+        repeated
     }
 
     fn insert(&mut self, run: &Run, frame: &mut [Value]) -> Result<bool> {

@@ -42,17 +42,14 @@ pub fn substitute(expr: &mut Expr, assignments: &[(Slot, Expr)]) {
 impl Step {
     pub fn for_each_expression<'a>(&'a self, visit: &mut impl FnMut(&'a Expr)) {
         match self {
-            Self::Restart(_)
-            | Self::Unit
-            | Self::Virtual(_)
-            | Self::Common(_)
-            | Self::Work { .. } => {}
+            Self::Restart(_) | Self::Unit | Self::Common(_) | Self::Work { .. } => {}
             Self::Append
             | Self::Compare { .. }
             | Self::Recursive { .. }
             | Self::Fetch(_)
             | Self::Gather(_) => {}
             Self::Scan(scan) => scan.access.for_each_expression(visit),
+            Self::Virtual(scan) => scan.access.for_each_expression(visit),
             Self::Values(values) => values.rows.iter().flatten().for_each(visit),
             Self::Filter(all) | Self::Gate(all) | Self::Distinct { keys: all, .. } => {
                 all.iter().for_each(visit)
@@ -93,17 +90,14 @@ impl Step {
 
     pub fn for_each_expression_mut(&mut self, visit: &mut impl FnMut(&mut Expr)) {
         match self {
-            Self::Restart(_)
-            | Self::Unit
-            | Self::Virtual(_)
-            | Self::Common(_)
-            | Self::Work { .. } => {}
+            Self::Restart(_) | Self::Unit | Self::Common(_) | Self::Work { .. } => {}
             Self::Append
             | Self::Compare { .. }
             | Self::Recursive { .. }
             | Self::Fetch(_)
             | Self::Gather(_) => {}
             Self::Scan(scan) => scan.access.for_each_expression_mut(visit),
+            Self::Virtual(scan) => scan.access.for_each_expression_mut(visit),
             Self::Values(values) => Arc::make_mut(&mut values.rows)
                 .iter_mut()
                 .flatten()

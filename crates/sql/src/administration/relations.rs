@@ -5,18 +5,24 @@ use std::time::{Duration, SystemTime};
 
 use siding_members::Scopes;
 use siding_net::Transfer;
-use siding_query::{Relation, VirtualRelation};
+use siding_query::{Relation, RowStream, VirtualRelation};
 use siding_store::Reached;
 use siding_tables::catalog::ScopeRule;
 use siding_tables::{Oid, Snapshot, from_members};
 use siding_values::{Field, Interval, Result, Type, Value, timestamp_from_unix_micros};
 
-use super::{attachments, from_network, row_id, rules};
+use super::{attachments, from_network, lost_updates, row_id, rules};
 use crate::names::SIDING_SCHEMA;
 use crate::runner::Runner;
 
 type Rows = Result<Vec<Vec<Value>>>;
 type Reader = fn(&Runner, &Snapshot) -> Rows;
+
+const CONFLICT_COLUMNS: &str = "kind text, table_name text, constraint_name text, row_id uuid, row_data jsonb, \
+     written_by text, written_at timestamptz";
+
+/// The one relation that is [streamed](stream).
+const LOST_UPDATES: &str = "lost_updates";
 
 /// Each relation's name, its columns with their types, and what reads it.
 const RELATIONS: &[(&str, &str, Reader)] = &[
@@ -29,12 +35,7 @@ const RELATIONS: &[(&str, &str, Reader)] = &[
          receiving_time_left interval, transport text",
         peers,
     ),
-    (
-        "conflicts",
-        "kind text, table_name text, constraint_name text, row_id uuid, row_data jsonb, written_by text, \
-         written_at timestamptz",
-        conflicts,
-    ),
+    ("conflicts", CONFLICT_COLUMNS, conflicts),
     (
         "nodes",
         "name text, key text, is_local bool, scopes _text, may_invite bool, may_change_schema bool, shut_out text, \
@@ -71,6 +72,9 @@ const RELATIONS: &[(&str, &str, Reader)] = &[
         "table_name text, column_name text, row_id uuid, bytes int8, is_local bool",
         attachments::rows,
     ),
+    (LOST_UPDATES, CONFLICT_COLUMNS, |_, _| {
+        unreachable!("it is streamed")
+    }),
 ];
 
 /// All of them. Their OIDs follow the schema's.
@@ -91,6 +95,7 @@ pub fn relations() -> &'static [Arc<VirtualRelation>] {
                 schema: "siding".to_owned(),
                 name: (*name).to_owned(),
                 columns,
+                key: (*name == LOST_UPDATES).then_some(lost_updates::ROW_ID),
             })
         };
         (SIDING_SCHEMA + 1..).zip(RELATIONS).map(describe).collect()
@@ -110,6 +115,17 @@ pub fn relation(name: &str) -> Option<Relation> {
 pub fn rows(runner: &Runner, oid: Oid, snapshot: &Snapshot) -> Option<Rows> {
     let (_, _, read) = RELATIONS.get(oid.checked_sub(SIDING_SCHEMA + 1)? as usize)?;
     Some(read(runner, snapshot))
+}
+
+/// The rows of a relation that has a [key](VirtualRelation::key).
+pub fn stream(
+    oid: Oid,
+    snapshot: &Snapshot,
+    keys: Option<&[Value]>,
+    wanted: &[usize],
+) -> RowStream {
+    assert_eq!(relation(LOST_UPDATES).map(|it| it.oid()), Some(oid));
+    lost_updates::stream(snapshot, keys, wanted)
 }
 
 pub fn count(count: u64) -> Value {
@@ -202,18 +218,23 @@ fn collection(runner: &Runner, _: &Snapshot) -> Rows {
 }
 
 fn conflicts(_: &Runner, snapshot: &Snapshot) -> Rows {
-    let row = |conflict: siding_tables::Conflict| {
-        vec![
-            conflict.kind.into(),
-            conflict.table_name.into(),
-            conflict.constraint_name.into(),
-            row_id(conflict.row_id),
-            conflict.row_data,
-            conflict.written_by.into(),
-            conflict.written_at,
-        ]
-    };
-    Ok(snapshot.conflicts()?.into_iter().map(row).collect())
+    Ok(snapshot
+        .conflicts()?
+        .into_iter()
+        .map(conflict_row)
+        .collect())
+}
+
+pub(super) fn conflict_row(conflict: siding_tables::Conflict) -> Vec<Value> {
+    vec![
+        conflict.kind.into(),
+        conflict.table_name.into(),
+        conflict.constraint_name.into(),
+        row_id(conflict.row_id),
+        conflict.row_data,
+        conflict.written_by.into(),
+        conflict.written_at,
+    ]
 }
 
 fn nodes(runner: &Runner, _: &Snapshot) -> Rows {

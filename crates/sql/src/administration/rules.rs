@@ -11,13 +11,13 @@ use crate::runner::Runner;
 /// Concurrent changes of rules can make a cycle of scope parents.
 const PARENTS_MAX: usize = 32;
 
-/// One rule, which `siding.set_<name>(table, column)` makes.
+/// One rule, which `siding.set_<name>(table [, column] [, value])` makes.
 struct Rule<'a> {
     name: &'static str,
     table: &'a Table,
-    column: &'a str,
-    /// Whether it is a rule of the column, rather than one of the table that names the column.
-    is_of_column: bool,
+    /// Set if it is a rule of this column, rather than one of the table.
+    column: Option<&'a str>,
+    value: Option<&'a str>,
 }
 
 /// In an order in which they can be made: a table's scope comes before those that follow it.
@@ -30,17 +30,26 @@ fn all(catalog: &Catalog) -> Vec<Rule<'_>> {
             rules.push(Rule {
                 name,
                 table,
-                column: &table.columns[position].name,
-                is_of_column: false,
+                column: None,
+                value: Some(&table.columns[position].name),
             });
         }
         for column in table.columns.iter().filter(|column| column.is_attachment) {
             rules.push(Rule {
                 name: "attachment",
                 table,
-                column: &column.name,
-                is_of_column: true,
+                column: Some(&column.name),
+                value: None,
             });
+        }
+        let of_columns = table.columns.iter().map(|it| (Some(&*it.name), it.merge));
+        for (column, policy) in std::iter::once((None, table.merge)).chain(of_columns) {
+            rules.extend(policy.map(|policy| Rule {
+                name: "merge",
+                table,
+                column,
+                value: Some(policy.name()),
+            }));
         }
     }
     rules
@@ -91,11 +100,11 @@ pub(super) fn rows(runner: &Runner) -> Vec<Vec<Value>> {
     let mut rows = Vec::new();
     for rule in all(&catalog) {
         let table = table_name(&catalog, rule.table);
-        let (object, value) = if rule.is_of_column {
-            (format!("{table}.{}", rule.column), "true")
-        } else {
-            (table, rule.column)
+        let object = match rule.column {
+            Some(column) => format!("{table}.{column}"),
+            None => table,
         };
+        let value = rule.value.unwrap_or("true");
         rows.push(vec![object.into(), rule.name.into(), value.into()]);
     }
     rows
@@ -108,8 +117,9 @@ pub(super) fn dump(call: &Call) -> Result<Value> {
     for rule in all(&catalog) {
         let schema = quote_identifier(catalog.schema_name(rule.table.schema));
         let table = quote_literal(&format!("{schema}.{}", quote_identifier(&rule.table.name)));
-        let column = quote_literal(rule.column);
-        sql += &format!("SELECT siding.set_{}({table}, {column});\n", rule.name);
+        let arguments = rule.column.into_iter().chain(rule.value).map(quote_literal);
+        let arguments = Vec::from_iter(arguments).join(", ");
+        sql += &format!("SELECT siding.set_{}({table}, {arguments});\n", rule.name);
     }
     Ok(sql.into())
 }

@@ -53,6 +53,7 @@ impl Runner {
             options,
             materialized: None,
             ignores_foreign_keys: false,
+            merge: None,
             advice: TableAdvice {
                 unlogged: persistence == Persistence::Unlogged,
                 ..TableAdvice::default()

@@ -118,6 +118,7 @@ fn transition_tables(firing: Firing) -> Vec<TransitionTable> {
         let (name, columns) = (name.clone()?, firing.row_type.fields()?.to_vec());
         Some((
             Arc::new(VirtualRelation {
+                key: None,
                 oid,
                 schema: "pg_temp".to_owned(),
                 name,

@@ -235,6 +235,16 @@ impl Host for Runner {
         Ok(Arc::new(rows))
     }
 
+    fn virtual_stream(
+        &self,
+        relation: Oid,
+        snapshot: &Snapshot,
+        keys: Option<&[Value]>,
+        wanted: &[usize],
+    ) -> siding_query::RowStream {
+        crate::administration::stream(relation, snapshot, keys, wanted)
+    }
+
     fn memory(&self) -> &siding_query::Memory {
         &self.session.memory
     }

@@ -52,6 +52,7 @@ fn parse<'a>(schema: &str, paragraph: &'a str) -> Option<(&'a str, Declared)> {
         .map(|column| parse_column(column, is_view))
         .collect::<Option<_>>()?;
     let relation = VirtualRelation {
+        key: None,
         oid: oid.parse().ok()?,
         schema: schema.into(),
         name: name.into(),

@@ -270,6 +270,7 @@ impl Document {
     pub fn join(&mut self, other: Self) -> bool {
         if self.all_cells().next().is_none() {
             *self = other;
+            self.drop_old_marks();
             return self.all_cells().next().is_some();
         }
         let mut has_changed = false;
@@ -279,7 +280,19 @@ impl Document {
         for cell in other.unproven {
             has_changed |= join_cell(&mut self.unproven, &mut self.rivals, cell);
         }
-        has_changed | self.join_rivals(other.rivals)
+        has_changed |= self.join_rivals(other.rivals);
+        self.drop_old_marks();
+        has_changed
+    }
+
+    /// See `gc/marks.rs`.
+    fn drop_old_marks(&mut self) {
+        let mut winners = self.cells.iter().chain(&self.unproven);
+        if self.has_rivals() && winners.any(|cell| cell.column == ColumnId::MARKS_DROPPED) {
+            let mut rivals = std::mem::take(&mut self.rivals);
+            rivals.retain(|cell| !self.drops_mark(cell.scope, cell));
+            self.rivals = rivals;
+        }
     }
 
     fn join_rivals(&mut self, rivals: Vec<Cell>) -> bool {

@@ -31,11 +31,19 @@ pub enum Role {
     LostRepeat = 2,
     /// It has no value, and only ends the edits in its range.
     Mark = 3,
+    /// A mark of lost values that the depots are to keep apart from their row.
+    Archived = 4,
 }
 
 impl Role {
     pub fn from_number(number: u8) -> Option<Self> {
-        let roles = [Self::Change, Self::Repeat, Self::LostRepeat, Self::Mark];
+        let roles = [
+            Self::Change,
+            Self::Repeat,
+            Self::LostRepeat,
+            Self::Mark,
+            Self::Archived,
+        ];
         roles.get(usize::from(number)).copied()
     }
 }
@@ -115,10 +123,16 @@ impl Cell {
         matches!(self.role(), None | Some(Role::Change))
     }
 
+    /// Whether it only ends other edits.
+    #[inline]
+    pub fn is_mark(&self) -> bool {
+        matches!(self.role(), Some(Role::Mark | Role::Archived))
+    }
+
     /// Whether it is an edit that still has its value.
     #[inline]
     pub(crate) fn is_edit_with_value(&self) -> bool {
-        !self.erased && self.role().is_some_and(|role| role != Role::Mark)
+        !self.erased && self.edit.is_some() && !self.is_mark()
     }
 
     /// Whether it is a [change](Role::Change) that still has its value.

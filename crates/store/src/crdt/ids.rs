@@ -164,6 +164,8 @@ impl ColumnId {
     /// Says that the insert's own location was collected, and is erased if that turns out to be wrong. Its value can be
     /// digests, like that of [`ColumnId::DELETED`].
     pub const ROOTLESS: Self = Self(3);
+    /// Says that the fragment has dropped its old marks (`gc/marks.rs`).
+    pub const MARKS_DROPPED: Self = Self(8);
     pub const FIRST_USER: Self = Self(16);
     /// Left, erased but with a value, by a delete that [yields](crate::WriteSet::delete_yielding) to others.
     pub const YIELDED: Self = Self(Self::FIRST_LINK.0 - 1);

@@ -134,7 +134,7 @@ pub(crate) fn forward(
         for cell in document.winners() {
             // A copy must not stand in for a root that was collected.
             let is_root = cell.column == ColumnId::LOCATION && is_location_in(cell, home);
-            if !is_root {
+            if !is_root && cell.column != ColumnId::MARKS_DROPPED {
                 wanted.push((cell, home));
             }
         }

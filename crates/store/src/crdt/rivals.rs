@@ -11,7 +11,7 @@ use std::ops::Range;
 use smallvec::SmallVec;
 
 use crate::crdt::document::find;
-use crate::{Cell, ColumnId, Document, ScopeId, WriterId};
+use crate::{Cell, ColumnId, Document, Role, ScopeId, WriterId};
 
 /// The edits that can end each other: those of one author in one column of one fragment.
 type Series = (ScopeId, ColumnId, WriterId);
@@ -124,7 +124,10 @@ impl Document {
             let is_winner = self
                 .cell(cell.column)
                 .is_some_and(|it| it.compare_writes(cell).is_eq());
-            cell.scope != home && !is_winner && self.is_news_in(home, cell)
+            cell.scope != home
+                && !is_winner
+                && !self.drops_mark(home, cell)
+                && self.is_news_in(home, cell)
         });
         edits
     }
@@ -138,6 +141,23 @@ impl Document {
         let mut known = self.rivals_in(scope).iter().chain(winner);
         (cell.may_win() && winner.is_none_or(|winner| cell.compare_writes(winner).is_gt()))
             || (cell.edit.is_some() && !known.any(stands_for_it))
+    }
+
+    /// The values of `old`, an earlier state of this row, that have since been ended as [archived](Role::Archived).
+    #[inline]
+    pub fn edits_archived_since<'a>(&self, old: &'a Self) -> Vec<&'a Cell> {
+        let is_archived = |cell: &&Cell| cell.role() == Some(Role::Archived);
+        let [ours, theirs] = [self, old].map(|row| row.rivals().iter().filter(is_archived));
+        if ours.map(order).eq(theirs.map(order)) {
+            return Vec::new();
+        }
+        let has_been_archived = |cell: &&Cell| {
+            let at = self.rivals().partition_point(|it| order(it) < order(cell));
+            let mark = self.rivals().get(at).filter(is_archived);
+            mark.is_some_and(|mark| series(mark) == series(cell) && mark.ends(cell))
+        };
+        let values = old.proven_cells().filter(|cell| cell.is_edit_with_value());
+        values.filter(has_been_archived).collect()
     }
 
     /// Whether some change that lost its column still has its value. That keeps a deleted row from being collected.

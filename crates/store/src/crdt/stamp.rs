@@ -50,7 +50,7 @@ impl HybridTimestamp {
     }
 
     /// The greatest of its numbers.
-    pub(crate) fn peak(self) -> u64 {
+    pub fn peak(self) -> u64 {
         self.micros.max(self.floors[0]).max(self.floors[1])
     }
 
@@ -189,7 +189,7 @@ impl Version {
 
     /// Tells the few transactions of one row apart. The author is hashed, since times and authors can
     /// both be one apart. The time is not, so that one writer's digests compress.
-    pub(crate) fn digest(self) -> [u8; 4] {
+    pub fn digest(self) -> [u8; 4] {
         let sum = self.time.micros.wrapping_add(mix(self.author.0));
         (sum as u32).to_be_bytes()
     }

@@ -2,7 +2,7 @@
 
 use smallvec::SmallVec;
 
-use crate::{Cell, CellValue, Document, Dot, Edit, Role, ScopeId, Version, WriterId};
+use crate::{Cell, Document, Edit, Role, WriterId};
 
 /// How an update gives a cell its value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,7 +69,7 @@ impl<'a> Editor<'a> {
         };
 
         // The new range reaches back to the author's last value that is to live on.
-        let (mut last_used, mut last_kept) = (0, 0);
+        let (mut last_used, mut last_kept) = (self.seen.last_dropped_number(), 0);
         for old in self.seen.all_cells().filter(|it| it.column == cell.column) {
             let Some(number) = self.own_number(old) else {
                 continue;
@@ -105,14 +105,16 @@ impl<'a> Editor<'a> {
         }
     }
 
-    /// Adds the marks to `cells`. Each takes in the marks next to it, so an author leaves few however often it has lost.
-    pub(crate) fn write_marks(mut self, scope: ScopeId, cells: &mut Vec<Cell>) {
-        if self.ended.is_empty() {
-            return;
-        }
+    pub(crate) fn has_ended_any(&self) -> bool {
+        !self.ended.is_empty()
+    }
+
+    /// Adds the marks to `cells`, made from `blank`. Each takes in its like next to it, so an author leaves few however
+    /// often it has lost.
+    pub(crate) fn write_marks(mut self, blank: &Cell, role: Role, cells: &mut Vec<Cell>) {
         let edit = |cell: &Cell| cell.edit.expect("only edits are ended");
         let series = |cell: &Cell| (cell.column, edit(cell).author);
-        let is_mark = |cell: &&Cell| cell.role() == Some(Role::Mark);
+        let is_mark = |cell: &&Cell| cell.role() == Some(role);
         self.ended.extend(self.standing.into_iter().filter(is_mark));
         self.ended
             .sort_unstable_by_key(|cell| (series(cell), edit(cell).last));
@@ -124,18 +126,13 @@ impl<'a> Editor<'a> {
                 continue;
             }
             cells.push(Cell {
-                scope,
                 column: run[0].column,
-                version: Version::PENDING,
-                place: Dot::PENDING,
-                erased: false,
-                value: CellValue::new(),
-                seal: None,
                 edit: Some(Edit {
                     last: edit(run[run.len() - 1]).last,
-                    role: Role::Mark,
+                    role,
                     ..edit(run[0])
                 }),
+                ..blank.clone()
             });
         }
     }

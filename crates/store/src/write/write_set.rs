@@ -11,6 +11,7 @@ use crate::blobs::{BlobId, NewBlobs, References, StagedBlob};
 use crate::crdt::location::tag_of_delete_in;
 use crate::crdt::provenance::{Mover, unsigned_link};
 use crate::crdt::stamp::Clock;
+use crate::gc::marks;
 use crate::rocks::keys::{self, Sink};
 use crate::store::{Shared, Size};
 use crate::write::changes::{Changes, join_rows, stamp, value_bytes};
@@ -20,8 +21,8 @@ use crate::write::outbox::Footprint;
 use crate::write::placer::NARROW_SCOPES_MAX;
 use crate::write::round::stored_children;
 use crate::{
-    Attempt, Cell, CellValue, ColumnId, Document, Dot, DotSet, Error, Location, Result, RowKey,
-    ScopeId, ScopeSet, Snapshot, TableId, Version, WriterId,
+    Attempt, Cell, CellValue, ColumnId, Document, Dot, DotSet, Error, Location, Result, Role,
+    RowKey, ScopeId, ScopeSet, Snapshot, TableId, Version, WriterId,
 };
 
 /// The most that one write may put into a row, so that every item fits in a frame.
@@ -172,13 +173,47 @@ impl WriteSet {
     ) -> Result<()> {
         let mut ended = seen.unshown_edits();
         ended.retain(|cell| is_ended(cell));
-        let Some(scope) = seen.scope().filter(|_| !ended.is_empty()) else {
+        self.add_marks(key, seen, &ended, Role::Mark)
+    }
+
+    /// Ends these of the row's unshown edits as [archived](Role::Archived).
+    pub fn archive_edits(&mut self, key: RowKey, seen: &Document, edits: &[&Cell]) -> Result<()> {
+        self.add_marks(key, seen, edits, Role::Archived)
+    }
+
+    /// Has every node drop the row's marks up to the time `micros`. Only a node that holds everything may.
+    pub fn drop_marks(&mut self, key: RowKey, seen: &Document, micros: u64) -> Result<()> {
+        let Some(home) = seen.scope() else {
+            return Ok(());
+        };
+        let dropping = marks::dropping_cell(seen, home, micros.min(self.began - 1));
+        self.add(key, Document::from_cells(vec![dropping]))?;
+        // The scopes that the row has left keep their values for good, so those need their marks anew.
+        let is_left_behind =
+            |cell: &&Cell| cell.scope != home && cell.is_edit_with_value() && seen.has_ended(cell);
+        let left_behind = Vec::from_iter(seen.proven_cells().filter(is_left_behind));
+        self.add_marks(key, seen, &left_behind, Role::Mark)
+    }
+
+    fn add_marks(
+        &mut self,
+        key: RowKey,
+        seen: &Document,
+        edits: &[&Cell],
+        role: Role,
+    ) -> Result<()> {
+        let Some(scope) = seen.scope().filter(|_| !edits.is_empty()) else {
             return Ok(());
         };
         let (mut editor, mut marks) = (Editor::new(seen, self.editor), Vec::new());
-        editor.end(ended);
-        editor.write_marks(scope, &mut marks);
+        editor.end(edits.iter().copied());
+        editor.write_marks(&self.blank_mark(seen, scope), role, &mut marks);
         self.add(key, Document::from_cells(marks))
+    }
+
+    /// What a mark is made from. It is later than those that the row has dropped, whatever this node's clock says.
+    fn blank_mark(&mut self, seen: &Document, scope: ScopeId) -> Cell {
+        self.cell(seen, scope, ColumnId::MARKS_DROPPED, CellValue::new())
     }
 
     /// Moves a row on no client's word. The move beats the location in `seen` and no other, so a client's that races it wins.
@@ -243,7 +278,13 @@ impl WriteSet {
             }
             cells.push(cell);
         }
-        editor.write_marks(location.scope, &mut cells);
+        if editor.has_ended_any() {
+            editor.write_marks(
+                &self.blank_mark(seen, location.scope),
+                Role::Mark,
+                &mut cells,
+            );
+        }
         if let Some(previous) = previous.filter(|previous| previous.scope != location.scope) {
             // Forwarding would copy it there, but not if the row is collected before this commits.
             cells.push(self.cell(
@@ -330,7 +371,9 @@ impl WriteSet {
         }
         let mut editor = Editor::new(seen, self.editor);
         editor.end_all_but_winners();
-        editor.write_marks(scope, &mut cells);
+        if editor.has_ended_any() {
+            editor.write_marks(&self.blank_mark(seen, scope), Role::Mark, &mut cells);
+        }
         self.add(key, Document::from_cells(cells))
     }
 

@@ -78,6 +78,7 @@ impl Catalog {
         let mut definition = match self.positioned(&Definition::Table(stored.clone()), &own) {
             Some(Definition::Table(definition)) => definition,
             _ => TableDefinition {
+                merge: None,
                 scope: ScopeRule::LOST_COLUMN,
                 ..stored.clone()
             },

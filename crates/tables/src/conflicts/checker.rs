@@ -25,6 +25,7 @@ use crate::errors::from_store;
 use crate::heirs;
 use crate::interpreter::Interpreter;
 use crate::interrupt::Interrupt;
+use crate::lost_updates::tidying::{self, Tidier};
 use crate::sequences::{LOANS, Sequences};
 use crate::snapshot::Snapshot;
 
@@ -72,6 +73,7 @@ struct Work {
     turn: Mutex<()>,
     /// Held from reading unsettled rows to committing, so that none is given two defaults.
     settling: Mutex<()>,
+    tidier: Tidier,
 }
 
 /// Apart from the rest, since the store keeps its listeners for good and must not keep itself.
@@ -120,6 +122,7 @@ impl Checker {
             should_hurry,
             turn,
             settling,
+            tidier: Tidier::default(),
         });
         Self {
             work,
@@ -312,6 +315,7 @@ impl Work {
         crate::unreadable::mend(&self.store)?;
         let review = start.elapsed();
         heirs::forget_own_keys(&self.store, own_keys)?;
+        self.tidier.step(&self.store, &self.interrupt)?;
         Ok(review)
     }
 
@@ -324,6 +328,7 @@ impl Work {
             && pages[0].number < end
         {
             self.settle_rows(&pages)?;
+            tidying::archive_noted(&self.store, &pages)?;
             self.check(&snapshot, &pages)?;
         }
         Ok(())

@@ -1,5 +1,7 @@
 //! Making the entries of `siding.conflicts` for rows that are known to be in conflict.
 
+mod lost_updates;
+
 use std::borrow::Cow;
 use std::collections::hash_map::Entry;
 
@@ -27,7 +29,7 @@ const SHOWN_BYTES_MAX: u32 = 1 << 20;
 /// A row whose values have more bytes than this gets [`LazyData`].
 const EAGER_BYTES_MAX: usize = 2 << 10;
 
-pub(super) struct Describer<'a> {
+pub(crate) struct Describer<'a> {
     snapshot: &'a Snapshot,
     catalog: &'a Catalog,
     hearing: Hearing<'a>,
@@ -352,17 +354,17 @@ impl<'a> Describer<'a> {
         )))
     }
 
-    /// A cell of a row that no query returns, as its column would read it or else as it was written.
-    fn value(&self, key: RowKey, cell: &Cell) -> (String, Json) {
+    /// A cell that no query returns, as its column would read it or else as it was written.
+    fn value(&self, key: RowKey, cell: ColumnId, bytes: &[u8]) -> (String, Json) {
         let table = self.catalog.table(key.table.0);
         let mut columns = table.into_iter().flat_map(|table| &table.columns);
-        if let Some(column) = columns.find(|column| column.storage.cell == cell.column)
-            && let Ok(bytes) = self.with_bytes(key, &cell.value)
+        if let Some(column) = columns.find(|column| column.storage.cell == cell)
+            && let Ok(bytes) = self.with_bytes(key, bytes)
             && let Ok(value) = column.try_read(&bytes)
         {
             return (column.name.clone(), to_json(&value, &column.data_type));
         }
-        self.as_written(key, cell.column, &cell.value)
+        self.as_written(key, cell, bytes)
     }
 
     /// A cell as it would be if its value were small. The error is what to show in place of an
@@ -435,7 +437,7 @@ impl<'a> Describer<'a> {
             }
             Shown::Cells(columns) => {
                 for cell in columns.iter().filter_map(|it| document.cell(*it)) {
-                    data.push(self.value(key, cell));
+                    data.push(self.value(key, cell.column, &cell.value));
                 }
                 if document.has_unseen_delete() {
                     data.push((
@@ -548,12 +550,12 @@ impl<'a> Describer<'a> {
     }
 
     fn author(&mut self, document: &Document, cell: &Cell) -> Result<Option<String>> {
-        let Some(node) = self
-            .snapshot
-            .stored
-            .written_by(document, cell)
-            .map_err(from_store)?
-        else {
+        let node = self.snapshot.stored.written_by(document, cell);
+        self.name(node.map_err(from_store)?)
+    }
+
+    fn name(&mut self, node: Option<NodeId>) -> Result<Option<String>> {
+        let Some(node) = node else {
             return Ok(None);
         };
         Ok(Some(match self.names.entry(node) {

@@ -7,6 +7,7 @@
 //! | 'p' | foreign key's OID: 4 | the referenced values, as a row |
 //! | 'r' | table: 4 | row id: 16 |
 //! | 'j' | the same |
+//! | 'a' | see `lost_updates/tidying.rs` |
 //! ```
 
 use siding_store::{RowId, RowKey};

@@ -110,6 +110,10 @@ pub(super) fn converted_cell(
         erased: false,
         value: CellValue::from_slice(value),
         seal: None,
-        edit: None,
+        // Whoever writes another cell has seen the rewrite that filled it, so a value cannot be lost there.
+        edit: seen
+            .cell(from)
+            .filter(|_| from == column)
+            .and_then(|it| it.edit),
     })
 }

@@ -15,6 +15,7 @@ use crate::conflicts::flaws::{self, Flaw};
 use crate::conflicts::{self, DISMISSED_RELEASES};
 use crate::errors::from_store;
 use crate::layout::{LazyRow, RowBuffers};
+use crate::lost_updates::Columns;
 
 /// The writes that dismiss one row's entries.
 #[derive(Clone)]
@@ -44,7 +45,9 @@ impl Transaction {
     pub fn dismiss(&self, row: RowId) -> Result<bool> {
         // It may have been dismissed already, by a commit that a strict node's peers lack.
         self.note_attempt(siding_store::Attempt::Rows);
-        let has_accepted_parent = self.accept_parents(row)? | self.accept_heir(row)?;
+        let has_dismissed_other = self.accept_parents(row)?
+            | self.accept_heir(row)?
+            | self.dismiss_updates_if(row, |entry| entry.needs_review)?;
         let latest = self.latest();
         let catalog = latest.catalog();
         let key = conflicts::flawed_row(&latest.stored, row)?
@@ -73,8 +76,10 @@ impl Transaction {
             )),
         };
         let Some(remedy) = remedy else {
-            return Ok(has_accepted_parent);
+            return Ok(has_dismissed_other);
         };
+        // Its lost updates have entries of their own, which a delete of all that was seen would end.
+        let seen = Columns::new(catalog, key.table.0).without_lost(seen);
         let tick = self.connection.0.take_tick(0);
         self.state
             .lock()

@@ -17,8 +17,18 @@ use crate::errors::{Violation, vanished};
 use crate::keys::{self, Membership};
 use crate::large::{self, ByteUse, is_unreadable};
 use crate::locks::{Mode, RowLock, Subject, TableLock, Wait};
+use crate::lost_updates::repeats;
 use crate::scopes;
 use crate::writes::{RowChanges, RowVersion, Tick, push_change, read_changes};
+
+/// How the columns of an update came by their values, as far as the values do not tell. Each is a position.
+#[derive(Clone, Copy, Default)]
+pub struct SetColumns<'a> {
+    /// Those that a referential action has set.
+    pub by_action: &'a [usize],
+    /// Those to which the statement has assigned the values that they had, without reading them.
+    pub repeated: &'a [usize],
+}
 
 /// A write of one row. An insert has no old values and a delete no new ones.
 #[derive(Clone, Copy)]
@@ -182,16 +192,16 @@ impl Transaction {
         values: &mut [Value],
         context: &dyn Context,
     ) -> Result<()> {
-        self.update_by_action(table, row, values, &[], context)
+        self.update_columns(table, row, values, SetColumns::default(), context)
     }
 
-    /// The same, where a referential action has set the columns at the positions `acted_on`.
-    pub fn update_by_action(
+    /// The same, where more is known of the columns that were `set`.
+    pub fn update_columns(
         &self,
         table: &Arc<Table>,
         row: &LockedRow,
         values: &mut [Value],
-        acted_on: &[usize],
+        set: SetColumns,
         context: &dyn Context,
     ) -> Result<()> {
         row.require_layout_of(table)?;
@@ -211,7 +221,7 @@ impl Transaction {
             return if write.deleted {
                 Ok(())
             } else {
-                self.update_by_action(table, &newer, values, acted_on, context)
+                self.update_columns(table, &newer, values, set, context)
             };
         }
 
@@ -246,6 +256,13 @@ impl Transaction {
             let stand_in = changes.store(table, position, &values[position])?;
             stand_ins.extend(stand_in.map(|value| (position, value)));
         }
+        if !changes.cells.is_empty() && row.version.base.is_some() {
+            let repeated = set
+                .repeated
+                .iter()
+                .map(|it| table.columns[*it].storage.cell);
+            repeats::note(&row.version, repeated, &mut changes.cells);
+        }
         let is_written = |inputs: &[usize]| change.touches(inputs);
         keep_settings(table, values, is_written, context, &mut changes.cells);
         // No other node can have written a row that is new.
@@ -257,7 +274,7 @@ impl Transaction {
         {
             let written = read_changes(&changes.cells).find(|(cell, _)| *cell == choice.column);
             match written.map(|(_, value)| value.to_vec()) {
-                Some(_) if acted_on.contains(&choice.position) => {
+                Some(_) if set.by_action.contains(&choice.position) => {
                     choice.overrule(&row.version.seen()?, &mut changes.cells)
                 }
                 Some(value) => choice.choose(&value, &mut changes.cells),

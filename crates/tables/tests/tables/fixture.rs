@@ -34,6 +34,7 @@ impl Fixture {
 pub fn create_table(transaction: &Transaction, schema: Oid) -> Oid {
     let oid = transaction.new_oid(ObjectKind::Table, schema, "t").unwrap();
     let table = TableDefinition {
+        merge: None,
         materialized: None,
         ignores_foreign_keys: false,
         advice: Default::default(),

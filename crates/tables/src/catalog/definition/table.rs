@@ -27,6 +27,36 @@ pub struct TableDefinition {
     /// After `DISABLE TRIGGER ALL`: writes to it are not held to foreign keys, and set off no referential action.
     pub ignores_foreign_keys: bool,
     pub advice: TableAdvice,
+    /// For the columns that have none. Set through [`Transaction::set_merge`](crate::Transaction::set_merge).
+    pub merge: Option<MergePolicy>,
+}
+
+/// What becomes of a column's value that loses to a write which never saw it. It is stored by its name.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum MergePolicy {
+    /// It is in `siding.lost_updates`.
+    #[default]
+    Latest,
+    /// It is in `siding.conflicts` too.
+    Review,
+    /// It is not listed.
+    Quiet,
+}
+
+impl MergePolicy {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Latest => "latest",
+            Self::Review => "review",
+            Self::Quiet => "quiet",
+        }
+    }
+
+    pub fn named(name: &str) -> Option<Self> {
+        [Self::Latest, Self::Review, Self::Quiet]
+            .into_iter()
+            .find(|policy| policy.name() == name)
+    }
 }
 
 /// Where the rows of a materialized view come from. In all else it is a table, and replicates as one.
@@ -97,6 +127,8 @@ pub struct Column {
     pub advice: ColumnAdvice,
     /// Set through [`Transaction::set_attachment`](crate::Transaction::set_attachment).
     pub is_attachment: bool,
+    /// Set through [`Transaction::set_merge`](crate::Transaction::set_merge).
+    pub merge: Option<MergePolicy>,
     pub(crate) storage: Storage,
 }
 
@@ -187,6 +219,7 @@ impl Column {
             generated: None,
             advice: ColumnAdvice::default(),
             is_attachment: false,
+            merge: None,
             storage: Storage::new(oid),
         }
     }

@@ -1,0 +1,65 @@
+//! Making the rows of `siding.lost_updates`, which have the columns of `siding.conflicts`.
+
+use siding_store::{Document, RowKey};
+use siding_values::{Json, Result, Type, Value};
+
+use super::{Describer, Subject, to_json};
+use crate::conflicts::{Conflict, timestamp};
+use crate::lost_updates::Columns;
+use crate::lost_updates::listing::Entry;
+use crate::lost_updates::repeats::Digest;
+
+impl Describer<'_> {
+    pub fn add_lost_update(
+        &mut self,
+        (key, document): (RowKey, &Document),
+        entry: &Entry,
+        wants_data: bool,
+    ) -> Result<()> {
+        let written_by = match &entry.archived {
+            Some(archived) => self.name(archived.node())?,
+            None => self.author(document, &entry.cells[0])?,
+        };
+        let row_data = wants_data.then(|| self.key_and_lost_values(key, document, entry));
+        self.conflicts.push(Conflict {
+            kind: entry.id.kind.name(),
+            table_name: self.table_name(key.table.0),
+            constraint_name: None,
+            row_id: key.row,
+            row_data: row_data.into(),
+            written_by,
+            written_at: Value::TimestampTz(timestamp(entry.id.micros)),
+        });
+        Ok(())
+    }
+
+    /// The `row_data` of a row that queries return.
+    pub fn data_of_row(&self, key: RowKey) -> Result<Option<Value>> {
+        let document = self.document(key)?.filter(Document::is_visible);
+        document
+            .map(|it| self.row_data(&Subject::visible(key, it)))
+            .transpose()
+    }
+
+    fn key_and_lost_values(&self, key: RowKey, document: &Document, entry: &Entry) -> Json {
+        // Of two values with one name, the later counts.
+        let mut data = Vec::new();
+        for (cell, bytes) in entry.archived.iter().flat_map(|it| it.key_of_row()) {
+            data.push(self.value(key, *cell, bytes));
+        }
+        for cell in Columns::new(self.catalog, key.table.0).key(document) {
+            data.push(self.value(key, cell.column, &cell.value));
+        }
+        for cell in &entry.cells {
+            let (name, mut value) = self.value(key, cell.column, &cell.value);
+            if Digest::of(cell).is_some() {
+                value = Json::object([("unchanged", to_json(&Value::Bool(true), &Type::BOOL))]);
+            }
+            data.push((name, value));
+        }
+        Json::object(
+            data.iter()
+                .map(|(name, value)| (name.as_str(), value.clone())),
+        )
+    }
+}
