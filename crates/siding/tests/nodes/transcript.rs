@@ -40,6 +40,7 @@ transcripts!(
     late_conversions,
     late_rows,
     lost_parents,
+    lost_updates,
     migrations,
     no_worse,
     many_conflicts,
@@ -57,9 +58,16 @@ transcripts!(
 
 #[test]
 fn the_examples_of_the_guide_to_conflicts() {
-    let blocks = include_str!("../../../../docs/conflicts.md")
-        .split("```sql")
-        .skip(1);
+    run_examples(include_str!("../../../../docs/conflicts.md"));
+}
+
+#[test]
+fn the_examples_of_the_guide_to_lost_updates() {
+    run_examples(include_str!("../../../../docs/lost-updates.md"));
+}
+
+fn run_examples(page: &str) {
+    let blocks = page.split("```sql").skip(1);
     run_on_a_fleet(
         &blocks
             .filter_map(|block| block.split("```").next())

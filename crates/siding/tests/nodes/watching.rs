@@ -80,6 +80,53 @@ fn log_in(browser: &Browser, user: &str, password: &str) {
 }
 
 #[test]
+fn the_page_shows_a_lost_value_beside_the_one_that_won() {
+    let (site, browser) = (Site::start(), Browser::start());
+    site.depot
+        .run("CREATE TABLE notes (id int PRIMARY KEY, \"<i>\" text); INSERT INTO notes VALUES (4)");
+    site.tablet.wait_for_sync().unwrap();
+    site.link.cut();
+    site.tablet
+        .run(&format!("UPDATE notes SET \"<i>\" = '{SECRET}'"));
+    site.depot
+        .run("SELECT pg_sleep(0.05); UPDATE notes SET \"<i>\" = '</table>'");
+    site.link.heal();
+    site.tablet.wait_for_sync().unwrap();
+    comes_to_say(
+        || get(address(&site.depot), "/metrics"),
+        "siding_lost_updates 1\n",
+    );
+    comes_to_say(
+        || succeeds(&mut siding("status", site.depot.data())),
+        "Lost updates         1\n",
+    );
+
+    browser.open(&url("http", &site.tablet));
+    browser.sees("#lost-count", "1");
+    for path in ["/", "/status.json"] {
+        assert!(!get(address(&site.tablet), path).contains("classified"));
+    }
+    site.tablet.run("CREATE USER clerk PASSWORD 'pencil'");
+    log_in(&browser, "clerk", "pencil");
+    browser.sees("#lost-rows", SECRET);
+    assert_eq!(
+        browser.evaluate(
+            "[...document.querySelectorAll('#lost-rows td')].slice(0, 7).map(it => it.innerText)"
+        ),
+        json!([
+            "notes",
+            "{\"id\": 4}",
+            "<i>",
+            "\"</table>\"",
+            format!("\"{SECRET}\""),
+            "update_update",
+            "tablet-17"
+        ])
+    );
+    assert_eq!(browser.evaluate("document.images.length"), json!(0));
+}
+
+#[test]
 fn the_page_shows_rows_only_after_a_login_and_keeps_itself_up_to_date() {
     let (mut site, browser) = (Site::start(), Browser::start());
     browser.open(&url("http", &site.tablet));

@@ -176,7 +176,7 @@ impl Document {
     }
 
     /// The same with their rivals.
-    pub(crate) fn proven_cells(&self) -> impl Iterator<Item = &Cell> {
+    pub fn proven_cells(&self) -> impl Iterator<Item = &Cell> {
         let rivals = self.rivals.iter();
         let rivals = rivals.filter(|cell| cells_in(&self.unproven, cell.scope).is_empty());
         self.cells.iter().chain(rivals)

@@ -135,7 +135,7 @@ pub(super) fn may_read(snapshot: &Snapshot, id: BlobId, scopes: &ScopeSet) -> Re
     // cells are unproven here, so they give no right to a blob that a shown cell refers to.
     let hidden = snapshot.hidden_scopes();
     let names_it = |cell: &Cell| cell.blob(id.row).is_some_and(|(blob, _)| blob == id);
-    if !document.cells().iter().any(names_it) {
+    if !document.proven_cells().any(names_it) {
         let mut cells = document.all_cells();
         return Ok(cells.any(|cell| hidden.contains(&cell.scope) && refers(cell, true)));
     }
@@ -146,5 +146,5 @@ pub(super) fn may_read(snapshot: &Snapshot, id: BlobId, scopes: &ScopeSet) -> Re
     // an attachment that was written before the move.
     let is_entitled =
         scopes.contains(home) || !snapshot.holdings().contains(home) || hidden.contains(&home);
-    Ok(is_entitled && document.cells().iter().any(|cell| refers(cell, true)))
+    Ok(is_entitled && document.proven_cells().any(|cell| refers(cell, true)))
 }

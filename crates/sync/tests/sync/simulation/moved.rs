@@ -47,8 +47,16 @@ impl Simulation {
             if row.cell(ColumnId::DELETED).is_none() || row.location().is_none() {
                 continue;
             }
-            for cell in row.cells().iter().filter(|cell| cell.column.is_user()) {
-                let is_listed = !row.cell(cell.column).unwrap().erased;
+            let beaten = row.rivals().iter().filter(|cell| cell.is_change());
+            for cell in row
+                .cells()
+                .iter()
+                .filter(|cell| cell.column.is_user())
+                .chain(beaten)
+            {
+                let mut lost = row.unshown_edits().into_iter();
+                let is_listed = !row.cell(cell.column).unwrap().erased
+                    || lost.any(|it| (it.column, it.edit) == (cell.column, cell.edit));
                 assert!(cell.erased || is_listed, "{key:?} keeps a value: {row:?}");
             }
         }

@@ -1,0 +1,149 @@
+"""Values that lose to a write which never saw them: that they are listed, and what becomes of old entries."""
+import json
+import subprocess
+import time
+
+from rig import answer, case, listed, skewed, until
+from steps_sync import back_up, comes_to, restore
+
+DEFECTS = ["CREATE TABLE defects (id int PRIMARY KEY, region int NOT NULL, note text, safe bool)",
+           "SELECT siding.set_scope_column('defects', 'region')",
+           "INSERT INTO defects VALUES (1, 1, 'open', false), (3, 3, 'open', false)"]
+LOST = "SELECT * FROM siding.lost_updates"
+LOST_IDS = "SELECT string_agg(row_data->>'id', ' ' ORDER BY row_data->'id') FROM siding.lost_updates"
+DAY = 86400
+
+
+def entries(node):
+    """All that the node lists, as text."""
+    lost = answer(node, "SELECT row_data FROM siding.lost_updates")
+    return f"{listed(node)} {[] if isinstance(lost, str) else lost}"
+
+
+def race(f, depot, tablet, first, second):
+    """The tablet runs `first` offline, and the depot runs `second` later."""
+    tablet.cut()
+    tablet.rows(first)
+    time.sleep(0.1)
+    depot.rows(second)
+    tablet.heal()
+    f.sync()
+
+
+def apart(f, first, second):
+    depot, tablet = f.pair(*DEFECTS)
+    race(f, depot, tablet, first, second)
+    return depot
+
+
+def days_later(days, *nodes):
+    for node in nodes:
+        node.stop()
+    for node in nodes:
+        node.env = skewed(days * DAY)
+        node.start()
+
+
+@case("loss", "DEFAULT-3")
+def concurrent_update_leaves_no_trace(f):
+    """The later write wins, but the earlier one was acknowledged, and nobody had seen it."""
+    depot = apart(f, "UPDATE defects SET note = 'rail cracked' WHERE id = 1", "UPDATE defects SET note = 'ok' WHERE id = 1")
+    f.expect("rail cracked" in entries(depot), f"listed: {entries(depot)}")
+
+
+@case("loss", "DEFAULT-3")
+def backfill_erases_an_offline_edit(f):
+    """A depot tidies every note while a crew is away."""
+    depot = apart(f, "UPDATE defects SET note = 'rail cracked' WHERE id = 1", "UPDATE defects SET note = upper(note)")
+    f.expect("rail cracked" in entries(depot), f"listed: {entries(depot)}")
+
+
+@case("wrong", "DEFAULT-4")
+def merge_makes_a_verdict_that_nobody_gave(f):
+    """The second writer's `safe = false` repeats the old value. It must win or be listed."""
+    depot = apart(f, "UPDATE defects SET safe = true WHERE id = 1", "UPDATE defects SET safe = false, note = 'cracked' WHERE id = 1")
+    row = depot.rows("SELECT safe, note FROM defects WHERE id = 1")[0]
+    f.expect(row == (False, "cracked") or '"safe": false' in entries(depot), f"kept-or-listed: {row}, {entries(depot)}")
+
+
+@case("held")
+def lost_large_values_keep_their_bytes(f):
+    """A tablet that joins afterwards can read a long text and a photograph that both lost."""
+    depot, tablet = f.pair(*DEFECTS, "ALTER TABLE defects ADD photo bytea", "SELECT siding.set_attachment('defects', 'photo')")
+    write = "UPDATE defects SET note = repeat('{0}', 100000), photo = repeat('{0}', 200000)::bytea WHERE id = 1"
+    race(f, depot, tablet, write.format("a"), write.format("b"))
+    comes_to(f, "delivered", tablet, "SELECT siding.reached_depot()", [("t",)])
+    tablet.stop()
+    mate = f.add("mate", [depot], (1,))
+    read = ("SELECT row_data->>'note' = repeat('a', 100000),"
+            " siding.read_attachment(row_id, row_data->'photo'->>'blake3') = repeat('a', 200000)::bytea FROM siding.lost_updates")
+    for node in depot, mate:
+        comes_to(f, "whole", node, read, [("t", "t")])
+
+
+@case("held")
+def old_entries_leave_tablets_and_stay_on_depots(f):
+    """Also on a depot that joins later, and until a depot ends them. Those under review stay everywhere."""
+    depot, tablet = f.pair(*DEFECTS, "INSERT INTO defects SELECT generate_series(4, 9), 1", "ALTER TABLE defects ADD mm int",
+                           "SELECT siding.set_merge('defects', 'safe', 'review')")
+    write = ("UPDATE defects SET note = '{0}' WHERE id BETWEEN 4 AND 8; UPDATE defects SET mm = {0} WHERE id = 9;"
+             "UPDATE defects SET safe = nullif({0}, 2) = 1 WHERE id = 1")
+    race(f, depot, tablet, write.format(1), write.format(2))
+    before = answer(depot, LOST)
+    f.require(len(before) == 7 and answer(tablet, LOST) == before, f"listed: {before}")
+
+    days_later(31, depot, tablet)
+    comes_to(f, "small", tablet, LOST_IDS, [("1",)])
+    other = f.add("other", [depot], start=False)
+    other.env = depot.env
+    other.enrol()
+    f.sync()
+    for node in depot, other:
+        f.expect(answer(node, LOST) == before, f"kept: {answer(node, LOST)}")
+    status = subprocess.run([f.opts.bin, "status", "--json", "--data", depot.dir], capture_output=True, check=True)
+    f.expect(json.loads(status.stdout)["lost_updates"] == 7, f"counted: {status.stdout}")
+
+    depot.run(["SELECT siding.dismiss_update(_row_id) FROM defects WHERE id = 4", "DELETE FROM defects WHERE id = 5",
+               "UPDATE defects SET note = '1' WHERE id = 6", "UPDATE defects SET note = '3' WHERE id IN (6, 8)",
+               "ALTER TABLE defects DROP mm"])
+    tablet.rows("DELETE FROM defects WHERE id = 7")
+    f.sync()
+    for node in depot, other:
+        f.expect((ids := answer(node, LOST_IDS)) == [("1 7 8",)], f"ended: {ids}")
+
+
+@case("held")
+def restored_depot_keeps_what_its_lost_self_had_archived(f):
+    """The tablet tells it only that the entry has left the row. Its clock is set back, so it does not archive by age."""
+    depot, tablet = f.pair(*DEFECTS)
+    race(f, depot, tablet, "UPDATE defects SET note = 'rail cracked'", "UPDATE defects SET note = 'ok'")
+    before = answer(depot, LOST)
+    back_up(f, depot)
+    days_later(31, depot, tablet)
+    comes_to(f, "small", tablet, LOST, [])
+    depot.env = {}
+    restore(f, depot)
+    f.sync()
+    f.agree([depot, tablet], ["SELECT siding.fingerprint('1')"])
+    comes_to(f, "kept", depot, LOST, before)
+
+
+@case("held")
+def busy_row_sheds_its_old_marks(f):
+    """Each run of the tablet leaves an item in the row. A tablet that missed all of that ends with nothing to list."""
+    depot, tablet = f.pair(*DEFECTS)
+    away = f.add("away", [depot], (1,))
+    tablet.rows("UPDATE defects SET note = 'first'")
+    f.sync()
+    away.stop()
+    for run in range(20):
+        tablet.stop()
+        tablet.start().rows(f"UPDATE defects SET note = 'run {run}'")
+    f.sync(tablet)
+    items = "SELECT split_part(siding.fingerprint('1'), '-', 2)::int"
+    f.require(depot.one(items) > 20, f"set-up: {depot.one(items)} items")
+    days_later(31, depot, tablet)
+    f.expect(until(lambda: tablet.one(items) == 3, 60), f"small: {tablet.one(items)} items")
+    away.start()
+    f.agree([depot, tablet, away], ["SELECT siding.fingerprint('1')", LOST])
+    f.expect(answer(depot, LOST) == [], f"none-invented: {answer(depot, LOST)}")
