@@ -15,6 +15,7 @@ mod keys;
 mod large;
 mod layout;
 mod lost_updates;
+mod portions;
 mod read_marks;
 mod refreshes;
 mod renumbering;
