@@ -192,11 +192,13 @@ pub(crate) fn forward(
     if informed.contains(&home) {
         // No query shows a rival, so its copy tears nothing. It needs its source only to count as forwarded at all.
         let needs_sources = sources.is_empty();
-        for rival in document.rivals_missing_from(home) {
+        let missing = document.rivals_missing_from(home);
+        let missing = missing.into_iter().map(|rival| (rival.clone(), rival));
+        for (copy, rival) in missing.chain(document.erasures_for_dropped_marks(home)) {
             copies.push(Cell {
                 scope: home,
                 place: Dot::PENDING,
-                ..rival.clone()
+                ..copy
             });
             if needs_sources {
                 sources.extend(sources_of(now, document, rival)?);

@@ -5,7 +5,8 @@
 //!
 //! A node that was away for longer gets the cell without the marks, and keeps values that were replaced. Its fingerprints
 //! then differ, and repair brings those values to a node that has had them before. That node [erases](erasures_of_replaced)
-//! them. Until then the first node lists too much, and never too little.
+//! them. Until then the first node lists too much, and never too little. If it moves the row first, those values are new in
+//! the row's next scope. They cannot be told from late ones there, so every node lists them.
 //!
 //! The cell's value is the greatest number that an edit of the row has had, so that no author uses one twice.
 
@@ -25,6 +26,26 @@ impl Document {
         cell.is_mark() && Some(cell.version.time) <= self.marks_dropped_until(scope)
     }
 
+    /// Erasures that do in `home` what the marks of other fragments would, if it did not drop them. Each comes with its mark.
+    pub(crate) fn erasures_for_dropped_marks(&self, home: ScopeId) -> Vec<(Cell, &Cell)> {
+        let mut erasures = Vec::new();
+        if self.marks_dropped_until(home).is_none() {
+            return erasures;
+        }
+        let mut marks = self.standing_edits();
+        marks.retain(|cell| self.drops_mark(home, cell));
+        for value in self.proven_cells().filter(|it| it.is_edit_with_value()) {
+            let ends = |mark: &&&Cell| mark.column == value.column && mark.ends(value);
+            if let Some(mark) = marks.iter().find(ends)
+                && is_beaten(value, self.cell(value.column))
+            {
+                erasures.push((value.erasure(home, &[]), *mark));
+            }
+        }
+        erasures.retain(|(erasure, _)| self.is_news_in(home, erasure));
+        erasures
+    }
+
     /// The greatest number of an edit that a dropped mark may have ended.
     pub(crate) fn last_dropped_number(&self) -> u32 {
         let cells = self
@@ -33,6 +54,11 @@ impl Document {
         let numbers = cells.filter_map(|cell| cell.value.first_chunk().copied());
         numbers.map(u32::from_be_bytes).max().unwrap_or(0)
     }
+}
+
+/// Only such an edit may be erased, since an erasure that won would empty the column.
+fn is_beaten(edit: &Cell, winner: Option<&Cell>) -> bool {
+    !edit.may_win() || winner.is_some_and(|winner| winner.version > edit.version)
 }
 
 /// The cell that drops the marks of `row` in `scope` up to the time `micros`.
@@ -63,14 +89,9 @@ pub(crate) fn erasures_of_replaced(
 ) -> Result<Vec<Cell>> {
     let mut erasures = Vec::new();
     for cell in change.proven_cells().filter(|it| it.is_edit_with_value()) {
-        // An erasure that won would empty the column.
-        let is_beaten = || {
-            let winner = stored.cell_in(cell.scope, cell.column);
-            !cell.may_win() || winner.is_some_and(|winner| winner.version > cell.version)
-        };
         if stored.marks_dropped_until(cell.scope).is_some()
             && has_had(cell)?
-            && is_beaten()
+            && is_beaten(cell, stored.cell_in(cell.scope, cell.column))
             && stored.lacks(cell)
         {
             erasures.push(cell.erasure(cell.scope, &[]));

@@ -158,6 +158,10 @@ impl Ledger {
                 row.value(*column) == Some(value)
             };
             let is_lost = !is_shown && !ended.contains(given);
+            // A node that has missed a dropped mark can take a replaced value to another scope.
+            if self.edits.has_dropped_marks && row.has_moved() && !is_lost {
+                continue;
+            }
             assert_eq!(
                 listed.contains(given),
                 is_lost,
