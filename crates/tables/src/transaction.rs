@@ -41,7 +41,7 @@ pub use change_type::Using;
 pub use constraints::PendingChecks;
 pub(crate) use conversions::source_of as source_of_conversion;
 pub(crate) use copies::{CopiedVectors, SessionCopies, cell_for_overwritten};
-pub use copies::{Copying, Flow, Form, Showing};
+pub use copies::{Copying, Flow, Showing};
 pub(crate) use dismiss_updates::DismissedUpdates;
 pub use locking::{Locked, LockedRow};
 pub(crate) use merges::LocalCommits;
@@ -147,7 +147,6 @@ struct State {
 pub struct Savepoint {
     tick: Tick,
     locks: usize,
-    sight: usize,
     timing: Timing,
     attempt: Option<siding_store::Attempt>,
 }
@@ -332,7 +331,6 @@ impl Transaction {
         Savepoint {
             tick: self.connection.0.state.lock().tick,
             locks: state.locks.len(),
-            sight: state.sight.mark(),
             timing: state.timing.clone(),
             attempt: state.attempt,
         }
@@ -364,7 +362,6 @@ impl Transaction {
         state.dismissed.retain(|(at, _)| *at < tick);
         self.reader.dismissed_updates.lock().roll_back(tick);
         state.restarts.retain(|(at, ..)| *at < tick);
-        state.sight.roll_back_to(savepoint.sight);
         state.timing = savepoint.timing.clone();
         drop(state);
         self.forget_parents();
