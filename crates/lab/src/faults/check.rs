@@ -2,13 +2,14 @@
 //!
 //! Each module is one kind of evidence: [`snapshots`] looks at each read alone, [`durability`] at a node's reads and
 //! writes in turn, [`copies`] at what a node says that others have, [`order`] at who overwrote whom anywhere, and
-//! [`ending`] at the last reads. [`photos`] follows large values through all of these.
+//! [`ending`] and [`lost_updates`] at the last reads. [`photos`] follows large values through all of these.
 
 mod clocks;
 mod copies;
 mod derived;
 mod durability;
 mod ending;
+mod lost_updates;
 mod order;
 mod photos;
 mod snapshots;
@@ -38,6 +39,7 @@ enum Promise {
     ReachedDepot,
     MergeRule,
     ConflictsListed,
+    LostUpdates,
     Indexes,
     SerialKeys,
     Conversions,

@@ -5,7 +5,9 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use postgres::Client;
 
 use super::photos::Photo;
-use super::record::{Cell, Closing, Conflict, Failure, Id, Ids, Read, Thing, UNSCOPED};
+use super::record::{
+    COLUMNS, Cell, Closing, Conflict, Failure, Id, Ids, Read, Thing, UNSCOPED, Update,
+};
 use super::sql::{number, numbers, texts};
 
 pub const ADDED_COLUMNS: &str = "SELECT substr(attname, 7)::int FROM pg_attribute
@@ -22,6 +24,9 @@ const LOST_NOTES: &str =
 const ABSENT_PHOTOS: &str = "SELECT made FROM photos WHERE _row_id::text IN
     (SELECT row_id::text FROM siding.attachments WHERE NOT is_local)";
 
+const OVERWRITTEN_PHOTOS: &str = "SELECT row_data->>'content' FROM siding.lost_updates
+    WHERE table_name = 'photos' AND row_data ? 'content'";
+
 const STATE: &str = "SELECT to_json(peers) FROM siding.peers; TABLE siding.collection;
     SELECT * FROM siding.conflicts WHERE kind = 'update_delete' AND table_name <> 'sites'";
 
@@ -36,7 +41,7 @@ const PROBES: [&str; 6] = [
 ];
 
 /// Nodes that hold the same regions must answer these alike, the order of rows included.
-const CLOSING_QUERIES: [&str; 18] = [
+const CLOSING_QUERIES: [&str; 19] = [
     "SELECT _row_id, * FROM marks",
     "SELECT _row_id, * FROM cells",
     "SELECT _row_id, * FROM tags",
@@ -53,6 +58,7 @@ const CLOSING_QUERIES: [&str; 18] = [
     "SELECT * FROM totals",
     "SELECT sites.code, count(*) FROM sites JOIN visits ON visits.site = sites.made GROUP BY sites.code",
     "SELECT * FROM siding.conflicts",
+    "SELECT * FROM siding.lost_updates",
     "SELECT indexdef FROM pg_indexes WHERE schemaname = 'public'",
     "SELECT siding.fingerprint()",
 ];
@@ -108,6 +114,7 @@ pub fn read(client: &mut Client, is_closing: bool) -> Result<Read, Failure> {
         .collect();
     read.photos = photos(client, "true")?;
     read.absent_photos = small_numbers(client, ABSENT_PHOTOS)?.concat();
+    read.overwritten_photos = small_numbers(client, OVERWRITTEN_PHOTOS)?.concat();
     read.repeated_tickets = numbers(client, REPEATED_TICKETS)?[0][0] as usize;
     // What a salvage has lost is `incomplete` too, and must not be taken for a release.
     let sql = "SELECT CASE WHEN row_data ? 'damaged_node' THEN 'salvage' ELSE kind END,
@@ -208,8 +215,22 @@ fn closing(client: &mut Client) -> Result<Closing, Failure> {
         shared_names,
         shut_out: shut_out.into_iter().next(),
         lost_notes,
+        lost_values: lost_values(client)?,
         state,
     })
+}
+
+fn lost_values(client: &mut Client) -> Result<Vec<Update>, Failure> {
+    let mut values = Vec::new();
+    for (column, name) in COLUMNS.iter().enumerate() {
+        let sql = format!(
+            "SELECT row_data->>'id', row_data->>'{name}' FROM siding.lost_updates
+             WHERE table_name = 'cells' AND row_data ? '{name}'"
+        );
+        let rows = small_numbers(client, &sql)?;
+        values.extend(rows.iter().map(|row| Update(row[0], column, row[1])));
+    }
+    Ok(values)
 }
 
 fn small_numbers(client: &mut Client, sql: &str) -> Result<Vec<Vec<u32>>, Failure> {

@@ -230,6 +230,8 @@ pub struct Write {
     pub tickets: Vec<i64>,
     pub vouchers: Vec<i64>,
     pub updates: Vec<Update>,
+    /// The same as each UPDATE itself found them. A merge can come after the read before it.
+    pub replaced: Vec<Update>,
     pub moved_to: Option<Region>,
     pub inserted: Vec<Thing>,
     pub deleted: Vec<Thing>,
@@ -243,7 +245,7 @@ pub struct Write {
 }
 
 /// A row of `cells`, one of [`COLUMNS`], and the value that was there.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Update(pub u32, pub usize, pub Id);
 
 /// A row of `cells`: its id, its region and [`COLUMNS`].
@@ -300,6 +302,8 @@ pub struct Read {
     pub photos: Vec<Photo>,
     /// The rows of `photos` whose attachment is not on the node.
     pub absent_photos: Vec<Id>,
+    /// The contents of the photographs that `siding.lost_updates` lists.
+    pub overwritten_photos: Vec<u32>,
     /// By `siding.collection`.
     pub tombstones: i64,
     /// The answers to one question, through an index and from the table.
@@ -340,6 +344,8 @@ pub struct Closing {
     pub shut_out: Option<String>,
     /// The key and the note of each site that is listed as `update_delete`. The key is 0 if the entry has none.
     pub lost_notes: Vec<(Id, Id)>,
+    /// The values of `cells` that `siding.lost_updates` lists.
+    pub lost_values: Vec<Update>,
     /// Its peers, its tombstones and any odd conflicts, for whoever looks into a violation.
     pub state: Vec<String>,
 }

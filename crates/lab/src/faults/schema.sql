@@ -3,7 +3,7 @@ CREATE TABLE marks (id bigserial PRIMARY KEY, small serial, made int NOT NULL, r
 -- The marks of the rows that have no scope.
 CREATE TABLE notices (made int PRIMARY KEY);
 -- A fixed set of rows, which everyone overwrites.
-CREATE TABLE cells (id int PRIMARY KEY, region int NOT NULL, a int DEFAULT 0, b int DEFAULT 0, mover int DEFAULT 0);
+CREATE TABLE cells (id int PRIMARY KEY, region int NOT NULL, a int DEFAULT 0, b int DEFAULT 0, mover int DEFAULT 0, replaced int[]);
 CREATE TABLE tags (made int PRIMARY KEY, cell int NOT NULL REFERENCES cells);
 -- Rows that race for unique keys and for parents.
 CREATE TABLE sites (made int PRIMARY KEY, region int NOT NULL, code int UNIQUE, note int DEFAULT 0);

@@ -191,7 +191,8 @@ impl Transaction<'_> {
         );
         let rows = list(before.iter().map(|row| row[0]));
         for row in self.send(format!(
-            "UPDATE cells SET {changes} WHERE id IN ({rows}) RETURNING id, region"
+            "UPDATE cells SET {changes}, replaced = ARRAY[a, b] WHERE id IN ({rows})
+             RETURNING id, region, replaced[1], replaced[2]"
         ))? {
             let old = before
                 .iter()
@@ -202,6 +203,10 @@ impl Transaction<'_> {
                     .iter()
                     .map(|&column| Update(row[0] as u32, column, old[1 + column] as Id)),
             );
+            for &column in columns {
+                let replaced = Update(row[0] as u32, column, row[2 + column] as Id);
+                self.write.replaced.push(replaced);
+            }
             self.write.marks.push(row[1] as Region);
         }
         Ok(())
@@ -220,9 +225,12 @@ impl Transaction<'_> {
             return Ok(());
         };
         let sql = format!(
-            "UPDATE cells SET region = {to}, mover = {id} WHERE id = {cell} AND region = {from} RETURNING id"
+            "UPDATE cells SET region = {to}, mover = {id}, replaced = ARRAY[mover]
+             WHERE id = {cell} AND region = {from} RETURNING replaced[1]"
         );
-        if !self.send(sql)?.is_empty() {
+        if let Some(row) = self.send(sql)?.first() {
+            let replaced = Update(cell as u32, MOVER, row[0] as Id);
+            self.write.replaced.push(replaced);
             self.write
                 .updates
                 .push(Update(cell as u32, MOVER, saw as Id));

@@ -145,13 +145,14 @@ impl Cell {
     #[inline]
     pub(crate) fn compare_edits(&self, other: &Self) -> Option<Ordering> {
         let (ours, theirs) = (self.edit?, other.edit?);
+        // A refused transaction's number is used again. If it is settled after all, its repeat must not end a change.
+        let rank = |cell: &Self, edit: Edit| (cell.is_mark(), cell.may_win(), edit.role);
         match (ours.contains(theirs), theirs.contains(ours)) {
             // Of the forms of one edit, a mark is the last, and a conversion or an erasure follows what it was made from.
-            (true, true) => Some(
-                ours.role
-                    .cmp(&theirs.role)
-                    .then_with(|| self.compare_writes(other)),
-            ),
+            (true, true) => {
+                let by_role = rank(self, ours).cmp(&rank(other, theirs));
+                Some(by_role.then_with(|| self.compare_writes(other)))
+            }
             (true, false) => Some(Ordering::Greater),
             (false, true) => Some(Ordering::Less),
             (false, false) => None,

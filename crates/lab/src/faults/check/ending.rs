@@ -47,6 +47,7 @@ pub fn check(history: &History<'_>, verdict: &mut Verdict) {
             );
         }
     }
+    super::lost_updates::check(history, &reads, verdict);
     if let Some(depot) = reads.first().filter(|read| read.node == 0) {
         let visible = depot.visible();
         let mut writes = Vec::from_iter(

@@ -90,7 +90,7 @@ pub fn rows_with_old_values(depot: &Read, moved: &BTreeSet<Id>) -> BTreeSet<Id> 
     rows
 }
 
-/// Those of the photographs that a node has `shown` which are gone from `read`, are in no `exempt` row,
+/// Those of the photographs that a node has `shown` which `read` neither shows nor lists as lost updates, are in no `exempt` row,
 /// and still have a file with one of these `lengths`.
 pub fn unfreed(
     shown: &BTreeSet<Photo>,
@@ -102,6 +102,7 @@ pub fn unfreed(
         photo.content >= SHARED_CONTENTS
             && lengths.contains(&photo.length)
             && !read.photos.iter().any(|it| it.content == photo.content)
+            && !read.overwritten_photos.contains(&photo.content)
             && !exempt.contains(&photo.made)
     };
     shown.iter().filter(is_unfreed).copied().collect()

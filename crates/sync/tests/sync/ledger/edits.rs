@@ -21,6 +21,10 @@ pub struct Edits {
     given: BTreeMap<Given, Vec<u8>>,
     /// By the number of the transaction that ended them. A dismissal has none.
     ended: BTreeMap<Option<u64>, BTreeSet<Given>>,
+    /// The transactions by which each run of a node has edited each row.
+    by_run: BTreeMap<(RowKey, WriterId), Vec<u64>>,
+    /// Those among them of which one was undecided or refused when another was made. Either may replace the other's value.
+    overlapping: BTreeSet<(RowKey, u64)>,
     /// Until repair, a node may then list values that were replaced.
     pub has_dropped_marks: bool,
 }
@@ -45,6 +49,14 @@ impl Ledger {
         columns: &[ColumnId],
         (number, run): (u64, WriterId),
     ) {
+        let committed = self.committed();
+        let earlier = self.edits.by_run.entry((key, run)).or_default();
+        for other in earlier.iter().filter(|it| !committed.contains(it)) {
+            self.edits
+                .overlapping
+                .extend([(key, *other), (key, number)]);
+        }
+        earlier.push(number);
         let mut values = Vec::new();
         for column in COLUMNS {
             if columns.contains(&column) {
@@ -100,6 +112,10 @@ impl Ledger {
         }
     }
 
+    fn committed(&self) -> BTreeSet<u64> {
+        BTreeSet::from_iter(self.transactions.values().map(|(number, _)| *number))
+    }
+
     fn given(&self, key: RowKey, cell: &Cell) -> Option<Given> {
         let (number, _) = self.transactions.get(&cell.version.transaction())?;
         let is_repeat = cell.role() == Some(Role::Repeat);
@@ -137,7 +153,7 @@ impl Ledger {
 
     /// A node that has every write lists exactly the lost values. Returns how many those are.
     pub fn assert_lost_values_are_listed(&self, snapshot: &Snapshot) -> usize {
-        let committed = BTreeSet::from_iter(self.transactions.values().map(|(number, _)| *number));
+        let committed = self.committed();
         let mut ended = BTreeSet::<Given>::new();
         for (number, values) in &self.edits.ended {
             if number.is_none_or(|number| committed.contains(&number)) {
@@ -146,7 +162,9 @@ impl Ledger {
         }
         let listed = self.listed_updates(snapshot, &ScopeSet::Everything);
         for (given @ (key, column, number, is_repeat), value) in &self.edits.given {
-            if !committed.contains(number) || self.damaged.contains(key) {
+            let is_unclear =
+                self.damaged.contains(key) || self.edits.overlapping.contains(&(*key, *number));
+            if !committed.contains(number) || is_unclear {
                 continue;
             }
             let row = snapshot.document(*key).unwrap();
