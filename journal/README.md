@@ -49,6 +49,8 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 
 - [Transactions on one node](transactions.md)
 - [A schema that merges](schema-changes.md)
+- [One change of the schema at a time](schema-ownership.md)
+- [The check after a fork](schema-forks.md)
 - [Who may change the schema](schema-rights.md)
 - [Finding conflicts without slowing a resync](conflicts.md)
 - [Materialized views in a fleet](materialized-views.md)
@@ -69,6 +71,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 ## Operating and checking
 
 - [Moving in, watching and backing up](operating.md)
+- [Upgrading in place](upgrades.md)
 - [The simulation](simulation.md)
 - [Fault runs](fault-runs.md)
 - [Running on other kernels](platforms.md)
