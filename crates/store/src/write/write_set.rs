@@ -202,12 +202,17 @@ impl WriteSet {
         edits: &[&Cell],
         role: Role,
     ) -> Result<()> {
-        let Some(scope) = seen.scope().filter(|_| !edits.is_empty()) else {
+        if edits.is_empty() {
             return Ok(());
-        };
-        let (mut editor, mut marks) = (Editor::new(seen, self.editor), Vec::new());
-        editor.end(edits.iter().copied());
-        editor.write_marks(&self.blank_mark(seen, scope), role, &mut marks);
+        }
+        // What is left of a collected row has no location, so nothing forwards its marks.
+        let home = |edit: &Cell| seen.location().map_or(edit.scope, |it| it.scope);
+        let mut marks = Vec::new();
+        for scope in BTreeSet::from_iter(edits.iter().map(|edit| home(edit))) {
+            let mut editor = Editor::new(seen, self.editor);
+            editor.end(edits.iter().copied().filter(|edit| home(edit) == scope));
+            editor.write_marks(&self.blank_mark(seen, scope), role, &mut marks);
+        }
         self.add(key, Document::from_cells(marks))
     }
 

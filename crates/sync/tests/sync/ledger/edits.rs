@@ -49,7 +49,7 @@ impl Ledger {
         columns: &[ColumnId],
         (number, run): (u64, WriterId),
     ) {
-        let committed = self.committed();
+        let committed = self.committed_numbers();
         let earlier = self.edits.by_run.entry((key, run)).or_default();
         for other in earlier.iter().filter(|it| !committed.contains(it)) {
             self.edits
@@ -112,7 +112,7 @@ impl Ledger {
         }
     }
 
-    fn committed(&self) -> BTreeSet<u64> {
+    fn committed_numbers(&self) -> BTreeSet<u64> {
         BTreeSet::from_iter(self.transactions.values().map(|(number, _)| *number))
     }
 
@@ -123,15 +123,31 @@ impl Ledger {
     }
 
     /// The lost values that a node lists of the rows in `scopes`.
-    pub fn listed_updates(&self, snapshot: &Snapshot, scopes: &ScopeSet) -> BTreeSet<Given> {
+    fn listed_updates(&self, snapshot: &Snapshot, scopes: &ScopeSet) -> BTreeSet<Given> {
         let mut listed = BTreeSet::new();
         for (key, row) in all_rows(snapshot) {
-            if row.scope().is_some_and(|scope| scopes.contains(scope)) {
-                let given = |cell| self.given(key, cell).expect("it was committed");
-                listed.extend(listed_cells(&row).map(given));
-            }
+            // What is left of a collected row has no location, and stays where it was written.
+            let is_held =
+                |it: &&Cell| scopes.contains(row.location().map_or(it.scope, |at| at.scope));
+            let given = |cell| self.given(key, cell).expect("it was committed");
+            listed.extend(listed_cells(&row).filter(is_held).map(given));
         }
         listed
+    }
+
+    /// How a node's list of `scopes` differs from the depot's, if it does.
+    pub fn find_unlike_list(
+        &self,
+        node: &Snapshot,
+        depot: &Snapshot,
+        scopes: &ScopeSet,
+    ) -> Option<String> {
+        let [own, other] = [node, depot].map(|it| self.listed_updates(it, scopes));
+        let odd = own.symmetric_difference(&other).next()?;
+        let [own, other] = [node, depot].map(|it| it.document(odd.0).unwrap());
+        Some(format!(
+            "{odd:?}\nits row: {own:?}\nthe depot's row: {other:?}"
+        ))
     }
 
     /// At no time does a living row list a value beside one that has replaced it.
@@ -153,7 +169,7 @@ impl Ledger {
 
     /// A node that has every write lists exactly the lost values. Returns how many those are.
     pub fn assert_lost_values_are_listed(&self, snapshot: &Snapshot) -> usize {
-        let committed = self.committed();
+        let committed = self.committed_numbers();
         let mut ended = BTreeSet::<Given>::new();
         for (number, values) in &self.edits.ended {
             if number.is_none_or(|number| committed.contains(&number)) {
