@@ -221,13 +221,22 @@ impl<'p> Shared<'p> {
             Step::Gather(gather) => {
                 Box::new(gather::Gathering::new(input(0), &node.inputs[0], gather))
             }
-            Step::Virtual(scan) => Box::new(scan::VirtualRows::new(scan)),
+            Step::Virtual(scan) => Box::new(scan::VirtualRows::new(scan, &[])),
             Step::Values(values) => Box::new(simple::ValueRows::new(values)),
             Step::Common(scan) => Box::new(common::CommonRows::new(scan)),
             Step::Work {
                 generation, slots, ..
             } => Box::new(common::WorkRows::new(*generation, slots)),
-            Step::Filter(conditions) => Box::new(simple::Filter::new(input(0), conditions)),
+            Step::Filter(conditions) => {
+                let input = match &node.inputs[0].step {
+                    Step::Virtual(scan) => {
+                        let rows = scan::VirtualRows::new(scan, conditions);
+                        self.measured(&node.inputs[0], Box::new(rows))
+                    }
+                    _ => input(0),
+                };
+                Box::new(simple::Filter::new(input, conditions))
+            }
             Step::Restart(slot) => Box::new(common::Restart::new(input(0), *slot)),
             Step::Gate(conditions) => Box::new(simple::Gate::new(input(0), conditions)),
             Step::Project(assignments) => Box::new(simple::Project::new(input(0), assignments)),
@@ -294,6 +303,10 @@ impl<'p> Shared<'p> {
                 std::ptr::eq(node, &self.plan.root),
             )),
         };
+        self.measured(node, operator)
+    }
+
+    fn measured(&self, node: &'p Node, operator: Input<'p>) -> Input<'p> {
         match &self.measurements {
             Some(measurements) => measurements.wrap(node, operator),
             None => operator,

@@ -31,6 +31,14 @@ pub trait Host: Context {
     /// The rows of a [`VirtualRelation`]. A statement asks once for each relation that it reads.
     fn virtual_rows(&self, relation: Oid, snapshot: &Snapshot) -> Result<Arc<Vec<Vec<Value>>>>;
 
+    /// Begins to read a [`VirtualRelation`] that is too large for [`Self::virtual_rows`]. `None` for any other.
+    fn open_virtual(
+        &self,
+        relation: Oid,
+        snapshot: &Snapshot,
+        read: &VirtualRead,
+    ) -> Result<Option<VirtualCursor>>;
+
     /// Whether a trigger's `WHEN` condition holds.
     fn trigger_condition_holds(&self, firing: Firing) -> Result<bool>;
 
@@ -79,6 +87,17 @@ pub struct VirtualRelation {
     pub name: String,
     pub columns: Vec<Field>,
 }
+
+/// What a query needs of a [`VirtualRelation`]. The host may give it more.
+pub struct VirtualRead<'a> {
+    /// The positions of the columns that it reads.
+    pub wanted: &'a [usize],
+    /// The value that the column at a position must equal, if the query says so.
+    pub required_value: &'a dyn Fn(usize) -> Result<Option<Value>>,
+}
+
+/// Gives the next row of a [`VirtualRelation`].
+pub type VirtualCursor = Box<dyn FnMut() -> Result<Option<Vec<Value>>>>;
 
 /// One firing of a trigger.
 #[derive(Clone, Copy)]

@@ -23,7 +23,7 @@ pub use bind::{Calls, check_collation, column_name, record_offset, row_type};
 pub use execute::Loader;
 pub use explain::ExplainOptions;
 use host::fires;
-pub use host::{Event, Firing, Host, Relation, VirtualRelation};
+pub use host::{Event, Firing, Host, Relation, VirtualCursor, VirtualRead, VirtualRelation};
 pub use memory::{Memory, MemoryPool, Reservation};
 pub use row_log::RowLog;
 pub use statement::{

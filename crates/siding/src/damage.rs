@@ -253,7 +253,11 @@ pub fn salvage(options: &Options) -> Result<()> {
         "{} is not a node's folder",
         options.data.display()
     );
-    let mut store = open_store(&options.data, SALVAGE_CACHE_BYTES)?;
+    let store_options = siding_store::Options {
+        cache_bytes: SALVAGE_CACHE_BYTES,
+        ..Default::default()
+    };
+    let mut store = open_store(&options.data, store_options.clone())?;
     if !store.needs_salvage() {
         eprintln!("Reading every row...");
         let checked = store.check(&store.snapshot(), |_| ());
@@ -271,7 +275,7 @@ pub fn salvage(options: &Options) -> Result<()> {
         }
         store.condemn()?;
         drop(store);
-        store = open_store(&options.data, SALVAGE_CACHE_BYTES)?;
+        store = open_store(&options.data, store_options.clone())?;
     }
     eprintln!("Copying what can be read...");
     // A store that has lost its settings is in no fleet, and takes itself for a depot.

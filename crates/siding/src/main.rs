@@ -5,6 +5,7 @@ mod backup;
 mod control;
 mod damage;
 mod fleet;
+mod history;
 mod import;
 mod logging;
 mod memory;

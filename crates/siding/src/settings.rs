@@ -118,6 +118,17 @@ pub struct Settings {
     /// holds everything fetches and keeps them all, and any other keeps 2,048.
     #[arg(long, env = "SIDING_ATTACHMENTS_MB", value_name = "N")]
     pub attachments_mb: Option<u32>,
+    /// For how many days siding.history keeps what this node's clients overwrite or delete. With 0 it keeps nothing.
+    #[arg(
+        long,
+        env = "SIDING_HISTORY_DAYS",
+        value_name = "N",
+        default_value_t = 30
+    )]
+    pub history_days: u32,
+    /// The most that siding.history keeps, with its large values. By default, a twentieth of the disk.
+    #[arg(long, env = "SIDING_HISTORY_MB", value_name = "N", value_parser = value_parser!(u32).range(1..))]
+    pub history_mb: Option<u32>,
     /// The memory that the node can count on, which limits statements and transactions. By default, all that the system allows.
     #[arg(long, env = "SIDING_MEMORY_MB", value_name = "N", value_parser = value_parser!(u32).range(64..))]
     pub memory_mb: Option<u32>,

@@ -4,12 +4,13 @@
 //! commit at once and by themselves, since they must reach the fleet whatever the session does next.
 
 mod attachments;
+mod history;
 mod relations;
 mod rules;
 
 use std::time::Duration;
 
-pub use relations::{relation, relations, rows};
+pub use relations::{open, relation, relations, rows};
 use siding_members::{Scopes, Terms};
 use siding_store::{Dot, Reached, ScopeId};
 use siding_tables::catalog::ScopeRule;

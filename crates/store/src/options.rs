@@ -12,6 +12,10 @@ pub struct Options {
     pub threads: usize,
     /// A change of up to this many rows joins a group commit. A larger one is prepared to the side.
     pub small_rows: usize,
+    /// For how long the values are kept that clients overwrite or delete. With 0, none are.
+    pub history_days: u32,
+    /// The most that those may come to. By default, a twentieth of the disk.
+    pub history_bytes: Option<u64>,
     /// The wall clock, in microseconds since 1970.
     pub clock: Arc<dyn Fn() -> u64 + Send + Sync>,
     /// For simulations: makes keys and writers from this rather than at random. It must differ at every opening.
@@ -29,6 +33,8 @@ impl Default for Options {
             cache_bytes: 256 << 20,
             threads,
             small_rows: 512,
+            history_days: 30,
+            history_bytes: None,
             clock: Arc::new(system_clock),
             seed: None,
             key: None,

@@ -39,6 +39,16 @@ pub trait Schema: Any + Send + Sync {
         Vec::new()
     }
 
+    /// The columns that a row of `table` has values for, if only by default. `None` if the table is to have no history.
+    fn history_columns(&self, _table: TableId) -> Option<Vec<ColumnId>> {
+        Some(Vec::new())
+    }
+
+    /// Whether some nodes are not to have all rows of `table`, or were not when it was dropped.
+    fn was_last_scoped(&self, _table: TableId) -> bool {
+        false
+    }
+
     /// Whether `table` was dropped, so that its rows may live on in a copy.
     fn is_dropped(&self, _table: TableId) -> bool {
         false

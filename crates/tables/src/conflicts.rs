@@ -28,6 +28,7 @@ use siding_store::{BlobId, Direction, Loss, RowId, RowKey, TableId};
 use siding_values::{Error, Json, Result, Value, timestamp_from_unix_micros};
 
 use self::describe::Describer;
+pub use self::describe::history::{HistoryRow, HistoryRows};
 use crate::catalog::Oid;
 use crate::errors::{from_members, from_store};
 use crate::keys::{self, FLAWS, Span};

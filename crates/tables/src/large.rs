@@ -344,7 +344,7 @@ pub(crate) fn write_reference(large: &LargeValue, out: &mut Vec<u8>) {
 }
 
 impl Snapshot {
-    /// The bytes with this hash that any cell of the row refers to, even if no query shows the row.
+    /// The bytes with this hash that a cell of the row or its history refers to, even if no query shows the row.
     pub fn read_blob(
         &self,
         row: RowId,
@@ -368,6 +368,12 @@ impl Snapshot {
                     failure: None,
                 };
                 return source.read(context).map(Some);
+            }
+            for id in self.stored.history_blobs(Some(key)) {
+                let id = id.map_err(from_store)?;
+                if id.hash == *hash {
+                    return blobs.read_local(&id).map_err(from_store);
+                }
             }
         }
         Ok(None)

@@ -41,7 +41,7 @@ mod transaction;
 mod writes;
 
 pub use catalog::{Catalog, Oid, Table};
-pub use conflicts::Conflict;
+pub use conflicts::{Conflict, HistoryRow, HistoryRows};
 pub use connection::Connection;
 pub use database::Database;
 pub use errors::{from_coded, from_members, from_store};

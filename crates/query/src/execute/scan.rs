@@ -7,11 +7,13 @@ use std::sync::Arc;
 use siding_tables::catalog::Index;
 use siding_tables::{KeyRange, RowId};
 use siding_values::key::{self, Order};
-use siding_values::{Context, Result, Value, bail};
+use siding_values::{Comparison, Context, Expr, ExprKind, Result, Value, bail};
 
 use super::buffer::{Memory, Reservation, size_of_row};
 use super::{Input, Operator, Run};
-use crate::plan::{Access, IndexRange, KeyBound, KeyValues, Scan, VirtualScan};
+use crate::bind::is_volatile;
+use crate::plan::{Access, IndexRange, KeyBound, KeyValues, Scan, VirtualScan, reads_any};
+use crate::{VirtualCursor, VirtualRead};
 
 /// How many ranges the lists of values in one scan may multiply out to.
 const RANGE_LIMIT: usize = 10_000_000;
@@ -378,24 +380,66 @@ impl<'p> Operator<'p> for FetchColumns<'p> {
 
 pub struct VirtualRows<'p> {
     scan: &'p VirtualScan,
+    /// Those of the filter that the rows go to.
+    conditions: &'p [Expr],
+    /// The host gives either this or `rows`.
+    cursor: Option<VirtualCursor>,
     rows: Option<Arc<Vec<Vec<Value>>>>,
     position: usize,
 }
 
 impl<'p> VirtualRows<'p> {
-    pub fn new(scan: &'p VirtualScan) -> Self {
+    pub fn new(scan: &'p VirtualScan, conditions: &'p [Expr]) -> Self {
         Self {
             scan,
+            conditions,
+            cursor: None,
             rows: None,
             position: 0,
         }
     }
+
+    /// What a condition equates the column at `position` with, if that is the same for all rows.
+    fn required_value(&self, position: usize, run: &Run) -> Option<&'p Expr> {
+        let first = self.scan.first;
+        let is_own = |slot| (first..first + self.scan.relation.columns.len()).contains(&slot);
+        for condition in self.conditions {
+            let ExprKind::Compare {
+                comparison: Comparison::Equal,
+                left,
+                right,
+            } = &condition.kind
+            else {
+                continue;
+            };
+            for (column, value) in [(left, right), (right, left)] {
+                if column.as_column() == Some(first + position)
+                    && !reads_any(value, is_own)
+                    && !is_volatile(value, &run.shared.plan.subqueries)
+                {
+                    return Some(value);
+                }
+            }
+        }
+        None
+    }
 }
 
 impl<'p> Operator<'p> for VirtualRows<'p> {
-    fn open(&mut self, run: &Run<'_, 'p>, _: &mut [Value]) -> Result<()> {
+    fn open(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<()> {
         self.position = 0;
         if self.rows.is_none() {
+            let read = VirtualRead {
+                wanted: &self.scan.wanted,
+                required_value: &|position| {
+                    let value = self.required_value(position, run);
+                    value.map(|it| it.eval(frame, run)).transpose()
+                },
+            };
+            let (oid, snapshot) = (self.scan.relation.oid, &run.shared.snapshot);
+            self.cursor = run.session().open_virtual(oid, snapshot, &read)?;
+        }
+        if self.rows.is_none() && self.cursor.is_none() {
             let (oid, known) = (self.scan.relation.oid, &run.shared.virtual_rows);
             let rows = known.borrow().get(&oid).cloned();
             let rows =
@@ -407,6 +451,15 @@ impl<'p> Operator<'p> for VirtualRows<'p> {
     }
 
     fn next(&mut self, _: &Run<'_, 'p>, frame: &mut [Value]) -> Result<bool> {
+        if let Some(cursor) = &mut self.cursor {
+            let Some(mut row) = cursor()? else {
+                return Ok(false);
+            };
+            for position in &self.scan.wanted {
+                frame[self.scan.first + position] = std::mem::take(&mut row[*position]);
+            }
+            return Ok(true);
+        }
         let Some(row) = self.rows.as_ref().and_then(|rows| rows.get(self.position)) else {
             return Ok(false);
         };

@@ -57,9 +57,16 @@ transcripts!(
 
 #[test]
 fn the_examples_of_the_guide_to_conflicts() {
-    let blocks = include_str!("../../../../docs/conflicts.md")
-        .split("```sql")
-        .skip(1);
+    run_examples(include_str!("../../../../docs/conflicts.md"));
+}
+
+#[test]
+fn the_examples_of_the_guide_to_history() {
+    run_examples(include_str!("../../../../docs/history.md"));
+}
+
+fn run_examples(page: &str) {
+    let blocks = page.split("```sql").skip(1);
     run_on_a_fleet(
         &blocks
             .filter_map(|block| block.split("```").next())

@@ -5,18 +5,19 @@ use std::time::{Duration, SystemTime};
 
 use siding_members::Scopes;
 use siding_net::Transfer;
-use siding_query::{Relation, VirtualRelation};
+use siding_query::{Relation, VirtualCursor, VirtualRead, VirtualRelation};
 use siding_store::Reached;
 use siding_tables::catalog::ScopeRule;
 use siding_tables::{Oid, Snapshot, from_members};
 use siding_values::{Field, Interval, Result, Type, Value, timestamp_from_unix_micros};
 
-use super::{attachments, from_network, row_id, rules};
+use super::{attachments, from_network, history, row_id, rules};
 use crate::names::SIDING_SCHEMA;
 use crate::runner::Runner;
 
 type Rows = Result<Vec<Vec<Value>>>;
 type Reader = fn(&Runner, &Snapshot) -> Rows;
+type Opener = fn(&Snapshot, &VirtualRead) -> Result<VirtualCursor>;
 
 /// Each relation's name, its columns with their types, and what reads it.
 const RELATIONS: &[(&str, &str, Reader)] = &[
@@ -73,6 +74,9 @@ const RELATIONS: &[(&str, &str, Reader)] = &[
     ),
 ];
 
+/// The same for those that are too large to be read at once. Their OIDs follow the others'.
+const LONG_RELATIONS: &[(&str, &str, Opener)] = &[("history", history::COLUMNS, history::open)];
+
 /// All of them. Their OIDs follow the schema's.
 pub fn relations() -> &'static [Arc<VirtualRelation>] {
     static DESCRIPTIONS: LazyLock<Vec<Arc<VirtualRelation>>> = LazyLock::new(|| {
@@ -80,7 +84,7 @@ pub fn relations() -> &'static [Arc<VirtualRelation>] {
             text.split_once(' ')
                 .and_then(|(name, ty)| Some(Field::new(name, Type::from_name(ty)?)))
         };
-        let describe = |(oid, (name, columns, _)): (Oid, &(&str, &str, Reader))| {
+        let describe = |(oid, (name, columns)): (Oid, (&str, &str))| {
             let columns = columns
                 .split(", ")
                 .map(column)
@@ -89,11 +93,13 @@ pub fn relations() -> &'static [Arc<VirtualRelation>] {
             Arc::new(VirtualRelation {
                 oid,
                 schema: "siding".to_owned(),
-                name: (*name).to_owned(),
+                name: name.to_owned(),
                 columns,
             })
         };
-        (SIDING_SCHEMA + 1..).zip(RELATIONS).map(describe).collect()
+        let short = RELATIONS.iter().map(|it| (it.0, it.1));
+        let all = short.chain(LONG_RELATIONS.iter().map(|it| (it.0, it.1)));
+        (SIDING_SCHEMA + 1..).zip(all).map(describe).collect()
     });
     &DESCRIPTIONS
 }
@@ -110,6 +116,13 @@ pub fn relation(name: &str) -> Option<Relation> {
 pub fn rows(runner: &Runner, oid: Oid, snapshot: &Snapshot) -> Option<Rows> {
     let (_, _, read) = RELATIONS.get(oid.checked_sub(SIDING_SCHEMA + 1)? as usize)?;
     Some(read(runner, snapshot))
+}
+
+/// Begins to read a relation, if it is one of the long ones.
+pub fn open(oid: Oid, snapshot: &Snapshot, read: &VirtualRead) -> Option<Result<VirtualCursor>> {
+    let place = oid.checked_sub(SIDING_SCHEMA + 1)? as usize;
+    let (_, _, open) = LONG_RELATIONS.get(place.checked_sub(RELATIONS.len())?)?;
+    Some(open(snapshot, read))
 }
 
 pub fn count(count: u64) -> Value {

@@ -144,6 +144,7 @@ impl Runner {
             Err(error) if error.state == SqlState::TRANSACTION_RESOLUTION_UNKNOWN => Err(error),
             outcome => Ok(outcome?),
         };
+        self.relay_warnings();
         self.first_portal.set(u64::MAX);
         self.session
             .values

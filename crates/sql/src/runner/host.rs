@@ -3,7 +3,7 @@
 use std::any::Any;
 use std::sync::Arc;
 
-use siding_query::{Firing, Host, Relation};
+use siding_query::{Firing, Host, Relation, VirtualCursor, VirtualRead};
 use siding_syntax::ast;
 use siding_tables::{Oid, Snapshot, Transaction};
 use siding_values::{
@@ -171,6 +171,15 @@ impl Host for Runner {
             return crate::system::rows(self, relation);
         };
         Ok(Arc::new(rows))
+    }
+
+    fn open_virtual(
+        &self,
+        relation: Oid,
+        snapshot: &Snapshot,
+        read: &VirtualRead,
+    ) -> Result<Option<VirtualCursor>> {
+        crate::administration::open(relation, snapshot, read).transpose()
     }
 
     fn memory(&self) -> &siding_query::Memory {

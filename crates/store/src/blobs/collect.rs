@@ -29,9 +29,9 @@ impl Blobs {
         snapshots.push(snapshot.downgrade());
     }
 
-    /// Whether any snapshot that is still in use refers to the blob.
+    /// Whether any snapshot that is still in use refers to the blob, from a row or from its history.
     pub fn is_in_any_snapshot(&self, id: &BlobId) -> Result<bool> {
-        self.any_snapshot(|snapshot| snapshot.refers_to(id))
+        self.any_snapshot(|snapshot| Ok(snapshot.refers_to(id)? || snapshot.history_refers_to(id)?))
     }
 
     /// Whether any snapshot that is still in use refers to the blob from a row that has not left this node's scopes.
@@ -136,6 +136,7 @@ impl Store {
                 let (source, kept) = (entry.path(), directory.join(entry.file_name()));
                 if let Some((id, Form::Whole)) = identify(&entry)
                     && !snapshot.refers_to(&id)?
+                    && !snapshot.history_refers_to(&id)?
                 {
                     if may_be_owed && !self.blobs().is_kept(&id) {
                         awaited.push((id, Vec::new()));

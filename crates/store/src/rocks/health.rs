@@ -276,15 +276,20 @@ impl Store {
     /// Whether less than a twentieth of the disk is free, and less than a gigabyte, or few of its
     /// inodes are. What can wait should leave the rest to rows.
     pub fn is_nearly_full(&self) -> bool {
-        let are_few = |(free, all): (u64, u64)| free < (all / 20).clamp(1_000, 50_000).min(all / 2);
-        if inodes(self.folder()).is_some_and(are_few) {
-            return true;
-        }
-        rustix::fs::statvfs(self.folder()).is_ok_and(|disk| {
-            let free_bytes = disk.f_bavail.saturating_mul(disk.f_frsize);
-            disk.f_bavail < disk.f_blocks / 20 && free_bytes < 1 << 30
-        })
+        is_nearly_full(self.folder())
     }
+}
+
+/// See [`Store::is_nearly_full`].
+pub(crate) fn is_nearly_full(path: &Path) -> bool {
+    let are_few = |(free, all): (u64, u64)| free < (all / 20).clamp(1_000, 50_000).min(all / 2);
+    if inodes(path).is_some_and(are_few) {
+        return true;
+    }
+    rustix::fs::statvfs(path).is_ok_and(|disk| {
+        let free_bytes = disk.f_bavail.saturating_mul(disk.f_frsize);
+        disk.f_bavail < disk.f_blocks / 20 && free_bytes < 1 << 30
+    })
 }
 
 /// The room of the database in `rows`, which need not exist yet.
@@ -318,12 +323,17 @@ fn inodes(path: &Path) -> Option<(u64, u64)> {
     (disk.f_files > 0).then_some((disk.f_favail, disk.f_files))
 }
 
-/// Some file systems have no size, and say that they are full.
 fn free_bytes(path: &Path) -> Option<u64> {
+    disk_size(path).map(|(free, _)| free)
+}
+
+/// How many bytes are free, and how many there are in all. Some file systems have no size, and say that they are full.
+pub(crate) fn disk_size(path: &Path) -> Option<(u64, u64)> {
     let disk = rustix::fs::statvfs(path)
         .ok()
         .filter(|disk| disk.f_blocks > 0)?;
-    Some(disk.f_bavail.saturating_mul(disk.f_frsize))
+    let bytes = |blocks: u64| blocks.saturating_mul(disk.f_frsize);
+    Some((bytes(disk.f_bavail), bytes(disk.f_blocks)))
 }
 
 pub(crate) fn bytes_in(files: impl IntoIterator<Item = PathBuf>) -> u64 {

@@ -12,6 +12,7 @@
 //! g | table | row                       document       graves: rows that were deleted or moved away
 //! h | scope | writer                    head
 //! i | scope | writer | position         table | row    items, in sync order; packed
+//! j | see `history.rs`                                the values that commits have overwritten or deleted
 //! k | scope | table | row               -              the graves that are waiting to be collected
 //! l | whatever the caller says          the same       local data, which is not replicated
 //! m | name                              setting        the store's own
@@ -40,6 +41,7 @@ pub(crate) const DEPARTURE: u8 = b'f';
 pub(crate) const GRAVE: u8 = b'g';
 pub(crate) const HEAD: u8 = b'h';
 pub(crate) const ITEM: u8 = b'i';
+pub(crate) const HISTORY: u8 = b'j';
 pub(crate) const TOMBSTONE: u8 = b'k';
 pub(crate) const LOCAL: u8 = b'l';
 pub(crate) const SETTING: u8 = b'm';

@@ -53,6 +53,8 @@ pub struct Receipt {
     pub reach: Vec<Dependency>,
     /// The first snapshot that shows it here.
     pub sequence: u64,
+    /// Whether the history had no room for some of the values that it overwrote or deleted.
+    pub lacks_history: bool,
 }
 
 /// A transaction that is about to commit. To drop it is to roll it back.

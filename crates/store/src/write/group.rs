@@ -9,7 +9,7 @@
 //! One request can fail by itself: it may meet a damaged row, or be too large for what is left of the disk. Nothing of the
 //! group has been written then, so its requests are tried again one by one.
 
-use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
@@ -183,6 +183,7 @@ fn write_together(
     // The tables that clients wrote to, and those that anybody else did.
     let (mut by_clients, mut by_others) = (BTreeSet::new(), None::<BTreeSet<_>>);
     let mut rehearsals = Vec::new();
+    let mut writes = Writes::on_top_of(&now);
     for request in group {
         let Request { changes, terms, .. } = request;
         if let Err(refusal) = terms.check(&lock, now.holdings(), now.hidden_scopes()) {
@@ -211,8 +212,20 @@ fn write_together(
         tables.extend(changes.iter().map(|(key, _)| key.table));
         terms.begin(&mut placer);
         let mut sieve = Sieve::new(&now, terms.mends, terms.drafted_at.as_ref());
+        let (history, mut replaced) = (terms.record(shared), BTreeMap::new());
         for (key, change) in changes {
+            if history.is_some() && !replaced.contains_key(key) {
+                replaced.insert(*key, round.document(*key)?.clone());
+            }
             round.admit(*key, change.clone(), &mut sieve, &mut placer)?;
+        }
+        if let Some(history) = &history {
+            let mut recorder = history.recorder(&now);
+            for (key, old) in replaced {
+                recorder.add(key, &old, round.document(key)?, &mut writes);
+            }
+            recorder.finish(&mut writes);
+            history.finish(&mut writes);
         }
         round.follow(&mut placer, usize::MAX)?;
         let shown = without_hidden(now.holdings(), now.hidden_scopes());
@@ -220,6 +233,7 @@ fn write_together(
         outcomes.push(Ok(Some(Receipt {
             reach: reach.clone(),
             sequence: facts.sequence,
+            lacks_history: history.is_some_and(|it| !it.is_whole()),
         })));
         accepted.push((terms, reach));
     }
@@ -227,7 +241,6 @@ fn write_together(
         return Ok(outcomes);
     }
 
-    let mut writes = Writes::on_top_of(&now);
     let uncounted = shared.write_local(&accepted, &now, &mut writes);
     let mut rewriter = Rewriter::new(
         writes,

@@ -214,6 +214,7 @@ impl Fleet {
             clock,
             seed: Some(self.serial),
             key: None,
+            ..Options::default()
         };
         let store = Arc::new(Store::open(&self.folder(node), options, Arc::new(Keyed)).unwrap());
         let membership = Arc::new(Membership {

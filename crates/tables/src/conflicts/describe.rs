@@ -1,5 +1,7 @@
 //! Making the entries of `siding.conflicts` for rows that are known to be in conflict.
 
+pub(super) mod history;
+
 use std::borrow::Cow;
 use std::collections::hash_map::Entry;
 

@@ -1,0 +1,78 @@
+//! Carrying the history over to a new database, from a backup or from one that is damaged.
+
+use super::{PAGES, Step, blob_key, damaged, page, window_key};
+use crate::bytes::Reader;
+use crate::rocks::engine::{Engine, Writes};
+use crate::rocks::keys::Sink;
+use crate::{Cursor, Result, RowKey, Snapshot, Store};
+
+const WRITE_BYTES: usize = 4 << 20;
+
+impl Snapshot {
+    /// The keys and values that a [`HistoryLoader`] makes the history from.
+    pub fn stored_history(&self) -> Cursor {
+        self.scan_prefix(PAGES, 0)
+    }
+}
+
+impl Store {
+    /// For a new store, which must be opened again before a client uses it.
+    pub fn history_loader(&self) -> HistoryLoader<'_> {
+        HistoryLoader::new(&self.shared.engine)
+    }
+}
+
+/// Writes steps and their pages, and derives the other keys from them.
+pub struct HistoryLoader<'a> {
+    engine: &'a Engine,
+    writes: Writes,
+    bytes: usize,
+    /// The number of the last step.
+    step: Option<u64>,
+}
+
+impl<'a> HistoryLoader<'a> {
+    pub(crate) fn new(engine: &'a Engine) -> Self {
+        Self {
+            engine,
+            writes: Writes::default(),
+            bytes: 0,
+            step: None,
+        }
+    }
+
+    /// Takes the history's keys in their order. It passes over derived keys, and over pages whose step was lost to damage.
+    pub fn add(&mut self, key: &[u8], value: &[u8]) -> Result<()> {
+        let Some(mut parts) = key.strip_prefix(PAGES).map(Reader) else {
+            return Ok(());
+        };
+        let number = parts.u64().ok_or_else(damaged)?;
+        if parts.is_empty() {
+            let step = Step::decode(value)?;
+            step.write(&mut self.writes);
+            self.step = Some(step.number);
+        } else if self.step == Some(number) {
+            let first = RowKey::from_bytes(parts.0).ok_or_else(damaged)?;
+            for entry in page::decode(first.table, value)? {
+                for id in entry.blobs() {
+                    self.writes.put(&blob_key(&id, number), &[]);
+                }
+            }
+            self.writes.put(&window_key(first, number), &[]);
+            self.writes.put(key, value);
+        }
+        self.bytes += key.len() + value.len();
+        if self.bytes >= WRITE_BYTES {
+            self.flush()?;
+        }
+        Ok(())
+    }
+
+    /// Makes all that has been added durable.
+    pub fn flush(&mut self) -> Result<()> {
+        if std::mem::take(&mut self.bytes) == 0 {
+            return Ok(());
+        }
+        self.engine.write(std::mem::take(&mut self.writes))
+    }
+}

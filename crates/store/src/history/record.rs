@@ -1,0 +1,228 @@
+//! Writing a commit's history, from each row as it was stored and as the commit leaves it.
+//!
+//! History never makes a commit fail for lack of room, since a delete may be what frees the disk. A step that reaches its
+//! allowance leaves out the rest of its entries, and the commit's receipt says so.
+
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use super::page::Page;
+use super::{HistoryEntry, HistoryValue, Operation, Step};
+use super::{blob_key, limit, page_key, window_key, window_of};
+use crate::rocks::health::{disk_size, is_nearly_full};
+use crate::rocks::keys::Sink;
+use crate::store::Shared;
+use crate::{CellValue, ColumnId, Document, RowKey, Schema, Snapshot, TableId, Version};
+
+const PAGE_BYTES: usize = 64 << 10;
+/// What the keys of a step count for, and those of a page or of a large value.
+const STEP_OVERHEAD: u64 = 128;
+const KEY_OVERHEAD: u64 = 64;
+/// One step takes no more than this share of the free room. A large one is on the disk twice while it is prepared.
+const SHARE_OF_FREE_ROOM: u64 = 8;
+
+/// A step that is being written, perhaps by several threads.
+pub(crate) struct Recording<'a> {
+    shared: &'a Shared,
+    number: u64,
+    transaction: Version,
+    /// The most that `bytes` may come to. The disk is looked at only once there is an entry.
+    allowance: OnceLock<u64>,
+    /// Of its entries, and of the first that did not fit.
+    bytes: AtomicU64,
+    /// Of those that did.
+    kept_bytes: AtomicU64,
+}
+
+impl<'a> Recording<'a> {
+    /// For a client's transaction, unless the node keeps no history.
+    pub fn begin(shared: &'a Shared, transaction: Version) -> Option<Self> {
+        (shared.options.history_days > 0).then(|| Self {
+            shared,
+            number: shared.history_numbers.fetch_add(1, Ordering::Relaxed),
+            transaction: transaction.transaction(),
+            allowance: OnceLock::new(),
+            bytes: AtomicU64::new(0),
+            kept_bytes: AtomicU64::new(0),
+        })
+    }
+
+    /// For one thread. `before` is the snapshot that the commit is applied to.
+    pub fn recorder<'r>(&'r self, before: &'r Snapshot) -> Recorder<'r> {
+        Recorder {
+            recording: self,
+            schema: &**before.schema(),
+            table: None,
+            page: None,
+        }
+    }
+
+    /// Whether it has had room for all entries so far.
+    pub fn is_whole(&self) -> bool {
+        let bytes = self.bytes.load(Ordering::Relaxed);
+        self.allowance.get().is_none_or(|it| bytes <= *it)
+    }
+
+    /// To be called under the commit lock, once its recorders have finished.
+    pub fn finish(&self, sink: &mut impl Sink) {
+        if self.bytes.load(Ordering::Relaxed) == 0 {
+            return;
+        }
+        let micros = self.transaction.time.micros;
+        let step = Step {
+            number: self.number,
+            position: self.shared.history_numbers.fetch_add(1, Ordering::Relaxed),
+            run: self.transaction.author,
+            applied_at: (self.shared.options.clock)(),
+            written: (micros, micros),
+            bytes: STEP_OVERHEAD + self.kept_bytes.load(Ordering::Relaxed),
+            is_whole: self.is_whole(),
+        };
+        step.write(sink);
+    }
+
+    /// Tells whether there is room for this much more.
+    fn reserve(&self, bytes: u64) -> bool {
+        let allowance = *self.allowance.get_or_init(|| {
+            let folder = self.shared.engine.folder.path();
+            if is_nearly_full(folder) {
+                return 0;
+            }
+            let (free, size) = disk_size(folder).unzip();
+            let room = free.map_or(u64::MAX, |it| it / SHARE_OF_FREE_ROOM);
+            // With the whole limit, one step would push out all others, and then be pushed out by the next.
+            room.min(limit(&self.shared.options, size) / 2)
+        });
+        let fits = self.bytes.fetch_add(bytes, Ordering::Relaxed) + bytes <= allowance;
+        if fits {
+            self.kept_bytes.fetch_add(bytes, Ordering::Relaxed);
+        }
+        fits
+    }
+}
+
+/// What the schema says of the table whose rows are being recorded.
+struct Columns {
+    table: TableId,
+    /// `None` if it has no history.
+    all: Option<Vec<ColumnId>>,
+    key: Vec<ColumnId>,
+}
+
+/// Fills pages with the rows that one thread writes. Each row comes once, and neighbours should come together.
+pub(crate) struct Recorder<'r> {
+    recording: &'r Recording<'r>,
+    schema: &'r dyn Schema,
+    table: Option<Columns>,
+    /// With its first row.
+    page: Option<(RowKey, Page)>,
+}
+
+impl Recorder<'_> {
+    /// Takes in that the commit takes a row from `old` to `new`.
+    pub fn add(&mut self, key: RowKey, old: &Document, new: &Document, sink: &mut impl Sink) {
+        // An insert destroys nothing.
+        if key.table < TableId::FIRST_USER || old.is_empty() || !self.recording.is_whole() {
+            return;
+        }
+        if let Some(entry) = self.entry(key, old, new) {
+            self.push(&entry, sink);
+        }
+    }
+
+    /// Writes the last page.
+    pub fn finish(mut self, sink: &mut impl Sink) {
+        self.close_page(sink);
+    }
+
+    fn entry(&mut self, key: RowKey, old: &Document, new: &Document) -> Option<HistoryEntry> {
+        self.table.take_if(|it| it.table != key.table);
+        let columns = self.table.get_or_insert_with(|| Columns {
+            table: key.table,
+            all: self.schema.history_columns(key.table),
+            key: self.schema.key_columns(key.table),
+        });
+        let all = columns.all.as_ref()?;
+        let is_delete = new.is_deleted() && !old.is_deleted();
+
+        let mut values = Vec::new();
+        let added = new.columns().filter(|it| old.cell(it.column).is_none());
+        for column in old.columns().chain(added).map(|it| it.column) {
+            let (was, is) = (live_value(old, column), live_value(new, column));
+            if was != is || is_delete && was.is_some() {
+                let (old, new) = (was.cloned(), is.filter(|_| !is_delete).cloned());
+                values.push(HistoryValue { column, old, new });
+            }
+        }
+        // All that a deleted row can lose is the updates that were listed for it.
+        let is_loss = |it: &HistoryValue| !old.is_deleted() || it.old.is_some();
+        if !is_delete && !values.iter().any(is_loss) {
+            return None;
+        }
+        // A column with no cell has its default. Only now is it known which columns the row has.
+        for &column in if is_delete { all } else { &columns.key } {
+            if values.iter().all(|it| it.column != column) {
+                let old = old.cell(column).map(|it| it.value.clone());
+                let new = old.clone().filter(|_| !is_delete);
+                values.push(HistoryValue { column, old, new });
+            }
+        }
+        Some(HistoryEntry {
+            key,
+            transaction: self.recording.transaction,
+            author: self.recording.shared.key.id(),
+            operation: if new.is_deleted() {
+                Operation::Delete
+            } else {
+                Operation::Update
+            },
+            has_won: true,
+            scopes: (old.scope()?, new.scope()?),
+            values,
+        })
+    }
+
+    fn push(&mut self, entry: &HistoryEntry, sink: &mut impl Sink) {
+        let (key, recording) = (entry.key, self.recording);
+        let window = |key: RowKey| (key.table, window_of(key.row));
+        if let Some((first, page)) = &self.page
+            && (window(*first) != window(key) || page.bytes.len() >= PAGE_BYTES)
+        {
+            self.close_page(sink);
+        }
+        let (_, page) = self.page.get_or_insert_with(|| (key, Page::default()));
+        let start = page.bytes.len();
+        page.push(entry);
+
+        let mut bytes = (page.bytes.len() - start) as u64;
+        if start == 0 {
+            bytes += KEY_OVERHEAD;
+        }
+        for id in entry.blobs() {
+            bytes += KEY_OVERHEAD;
+            if recording.shared.engine.blobs.has(&id) {
+                bytes += u64::from(id.length);
+            }
+        }
+        if !recording.reserve(bytes) {
+            page.bytes.truncate(start);
+            return;
+        }
+        for id in entry.blobs() {
+            sink.put(&blob_key(&id, recording.number), &[]);
+        }
+    }
+
+    fn close_page(&mut self, sink: &mut impl Sink) {
+        if let Some((first, page)) = self.page.take()
+            && !page.bytes.is_empty()
+        {
+            sink.put(&page_key(self.recording.number, first), &page.bytes);
+            sink.put(&window_key(first, self.recording.number), &[]);
+        }
+    }
+}
+
+fn live_value(row: &Document, column: ColumnId) -> Option<&CellValue> {
+    row.cell(column).filter(|it| !it.erased).map(|it| &it.value)
+}
