@@ -165,7 +165,7 @@ def history_keeps_large_values_through_collection_and_a_restore(f):
     depot.rows("DELETE FROM photos WHERE id = 1")
     tablet.rows("DELETE FROM photos WHERE id = 2")
     f.expect(until(lambda: (len(files(depot)), len(files(tablet))) == (2, 1), 60), f"frees: what the other node deleted: {files(depot)}, {files(tablet)}")
-    photo = "SELECT md5(siding.read_attachment(row_id, old_data->'jpeg'->>'blake3')) FROM siding.history"
+    photo = "SELECT md5(siding.read_attachment(row_id, old_data->'jpeg'->>'blake3')) FROM siding.history WHERE operation = 'delete'"
     f.expect(answer(tablet, photo) == digest(2), f"history: the tablet reads {answer(tablet, photo)}")
 
     f.require(back_up(f, depot).returncode == 0, "set-up: the backup failed")
@@ -175,8 +175,9 @@ def history_keeps_large_values_through_collection_and_a_restore(f):
 
     seeded = f.add("seeded", [depot], start=False)
     f.require(siding(f, "seed", "--data", depot.dir, f.dir / "seed").returncode == 0, "set-up: no seed was made")
-    seeded.flags = ["--seed", f.dir / "seed"]
-    f.expect(seeded.enrol().one(COUNT) == 0 and not files(seeded), "seed: it has brought history")
+    f.require(siding(f, "restore", "--data", seeded.dir, f.dir / "seed").returncode == 0, "set-up: the seed was not loaded")
+    seeded.invite = depot.one("SELECT siding.create_invite()")
+    f.expect(seeded.start().one(COUNT) == 0 and not files(seeded), "seed: it has brought history")
     depot.stop()
     depot.flags = [*PROMPT, "--history-days", "0"]
     depot.start()
