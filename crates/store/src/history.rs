@@ -18,7 +18,7 @@
 //! beginning, and a *position* from its end. One counter gives both. The keys `jl`, `jr` and `jb` are derived from `jp`.
 
 pub(crate) mod copy;
-mod page;
+pub(crate) mod page;
 pub(crate) mod read;
 pub(crate) mod record;
 pub(crate) mod trim;

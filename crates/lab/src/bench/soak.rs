@@ -102,6 +102,8 @@ fn start(fleet: &Fleet, options: &Options, own: &SoakOptions) -> Result<Vec<Work
     let arguments = [
         format!("--cache-mb={}", own.cache_mb),
         format!("--collect-every-ms={}", own.collect_every_ms),
+        // It would grow for 30 days, and hide what else does.
+        "--history-days=0".to_owned(),
     ];
     let builder = |name: &str| fleet.node(name).patience(PATIENCE).arguments(&arguments);
     let mut nodes = vec![(builder("depot").start()?, None)];

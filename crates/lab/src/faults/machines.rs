@@ -155,6 +155,8 @@ impl Machines {
             let mut node = fleet.node(&member.name).arguments(["--cache-mb", "32"]);
             if style.collects_promptly {
                 node = node.environment("SIDING_COLLECT_EVERY_MS", "200");
+                // These runs check that deleted photographs are freed. The others keep a history.
+                node = node.environment("SIDING_HISTORY_DAYS", "0");
             }
             if index == STRICT && style.has_quorum {
                 node = node.arguments(["--strict-quorum", "2"]);

@@ -67,7 +67,7 @@ impl HistoryEntry {
 
 /// A page that is being written.
 #[derive(Default)]
-pub(super) struct Page {
+pub(crate) struct Page {
     pub bytes: Vec<u8>,
     last_transaction: Option<Version>,
 }
@@ -105,7 +105,7 @@ impl Page {
 }
 
 /// The entries of one of a table's pages.
-pub(super) fn decode(table: TableId, bytes: &[u8]) -> Result<Vec<HistoryEntry>> {
+pub(crate) fn decode(table: TableId, bytes: &[u8]) -> Result<Vec<HistoryEntry>> {
     let (mut reader, mut entries) = (Reader(bytes), Vec::new());
     while !reader.is_empty() {
         let entry = read_entry(&mut reader, table, entries.last());

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::PathBuf;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex};
 
 use rand::rngs::StdRng;
@@ -176,6 +177,47 @@ fn damage_is_never_read_as_data_and_is_mended_from_a_peer() {
     assert_eq!(files(&author).len(), 1);
 }
 
+fn let_history_expire(node: &Node) {
+    node.skew.store(31 * 86_400_000_000, Ordering::Relaxed);
+    HistoryTrimmer::default().trim(&node.store).unwrap();
+}
+
+#[test]
+fn the_history_keeps_a_deleted_blob_until_it_expires_or_its_scope_is_given_up() {
+    let node = Node::depot();
+    let [global, scoped] = [ScopeId::GLOBAL, ScopeId::named("north")].map(|scope| {
+        let key = RowKey::new(TABLE, node.store.new_row_id(TABLE, scope));
+        let staged = node.store.blobs().stage(&noise(1, BLOCK)).unwrap();
+        node.commit(|writes, _| {
+            writes.put_blob(key, &staged).unwrap();
+            let cells = [(RIGHT, staged.reference(false).encode(0))];
+            writes.insert(key, Location::of(scope), cells).unwrap();
+        });
+        node.delete(key);
+        staged.reference(false).id(key)
+    });
+    let is_in_a_page = |id: BlobId| {
+        let has_hash = |page: &[u8]| page.windows(32).any(|it| it == id.hash);
+        let stored = node.store.snapshot().stored_history();
+        stored.decoded(|_, it| Ok(has_hash(it))).any(Result::unwrap)
+    };
+    let mut trimmer = HistoryTrimmer::default();
+    trimmer.trim(&node.store).unwrap();
+    assert_eq!(node.store.collect_blobs().unwrap(), 0);
+    assert!(is_in_a_page(scoped));
+
+    let (keep, delivered) = (ScopeSet::only([]), node.store.snapshot());
+    node.store.drop_scopes(&keep, &delivered).unwrap();
+    drop(delivered);
+    trimmer.trim(&node.store).unwrap();
+    assert_eq!(node.store.collect_blobs().unwrap(), 1);
+    assert!(node.store.blobs().has(&global) && is_in_a_page(global) && !is_in_a_page(scoped));
+
+    let_history_expire(&node);
+    assert_eq!(node.store.collect_blobs().unwrap(), 1);
+    assert!(!is_in_a_page(global));
+}
+
 #[test]
 fn a_blob_is_freed_once_no_snapshot_or_pin_needs_it() {
     let node = Node::depot();
@@ -192,6 +234,8 @@ fn a_blob_is_freed_once_no_snapshot_or_pin_needs_it() {
 
     assert_eq!(node.store.collect_blobs().unwrap(), 0);
     assert_eq!(read(&node, &deleted).unwrap(), bytes);
+    let_history_expire(&node);
+    assert_eq!(node.store.collect_blobs().unwrap(), 0);
     let pin = node.store.blobs().pin(overwritten);
     drop(before);
     assert_eq!(node.store.collect_blobs().unwrap(), 1);

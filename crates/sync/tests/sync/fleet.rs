@@ -214,7 +214,9 @@ impl Fleet {
             clock,
             seed: Some(self.serial),
             key: None,
-            ..Options::default()
+            // Or no deleted large value would be freed.
+            history_days: 0,
+            history_bytes: None,
         };
         let store = Arc::new(Store::open(&self.folder(node), options, Arc::new(Keyed)).unwrap());
         let membership = Arc::new(Membership {
