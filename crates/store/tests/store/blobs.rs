@@ -187,7 +187,7 @@ fn the_history_keeps_a_deleted_blob_until_it_expires_or_its_scope_is_given_up() 
     let node = Node::depot();
     let [global, scoped] = [ScopeId::GLOBAL, ScopeId::named("north")].map(|scope| {
         let key = RowKey::new(TABLE, node.store.new_row_id(TABLE, scope));
-        let staged = node.store.blobs().stage(&noise(1, BLOCK)).unwrap();
+        let staged = node.store.blobs().stage(&noise(scope.0, BLOCK)).unwrap();
         node.commit(|writes, _| {
             writes.put_blob(key, &staged).unwrap();
             let cells = [(RIGHT, staged.reference(false).encode(0))];
