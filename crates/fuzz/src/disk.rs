@@ -1,6 +1,6 @@
 //! What a node reads back from its folder.
 
-use siding_store::formats::{BucketKind, read_pack, write_pack};
+use siding_store::formats::{BucketKind, read_pack, rewrite_history_page, write_pack};
 use siding_store::{ColumnId, Document, Error, Record, RowId, RowKey, TableId};
 
 use crate::Target;
@@ -81,6 +81,24 @@ pub const PACKS: Target = Target {
         if let Some(pack) = write_pack(&records) {
             assert_eq!(read_pack(&pack).unwrap(), records);
         }
+        true
+    },
+};
+
+/// A page of the history. What is read from one must come back the same from a page of its own.
+pub const HISTORY: Target = Target {
+    name: "history",
+    seeds: |_| {
+        // An update of one column that moves its row, and a delete by the same transaction.
+        let update = [&[25][..], &[7; 80], &[1, 16, 2, b'a', 2, b'b']].concat();
+        let delete = [&[2][..], &[7; 24], &[1, 16, 2, b'c', 0]].concat();
+        vec![[update, delete].concat()]
+    },
+    run: |_, input| {
+        let Ok(page) = rewrite_history_page(input) else {
+            return false;
+        };
+        assert_eq!(rewrite_history_page(&page).unwrap(), page);
         true
     },
 };

@@ -38,5 +38,6 @@ pub const TARGETS: &[Target] = &[
     disk::DOCUMENTS,
     disk::DEFINITIONS,
     disk::PACKS,
+    disk::HISTORY,
     disk::BUCKETS,
 ];

@@ -31,15 +31,13 @@ pub trait Host: Context {
     /// The rows of a [`VirtualRelation`]. A statement asks once for each relation that it reads.
     fn virtual_rows(&self, relation: Oid, snapshot: &Snapshot) -> Result<Arc<Vec<Vec<Value>>>>;
 
-    /// The rows of a [`VirtualRelation`] with a [key](VirtualRelation::key): those that have one of `keys`, or else all.
-    /// Only the `wanted` columns need be right.
-    fn virtual_stream(
+    /// Begins to read a [`VirtualRelation`] that is too large for [`Self::virtual_rows`]. `None` for any other.
+    fn open_virtual(
         &self,
         relation: Oid,
         snapshot: &Snapshot,
-        keys: Option<&[Value]>,
-        wanted: &[usize],
-    ) -> RowStream;
+        read: &VirtualRead,
+    ) -> Result<Option<VirtualCursor>>;
 
     /// Whether a trigger's `WHEN` condition holds.
     fn trigger_condition_holds(&self, firing: Firing) -> Result<bool>;
@@ -88,12 +86,22 @@ pub struct VirtualRelation {
     pub schema: String,
     pub name: String,
     pub columns: Vec<Field>,
-    /// For a relation that can be too large to hold: the position of the column by which the host finds its rows.
+    /// The position of a column by which the host can [look rows up](VirtualRead::keys), also for a join.
     pub key: Option<usize>,
 }
 
-/// Rows that are made as they are asked for.
-pub type RowStream = Box<dyn Iterator<Item = Result<Vec<Value>>>>;
+/// What a query needs of a [`VirtualRelation`]. The host may give it more.
+pub struct VirtualRead<'a> {
+    /// The positions of the columns that it reads.
+    pub wanted: &'a [usize],
+    /// The values among which its [key](VirtualRelation::key) must be, if the query says so.
+    pub keys: Option<&'a [Value]>,
+    /// The value that the column at a position must equal, if the query says so.
+    pub required_value: &'a dyn Fn(usize) -> Result<Option<Value>>,
+}
+
+/// Gives the next row of a [`VirtualRelation`].
+pub type VirtualCursor = Box<dyn FnMut() -> Result<Option<Vec<Value>>>>;
 
 /// One firing of a trigger.
 #[derive(Clone, Copy)]

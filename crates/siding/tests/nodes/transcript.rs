@@ -72,6 +72,11 @@ fn the_examples_of_the_guide_to_the_schema() {
     run_examples(include_str!("../../../../docs/schema.md"));
 }
 
+#[test]
+fn the_examples_of_the_guide_to_history() {
+    run_examples(include_str!("../../../../docs/history.md"));
+}
+
 fn run_examples(guide: &str) {
     let blocks = guide.split("```sql").skip(1);
     run_on_a_fleet(

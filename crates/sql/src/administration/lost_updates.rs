@@ -1,6 +1,6 @@
 //! Lost updates: listing and dismissing them, and the policies that say which are listed.
 
-use siding_query::RowStream;
+use siding_query::{VirtualCursor, VirtualRead};
 use siding_tables::catalog::MergePolicy;
 use siding_tables::{LostUpdateQuery, RowId, Snapshot, TableLock, Wait};
 use siding_values::{Call, Library, Result, Value, bail, error};
@@ -36,21 +36,20 @@ pub(super) fn declare(library: &mut Library) {
         .volatile();
 }
 
-/// The rows of `siding.lost_updates` with these row ids, or all. Only the `wanted` columns need be right.
-pub(super) fn stream(snapshot: &Snapshot, ids: Option<&[Value]>, wanted: &[usize]) -> RowStream {
+/// Begins to read `siding.lost_updates`.
+pub(super) fn open(snapshot: &Snapshot, read: &VirtualRead) -> Result<VirtualCursor> {
     let as_row = |id: &Value| match id {
         Value::Uuid(id) => Some(RowId(u128::from_be_bytes(*id))),
         _ => None,
     };
     let query = LostUpdateQuery {
-        rows: ids.map(|ids| ids.iter().filter_map(as_row).collect()),
-        wants_data: wanted.contains(&ROW_DATA),
+        rows: read.keys.map(|ids| ids.iter().filter_map(as_row).collect()),
+        wants_data: read.wanted.contains(&ROW_DATA),
     };
-    Box::new(
-        snapshot
-            .lost_updates(query)
-            .map(|entry| entry.map(conflict_row)),
-    )
+    let mut entries = snapshot.lost_updates(query);
+    Ok(Box::new(move || {
+        Ok(entries.next().transpose()?.map(conflict_row))
+    }))
 }
 
 /// `siding.set_merge(table [, column], policy)`.

@@ -5,23 +5,24 @@ use std::time::{Duration, SystemTime};
 
 use siding_members::Scopes;
 use siding_net::Transfer;
-use siding_query::{Relation, RowStream, VirtualRelation};
+use siding_query::{Relation, VirtualCursor, VirtualRead, VirtualRelation};
 use siding_store::Reached;
 use siding_tables::catalog::ScopeRule;
 use siding_tables::{Oid, Snapshot, from_members};
 use siding_values::{Field, Interval, Result, Type, Value, timestamp_from_unix_micros};
 
-use super::{attachments, from_network, lost_updates, row_id, rules};
+use super::{attachments, from_network, history, lost_updates, row_id, rules};
 use crate::names::SIDING_SCHEMA;
 use crate::runner::Runner;
 
 type Rows = Result<Vec<Vec<Value>>>;
 type Reader = fn(&Runner, &Snapshot) -> Rows;
+type Opener = fn(&Snapshot, &VirtualRead) -> Result<VirtualCursor>;
 
 const CONFLICT_COLUMNS: &str = "kind text, table_name text, constraint_name text, row_id uuid, row_data jsonb, \
      written_by text, written_at timestamptz";
 
-/// The one relation that is [streamed](stream).
+/// The one relation that has a [key](VirtualRelation::key).
 const LOST_UPDATES: &str = "lost_updates";
 
 /// Each relation's name, its columns with their types, and what reads it.
@@ -72,9 +73,12 @@ const RELATIONS: &[(&str, &str, Reader)] = &[
         "table_name text, column_name text, row_id uuid, bytes int8, is_local bool",
         attachments::rows,
     ),
-    (LOST_UPDATES, CONFLICT_COLUMNS, |_, _| {
-        unreachable!("it is streamed")
-    }),
+];
+
+/// The same for those that are too large to be read at once. Their OIDs follow the others'.
+const LONG_RELATIONS: &[(&str, &str, Opener)] = &[
+    ("history", history::COLUMNS, history::open),
+    (LOST_UPDATES, CONFLICT_COLUMNS, lost_updates::open),
 ];
 
 /// All of them. Their OIDs follow the schema's.
@@ -84,7 +88,7 @@ pub fn relations() -> &'static [Arc<VirtualRelation>] {
             text.split_once(' ')
                 .and_then(|(name, ty)| Some(Field::new(name, Type::from_name(ty)?)))
         };
-        let describe = |(oid, (name, columns, _)): (Oid, &(&str, &str, Reader))| {
+        let describe = |(oid, (name, columns)): (Oid, (&str, &str))| {
             let columns = columns
                 .split(", ")
                 .map(column)
@@ -93,12 +97,14 @@ pub fn relations() -> &'static [Arc<VirtualRelation>] {
             Arc::new(VirtualRelation {
                 oid,
                 schema: "siding".to_owned(),
-                name: (*name).to_owned(),
+                name: name.to_owned(),
                 columns,
-                key: (*name == LOST_UPDATES).then_some(lost_updates::ROW_ID),
+                key: (name == LOST_UPDATES).then_some(lost_updates::ROW_ID),
             })
         };
-        (SIDING_SCHEMA + 1..).zip(RELATIONS).map(describe).collect()
+        let short = RELATIONS.iter().map(|it| (it.0, it.1));
+        let all = short.chain(LONG_RELATIONS.iter().map(|it| (it.0, it.1)));
+        (SIDING_SCHEMA + 1..).zip(all).map(describe).collect()
     });
     &DESCRIPTIONS
 }
@@ -117,15 +123,11 @@ pub fn rows(runner: &Runner, oid: Oid, snapshot: &Snapshot) -> Option<Rows> {
     Some(read(runner, snapshot))
 }
 
-/// The rows of a relation that has a [key](VirtualRelation::key).
-pub fn stream(
-    oid: Oid,
-    snapshot: &Snapshot,
-    keys: Option<&[Value]>,
-    wanted: &[usize],
-) -> RowStream {
-    assert_eq!(relation(LOST_UPDATES).map(|it| it.oid()), Some(oid));
-    lost_updates::stream(snapshot, keys, wanted)
+/// Begins to read a relation, if it is one of the long ones.
+pub fn open(oid: Oid, snapshot: &Snapshot, read: &VirtualRead) -> Option<Result<VirtualCursor>> {
+    let place = oid.checked_sub(SIDING_SCHEMA + 1)? as usize;
+    let (_, _, open) = LONG_RELATIONS.get(place.checked_sub(RELATIONS.len())?)?;
+    Some(open(snapshot, read))
 }
 
 pub fn count(count: u64) -> Value {

@@ -3,7 +3,7 @@
 use std::any::Any;
 use std::sync::Arc;
 
-use siding_query::{Firing, Host, Relation};
+use siding_query::{Firing, Host, Relation, VirtualCursor, VirtualRead};
 use siding_syntax::ast;
 use siding_tables::{Oid, Snapshot, Transaction};
 use siding_values::{
@@ -173,14 +173,13 @@ impl Host for Runner {
         Ok(Arc::new(rows))
     }
 
-    fn virtual_stream(
+    fn open_virtual(
         &self,
         relation: Oid,
         snapshot: &Snapshot,
-        keys: Option<&[Value]>,
-        wanted: &[usize],
-    ) -> siding_query::RowStream {
-        crate::administration::stream(relation, snapshot, keys, wanted)
+        read: &VirtualRead,
+    ) -> Result<Option<VirtualCursor>> {
+        crate::administration::open(relation, snapshot, read).transpose()
     }
 
     fn memory(&self) -> &siding_query::Memory {

@@ -1,5 +1,6 @@
 //! Making the entries of `siding.conflicts` for rows that are known to be in conflict.
 
+pub(super) mod history;
 mod lost_updates;
 
 use std::borrow::Cow;
