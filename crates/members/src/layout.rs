@@ -33,7 +33,8 @@ use crate::slots::Slot;
 
 pub(crate) const NODES: TableId = TableId(8);
 pub(crate) const INVITES: TableId = TableId(9);
-pub(crate) const RELEASES: TableId = TableId(10);
+/// What `siding.release` has given up.
+pub const RELEASES: TableId = TableId(10);
 
 /// The floors of sequences that bind the whole fleet. They are no part of the membership, but are
 /// signed as it is. Writing one takes the `schema` right, with which a node could stop any sequence anyway.

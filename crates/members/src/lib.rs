@@ -35,7 +35,7 @@ pub use admission::{Admitted, Credential, Refusal};
 pub use certificate::Witness;
 pub use error::{Error, Result};
 pub use invite::Invite;
-pub use layout::{SCHEMA_LINKS, SIGNED_FLOORS};
+pub use layout::{RELEASES, SCHEMA_LINKS, SIGNED_FLOORS};
 pub use lineage::Lineage;
 pub use membership::{Caller, Membership};
 pub use review::Review;

@@ -185,6 +185,12 @@ impl Network {
         &self.node.membership
     }
 
+    /// The nodes of the fleet, but for those that are shut out or have been replaced under their name.
+    pub fn members(&self) -> Vec<NodeId> {
+        let members = siding_sync::Authority::members(&*self.node.authority);
+        members.into_iter().map(|(node, _)| node).collect()
+    }
+
     /// Where peers reach this node.
     pub fn local_address(&self) -> Option<SocketAddr> {
         self.local_address

@@ -66,12 +66,16 @@ pub fn declare(library: &mut Library) {
         Body::Scalar(settle),
     );
     command(
-        "siding.set_scope_column(table_name regclass, column_name text) -> void",
+        "siding.set_scope_column(table_name regclass, column_name text, freeze bool = false) -> void",
         Body::Scalar(|call| changing_schema(call, set_scope_column)),
     );
     command(
-        "siding.set_scope_parent(table_name regclass, column_name text) -> void",
+        "siding.set_scope_parent(table_name regclass, column_name text, freeze bool = false) -> void",
         Body::Scalar(|call| changing_schema(call, set_scope_parent)),
+    );
+    command(
+        "siding.unset_scope(table_name regclass) -> void",
+        Body::Scalar(|call| changing_schema(call, unset_scope)),
     );
     command(
         "siding.set_attachment(table_name regclass, column_name text) -> void",
@@ -288,8 +292,12 @@ fn settle(call: &Call) -> Result<Value> {
         .map_err(from_network)
 }
 
-/// Gives the table of the first argument the rule that `choose` makes for the column of the second.
-fn set_scope(call: &Call, choose: fn(&Table, usize) -> Result<ScopeRule>) -> Result<Value> {
+/// Gives the table of the first argument the rule that `choose` makes for it.
+fn set_scope(
+    call: &Call,
+    freeze: bool,
+    choose: impl FnOnce(&Table) -> Result<ScopeRule>,
+) -> Result<Value> {
     let (runner, oid) = (administrator(call)?, call.oid(0));
     if runner
         .catalog()
@@ -298,9 +306,10 @@ fn set_scope(call: &Call, choose: fn(&Table, usize) -> Result<ScopeRule>) -> Res
     {
         bail!(WRONG_OBJECT_TYPE, "only a permanent table can have a scope");
     }
+    // Readers and writers are locked out only once the members have been asked who is away.
     runner
         .transaction
-        .lock_table(oid, TableLock::AccessExclusive, Wait::Block)?;
+        .lock_table(oid, TableLock::ShareUpdateExclusive, Wait::Block)?;
     let table = runner.table(oid)?;
     if table.materialized.is_some() {
         let error = error!(
@@ -309,17 +318,27 @@ fn set_scope(call: &Call, choose: fn(&Table, usize) -> Result<ScopeRule>) -> Res
         );
         return Err(error.with_hint("Give scopes to the tables that it reads. A tablet then sees the result for its own rows."));
     }
-    let rule = choose(&table, column_position(&table, call.text(1))?)?;
+    let rule = choose(&table)?;
     runner.transaction.note_schema_attempt();
-    void(runner.transaction.set_scope(oid, rule))
+    void(runner.transaction.set_scope(oid, rule, freeze))
 }
 
 fn set_scope_column(call: &Call) -> Result<Value> {
-    set_scope(call, |_, position| Ok(ScopeRule::Column(position)))
+    set_scope(call, call.bool(2), |table| {
+        column_position(table, call.text(1)).map(ScopeRule::Column)
+    })
+}
+
+fn unset_scope(call: &Call) -> Result<Value> {
+    set_scope(call, false, |table| match table.scope {
+        ScopeRule::Column(_) | ScopeRule::Parent(_) => Ok(ScopeRule::Global),
+        ScopeRule::Global | ScopeRule::Depots => Ok(table.scope),
+    })
 }
 
 fn set_scope_parent(call: &Call) -> Result<Value> {
-    set_scope(call, |table, position| {
+    set_scope(call, call.bool(2), |table| {
+        let position = column_position(table, call.text(1))?;
         let keys = table
             .foreign_keys()
             .filter(|(_, key)| key.columns.contains(&position));

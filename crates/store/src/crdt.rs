@@ -11,4 +11,5 @@ pub(crate) mod record;
 pub(crate) mod rootless;
 pub(crate) mod signature;
 pub(crate) mod stamp;
+pub(crate) mod successor;
 pub(crate) mod version_vector;

@@ -37,6 +37,7 @@ mod records;
 mod reference;
 mod searches;
 mod spared;
+mod successors;
 mod tend;
 mod wants;
 mod window;
@@ -215,6 +216,11 @@ impl Exchange {
     /// Says how to wake whoever calls [`Exchange::tend`].
     pub fn set_tender(&self, wake: Wake) {
         self.state.lock().wake_tender = wake;
+    }
+
+    /// Whether this node fetches every attachment, and evicts none.
+    pub fn is_keeper(&self) -> bool {
+        self.state.lock().role.is_keeper
     }
 
     /// Whether attachments are to move only when a query asks for them.

@@ -10,6 +10,7 @@ use siding_store::{NodeId, Store};
 use siding_values::{Result, bail, error};
 
 use crate::catalog::{Catalog, Oid, identity};
+use crate::closing::{self, Mover, RollCall};
 use crate::conflicts::checker::Checker;
 use crate::connection::{Connection, Shared};
 use crate::derive::StoredSchema;
@@ -35,6 +36,8 @@ pub struct Database {
     pub(crate) samples: Samples,
     pub(crate) sequences: Arc<Sequences>,
     pub(crate) checker: Checker,
+    pub(crate) roll_call: RollCall,
+    pub(crate) mover: Mover,
     pub(crate) ownership: Arc<Ownership>,
     /// The memory that uncommitted writes and temporary tables take, and may take.
     pending_bytes: AtomicUsize,
@@ -58,6 +61,7 @@ impl Database {
 
     pub fn new(store: Arc<Store>) -> Result<Arc<Self>> {
         crate::unreadable::load(&store.snapshot())?;
+        closing::Signs::load(&store.snapshot())?;
         let sequences = Arc::new(Sequences::new(&store));
         let ownership = Arc::new(Ownership::new(&store));
         Ok(Arc::new(Self {
@@ -67,6 +71,8 @@ impl Database {
             local_commits: LocalCommits::default(),
             copied_vectors: CopiedVectors::default(),
             samples: Samples::default(),
+            roll_call: RollCall::default(),
+            mover: Mover::default(),
             checker: Checker::new(&store, &sequences, &ownership),
             ownership,
             sequences,
@@ -119,9 +125,27 @@ impl Database {
 
     /// Starts looking into what merges leave behind, until this is closed or dropped. Some of that takes SQL: giving
     /// late rows a volatile default, and holding rows to checks that call users' functions.
-    pub fn start_upkeep(&self, interpreter: Arc<dyn Interpreter>) -> Result<()> {
+    pub fn start_upkeep(self: &Arc<Self>, interpreter: Arc<dyn Interpreter>) -> Result<()> {
         self.ownership.start(Arc::clone(&interpreter));
-        self.checker.start(interpreter)
+        self.checker.start(Arc::downgrade(self), interpreter)
+    }
+
+    /// The other nodes that may still write.
+    pub(crate) fn other_members(&self) -> Result<Vec<NodeId>> {
+        let is_in_fleet = Roster::new(&self.store.snapshot()).is_larger_than(1);
+        let Some(interpreter) = self.checker.interpreter().filter(|_| is_in_fleet) else {
+            return Ok(Vec::new());
+        };
+        let mut members = interpreter.members()?;
+        // A list that cannot be read is empty, and must not pass for that of a lone node.
+        if !members.contains(&self.store.node()) {
+            bail!(
+                INSUFFICIENT_PRIVILEGE,
+                "this node is not a member of its fleet"
+            );
+        }
+        members.retain(|member| *member != self.store.node());
+        Ok(members)
     }
 
     /// The full depot that owns the schema, as far as this node has heard.

@@ -15,7 +15,7 @@
 //!
 //! - A child never leaves its scope for a row that it was not written under. If all rows with the
 //!   key are elsewhere it is *stranded*: it stays, and is listed as `foreign_key`.
-//! - A new child of a key that rows of several scopes have is *parked* on the depots.
+//! - A key that rows of several scopes have gets no new children. Earlier releases *parked* those on the depots.
 //! - A row that has lived in another scope can be fetched back there. So it gets the children of
 //!   its present scope only if they are written while it alone has the key.
 //! - A depot that gives a row a key itself gives it the children that it has, wherever they are.
@@ -39,6 +39,8 @@ pub(crate) enum Parent {
     Row(RowId),
     /// There is no telling which of several rows is meant, so it follows none and lives in this scope.
     Ambiguous(ScopeId),
+    /// The same for rows of several scopes, so there is nowhere to put it.
+    Scattered,
 }
 
 /// What becomes of a child, given the rows that have the key which it points to.
@@ -137,6 +139,10 @@ impl Snapshot {
         let Some(location) = document.location() else {
             return Ok(Succession::Unchanged);
         };
+        // Its move will go by the key.
+        if crate::closing::is_closed(self.catalog(), link.child, &document) {
+            return Ok(Succession::Unchanged);
+        }
         let parents = self.parents(link, key)?;
         let is_followed = |parent: &RowId| location.parent == Some(link.parent.key(*parent));
         if parents.is_empty() || parents.iter().any(is_followed) {
@@ -146,7 +152,10 @@ impl Snapshot {
         // Such a row is moved by the change of its table's rule, and not by anybody's key.
         let is_from_earlier_rule = location.parent.map(|row| row.table.0) != Some(link.parent.oid);
         if is_from_earlier_rule {
-            return Ok(Succession::Heir(self.choose_parent(link, &parents)?));
+            return Ok(match self.choose_parent(link, &parents)? {
+                Parent::Scattered => Succession::Waiting,
+                parent => Succession::Heir(parent),
+            });
         }
 
         // Its key was changed on a node that did not know the rule yet, and so wrote no location.
@@ -195,7 +204,7 @@ impl Snapshot {
         }
         scopes.dedup();
         let [Some(scope)] = scopes[..] else {
-            return Ok(Parent::Ambiguous(ScopeId::DEPOTS));
+            return Ok(Parent::Scattered);
         };
         let native = self.first_native(link, rows)?;
         Ok(native.map_or(Parent::Ambiguous(scope), Parent::Row))

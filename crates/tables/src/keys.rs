@@ -1,5 +1,5 @@
-//! The keys of the entries that are derived from rows, which have no values. `sample.rs`,
-//! `refreshes.rs`, `renumbering.rs` and `unreadable.rs` have four more kinds.
+//! The keys of the entries that are derived from rows, which have no values. `sample.rs`, `closing.rs`,
+//! `refreshes.rs`, `renumbering.rs` and `unreadable.rs` have more kinds.
 //!
 //! ```text
 //! in an index:   | index's OID: 4 | each part, in its order | row id: 16 |

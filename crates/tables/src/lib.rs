@@ -23,6 +23,7 @@ mod unreadable;
 mod witness;
 
 // Reading and writing.
+mod closing;
 mod connection;
 mod database;
 mod errors;
@@ -41,6 +42,7 @@ mod transaction;
 mod writes;
 
 pub use catalog::{Catalog, Oid, Table};
+pub use closing::ClosedTable;
 pub use conflicts::Conflict;
 pub use connection::Connection;
 pub use database::Database;

@@ -363,7 +363,7 @@ impl Ownership {
 }
 
 /// Whether a transaction that failed so may succeed if it is run again.
-fn is_passing(error: &Error) -> bool {
+pub(crate) fn is_passing(error: &Error) -> bool {
     [
         SqlState::LOCK_NOT_AVAILABLE,
         SqlState::DEADLOCK_DETECTED,

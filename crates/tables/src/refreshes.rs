@@ -122,6 +122,11 @@ impl Refresh {
     /// A concurrent refresh ran on another node, so its ids are of another series. One refresh
     /// spans two series only if the counter of the first ran out.
     pub fn has(self, row: RowId) -> bool {
-        !self.is_empty && [self.first.series(), self.last.series()].contains(&row.series())
+        !self.is_empty && self.has_inserted(row)
+    }
+
+    /// The same, or it is the refresh's placeholder.
+    pub fn has_inserted(self, row: RowId) -> bool {
+        [self.first.series(), self.last.series()].contains(&row.series())
     }
 }

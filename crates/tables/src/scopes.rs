@@ -3,10 +3,11 @@
 use std::cell::RefCell;
 use std::sync::Arc;
 
-use siding_store::{Cell, ColumnId, Document, Location, RowId, RowKey, ScopeId};
+use siding_store::{ColumnId, Document, Location, RowId, RowKey, ScopeId};
 use siding_values::{Error, NoSession, Result, SqlState, Type, Value, bail, error};
 
 use crate::catalog::{Catalog, Oid, ScopeRule, Table};
+use crate::closing;
 use crate::errors::{concurrent, from_store};
 use crate::heirs::{Parent, is_under_nobody};
 use crate::keys::{Link, Reference};
@@ -106,7 +107,7 @@ pub(crate) fn is_misplaced(row: &mut LazyRow) -> bool {
         return false;
     };
     match table.scope {
-        ScopeRule::Global => false,
+        ScopeRule::Global => location != Location::GLOBAL,
         ScopeRule::Depots => location.scope != ScopeId::DEPOTS,
         ScopeRule::Column(position) => {
             let value = &row.with(&[position])[position];
@@ -151,44 +152,6 @@ pub(crate) fn lineage<'a>(
     std::iter::successors(Some(table), parent).take(catalog.tables().count() + 1)
 }
 
-/// The cells that take a row's values out of the scope that every node holds, as it moves to `to`. Each is erased
-/// there, and lives on as a conversion of itself, which overwrites no edit that is still on its way.
-///
-/// None if the row follows a parent already. Another node could then be keeping it where it is, and would show it empty.
-///
-/// An ordinary large value that this node lacks is not erased. Its author may have the only copy, and would delete it.
-///
-/// The columns in `swept` are being dropped, so they are erased for good. The transaction has a new value for those that `is_written`.
-pub(crate) fn withdrawal(
-    (table, key): (&Table, RowKey),
-    seen: &Document,
-    to: ScopeId,
-    swept: &[ColumnId],
-    is_written: impl Fn(ColumnId) -> bool,
-) -> Document {
-    let leaves = seen.location() == Some(Location::GLOBAL) && to != ScopeId::GLOBAL;
-    let mut cells = Vec::new();
-    for cell in seen.columns().filter(|cell| leaves && !cell.erased) {
-        let is_missing = matches!(cell.blob(key), Some((id, false)) if !table.blobs().has(&id));
-        let is_swept = swept.contains(&cell.column);
-        if !is_missing {
-            let mut erasure = cell.withdrawal();
-            // No value will take its place, so the row must not wait for one if it returns.
-            if is_swept {
-                erasure.value.clear();
-            }
-            cells.push(erasure);
-        }
-        let is_copied = !is_swept && !is_written(cell.column);
-        cells.extend(is_copied.then(|| Cell {
-            scope: to,
-            version: cell.version.converted(),
-            ..cell.clone()
-        }));
-    }
-    Document::from_cells(cells)
-}
-
 pub(crate) fn still_needed(table: &Table, object: &str) -> Error {
     let error = error!(
         DEPENDENT_OBJECTS_STILL_EXIST,
@@ -207,7 +170,7 @@ pub(crate) fn parent_gone(table: &Table) -> Error {
     error.with_hint("Add the foreign key again, or give the table another scope rule.")
 }
 
-/// For a child that only a depot could keep.
+/// For a child that any scope would be the wrong one for.
 fn ambiguous_parent(link: &Link) -> Error {
     let error = error!(
         INSUFFICIENT_PRIVILEGE,
@@ -215,9 +178,7 @@ fn ambiguous_parent(link: &Link) -> Error {
         link.child.name,
         link.parent.name
     );
-    error.with_hint(
-        "Renumber or delete one of those rows, which siding.conflicts lists. Until then only a depot can write their children.",
-    )
+    error.with_hint("Renumber or delete one of those rows, which siding.conflicts lists.")
 }
 
 /// The key that a child points to.
@@ -237,6 +198,8 @@ pub(crate) struct Locator<'a> {
     known: KnownParents,
     /// The tables whose rule, or an ancestor's, the commit changes. Where their rows have been says nothing.
     pub rescoped: Vec<Oid>,
+    /// The tables whose [closed](closing) rows no other node writes any more. All others stay where they are.
+    pub leaving: Vec<Oid>,
     /// Whether the node has never had a peer, so that no other knows those tables' rows by their ids.
     pub is_alone: bool,
     decoder: Option<Decoder>,
@@ -244,7 +207,7 @@ pub(crate) struct Locator<'a> {
 }
 
 /// Concurrent changes of rules can make a cycle of parents.
-const DEPTH_MAX: usize = 32;
+pub(crate) const DEPTH_MAX: usize = 32;
 
 impl<'a> Locator<'a> {
     pub fn new(catalog: &'a Catalog, snapshot: &'a Snapshot, mut remembered: KnownParents) -> Self {
@@ -261,6 +224,7 @@ impl<'a> Locator<'a> {
             remembered,
             known: KnownParents::default(),
             rescoped: Vec::new(),
+            leaving: Vec::new(),
             is_alone: false,
             decoder: None,
             depth: 0,
@@ -275,14 +239,107 @@ impl<'a> Locator<'a> {
         version: &RowVersion,
         seen: &Document,
     ) -> Result<Location> {
-        let stored = seen.location().unwrap_or(Location::GLOBAL);
-        if self.rescoped.contains(&table.oid) {
-            let is_repointed = version.change(ColumnId::LOCATION).is_some();
-            if !is_repointed && let Some(location) = self.as_it_was(table, id, version, stored)? {
-                return Ok(location);
-            }
-            return self.by_rule(table, id, version, stored);
+        let is_repointed = version.change(ColumnId::LOCATION).is_some();
+        if self.rescoped.contains(&table.oid) || closing::is_closed(self.catalog, table, seen) {
+            return self.locate_afresh(table, id, version, seen, is_repointed);
         }
+        let wanted = self.as_written(table, id, version, seen)?;
+        Ok(self.if_allowed(table, seen, wanted))
+    }
+
+    /// The same for a row that is closed, or whose table's rule the commit changes. `is_repointed` says whether the
+    /// transaction has written a column that decides its scope.
+    pub fn locate_afresh(
+        &mut self,
+        table: &Arc<Table>,
+        id: RowId,
+        row: &impl CellSource,
+        seen: &Document,
+        is_repointed: bool,
+    ) -> Result<Location> {
+        let stored = seen.location().unwrap_or(Location::GLOBAL);
+        if closing::is_closed(self.catalog, table, seen) {
+            return Ok(self.destination(table, id, row, seen)?.unwrap_or(stored));
+        }
+        let mut wanted = None;
+        if !is_repointed {
+            wanted = self.as_it_was(table, id, row, stored)?;
+        }
+        if wanted.is_none() {
+            wanted = self.by_rule(table, id, row, seen)?;
+        }
+        Ok(self.if_allowed(table, seen, wanted.unwrap_or(stored)))
+    }
+
+    fn if_allowed(&self, table: &Table, seen: &Document, wanted: Location) -> Location {
+        match seen.location() {
+            Some(stored)
+                if stored != wanted && !closing::may_move(self.catalog, table, seen, wanted) =>
+            {
+                stored
+            }
+            _ => wanted,
+        }
+    }
+
+    /// Whether a closed row, as it is stored, would move.
+    pub fn can_leave(&mut self, table: &Arc<Table>, id: RowId) -> Result<bool> {
+        let seen = self.snapshot.stored.document(table.key(id));
+        let seen = seen.map_err(from_store)?;
+        Ok(self.destination(table, id, &seen, &seen)?.is_some())
+    }
+
+    /// Where a closed row is inserted anew. It stays while it has no scope or its parent stays. It also does while this
+    /// node lacks one of its large values, since whoever has that would delete it with the old row.
+    fn destination(
+        &mut self,
+        table: &Arc<Table>,
+        id: RowId,
+        row: &impl CellSource,
+        seen: &Document,
+    ) -> Result<Option<Location>> {
+        if !self.leaving.contains(&table.oid) {
+            return Ok(None);
+        }
+        let values = seen.blobs_to_hand_on(table.key(id));
+        if !values.iter().all(|it| table.blobs().has(it)) {
+            return Ok(None);
+        }
+        let mut wanted = self.by_rule(table, id, row, seen)?;
+        if wanted.is_none_or(is_under_nobody) {
+            wanted = self.under_meant_twin(table, id, row)?.or(wanted);
+        }
+        Ok(wanted.filter(|it| it.scope != ScopeId::GLOBAL))
+    }
+
+    /// For a closed child of a key that several rows have: its location under the one that it was written under. A row
+    /// can pass for that one by a made-up id, but gains only a child that every node has had.
+    fn under_meant_twin(
+        &mut self,
+        table: &Table,
+        id: RowId,
+        row: &impl CellSource,
+    ) -> Result<Option<Location>> {
+        if let Some(link) = self.scope_link(table)
+            && let Some(key) = key_in(&link, id, row)?
+            && let Some(meant) = self.snapshot.written_under(&link, id)?
+            && let parents = self.snapshot.parents(&link, &key)?
+            && let Some(parent) = parents.into_iter().find(|it| it.is_same_row(meant))
+        {
+            return self.under(link.parent, parent).map(Some);
+        }
+        Ok(None)
+    }
+
+    /// Where the transaction's statements have put a row.
+    fn as_written(
+        &mut self,
+        table: &Arc<Table>,
+        id: RowId,
+        version: &RowVersion,
+        seen: &Document,
+    ) -> Result<Location> {
+        let stored = seen.location().unwrap_or(Location::GLOBAL);
         let Some(change) = version.change(ColumnId::LOCATION) else {
             return Ok(stored);
         };
@@ -302,7 +359,7 @@ impl<'a> Locator<'a> {
     /// Where a change of an ancestor's rule puts a row that has been following a parent all along. It
     /// keeps that parent, and if it has lost it, no other row's key takes it out of its scope. `None`
     /// if the key decides.
-    pub fn as_it_was(
+    fn as_it_was(
         &mut self,
         table: &Table,
         id: RowId,
@@ -332,28 +389,34 @@ impl<'a> Locator<'a> {
         self.catalog.link(table.scope_key.as_ref()?)
     }
 
-    /// Where the table's rule puts a row. One that a merge has left without a parent stays where it is `stored`.
-    pub fn by_rule(
+    /// Where the table's rule puts a row. `None` if a merge has left it without a scope, or a parent to go by.
+    fn by_rule(
         &mut self,
         table: &Arc<Table>,
         id: RowId,
         row: &impl CellSource,
-        stored: Location,
-    ) -> Result<Location> {
-        if table.scope == ScopeRule::Depots {
-            return depots_location(&self.snapshot.stored, table);
-        }
-        if let ScopeRule::Column(position) = table.scope {
-            let value = &Decoder::new(table, &[position]).row(id, row)?[position];
-            return if value.is_null() {
-                Ok(stored)
-            } else {
-                held_location(&self.snapshot.stored, table, position, value)
-            };
-        }
-        match self.under_parent(table, id, row) {
-            Err(error) if error.state == SqlState::FOREIGN_KEY_VIOLATION => Ok(stored),
-            found => Ok(found?.unwrap_or(stored)),
+        seen: &Document,
+    ) -> Result<Option<Location>> {
+        match table.scope {
+            ScopeRule::Global => Ok(Some(Location::GLOBAL)),
+            ScopeRule::Depots => depots_location(&self.snapshot.stored, table).map(Some),
+            ScopeRule::Column(position) => {
+                let value = &Decoder::new(table, &[position]).row(id, row)?[position];
+                if value.is_null() {
+                    return Ok(None);
+                }
+                held_location(&self.snapshot.stored, table, position, value).map(Some)
+            }
+            ScopeRule::Parent(_) => match self.under_parent(table, id, row) {
+                Err(error) if error.state == SqlState::FOREIGN_KEY_VIOLATION => Ok(None),
+                // The parent is ambiguous. A row that has a place already can keep that.
+                Err(error)
+                    if error.state == SqlState::INSUFFICIENT_PRIVILEGE && !seen.is_empty() =>
+                {
+                    Ok(None)
+                }
+                found => found,
+            },
         }
     }
 
@@ -400,13 +463,14 @@ impl<'a> Locator<'a> {
     /// The location of a new child of a key that these rows have.
     pub fn under_any(&mut self, link: &Link, parents: &[RowId]) -> Result<Location> {
         let mut parent = self.snapshot.choose_parent(link, parents)?;
-        if parents.len() > 1 && self.rescoped.contains(&link.parent.oid) {
+        let may_move = [&self.rescoped, &self.leaving].map(|it| it.contains(&link.parent.oid));
+        if parents.len() > 1 && may_move.contains(&true) {
             // Where they have been says nothing about where they are going.
             let first = self.under(link.parent, parents[0])?.scope;
             parent = Parent::Ambiguous(first);
             for &other in &parents[1..] {
                 if self.under(link.parent, other)?.scope != first {
-                    parent = Parent::Ambiguous(ScopeId::DEPOTS);
+                    parent = Parent::Scattered;
                 }
             }
         }
@@ -420,7 +484,7 @@ impl<'a> Locator<'a> {
             Parent::Ambiguous(scope) if self.snapshot.stored.holdings().contains(scope) => {
                 Ok(link.under_nobody(scope))
             }
-            Parent::Ambiguous(_) => Err(ambiguous_parent(link)),
+            Parent::Ambiguous(_) | Parent::Scattered => Err(ambiguous_parent(link)),
         }
     }
 
@@ -445,19 +509,17 @@ impl<'a> Locator<'a> {
     /// row ends up in `scope`.
     ///
     /// An id names the scope of its row's insert, and all who hold that scope may edit the row for
-    /// good. So a new row takes the id for the scope where it is committed. So does a row that a
-    /// lone node moves by a change of rule, since nobody has seen it in its old scope.
+    /// good. So a new row takes the id for the scope where it is committed. So does a row that
+    /// leaves the global scope, and one that a lone node moves by a change of rule.
     pub fn key(&self, key: RowKey, seen: &Document, scope: ScopeId) -> Result<RowKey> {
-        let reborn = RowKey::new(key.table, key.row.born_in(scope));
-        if seen.is_empty() {
-            return Ok(reborn);
-        }
-        let is_rescoped = self.is_alone && self.rescoped.contains(&key.table.0);
-        if !is_rescoped || seen.scope() == Some(scope) {
+        let Some(stored) = seen.scope() else {
+            return Ok(RowKey::new(key.table, key.row.born_in(scope)));
+        };
+        let is_unseen_by_others = self.is_alone && self.rescoped.contains(&key.table.0);
+        if stored == scope || (stored != ScopeId::GLOBAL && !is_unseen_by_others) {
             return Ok(key);
         }
-        // A row that returns to where it once was may find its own grave there.
-        let earlier = self.snapshot.stored.document(reborn).map_err(from_store)?;
-        Ok(if earlier.is_empty() { reborn } else { key })
+        let successor = self.snapshot.stored.successors_key(key, scope);
+        successor.map_err(from_store)
     }
 }

@@ -344,6 +344,12 @@ impl Snapshot {
         }
     }
 
+    /// Whether the row has been inserted anew under another id.
+    pub(crate) fn has_successor(&self, table: &Table, row: RowId) -> Result<bool> {
+        let document = self.stored.document(table.key(row)).map_err(from_store)?;
+        Ok(document.successor(table.key(row)).is_some())
+    }
+
     /// A row with the wanted columns, and NULL for the others.
     pub(crate) fn row(
         &self,
@@ -381,7 +387,7 @@ impl Snapshot {
         }
         match self.choose_parent(link, &self.parents(link, key)?)? {
             Parent::Row(row) => Ok(Some(row)),
-            Parent::Ambiguous(_) => Ok(Some(first)),
+            Parent::Ambiguous(_) | Parent::Scattered => Ok(Some(first)),
         }
     }
 

@@ -117,6 +117,7 @@ struct State {
     /// The catalog with `definitions`, and the version of the one that it was made from.
     catalog: Option<(u64, Arc<Catalog>)>,
     sweeps: Vec<(Tick, Sweep)>,
+    rescoping: rescoping::Rescoping,
     dismissed: Vec<(Tick, Dismissal)>,
     /// Those whose state the commit must take to other nodes.
     sequences: BTreeSet<Oid>,

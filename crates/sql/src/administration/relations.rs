@@ -64,7 +64,7 @@ const RELATIONS: &[(&str, &str, Reader)] = &[
     (
         "rules",
         "object text, rule text, value text",
-        |runner, _| Ok(rules::rows(runner)),
+        |runner, _| rules::rows(runner),
     ),
     (
         "attachments",

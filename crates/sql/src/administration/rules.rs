@@ -86,7 +86,7 @@ pub(super) fn table_name(catalog: &Catalog, table: &Table) -> String {
 }
 
 /// The rows of `siding.rules`.
-pub(super) fn rows(runner: &Runner) -> Vec<Vec<Value>> {
+pub(super) fn rows(runner: &Runner) -> Result<Vec<Vec<Value>>> {
     let catalog = runner.catalog();
     let mut rows = Vec::new();
     for rule in all(&catalog) {
@@ -98,7 +98,16 @@ pub(super) fn rows(runner: &Runner) -> Vec<Vec<Value>> {
         };
         rows.push(vec![object.into(), rule.name.into(), value.into()]);
     }
-    rows
+    for closed in runner.engine().database.closed_tables()? {
+        let Some(table) = catalog.table(closed.table) else {
+            continue;
+        };
+        let table = table_name(&catalog, table);
+        let row = |rule: &str, value: String| vec![table.clone().into(), rule.into(), value.into()];
+        rows.push(row("closed_rows", closed.rows.to_string()));
+        rows.extend(closed.awaited.into_iter().map(|name| row("awaits", name)));
+    }
+    Ok(rows)
 }
 
 /// `siding.dump_rules()`: one statement on each line.

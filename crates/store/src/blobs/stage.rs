@@ -76,6 +76,13 @@ impl Blobs {
         self.sync_and_install(&files)
     }
 
+    /// Gives `row` a blob of its own with the bytes of `source`, durably and outside any commit.
+    pub fn copy(self: &Arc<Self>, source: BlobId, row: RowKey) -> Result<()> {
+        let mut new = NewBlobs::default();
+        new.copy(self, source, row)?;
+        new.install(self).map(drop)
+    }
+
     fn sync_and_install(&self, files: &BTreeMap<BlobId, TempPath>) -> Result<()> {
         if files.is_empty() {
             return Ok(());

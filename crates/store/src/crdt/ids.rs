@@ -167,6 +167,8 @@ impl ColumnId {
     pub const FIRST_USER: Self = Self(16);
     /// Left, erased but with a value, by a delete that [yields](crate::WriteSet::delete_yielding) to others.
     pub const YIELDED: Self = Self(Self::FIRST_LINK.0 - 1);
+    /// Left likewise by a delete whose row is [inserted anew](crate::WriteSet::insert_anew).
+    pub const SUCCESSOR: Self = Self(Self::FIRST_LINK.0 - 2);
     const FIRST_LINK: Self = Self(1 << 31);
 
     #[inline]

@@ -154,6 +154,10 @@ impl Snapshot {
             for scope in scopes() {
                 heads.extend(self.head(scope, source.author)?);
             }
+            // A row that was inserted anew has writes that were made in the global scope.
+            if heads.is_empty() {
+                heads.extend(self.head(ScopeId::GLOBAL, source.author)?);
+            }
             if let Some(head) = heads.into_iter().max_by_key(|head| head.latest) {
                 return Ok(Some((head, source)));
             }

@@ -61,15 +61,16 @@ impl Reference {
 /// Where the write with this `version` was erased, if that was done to take the row's values out of
 /// the global scope when its table was given a scope rule.
 ///
-/// That is neither an overwrite nor a delete. The value lives on in the row's new scope, which this
-/// node may not hold. What was erased may be a conversion of the write, with a later version.
+/// That is neither an overwrite nor a delete. The value lives on in a scope that this node may not hold: in the row's
+/// successor, or in the row itself if an earlier release has moved it. What was erased may be a conversion of the write, with a later version.
 pub(super) fn withdrawn_at(
     snapshot: &Snapshot,
     id: BlobId,
     version: Version,
 ) -> Result<Option<Dependency>> {
     let document = snapshot.document(id.row)?;
-    if document.scope().is_none_or(|home| home == ScopeId::GLOBAL) {
+    let has_moved = document.scope().is_some_and(|home| home != ScopeId::GLOBAL);
+    if !has_moved && document.successor(id.row).is_none() {
         return Ok(None);
     }
     let erasures = document.cells().iter().filter(|cell| {
@@ -103,13 +104,13 @@ pub(super) fn is_superseded(
         && withdrawn_at(snapshot, id, version)?.is_none())
 }
 
-/// Whether an item may be a [withdrawal](withdrawn_at). The erasures of a delete come with its own cell.
+/// Whether an item may be a [withdrawal](withdrawn_at). The erasures of a client's delete come with its cell alone.
 pub(crate) fn may_withdraw(item: &Item) -> bool {
-    let mut cells = item.cells.iter();
+    let has = |column| item.cells.iter().any(|cell| cell.column == column);
     item.scope == ScopeId::GLOBAL
         && item.key.table >= TableId::FIRST_USER
-        && cells.clone().any(|cell| cell.erased)
-        && cells.all(|cell| cell.column != ColumnId::DELETED)
+        && item.cells.iter().any(|cell| cell.erased)
+        && (!has(ColumnId::DELETED) || has(ColumnId::SUCCESSOR))
 }
 
 /// Whether a node that holds `scopes` may have the blob, going by the row in `snapshot`.

@@ -324,11 +324,19 @@ impl Exchange {
         let reference = Reference::find(&snapshot, id)?;
         let reference = reference.as_ref();
         let came_early = self.record_arrival(chores, &snapshot, id, reference.is_some(), cause)?;
-        let stored = self.stored_record(&snapshot, id)?;
+        let mut stored = self.stored_record(&snapshot, id)?;
+        let mut lacking_heir = None;
         if reference.is_none() {
             self.keep_if_withdrawn(&snapshot, id, stored)?;
+            lacking_heir = self.lacking_heir(&snapshot, id)?;
         } else if reference.is_some_and(|it| it.scopes.contains(&ScopeId::GLOBAL)) {
             self.note_if_spared(chores, &snapshot, id)?;
+        } else if reference.is_some_and(|it| it.is_attachment) {
+            stored = stored.or(self.inherit(&snapshot, id)?);
+        }
+        if let Some(heir) = lacking_heir.filter(|_| self.store.blobs().has(&id)) {
+            self.store.blobs().copy(id, heir.row)?;
+            self.examine(chores, heir, Cause::Other)?;
         }
 
         let mut state = self.state.lock();
@@ -366,6 +374,7 @@ impl Exchange {
         let priority = match reference {
             Some(reference) if !reference.is_attachment => Some(Priority::Rows),
             Some(_) if is_keeper || record.is_some() => Some(Priority::Background),
+            None if lacking_heir.is_some() => Some(Priority::Background),
             _ => None,
         };
         // What a change has just brought goes ahead of what a scan may find again.

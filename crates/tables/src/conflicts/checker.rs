@@ -9,7 +9,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
@@ -20,6 +20,8 @@ use siding_values::{Error, Result, error};
 use super::note::Note;
 use super::upkeep::Upkeep;
 use super::verify::{self, Suspect};
+use crate::closing::{self, Occasion, Progress};
+use crate::database::Database;
 use crate::derive::StoredSchema;
 use crate::errors::from_store;
 use crate::heirs;
@@ -64,6 +66,7 @@ struct Work {
     bell: Arc<Bell>,
     interrupt: Arc<Interrupt>,
     interpreter: OnceLock<Arc<dyn Interpreter>>,
+    database: OnceLock<Weak<Database>>,
     /// Set by a reader that found a suspect innocent, and when the suspects have doubled.
     should_review: AtomicBool,
     /// How many suspects the last review of them all had to keep.
@@ -118,6 +121,7 @@ impl Checker {
             bell,
             interrupt,
             interpreter,
+            database: OnceLock::new(),
             should_review,
             guilty_count: AtomicUsize::new(0),
             should_hurry,
@@ -130,8 +134,9 @@ impl Checker {
         }
     }
 
-    pub fn start(&self, interpreter: Arc<dyn Interpreter>) -> Result<()> {
+    pub fn start(&self, database: Weak<Database>, interpreter: Arc<dyn Interpreter>) -> Result<()> {
         let Self { work, thread } = self;
+        work.database.get_or_init(|| database);
         assert!(
             work.interpreter.set(interpreter).is_ok(),
             "a checker starts once"
@@ -164,6 +169,11 @@ impl Checker {
 
     pub fn interpreter(&self) -> Option<Arc<dyn Interpreter>> {
         self.work.interpreter.get().cloned()
+    }
+
+    /// Ends background work when the node stops.
+    pub fn interrupt(&self) -> &Arc<Interrupt> {
+        &self.work.interrupt
     }
 
     pub fn stop(&self) {
@@ -219,6 +229,7 @@ impl Work {
                     put_off_at = None;
                 }
             }
+            self.tend_closed_rows(Occasion::AtLeisure);
             let owes_check = self.ownership.owes_check().unwrap_or(false);
             if owes_check || put_off_at.is_some() || !self.overheard.lock().is_empty() {
                 self.bell.ring();
@@ -244,6 +255,22 @@ impl Work {
             let mut batches = std::iter::from_fn(|| verify::next_batch(&mut pages).transpose());
             self.report(batches.try_for_each(|pages| self.settle_rows(&pages?)));
         }
+        self.tend_closed_rows(Occasion::AfterMerge);
+    }
+
+    fn tend_closed_rows(&self, occasion: Occasion) {
+        if closing::may_need_tending(&self.store.snapshot())
+            && let Some(database) = self.database.get().and_then(Weak::upgrade)
+        {
+            let progress = database.tend_closed_rows(occasion);
+            if matches!(progress, Ok(Progress::PutOff)) {
+                self.bell.ring();
+            } else if let Err(error) = progress
+                && self.interrupt.check().is_ok()
+            {
+                tracing::warn!(%error, hint = "it is tried again after the next write", "could not see to closed rows");
+            }
+        }
     }
 
     /// Sees to the rows that these pages note as unsettled. Doing so twice does no harm.
@@ -262,6 +289,11 @@ impl Work {
                 _ if key.table == LOANS => self.hear_request(&snapshot, key)?,
                 Some(upkeep) => upkeep.settle(key, &mut draft)?,
                 None => {}
+            }
+        }
+        if self.upkeep(&snapshot).is_some() {
+            for note in pages.iter().flat_map(NotePage::notes) {
+                closing::rescue::settle(&snapshot.stored, note, &mut draft)?;
             }
         }
         self.store.commit(draft).map(drop).map_err(from_store)

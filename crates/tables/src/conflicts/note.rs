@@ -7,6 +7,7 @@
 //! | 'p' | foreign key's OID: 4 | the referenced values, as a row |
 //! | 'r' | table: 4 | row id: 16 |
 //! | 'j' | the same |
+//! | 's' | see `closing/rescue.rs` |
 //! ```
 
 use siding_store::{RowId, RowKey};

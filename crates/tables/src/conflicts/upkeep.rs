@@ -12,7 +12,8 @@ use siding_store::{
 };
 use siding_values::{Result, SqlState, Value, cell, error};
 
-use crate::catalog::{Column, Fill, ScopeRule, Table};
+use crate::catalog::{Column, Fill, ScopeRule, Table, stored};
+use crate::closing;
 use crate::errors::from_store;
 use crate::heirs::Succession;
 use crate::keys::{Link, Reference};
@@ -89,7 +90,9 @@ impl Upkeep<'_> {
         };
         self.fill(table, key, &document, draft)?;
         self.note_parents(table, key, &document, draft)?;
-        if let Some(location) = self.rightful_location(table, key.row, &document)? {
+        if let Some(location) = self.rightful_location(table, key.row, &document)?
+            && closing::may_move(self.snapshot.catalog(), table, &document, location)
+        {
             // If a move races with this and loses, the row is noted again.
             draft.keep_notes();
             let scope_key = table.scope_key.as_ref();
@@ -110,9 +113,6 @@ impl Upkeep<'_> {
             draft
                 .update(key, &document, location, former_parent)
                 .map_err(from_store)?;
-            let withdrawal =
-                scopes::withdrawal((table, key), &document, location.scope, &[], |_| false);
-            draft.adopt(key, withdrawal).map_err(from_store)?;
         }
         Ok(())
     }
@@ -210,6 +210,15 @@ impl Upkeep<'_> {
     ) -> Result<Option<Location>> {
         let mut buffers = RowBuffers::default();
         let mut row = LazyRow::new(table, id, document, &mut buffers);
+        if table.scope == ScopeRule::Global && scopes::is_misplaced(&mut row) {
+            // A rule that was only lost, as in a salvage, must not give every node the rows.
+            let definition = self.snapshot.stored.document(stored::key(table.oid));
+            let was_unset = definition
+                .map_err(from_store)?
+                .cell(stored::SCOPE)
+                .is_some();
+            return Ok(was_unset.then_some(Location::GLOBAL));
+        }
         if table.scope == ScopeRule::Depots && scopes::is_misplaced(&mut row) {
             return Ok(Some(Location::of(ScopeId::DEPOTS)));
         }

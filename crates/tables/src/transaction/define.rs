@@ -423,7 +423,7 @@ impl Transaction {
 
 impl Catalog {
     /// The definition with OIDs for the positions of its columns.
-    fn to_stored(&self, mut definition: Definition) -> Result<Definition> {
+    pub(super) fn to_stored(&self, mut definition: Definition) -> Result<Definition> {
         let oid = definition.oid();
         let column_oid =
             |table, position: usize| Some(self.table(table)?.columns.get(position)?.oid as usize);

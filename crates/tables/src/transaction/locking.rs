@@ -296,6 +296,9 @@ impl Transaction {
                 Err(schema_moved())
             } else if is_repeatable {
                 Err(concurrent("delete"))
+            } else if latest.has_successor(table, row)? {
+                // To pass the row over, as if it were deleted, would be a wrong answer.
+                Err(concurrent("move of a row to its scope"))
             } else {
                 Ok(Locked::Deleted)
             };

@@ -1,28 +1,52 @@
-//! Giving a table a scope rule, and moving the rows that it has.
+//! Changing a table's scope rule, and what that means for the rows that it has.
 //!
 //! The statement only changes the rule. The commit moves the rows of the table and of all that take their scope from it,
 //! straight into its draft. Rows that other nodes have yet to deliver are moved by the depot that they reach.
 //!
-//! Every node has what was in an unscoped table, and must be told that it has left. So a stub with no values stays there
-//! for each row. A node that has never had a peer has nobody to tell. It deletes each row and inserts
-//! it again under [the id for its new scope](scopes::Locator::key), which leaves no stub, and gives no
-//! later member of the fleet a claim to the row.
+//! Rows of the global scope are the exception, unless the node has no other member. They are [closed](crate::closing),
+//! and a later commit moves them.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use siding_members::{Lineage, Roster};
-use siding_store::{ScopeSet, Store};
+use siding_store::{Document, RowKey, ScopeId, ScopeSet, Store, Successor, TableId, WriteSet};
 use siding_values::{Result, error};
 
 use super::Transaction;
+use super::rows::Change;
 use crate::catalog::{Catalog, Definition, Oid, ScopeRule, Table, TableDefinition, stored};
-use crate::errors::{Violation, from_members, vanished};
+use crate::closing::{self, Occasion, Progress};
+use crate::database::Database;
+use crate::errors::{Violation, concurrent, from_members, from_store, vanished};
+use crate::heirs::is_under_nobody;
 use crate::locks::{TableLock, Wait};
-use crate::scopes::{self, lineage};
+use crate::refreshes::Refresh;
+use crate::scopes::{self, Locator, lineage};
+use crate::snapshot::Snapshot;
+use crate::writes::RowVersion;
+
+/// How long a COMMIT waits for the rows that it has closed to move, if no member was away.
+const MOVE_PATIENCE: Duration = Duration::from_secs(10);
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+/// An error names no more members than this.
+const NAMES_MAX: usize = 10;
+
+#[derive(Default)]
+pub(super) struct Rescoping {
+    /// The tables whose rule the transaction has changed, even if it has rolled that back.
+    changed: Vec<Oid>,
+    /// The tables whose rows the transaction has closed while no member was away.
+    pub awaited: Vec<Oid>,
+    /// If the transaction is the move of closed rows: their tables.
+    pub answered: Vec<Oid>,
+}
 
 impl Transaction {
-    /// `siding.set_scope_column` and `siding.set_scope_parent`.
-    pub fn set_scope(&self, table: Oid, scope: ScopeRule) -> Result<()> {
+    /// Gives a table a rule, or with [`ScopeRule::Global`] takes it away. Unless it may `freeze` them, it closes no rows
+    /// while a member is away.
+    pub fn set_scope(&self, table: Oid, scope: ScopeRule, freeze: bool) -> Result<()> {
         let current = || {
             self.catalog()
                 .table(table)
@@ -33,12 +57,21 @@ impl Transaction {
             return Ok(());
         }
         let before = self.catalog();
-        self.write_definition(Definition::Table(TableDefinition {
+        let definition = Definition::Table(TableDefinition {
             scope,
             ..current()?.definition.clone()
-        }))?;
+        });
+        self.require_schema_right()?;
+        let cells = stored::encode(&before.to_stored(definition.clone())?);
+        let planned = before.with([(table, &cells)].into_iter());
+        let ruled = planned.table(table).ok_or_else(|| vanished(table))?;
+        scopes::validate(&planned, ruled)?;
+        if !freeze {
+            self.require_nobody_away(&before, &planned)?;
+        }
+        self.write_definition(definition)?;
+        self.state.lock().rescoping.changed.push(table);
         let (catalog, table) = (self.catalog(), current()?);
-        scopes::validate(&catalog, &table)?;
         for follower in catalog
             .tables()
             .filter(|it| lineage(&catalog, it).any(|ancestor| ancestor.oid == table.oid))
@@ -47,9 +80,164 @@ impl Transaction {
         }
         for view in views_leaving_tablets(&before, &catalog) {
             self.lock_table(view.oid, TableLock::AccessExclusive, Wait::Block)?;
-            self.require_movable_rows(&catalog, view)?;
         }
-        self.require_movable_rows(&catalog, &table)
+        self.require_scope_in_each_row(&catalog, &table)
+    }
+
+    /// Fails if the `planned` schema closes stored rows, and a member could not answer soon.
+    fn require_nobody_away(&self, before: &Catalog, planned: &Catalog) -> Result<()> {
+        let (database, latest) = (self.database(), self.latest());
+        let closes = |table: &&Arc<Table>| {
+            let was_open = |catalog: &Catalog| {
+                catalog
+                    .table(table.oid)
+                    .is_some_and(|it| !closing::is_confined(catalog, it))
+            };
+            table.materialized.is_none()
+                && closing::is_confined(planned, table)
+                && was_open(before)
+                && latest.has_stored_rows(table)
+                && (was_open(latest.catalog()) || closing::may_have_closed_rows(&latest.stored))
+        };
+        let closed = Vec::from_iter(planned.tables().filter(closes));
+        let Some(first) = closed.first() else {
+            return Ok(());
+        };
+        let members = database.other_members()?;
+        if members.is_empty() {
+            return Ok(());
+        }
+        let interrupt = self.connection.interrupt();
+        let absent = database
+            .roll_call
+            .find_absent(database.store(), members, interrupt)?;
+        if absent.is_empty() {
+            let awaited = &mut self.state.lock().rescoping.awaited;
+            awaited.extend(closed.iter().map(|table| table.oid));
+            return Ok(());
+        }
+        let mut names = Vec::from_iter(absent.iter().take(NAMES_MAX).map(|it| format!("\"{it}\"")));
+        if absent.len() > NAMES_MAX {
+            names.push(format!("and {} more", absent.len() - NAMES_MAX));
+        }
+        let error = error!(
+            OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "the rows of table \"{}\" cannot move while these nodes are away: {}",
+            first.name,
+            names.join(", ")
+        );
+        Err(error.with_hint(
+            "Call it again when they are back, or add freeze => true. The present rows are then read-only until each of those nodes has synced or been revoked.",
+        ))
+    }
+
+    /// After the commit, gives the rows that it has closed time to move, so that the client's next statement can
+    /// change them. The commit stands whatever comes of this.
+    pub(super) fn wait_for_move(&self, tables: &[Oid]) {
+        if tables.is_empty() {
+            return;
+        }
+        let (database, began) = (&self.connection.0.database, Instant::now());
+        let is_left = |table: &Oid| {
+            closing::has_closed_rows(&database.store().snapshot(), *table).unwrap_or(false)
+        };
+        while tables.iter().any(is_left)
+            && began.elapsed() < MOVE_PATIENCE
+            && self.connection.interrupt().check().is_ok()
+            && let Ok(Progress::Waiting | Progress::PutOff) =
+                database.tend_closed_rows(Occasion::AtLeisure)
+        {
+            std::thread::sleep(POLL_INTERVAL);
+        }
+    }
+
+    /// Keeps out those who write or lock the rows of `tables`, since a row's lock goes by its id. Readers go on.
+    pub(crate) fn lock_for_move(&self, tables: &[Arc<Table>]) -> Result<()> {
+        for table in tables {
+            self.lock_table(table.oid, TableLock::Exclusive, Wait::Block)?;
+        }
+        Ok(())
+    }
+
+    /// Inserts the closed rows of `tables` anew in their scopes.
+    pub(crate) fn commit_move(&self, tables: &[Arc<Table>]) -> Result<()> {
+        assert!(self.holds_schema(), "only one depot moves closed rows");
+        self.state.lock().rescoping.answered = tables.iter().map(|table| table.oid).collect();
+        self.commit()
+    }
+
+    /// Fails if a statement's `change` is of a closed row, or gives one a child that takes its scope from it.
+    pub(super) fn require_open(&self, change: Change, version: &RowVersion) -> Result<()> {
+        let table = change.table;
+        if table.scope == ScopeRule::Global || !self.is_closed_to_statements(table.oid) {
+            return Ok(());
+        }
+        if version.seen()?.scope() == Some(ScopeId::GLOBAL) {
+            return self.allow_repair(change);
+        }
+        if let Some(parent) = scopes::parent_table(table)
+            && let Some(new) = change.new
+            && change.touches(scopes::deciding_columns(table))
+            && closing::has_closed_rows(&self.stored(), parent)?
+            && self.scope_of_values(table, new)? == Some(ScopeId::GLOBAL)
+            && let Some(parent) = self.catalog().table(parent)
+        {
+            return Err(closing::refusal(parent, "give a child to"));
+        }
+        Ok(())
+    }
+
+    /// The same for TRUNCATE.
+    pub(super) fn require_no_closed_rows(&self, table: Oid) -> Result<()> {
+        if self.is_closed_to_statements(table)
+            && closing::has_closed_rows(&self.stored(), table)?
+            && let Some(table) = self.catalog().table(table)
+        {
+            return Err(closing::refusal(table, "delete"));
+        }
+        Ok(())
+    }
+
+    /// A rule closes rows from its commit on, so the transaction that makes it may still fill the scope column.
+    fn is_closed_to_statements(&self, table: Oid) -> bool {
+        let committed = self.database().store().snapshot();
+        let is_confined = |catalog: &Catalog| {
+            let table = catalog.table(table);
+            table.is_some_and(|it| it.materialized.is_none() && closing::is_confined(catalog, it))
+        };
+        closing::may_have_closed_rows(&committed)
+            && is_confined(Database::catalog_of(&committed))
+            && is_confined(&self.catalog())
+    }
+
+    /// A full depot may change a closed row that would never move as it is. It takes the right to change the schema
+    /// for that, so the move comes before or after it.
+    fn allow_repair(&self, change: Change) -> Result<()> {
+        let Change { table, row, .. } = change;
+        if self.holds_everything() && !self.could_leave(change)? {
+            self.hold_schema()?;
+            return match self.committed().version(table, row)? {
+                Some(_) => Ok(()),
+                None => Err(concurrent("move of a row to its scope")),
+            };
+        }
+        let what = change.new.map_or("delete", |_| "update");
+        Err(closing::refusal(table, what))
+    }
+
+    /// Whether the row, as it is committed, would move once all members have answered.
+    fn could_leave(&self, change: Change) -> Result<bool> {
+        let committed = self.committed();
+        let catalog = committed.catalog();
+        let table = catalog.table(change.table.oid);
+        let mut locator = Locator::new(catalog, &committed, Default::default());
+        locator.leaving = catalog.tables().map(|it| it.oid).collect();
+        locator.can_leave(table.ok_or_else(|| vanished(change.table.oid))?, change.row)
+    }
+
+    fn committed(&self) -> Snapshot {
+        let stored = self.database().store().snapshot();
+        Snapshot::committed(stored, &self.reader.interrupt, None)
     }
 
     /// Whether this node holds every scope, as a depot does.
@@ -57,17 +245,10 @@ impl Transaction {
         *self.database().store().snapshot().holdings() == ScopeSet::Everything
     }
 
-    fn require_movable_rows(&self, catalog: &Catalog, table: &Arc<Table>) -> Result<()> {
+    fn require_scope_in_each_row(&self, catalog: &Catalog, table: &Arc<Table>) -> Result<()> {
         let (latest, columns) = (self.latest(), scopes::deciding_columns(table));
         let (mut scan, mut row) = (latest.scan(table, columns)?, table.empty_row());
-        while scan.next(&mut row)?.is_some() {
-            if *latest.stored.holdings() != ScopeSet::Everything {
-                let error = error!(
-                    INSUFFICIENT_PRIVILEGE,
-                    "this node cannot move the rows of table \"{}\"", table.name
-                );
-                return Err(error.with_hint("Set the scope on a node that holds everything."));
-            }
+        while !columns.is_empty() && scan.next(&mut row)?.is_some() {
             if let Some(position) = columns.iter().find(|position| row[**position].is_null()) {
                 return Err(Violation { catalog, table }.null_scope(*position));
             }
@@ -82,21 +263,42 @@ impl Transaction {
             .definitions
             .iter()
             .filter(|(.., cells)| cells.contains_key(&stored::SCOPE));
-        let tables = written
-            .filter_map(|(_, oid, _)| catalog.table(*oid))
-            .filter(|it| it.scope != ScopeRule::Global);
-        let roots = Vec::from_iter(tables.map(|table| table.oid));
-        let follows = |table: &&Arc<Table>| {
-            lineage(catalog, table).any(|ancestor| roots.contains(&ancestor.oid))
+        let mut roots = Vec::from_iter(written.map(|(_, oid, _)| *oid));
+        let has_rule = |oid| {
+            catalog
+                .table(oid)
+                .is_some_and(|it| it.scope != ScopeRule::Global)
         };
+        roots.retain(|oid| has_rule(*oid) || state.rescoping.changed.contains(oid));
         drop(state);
         if roots.is_empty() {
             return Vec::new();
         }
         let committed = self.connection.0.catalog();
+        let follows = |table: &&Arc<Table>| {
+            lineage(catalog, table).any(|ancestor| roots.contains(&ancestor.oid))
+        };
         let views = views_leaving_tablets(&committed, catalog);
+        let views = views.filter(|view| !follows(view));
         let moved = catalog.tables().filter(follows).chain(views);
         moved.map(|table| table.oid).collect()
+    }
+
+    /// Those of the `rescoped` tables whose rows leave the global scope with the commit itself.
+    pub(super) fn tables_that_need_no_answers(
+        &self,
+        catalog: &Catalog,
+        rescoped: &[Oid],
+    ) -> Result<Vec<Oid>> {
+        let mut tables = rescoped.to_vec();
+        if !tables.is_empty() && !self.database().other_members()?.is_empty() {
+            tables.retain(|oid| {
+                catalog
+                    .table(*oid)
+                    .is_some_and(|it| it.materialized.is_some())
+            });
+        }
+        Ok(tables)
     }
 
     /// After the commit, removes the tombstones that a lone node's rows have left under their old
@@ -112,6 +314,74 @@ impl Transaction {
             tracing::warn!("the rows that were given scopes have left tombstones: {error}");
         }
     }
+}
+
+/// For a commit that does not hold the right to change the schema: fails if it is about to write a closed row.
+pub(super) fn refuse_closed(catalog: &Catalog, table: Oid, seen: &Document) -> Result<()> {
+    if seen
+        .cells()
+        .first()
+        .is_some_and(|cell| cell.scope == ScopeId::GLOBAL)
+        && let Some(table) = catalog.table(table)
+        && table.materialized.is_none()
+        && closing::is_closed(catalog, table, seen)
+    {
+        return Err(closing::refusal(table, "change"));
+    }
+    Ok(())
+}
+
+/// Puts the rows that the transaction has not written where their table's rule says: all of them if the commit changes
+/// that rule, and otherwise the closed ones. The cells in `erased` are being dropped.
+pub(super) fn move_table(
+    latest: &Snapshot,
+    table: &Arc<Table>,
+    erased: &[siding_store::ColumnId],
+    locator: &mut Locator,
+    draft: &mut WriteSet,
+) -> Result<()> {
+    if !latest.has_stored_rows(table) {
+        return Ok(());
+    }
+    let stored = &latest.stored;
+    let rows: Box<dyn Iterator<Item = Result<(RowKey, Document)>>> =
+        if locator.rescoped.contains(&table.oid) {
+            let rows = stored.rows(TableId(table.oid)).documents();
+            Box::new(rows.map(|row| row.map_err(from_store)))
+        } else {
+            let read = |key| Ok((key, stored.document(key).map_err(from_store)?));
+            Box::new(closing::closed_rows(stored, table.oid).map(move |key| key.and_then(read)))
+        };
+    let refresh = Refresh::latest(stored, table.oid)?;
+    for row in rows {
+        latest.reader.interrupt.check()?;
+        let (key, seen) = row?;
+        let own = latest.own_write(table, key.row);
+        if own.is_some_and(|write| write.deleted || write.version.changes.is_some()) {
+            continue;
+        }
+        // The rows of a refresh that has lost would count as a part of the latest if they were inserted anew.
+        if refresh.is_some_and(|latest| !latest.has_inserted(key.row)) {
+            draft.delete(key, &seen, &[]).map_err(from_store)?;
+            continue;
+        }
+        let location = locator.locate_afresh(table, key.row, &seen, &seen, false)?;
+        // A child of an ambiguous key must become a suspect, so that it is seen to after the repair.
+        if is_under_nobody(location) {
+            draft.keep_notes();
+        }
+        let successor = Successor {
+            key: locator.key(key, &seen, location.scope)?,
+            location,
+        };
+        let outcome = if successor.key == key {
+            draft.update::<&[u8]>(key, &seen, location, [])
+        } else {
+            draft.insert_anew(key, &seen, successor, |cell| !erased.contains(&cell))
+        };
+        outcome.map_err(from_store)?;
+    }
+    Ok(())
 }
 
 /// The materialized views that every node stored `before`, and that only depots store `now`.

@@ -304,6 +304,7 @@ impl Transaction {
 
     /// Deletes every row. The caller sees to foreign keys.
     pub fn truncate(&self, table: Oid) -> Result<()> {
+        self.require_no_closed_rows(table)?;
         self.state.lock().copies.thinned.insert(table);
         self.remove_rows(table, self.truncate_after_copy(table)?)
     }
@@ -511,6 +512,7 @@ impl Transaction {
     }
 
     fn record(&self, change: Change, version: RowVersion) -> Result<()> {
+        self.require_open(change, &version)?;
         self.note_written_row(change);
         let catalog = self.catalog();
         let version = self.with_marks(&catalog, change, version)?;

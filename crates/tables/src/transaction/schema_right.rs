@@ -49,6 +49,13 @@ impl Transaction {
         Ok(())
     }
 
+    /// The same if the node has the right now. It waits for nothing.
+    pub(crate) fn try_hold_schema(&self) -> Result<bool> {
+        let ticket = self.database().ownership.try_enter()?;
+        self.state.lock().schema_right.ticket = ticket;
+        Ok(ticket.is_some())
+    }
+
     /// Runs a statement that may change the schema, and obtains the right if it does. It may be run twice.
     pub fn changing_schema<T>(&self, mut statement: impl FnMut() -> Result<T>) -> Result<T> {
         if self.holds_schema() {

@@ -24,7 +24,7 @@
 use std::collections::BTreeSet;
 
 use siding_members::Roster;
-use siding_store::{Cell, ColumnId, Document, NodeId, RowId, ScopeId, ScopeSet, WriteSet};
+use siding_store::{Cell, ColumnId, Document, NodeId, RowId, ScopeSet, WriteSet};
 use siding_values::Result;
 
 use super::Transaction;
@@ -44,11 +44,6 @@ const IN_DOUBT: RowId = RowId(0);
 
 /// Stands there if no row had the key yet, as under a deferred constraint.
 const YET_TO_COME: RowId = RowId(1);
-
-/// A new row's id is only settled at its commit, by its scope, and a child may have noted it before.
-pub(super) fn is_same_row(one: RowId, other: RowId) -> bool {
-    one.born_in(ScopeId::GLOBAL) == other.born_in(ScopeId::GLOBAL)
-}
 
 impl Link<'_> {
     pub(super) fn has_action(&self) -> bool {
@@ -153,7 +148,7 @@ struct KeyWrite {
 
 impl Snapshot {
     /// The row that a child was written under, if that is known.
-    pub(super) fn written_under(&self, link: &Link, child: RowId) -> Result<Option<RowId>> {
+    pub(crate) fn written_under(&self, link: &Link, child: RowId) -> Result<Option<RowId>> {
         let Some(version) = self.version(link.child, child)? else {
             return Ok(None);
         };
@@ -277,6 +272,22 @@ impl Snapshot {
             }
         }
         Ok(None)
+    }
+
+    /// The id of a row that has given up the key of `holders`, and may have been inserted anew since it was `noted`.
+    fn present_id(&self, link: &Link, noted: RowId, holders: &[RowId]) -> Result<RowId> {
+        let referenced = link.referenced_key();
+        if let Some(holder) = holders.first()
+            && let Some(values) = self.row(link.parent, *holder, &referenced.positions)?
+            && let Some(hash) = referenced.hash(&values)
+        {
+            let rows = renumbering::former_holders(&self.stored, link.parent.oid, hash)?;
+            return Ok(rows
+                .into_iter()
+                .find(|it| it.is_same_row(noted))
+                .unwrap_or(noted));
+        }
+        Ok(noted)
     }
 
     /// Whether a row lives that had, before the transaction, one of the keys that `parent` had by then.
@@ -641,7 +652,7 @@ impl Transaction {
             return Ok(false);
         }
         let is_left = match latest.twin_of_child(&link, key, child)? {
-            Some(meant) => others.iter().any(|twin| is_same_row(*twin, meant)),
+            Some(meant) => others.iter().any(|twin| twin.is_same_row(meant)),
             None => latest.version(link.parent, actor)?.is_none(),
         };
         if is_left {
@@ -692,7 +703,7 @@ impl Transaction {
             return Ok(!sees_all_parents
                 && committed.may_have_unseen_parent(&link, child, &holders, this_node)?);
         };
-        if has_lost_key(meant) || holders.iter().any(|it| is_same_row(*it, meant)) {
+        if has_lost_key(meant) || holders.iter().any(|it| it.is_same_row(meant)) {
             return Ok(false);
         }
 
@@ -709,7 +720,7 @@ impl Transaction {
                 .document(link.parent.key(row))
                 .map_err(from_store)
         };
-        let meant_row = document(meant)?;
+        let meant_row = document(committed.present_id(&link, meant, &holders)?)?;
         if !meant_row.is_empty() || sees_all_parents {
             return Ok(meant_row.is_visible());
         }

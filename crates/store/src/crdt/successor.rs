@@ -1,0 +1,186 @@
+//! Inserting a row anew, under the id for another scope.
+//!
+//! An id names the scope of its row's insert, and whoever holds that scope may write the row for good. So a row cannot
+//! leave the global scope by a move. One transaction deletes it there and inserts its *successor*, with the same cells
+//! and versions. The new id follows from the old, so two depots that both do that make one row.
+//!
+//! The delete leaves a [`ColumnId::SUCCESSOR`] cell, which tells it from a client's:
+//!
+//! ```text
+//! | what is added to the start in the id: 4 | the successor's location |
+//! ```
+
+use crate::{
+    BlobId, Cell, CellValue, ColumnId, Document, Dot, Location, Result, RowId, RowKey, ScopeId,
+    Snapshot, Version, WriteSet,
+};
+
+/// Where an id has the start of its run.
+const START_SHIFT: u32 = 96;
+
+/// How far a blob's successor is looked for. A row takes a step each time that it gets a scope which it has had before.
+const STEPS_SEARCHED: u32 = 3;
+
+/// The row that takes the place of another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Successor {
+    pub key: RowKey,
+    pub location: Location,
+}
+
+impl RowId {
+    /// Whether the two are one row's ids, before and after it was given a scope. Any member can make up such an id.
+    pub fn is_same_row(self, other: Self) -> bool {
+        let nonce_and_counter = |id: Self| id.0 % (1 << START_SHIFT) / Self::STEP;
+        nonce_and_counter(self) == nonce_and_counter(other)
+    }
+
+    /// Rows that take as many steps keep their order.
+    fn after_steps(self, steps: u32) -> Self {
+        Self(self.0.wrapping_add(u128::from(steps) << START_SHIFT))
+    }
+
+    fn steps_to(self, later: Self) -> u32 {
+        ((later.0 >> START_SHIFT) as u32).wrapping_sub((self.0 >> START_SHIFT) as u32)
+    }
+}
+
+impl Document {
+    /// What has taken the place of this row, whose key is `key`.
+    pub fn successor(&self, key: RowKey) -> Option<Successor> {
+        let cell = self.cell(ColumnId::SUCCESSOR).filter(|it| it.erased)?;
+        let (steps, location) = cell.value.split_first_chunk()?;
+        let location = Location::decode(location)?;
+        let row = key.row.after_steps(u32::from_be_bytes(*steps));
+        let key = RowKey::new(key.table, row.born_in(location.scope));
+        self.is_deleted().then_some(Successor { key, location })
+    }
+
+    /// The large values that a successor of this row needs.
+    pub fn blobs_to_hand_on(&self, key: RowKey) -> Vec<BlobId> {
+        if self.all_cells().all(|cell| cell.blob(key).is_none()) {
+            return Vec::new();
+        }
+        let copy = self.copy_for(ScopeId::GLOBAL, |_| true);
+        Vec::from_iter(copy.all_cells().filter_map(|cell| Some(cell.blob(key)?.0)))
+    }
+
+    /// The users' cells of all fragments, joined in one.
+    fn copy_for(&self, scope: ScopeId, is_copied: impl Fn(ColumnId) -> bool) -> Self {
+        let mut cells = self.clone().into_cells();
+        cells.retain(|it| it.column.is_user() && is_copied(it.column) && !self.is_withdrawal(it));
+        for cell in &mut cells {
+            cell.scope = scope;
+        }
+        Self::from_cells(cells)
+    }
+}
+
+impl Snapshot {
+    /// The key for a successor of the row `key` in `scope`. A row that returns to a scope may find its own grave there.
+    pub fn successors_key(&self, key: RowKey, scope: ScopeId) -> Result<RowKey> {
+        let mut row = key.row;
+        loop {
+            let candidate = RowKey::new(key.table, row.born_in(scope));
+            if self.document(candidate)?.is_empty() && !self.has_death_record(scope, candidate)? {
+                return Ok(candidate);
+            }
+            row = row.after_steps(1);
+        }
+    }
+
+    /// The successor of the row `key`, if its insert has never come to this node, which holds its scope.
+    pub fn missing_successor(&self, key: RowKey) -> Result<Option<Successor>> {
+        let row = self.document(key)?;
+        let (Some(successor), Some(delete)) = (row.successor(key), row.cell(ColumnId::DELETED))
+        else {
+            return Ok(None);
+        };
+        // It may have come, and have been deleted and collected since.
+        let head = self.head(successor.location.scope, delete.version.author)?;
+        let has_come = head.is_some_and(|head| head.covers(delete.version))
+            || !self.document(successor.key)?.is_empty();
+        Ok((!has_come).then_some(successor))
+    }
+
+    /// The blob with the same bytes that a successor of its row refers to. The old row may have been collected.
+    pub fn successors_blob(&self, id: BlobId) -> Result<Option<BlobId>> {
+        for steps in 0..STEPS_SEARCHED {
+            let lowest = RowId(id.row.row.after_steps(steps).0 / RowId::STEP * RowId::STEP);
+            let before = BlobId {
+                row: RowKey::new(id.row.table, lowest),
+                hash: [0; 32],
+                length: 0,
+            };
+            for found in self.blobs(Some(before)) {
+                let (found, _) = found?;
+                if found.row.table != id.row.table || !found.row.row.is_same_row(id.row.row) {
+                    break;
+                }
+                if found.row != id.row && (found.hash, found.length) == (id.hash, id.length) {
+                    return Ok(Some(found));
+                }
+            }
+        }
+        Ok(None)
+    }
+}
+
+impl WriteSet {
+    /// Deletes the row that the transaction saw as `seen`, and inserts its `successor` with the columns that
+    /// `is_copied`. Their large values must be here.
+    pub fn insert_anew(
+        &mut self,
+        key: RowKey,
+        seen: &Document,
+        successor: Successor,
+        is_copied: impl Fn(ColumnId) -> bool,
+    ) -> Result<()> {
+        let mut value = CellValue::from_slice(&key.row.steps_to(successor.key.row).to_be_bytes());
+        value.extend(successor.location.encode());
+        let sign = Cell {
+            scope: seen.scope().unwrap_or(ScopeId::GLOBAL),
+            column: ColumnId::SUCCESSOR,
+            version: Version::YIELDING,
+            place: Dot::PENDING,
+            erased: true,
+            value,
+            seal: None,
+        };
+        // A restored node may still edit the old row, and that is listed with its key.
+        let keep = self.drafted_at.schema().key_columns(key.table);
+        self.delete(key, seen, &keep)?;
+        self.adopt(key, Document::from_cells(vec![sign]))?;
+        let copy = seen.copy_for(successor.location.scope, is_copied);
+        self.insert_copy(key, copy, successor, |_| true)
+    }
+
+    /// Inserts a [missing successor](Snapshot::missing_successor) of the row that was `former`, with the large values
+    /// that `is_here`.
+    pub fn restore_successor(
+        &mut self,
+        key: RowKey,
+        former: &Document,
+        successor: Successor,
+        is_here: impl Fn(&BlobId) -> bool,
+    ) -> Result<()> {
+        let copy = former.copy_for(successor.location.scope, |_| true);
+        self.insert_copy(key, copy, successor, is_here)
+    }
+
+    fn insert_copy(
+        &mut self,
+        key: RowKey,
+        copy: Document,
+        successor: Successor,
+        is_handed_on: impl Fn(&BlobId) -> bool,
+    ) -> Result<()> {
+        for (blob, _) in copy.all_cells().filter_map(|cell| cell.blob(key)) {
+            if is_handed_on(&blob) {
+                self.copy_blob(blob, successor.key)?;
+            }
+        }
+        self.adopt(successor.key, copy)?;
+        self.insert::<&[u8]>(successor.key, successor.location, [])
+    }
+}

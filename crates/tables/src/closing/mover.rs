@@ -1,0 +1,182 @@
+//! Deciding when this node moves closed rows. The move itself is a commit (`transaction/rescoping.rs`).
+//!
+//! Nothing is remembered: what is left to do follows from the store, so a crash or a new owner costs only time.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use siding_store::{BlobPin, ScopeSet};
+use siding_values::Result;
+
+use super::{closed_rows, roll_call, tables_with_closed_rows};
+use crate::catalog::Table;
+use crate::database::Database;
+use crate::errors::from_store;
+use crate::interrupt::Interrupt;
+use crate::ownership::is_passing;
+use crate::scopes::Locator;
+use crate::snapshot::Snapshot;
+use crate::transaction::Isolation;
+
+/// A merge's acknowledgement does not wait for a larger move than this.
+const ROWS_AFTER_MERGE_MAX: usize = 10_000;
+
+/// How long the move waits for a table's lock, and so how long it may keep the writers behind it waiting in vain.
+const LOCK_PATIENCE_AFTER_MERGE: Duration = Duration::from_millis(200);
+const LOCK_PATIENCE: Duration = Duration::from_secs(1);
+
+/// Rows can stay closed for weeks. After an attempt that was not brief and has left some, the next waits in proportion.
+const BRIEF_ATTEMPT: Duration = Duration::from_millis(100);
+const REST_PER_ATTEMPT: u32 = 4;
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Occasion {
+    /// A merge is waiting to be acknowledged, so `siding.wait_for_sync` covers what is done now.
+    AfterMerge,
+    AtLeisure,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Progress {
+    /// All has moved that can without a repair.
+    Done,
+    /// It is up to other nodes.
+    Waiting,
+    /// It should be tried again soon, even if the store does not change.
+    PutOff,
+}
+
+#[derive(Default)]
+pub(crate) struct Mover {
+    /// Held throughout an attempt.
+    resting_until: Mutex<Option<Instant>>,
+}
+
+impl Mover {
+    pub(super) fn move_rows(
+        &self,
+        database: &Arc<Database>,
+        occasion: Occasion,
+    ) -> Result<Progress> {
+        let stored = database.store().snapshot();
+        if tables_with_closed_rows(&stored)?.is_empty() {
+            return Ok(Progress::Done);
+        } else if *stored.holdings() != ScopeSet::Everything
+            || database.schema_owner()? != Some(database.store().node())
+        {
+            return Ok(Progress::Waiting);
+        }
+        let began = Instant::now();
+        let turn = self.resting_until.try_lock_for(BRIEF_ATTEMPT);
+        let Some(mut resting_until) = turn.filter(|until| until.is_none_or(|it| it <= began))
+        else {
+            return Ok(Progress::PutOff);
+        };
+        let outcome = match attempt(database, occasion) {
+            Err(error) if is_passing(&error) => Ok(Progress::PutOff),
+            outcome => outcome,
+        };
+        let has_left_some = !tables_with_closed_rows(&database.store().snapshot())?.is_empty();
+        if has_left_some && began.elapsed() > BRIEF_ATTEMPT {
+            *resting_until = Some(Instant::now() + began.elapsed() * REST_PER_ATTEMPT);
+        }
+        outcome
+    }
+}
+
+fn attempt(database: &Arc<Database>, occasion: Occasion) -> Result<Progress> {
+    let interrupt = database.checker.interrupt();
+    let stored = database.store().snapshot();
+    let tables = answered_tables(database, &stored)?;
+    if tables.is_empty() {
+        return Ok(Progress::Waiting);
+    }
+    let mut rows = tables.iter().flat_map(|it| closed_rows(&stored, it.oid));
+    let (_pins, patience) = match occasion {
+        Occasion::AfterMerge if rows.nth(ROWS_AFTER_MERGE_MAX).is_some() => {
+            return Ok(Progress::PutOff);
+        }
+        Occasion::AfterMerge => (Vec::new(), LOCK_PATIENCE_AFTER_MERGE),
+        Occasion::AtLeisure => (
+            fetch_values(database, &stored, &tables, interrupt)?,
+            LOCK_PATIENCE,
+        ),
+    };
+    // Rows that cannot move must not cost the writers a lock at every attempt.
+    if !can_any_move(
+        &Snapshot::committed(stored.clone(), interrupt, None),
+        &tables,
+    )? {
+        return Ok(Progress::Done);
+    }
+
+    let connection = database.connect();
+    connection.interrupt().set_lock_timeout(Some(patience));
+    let transaction = connection.begin(Isolation::ReadCommitted);
+    if !transaction.try_hold_schema()? {
+        return Ok(Progress::PutOff);
+    }
+    transaction.lock_for_move(&tables)?;
+    // A rule may have been taken back meanwhile, and been given again.
+    let mut answered = answered_tables(database, &database.store().snapshot())?;
+    answered.retain(|table| tables.iter().any(|locked| locked.oid == table.oid));
+    transaction.commit_move(&answered)?;
+    Ok(Progress::Done)
+}
+
+/// The tables whose closed rows no other member writes any more.
+fn answered_tables(
+    database: &Database,
+    stored: &siding_store::Snapshot,
+) -> Result<Vec<Arc<Table>>> {
+    // They are read after the answers, so each newcomer is among them that a node let in before it answered.
+    let (members, mut answered) = (database.other_members()?, Vec::new());
+    for table in tables_with_closed_rows(stored)? {
+        if roll_call::awaited(stored, &table, members.clone())?.is_empty() {
+            answered.push(table);
+        }
+    }
+    Ok(answered)
+}
+
+fn can_any_move(snapshot: &Snapshot, tables: &[Arc<Table>]) -> Result<bool> {
+    let mut locator = Locator::new(snapshot.catalog(), snapshot, Default::default());
+    locator.leaving = tables.iter().map(|table| table.oid).collect();
+    for table in tables {
+        for key in closed_rows(&snapshot.stored, table.oid) {
+            snapshot.check_interrupt()?;
+            if locator.can_leave(table, key?.row)? {
+                return Ok(true);
+            }
+        }
+    }
+    Ok(false)
+}
+
+/// Gets the closed rows' large values to a depot that does not keep them all. They stay while the result lives.
+fn fetch_values(
+    database: &Database,
+    stored: &siding_store::Snapshot,
+    tables: &[Arc<Table>],
+    interrupt: &Interrupt,
+) -> Result<Vec<BlobPin>> {
+    let interpreter = database.checker.interpreter();
+    let Some(interpreter) = interpreter.filter(|it| !it.keeps_attachments()) else {
+        return Ok(Vec::new());
+    };
+    let (blobs, mut pins) = (database.store().blobs(), Vec::new());
+    for key in tables.iter().flat_map(|it| closed_rows(stored, it.oid)) {
+        interrupt.check()?;
+        let key = key?;
+        let row = stored.document(key).map_err(from_store)?;
+        pins.extend(
+            row.blobs_to_hand_on(key)
+                .into_iter()
+                .map(|id| blobs.pin(id)),
+        );
+    }
+    let missing = pins.iter().map(BlobPin::id).filter(|id| !blobs.has(id));
+    interpreter.fetch_values(&Vec::from_iter(missing), interrupt)?;
+    Ok(pins)
+}
