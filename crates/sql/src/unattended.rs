@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use siding_query::MemoryPool;
-use siding_store::{BlobId, NodeId};
+use siding_store::NodeId;
 use siding_tables::catalog::is_users;
 use siding_tables::{Interpreter, Interrupt, Judge};
 use siding_values::{
@@ -40,9 +40,6 @@ const DEFAULT_STEPS: u64 = 50_000_000;
 
 /// The size of a check's own pool, which is the same on every node. It may use half.
 const CHECK_MEMORY_BYTES: usize = 256 << 20;
-
-/// How many large values are asked for side by side.
-const FETCHED_AT_ONCE: usize = 256;
 
 /// How many evaluations that ran out of steps are remembered.
 const ENDLESS_MAX: usize = 1 << 18;
@@ -143,19 +140,6 @@ impl Unattended {
 impl Interpreter for Unattended {
     fn members(&self) -> Result<Vec<NodeId>> {
         Ok(self.engine()?.network.members())
-    }
-
-    fn keeps_attachments(&self) -> bool {
-        self.engine().is_ok_and(|it| it.network.blobs().is_keeper())
-    }
-
-    fn fetch_values(&self, ids: &[BlobId], interrupt: &Interrupt) -> Result<()> {
-        let (engine, is_cancelled) = (self.engine()?, || interrupt.check().is_err());
-        for ids in ids.chunks(FETCHED_AT_ONCE) {
-            let fetched = engine.network.fetch_blobs(ids, &is_cancelled);
-            fetched.map_err(siding_tables::from_store)?;
-        }
-        Ok(())
     }
 
     fn is_ready(&self) -> bool {

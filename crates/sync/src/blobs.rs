@@ -218,11 +218,6 @@ impl Exchange {
         self.state.lock().wake_tender = wake;
     }
 
-    /// Whether this node fetches every attachment, and evicts none.
-    pub fn is_keeper(&self) -> bool {
-        self.state.lock().role.is_keeper
-    }
-
     /// Whether attachments are to move only when a query asks for them.
     pub fn set_rows_only(&self, is_rows_only: bool) {
         let mut state = self.state.lock();

@@ -1,9 +1,9 @@
 //! What this crate asks of the layer above: running the SQL that the schema holds, with no client, and
-//! dealing with peers.
+//! knowing the members.
 
 use std::sync::Arc;
 
-use siding_store::{BlobId, NodeId};
+use siding_store::NodeId;
 use siding_values::{Expr, Result, Settings, Value};
 
 use crate::interrupt::Interrupt;
@@ -15,12 +15,6 @@ pub trait Interpreter: Send + Sync {
 
     /// The nodes that may still write, as the newest snapshot has them.
     fn members(&self) -> Result<Vec<NodeId>>;
-
-    /// Whether this node fetches every attachment unasked.
-    fn keeps_attachments(&self) -> bool;
-
-    /// Fetches those of the large values that a connected peer can supply.
-    fn fetch_values(&self, ids: &[BlobId], interrupt: &Interrupt) -> Result<()>;
 
     /// Evaluates a column's default under these settings, for a row from a node that did not know the
     /// column.

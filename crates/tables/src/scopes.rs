@@ -290,7 +290,7 @@ impl<'a> Locator<'a> {
     }
 
     /// Where a closed row is inserted anew. It stays while it has no scope or its parent stays. It also does while this
-    /// node lacks one of its large values, since whoever has that would delete it with the old row.
+    /// node lacks one of its ordinary large values, since whoever has that would delete it with the old row.
     fn destination(
         &mut self,
         table: &Arc<Table>,
@@ -298,11 +298,9 @@ impl<'a> Locator<'a> {
         row: &impl CellSource,
         seen: &Document,
     ) -> Result<Option<Location>> {
-        if !self.leaving.contains(&table.oid) {
-            return Ok(None);
-        }
-        let values = seen.blobs_to_hand_on(table.key(id));
-        if !values.iter().all(|it| table.blobs().has(it)) {
+        if !self.leaving.contains(&table.oid)
+            || seen.lacks_ordinary_value(table.key(id), table.blobs())
+        {
             return Ok(None);
         }
         let mut wanted = self.by_rule(table, id, row, seen)?;

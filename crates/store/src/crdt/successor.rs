@@ -10,9 +10,11 @@
 //! | what is added to the start in the id: 4 | the successor's location |
 //! ```
 
+use std::ops::RangeInclusive;
+
 use crate::{
-    BlobId, Cell, CellValue, ColumnId, Document, Dot, Location, Result, RowId, RowKey, ScopeId,
-    Snapshot, Version, WriteSet,
+    BlobId, Blobs, Cell, CellValue, ColumnId, Document, Dot, Location, Result, RowId, RowKey,
+    ScopeId, Snapshot, Version, WriteSet,
 };
 
 /// Where an id has the start of its run.
@@ -45,6 +47,29 @@ impl RowId {
     }
 }
 
+impl BlobId {
+    /// Ranges that have every blob of the rows whose successor this one's row may be.
+    pub fn ranges_of_predecessors(self) -> impl Iterator<Item = RangeInclusive<Self>> {
+        (0..STEPS_SEARCHED).map(move |steps| self.range_after(steps.wrapping_neg()))
+    }
+
+    /// Whether the two have the same bytes, in different rows.
+    pub fn is_copy_of(self, other: Self) -> bool {
+        self.row != other.row && (self.hash, self.length) == (other.hash, other.length)
+    }
+
+    /// The blobs of this one's row after so many steps, in whatever scope.
+    fn range_after(self, steps: u32) -> RangeInclusive<Self> {
+        let lowest = self.row.row.after_steps(steps).0 / RowId::STEP * RowId::STEP;
+        let bound = |row, byte| Self {
+            row: RowKey::new(self.row.table, RowId(row)),
+            hash: [byte; 32],
+            length: u32::from_be_bytes([byte; 4]),
+        };
+        bound(lowest, 0)..=bound(lowest + (RowId::STEP - 1), u8::MAX)
+    }
+}
+
 impl Document {
     /// What has taken the place of this row, whose key is `key`.
     pub fn successor(&self, key: RowKey) -> Option<Successor> {
@@ -56,13 +81,12 @@ impl Document {
         self.is_deleted().then_some(Successor { key, location })
     }
 
-    /// The large values that a successor of this row needs.
-    pub fn blobs_to_hand_on(&self, key: RowKey) -> Vec<BlobId> {
-        if self.all_cells().all(|cell| cell.blob(key).is_none()) {
-            return Vec::new();
-        }
-        let copy = self.copy_for(ScopeId::GLOBAL, |_| true);
-        Vec::from_iter(copy.all_cells().filter_map(|cell| Some(cell.blob(key)?.0)))
+    /// Whether a successor of this row would have an ordinary large value whose bytes are not among `blobs`.
+    pub fn lacks_ordinary_value(&self, key: RowKey, blobs: &Blobs) -> bool {
+        let is_lacking =
+            |cell: &Cell| matches!(cell.blob(key), Some((id, false)) if !blobs.has(&id));
+        self.all_cells().any(is_lacking)
+            && (self.copy_for(ScopeId::GLOBAL, |_| true).all_cells()).any(is_lacking)
     }
 
     /// The users' cells of all fragments, joined in one.
@@ -106,18 +130,12 @@ impl Snapshot {
     /// The blob with the same bytes that a successor of its row refers to. The old row may have been collected.
     pub fn successors_blob(&self, id: BlobId) -> Result<Option<BlobId>> {
         for steps in 0..STEPS_SEARCHED {
-            let lowest = RowId(id.row.row.after_steps(steps).0 / RowId::STEP * RowId::STEP);
-            let before = BlobId {
-                row: RowKey::new(id.row.table, lowest),
-                hash: [0; 32],
-                length: 0,
-            };
-            for found in self.blobs(Some(before)) {
+            let range = id.range_after(steps);
+            for found in self.blobs(Some(*range.start())) {
                 let (found, _) = found?;
-                if found.row.table != id.row.table || !found.row.row.is_same_row(id.row.row) {
+                if !range.contains(&found) {
                     break;
-                }
-                if found.row != id.row && (found.hash, found.length) == (id.hash, id.length) {
+                } else if found.is_copy_of(id) {
                     return Ok(Some(found));
                 }
             }
@@ -128,7 +146,7 @@ impl Snapshot {
 
 impl WriteSet {
     /// Deletes the row that the transaction saw as `seen`, and inserts its `successor` with the columns that
-    /// `is_copied`. Their large values must be here.
+    /// `is_copied`.
     pub fn insert_anew(
         &mut self,
         key: RowKey,
@@ -151,32 +169,21 @@ impl WriteSet {
         let keep = self.drafted_at.schema().key_columns(key.table);
         self.delete(key, seen, &keep)?;
         self.adopt(key, Document::from_cells(vec![sign]))?;
+        self.insert_successor(key, seen, successor, is_copied)
+    }
+
+    /// The second half alone. The successor gets those of the row's large values that are here.
+    pub fn insert_successor(
+        &mut self,
+        key: RowKey,
+        seen: &Document,
+        successor: Successor,
+        is_copied: impl Fn(ColumnId) -> bool,
+    ) -> Result<()> {
         let copy = seen.copy_for(successor.location.scope, is_copied);
-        self.insert_copy(key, copy, successor, |_| true)
-    }
-
-    /// Inserts a [missing successor](Snapshot::missing_successor) of the row that was `former`, with the large values
-    /// that `is_here`.
-    pub fn restore_successor(
-        &mut self,
-        key: RowKey,
-        former: &Document,
-        successor: Successor,
-        is_here: impl Fn(&BlobId) -> bool,
-    ) -> Result<()> {
-        let copy = former.copy_for(successor.location.scope, |_| true);
-        self.insert_copy(key, copy, successor, is_here)
-    }
-
-    fn insert_copy(
-        &mut self,
-        key: RowKey,
-        copy: Document,
-        successor: Successor,
-        is_handed_on: impl Fn(&BlobId) -> bool,
-    ) -> Result<()> {
         for (blob, _) in copy.all_cells().filter_map(|cell| cell.blob(key)) {
-            if is_handed_on(&blob) {
+            let _pin = self.drafted_at.blob_store().pin(blob);
+            if self.drafted_at.blob_store().has(&blob) {
                 self.copy_blob(blob, successor.key)?;
             }
         }

@@ -197,6 +197,10 @@ impl BlobChannel {
         if ask.author != Some(store.node()) || store.blobs().has(&ask.blob) {
             return Ok(None);
         }
+        // It is being offered under its row's former id.
+        if self.exchange.predecessor(ask.blob).is_some() {
+            return Ok(None);
+        }
         // The answer would pass the delete or the new value, and the blob would be listed as lost.
         if let Some(write) = ask.write
             && is_superseded(snapshot, ask.blob, write)?

@@ -4,6 +4,7 @@ use siding_store::{
     BlobId, Cell, ColumnId, Dependency, Item, NodeId, ScopeId, ScopeSet, Snapshot, TableId, Version,
 };
 
+use super::records::UNKNOWN_DOT;
 use super::spared::is_withheld;
 use crate::error::Result;
 
@@ -69,6 +70,13 @@ pub(super) fn withdrawn_at(
     version: Version,
 ) -> Result<Option<Dependency>> {
     let document = snapshot.document(id.row)?;
+    // A node that was revoked may hear only that the row was collected. A keeper knows whether it has a successor.
+    if !document.has_root()
+        && id.row.row.is_born_in(ScopeId::GLOBAL)
+        && snapshot.schema().is_scoped(id.row.table)
+    {
+        return Ok(Some(UNKNOWN_DOT));
+    }
     let has_moved = document.scope().is_some_and(|home| home != ScopeId::GLOBAL);
     if !has_moved && document.successor(id.row).is_none() {
         return Ok(None);

@@ -6,14 +6,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use siding_store::{BlobPin, ScopeSet};
+use siding_store::ScopeSet;
 use siding_values::Result;
 
 use super::{closed_rows, roll_call, tables_with_closed_rows};
 use crate::catalog::Table;
 use crate::database::Database;
-use crate::errors::from_store;
-use crate::interrupt::Interrupt;
 use crate::ownership::is_passing;
 use crate::scopes::Locator;
 use crate::snapshot::Snapshot;
@@ -93,15 +91,12 @@ fn attempt(database: &Arc<Database>, occasion: Occasion) -> Result<Progress> {
         return Ok(Progress::Waiting);
     }
     let mut rows = tables.iter().flat_map(|it| closed_rows(&stored, it.oid));
-    let (_pins, patience) = match occasion {
+    let patience = match occasion {
         Occasion::AfterMerge if rows.nth(ROWS_AFTER_MERGE_MAX).is_some() => {
             return Ok(Progress::PutOff);
         }
-        Occasion::AfterMerge => (Vec::new(), LOCK_PATIENCE_AFTER_MERGE),
-        Occasion::AtLeisure => (
-            fetch_values(database, &stored, &tables, interrupt)?,
-            LOCK_PATIENCE,
-        ),
+        Occasion::AfterMerge => LOCK_PATIENCE_AFTER_MERGE,
+        Occasion::AtLeisure => LOCK_PATIENCE,
     };
     // Rows that cannot move must not cost the writers a lock at every attempt.
     if !can_any_move(
@@ -152,31 +147,4 @@ fn can_any_move(snapshot: &Snapshot, tables: &[Arc<Table>]) -> Result<bool> {
         }
     }
     Ok(false)
-}
-
-/// Gets the closed rows' large values to a depot that does not keep them all. They stay while the result lives.
-fn fetch_values(
-    database: &Database,
-    stored: &siding_store::Snapshot,
-    tables: &[Arc<Table>],
-    interrupt: &Interrupt,
-) -> Result<Vec<BlobPin>> {
-    let interpreter = database.checker.interpreter();
-    let Some(interpreter) = interpreter.filter(|it| !it.keeps_attachments()) else {
-        return Ok(Vec::new());
-    };
-    let (blobs, mut pins) = (database.store().blobs(), Vec::new());
-    for key in tables.iter().flat_map(|it| closed_rows(stored, it.oid)) {
-        interrupt.check()?;
-        let key = key?;
-        let row = stored.document(key).map_err(from_store)?;
-        pins.extend(
-            row.blobs_to_hand_on(key)
-                .into_iter()
-                .map(|id| blobs.pin(id)),
-        );
-    }
-    let missing = pins.iter().map(BlobPin::id).filter(|id| !blobs.has(id));
-    interpreter.fetch_values(&Vec::from_iter(missing), interrupt)?;
-    Ok(pins)
 }

@@ -57,7 +57,7 @@ pub(crate) fn settle(stored: &Snapshot, note: &[u8], draft: &mut WriteSet) -> Re
     }
     let former = Document::decode(former).map_err(from_store)?;
     draft
-        .restore_successor(key, &former, successor, |id| stored.blob_store().has(id))
+        .insert_successor(key, &former, successor, |_| true)
         .map_err(from_store)
 }
 

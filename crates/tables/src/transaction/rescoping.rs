@@ -63,7 +63,7 @@ impl Transaction {
         });
         self.require_schema_right()?;
         let cells = stored::encode(&before.to_stored(definition.clone())?);
-        let planned = before.with([(table, &cells)].into_iter());
+        let planned = before.with([(table, &cells)]);
         let ruled = planned.table(table).ok_or_else(|| vanished(table))?;
         scopes::validate(&planned, ruled)?;
         if !freeze {
