@@ -1,8 +1,23 @@
 """Tables that are given scopes when they have rows."""
 import os
 
-from rig import answer, case, errors, expected_failure, listed, until
+from rig import answer, case, errors, listed, until
+from steps_schema import take_schema
 from steps_sync import DEFECTS, NOTES, TWO_DEFECTS, comes_to, founder, leave
+
+FREEZE = ["SELECT siding.set_scope_column('defects', 'region', freeze => true)", "SELECT siding.set_scope_parent('notes', 'defect', freeze => true)"]
+
+
+def move_out_of_the_depots_sight(f, depot, lost, last, rules):
+    """`lost` makes the rules, and all but the tablet `last` answer. Then `lost` and its tablets lose the other depot, and `last` answers too."""
+    take_schema(lost)
+    last.stop()
+    lost.run(rules)
+    f.require(comes_to(f, "set-up", lost, "SELECT DISTINCT value FROM siding.rules WHERE rule = 'awaits'", [(last.name,)]), "set-up: no roll call")
+    for node in f.nodes:
+        if node is lost or lost in node.peers:
+            node.links[depot.name].cut()
+    last.start()
 
 
 @case("loss", "SYNC-61")
@@ -17,24 +32,21 @@ def release_of_a_lost_scoping_erases_other_regions(f):
     first = f.add("first", [lost, depot], (1,))
     second = f.add("second", [depot], (2,))
     f.settle()
-    lost.cut(), first.links["depot"].cut()
-    lost.rows("SELECT siding.set_scope_column('defects', 'region'), siding.set_scope_parent('notes', 'defect')")
-    f.require(until(lambda: first.rows("TABLE siding.scope_rules"), 60), "set-up: the rule did not arrive")
+    move_out_of_the_depots_sight(f, depot, lost, first, FREEZE)
+    f.require(until(lambda: not first.rows("SELECT FROM notes"), 60), "set-up: the move did not arrive")
     lost.kill(), first.links["lost"].cut()
-    second.rows("UPDATE defects SET note = 'mended' WHERE id = 2")
-    f.sync(second)
     queries = ["SELECT * FROM defects ORDER BY id", "SELECT id, defect, md5(scan), md5(jpeg) FROM notes"]
     before = [answer(depot, query) for query in queries]
     first.links["depot"].heal()
     f.require(until(lambda: "siding.release" in str(errors(depot)), 90), "set-up: nothing is held back")
     depot.rows("SELECT siding.release('first')")
-    f.require(until(lambda: depot.rows("TABLE siding.scope_rules") and second.rows("TABLE siding.scope_rules"), 60), "sync: the release did nothing")
+    f.require(until(lambda: not second.rows("SELECT FROM defects WHERE id = 4"), 60), "sync: the release did nothing")
     until(lambda: [answer(depot, query) for query in queries] == before, 30)
     after = [answer(depot, query) for query in queries]
     f.expect(after == before, f"kept: the depot had {before}, and now has {after}")
     f.agree([depot, second], ["SELECT * FROM defects WHERE region = 2 ORDER BY id", queries[1]])
     # The depot was not lost after all.
-    second.rows("UPDATE defects SET note = 'closed' WHERE id = 3")
+    second.run(["UPDATE defects SET note = 'mended' WHERE id = 2", "UPDATE defects SET note = 'closed' WHERE id = 3"])
     lost.start().heal()
     f.agree([depot, lost], [*queries, "SELECT siding.fingerprint()"])
     f.agree([lost, second], ["SELECT * FROM defects WHERE region = 2 ORDER BY id", queries[1]])
@@ -56,6 +68,7 @@ def release_of_a_lost_move_out_of_the_global_scope_hides_the_row(f):
     second.heal()
     f.settle()
     lost.cut(), first.links["depot"].cut()
+    take_schema(lost)
     lost.rows("UPDATE defects SET region = 2")
     f.require(until(lambda: not first.rows("TABLE defects"), 60), "set-up: the move did not arrive")
     lost.kill(), first.links["lost"].cut()
@@ -71,13 +84,12 @@ def release_of_a_lost_move_out_of_the_global_scope_hides_the_row(f):
 
 @case("held", "SYNC-61")
 def released_half_of_a_scoping_turns_up_after_all(f):
-    """The tablet of region 2 had the other half, and has worked on those rows. The depot has parked them meanwhile, and must take that work."""
+    """The tablet of region 2 had the other half, and has worked on those rows. The depot has inserted them anew meanwhile, and must take that work."""
     depot = founder(f, DEFECTS[0], "INSERT INTO defects SELECT id, 2, 'open' FROM generate_series(1, 4) id", "INSERT INTO defects VALUES (5, 1, 'open')")
     lost = f.add("lost", [depot])
     first, second = f.add("first", [lost, depot], (1,)), f.add("second", [lost, depot], (2,))
     f.settle()
-    lost.cut(), first.links["depot"].cut(), second.links["depot"].cut()
-    lost.rows(DEFECTS[1])
+    move_out_of_the_depots_sight(f, depot, lost, first, FREEZE[:1])
     for tablet, count in ((first, 1), (second, 4)):
         f.require(until(lambda: len(tablet.rows("TABLE defects")) == count, 60), "set-up: the rule did not arrive")
     lost.kill(), first.links["lost"].cut(), second.links["lost"].cut()
@@ -96,7 +108,7 @@ def released_half_of_a_scoping_turns_up_after_all(f):
 
 @case("held", "SYNC-62")
 def released_half_of_a_move_out_of_the_global_scope_turns_up_after_all(f):
-    """The same for rows that had no region, which stay parked until the other half brings one."""
+    """The same for rows that had no region until the lost depot repaired them."""
     depot = founder(f, "CREATE TABLE defects (id int PRIMARY KEY, region int, note text)")
     lost = f.add("lost", [depot])
     first, second = f.add("first", [lost, depot], (1,)), f.add("second", [lost, depot], (2,))
@@ -107,6 +119,7 @@ def released_half_of_a_move_out_of_the_global_scope_turns_up_after_all(f):
     second.heal()
     f.settle()
     lost.cut(), first.links["depot"].cut(), second.links["depot"].cut()
+    take_schema(lost)
     lost.rows("UPDATE defects SET region = 2")
     f.require(until(lambda: not first.rows("TABLE defects") and second.rows("SELECT FROM defects WHERE region = 2"), 60), "set-up: the move did not arrive")
     lost.kill(), first.links["lost"].cut(), second.links["lost"].cut()
@@ -134,21 +147,19 @@ def child_that_was_given_a_late_parent_before_the_rule_stays_with_the_old_one(f)
     change_parent_before_the_rule(f, "", "INSERT INTO defects VALUES (3, 1, 'open'); UPDATE notes SET defect = 3", "3")
 
 
-@expected_failure
 @case("wrong", "SYNC-63")
 def child_that_was_given_a_new_scoped_parent_before_the_rule_stays_with_the_old_one(f):
     """The same where defects had their scopes already, and one statement of the tablet inserts the defect and gives it the note."""
     depot, tablet = f.pair(*DEFECTS, TWO_DEFECTS, "CREATE TABLE notes (id int PRIMARY KEY, defect int REFERENCES defects)", "INSERT INTO notes VALUES (1, 2)")
     leave(tablet, depot)
     tablet.rows("WITH new AS (INSERT INTO defects VALUES (3, 1, 'open')) UPDATE notes SET defect = 3")
-    depot.rows("SELECT siding.set_scope_parent('notes', 'defect')")
+    depot.rows(FREEZE[1])
     tablet.heal()
     f.sync()
     comes_to(f, "follows", tablet, "TABLE notes", [("1", "3")], 20)
     f.expect(not listed(depot), f"no-false-conflict: the depot lists {listed(depot)}")
 
 
-@expected_failure
 @case("wrong", "SYNC-63")
 def child_that_was_given_a_repeated_key_before_the_rule_stays_with_the_old_parent(f):
     """The same where two defects of the tablet's region had the new key."""
@@ -160,19 +171,33 @@ def child_that_was_given_a_repeated_key_before_the_rule_stays_with_the_old_paren
     f.sync()
     leave(tablet, depot)
     tablet.rows("UPDATE notes SET defect = 3")
-    depot.rows("SELECT siding.set_scope_parent('notes', 'defect')")
+    depot.rows(FREEZE[1])
     tablet.heal()
     f.sync()
     comes_to(f, "follows", tablet, "TABLE notes", [("1", "3")], 20)
 
 
+@case("wrong", "SYNC-63")
+def child_that_changed_parent_before_a_second_rule_follows_the_new_one(f):
+    """The same where the notes had scopes of their own, so that none is closed and nobody is waited for."""
+    depot, tablet = f.pair(*DEFECTS, TWO_DEFECTS, "CREATE TABLE notes (id int PRIMARY KEY, defect int REFERENCES defects)",
+                           "SELECT siding.set_scope_column('notes', 'id')", "INSERT INTO notes VALUES (1, 2)")
+    leave(tablet, depot)
+    tablet.rows("UPDATE notes SET defect = 1")
+    depot.rows("SELECT siding.set_scope_parent('notes', 'defect')")
+    tablet.heal()
+    f.sync()
+    comes_to(f, "follows", tablet, "TABLE notes", [("1", "1")], 20)
+
+
 @case("held")
 def control_child_of_a_late_key_does_not_follow_an_impostor(f):
     """SYNC-63: the defect that the tablet meant has been deleted, and a tablet of region 3 has given its key to another."""
-    depot, tablet = f.pair(DEFECTS[0], TWO_DEFECTS, "CREATE TABLE notes (id int PRIMARY KEY, defect int REFERENCES defects)", "INSERT INTO notes VALUES (1, 2)")
+    depot, tablet = f.pair(*DEFECTS, TWO_DEFECTS, "CREATE TABLE notes (id int PRIMARY KEY, defect int REFERENCES defects)",
+                           "SELECT siding.set_scope_column('notes', 'id')", "INSERT INTO notes VALUES (1, 2)")
     leave(tablet, depot)
     tablet.rows("UPDATE notes SET defect = 1")
-    depot.run([DEFECTS[1], "SELECT siding.set_scope_parent('notes', 'defect')", "DELETE FROM defects WHERE id = 1"])
+    depot.run(["SELECT siding.set_scope_parent('notes', 'defect')", "DELETE FROM defects WHERE id = 1"])
     thief = f.add("thief", [depot], (3,))
     f.require(until(lambda: answer(thief, "TABLE notes") == [], 60), "set-up: the thief has no schema")
     thief.rows("INSERT INTO defects VALUES (1, 3, 'mine')")
@@ -187,7 +212,7 @@ def change_parent_before_the_rule(f, action, statement, defect):
     depot, tablet = f.pair(DEFECTS[0], TWO_DEFECTS, f"CREATE TABLE notes (id int PRIMARY KEY, defect int REFERENCES defects {action})", "INSERT INTO notes VALUES (1, 2)")
     leave(tablet, depot)
     tablet.rows(statement)
-    depot.run([DEFECTS[1], "SELECT siding.set_scope_parent('notes', 'defect')"])
+    depot.run(FREEZE)
     tablet.heal()
     f.sync()
     comes_to(f, "follows", tablet, "TABLE notes", [("1", defect)], 20)
@@ -206,7 +231,8 @@ def late_row_without_a_scope_is_not_listed(f):
     f.sync()
     for node in (depot, tablet):
         comes_to(f, "listed", node, "SELECT kind, constraint_name FROM siding.conflicts", [("not_null", "notes_region_not_null")], 15)
-    f.expect((state := tablet.state("UPDATE notes SET note = 'edited'")) is None, f"no-worse: {state}")
+    f.expect((state := tablet.state("UPDATE notes SET note = 'edited'")) == "55000", f"closed: {state}")
+    f.expect((state := depot.state("UPDATE notes SET note = 'edited'")) is None, f"no-worse: {state}")
     f.sync()
     depot.rows("UPDATE notes SET region = 1")
     f.sync()

@@ -465,7 +465,7 @@ def schema(t):
     if t.id % 2:  # The others borrow the right. These fork the schema whenever its owner is out of reach.
         t.sql("SELECT siding.take_schema()")
     if rng.random() < 0.08:
-        sql = rng.choice(["SELECT siding.set_scope_column('later', 'region')"] * 3 + ["SELECT siding.set_attachment('photos', 'body')"])
+        sql = rng.choice(["SELECT siding.set_scope_column('later', 'region', freeze => true)"] * 3 + ["SELECT siding.set_attachment('photos', 'body')"])
         t.scopes |= set(REGIONS)
     elif t.node.name == "depot2" and choice < 3:
         names = t.sql("SELECT indexname FROM pg_indexes WHERE indexname LIKE 'ix%'")
@@ -1322,6 +1322,7 @@ class Checker:
             allowed = ordinary | expected.get(kind, set()) | ({"58000", "08007"} if node["quorum"] else set()) | ({"53100", "58030"} if node["on_tmpfs"] else set())
             allowed |= {"42501", "23503", "58P01"} if e["node"] == "roamer" else set()
             allowed |= {"55P03"} if kind in ("schema", "migrate") and "the right to change the schema" in e.get("error", "") else set()
+            allowed |= {"55000"} if kind == "later" and "is closed until" in e.get("error", "") else set()
             self.figures[f"state {e.get('state')}"] += "state" in e
             if e.get("state") not in allowed:
                 self.broke("D41", f"{kind} #{e.get('id')} on {e['node']} got {e['state']}: {e['error']}")

@@ -366,7 +366,7 @@ impl Run {
             &["depot"],
             &["depot"],
             &["depot2"],
-            &["regional"],
+            &["depot2"],
             &["depot", "depot2"],
             &["depot2", "depot"],
         ];
@@ -374,12 +374,16 @@ impl Run {
             .choose(&mut self.random)
             .expect("there are some")
             .to_vec();
+<<<<<<< HEAD
         let may_write = runners.len() == 1 && runners[0] != "regional";
         for runner in &runners {
             // The links are cut, so there is nothing to wait for.
             let taking = "SET lock_timeout = 1; SELECT siding.take_schema()";
             self.nodes.rows(runner, taking)?;
         }
+=======
+        let may_write = runners.len() == 1;
+>>>>>>> next
         for _ in 0..self.random.random_range(2..8) {
             let step = self.schema.step(may_write, &mut self.random);
             let settings = kinds::settings(&mut self.random);

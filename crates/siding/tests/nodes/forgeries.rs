@@ -306,10 +306,12 @@ fn ddl_beats_definitions_with_the_greatest_version() {
          CREATE VIEW v AS SELECT 1 AS n; CREATE FUNCTION f() RETURNS int LANGUAGE sql AS 'SELECT 1';
          INSERT INTO t (b) VALUES (7)",
     );
-    let invite = depot.value("SELECT siding.create_invite(ARRAY['3'], may_change_schema => true)");
+    let invite = depot.value("SELECT siding.create_invite()");
     let thief = fleet.node("thief").join(invite);
     let mut thief = thief.peer(depot.sync_address()).start().unwrap();
     let (honest, _link) = enrol(&fleet, "honest", &depot, &["4"]);
+    // A former depot's signature still counts.
+    depot.run("SELECT siding.set_scopes('thief', ARRAY['3'])");
     thief.wait_for_sync().unwrap();
     tamper(&mut thief, |store| forge_cells(store, DEFINITIONS, raise));
     sync_all(&[&thief, &honest]);
@@ -394,12 +396,12 @@ fn a_tablet_does_not_escape_revocation_by_losing_its_invite_to_another_key() {
     second.eventually(IS_REVOKED, &["t"]);
 }
 
-/// Any tablet may still have an edit for a row that was on every node, and so can fetch it by its
+/// Any tablet may still have an edit for a row that 0.3.0 took from every node, and so can fetch it by its
 /// scope column. `docs/security.md` says how to end that.
 #[test]
 fn rows_that_were_scoped_late_cannot_be_fetched_once_they_are_inserted_again() {
     let fleet = fleet();
-    let depot = found(
+    let mut depot = found(
         &fleet,
         "CREATE TABLE defects (id int PRIMARY KEY, region int);
          CREATE TABLE readings (id int PRIMARY KEY, defect int REFERENCES defects);
@@ -423,7 +425,9 @@ fn rows_that_were_scoped_late_cannot_be_fetched_once_they_are_inserted_again() {
         });
         sync_all(&[thief]);
     };
-    depot.run("SELECT siding.set_scope_column('defects', 'region'), siding.set_scope_parent('readings', 'defect')");
+    crate::thefts::scope_as_0_3_0_did(&mut depot, "region", 3..=7);
+    thief.wait_for_sync().unwrap();
+    depot.run("SELECT siding.set_scope_parent('readings', 'defect')");
     thief.wait_for_sync().unwrap();
     fetch(&mut thief, &rows[0]);
     thief.expect(READINGS, &["1"]);

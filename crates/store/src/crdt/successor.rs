@@ -116,13 +116,13 @@ impl Snapshot {
     /// The successor of the row `key`, if its insert has never come to this node, which holds its scope.
     pub fn missing_successor(&self, key: RowKey) -> Result<Option<Successor>> {
         let row = self.document(key)?;
-        let (Some(successor), Some(delete)) = (row.successor(key), row.cell(ColumnId::DELETED))
+        let (Some(successor), Some(sign)) = (row.successor(key), row.cell(ColumnId::SUCCESSOR))
         else {
             return Ok(None);
         };
         // It may have come, and have been deleted and collected since.
-        let head = self.head(successor.location.scope, delete.version.author)?;
-        let has_come = head.is_some_and(|head| head.covers(delete.version))
+        let head = self.head(successor.location.scope, sign.version.author)?;
+        let has_come = head.is_some_and(|head| head.covers(sign.version))
             || !self.document(successor.key)?.is_empty();
         Ok((!has_come).then_some(successor))
     }
@@ -159,15 +159,15 @@ impl WriteSet {
         let sign = Cell {
             scope: seen.scope().unwrap_or(ScopeId::GLOBAL),
             column: ColumnId::SUCCESSOR,
-            version: Version::YIELDING,
+            version: Version::PENDING,
             place: Dot::PENDING,
             erased: true,
             value,
             seal: None,
         };
-        // A restored node may still edit the old row, and that is listed with its key.
+        // A restored node may still edit or delete the old row, and that is listed with its key.
         let keep = self.drafted_at.schema().key_columns(key.table);
-        self.delete(key, seen, &keep)?;
+        self.delete_yielding(key, seen, &keep)?;
         self.adopt(key, Document::from_cells(vec![sign]))?;
         self.insert_successor(key, seen, successor, is_copied)
     }

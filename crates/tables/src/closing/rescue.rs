@@ -69,10 +69,10 @@ fn decode(note: &[u8]) -> Option<(RowKey, &[u8])> {
 /// A tablet must not be able to have rows inserted in scopes of its choosing.
 fn was_deleted_by_depot(stored: &Snapshot, key: RowKey) -> Result<bool> {
     let row = stored.document(key).map_err(from_store)?;
-    let Some(delete) = row.cell(ColumnId::DELETED) else {
+    let Some(sign) = row.cell(ColumnId::SUCCESSOR) else {
         return Ok(false);
     };
-    let head = stored.head(ScopeId::GLOBAL, delete.place.writer);
+    let head = stored.head(ScopeId::GLOBAL, sign.place.writer);
     let Some(head) = head.map_err(from_store)? else {
         return Ok(false);
     };

@@ -13,15 +13,16 @@ UPDATE defects SET note = 'late' WHERE id = 2; DELETE FROM defects WHERE id = 3;
 INSERT INTO readings VALUES (3, 2);
 -- @depot2
 -- @take
-SELECT siding.set_scope_column('defects', 'region');
+SELECT siding.set_scope_column('defects', 'region', freeze => true);
 -- @depot
 BEGIN;
 UPDATE defects SET note = 'own' WHERE id = 1; UPDATE defects SET note = note WHERE id = 2; DELETE FROM defects WHERE id = 5;
 INSERT INTO defects VALUES (6, 4, 4, 'f');
 SELECT siding.set_scope_parent('photos', 'reading'), siding.set_scope_parent('readings', 'defect');
-SELECT siding.set_scope_column('defects', 'region');
+SELECT siding.set_scope_column('defects', 'region', freeze => true);
 INSERT INTO readings VALUES (4, 1);
 COMMIT;
+-- @sync
 -- @sync
 TABLE held;
 --> 1own 2late 4d 6f | {1,2,3,4} | {1,2}
@@ -52,7 +53,7 @@ TABLE held;
 -- @depot
 CREATE TABLE crews (region int, spare text); INSERT INTO crews VALUES (3, 'x');
 -- @sync
-SELECT siding.set_scope_column('crews', 'region');
+SELECT siding.set_scope_column('crews', 'region', freeze => true);
 -- @depot2
 -- @take
 ALTER TABLE crews DROP spare;

@@ -1,0 +1,209 @@
+"""Rows that are to leave the global scope: they are closed, every member answers, and they are inserted anew."""
+import shutil
+import subprocess
+
+import psycopg
+from rig import answer, case, connect, errors, fleet, listed, until
+from steps_sync import DEFECTS, comes_to, founder, leave
+
+ROWS = "INSERT INTO defects VALUES (1, 1, 'open'), (2, 2, 'open')"
+NOTES = ["CREATE TABLE notes (id int PRIMARY KEY, defect int REFERENCES defects ON DELETE CASCADE ON UPDATE CASCADE)",
+         "SELECT siding.set_scope_parent('notes', 'defect')"]
+FREEZE = "SELECT siding.set_scope_column('defects', 'region', freeze => true)"
+UNSET = "SELECT siding.unset_scope('defects')"
+ALL = "SELECT * FROM defects ORDER BY id"
+WAIT = "SELECT object, rule, value FROM siding.rules WHERE rule IN ('awaits', 'closed_rows') ORDER BY 1, 2, 3"
+
+
+def expect_states(f, node, state, *statements):
+    for sql in statements:
+        f.expect((got := node.state(sql)) == state, f"state: on {node.name}, {sql} gives {got} and not {state}")
+
+
+def with_one_away(f, *schema):
+    depot, tablet = f.pair(DEFECTS[0], ROWS, *schema)
+    away = f.add("away", [depot], (2,))
+    f.sync()
+    leave(away, depot)
+    return depot, tablet, away
+
+
+@case("held")
+def rule_for_a_filled_table_names_who_is_away(f):
+    """Without freeze, the call fails and changes nothing. A table with no rows needs nobody."""
+    depot, tablet, _ = with_one_away(f, "CREATE TABLE empty (region int)")
+    got = answer(depot, DEFECTS[1])
+    f.expect("55000" in got and '"away"' in got and "tablet" not in got, f"named: {got}")
+    expect_states(f, depot, None, "UPDATE defects SET note = 'seen'", "SELECT siding.set_scope_column('empty', 'region')")
+    comes_to(f, "unchanged", tablet, "SELECT object FROM siding.rules", [("empty",)])
+
+
+@case("held")
+def connected_fleet_moves_its_rows_with_the_call(f):
+    """Members behind another depot and behind a mate are not away. The depot that calls does not own the schema."""
+    first = founder(f, DEFECTS[0], ROWS)
+    second = f.add("second", [first])
+    mate = f.add("mate", [first], (1,), start=False)
+    mate.sync_port = fleet.free_port()
+    far = f.add("far", [mate.enrol()], (1,), start=False)
+    far.invite = first.one("SELECT siding.create_invite(ARRAY['1'])")
+    far.start()
+    f.sync()
+    before = first.rows("SELECT _row_id FROM defects")
+    second.run([DEFECTS[1], "UPDATE defects SET note = 'moved'"])
+    comes_to(f, "moved", far, ALL, [("1", "1", "moved")])
+    f.expect(not set(before) & set(first.rows("SELECT _row_id FROM defects")), "new-ids: a row has kept its id")
+    f.expect((got := answer(first, WAIT)) == [] and not listed(first), f"done: {got}, {listed(first)}")
+
+
+@case("held")
+def closed_rows_wait_for_the_last_tablet(f):
+    """They stay readable everywhere and refuse changes, through restarts, while new rows have scopes. The absent tablet's work moves with them."""
+    depot, tablet, away = with_one_away(f, *NOTES, "INSERT INTO notes VALUES (1, 1), (2, 2)")
+    away.run(["UPDATE defects SET note = 'late' WHERE id = 1", "INSERT INTO defects VALUES (3, 1, 'late')", "INSERT INTO notes VALUES (3, 3)",
+              "DELETE FROM notes WHERE id = 1"])
+    depot.run([FREEZE, "INSERT INTO defects VALUES (4, 2, 'new'), (5, 1, 'new')", "INSERT INTO notes VALUES (5, 5)"])
+    f.sync(tablet)
+    for node in depot, tablet:
+        node.kill()
+        node.start()
+        expect_states(f, node, "55000", "UPDATE defects SET note = 'x' WHERE id = 1", "DELETE FROM defects WHERE id = 2", "TRUNCATE notes",
+                      "INSERT INTO notes VALUES (9, 1)", "UPDATE notes SET defect = 1 WHERE id = 5", "DELETE FROM notes WHERE id = 2",
+                      "INSERT INTO defects VALUES (1, 1, 'x') ON CONFLICT (id) DO UPDATE SET note = 'x'")
+        expect_states(f, node, "23505", "INSERT INTO defects VALUES (2, 1, 'x')")
+        expect_states(f, node, None, "UPDATE defects SET note = 'newer' WHERE id = 5")
+        comes_to(f, "shown", node, WAIT, [(t, *it) for t in ("defects", "notes") for it in (("awaits", "away"), ("closed_rows", "2"))])
+    comes_to(f, "kept", tablet, "SELECT id FROM defects ORDER BY id", [("1",), ("2",), ("5",)])
+    away.heal()
+    comes_to(f, "moved", tablet, ALL, [("1", "1", "late"), ("3", "1", "late"), ("5", "1", "newer")])
+    comes_to(f, "moved", away, "SELECT * FROM notes", [("2", "2")])
+    tablet.rows("DELETE FROM defects WHERE id = 3")
+    comes_to(f, "cascades", depot, "SELECT id FROM notes ORDER BY id", [("2",), ("5",)])
+    f.expect((got := answer(depot, WAIT)) == [] and not listed(depot), f"done: {got}, {listed(depot)}")
+
+
+@case("held")
+def revocation_ends_a_roll_call(f):
+    """If the tablet is let in again, its new row moves too, and its edit and its delete are listed."""
+    depot, tablet, away = with_one_away(f)
+    away.run(["UPDATE defects SET note = 'late' WHERE id = 1", "DELETE FROM defects WHERE id = 2", "INSERT INTO defects VALUES (3, 1, 'late')"])
+    tablet.stop()  # So the old rows are not collected.
+    depot.run([FREEZE, "SELECT siding.revoke('away')"])
+    comes_to(f, "moved", tablet.start(), ALL, [("1", "1", "open")])
+    tablet.stop()
+    away.stop()
+    away.invite = depot.one("SELECT siding.create_invite(ARRAY['2'])")
+    away.heal()
+    comes_to(f, "moved", away.start(), ALL, [("2", "2", "open")])
+    comes_to(f, "moved", tablet.start(), ALL, [("1", "1", "open"), ("3", "1", "late")])
+    got = answer(depot, "SELECT kind, row_data ->> 'id', row_data ->> 'note' FROM siding.conflicts ORDER BY 2")
+    f.expect(len(got) == 2 and got[0] == ("update_delete", "1", "late") and got[1][1] == "2", f"listed: {got}")
+
+
+@case("held")
+def rule_that_is_taken_back_opens_the_rows_and_voids_the_answers(f):
+    """A tablet answers, hears that the rule is gone, and edits offline. The next rule must wait for it again."""
+    depot, tablet, away = with_one_away(f)
+    ids = depot.rows("SELECT _row_id FROM defects")
+    depot.rows(FREEZE)
+    f.sync(tablet)
+    depot.rows(f"BEGIN; {UNSET}; UPDATE defects SET note = 'seen' WHERE id = 1; COMMIT")
+    f.sync(tablet)
+    f.expect(depot.rows("SELECT _row_id FROM defects") == ids and not depot.rows("TABLE siding.rules"), "open: it has left a trace")
+    leave(tablet, depot)
+    tablet.rows("UPDATE defects SET note = 'late' WHERE id = 2")
+    depot.rows(FREEZE)
+    away.heal()
+    comes_to(f, "awaited", depot, WAIT, [("defects", "awaits", "tablet"), ("defects", "closed_rows", "2")])
+    tablet.heal()
+    comes_to(f, "moved", away, ALL, [("2", "2", "late")])
+
+
+@case("held")
+def unset_scope_gives_every_node_the_rows(f):
+    """Children and late work come too. The same rule can then be given again, time after time."""
+    depot, tablet, away = with_one_away(f, DEFECTS[1], *NOTES, "INSERT INTO notes VALUES (1, 1), (2, 2)")
+    away.run(["UPDATE defects SET note = 'late'", "INSERT INTO defects VALUES (3, 2, 'late')", "INSERT INTO notes VALUES (3, 3), (4, 2)"])
+    expect_states(f, tablet, "42501", UNSET)
+    depot.rows(f"BEGIN; {UNSET}; ROLLBACK")
+    rows = [("1", "1", "open"), ("2", "2", "late"), ("3", "2", "late")]
+    for _ in range(3):
+        depot.run([UNSET, UNSET])
+        away.heal()
+        comes_to(f, "everywhere", tablet, ALL, rows)
+        comes_to(f, "everywhere", tablet, "SELECT count(*) FROM notes", [("4",)])
+        f.sync()
+        depot.rows(DEFECTS[1])
+        comes_to(f, "moved", tablet, "SELECT (SELECT count(*) FROM defects), count(*) FROM notes", [("1", "1")])
+        comes_to(f, "moved", away, ALL, rows[1:])
+    away.rows("DELETE FROM defects WHERE id = 2")
+    comes_to(f, "cascades", depot, "SELECT id FROM notes ORDER BY id", [("1",), ("3",)])
+    f.expect(not listed(depot), f"no-false-conflict: {listed(depot)}")
+
+
+@case("held")
+def open_transaction_cannot_write_rows_that_were_closed_under_it(f):
+    """Its node has answered meanwhile, so the commit fails rather than be listed."""
+    depot, tablet = f.pair(DEFECTS[0], ROWS, "CREATE TABLE spares AS TABLE defects")
+    with connect(tablet.port) as updater, connect(tablet.port) as truncater, connect(tablet.port) as inserter:
+        updater.execute("BEGIN; UPDATE defects SET note = 'late'")
+        truncater.execute("BEGIN; TRUNCATE spares")
+        inserter.execute("BEGIN; INSERT INTO defects VALUES (3, 2, 'late')")
+        depot.run([DEFECTS[1], DEFECTS[1].replace("defects", "spares")])
+        f.sync()
+        for connection in updater, truncater:
+            try:
+                connection.execute("COMMIT")
+                f.expect(False, "refused: a write to closed rows was committed")
+            except psycopg.Error as error:
+                f.expect(error.sqlstate == "55000", f"refused: {error}")
+        inserter.execute("COMMIT")
+    comes_to(f, "moved", tablet, ALL, [("1", "1", "open")])
+    f.expect(depot.one("SELECT count(*) FROM defects") == 3 and not listed(depot), f"kept: {listed(depot)}")
+
+
+@case("held")
+def closed_child_of_a_repeated_key_waits_for_the_repair(f):
+    """Two regions have made defect 7. A note that names its own goes with that. One that does not stays closed, and a second depot repairs it."""
+    depot, tablet, away = with_one_away(f, NOTES[0], "CREATE TABLE tags (defect int REFERENCES defects)")
+    second = f.add("second", [depot])
+    away.run(["INSERT INTO defects VALUES (7, 2, 'south')", "INSERT INTO notes VALUES (7, 7)", "INSERT INTO tags VALUES (7)"])
+    tablet.rows("INSERT INTO defects VALUES (7, 1, 'north')")
+    depot.run([FREEZE, NOTES[1], "SELECT siding.set_scope_parent('tags', 'defect')"])
+    away.heal()
+    comes_to(f, "waits", second, WAIT, [("tags", "closed_rows", "1")])
+    both = "SELECT (SELECT count(*) FROM notes), count(*) FROM tags"
+    comes_to(f, "moved", tablet, both, [("0", "1")])
+    expect_states(f, tablet, "55000", "UPDATE tags SET defect = 1")
+    second.rows("UPDATE tags SET defect = 2")
+    comes_to(f, "repaired", tablet, both, [("0", "0")])
+    comes_to(f, "repaired", away, both, [("1", "1")])
+
+
+@case("held")
+def scoped_child_does_not_follow_a_closed_parent_to_every_node(f):
+    """A table with scopes of its own is given a parent whose rows are closed. Its rows stay put, and follow once those have moved."""
+    depot, tablet, away = with_one_away(f, "CREATE TABLE costs (region int, defect int REFERENCES defects)",
+                                        "SELECT siding.set_scope_column('costs', 'region')", "INSERT INTO costs VALUES (3, 2)")
+    depot.run([FREEZE, "SELECT siding.set_scope_parent('costs', 'defect')"])
+    f.sync(tablet)
+    f.expect(not tablet.rows("TABLE costs"), "stays-in-scope: a tablet of region 1 has the cost")
+    away.heal()
+    comes_to(f, "follows", away, "TABLE costs", [("3", "2")])
+
+
+@case("loss", "SYNC-61")
+def only_depot_is_restored_to_before_a_rule(f):
+    """Its tablet has the half of the move that deletes region 2's row. The release must not take that row from the depot."""
+    depot, tablet = f.pair(DEFECTS[0], ROWS)
+    subprocess.run([f.opts.bin, "backup", "--data", depot.dir, f.dir / "backup"], check=True, capture_output=True)
+    depot.rows(DEFECTS[1])
+    f.sync()
+    depot.kill()
+    tablet.rows("UPDATE defects SET note = 'mended'")
+    shutil.rmtree(depot.dir)
+    subprocess.run([f.opts.bin, "restore", "--data", depot.dir, f.dir / "backup"], check=True, capture_output=True)
+    depot.start()
+    f.require(until(lambda: "siding.release" in str(errors(depot)), 90), "set-up: nothing is held back")
+    depot.rows("SELECT siding.release('tablet')")
+    comes_to(f, "kept", depot, ALL, [("1", "1", "mended"), ("2", "2", "open")])
