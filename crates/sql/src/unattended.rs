@@ -86,29 +86,11 @@ impl Unattended {
         }
     }
 
-<<<<<<< HEAD
-    /// Whether a node that may not read everything has ever had the right to change the schema. Who
-    /// signed a definition would not tell, since a depot signs it anew when it alters it.
-    fn has_scoped_author(&self, runner: &Runner) -> Result<bool> {
-        let (mut known, version) = (self.has_scoped_author.lock(), runner.catalog().version());
-        if let Some((_, answer)) = known.filter(|(found_for, _)| *found_for == version) {
-            return Ok(answer);
-        }
-        let roster = runner.engine().network.membership().roster();
-        let answer = roster
-            .has_scoped_schema_author()
-            .map_err(siding_tables::from_members)?;
-        *known = Some((version, answer));
-        Ok(answer)
-    }
-
     fn engine(&self) -> Result<Arc<Engine>> {
         let engine = self.engine.upgrade();
         engine.ok_or_else(|| error!(ADMIN_SHUTDOWN, "the node is shutting down"))
     }
 
-=======
->>>>>>> next
     fn session(&self, is_confined: bool, formats: Settings) -> Result<Rc<SessionState>> {
         let engine = self.engine()?;
         let login = engine.administrator();

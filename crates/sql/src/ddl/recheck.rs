@@ -48,6 +48,15 @@ impl Runner {
             check.parts_of_relations()?;
             check.views()?;
         }
+        for Casualty { sql, reason, .. } in &check.casualties {
+            let hint = "it is in siding.conflicts; define it anew, and dismiss it";
+            tracing::warn!(
+                sql,
+                reason,
+                hint,
+                "a definition no longer works after a fork of the schema"
+            );
+        }
         self.transaction.list_casualties(check.casualties);
         Ok(())
     }

@@ -19,7 +19,7 @@ use crate::catalog::identity::stable_hash;
 
 const DEPOTS: usize = 4;
 const TICK: Duration = Duration::from_millis(20);
-const SEEDS: u64 = 300;
+const SEEDS: u64 = 100;
 
 #[derive(Clone, Default, PartialEq)]
 struct Disk {

@@ -179,7 +179,7 @@ impl Transaction {
             && let Some(new) = change.new
             && change.touches(scopes::deciding_columns(table))
             && closing::has_closed_rows(&self.stored(), parent)?
-            && self.scope_of_values(table, new)? == Some(ScopeId::GLOBAL)
+            && self.likely_scope(table, new)? == ScopeId::GLOBAL
             && let Some(parent) = self.catalog().table(parent)
         {
             return Err(closing::refusal(parent, "give a child to"));

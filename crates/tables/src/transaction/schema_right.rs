@@ -24,6 +24,13 @@ pub(super) struct SchemaRight {
     casualties: Vec<Casualty>,
 }
 
+impl SchemaRight {
+    /// The check after a fork commits a link even if it has changed nothing.
+    pub fn is_for_check(&self) -> bool {
+        self.ticket.is_some_and(Ticket::is_for_check)
+    }
+}
+
 #[derive(Clone, Copy)]
 struct Trial {
     /// The store's sequence number when the statement began.
@@ -62,6 +69,7 @@ impl Transaction {
             return statement();
         }
         let savepoint = self.savepoint();
+        let first_uses = self.reader.first_uses.lock().clone();
         let trial = Trial {
             began_at: self.database().store().snapshot().sequence(),
             was_stopped: false,
@@ -73,6 +81,8 @@ impl Transaction {
             return outcome;
         }
         self.roll_back_to(&savepoint);
+        // Nobody has seen what the first run read, so the second need not find it unchanged.
+        *self.reader.first_uses.lock() = first_uses;
         self.hold_schema()?;
         statement()
     }
