@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use siding_syntax::ast;
 use siding_tables::catalog::{Timing, Trigger, View};
-use siding_tables::{LockedRow, Oid, Snapshot, Table, Transaction};
+use siding_tables::{Oid, Snapshot, Table, Transaction};
 use siding_values::{Context, Field, Function, Result, Type, Value};
 
 use crate::Memory;
@@ -93,8 +93,6 @@ pub struct Firing<'a> {
     /// All that the statement wrote, for an AFTER trigger that has a `REFERENCING` clause.
     pub old_table: &'a [Vec<Value>],
     pub new_table: &'a [Vec<Value>],
-    /// The row that a DELETE takes, if it may have a peer's write which the transaction has not been shown.
-    pub deleted: Option<&'a LockedRow>,
 }
 
 /// The three things that can happen to a row.

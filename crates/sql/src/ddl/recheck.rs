@@ -20,6 +20,8 @@ use siding_values::{Error, Result, SqlState};
 use crate::runner::Runner;
 use crate::system::statements_for;
 
+const LOST_INPUT: &str = "something that it uses was dropped";
+
 struct Recheck<'a> {
     runner: &'a Runner,
     casualties: Vec<Casualty>,
@@ -44,9 +46,9 @@ impl Runner {
         while std::mem::take(&mut check.needs_another_pass) {
             check.row_types()?;
             check.domains()?;
+            check.views()?;
             check.functions()?;
             check.parts_of_relations()?;
-            check.views()?;
         }
         for Casualty { sql, reason, .. } in &check.casualties {
             let hint = "it is in siding.conflicts; define it anew, and dismiss it";
@@ -67,6 +69,14 @@ fn is_verdict(error: &Error) -> bool {
     const OF_THE_NODE: [&str; 5] = ["40", "53", "57", "58", "XX"];
     error.state != SqlState::LOCK_NOT_AVAILABLE
         && !OF_THE_NODE.contains(&&error.state.as_str()[..2])
+}
+
+/// Code that [a node with scopes wrote](crate::scoped_authors) is refused here, and may work on that node.
+fn unless_forbidden(error: Error) -> Result<()> {
+    match error.state {
+        SqlState::INSUFFICIENT_PRIVILEGE => Ok(()),
+        _ => Err(error),
+    }
 }
 
 impl Recheck<'_> {
@@ -100,7 +110,7 @@ impl Recheck<'_> {
 
     /// Drops a whole object if it fails `check`.
     fn drop_unless(&mut self, oid: Oid, check: impl FnOnce() -> Result<()>) -> Result<()> {
-        match self.fault_in(check)? {
+        match self.fault_in(|| check().or_else(unless_forbidden))? {
             Some(reason) => self.drop(oid, reason),
             None => Ok(()),
         }

@@ -35,7 +35,8 @@ pub(super) struct Link {
     pub owner: NodeId,
     pub borrower: Option<Run>,
     /// The schema that its writer vouches for: one that has passed the checks of DDL as a whole.
-    pub schema: Digest,
+    /// It is `None` until the schema is first changed or taken by a release that has links.
+    pub schema: Option<Digest>,
 }
 
 /// A run's wish to borrow the right. Whoever answers it or withdraws it erases it.
@@ -82,9 +83,15 @@ impl Chain {
 
     /// False for a schema that is the merge of changes which did not know of each other.
     ///
-    /// A fleet from before there were links has its schema taken as it is.
+    /// An [inherited](Self::is_inherited) one is taken as it is.
     pub fn vouches_for(&self, schema: Digest) -> bool {
-        self.links.is_empty() || self.tips().any(|(_, link)| link.schema == schema)
+        self.is_inherited() || self.tips().any(|(_, link)| link.schema == Some(schema))
+    }
+
+    /// Whether all of the schema is from before there were links. More such changes may arrive as nodes are upgraded,
+    /// and an upgrade by itself must drop no definition.
+    pub fn is_inherited(&self) -> bool {
+        self.links.values().all(|link| link.schema.is_none())
     }
 
     /// `None` only in a fleet that has no full depot left.

@@ -17,6 +17,9 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_secs(2);
 /// A request that has not been said again for so long is refused. Its run may be dead, and could not return the right.
 const REQUEST_LIFE: Duration = Duration::from_secs(5);
 
+/// Transactions that overlap could keep the right for ever. So no new one joins them once another run has waited this long.
+const TURN: Duration = Duration::from_secs(2);
+
 /// In a fleet with no link, how long the founder has to answer before a depot that waits takes its place.
 /// If several wait, all but one give it longer, and so hear of that one's claim first.
 const FIRST_CLAIM_AFTER: Duration = Duration::from_secs(4);
@@ -39,6 +42,19 @@ pub(super) struct View<'a> {
     pub micros: u64,
 }
 
+impl View<'_> {
+    /// What a link that changes nothing vouches for.
+    fn schema_to_pass_on(&self) -> Option<Digest> {
+        if self.chain.is_inherited() {
+            None
+        } else if self.chain.vouches_for(self.schema) {
+            Some(self.schema)
+        } else {
+            Some(NO_SCHEMA)
+        }
+    }
+}
+
 /// Why a transaction cannot have the right yet.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Obstacle {
@@ -47,8 +63,8 @@ pub(super) enum Obstacle {
     MayBeBehind,
     /// The schema has to be checked first.
     Fork,
-    /// A commit of this node is under way, and may be returning the right.
-    Commit,
+    /// The right is about to leave this node, when its present users have ended.
+    Leaving,
 }
 
 /// One transaction's share in the right. It is void once the node hears that another has used the right.
@@ -73,6 +89,8 @@ pub(super) struct Steward {
     tickets: Vec<Ticket>,
     checks_begun: u64,
     commit: Option<Commit>,
+    /// Whether a transaction has used the right since it came here.
+    has_had_turn: bool,
     /// How many transactions wait for the right, and since when some have.
     waiting: usize,
     waiting_since: Duration,
@@ -101,6 +119,7 @@ impl Steward {
             tickets: Vec::new(),
             checks_begun: 0,
             commit: None,
+            has_had_turn: false,
             waiting: 0,
             waiting_since: Duration::ZERO,
             asked_at: Duration::ZERO,
@@ -122,11 +141,12 @@ impl Steward {
     /// Lets a transaction share the right, until [`Self::leave`].
     pub fn enter(&mut self, view: &View) -> Result<Ticket, Obstacle> {
         self.require_right(view)?;
-        if self.commit.is_some_and(|commit| commit.returns_right) {
-            return Err(Obstacle::Commit);
+        if self.commit.is_some_and(|commit| commit.returns_right) || self.must_yield(view) {
+            return Err(Obstacle::Leaving);
         } else if !view.chain.vouches_for(view.schema) {
             return Err(Obstacle::Fork);
         }
+        self.has_had_turn = true;
         Ok(self.issue(view, None))
     }
 
@@ -169,7 +189,7 @@ impl Steward {
         self.commit = Some(Commit {
             returns_right: borrower != loan,
         });
-        Some(self.link(view, self.owner(view), borrower, schema))
+        Some(self.link(view, self.owner(view), borrower, Some(schema)))
     }
 
     /// Whether or not it succeeded.
@@ -183,13 +203,15 @@ impl Steward {
     /// one with `own`, and so is left out if there are any.
     pub fn take(&mut self, view: &View, own: Option<Ticket>) -> Write {
         let own = own.is_some_and(|it| self.is_good(view, &it));
-        self.claim(view, self.count_users(view) > usize::from(own))
+        let schema = match self.count_users(view) > usize::from(own) {
+            true => view.schema_to_pass_on(),
+            false => Some(NO_SCHEMA),
+        };
+        self.claim(view, schema)
     }
 
-    fn claim(&mut self, view: &View, may_vouch: bool) -> Write {
+    fn claim(&mut self, view: &View, schema: Option<Digest>) -> Write {
         assert!(!self.is_committing());
-        let vouches = may_vouch && view.chain.vouches_for(view.schema);
-        let schema = if vouches { view.schema } else { NO_SCHEMA };
         let mut link = self.next_link(view, self.run.node, None, schema);
         link.term = link.term.saturating_add(1).max(view.micros);
         Write::Link(self.run.id, link)
@@ -208,6 +230,7 @@ impl Steward {
     pub fn tend(&mut self, view: &View) -> Vec<Write> {
         self.hear_requests(view);
         let has_right = self.require_right(view).is_ok();
+        self.has_had_turn &= has_right;
         let must_ask = self.waiting > 0 && !has_right;
         let has_asked = view.chain.requests.contains_key(&self.run.id);
         let mut writes = Vec::new();
@@ -224,26 +247,23 @@ impl Steward {
 
         let loan = view.chain.borrower(view.heirs);
         let is_idle = has_right
-            && self.waiting == 0
+            && (self.waiting == 0 || self.must_yield(view))
             && self.count_users(view) == 0
             && view.chain.vouches_for(view.schema);
         if must_ask && self.has_waited_for_founder(view) {
-            writes.push(self.claim(view, true));
-        } else if let Some(tip) = view.chain.leading_tip()
-            && loan.is_some_and(|it| it.node == self.run.node && it != self.run)
+            writes.push(self.claim(view, view.schema_to_pass_on()));
+        } else if loan.is_some_and(|it| it.node == self.run.node && it != self.run)
             && !view.may_be_behind
         {
             // An earlier run had it. If there was a fork meanwhile, the owner will check it.
-            let is_vouched = view.chain.vouches_for(view.schema);
-            let schema = if is_vouched { view.schema } else { tip.schema };
-            writes.push(self.link(view, self.owner(view), None, schema));
+            writes.push(self.link(view, self.owner(view), None, view.schema_to_pass_on()));
         } else if is_idle {
             let borrower = match loan {
                 Some(_) => None,
                 None => self.answer_requests(view, &mut writes),
             };
             if borrower != loan || view.chain.links.is_empty() {
-                writes.push(self.link(view, self.owner(view), borrower, view.schema));
+                writes.push(self.link(view, self.owner(view), borrower, view.schema_to_pass_on()));
             }
         }
         writes
@@ -282,6 +302,12 @@ impl Steward {
     fn count_users(&self, view: &View) -> usize {
         let tickets = self.tickets.iter();
         tickets.filter(|it| self.is_good(view, it)).count()
+    }
+
+    fn must_yield(&self, view: &View) -> bool {
+        let is_overdue =
+            |it: &Heard| (it.first_at + TURN..it.last_at + REQUEST_LIFE).contains(&view.now);
+        self.has_had_turn && self.heard.values().any(is_overdue)
     }
 
     fn hear_requests(&mut self, view: &View) {
@@ -328,7 +354,13 @@ impl Steward {
         self.last_number
     }
 
-    fn link(&mut self, view: &View, owner: NodeId, borrower: Option<Run>, schema: Digest) -> Write {
+    fn link(
+        &mut self,
+        view: &View,
+        owner: NodeId,
+        borrower: Option<Run>,
+        schema: Option<Digest>,
+    ) -> Write {
         Write::Link(self.run.id, self.next_link(view, owner, borrower, schema))
     }
 
@@ -337,7 +369,7 @@ impl Steward {
         view: &View,
         owner: NodeId,
         borrower: Option<Run>,
-        schema: Digest,
+        schema: Option<Digest>,
     ) -> Link {
         let earlier = view.chain.links.get(&self.run.id);
         let mut follows = earlier.map(|it| it.follows.clone()).unwrap_or_default();

@@ -19,6 +19,7 @@ CREATE VIEW objects AS SELECT (SELECT count(*) FROM pg_class) AS relations, (SEL
 -- One long migration on two depots at once, while a tablet works on without it.
 CALL migrate(); CREATE TEMP TABLE expected AS TABLE objects; INSERT INTO visits (site) VALUES (1);
 -- @depot2
+-- @take
 CALL migrate(); INSERT INTO visits (site) VALUES (1), (2);
 -- @tablet
 UPDATE sites SET name = 'first', code = 12, seen = '2021-01-01 12:00', grade = 'bad', km = 3.14159;
@@ -63,6 +64,7 @@ SELECT count(*) FROM siding.conflicts WHERE siding.dismiss(row_id);
 -- Two depots make one table with different types. Neither's values are lost.
 CREATE TABLE clash (id int PRIMARY KEY, what int, mine int); INSERT INTO clash VALUES (1, 1, 1);
 -- @depot2
+-- @take
 SELECT pg_sleep(0.01); CREATE TABLE clash (id int, what date PRIMARY KEY, theirs int NOT NULL); INSERT INTO clash VALUES (2, '2020-01-01', 2);
 -- @sync
 SELECT id, what, mine, theirs FROM clash ORDER BY id;
@@ -71,7 +73,6 @@ SELECT id, what, mine, theirs FROM clash ORDER BY id;
 SELECT kind, row_data->'what' FROM siding.conflicts ORDER BY 1;
 --> not_null | null
 --> schema | 1
--- @take
 DROP TABLE clash;
 
 -- A view's column, and a column's type, are dropped under them.
@@ -85,8 +86,9 @@ ALTER TABLE base DROP b; DROP TYPE doomed;
 TABLE base;
 --> 1 | x
 TABLE stale;
---> ERROR 42703
-DROP VIEW stale;
+--> ERROR 42P01
+SELECT kind, table_name, row_data->>'reason', siding.dismiss(row_id) FROM siding.conflicts;
+--> schema | stale | column "b" was dropped | t
 
 -- Converting a value is not a new write of it, so it beats no write that the converting node had not seen.
 -- @depot

@@ -3,18 +3,16 @@
 use siding_syntax::ast::Name;
 use siding_syntax::parse_expression;
 use siding_tables::catalog::{
-    Column, Constraint, ConstraintKind, Definition, Index, KeySource, Sequence, Trigger,
+    Column, Constraint, ConstraintKind, Definition, Expression, Index, KeySource, Sequence, Trigger,
 };
 use siding_tables::{Casualty, Oid};
 use siding_values::{Result, Type, bail, quote_identifier};
 
-use super::Recheck;
+use super::{LOST_INPUT, Recheck, unless_forbidden};
 use crate::ddl::column::next_value_of;
 use crate::ddl::expression::collation;
 use crate::ddl::{index, storage};
 use crate::runner::Runner;
-
-const LOST_INPUT: &str = "something that it uses was dropped";
 
 impl Recheck<'_> {
     pub(super) fn parts_of_relations(&mut self) -> Result<()> {
@@ -122,6 +120,7 @@ impl Recheck<'_> {
             self.runner
                 .bind_default(&written, &column.name, &column.data_type)
                 .map(drop)
+                .or_else(unless_forbidden)
         })?;
         match fault {
             Some(reason) => self.give_up_clause(column, &format!("SET DEFAULT {sql}"), reason),
@@ -187,7 +186,8 @@ fn check_index(runner: &Runner, old: &Index) -> Result<()> {
             .expressions()
             .any(|it| runner.has_old_bodies(&table, it));
     if is_outdated {
-        let written = index::as_written(&table, old)?;
+        let as_stored = |it: &Expression| parse_expression(&it.sql);
+        let written = index::written_with(&table, old, as_stored, as_stored)?;
         let new = runner.bind_index(&table, &written, old.oid, old.name.clone())?;
         return runner.transaction.redefine(Definition::Index(new));
     }

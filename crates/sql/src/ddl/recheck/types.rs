@@ -107,6 +107,14 @@ impl Recheck<'_> {
 
     fn domain(&mut self, old: &Domain) -> Result<()> {
         let (runner, catalog) = (self.runner, self.runner.catalog());
+        let mut expressions = old
+            .checks
+            .iter()
+            .map(|it| &it.condition)
+            .chain(&old.default);
+        if !expressions.any(|it| catalog.calls_lost_function(it)) {
+            return Ok(());
+        }
         let (mut new, mut faults) = (old.clone(), Vec::new());
         if let Some(default) = new.default.take_if(|it| catalog.calls_lost_function(it)) {
             let fault = self.fault_in(|| {
@@ -135,9 +143,7 @@ impl Recheck<'_> {
                 reason,
             ));
         }
-        if new != *old {
-            runner.transaction.redefine(Definition::Domain(new))?;
-        }
+        runner.transaction.redefine(Definition::Domain(new))?;
         for (name, clause, reason) in faults {
             let sql = format!(
                 "ALTER DOMAIN {} {clause}",
