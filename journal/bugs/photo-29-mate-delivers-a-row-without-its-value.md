@@ -1,4 +1,4 @@
-# PHOTO-29: `reached_depot()` was true while the depot lacked an ordinary value that a mate had lost (partly open)
+# PHOTO-29: `reached_depot()` was true while the depot lacked an ordinary value that a mate had lost
 
 **How it showed.** Found by reading the fix of PHOTO-10. A mate carries a tablet's row, finds its own copy of the value damaged, and delivers the row
 without it. The author, which has the only sound copy, then sees its row on the depot.
@@ -23,3 +23,5 @@ Until a depot has the bytes, a tablet that got the value while its table had no 
 
 That also holds once all of them know the rule, and for a mate that joined after it: `mates_pass_a_spared_value_to_another_region` is expected to fail. The mate gets the file, and not the row.
 No fix was built. A tablet lacks the cell by which a depot tells that the value was spared, and a mate may be the only way by which the last copy can reach a depot.
+
+**How it ended.** A row whose ordinary value the depot lacks stays [closed](../closing.md), and so on every node, until the value has come. No cell is spared any more. The case enrols its stranger after the move. `spared.rs` stays for the cells that 0.3.0 has left.

@@ -1,4 +1,4 @@
-# PROM-18, SYNC-50: a late row that two nodes moved was shown with a NULL key (partly open)
+# PROM-18, SYNC-50: a late row that two nodes moved was shown with a NULL key
 
 **How it showed.** A table had been given its scopes, and a late row arrived in the global scope. A depot moved it to region 3, while a tablet moved it to region 1. The tablet then showed the
 row with NULL in its key and its other columns, until a node that holds both regions had heard of both moves. Seed 1039 of `record.py`, and probably 1035. 737ac3f has it too.
@@ -17,8 +17,10 @@ For SYNC-50, `a_row_that_is_withdrawn_under_the_transaction_that_moves_it_is_nev
 
 **Cost.** One byte for each column in the stub of a row that a fleet has given a scope. It is a change of format: older stubs have no mark, and behave as they did.
 
-**What is left.** That is judged by the insert's values. If every one of them had been overwritten before the withdrawal, the row can still read NULL for a while. To wait for later writes too would hide a row
+**What was left.** That is judged by the insert's values. If every one of them had been overwritten before the withdrawal, the row can still read NULL for a while. To wait for later writes too would hide a row
 for good once such a write is lost with its depot.
 
 `a_withdrawn_row_whose_inserted_values_were_all_overwritten_is_never_shown_empty` shows that in the store, for a row that is kept in the global scope, and is expected to fail. On real nodes, such a row that was withdrawn
 under the transaction that moved it kept its values, in READ COMMITTED and in REPEATABLE READ. No other fix was tried.
+
+**How it ended.** No node moves a row out of the global scope any more, and none writes a withdrawal: see [closing.md](../closing.md). The case now asserts that the tablet's move is refused, and that it shows the whole row until that leaves. The store's expected failure is deleted, since it needed a depot to write a withdrawal. Unsent work of 0.3.0 can still meet as described, until a depot has heard of both.

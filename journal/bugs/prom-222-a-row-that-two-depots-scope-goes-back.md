@@ -1,4 +1,4 @@
-# PROM-222: a row that two depots give a scope shows an overwritten value for a while (open)
+# PROM-222: a row that two depots give a scope shows an overwritten value for a while
 
 This is what the fix of [PROM-18](prom-18-late-row-moved-twice-reads-null.md) left for a row's later writes. With the same steps 737ac3f shows NULL in that column, so the case, which looks for the old value, passes there.
 
@@ -13,3 +13,5 @@ A withdrawal hides nothing in a row's other fragments (`counts_in_other_fragment
 **Not tried.** It was found by the last check, and there was no time for a fix. PROM-18's page says why the row does not wait for its later writes too.
 
 **Test.** The case `row_that_two_depots_scope_shows_an_overwritten_value` is expected to fail. It repeats the steps up to 40 times, and is run by hand. It failed in 11 runs of 11: by the third attempt on a busy machine, and at the thirteenth on a quieter one.
+
+**How it ended.** Both depots now only [close](../closing.md) the row, and it moves once all have answered. The case passes with `freeze => true`, and with the second depot's edit made before its rule.

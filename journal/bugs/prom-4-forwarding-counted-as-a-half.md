@@ -11,7 +11,7 @@ its insert there only if the inserting transaction may have written something el
 
 **Tests.** The cases `lost_delete_of_moved_row_holds_tablet` and `restored_depot_waits_for_the_depots_scope`.
 
-**What is left.** A client's own move between two ordinary scopes is [SYNC-18](sync-18-lost-old-half-of-a-move.md). A release is still needed for a parked row that was updated in `#depots`, or whose
+**What was left.** A client's own move between two ordinary scopes is [SYNC-18](sync-18-lost-old-half-of-a-move.md). A release is still needed for a parked row that was updated in `#depots`, or whose
 neighbour in its lane has been overwritten, since it then cannot be told whether its transaction wrote more.
 An update may have overwritten one that has left no trace, and whose transaction wrote other parked rows. To treat updates as inserts are treated would show such an update without that transaction. An exact fix needs a trace that outlasts overwriting:
 a cell of the store's own in each parked row that a transaction writes together with others, with their number. It was designed and not built, for lack of time.
@@ -20,3 +20,5 @@ The overwritten update may be another depot's, whose gap is in a lane that the r
 The open case is `restored_depot_waits_for_an_update_in_the_depots_scope`.
 
 **Cost.** A commit's head can name other writers' places, within the same bound as a merge's. No format changed.
+
+**How it ended.** Nothing is parked. A depot refuses a child of a key that rows of several scopes have, as other nodes did. The cases assert the refusal, write the child after the repair, and restore the depot. Users lose those inserts while the duplicate is listed.

@@ -17,7 +17,7 @@ longer refuses an honest delete there, as it could before.
 **Cost.** A deleted row that was once unscoped and has moved again has one more cell in the global scope, of about 110 bytes for each step, which shows every
 node the id of its last scope. No format changed.
 
-**What is left.** Two ways remain. The first cannot be closed while rows are not signed one by one. For the second no fix has been built: those that we thought of would refuse or lose an honest tablet's work, which is no proof that all would.
+**What was left.** Two ways remain. The first cannot be closed while rows are not signed one by one. For the second no fix has been built: those that we thought of would refuse or lose an honest tablet's work, which is no proof that all would.
 
 - The thief relays another node's new head, and puts the write among that node's rows. A depot or an older tablet that had not heard of the rule may really have
   made that write. It had no reason to sign it, so the two batches are the same, byte for byte.
@@ -33,3 +33,5 @@ Three more fixes were worked through against the code, and none was built, since
 - *Depots close the global scope to these rows once every older node has answered a GC epoch.* A restored folder can still bring an honest edit after that, and it would be lost.
 
 The way round in docs/security.md, which gives the rows new ids, closes both.
+
+**How it ended.** Rows now [get new ids](../closing.md) when they leave the global scope, so a latecomer has only dead ones, and the test passes. For rows that an earlier release has moved it stays open, with the guards above, until they are inserted anew.

@@ -12,7 +12,7 @@ comes from the writer's signed head, so a thief cannot raise it and have an hone
 
 **Cost.** One more key on disk for each row that has left the global scope, and about 18 bytes in an admission for each such writer. The admission's format changes.
 
-**What is left.** Two rare kinds of row are as open as before. A child that a merge drags out of the global scope keeps its own version, which does not
+**What was left.** Two rare kinds of row are as open as before. A child that a merge drags out of the global scope keeps its own version, which does not
 say when it left. That takes a table with a scope parent whose own table was still unscoped. And an admission names only 256 writers of tablets, or a thief could swell all of them.
 `a_latecomer_cannot_fetch_a_late_child_that_was_dragged_to_its_scope` shows the first, and is expected to fail. The drag's place in the sync order would say when it was made, but a thief can
 send the same cell at a place of its own.
@@ -24,3 +24,5 @@ No fix has been built for either, and neither is proved impossible. For the chil
 - *Have an admission list the tables that have no row left in the global scope.* That would refuse nobody. But the store counts rows only by table, so it takes a new count, or a scan for each newcomer.
 
 The way round in docs/security.md, which gives the rows new ids, closes both kinds.
+
+**How it ended.** A late row or child is [closed and inserted anew](../closing.md) like the others, and the test passes as `a_latecomer_cannot_fetch_a_late_child_of_a_row_that_was_unscoped`. A late child of a row that an earlier release has moved is still dragged.

@@ -1,4 +1,4 @@
-# SYNC-63: a child that changed its parent before the scope rule stays with the old one (partly open)
+# SYNC-63: a child that changed its parent before the scope rule stays with the old one
 
 **How it showed.** An offline tablet gave a note to a defect of region 1, while a depot gave both tables their scopes. The note stayed in its old defect's region. Its crew
 did not see it, and the depot listed it as `foreign_key` although its parent was there. Nothing is lost, and `siding.dismiss` moves it. Random migrations on five nodes found it.
@@ -20,7 +20,9 @@ that it replaces, so a client's concurrent change of parent beats it.
 
 **Cost.** On a node with peers, an update of a foreign key with no action writes 20 bytes more, and looks its parent up once more.
 
-**What is left.** The child stays, and is listed, if several rows had the key. So it does if the parent's table had scopes already, and the same statement inserted the parent, or the same transaction inserted it and then moved it.
+**What was left.** The child stays, and is listed, if several rows had the key. So it does if the parent's table had scopes already, and the same statement inserted the parent, or the same transaction inserted it and then moved it.
 The cell then has the parent's id from before its scope was settled. An `INSERT` and then an `UPDATE` in one transaction work. `child_that_was_given_a_repeated_key_before_the_rule_stays_with_the_old_parent`
 and `child_that_was_given_a_new_scoped_parent_before_the_rule_stays_with_the_old_one` are expected to fail.
 No fix was built. To compare ids without their scopes, as cascades do, looks as if it would let a stolen tablet make a row of its own scope that passes for the parent.
+
+**How it ended.** The child is [closed](../closing.md) until the tablet's write is in, and then goes by its key. Both open cases pass, with `freeze => true`. The fix above stays for a table that goes from one rule to another, where its remainder is a documented limit.

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use crate::blobs::{BlobId, NewBlobs, References, StagedBlob};
 use crate::crdt::location::tag_of_delete_in;
-use crate::crdt::provenance::{Mover, unsigned_link};
+use crate::crdt::provenance::Mover;
 use crate::crdt::stamp::Clock;
 use crate::rocks::keys::{self, Sink};
 use crate::store::{Shared, Size};
@@ -421,14 +421,6 @@ impl WriteSet {
 
     /// The link that proves a move of the row to the scope `to`.
     fn link(&self, now: &Snapshot, key: RowKey, seen: &Document, to: ScopeId) -> Cell {
-        // Scoping a table moves all of its rows, and signatures would be larger than most of them.
-        // They prove nothing that the id of a row that was born in the global scope does not.
-        let is_being_scoped = seen.location() == Some(Location::GLOBAL)
-            && key.row.is_born_in(ScopeId::GLOBAL)
-            && *now.holdings() == ScopeSet::Everything;
-        if is_being_scoped {
-            return unsigned_link(to, to);
-        }
         let mover = Mover {
             key: &self.shared.key,
             fleet: now.fleet(),
