@@ -144,13 +144,13 @@ fn a_key_in_a_depots_name_draws_no_children() {
         &["1", "2", "100"],
     );
 
-    depot.run("INSERT INTO readings VALUES (3, 2)");
+    depot.fails("INSERT INTO readings VALUES (3, 2)", "42501");
     depot.run("DELETE FROM defects WHERE id = 2 AND region = 4");
     wait_for_upkeep(&depot, &crew);
     sync_all(&[&thief, &crew.0]);
     thief.expect(READINGS, &[]);
     crew.0.expect(READINGS, &["1", "2"]);
-    depot.expect(ORPHANS, &["1", "2", "3"]);
+    depot.expect(ORPHANS, &["1", "2"]);
     assert_sound(&depot);
 }
 

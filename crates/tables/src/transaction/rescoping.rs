@@ -38,7 +38,9 @@ pub(super) struct Rescoping {
     /// The tables whose rule the transaction has changed, even if it has rolled that back.
     changed: Vec<Oid>,
     /// The tables whose rows the transaction has closed while no member was away.
-    pub awaited: Vec<Oid>,
+    awaited: Vec<Oid>,
+    /// Whether it has changed a closed row that could not move.
+    has_repaired: bool,
     /// If the transaction is the move of closed rows: their tables.
     pub answered: Vec<Oid>,
 }
@@ -67,7 +69,7 @@ impl Transaction {
         let ruled = planned.table(table).ok_or_else(|| vanished(table))?;
         scopes::validate(&planned, ruled)?;
         if !freeze {
-            self.require_nobody_away(&before, &planned)?;
+            self.require_nobody_away(&before, &planned, ruled)?;
         }
         self.write_definition(definition)?;
         self.state.lock().rescoping.changed.push(table);
@@ -85,7 +87,12 @@ impl Transaction {
     }
 
     /// Fails if the `planned` schema closes stored rows, and a member could not answer soon.
-    fn require_nobody_away(&self, before: &Catalog, planned: &Catalog) -> Result<()> {
+    fn require_nobody_away(
+        &self,
+        before: &Catalog,
+        planned: &Catalog,
+        ruled: &Arc<Table>,
+    ) -> Result<()> {
         let (database, latest) = (self.database(), self.latest());
         let closes = |table: &&Arc<Table>| {
             let was_open = |catalog: &Catalog| {
@@ -107,6 +114,8 @@ impl Transaction {
         if members.is_empty() {
             return Ok(());
         }
+        // Nobody is troubled for a rule that is refused anyway.
+        self.require_scope_in_each_row(planned, ruled)?;
         let interrupt = self.connection.interrupt();
         let absent = database
             .roll_call
@@ -133,11 +142,15 @@ impl Transaction {
 
     /// After the commit, gives the rows that it has closed time to move, so that the client's next statement can
     /// change them. The commit stands whatever comes of this.
-    pub(super) fn wait_for_move(&self, tables: &[Oid]) {
+    pub(super) fn wait_for_move(&self, rescoping: &Rescoping) {
+        let (database, tables) = (&self.connection.0.database, &rescoping.awaited);
+        if rescoping.has_repaired {
+            _ = database.tend_closed_rows(Occasion::AtLeisure);
+        }
         if tables.is_empty() {
             return;
         }
-        let (database, began) = (&self.connection.0.database, Instant::now());
+        let began = Instant::now();
         let is_left = |table: &Oid| {
             closing::has_closed_rows(&database.store().snapshot(), *table).unwrap_or(false)
         };
@@ -216,6 +229,7 @@ impl Transaction {
         let Change { table, row, .. } = change;
         if self.holds_everything() && !self.could_leave(change)? {
             self.hold_schema()?;
+            self.state.lock().rescoping.has_repaired = true;
             return match self.committed().version(table, row)? {
                 Some(_) => Ok(()),
                 None => Err(concurrent("move of a row to its scope")),

@@ -68,9 +68,10 @@ INSERT INTO defects VALUES (7, 3);
 DELETE FROM defects WHERE id = 7;
 -- @depot
 INSERT INTO readings VALUES (8, 7);
+--> ERROR 42501
 -- @sync
 SELECT array_agg(id ORDER BY id) FROM orphans;
---> {2,8}
+--> {2}
 
 -- It foretells a key that a depot then uses.
 -- @tablet
@@ -81,6 +82,7 @@ INSERT INTO defects VALUES (50, 4);
 -- @sync
 -- @depot2
 INSERT INTO readings VALUES (50, 50);
+--> ERROR 42501
 -- @sync
 -- @tablet
 SELECT array_agg(id ORDER BY id) FROM readings;
@@ -90,7 +92,7 @@ SELECT array_agg(id ORDER BY id) FROM readings;
 --> {1,2,4}
 -- @depot
 SELECT array_agg(id ORDER BY id) FROM readings WHERE id IN (8, 50);
---> {8,50}
+--> NULL
 -- @tablet4
 
 -- A depot deletes the real parents while it shows the duplicates. One was a depot's, and one had its key first.
@@ -102,12 +104,12 @@ INSERT INTO defects VALUES (60, 3);
 -- @depot
 DELETE FROM defects WHERE id IN (50, 60) AND region = 4;
 SELECT array_agg(id ORDER BY id) FROM orphans;
---> {2,8,50,60}
+--> {2,60}
 -- @sync
 -- @tablet
 SELECT array_agg(id ORDER BY id) FROM readings;
 --> {5,6}
 -- @depot2
 SELECT array_agg(id ORDER BY id) FROM orphans;
---> {2,8,50,60}
+--> {2,60}
 -- The depots may still see to these orphans by themselves.
