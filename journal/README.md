@@ -50,6 +50,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 
 - [Transactions on one node](transactions.md)
 - [A schema that merges](schema-changes.md)
+- [No excuses for a late write, and a history of what is removed](history.md)
 - [One change of the schema at a time](schema-ownership.md)
 - [The check after a fork](schema-forks.md)
 - [Who may change the schema](schema-rights.md)
@@ -72,6 +73,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 ## Operating and checking
 
 - [Moving in, watching and backing up](operating.md)
+- [Upgrading in place](upgrades.md)
 - [The simulation](simulation.md)
 - [Fault runs](fault-runs.md)
 - [Running on other kernels](platforms.md)

@@ -8,7 +8,7 @@ import time
 
 import psycopg
 from rig import Link, Profile, Skip, answer, by_hand, case, connect, errors, expected_failure, fleet, listed, until
-from steps_photos import ATTACH, MB, PROMPT, SCOPE, TABLE, back_up, count, delivered, digest, files, go_offline, jpeg, local, lose_depot_after_undo, mate_delivers_without_the_value, read, restore, retake, siding, take, wipe_once_delivered
+from steps_photos import ATTACH, FORGETFUL, MB, PROMPT, SCOPE, TABLE, back_up, count, delivered, digest, files, go_offline, jpeg, local, lose_depot_after_undo, mate_delivers_without_the_value, read, restore, retake, siding, take, wipe_once_delivered
 from steps_schema import take_schema
 
 
@@ -100,7 +100,7 @@ def attachment_missed_by_a_racing_using_reads_null(f):
 @case("promise", "PHOTO-22")
 def removed_photograph_of_a_moved_row_is_never_freed(f):
     """A row moves to another scope, and its photograph is then set to NULL. The file stays on the depot and the old tablet for good."""
-    depot, tablet = f.pair(TABLE, SCOPE, flags=PROMPT)
+    depot, tablet = f.pair(TABLE, SCOPE, flags=FORGETFUL)
     take(tablet, [1, 2])
     f.sync()
     depot.run(["UPDATE photos SET region = 2 WHERE id = 1", "UPDATE photos SET jpeg = NULL"])
@@ -112,7 +112,7 @@ def removed_photograph_of_a_moved_row_is_never_freed(f):
 @case("promise", "PHOTO-22")
 def replaced_attachment_of_a_moved_row_is_never_freed(f):
     """The same for an attachment. The depot must free the old file and keep the others, and the rows must be whole when they come back."""
-    depot, tablet = f.pair(TABLE, SCOPE, ATTACH, flags=PROMPT)
+    depot, tablet = f.pair(TABLE, SCOPE, ATTACH, flags=FORGETFUL)
     take(tablet, [1, 2])
     f.require(until(lambda: delivered(tablet), 60), "set-up: the photographs were not delivered")
     depot.rows("UPDATE photos SET region = 2")
@@ -202,7 +202,7 @@ def author_never_evicts_what_was_replaced_in_another_scope(f):
 
 def cut_off_amid_values(f):
     """A tablet is killed when a depot has its batch, which passes on a mate's row, and only some of its values."""
-    depot = f.add("depot", flags=PROMPT)
+    depot = f.add("depot", flags=FORGETFUL)
     depot.run([TABLE, SCOPE])
     mate = f.add("mate", [depot], (1,), PROMPT, start=False)
     mate.sync_port, mate.invite = fleet.free_port(), depot.one("SELECT siding.create_invite(ARRAY['1'])")

@@ -1,5 +1,6 @@
 //! The formats that hold many entries in one value, apart from any database, for fuzzers.
 
+use crate::history::page::{self, Page};
 use crate::packs::format::{Pack, PackBuilder, count_rows, may_have};
 use crate::packs::{Window, cursor};
 use crate::rocks::keys;
@@ -42,6 +43,15 @@ pub fn read_pack(bytes: &[u8]) -> Result<Vec<Vec<u8>>> {
     }
     let rows = cursor::unpack_each(window, bytes)?;
     Ok(Vec::from_iter(rows.into_iter().map(|(_, record)| record)))
+}
+
+/// Reads a page of the history, and writes its entries again.
+pub fn rewrite_history_page(bytes: &[u8]) -> Result<Vec<u8>> {
+    let mut page = Page::default();
+    for entry in page::decode(TableId::FIRST_USER, bytes)? {
+        page.push(&entry);
+    }
+    Ok(page.bytes)
 }
 
 /// The two key spaces that are stored in buckets.
