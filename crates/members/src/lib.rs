@@ -37,7 +37,7 @@ pub use certificate::Witness;
 pub use error::{Error, Result};
 pub use head_office::LastFullDepot;
 pub use invite::Invite;
-pub use layout::{SCHEMA_LINKS, SIGNED_FLOORS};
+pub use layout::{RELEASES, SCHEMA_LINKS, SIGNED_FLOORS};
 pub use lineage::Lineage;
 pub use membership::{Caller, Membership};
 pub use review::Review;

@@ -13,4 +13,5 @@ pub(crate) mod rivals;
 pub(crate) mod rootless;
 pub(crate) mod signature;
 pub(crate) mod stamp;
+pub(crate) mod successor;
 pub(crate) mod version_vector;

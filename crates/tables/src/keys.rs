@@ -1,4 +1,4 @@
-//! The keys of the entries that are derived from rows, which have no values. `sample.rs`,
+//! The keys of the entries that are derived from rows, which have no values. `sample.rs`, `closing.rs`,
 //! `refreshes.rs`, `renumbering.rs`, `unreadable.rs` and `lost_updates/index.rs` have more kinds.
 //!
 //! ```text

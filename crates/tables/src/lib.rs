@@ -25,6 +25,7 @@ mod unreadable;
 mod witness;
 
 // Reading and writing.
+mod closing;
 mod connection;
 mod database;
 mod errors;
@@ -43,6 +44,7 @@ mod transaction;
 mod writes;
 
 pub use catalog::{Catalog, Oid, Table};
+pub use closing::ClosedTable;
 pub use conflicts::{Conflict, HistoryRow, HistoryRows};
 pub use connection::Connection;
 pub use database::Database;

@@ -225,7 +225,7 @@ fn a_new_child_keeps_its_row_id_although_its_parent_was_locked() {
     depot.expect("SELECT _row_id FROM visits", &[inserted.unwrap().get(0)]);
 }
 
-/// The copy takes itself to be alone, and must not replace the rows that the fleet has edited and deleted.
+/// The copy knows of no member to wait for. What the fleet has edited and deleted meanwhile must be listed.
 #[test]
 fn a_copy_from_before_the_first_peer_can_give_a_table_its_scope() {
     let fleet = fleet();
@@ -250,7 +250,11 @@ fn a_copy_from_before_the_first_peer_can_give_a_table_its_scope() {
     link.heal();
     sync(&[&other]);
     for node in [&depot, &other] {
-        node.eventually("SELECT id, note FROM sites", &["1|new"]);
+        node.eventually(
+            "SELECT row_data ->> 'id', row_data ->> 'note' FROM siding.conflicts ORDER BY 1",
+            &["1|new", "2|"],
+        );
+        node.expect("SELECT id, note FROM sites", &["1|old", "2|old"]);
     }
 }
 
@@ -270,19 +274,26 @@ fn a_tablet_does_not_get_the_children_of_a_row_by_repeating_its_key() {
     sync(&[&thief]);
     depot.expect("SELECT note FROM defects WHERE id = 7", &["bait", "real"]);
 
-    depot.run("INSERT INTO readings (defect, value) VALUES (7, 70)");
+    depot.fails(
+        "INSERT INTO readings (defect, value) VALUES (7, 70)",
+        "42501",
+    );
     sync(&[&owner, &thief]);
     owner.expect("SELECT value FROM readings", &[]);
     thief.expect("SELECT value FROM readings", &["10"]);
 
     thief.run("DELETE FROM defects WHERE id = 7; UPDATE defects SET id = 7 WHERE id = 6");
     sync(&[&thief]);
-    depot.run("INSERT INTO readings (defect, value) VALUES (7, 71)");
+    depot.fails(
+        "INSERT INTO readings (defect, value) VALUES (7, 71)",
+        "42501",
+    );
     sync(&[&owner, &thief]);
     owner.expect("SELECT value FROM readings", &[]);
     thief.expect("SELECT value FROM readings", &["10"]);
 
     depot.run("UPDATE defects SET id = 6 WHERE note = 'renumbered'");
+    depot.run("INSERT INTO readings (defect, value) VALUES (7, 70), (7, 71)");
     sync(&[&owner, &thief]);
     owner.expect("SELECT value FROM readings ORDER BY value", &["70", "71"]);
     thief.expect("SELECT value FROM readings", &["10"]);

@@ -118,7 +118,7 @@ TABLE sourced;
 CREATE MATERIALIZED VIEW unaware AS SELECT id FROM parts;
 -- @depot
 REFRESH MATERIALIZED VIEW stock_count;
-SELECT siding.set_scope_column('parts', 'region');
+SELECT siding.set_scope_column('parts', 'region', freeze => true);
 INSERT INTO parts VALUES (3, 3); REFRESH MATERIALIZED VIEW stock;
 -- @tablet4
 REFRESH MATERIALIZED VIEW stock;
