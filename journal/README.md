@@ -39,6 +39,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [Finding a crew on a hotspot](discovery.md)
 - [Sharing a bottleneck, and the main job through the real kernel](congestion.md)
 - [A mesh that does not drown](mesh.md)
+- [A silent peer delays nobody](silent-peers.md)
 - [Passing a crew's work on before merging it](relays.md)
 - [Membership without agreement](membership.md)
 - [Moving large values](moving-large-values.md)

@@ -11,6 +11,10 @@ Seed 3016 of `record.py` ended with heads of the same shape: a restored depot ha
 [PROM-101](prom-101-lost-delete-holds-the-old-scope.md) has three more such runs, in which it was.
 In seed 5026 it was an update in region 1, of a row that a tablet had moved to region 3 a second before.
 
-**What was done.** Nothing in the node, since to go on unasked would show half a transaction. The fault run is unchanged too: to release whatever is held would hide the needless waits of PROM-4 and SYNC-52.
+**What was done.** Nothing in the node, since to go on unasked would show half a transaction. The fault run now makes its assumption true. That depot's clients already rolled back what touched two regions, and now also what
+writes a row that others may move: a roaming cell, a tag, or a photograph that exists. The depot still merges and forwards everybody's moves, and the checker excuses nothing new.
+
+Two ways to keep those transactions were rejected. To release whatever is held would hide the needless waits of PROM-4 and SYNC-52. To release only if the record has a lost write of a moved row comes to the same, since nearly every
+such run has one. `record.py` is unchanged, and can still fail in this way.
 
 **Test.** `control_lost_transaction_of_one_scope_is_split_by_a_move` shows the wait, the release and the entry.

@@ -5,7 +5,7 @@ import socket
 
 import psycopg
 
-from rig import case, connect, until
+from rig import by_hand, case, connect, now, until
 
 
 @case("stuck", "STORE-250")
@@ -30,3 +30,33 @@ def connections_take_the_stores_file_descriptors(f):
         except psycopg.Error as error:
             f.expect(False, f"writes: {error}")
     f.expect(until(depot.usable, 60), "logins: none once the others have left")
+
+
+@by_hand("it starts 75 nodes at once")
+@case("held")
+def seventy_five_tablets_start_at_once(f):
+    """They join together, half of them through a crash, and then restart together after a stop and after a crash."""
+    depot = f.add("depot")
+    depot.run(["CREATE TABLE jobs (region int NOT NULL, note text)", "SELECT siding.set_scope_column('jobs', 'region')",
+               "INSERT INTO jobs SELECT g % 10, md5(g::text) FROM generate_series(1, 100000) g"])
+    tablets = [f.add(f"tablet-{n}", [depot], (n % 10,), start=False) for n in range(75)]
+
+    def all_become_ready(what):
+        began = now()
+        are_ready = until(lambda: all(tablet.usable() for tablet in tablets), 120)
+        f.require(are_ready, f"ready: {what}: {[(t.name, t.refusal) for t in tablets if not t.usable()]}")
+        f.note(f"{what}: the last was ready {now() - began:.0f} s after its start")
+
+    for tablet in tablets:
+        tablet.enrol(wait=False)
+    for tablet in tablets[::-2]:
+        tablet.kill()
+        tablet.start(wait=False)
+    all_become_ready("joining")
+    for end in "stop", "kill":
+        for tablet in tablets:
+            getattr(tablet, end)()
+        for tablet in tablets:
+            tablet.start(wait=False)
+        all_become_ready(f"after a {end}")
+    f.sync()
