@@ -97,3 +97,22 @@ def hot_parent_that_once_moved_stops_commits_in_every_merge(f):
 def hot_parent_that_never_moved(f):
     """The same without the move."""
     moved_parent(f, False)
+
+
+@by_hand("it times commits, so it needs a quiet machine")
+@case("promise", "STRESS-1")
+def deleted_parent_of_a_million_stops_all_commits(f):
+    """A tablet deletes a row whose children it cannot see. All must be listed, and unlisted once it is back, with no stall."""
+    depot, tablet = f.pair(
+        "CREATE TABLE gauges (id int PRIMARY KEY)", "INSERT INTO gauges VALUES (1)", "CREATE TABLE notes (n int)",
+        "CREATE TABLE readings (region int NOT NULL, gauge int REFERENCES gauges)", "SELECT siding.set_scope_column('readings', 'region')")
+    depot.run(["INSERT INTO readings SELECT 2, 1 FROM generate_series(1, 1000000)"])
+    unrelated = Writer(depot, "INSERT INTO notes VALUES (1)")
+    for sql, orphans in ("DELETE FROM gauges", 1_000_000), ("INSERT INTO gauges VALUES (1)", 0):
+        tablet.run([sql])
+        f.require(tablet.sync(), "sync: the tablet's change did not arrive")
+        f.expect(depot.one("SELECT count(*) FROM siding.conflicts") == orphans, f"listed: not {orphans} after {sql}")
+        time.sleep(20)  # The checker begins a few seconds after the merge.
+    slowest = unrelated.slowest()
+    f.note(f"the slowest unrelated commit took {slowest:.2f} s")
+    f.expect(slowest < 1, f"no-stall: a one-row insert into another table took {slowest:.1f} s")

@@ -2,10 +2,10 @@
 import os
 import time
 
-from rig import Profile, case, errors, now, until
+from rig import Profile, by_hand, case, errors, now, until
 
 
-def crews_fail_over(f, dies_mid_batch, crews=7, watch=int(os.environ.get("WATCH", 75))):
+def crews_fail_over(f, dies_mid_batch, radio=None, crews=7, watch=int(os.environ.get("WATCH", 75))):
     north = f.add("north", flags=("--log", "info,siding_sync=debug"))
     north.run(["CREATE TABLE readings (region int NOT NULL, note text)", "SELECT siding.set_scope_column('readings', 'region')"])
     south = f.add("south", [north])
@@ -22,9 +22,9 @@ def crews_fail_over(f, dies_mid_batch, crews=7, watch=int(os.environ.get("WATCH"
         before = south.links["north"].stats()["up_delivered"]
         f.require(until(lambda: south.links["north"].stats()["up_delivered"] > before + 100_000, 60, 0.01), "set-up: south must be sending")
     south.kill()
-    time.sleep(5)
+    time.sleep(0 if radio else 5)
     for tablet in tablets:
-        tablet.links["north"].heal()
+        tablet.links["north"].heal(radio)
 
     began, arrivals = now(), {}
 
@@ -41,6 +41,13 @@ def crews_fail_over(f, dies_mid_batch, crews=7, watch=int(os.environ.get("WATCH"
 def dead_depots_batch_holds_crews_for_minutes(f):
     """A depot dies while it sends its crews' work to another. The crews then reach that one themselves, and must deliver within 15 s."""
     crews_fail_over(f, True)
+
+
+@by_hand("its links alone take half of the time that it allows, so it needs a quiet machine")
+@case("stuck", "STRESS-2")
+def dead_depots_batch_holds_crews_on_poor_links(f):
+    """The same over poor links, with crews that call before the death has been noticed."""
+    crews_fail_over(f, True, Profile(2, 600, 0.01))
 
 
 @case("held")
@@ -86,6 +93,7 @@ def tablet_that_loses_its_link_stops_a_depot_for_minutes(f):
     f.expect(is_done and now() - began <= 60, f"converges: {errors(north)}")
 
 
+@by_hand("the wait lasts only until the slow depot is challenged, so it needs a quiet machine")
 @case("stuck", "STRESS-2")
 def wait_for_another_peers_batch_is_named(f):
     """A tablet's rows are on their way from a slow depot. Both ends of its own link must say what they wait for."""

@@ -181,6 +181,25 @@ fn local_commits_go_on_while_an_index_from_a_peer_is_built() {
 }
 
 #[test]
+fn both_ends_say_that_they_wait_for_a_long_merge() {
+    let fleet = fleet();
+    let depot = found(&fleet, "CREATE TABLE t AS SELECT 499 AS id");
+    depot.run(ADD_FILE);
+    let (other, _link) = enrol(&fleet, "other", &depot, &[]);
+    let mut breakpoint = Breakpoint::set(&other);
+    depot.run(INDEX_OF_FILE);
+    breakpoint.wait_for_hit();
+    for (node, awaited) in [(&other, "the merge of"), (&depot, "this peer to apply")] {
+        let says_so = format!("SELECT last_error LIKE 'waiting for {awaited}%' FROM siding.peers");
+        node.eventually(&says_so, &["t"]);
+    }
+    drop(breakpoint);
+    for node in [&other, &depot] {
+        node.eventually("SELECT in_sync, last_error FROM siding.peers", &["t|"]);
+    }
+}
+
+#[test]
 fn commits_of_thousands_of_rows_or_of_megabytes_end_before_a_long_merge_does() {
     let fleet = fleet();
     let depot = found(&fleet, SCOPED_SCHEMA);
