@@ -27,6 +27,7 @@ One run each on real nodes, on three shared cores of a machine whose load was tw
 | | 44c84449 | now |
 | --- | --- | --- |
 | Seven crews after their depot died in mid-transfer | 2, 12, 32, 72 s, and three not in 75 s | all in 2 s |
+| The same over 2 Mbit/s with 600 ms and 1% loss, calling at once | not run | 7 to 11 s |
 | The same if it died between batches | all in 2 s | all in 2 s |
 | Two depots agree after one of 16 tablets lost its link in mid-upload | 73 s; 18 of 19 strict writes refused | 3 s; none refused |
 

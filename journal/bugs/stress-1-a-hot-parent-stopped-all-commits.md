@@ -13,4 +13,4 @@ can be one for each row, are now staged with its rows before it takes the lock.
 
 **Result.** No commit over 0.5 s, 131 MB, and 3 s of CPU time where it was 24. One run each, on a busy machine.
 
-**Test.** `hot_parent_in_a_merge_stops_all_commits`, which times commits and is therefore run by hand.
+**Test.** `hot_parent_in_a_merge_stops_all_commits`, and `deleted_parent_of_a_million_stops_all_commits`, whose slowest commit took 0.16 s. Both time commits, and are therefore run by hand.

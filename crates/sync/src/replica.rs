@@ -321,8 +321,14 @@ impl Replica {
         let rights = self.authority.rights(&self.store.node());
         if let Some(rights) = &rights {
             let wanted = rights.read.union(view.snapshot.holdings());
-            let transfers = &view.transfers;
-            unwanted = transfers.select(|it| !it.is_applying() && !is_within(&it.scopes, &wanted));
+            // A batch that must follow one of those would be held back for ever, with its large values.
+            let is_wanted = |it: &Transfer| {
+                is_within(&it.scopes, &wanted)
+                    && it.conditions.iter().all(|head| wanted.contains(head.scope))
+            };
+            unwanted = view
+                .transfers
+                .select(|it| !it.is_applying() && !is_wanted(it));
         }
         for &scope in view.snapshot.hidden_scopes() {
             let is_given_back = rights.as_ref().is_some_and(|it| it.read.contains(scope));

@@ -146,3 +146,8 @@ fn a_tablet_hands_nothing_over_that_its_regional_depot_only_passes_on() {
 fn a_regional_depot_that_hides_a_scope_passes_no_torn_move_on() {
     Simulation::hiding(31001501, false).run_hiding();
 }
+
+#[test]
+fn batches_behind_one_of_a_withdrawn_scope_do_not_keep_their_large_values() {
+    Simulation::hiding_more(42003113, false).run_hiding();
+}
