@@ -157,6 +157,9 @@ def dropped_enum_column_listed_under_stale_label(f):
     f.expect(found == [("top",)], f"listed: {found}")
 
 
+NO_HISTORY = ["--history-days", "0"]
+
+
 def photo_files(node):
     return [path for path in (node.dir / "blobs").rglob("*-100000")]
 
@@ -173,7 +176,7 @@ def frees(writer, nodes, seconds):
 @case("held")
 def deleted_photos_are_freed_over_live_connections(f):
     """What the fault run no longer checks: the files go although no connection ends and no week passes."""
-    first = f.add("first")
+    first = f.add("first", flags=NO_HISTORY)
     first.run([*SITES, *PHOTOS, "INSERT INTO sites VALUES (1, 1, 'old')"])
     second = f.add("second", [first])
     third = f.add("third", [first, second])
@@ -190,7 +193,7 @@ def deleted_photos_are_freed_over_live_connections(f):
 @case("promise", "KNOWN-2")
 def broken_upload_keeps_deleted_photos_for_weeks(f):
     """Fault seed 125009. Two mates return together and one is lost half way. Its depot then frees no file that it had at that moment."""
-    depot, lost = f.pair(*SITES, *PHOTOS, "INSERT INTO sites VALUES (1, 1, 'old')")
+    depot, lost = f.pair(*SITES, *PHOTOS, "INSERT INTO sites VALUES (1, 1, 'old')", flags=NO_HISTORY)
     mate = f.add("mate", [depot], (1,))
     for key in range(10):
         take_photo(depot, key, region=2)

@@ -16,6 +16,7 @@ TABLE = "CREATE TABLE photos (id int PRIMARY KEY, region int NOT NULL, note text
 SCOPE = "SELECT siding.set_scope_column('photos', 'region')"
 ATTACH = "SELECT siding.set_attachment('photos', 'jpeg')"
 PROMPT = ["--collect-every-ms", "300"]  # Unused files are freed within a second or two, and not within half a minute.
+FORGETFUL = [*PROMPT, "--history-days", "0"]  # So are those that the node itself has overwritten or deleted.
 POSTGRES = Path("/usr/lib/postgresql/15/bin")
 MB = 1_000_000
 

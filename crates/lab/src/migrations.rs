@@ -375,6 +375,9 @@ impl Run {
             .expect("there are some")
             .to_vec();
         let may_write = runners.len() == 1;
+        for runner in &runners {
+            self.nodes.take_schema(runner)?;
+        }
         for _ in 0..self.random.random_range(2..8) {
             let step = self.schema.step(may_write, &mut self.random);
             let settings = kinds::settings(&mut self.random);
