@@ -2,7 +2,7 @@
 import shutil
 import subprocess
 
-from rig import answer, case, errors, expected_failure, until
+from rig import answer, case, errors, until
 
 
 def siding(f, *words):
@@ -19,8 +19,9 @@ def repair_then_restore(f, has_duplicate):
     north.rows("INSERT INTO p VALUES (5, 1)")
     south.rows(f"INSERT INTO p VALUES ({5 if has_duplicate else 7}, 2)")
     f.sync()
-    depot.rows("INSERT INTO c VALUES (1, 5)")
-    depot.rows("UPDATE p SET id = 6 WHERE region = 2")
+    state = depot.state("INSERT INTO c VALUES (1, 5)")
+    f.expect(state == ("42501" if has_duplicate else None), f"refused: the child's insert gives {state}")
+    depot.run(["UPDATE p SET id = 6 WHERE region = 2", "INSERT INTO c VALUES (1, 5) ON CONFLICT DO NOTHING"])
     f.require(f.agree([depot, north], ["SELECT * FROM c"]) and f.sync(), "set-up: the tablets must have everything")
 
     depot.kill()
@@ -67,10 +68,9 @@ def rails_driver_cannot_connect(f):
         f.expect((got := answer(node, sql)) == [(wanted,)], f"answer: {sql} gives {got}")
 
 
-@expected_failure
 @case("stuck", "PROM-4")
 def restored_depot_waits_for_an_update_in_the_depots_scope(f):
-    """A child of a duplicate parent is updated before the repair, and the depot is then restored. Its tablet must give the child back."""
+    """A child of a duplicate parent is refused, written after the repair, and updated. The depot is then restored. Its tablet must give the child back."""
     depot = f.add("depot")
     depot.run(["CREATE TABLE p (id int PRIMARY KEY, region int NOT NULL)", "SELECT siding.set_scope_column('p', 'region')",
                "CREATE TABLE c (id int PRIMARY KEY, p int REFERENCES p, note text)", "SELECT siding.set_scope_parent('c', 'p')"])
@@ -80,7 +80,8 @@ def restored_depot_waits_for_an_update_in_the_depots_scope(f):
     north.rows("INSERT INTO p VALUES (5, 1)")
     south.rows("INSERT INTO p VALUES (5, 2)")
     f.sync()
-    depot.run(["INSERT INTO c VALUES (1, 5, 'open')", "UPDATE c SET note = 'closed'", "UPDATE p SET id = 6 WHERE region = 2"])
+    f.expect((state := depot.state("INSERT INTO c VALUES (1, 5, 'open')")) == "42501", f"refused: the child's insert gives {state}")
+    depot.run(["UPDATE p SET id = 6 WHERE region = 2", "INSERT INTO c VALUES (1, 5, 'open')", "UPDATE c SET note = 'closed'"])
     f.require(f.agree([depot, north], ["SELECT * FROM c"]) and f.sync(), "set-up: the tablets must have everything")
 
     depot.kill()

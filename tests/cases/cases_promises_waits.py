@@ -364,7 +364,7 @@ def scope_comes_back_without_the_tablets_own_write(f):
 
 @case("wrong", "PROM-18")
 def late_row_that_two_nodes_move_reads_null(f):
-    """B2, B10: a depot puts a late row of a newly scoped table into region 3, while a tablet moves it to region 1. The tablet must not show it with a NULL key."""
+    """B2, B10: a depot puts a late row of a newly scoped table into region 3, while a tablet tries to move it to region 1. The tablet must not show it with a NULL key."""
     depot = f.add("depot")
     depot.rows(DEFECTS[0])
     mate = add_mate(f, "mate", [depot], (1,))
@@ -377,13 +377,12 @@ def late_row_that_two_nodes_move_reads_null(f):
     tablet.cut(), tablet.links["mate"].heal()
     f.require(until(lambda: tablet.rows("TABLE defects"), 30), "set-up: the row did not reach the tablet")
     tablet.cut(), mate.heal()
-    f.require(until(lambda: not mate.rows("TABLE defects"), 30), "set-up: the depot did not move the row")
-    mate.cut()
-    tablet.rows("UPDATE defects SET region = 1")
+    f.require(until(lambda: depot.rows("TABLE defects"), 30), "set-up: the row did not reach the depot")
+    f.expect((state := tablet.state("UPDATE defects SET region = 1")) == "55000", f"closed: the tablet's move gives {state}")
     tablet.links["mate"].heal()
-    f.expect(not until(lambda: [row for row in tablet.rows("TABLE defects") if None in row], 8), f"whole: the tablet shows {tablet.rows('TABLE defects')}")
-    mate.heal(), tablet.heal()
-    f.agree([depot, tablet], ["TABLE defects"])
+    shown = set()
+    f.expect(until(lambda: shown.update(rows := tablet.rows("TABLE defects")) or not rows, 30, 0.002), "moves: the row has stayed")
+    f.expect(shown <= {(1, 3, "open")} and depot.rows("TABLE defects") == [(1, 3, "open")], f"whole: the tablet has shown {shown}")
 
 
 def depot_lost_after_delete_met_move(f, first_region):
@@ -421,7 +420,7 @@ def control_lost_delete_of_a_row_that_had_not_moved(f):
 
 def regions_shown_after_two_scopings(f, table, depot, other, mate, tablet):
     """`other` changes a row's region from 2 to 3 and scopes its table. `depot` knows of neither, and scopes the table later."""
-    rule, regions = f"SELECT siding.set_scope_column('{table}', 'region')", set()
+    rule, regions = f"SELECT siding.set_scope_column('{table}', 'region', freeze => true)", set()
 
     def receipt(name):
         return f"INSERT INTO receipts VALUES ('{table} {name}')"
@@ -445,7 +444,7 @@ def regions_shown_after_two_scopings(f, table, depot, other, mate, tablet):
     hears(tablet, "rule")
     tablet.cut()
     take_schema(depot)
-    depot.run([rule, f"UPDATE {table} SET note = 'seen'", receipt("later rule")])
+    depot.run([f"UPDATE {table} SET note = 'seen'", rule, receipt("later rule")])
     hears(mate, "later rule")
     mate.cut(), tablet.links["mate"].heal()
     hears(tablet, "later rule")
@@ -457,7 +456,6 @@ def regions_shown_after_two_scopings(f, table, depot, other, mate, tablet):
 
 
 @by_hand("it is a race, which it tries up to 40 times")
-@expected_failure
 @case("wrong", "PROM-222")
 def row_that_two_depots_scope_shows_an_overwritten_value(f):
     """B10, D15: two depots give a table its scopes, and only the earlier one knows of an update. A tablet that has shown it must not go back."""

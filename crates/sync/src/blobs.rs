@@ -37,6 +37,7 @@ mod records;
 mod reference;
 mod searches;
 mod spared;
+mod successors;
 mod tend;
 mod wants;
 mod window;

@@ -6,7 +6,7 @@ use super::Locals;
 use crate::{Dependency, Head, Horizon, Origin, Result, ScopeId, Seq, Signature, WriterId};
 
 /// Whether the upgrade must derive every key again, which takes as long as `siding.check()`.
-pub(super) const HAS_OTHER_DERIVED_KEYS: bool = false;
+pub(super) const HAS_OTHER_DERIVED_KEYS: bool = true;
 
 /// How the keys begin of the local records that nothing reads any more.
 const OBSOLETE_LOCALS: &[&[u8]] = &[];
