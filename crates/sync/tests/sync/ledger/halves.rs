@@ -1,0 +1,38 @@
+//! The promise that a query sees no half of a transaction, judged by every row that it could read.
+//!
+//! It does not matter where a row was when the transaction wrote it.
+
+use siding_store::{ColumnId, Document, Store};
+
+use super::{Ledger, Write, visible_rows};
+
+impl Ledger {
+    /// Describes a transaction that shows in one visible row, or that the node's own client committed, while another visible
+    /// row has neither its write nor a later one.
+    pub fn find_half(&self, store: &Store) -> Option<String> {
+        let mut rows = visible_rows(&store.snapshot());
+        rows.retain(|key, _| !self.damaged.contains(key));
+        let version_in = |row: &Document, write: &Write| Some(row.cell(write.column)?.version);
+        let is_shown = |write: &&Write| {
+            let row = rows.get(&write.key);
+            row.is_some_and(|row| version_in(row, write) == Some(write.version))
+        };
+        let is_missing = |write: &&Write| {
+            let row = rows.get(&write.key);
+            let is_delete = write.column == ColumnId::DELETED;
+            row.is_some_and(|row| is_delete || version_in(row, write) < Some(write.version))
+        };
+        for (version, (number, writes)) in &self.transactions {
+            let shown = writes.iter().find(is_shown);
+            if (shown.is_some() || self.authored.contains(&(store.node(), *version)))
+                && let Some(missing) = writes.iter().find(is_missing)
+            {
+                let rows = [shown, Some(missing)].map(|write| Some(&rows[&write?.key]));
+                return Some(format!(
+                    "half of transaction {number}: {shown:?} without {missing:?}, in {rows:?}"
+                ));
+            }
+        }
+        None
+    }
+}
