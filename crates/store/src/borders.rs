@@ -1,0 +1,226 @@
+//! Keeping transactions whole on a node that shows rows which have come from a scope that it lacks.
+//!
+//! A node ignores a head's dependency in a scope that it does not hold. That is wrong if it shows a row from there:
+//!
+//! ```text
+//! A depot moves row R from scope A to Z. Meanwhile a tablet updates R, in A, together with row S in B.
+//! A node of B and Z gets S's update, and R without its own, which a node of A and Z has yet to forward.
+//! ```
+//!
+//! Heads do not name rows, so the rule goes by positions. An *arrival* is a position at which rows that have lived in A came into
+//! Z. A node's heads *name* the positions of A that their transactions wrote at. **For each arrival and each named position, one of
+//! two records must say that the rows lack nothing from there:**
+//!
+//! - a [`Clearance`], by a node that had both, and so has forwarded whatever was late; or
+//! - an [`Awareness`], by which the writer says that it knew by then that the rows had left.
+//!
+//! A pair with neither is a [`Doubt`]. Sync holds a batch back on a tablet if it would bring one. A depot applies the batch, since
+//! depots that waited for each other would wait for ever, and its statements that read such rows wait instead. Any node that holds
+//! both scopes writes the missing clearance in the very step in which it gets the pair (`borders/clerk.rs`). So a node that holds
+//! everything is never in doubt, and neither is one that hears only from such a node.
+//!
+//! The other way round, a node may still show R where it was, and S with an update that R got where it went. So a transaction that
+//! writes a row which has moved names the [`Crossing`]s that took it there, and a node of the old scope waits for their
+//! [`Departure`]. If two moves of R raced, the reader may not even know that R has been in the writer's scope. A named crossing out of
+//! A therefore needs a clearance too, like a position of A. Its maker has seen both moves, and has made the loser's scope one that R
+//! has lived in.
+//!
+//! Each record is the head of a lane without items. It therefore travels, is signed and is saved as any head is, and a doubt depends on
+//! nothing but the heads that a node would have. [`Borders`] is an index of those, in memory.
+
+pub(crate) mod arrivals;
+mod border;
+pub(crate) mod clerk;
+pub(crate) mod record;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use self::arrivals::Arrivals;
+pub use self::border::Doubt;
+use self::border::{Border, entries};
+#[cfg(doc)]
+use self::record::{Awareness, Clearance, Crossing, Departure};
+use crate::{Dependency, Head, NodeId, ScopeId, ScopeSet, Seq, Snapshot, Store, TableId, WriterId};
+
+pub(crate) type Lane = (ScopeId, WriterId);
+
+/// What the stored heads say of moves, by the scope that rows have left.
+#[derive(Default)]
+pub(crate) struct Borders {
+    by_origin: BTreeMap<ScopeId, Border>,
+    /// Whether any head names a move.
+    has_moves: bool,
+    /// The sets of several scopes that members hold. See [`Store::set_scope_groups`].
+    groups: Vec<BTreeSet<ScopeId>>,
+    /// What no change has looked at yet. While there is one, even if it is empty, the next change looks at every border.
+    review: Option<Arrivals>,
+    /// For each lane that this run writes in: each departure from its scope, with the lane's position when that came.
+    learned: BTreeMap<Lane, BTreeMap<Lane, (Seq, Seq)>>,
+}
+
+/// A table whose rows from the scope `from` may lack part of a transaction that a snapshot shows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct TableInDoubt {
+    pub table: TableId,
+    pub from: ScopeId,
+    pub to: ScopeId,
+}
+
+impl Borders {
+    /// Takes in heads that have been stored, and brings the snapshot's list of the tables `in_doubt` up to date.
+    pub(crate) fn absorb(
+        &mut self,
+        heads: &[(Lane, Head)],
+        (shown, are_scopes_new): (&ScopeSet, bool),
+        in_doubt: &mut Arc<BTreeSet<TableInDoubt>>,
+    ) {
+        let mut changed = BTreeSet::new();
+        for (lane, head) in heads {
+            changed.extend(self.add(*lane, head, shown));
+        }
+        if are_scopes_new {
+            changed.extend(self.by_origin.keys());
+        }
+        if !self.has_moves || changed.is_empty() {
+            return;
+        }
+        let in_doubt = Arc::make_mut(in_doubt);
+        in_doubt.retain(|doubt| !changed.contains(&doubt.from));
+        if *shown != ScopeSet::Everything {
+            for origin in changed {
+                in_doubt.extend(self.by_origin[&origin].tables_in_doubt(shown));
+            }
+        }
+    }
+
+    /// Takes in one stored head, and lists the borders that this changes.
+    pub(crate) fn add(&mut self, lane: Lane, head: &Head, shown: &ScopeSet) -> Vec<ScopeId> {
+        self.has_moves |= head.moves.names_a_move();
+        let mut changed = Vec::new();
+        for (origin, entry) in entries(lane, head, shown) {
+            let border = self.by_origin.entry(origin);
+            let border = border.or_insert_with(|| Border::new(origin));
+            if border.lacks(&entry) {
+                border.add(entry);
+                changed.push(origin);
+            }
+        }
+        changed
+    }
+
+    /// Forgets the heads of the scopes that have been given up.
+    pub(crate) fn keep_only(&mut self, holdings: &ScopeSet) {
+        for border in self.by_origin.values_mut() {
+            border.keep_only(holdings);
+        }
+    }
+
+    /// Takes in that a change has seen to the [`Borders::review`].
+    pub(crate) fn end_review(&mut self) {
+        self.review = None;
+    }
+
+    /// Copies of the borders that `heads` would change, with those changes, or of `all`. None while no row has moved.
+    fn preview(
+        &self,
+        heads: &[(Lane, &Head)],
+        shown: &ScopeSet,
+        all: bool,
+    ) -> BTreeMap<ScopeId, Preview> {
+        let mut previews = BTreeMap::new();
+        if !self.has_moves && !heads.iter().any(|(_, head)| head.moves.names_a_move()) {
+            return previews;
+        }
+        for origin in self.by_origin.keys().filter(|_| all) {
+            let preview = self.preview_of(&mut previews, *origin);
+            preview.changed_in.insert(ScopeId::GLOBAL);
+        }
+        self.add_to_previews(&mut previews, heads, shown);
+        previews
+    }
+
+    fn add_to_previews(
+        &self,
+        previews: &mut BTreeMap<ScopeId, Preview>,
+        heads: &[(Lane, &Head)],
+        shown: &ScopeSet,
+    ) {
+        for &(lane, head) in heads {
+            for (origin, entry) in entries(lane, head, shown) {
+                let stored = self.by_origin.get(&origin);
+                if stored.is_some_and(|stored| !stored.lacks(&entry)) {
+                    continue;
+                }
+                let preview = self.preview_of(previews, origin);
+                if preview.border.lacks(&entry) {
+                    preview.changed_in.insert(entry.audience());
+                    preview.border.add(entry);
+                }
+            }
+        }
+    }
+
+    fn preview_of<'a>(
+        &self,
+        previews: &'a mut BTreeMap<ScopeId, Preview>,
+        origin: ScopeId,
+    ) -> &'a mut Preview {
+        previews.entry(origin).or_insert_with(|| {
+            let stored = self.by_origin.get(&origin).cloned();
+            Preview {
+                border: stored.unwrap_or_else(|| Border::new(origin)),
+                changed_in: BTreeSet::new(),
+            }
+        })
+    }
+}
+
+/// One border as it would be after a change.
+struct Preview {
+    border: Border,
+    /// Only a node that holds one of these scopes would notice the change.
+    changed_in: BTreeSet<ScopeId>,
+}
+
+impl Snapshot {
+    /// The tables that no statement may read in this snapshot. There are seldom any, and never on a node that holds everything.
+    pub fn tables_in_doubt(&self) -> &BTreeSet<TableInDoubt> {
+        &self.facts().in_doubt
+    }
+}
+
+impl Store {
+    /// Whether any row is known to have changed scope.
+    pub fn has_moves(&self) -> bool {
+        self.shared.borders.lock().has_moves
+    }
+
+    /// The doubts that this node does not have now, and would have if it merged `heads` and then showed the scopes `shown`.
+    pub fn new_doubts(&self, heads: &[(Lane, &Head)], shown: &ScopeSet) -> Vec<Doubt> {
+        let (shown_now, node) = (self.snapshot().shown_scopes(), Some(self.node()));
+        let borders = self.shared.borders.lock();
+        let mut doubts = Vec::new();
+        for (origin, preview) in borders.preview(heads, shown, *shown != shown_now) {
+            let mut found = preview.border.doubts(shown, node);
+            if let Some(stored) = borders.by_origin.get(&origin)
+                && !found.is_empty()
+            {
+                let present = BTreeSet::from_iter(stored.doubts(&shown_now, node));
+                found.retain(|doubt| !present.contains(doubt));
+                for doubt in &mut found {
+                    stored.excuse_stored(doubt);
+                }
+            }
+            doubts.append(&mut found);
+        }
+        doubts
+    }
+
+    /// What `node` has written in scopes that it then gave up, if rows have left those. It waits for a clearance of these.
+    pub fn writes_handed_over_by(&self, node: NodeId) -> Vec<Dependency> {
+        let borders = self.shared.borders.lock();
+        let all = borders.by_origin.values();
+        all.flat_map(|border| border.handed_over_by(node)).collect()
+    }
+}
