@@ -32,6 +32,7 @@ pub(crate) mod arrivals;
 mod border;
 pub(crate) mod clerk;
 pub(crate) mod record;
+mod review;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -39,9 +40,16 @@ use std::sync::Arc;
 use self::arrivals::Arrivals;
 pub use self::border::Doubt;
 use self::border::{Border, entries};
+use self::record::Crossing;
 #[cfg(doc)]
-use self::record::{Awareness, Clearance, Crossing, Departure};
-use crate::{Dependency, Head, NodeId, ScopeId, ScopeSet, Seq, Snapshot, Store, TableId, WriterId};
+use self::record::{Awareness, Clearance, Departure};
+use crate::read::snapshot::Facts;
+use crate::store::Shared;
+use crate::write::placer::MovedHeads;
+use crate::{
+    Dependency, Head, NodeId, ScopeId, ScopeSet, Seq, Snapshot, Store, TableId, WriterId,
+    without_hidden,
+};
 
 pub(crate) type Lane = (ScopeId, WriterId);
 
@@ -51,8 +59,8 @@ pub(crate) struct Borders {
     by_origin: BTreeMap<ScopeId, Border>,
     /// Whether any head names a move.
     has_moves: bool,
-    /// The sets of several scopes that members hold. See [`Store::set_scope_groups`].
-    groups: Vec<BTreeSet<ScopeId>>,
+    /// The sets of several scopes that members hold, once [`Store::set_scope_groups`] has told them.
+    groups: Option<BTreeSet<BTreeSet<ScopeId>>>,
     /// What no change has looked at yet. While there is one, even if it is empty, the next change looks at every border.
     review: Option<Arrivals>,
     /// For each lane that this run writes in: each departure from its scope, with the lane's position when that came.
@@ -68,6 +76,25 @@ pub struct TableInDoubt {
 }
 
 impl Borders {
+    /// Takes in a change that has been written, and has led from the facts `before` to `facts`.
+    pub(crate) fn install(&mut self, heads: &MovedHeads, before: &Facts, facts: &mut Facts) {
+        if heads.end_review {
+            self.end_review();
+        }
+        let are_scopes_new = facts.holdings != before.holdings || facts.hidden != before.hidden;
+        if are_scopes_new {
+            for border in self.by_origin.values_mut() {
+                border.keep_only(&facts.holdings);
+            }
+        }
+        let shown = without_hidden(&facts.holdings, &facts.hidden);
+        self.absorb(
+            &heads.across_scopes,
+            (&shown, are_scopes_new),
+            &mut facts.in_doubt,
+        );
+    }
+
     /// Takes in heads that have been stored, and brings the snapshot's list of the tables `in_doubt` up to date.
     pub(crate) fn absorb(
         &mut self,
@@ -77,7 +104,7 @@ impl Borders {
     ) {
         let mut changed = BTreeSet::new();
         for (lane, head) in heads {
-            changed.extend(self.add(*lane, head, shown));
+            changed.extend(self.add(*lane, head));
         }
         if are_scopes_new {
             changed.extend(self.by_origin.keys());
@@ -95,10 +122,10 @@ impl Borders {
     }
 
     /// Takes in one stored head, and lists the borders that this changes.
-    pub(crate) fn add(&mut self, lane: Lane, head: &Head, shown: &ScopeSet) -> Vec<ScopeId> {
+    pub(crate) fn add(&mut self, lane: Lane, head: &Head) -> Vec<ScopeId> {
         self.has_moves |= head.moves.names_a_move();
         let mut changed = Vec::new();
-        for (origin, entry) in entries(lane, head, shown) {
+        for (origin, entry) in entries(lane, head) {
             let border = self.by_origin.entry(origin);
             let border = border.or_insert_with(|| Border::new(origin));
             if border.lacks(&entry) {
@@ -109,11 +136,31 @@ impl Borders {
         changed
     }
 
-    /// Forgets the heads of the scopes that have been given up.
-    pub(crate) fn keep_only(&mut self, holdings: &ScopeSet) {
-        for border in self.by_origin.values_mut() {
-            border.keep_only(holdings);
+    /// What a transaction of `writer` names for the rows of `arrivals`.
+    pub(crate) fn crossings(
+        &self,
+        arrivals: &Arrivals,
+        writer: WriterId,
+        shown: &ScopeSet,
+    ) -> Vec<Crossing> {
+        let mut crossings = Vec::new();
+        for (&(from, to), arrived) in arrivals.0.iter().filter(|((from, to), _)| from != to) {
+            let border = self.by_origin.get(&from);
+            let destination = border.and_then(|it| it.destinations.get(&to));
+            for (&mover, &position) in &arrived.at {
+                let recorded = destination.filter(|it| it.arrivals.get(&mover) >= Some(&position));
+                let mut exits = match (recorded, border) {
+                    (Some(it), _) => it.route_of((mover, position)).unwrap_or_default().to_vec(),
+                    (_, Some(it)) if mover == writer && !shown.contains(from) => it.exits_to(shown),
+                    _ => Vec::new(),
+                };
+                if exits.is_empty() {
+                    exits.push(Dependency::at((to, mover), position));
+                }
+                crossings.extend(exits.into_iter().map(|exit| Crossing { from, to, exit }));
+            }
         }
+        crossings
     }
 
     /// Takes in that a change has seen to the [`Borders::review`].
@@ -122,32 +169,24 @@ impl Borders {
     }
 
     /// Copies of the borders that `heads` would change, with those changes, or of `all`. None while no row has moved.
-    fn preview(
-        &self,
-        heads: &[(Lane, &Head)],
-        shown: &ScopeSet,
-        all: bool,
-    ) -> BTreeMap<ScopeId, Preview> {
+    fn preview(&self, heads: &[(Lane, &Head)], all: bool) -> BTreeMap<ScopeId, Preview> {
         let mut previews = BTreeMap::new();
         if !self.has_moves && !heads.iter().any(|(_, head)| head.moves.names_a_move()) {
             return previews;
         }
-        for origin in self.by_origin.keys().filter(|_| all) {
-            let preview = self.preview_of(&mut previews, *origin);
-            preview.changed_in.insert(ScopeId::GLOBAL);
+        if all {
+            for origin in self.by_origin.keys() {
+                let preview = self.preview_of(&mut previews, *origin);
+                preview.changed_in.insert(ScopeId::GLOBAL);
+            }
         }
-        self.add_to_previews(&mut previews, heads, shown);
+        self.add_to_previews(&mut previews, heads);
         previews
     }
 
-    fn add_to_previews(
-        &self,
-        previews: &mut BTreeMap<ScopeId, Preview>,
-        heads: &[(Lane, &Head)],
-        shown: &ScopeSet,
-    ) {
+    fn add_to_previews(&self, previews: &mut BTreeMap<ScopeId, Preview>, heads: &[(Lane, &Head)]) {
         for &(lane, head) in heads {
-            for (origin, entry) in entries(lane, head, shown) {
+            for (origin, entry) in entries(lane, head) {
                 let stored = self.by_origin.get(&origin);
                 if stored.is_some_and(|stored| !stored.lacks(&entry)) {
                     continue;
@@ -191,17 +230,36 @@ impl Snapshot {
 }
 
 impl Store {
-    /// Whether any row is known to have changed scope.
-    pub fn has_moves(&self) -> bool {
-        self.shared.borders.lock().has_moves
+    pub fn borders(&self) -> BorderView {
+        BorderView {
+            shared: self.shared.clone(),
+        }
+    }
+}
+
+/// Answers questions about moves, by the store's newest heads.
+#[derive(Clone)]
+pub struct BorderView {
+    shared: Arc<Shared>,
+}
+
+impl BorderView {
+    pub fn node(&self) -> NodeId {
+        self.shared.key.id()
+    }
+
+    /// Whether [`Store::set_scope_groups`] could have anything to do.
+    pub fn needs_scope_groups(&self) -> bool {
+        let borders = self.shared.borders.lock();
+        borders.has_moves || borders.groups.is_none()
     }
 
     /// The doubts that this node does not have now, and would have if it merged `heads` and then showed the scopes `shown`.
     pub fn new_doubts(&self, heads: &[(Lane, &Head)], shown: &ScopeSet) -> Vec<Doubt> {
-        let (shown_now, node) = (self.snapshot().shown_scopes(), Some(self.node()));
+        let (shown_now, node) = (self.shared.snapshot().shown_scopes(), Some(self.node()));
         let borders = self.shared.borders.lock();
         let mut doubts = Vec::new();
-        for (origin, preview) in borders.preview(heads, shown, *shown != shown_now) {
+        for (origin, preview) in borders.preview(heads, *shown != shown_now) {
             let mut found = preview.border.doubts(shown, node);
             if let Some(stored) = borders.by_origin.get(&origin)
                 && !found.is_empty()

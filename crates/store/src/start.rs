@@ -6,6 +6,7 @@ use std::sync::Arc;
 use rand::Rng;
 use rand::rngs::StdRng;
 
+use crate::borders::Borders;
 use crate::bytes::Reader;
 use crate::read::ranges::{decode_head, head_key};
 use crate::read::recent::Recent;
@@ -23,6 +24,7 @@ pub(crate) struct Loaded {
     pub(crate) key: NodeKey,
     pub(crate) facts: Facts,
     pub(crate) recent: Recent,
+    pub(crate) borders: Borders,
     /// The first part of this run's row ids.
     pub(crate) epoch: u32,
     pub(crate) next_note: u64,
@@ -50,6 +52,7 @@ pub(crate) fn load(
         hidden: Arc::default(),
         row_counts,
         has_wanderers: false,
+        in_doubt: Arc::default(),
         merged,
     };
     let stored = Snapshot::new(engine, facts.clone());
@@ -87,6 +90,7 @@ pub(crate) fn load(
     let (mut recent, mut heads) = (Recent::default(), stored.scan_prefix(&[keys::HEAD], 0));
     let seed = key_seed(engine, &stored, fresh_seed)?;
     let (node_key, mut noted) = (NodeKey::from_seed(seed)?, Vec::new());
+    let mut borders = Borders::default();
     while let Some((key, value)) = heads.advance()? {
         let (sequence, head) = decode_head(value)?;
         noted.push(NotedHead {
@@ -95,8 +99,11 @@ pub(crate) fn load(
             is_own: head.origin.node == node_key.id(),
         });
         recent.record(sequence, head_key(key)?);
+        borders.add(head_key(key)?, &head);
         facts.sequence = facts.sequence.max(sequence);
     }
+    let shown = crate::without_hidden(&facts.holdings, &facts.hidden);
+    borders.absorb(&[], (&shown, true), &mut facts.in_doubt);
 
     let mut notes = stored.scan(
         vec![keys::NOTE],
@@ -142,6 +149,7 @@ pub(crate) fn load(
         key: node_key,
         facts,
         recent,
+        borders,
         epoch,
         next_note,
     })

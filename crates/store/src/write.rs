@@ -7,7 +7,6 @@ pub(crate) mod commit_hook;
 pub(crate) mod evolution;
 pub(crate) mod group;
 pub(crate) mod merge;
-pub(crate) mod old_half;
 pub(crate) mod outbox;
 pub(crate) mod parallel;
 pub(crate) mod placer;

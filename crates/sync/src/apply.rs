@@ -1,5 +1,6 @@
 //! Deciding which staged batches are ready, and applying them to the store.
 
+pub(crate) mod doubts;
 pub(crate) mod merge;
 pub(crate) mod readiness;
 pub(crate) mod scheduler;

@@ -35,6 +35,11 @@ pub trait Authority: Send + Sync {
         self.may_take_over(peer)
     }
 
+    /// Whether a node applies a batch that puts rows [in doubt](siding_store::Doubt), as a depot does, rather than hold it back.
+    fn may_be_in_doubt(&self, node: &NodeId) -> bool {
+        self.is_trusted(node)
+    }
+
     /// Whether this peer is mending, and may yet go back to its damaged database. It would then
     /// forget what it has applied, so nothing counts as delivered to it.
     fn may_go_back(&self, _peer: &NodeId) -> bool {

@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use siding_store::{Dependency, NodeId, ScopeId, ScopeSet, Store};
+use siding_store::{Dependency, Doubt, NodeId, ScopeId, ScopeSet, Store};
 
 use crate::apply::merge::find_refusal;
 use crate::apply::readiness::Judge;
@@ -29,7 +29,7 @@ use crate::gc::collector::{Collection, Collector};
 use crate::proto::chunk::MAX_ITEMS;
 use crate::quota::Quotas;
 use crate::reconcile::hand_over::Bookmark;
-use crate::reconcile::sets::is_within;
+use crate::reconcile::sets::{is_within, position};
 use crate::replica::reissue::Reissuers;
 use crate::replica::task::{ApplyTask, ScopeDrop, Work};
 use crate::replica::wants::Wants;
@@ -330,7 +330,6 @@ impl Replica {
                 let mut repaired = transfer.manifest.repairs.iter();
                 (transfer.scopes.contains(scope) && !is_given_back)
                     || repaired.any(|scopes| scopes.contains(scope))
-                    || transfer.requirements.scopes_to_copy_from.contains(&scope)
             };
             unwanted.extend(view.transfers.select(reaches_it));
         }
@@ -434,6 +433,13 @@ impl Replica {
         let mut awaited = self.awaited(peer);
         let elsewhere = self.wants.awaited_elsewhere(self, peer);
         awaited.extend(elsewhere.unwrap_or_default());
+        // It waits for these if a row from there comes to it, and cannot tell this node of a scope that it has given up.
+        let snapshot = self.store.snapshot();
+        for write in self.store.borders().writes_handed_over_by(*peer) {
+            let is_missing = position(&snapshot, write.lane()).is_ok_and(|it| it < write.position);
+            awaited
+                .extend((is_missing && snapshot.holdings().contains(write.scope)).then_some(write));
+        }
         awaited.sort_unstable_by(|one, other| other.cmp(one));
         awaited.dedup_by_key(|dependency| (dependency.scope, dependency.writer));
         awaited
@@ -443,6 +449,35 @@ impl Replica {
     pub fn awaited_scopes(&self, peer: &NodeId) -> Vec<ScopeId> {
         let scopes = BTreeSet::from_iter(self.awaited(peer).iter().map(|it| it.scope));
         Vec::from_iter(scopes)
+    }
+
+    /// The doubts that this peer's held batches would bring.
+    pub fn doubts(&self, peer: &NodeId) -> Vec<Doubt> {
+        let doubts = Judge::new(&self.view(), &*self.authority).doubts_of(*peer);
+        doubts.into_iter().map(|(doubt, _)| doubt).collect()
+    }
+
+    /// The scopes of the heads that are to blame for those.
+    pub(crate) fn doubted_scopes(&self, peer: &NodeId) -> Vec<ScopeId> {
+        let doubts = Judge::new(&self.view(), &*self.authority).doubts_of(*peer);
+        let shown = self.store.snapshot().shown_scopes();
+        // A doubt that only a new scope would bring must not keep the others from overtaking it.
+        let is_shown = |doubt: &Doubt| {
+            let rows = doubt.arrival.map_or(doubt.from, |arrival| arrival.scope);
+            shown.contains(rows) && shown.contains(doubt.named_in)
+        };
+        let blamed = doubts.into_iter().filter(|(doubt, _)| is_shown(doubt));
+        Vec::from_iter(BTreeSet::from_iter(blamed.map(|(_, scope)| scope)))
+    }
+
+    /// Has a depot clear what its members' present scopes call for. Call it whenever those may have changed.
+    pub fn review_scope_groups(&self) -> siding_store::Result<()> {
+        if !self.authority.may_be_in_doubt(&self.store.node()) {
+            return Ok(());
+        }
+        let members = self.authority.members().into_iter();
+        self.store
+            .set_scope_groups(members.map(|(_, scopes)| scopes))
     }
 
     /// [`Store::salvage`], which may change rows behind the heads.

@@ -38,6 +38,8 @@ struct Cache {
     members: HashMap<NodeId, Arc<Member>>,
     /// Those that are neither shut out nor replaced, once that has been asked.
     standing: Option<HashSet<NodeId>>,
+    /// Whether [`Authority::may_have_changed`] has been asked.
+    is_told: bool,
 }
 
 impl Authority {
@@ -120,10 +122,16 @@ impl Authority {
             {
                 cache.members.clear();
                 cache.standing = None;
+                cache.is_told = false;
             }
             cache.sequence = snapshot.sequence();
         }
         (cache, snapshot)
+    }
+
+    /// Whether the members may have changed since the last call.
+    pub fn may_have_changed(&self) -> bool {
+        !std::mem::replace(&mut self.fresh_cache().0.is_told, true)
     }
 
     /// A node, this one included. One whose record cannot be read counts as a stranger.

@@ -32,6 +32,8 @@ impl Arrivals {
             return;
         };
         let mut origins = Scopes::from_iter(listed(row.cell_in(home, ColumnId::PAST_SCOPES)));
+        // The list has these too, unless the row has not changed since an earlier release moved it.
+        origins.extend(row.scopes_visited());
         origins.extend(birthplace(row));
         origins.retain(|scope| *scope != home);
         // Another move out of its home may have raced the round trip.
@@ -81,7 +83,9 @@ pub(crate) fn past_scopes(key: RowKey, row: &Document) -> Option<Cell> {
     let home = home_of_moved(key, row).filter(|_| row.cell(ColumnId::DELETED).is_none())?;
     let mut scopes = Scopes::from_iter(row.scopes_visited());
     for fragment in row.fragments() {
-        scopes.extend(listed(row.cell_in(fragment[0].scope, ColumnId::PAST_SCOPES)));
+        scopes.extend(listed(
+            row.cell_in(fragment[0].scope, ColumnId::PAST_SCOPES),
+        ));
     }
     let birthplace = birthplace(row);
     scopes.retain(|scope| *scope != home && Some(*scope) != birthplace);

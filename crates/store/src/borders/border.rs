@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use crate::borders::record::{Awareness, Clearance, Crossing, Record};
 use crate::borders::{Lane, TableInDoubt};
+use crate::crdt::version_vector::require;
 use crate::{Dependency, Head, NodeId, Origin, ScopeId, ScopeSet, Seq, TableId, WriterId};
 
 /// That heads of one scope name a lane of the border's scope, or a lane of exits from it.
@@ -20,8 +21,8 @@ pub(super) struct Naming {
 /// One thing that a head says of a border.
 pub(super) enum Entry<'a> {
     Named(Naming, Seq),
-    /// What heads of a scope that this node does not show may name, and a number that grows whenever they do so again.
-    NamedElsewhere(Naming, Seq, Seq),
+    /// What a [departure](super::record::Departure::named) says that heads of another scope name.
+    NamedElsewhere(Naming, Seq),
     HandedOver(NodeId, Naming, Seq),
     /// With the lane and the position of the record's head.
     Clearance(Lane, Seq, &'a Clearance),
@@ -33,60 +34,55 @@ impl Entry<'_> {
     /// The scope whose nodes it matters to.
     pub(super) fn audience(&self) -> ScopeId {
         match self {
-            Self::Named(naming, _) | Self::NamedElsewhere(naming, ..) => naming.by,
+            Self::Named(naming, _) | Self::NamedElsewhere(naming, _) => naming.by,
             Self::Clearance((scope, _), ..) | Self::Departure(Dependency { scope, .. }) => *scope,
             Self::HandedOver(..) | Self::Awareness(..) => ScopeId::GLOBAL,
         }
     }
 }
 
-/// What `head` says, each with the scope whose border it is about. The node shows the scopes `shown`.
-pub(super) fn entries<'a>(
-    lane @ (scope, writer): Lane,
-    head: &'a Head,
-    shown: &ScopeSet,
-) -> Vec<(ScopeId, Entry<'a>)> {
+/// What `head` says, each with the scope whose border it is about.
+pub(super) fn entries(lane @ (scope, _): Lane, head: &Head) -> Vec<(ScopeId, Entry<'_>)> {
     let mut entries = Vec::new();
-    let elsewhere = |by, writer, position, count| {
-        let (written_in, lane) = (scope, (scope, writer));
-        let naming = Naming {
-            by,
-            written_in,
-            lane,
-        };
-        (scope, Entry::NamedElsewhere(naming, position, count))
-    };
     for (origin, naming, position) in namings(scope, head.dependencies(), &head.moves.crossings) {
         entries.push((origin, Entry::Named(naming, position)));
     }
-    // The parts of a transaction name each other.
-    for part in head.dependencies() {
-        if part.writer == writer && !shown.contains(part.scope) {
-            entries.push(elsewhere(part.scope, writer, head.position, part.position));
-        }
-    }
     match head.moves.record.as_deref() {
         Some(Record::Clearance(clearance)) => {
-            entries.push((clearance.from, Entry::Clearance(lane, head.position, clearance)));
+            entries.push((
+                clearance.from,
+                Entry::Clearance(lane, head.position, clearance),
+            ));
         }
         Some(Record::Departure(departure)) => {
             for &(writer, position) in &departure.arrivals {
                 let exit = Dependency::at((departure.to, writer), position);
                 entries.push((scope, Entry::Departure(exit)));
             }
-            for &(writer, position) in &departure.copied {
-                entries.push(elsewhere(departure.to, writer, position, position));
+            for &(written_in, named) in &departure.named {
+                let naming = Naming {
+                    by: departure.to,
+                    written_in,
+                    lane: named.lane(),
+                };
+                entries.push((scope, Entry::NamedElsewhere(naming, named.position)));
             }
         }
         Some(Record::Awareness(awareness)) => {
             let (node, nonce) = (head.origin.node, awareness.nonce);
             let speaker = Origin { node, nonce }.writer();
-            entries.push((awareness.scope, Entry::Awareness(speaker, head.position, awareness)));
+            entries.push((
+                awareness.scope,
+                Entry::Awareness(speaker, head.position, awareness),
+            ));
         }
         Some(Record::HandOver(hand_over)) => {
             let writes = hand_over.writes.iter().copied();
             for (origin, naming, position) in namings(scope, writes, &hand_over.crossings) {
-                entries.push((origin, Entry::HandedOver(head.origin.node, naming, position)));
+                entries.push((
+                    origin,
+                    Entry::HandedOver(head.origin.node, naming, position),
+                ));
             }
         }
         None => {}
@@ -123,6 +119,8 @@ pub struct Doubt {
     pub named: Dependency,
     /// The scope of that head.
     pub named_in: ScopeId,
+    /// Whether it is named only because this node wrote it, in a scope that it has given up.
+    pub is_handed_over: bool,
     /// The arrival whose rows are shown in `to`, and may lack writes. `None` if they are still shown in `from`.
     pub arrival: Option<Dependency>,
     /// Heads that name no more than this, or bring no later arrival than that, are not to blame.
@@ -187,7 +185,7 @@ impl Destination {
 pub(super) struct Border {
     pub(super) scope: ScopeId,
     pub(super) named: BTreeMap<Naming, Seq>,
-    named_elsewhere: BTreeMap<Naming, (Seq, Seq)>,
+    pub(super) named_elsewhere: BTreeMap<Naming, Seq>,
     handed_over: BTreeMap<(NodeId, Naming), Seq>,
     pub(super) destinations: BTreeMap<ScopeId, Arc<Destination>>,
     /// The exits that the scope has been told of.
@@ -212,8 +210,8 @@ impl Border {
     pub(super) fn lacks(&self, entry: &Entry<'_>) -> bool {
         let (known, new) = match *entry {
             Entry::Named(naming, position) => (self.named.get(&naming).copied(), position),
-            Entry::NamedElsewhere(naming, _, count) => {
-                (self.named_elsewhere.get(&naming).map(|it| it.1), count)
+            Entry::NamedElsewhere(naming, position) => {
+                (self.named_elsewhere.get(&naming).copied(), position)
             }
             Entry::HandedOver(node, naming, position) => {
                 (self.handed_over.get(&(node, naming)).copied(), position)
@@ -235,8 +233,8 @@ impl Border {
     pub(super) fn add(&mut self, entry: Entry<'_>) {
         match entry {
             Entry::Named(naming, position) => _ = self.named.insert(naming, position),
-            Entry::NamedElsewhere(naming, position, count) => {
-                self.named_elsewhere.insert(naming, (position, count));
+            Entry::NamedElsewhere(naming, position) => {
+                self.named_elsewhere.insert(naming, position);
             }
             Entry::HandedOver(node, naming, position) => {
                 self.handed_over.insert((node, naming), position);
@@ -256,6 +254,60 @@ impl Border {
                 self.awareness.insert(writer, (position, awareness));
             }
         }
+    }
+
+    /// Adds a record that is about this border alone.
+    pub(super) fn add_head(&mut self, lane: Lane, head: &Head) {
+        for (origin, entry) in entries(lane, head) {
+            assert_eq!(origin, self.scope);
+            if self.lacks(&entry) {
+                self.add(entry);
+            }
+        }
+    }
+
+    /// The arrivals in the scopes `shown`, but for rows that have come back.
+    fn arrivals_in(&self, shown: &ScopeSet) -> Vec<(ScopeId, &Destination, (WriterId, Seq))> {
+        let mut all = Vec::new();
+        for (&to, destination) in &self.destinations {
+            if to != self.scope && shown.contains(to) {
+                all.extend(destination.arrivals().map(|it| (to, &**destination, it)));
+            }
+        }
+        all
+    }
+
+    /// The exits by which the rows in the scopes `shown` have left.
+    pub(super) fn exits_to(&self, shown: &ScopeSet) -> Vec<Dependency> {
+        let mut exits = Vec::new();
+        for (to, destination, arrival) in self.arrivals_in(shown) {
+            let itself = [Dependency::at((to, arrival.0), arrival.1)];
+            for exit in destination.route_of(arrival).unwrap_or(&itself) {
+                require(&mut exits, *exit);
+            }
+        }
+        exits
+    }
+
+    /// What is cleared for all arrivals in the scopes `shown`.
+    pub(super) fn cleared_in(&self, shown: &ScopeSet) -> BTreeMap<Lane, Seq> {
+        let mut for_all = None::<BTreeMap<Lane, Seq>>;
+        for (_, destination, arrival) in self.arrivals_in(shown) {
+            let mut cleared = BTreeMap::new();
+            for clearance in destination.clearances().filter(|it| it.is_of(arrival)) {
+                for &(writer, position) in &clearance.writes {
+                    raise(&mut cleared, (self.scope, writer), position);
+                }
+            }
+            if let Some(earlier) = &for_all {
+                cleared.retain(|lane, position| {
+                    *position = earlier.get(lane).copied().unwrap_or(0).min(*position);
+                    *position > 0
+                });
+            }
+            for_all = Some(cleared);
+        }
+        for_all.unwrap_or_default()
     }
 
     pub(super) fn destination_mut(&mut self, to: ScopeId) -> &mut Destination {
@@ -281,7 +333,7 @@ impl Border {
 
     /// What other nodes may find named, and this one does not have to cover.
     pub(super) fn named_for_others(&self) -> impl Iterator<Item = (Naming, Seq)> {
-        let elsewhere = self.named_elsewhere.iter().map(|(it, at)| (*it, at.0));
+        let elsewhere = self.named_elsewhere.iter().map(|(it, at)| (*it, *at));
         let handed_over = self.handed_over.iter().map(|((_, it), at)| (*it, *at));
         elsewhere.chain(handed_over)
     }
@@ -312,6 +364,7 @@ impl Border {
                     to: naming.written_in,
                     named: Dependency::at(naming.lane, position),
                     named_in: naming.by,
+                    is_handed_over: self.named.get(&naming) != Some(&position),
                     arrival: None,
                     excused: (told, 0),
                 });
@@ -344,6 +397,7 @@ impl Border {
                         to,
                         named: Dependency::at(naming.lane, position),
                         named_in: naming.by,
+                        is_handed_over: self.named.get(&naming) != Some(&position),
                         arrival: Some(Dependency::at((to, mover), arrived_at)),
                         excused: (cleared, 0),
                     });
@@ -360,7 +414,10 @@ impl Border {
         to: ScopeId,
         arrival: (WriterId, Seq),
     ) -> Option<Seq> {
-        let (_, awareness) = self.awareness.get(&writer).filter(|_| scope == self.scope)?;
+        let (_, awareness) = self
+            .awareness
+            .get(&writer)
+            .filter(|_| scope == self.scope)?;
         let by_route = || {
             let mut exits = self.destinations[&to].route_of(arrival)?.iter();
             exits.try_fold(0, |last, exit| Some(awareness.since(*exit)?.max(last)))
@@ -393,7 +450,8 @@ impl Border {
                 doubt.excused.0 = doubt.excused.0.max(*position);
             }
         }
-        if let (Some(arrival), Some(destination)) = (doubt.arrival, self.destinations.get(&doubt.to))
+        if let (Some(arrival), Some(destination)) =
+            (doubt.arrival, self.destinations.get(&doubt.to))
         {
             let stored = destination.arrivals.get(&arrival.writer);
             doubt.excused.1 = stored.copied().unwrap_or(0);

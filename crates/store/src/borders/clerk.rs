@@ -24,7 +24,7 @@ pub(crate) struct Findings {
     pub(crate) arrivals: Arrivals,
     /// The pairs of scopes among those that were not only a client's doing.
     pub(crate) merged: BTreeSet<(ScopeId, ScopeId)>,
-    /// The scopes in which a client has written a row that had left.
+    /// The scopes in which the writer's new positions may stand for a write to a row that had left.
     pub(crate) written_late: BTreeSet<ScopeId>,
 }
 
@@ -121,7 +121,8 @@ impl Change<'_> {
         let has_doubt = |it: &Preview| !it.border.tables_in_doubt(self.shown).is_empty();
         let mut before = self.now.tables_in_doubt().iter();
         *self.shown != ScopeSet::Everything
-            && (before.any(|it| !previews.contains_key(&it.from)) || previews.values().any(has_doubt))
+            && (before.any(|it| !previews.contains_key(&it.from))
+                || previews.values().any(has_doubt))
     }
 
     fn stored_position(&self, (scope, writer): Lane) -> Result<Seq> {
@@ -334,7 +335,9 @@ impl Clerk<'_> {
         for (&to, destination) in &border.destinations {
             exits.extend(destination.arrivals().map(|(by, at)| ((to, by), at)));
         }
-        let seen_to = named.iter().filter(|(it, _)| self.known.contains(it.written_in));
+        let seen_to = named
+            .iter()
+            .filter(|(it, _)| self.known.contains(it.written_in));
         exits.extend(seen_to.map(|(naming, position)| (naming.lane, *position)));
         let mut news = BTreeMap::<ScopeId, Vec<_>>::new();
         for (lane @ (to, _), position) in exits {
@@ -412,7 +415,11 @@ impl Clerk<'_> {
             exits,
         };
         let origin = self.origin(Kind::Awareness, scope, ScopeId::GLOBAL);
-        self.write(border, (ScopeId::GLOBAL, origin), Record::Awareness(awareness))
+        self.write(
+            border,
+            (ScopeId::GLOBAL, origin),
+            Record::Awareness(awareness),
+        )
     }
 
     /// Lists what this node's clients have written in `scope`, which it is about to stop showing.
@@ -455,7 +462,7 @@ impl Clerk<'_> {
             ScopeSet::Everything => None,
         };
         let mut companions = scopes.clone();
-        for group in self.borders.groups.iter().chain(own) {
+        for group in self.borders.groups.iter().flatten().chain(own) {
             if !group.is_disjoint(&scopes) {
                 companions.extend(group);
             }

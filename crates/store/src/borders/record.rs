@@ -1,15 +1,12 @@
 //! What heads say of moves. All of it is stored, signed and sent, so each type here is a format.
 
-use std::fmt;
-
-use serde::de::{Error, SeqAccess, Visitor};
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 
 use crate::borders::Lane;
 use crate::{Dependency, ScopeId, Seq, TableId, WriterId};
 
 /// The part of a head that is about moves. It is empty in a fleet that makes none.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Moves {
     /// Those of the rows that the lane's transactions wrote. Ordered, with the furthest of each kind.
     pub crossings: Vec<Crossing>,
@@ -61,8 +58,9 @@ pub(crate) struct Route {
 pub(crate) struct Departure {
     pub(crate) to: ScopeId,
     pub(crate) arrivals: Vec<(WriterId, Seq)>,
-    /// The positions here that the copies in `to` name, for the nodes that must clear them and do not hold `to`.
-    pub(crate) copied: Vec<(WriterId, Seq)>,
+    /// What heads of `to` name of this scope, each after the scope that its transaction wrote in. It is for the nodes that must
+    /// clear that, and do not hold `to`.
+    pub(crate) named: Vec<(ScopeId, Dependency)>,
 }
 
 /// In the global scope: "I have written no row of each of these exits after the position beside it".
@@ -93,6 +91,14 @@ impl Moves {
         !self.crossings.is_empty() || self.record.as_deref().is_some_and(is_of_a_move)
     }
 
+    /// The scope that rows have come from, if it is a clearance.
+    pub(crate) fn cleared_origin(&self) -> Option<ScopeId> {
+        match self.record.as_deref()? {
+            Record::Clearance(clearance) => Some(clearance.from),
+            _ => None,
+        }
+    }
+
     /// Adds to the crossings.
     pub fn name(&mut self, crossing: Crossing) {
         let kind = |it: &Crossing| (it.from, it.to, it.exit.lane());
@@ -102,58 +108,37 @@ impl Moves {
         }
     }
 
+    /// About the memory that it takes.
+    pub(crate) fn bytes(&self) -> usize {
+        fn of<T>(list: &[T]) -> usize {
+            size_of_val(list)
+        }
+        let record = match self.record.as_deref() {
+            Some(Record::Clearance(it)) => {
+                let route = it.route.as_ref().map_or(0, |route| of(&route.exits));
+                of(&it.arrivals) + of(&it.tables) + of(&it.writes) + of(&it.exits) + route
+            }
+            Some(Record::Departure(it)) => of(&it.arrivals) + of(&it.named),
+            Some(Record::Awareness(it)) => of(&it.exits),
+            Some(Record::HandOver(it)) => of(&it.writes) + of(&it.crossings),
+            None => 0,
+        };
+        of(&self.crossings) + record
+    }
+
     /// The bytes that are signed and sent. There are none if it is empty.
     pub fn encode(&self) -> Vec<u8> {
         if self.is_empty() {
             return Vec::new();
         }
-        postcard::to_stdvec(&(&self.crossings, &self.record)).expect("records serialise")
+        postcard::to_stdvec(self).expect("records serialise")
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         if bytes.is_empty() {
             return Some(Self::default());
         }
-        let (crossings, record) = postcard::from_bytes(bytes).ok()?;
-        Some(Self { crossings, record })
-    }
-}
-
-/// In a stored or saved head, [`Moves`] is one number, and its lists follow only if the number is this. Up to folder format 7 and
-/// backup format 5, a sequence number stood in that place, so those heads are read as they are.
-const LISTS_FOLLOW: u64 = u64::MAX;
-
-impl Serialize for Moves {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        if self.is_empty() {
-            return (0u64,).serialize(serializer);
-        }
-        (LISTS_FOLLOW, (&self.crossings, &self.record)).serialize(serializer)
-    }
-}
-
-impl<'de> Deserialize<'de> for Moves {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        struct MovesVisitor;
-
-        impl<'de> Visitor<'de> for MovesVisitor {
-            type Value = Moves;
-
-            fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-                formatter.write_str("what a head says of moves")
-            }
-
-            fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Moves, A::Error> {
-                if fields.next_element()? != Some(LISTS_FOLLOW) {
-                    return Ok(Moves::default());
-                }
-                let lists = fields.next_element()?;
-                let (crossings, record) = lists.ok_or_else(|| Error::invalid_length(1, &self))?;
-                Ok(Moves { crossings, record })
-            }
-        }
-
-        deserializer.deserialize_tuple(2, MovesVisitor)
+        postcard::from_bytes(bytes).ok()
     }
 }
 

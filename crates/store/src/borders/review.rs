@@ -57,7 +57,7 @@ impl Store {
         }
         drop(lock);
         let mut nothing = Publication::new(Vec::new(), VersionVector::new());
-        nothing.set_local(ARE_ARRIVALS_RECORDED, &[]);
+        nothing.put_local(ARE_ARRIVALS_RECORDED, &[]);
         self.publish(nothing)
     }
 
@@ -70,9 +70,12 @@ impl Store {
         let wanderers = snapshot.scan_prefix(&[keys::WANDERER], 0);
         let mut wanderers = wanderers.decoded(|key, _| row_key(key));
         loop {
-            let keys: Vec<_> = wanderers.by_ref().take(ROWS_AT_ONCE).collect::<Result<_>>()?;
+            let keys: Vec<_> = wanderers
+                .by_ref()
+                .take(ROWS_AT_ONCE)
+                .collect::<Result<_>>()?;
             for (key, row) in keys.iter().zip(snapshot.documents(&keys)?) {
-                arrivals.add_unlisted(*key, &row?);
+                arrivals.add(*key, &row?, false);
             }
             if keys.len() < ROWS_AT_ONCE {
                 return Ok(arrivals);

@@ -164,6 +164,9 @@ impl ColumnId {
     /// Says that the insert's own location was collected, and is erased if that turns out to be wrong. Its value can be
     /// digests, like that of [`ColumnId::DELETED`].
     pub const ROOTLESS: Self = Self(3);
+    /// The scopes where the row has lived, but for that of its insert and that of the cell, at 8 bytes each. It is written only where the row
+    /// lives, and only if there are any.
+    pub const PAST_SCOPES: Self = Self(9);
     pub const FIRST_USER: Self = Self(16);
     /// Left, erased but with a value, by a delete that [yields](crate::WriteSet::delete_yielding) to others.
     pub const YIELDED: Self = Self(Self::FIRST_LINK.0 - 1);

@@ -23,6 +23,7 @@ use std::collections::BTreeSet;
 
 use smallvec::SmallVec;
 
+use crate::borders::arrivals::past_scopes;
 use crate::crdt::provenance::{Link, Mover, needs_no_link};
 use crate::crdt::rootless::word_on_root;
 use crate::{
@@ -133,7 +134,7 @@ pub(crate) fn forward(
         for cell in document.winners() {
             // A copy must not stand in for a root that was collected.
             let is_root = cell.column == ColumnId::LOCATION && is_location_in(cell, home);
-            if !is_root {
+            if !is_root && cell.column != ColumnId::PAST_SCOPES {
                 wanted.push((cell, home));
             }
         }
@@ -188,6 +189,9 @@ pub(crate) fn forward(
         }
         copies.extend(erasures_of_seen_writes(now, key, document));
     }
+    for replaced in values_replaced_by_move(document, home) {
+        sources.extend(sources_of(now, document, replaced)?);
+    }
     sources.sort_unstable();
     sources.dedup();
     // The proof goes wherever the location does, so that either half of a move can redo the other.
@@ -200,8 +204,40 @@ pub(crate) fn forward(
             }
         }
     }
+    // A move that has lost a race leaves only its link, by which others learn where else the row may have been written.
+    for &scope in to_redo
+        .iter()
+        .filter(|scope| document.has_fragment(**scope) && !is_deleted)
+    {
+        let links = document.cells().iter().filter_map(Link::of);
+        let links = links.map(|link| link.to_cell(scope));
+        copies.extend(links.filter(|link| document.cell_in(scope, link.column).is_none()));
+    }
     document.join(Document::from_cells(copies));
+    if let Some(list) = past_scopes(key, document) {
+        document.join_cell(list);
+    }
     Ok(sources)
+}
+
+/// If the row is just being moved to `home`: the values elsewhere that are overwritten on the way, and so are not copied.
+fn values_replaced_by_move(document: &Document, home: ScopeId) -> Vec<&Cell> {
+    let is_new = |cell: &&Cell| cell.place == Dot::PENDING;
+    let mut replaced = Vec::new();
+    if document
+        .cell_in(home, ColumnId::RELOCATION)
+        .filter(is_new)
+        .is_none()
+    {
+        return replaced;
+    }
+    for new in document.fragment(home).iter().filter(is_new) {
+        let is_older = |old: &&Cell| old.column == new.column && old.scope != home && !is_new(old);
+        let older = document.cells().iter().filter(is_older);
+        let newest = older.max_by(|one, other| one.compare_writes(other));
+        replaced.extend(newest.filter(|cell| cell.column.is_user()));
+    }
+    replaced
 }
 
 /// Keeps a row, and its `withdrawn` values, if a depot hears only that it has left the global scope. It goes before [`forward`].

@@ -183,6 +183,7 @@ fn write_together(
     // The tables that clients wrote to, and those that anybody else did.
     let (mut by_clients, mut by_others) = (BTreeSet::new(), None::<BTreeSet<_>>);
     let mut rehearsals = Vec::new();
+    let shown = without_hidden(now.holdings(), now.hidden_scopes());
     for request in group {
         let Request { changes, terms, .. } = request;
         if let Err(refusal) = terms.check(&lock, now.holdings(), now.hidden_scopes()) {
@@ -215,8 +216,7 @@ fn write_together(
             round.admit(*key, change.clone(), &mut sieve, &mut placer)?;
         }
         round.follow(&mut placer, usize::MAX)?;
-        let shown = without_hidden(now.holdings(), now.hidden_scopes());
-        let reach = placer.end_transaction(&now, &shown)?;
+        let reach = placer.end_transaction(shared, &now, &shown)?;
         outcomes.push(Ok(Some(Receipt {
             reach: reach.clone(),
             sequence: facts.sequence,
@@ -236,6 +236,7 @@ fn write_together(
     );
     rewriter.rehearsals = rehearsals;
     let rows = round.write(&mut rewriter);
+    placer.add_records(shared, &now, &shown)?;
     let heads = placer.write(&now, &[], &mut rewriter)?;
     let (mut writes, totals) = rewriter.finish();
     totals.write(&mut writes);

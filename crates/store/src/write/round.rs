@@ -159,7 +159,7 @@ impl<'a> Round<'a> {
         keep_dead(now, holdings, key, document)?;
         rescue(key, document, withdrawn, holdings);
         let sources = forward(now, key, document, holdings, placer.scopes_to_redo())?;
-        placer.place(document, &sources)?;
+        placer.place(key, document, &sources)?;
         if location
             != document
                 .location_cell()

@@ -7,8 +7,9 @@
 //! 1. every head of every transfer's snapshot is within reach, so that the result holds each of
 //!    those snapshots whole;
 //! 2. every dependency of those heads is within reach, unless it is in a scope that this node does
-//!    not hold or has hidden, or was released; and
-//! 3. the ordinary large values that their rows refer to are here.
+//!    not hold or has hidden, or was released;
+//! 3. the ordinary large values that their rows refer to are here; and
+//! 4. they put no row that has changed scope in doubt (`apply/doubts.rs`).
 //!
 //! A complete transfer meets the first by itself. An interrupted one meets it once another has
 //! brought the rest from a snapshot that covers its own. Two that each hold what the other depends
@@ -19,22 +20,23 @@
 //! until none does. All of this is a pure function of an [`InboxView`] and the membership: it takes
 //! no lock of the inbox's, reads no clock and changes nothing.
 
-use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
-use siding_store::{Dependency, Item, NodeId, ScopeId, ScopeSet, Seq};
+use siding_store::{Dependency, Doubt, Item, NodeId, ScopeId, ScopeSet, Seq};
 
+use crate::apply::doubts::Doubter;
 use crate::apply::merge::check_in_time;
 use crate::authority::{Authority, Review};
 use crate::error::Result;
 use crate::proto::manifest::{Lane, Span};
 use crate::proto::message::Want;
 use crate::reconcile::sets::{ALL_WRITERS, is_within};
-use crate::staging::transfer::{Blocker, Transfer, TransferId, scopes_of_maker};
+use crate::staging::transfer::{Blocker, Transfer, TransferId};
 use crate::staging::view::InboxView;
 
 /// Transfers that can be applied as one.
+#[derive(Clone)]
 pub(crate) struct Group<'a> {
     /// In the order of their arrival.
     pub transfers: Vec<&'a Transfer>,
@@ -156,7 +158,7 @@ impl<'a> Judge<'a> {
             awaited = self.unmet_by_gaining(&group, &scopes)?;
             let mut join = Join::new(self, &group);
             for transfer in &group {
-                let dependencies = self.dependencies_of(transfer)?;
+                let dependencies = &transfer.requirements.dependencies;
                 for dependency in transfer.basis().chain(dependencies.iter().copied()) {
                     if scopes.contains(dependency.scope) && !join.meets(&dependency)? {
                         awaited.push(dependency);
@@ -217,7 +219,7 @@ impl<'a> Judge<'a> {
         let whole = self.whole_snapshots(self.view.transfers.iter().collect())?;
         held.retain(|transfer| contains(&whole, transfer.id));
         for transfer in &held {
-            for dependency in self.dependencies_of(transfer)?.iter() {
+            for dependency in &transfer.requirements.dependencies {
                 add(dependency, transfer.first_sender())?;
             }
         }
@@ -246,13 +248,66 @@ impl<'a> Judge<'a> {
         Ok(left)
     }
 
-    /// Leaves out the transfers that are blocked, until none is.
+    /// The doubts that the held batches of `peer` would bring, each with the scope of the heads that are to blame.
+    pub(crate) fn doubts_of(&self, peer: NodeId) -> Vec<(Doubt, ScopeId)> {
+        let mut theirs = Vec::from_iter(self.view.transfers.iter());
+        theirs.retain(|it| it.peer == peer && (it.is_held_back() || it.is_interrupted()));
+        if !theirs.iter().any(|it| it.is_held_back()) {
+            return Vec::new();
+        }
+        let (doubter, held) = (Doubter::new(self.view, self.authority), self.held_scopes());
+        let (mut doubts, offered) = (
+            doubter.blame_scopes(&theirs, held),
+            scopes_with(held, &theirs),
+        );
+        if offered != *held {
+            doubts.extend(doubter.blame_scopes(&theirs, &offered));
+        }
+        doubts
+    }
+
+    /// Leaves out the transfers that are blocked or bring a doubt, until none does.
+    ///
+    /// Two peers' transfers may bring a doubt only together. So each peer in turn has the others' left out first, until that leaves
+    /// something to apply.
     fn shrink(
         &self,
-        mut transfers: Vec<&'a Transfer>,
+        transfers: Vec<&'a Transfer>,
         scopes_of: impl Fn(&[&Transfer]) -> ScopeSet,
     ) -> Result<Group<'a>> {
-        let mut left_out = BTreeMap::new();
+        let unblocked = self.without_blocked(transfers, BTreeMap::new(), &scopes_of)?;
+        let doubter = Doubter::new(self.view, self.authority);
+        if !self.heeds_dependencies || doubter.blame(&unblocked, None).is_empty() {
+            return Ok(unblocked);
+        }
+        let peers = unblocked.transfers.iter();
+        let mut first_try = None;
+        for (_, favoured) in BTreeSet::from_iter(peers.map(|it| (!it.is_from_depot, it.peer))) {
+            let mut group = unblocked.clone();
+            loop {
+                let mut blamed = doubter.blame(&group, Some(favoured));
+                if blamed.is_empty() {
+                    break;
+                }
+                group.transfers.retain(|it| !blamed.contains_key(&it.id));
+                group.left_out.append(&mut blamed);
+                group = self.without_blocked(group.transfers, group.left_out, &scopes_of)?;
+            }
+            if group.transfers.iter().any(|it| !it.is_applying()) {
+                return Ok(group);
+            }
+            first_try.get_or_insert(group);
+        }
+        Ok(first_try.expect("some transfer was blamed"))
+    }
+
+    /// Leaves out the transfers that are blocked, until none is.
+    fn without_blocked(
+        &self,
+        mut transfers: Vec<&'a Transfer>,
+        mut left_out: BTreeMap<TransferId, Blocker>,
+        scopes_of: impl Fn(&[&Transfer]) -> ScopeSet,
+    ) -> Result<Group<'a>> {
         loop {
             let scopes = scopes_of(&transfers);
             let mut join = Join::new(self, &transfers);
@@ -313,33 +368,13 @@ impl<'a> Judge<'a> {
             return Ok(Some(Blocker::Scope));
         }
         if self.heeds_dependencies {
-            for dependency in self.dependencies_of(transfer)?.iter() {
+            for dependency in &transfer.requirements.dependencies {
                 if scopes.contains(dependency.scope) && !join.meets(dependency)? {
                     return Ok(Some(Blocker::Dependency(*dependency)));
                 }
             }
         }
         Ok(None)
-    }
-
-    /// Those of the transfer's heads, and the fellow copies that they count on a list for.
-    fn dependencies_of<'t>(&self, transfer: &'t Transfer) -> Result<Cow<'t, BTreeSet<Dependency>>> {
-        let requirements = &transfer.requirements;
-        let mut dependencies = Cow::Borrowed(&requirements.dependencies);
-        for &writer in &requirements.list_writers {
-            let applied = self.view.snapshot.head(ScopeId::GLOBAL, writer)?;
-            let mut copies = Vec::from_iter(applied.iter().flat_map(|head| head.fellow_copies()));
-            for other in self.view.transfers.iter() {
-                let listed = other.requirements.listed_copies.iter();
-                copies.extend(listed.filter(|copy| copy.writer == writer));
-            }
-            if !requirements.hidden_list_writers.contains(&writer) {
-                let seen_to = scopes_of_maker(&transfer.manifest, transfer.peer, self.authority);
-                copies.retain(|copy| !seen_to.contains(copy.scope));
-            }
-            dependencies.to_mut().extend(copies);
-        }
-        Ok(dependencies)
     }
 
     /// What is applied was judged without the scopes that the node would gain. These are its
@@ -364,20 +399,7 @@ impl<'a> Judge<'a> {
                 continue;
             }
             for found in snapshot.heads(scope, ALL_WRITERS) {
-                let (writer, head) = found?;
-                let mut dependencies = head.needs.clone();
-                dependencies.retain(|need| need.as_fellow_copy_of(writer).is_none());
-                if !head.needs_only(scopes) {
-                    let mut copies = head.redoable.clone();
-                    // The global scope's head only lists its fellow copies for others.
-                    if scope != ScopeId::GLOBAL {
-                        copies.extend(snapshot.fellow_copies(&head)?);
-                    }
-                    let seen_to = offers_that_cover(group, (scope, writer), head.position);
-                    copies.retain(|copy| !seen_to.contains(copy.scope));
-                    dependencies.extend(copies);
-                }
-                for dependency in dependencies {
+                for dependency in found?.1.dependencies() {
                     // A scope that is shown again was not there to be judged when others were gained.
                     let was_judged = held.contains(scope) && held.contains(dependency.scope);
                     if scopes.contains(dependency.scope)
@@ -474,27 +496,6 @@ pub(crate) fn reach(lane: Lane, applied: Seq, transfers: &[&Transfer]) -> Seq {
         }
     }
     reach
-}
-
-/// The scopes that are on offer in `group` from peers which have `lane` up to `position`. Those peers have seen to its fellow
-/// copies there, perhaps with another node's, unless they have hidden the lane's scope.
-fn offers_that_cover(group: &[&Transfer], lane: Lane, position: Seq) -> ScopeSet {
-    let mut peers = BTreeSet::new();
-    for transfer in group.iter().filter(|it| !it.manifest.is_relayed) {
-        let span = transfer.manifest.find(lane);
-        if span.is_some_and(|index| transfer.manifest.spans[index].to >= position) {
-            peers.insert(transfer.peer);
-        }
-    }
-    let mut scopes = ScopeSet::only([]);
-    for transfer in group.iter().filter(|it| peers.contains(&it.peer)) {
-        if let Some(offered) = transfer.manifest.shown_in()
-            && offered.contains(lane.0)
-        {
-            scopes = scopes.union(&offered);
-        }
-    }
-    scopes
 }
 
 fn scopes_with(held: &ScopeSet, transfers: &[&Transfer]) -> ScopeSet {

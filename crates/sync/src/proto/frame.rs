@@ -3,7 +3,8 @@
 //! ```text
 //! frame: | flags | round, manifest: if it begins | live_sets: if any | cursor: unless it ends | count | head ... | chunk |
 //! live_sets: | count | (1 if it goes on in the next frame | length | bytes) ... |
-//! head:  | node: 32 | nonce: 8 | signature: 64 | count | dep. ... | count | redoable dep. ... | tail |
+//! head:  | node: 32 | nonce: 8 | signature: 64 | count | dep. ... | count | redoable dep. ... |
+//!        | tail << 1, +1 if moves follow | length | moves |
 //!        | the time of its latest transaction | count | the time of an undecided transaction ... |
 //! dep.:  | position << 1, +1 if a writer follows | scope: 8 | writer: 8 |
 //! ```
@@ -17,7 +18,7 @@
 //! A head travels with the first rows of its span, which gives its lane and position.
 
 use bytes::Bytes;
-use siding_store::{Dependency, Head, NodeId, Origin, ScopeId, Signature, WriterId};
+use siding_store::{Dependency, Head, Moves, NodeId, Origin, ScopeId, Signature, WriterId};
 
 use crate::error::{Error, Result};
 use crate::proto::codec::{ByteReader, MAX_FRAME_BYTES, Put, seal, unseal};
@@ -233,7 +234,11 @@ fn put_head(bytes: &mut Vec<u8>, head: &Head) {
     );
     put_dependencies(bytes, &head.needs, head.origin);
     put_dependencies(bytes, &head.redoable, head.origin);
-    bytes.put_varint(head.tail);
+    let moves = head.moves.encode();
+    bytes.put_varint(head.tail << 1 | u64::from(!moves.is_empty()));
+    if !moves.is_empty() {
+        bytes.put_bytes(&moves);
+    }
     bytes.put_varint(head.latest);
     bytes.put_varint(head.undecided.len() as u64);
     for micros in &head.undecided {
@@ -273,12 +278,14 @@ fn read_head(reader: &mut ByteReader) -> Result<Head> {
         })
     };
     let needs = reader.list(read_dependency)?;
+    let (redoable, tail) = (reader.list(read_dependency)?, reader.varint()?);
+    let moves = if tail & 1 == 1 { reader.bytes()? } else { &[] };
     Ok(Head {
         position: 0,
         needs,
-        redoable: reader.list(read_dependency)?,
-        tail: reader.varint()?,
-        written_at: 0,
+        redoable,
+        tail: tail >> 1,
+        moves: Moves::decode(moves).ok_or(Error::Malformed("a head's moves are unreadable"))?,
         latest: reader.varint()?,
         undecided: reader.list(|reader| reader.varint())?,
         horizon: Default::default(),

@@ -7,9 +7,7 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use siding_store::{
-    Dependency, DotSet, NodeId, Origin, ScopeId, ScopeSet, Seq, WriterId, without_hidden,
-};
+use siding_store::{Dependency, DotSet, NodeId, Origin, ScopeId, ScopeSet, Seq, WriterId};
 
 use crate::error::{Error, Result};
 use crate::proto::codec::{ByteReader, Put, short_hash};
@@ -74,8 +72,6 @@ pub(crate) struct Manifest {
     /// The scopes that the batch is whole in, if that is news: the receiver may start to hold them
     /// with it.
     pub whole_in: Option<ScopeSet>,
-    /// Those of them that the sender has hidden. They have fallen behind the others, and nothing is forwarded there.
-    pub hidden: BTreeSet<ScopeId>,
     /// The scopes of a repair, which has no spans and brings items from behind the receiver's
     /// heads.
     pub repairs: Option<ScopeSet>,
@@ -97,9 +93,6 @@ pub(crate) struct Manifest {
     /// Not sent. For the receiver of a repair, the sequence of its snapshot that had the same heads
     /// as the sender's.
     pub compared: Option<u64>,
-    /// Not sent. For the receiver, the scopes that the sender's own batches are whole in and that it has not hidden, if it has
-    /// said so in this round.
-    pub sender_holds: Option<ScopeSet>,
 }
 
 /// What a batch that is passed on says of itself.
@@ -107,8 +100,6 @@ pub(crate) struct Manifest {
 pub(crate) struct PassedOn {
     /// The node that made it.
     pub sender: NodeId,
-    /// The scopes that it is whole in: those of its maker that every node on its way has held too.
-    pub scopes: ScopeSet,
     /// The heads of the batches before it, which must be covered too.
     pub conditions: Vec<Dependency>,
     /// Where it stops, if it was interrupted. Another batch then has the rest.
@@ -174,11 +165,6 @@ impl Manifest {
         bytes.put_u64(self.snapshot_id.unwrap_or(0));
         self.encode_spans(&mut bytes);
         short_hash(&bytes)
-    }
-
-    /// The scopes of `whole_in` in which the sender has seen to all that must be forwarded.
-    pub(crate) fn shown_in(&self) -> Option<ScopeSet> {
-        Some(without_hidden(self.whole_in.as_ref()?, &self.hidden).into_owned())
     }
 
     pub(crate) fn end(&self) -> Cursor {
@@ -260,7 +246,7 @@ impl Manifest {
     }
 
     /// ```text
-    /// | flags | whole_in or repairs, if flagged | count | hidden scope: 8 ..., after whole_in |
+    /// | flags | whole_in or repairs, if flagged |
     /// | early, if flagged | passed_on, if flagged |
     /// | snapshot id: 8, if flagged | count | returned writer: 8 ..., if flagged | count | span ... |
     /// span: | length << 1, +1 if a scope follows | scope: 8 | writer: 8 | from |
@@ -287,12 +273,6 @@ impl Manifest {
         );
         for scopes in self.whole_in.iter().chain(&self.repairs) {
             bytes.put_bytes(&postcard::to_stdvec(scopes).expect("scopes serialise"));
-        }
-        if self.whole_in.is_some() {
-            bytes.put_varint(self.hidden.len() as u64);
-            for scope in &self.hidden {
-                bytes.put_u64(scope.0);
-            }
         }
         if let Some(early) = &self.early {
             bytes.put_bytes(&postcard::to_stdvec(early).expect("places serialise"));
@@ -333,10 +313,6 @@ impl Manifest {
             (flags & flag != 0).then(|| postcard::from_bytes(reader.bytes()?).or(Err(BAD)))
         };
         let (whole_in, repairs) = (scopes(1).transpose()?, scopes(2).transpose()?);
-        let mut hidden = BTreeSet::new();
-        if whole_in.is_some() {
-            hidden.extend(reader.list(|reader| reader.u64().map(ScopeId))?);
-        }
         let mut early = None;
         if flags & 32 != 0 {
             early = Some(postcard::from_bytes::<Early>(reader.bytes()?).or(Err(BAD))?);
@@ -383,7 +359,6 @@ impl Manifest {
             snapshot_id,
             spans,
             whole_in,
-            hidden,
             repairs,
             returned_writers,
             is_relayed: flags & 8 != 0,

@@ -106,8 +106,6 @@ pub(crate) struct Terms {
     pub scopes: ScopeSet,
     /// The scopes that I want rows of.
     pub reads: ScopeSet,
-    /// Whether some of those are new to me.
-    pub gains: bool,
     /// Those that I apply, if I want the others only to pass them on.
     pub applies: Option<ScopeSet>,
     /// Whether I want further batches after the first.
@@ -164,6 +162,8 @@ pub(crate) struct Request {
     pub early: DotSet,
     /// The scopes in which your batches wait for something. They are only for your operator.
     pub awaited: Vec<ScopeId>,
+    /// The scopes whose heads I hold back for a row that has moved. Leave those out.
+    pub doubted: Vec<ScopeId>,
     /// Why I do not take some change of the schema or the membership that you carry. Do not wait
     /// for me to have it.
     pub refusal: Option<String>,

@@ -10,7 +10,7 @@
 //! means, since each of those cells is here. So the items are not sent back to it. And if the peer
 //! is lost after handing on one scope's part, this node can still supply what that part needs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -128,6 +128,11 @@ impl Reissuer {
         dots: &DotSet,
     ) -> Result<Reissue> {
         let mut originals = BTreeMap::<ScopeId, Vec<Dot>>::new();
+        let mut crossings = BTreeSet::new();
+        for (scope, writer) in BTreeSet::from_iter(dots.ranges().map(|(lane, _, _)| lane)) {
+            let head = snapshot.head(scope, writer)?;
+            crossings.extend(head.into_iter().flat_map(|head| head.moves.crossings));
+        }
         for ((scope, writer), from, to) in dots.ranges() {
             let of_scope = originals.entry(scope).or_default();
             let range = Dot::new(writer, from + 1)..=Dot::new(writer, to);
@@ -162,6 +167,9 @@ impl Reissuer {
         for (scope, lane) in &mut lanes {
             for dependency in reach.iter().filter(|dependency| dependency.scope != *scope) {
                 lane.head.require(*dependency);
+            }
+            for crossing in &crossings {
+                lane.head.moves.name(*crossing);
             }
             heads.insert((*scope, writer), lane.head.clone());
         }

@@ -70,6 +70,7 @@ pub(crate) struct Requester {
     told_heads: BTreeMap<Lane, Seq>,
     told_early: DotSet,
     awaited: Vec<ScopeId>,
+    doubted: Vec<ScopeId>,
     told_refusal: Option<String>,
     told_confirms: bool,
     told_collected: CollectedRows,
@@ -118,7 +119,9 @@ impl Requester {
         // After the heads, so that it covers the rows that they stand for.
         self.awaited_values = refusal.is_some() && replica.blobs.awaits_values_of(peer);
         let confirms = refusal.is_some() && !self.awaited_values;
+        let doubted = replica.doubted_scopes(&peer);
         let has_news = !heads.is_empty()
+            || doubted != self.doubted
             || !early.is_empty()
             || self.batches < receiver.begun()
             || refusal != self.told_refusal
@@ -137,6 +140,7 @@ impl Requester {
         self.told_early.insert_all(&early);
         self.told_refusal.clone_from(&refusal);
         self.told_confirms = confirms;
+        self.doubted = doubted;
         self.requests += 1;
         self.batches = receiver.begun();
         receiver.expects_answer = true;
@@ -147,6 +151,7 @@ impl Requester {
             heads,
             early,
             awaited: self.awaited.clone(),
+            doubted: self.doubted.clone(),
             refusal,
             confirms,
             collected: self.untold_collected(&replica.inbox, peer),
@@ -378,6 +383,7 @@ impl Responder {
         let lag = Lag {
             scopes,
             holdings: request.holdings,
+            doubted: request.doubted,
             heads: self.peer_heads.clone(),
             behind,
         };
@@ -414,6 +420,8 @@ struct Lag {
     scopes: ScopeSet,
     /// All that it holds.
     holdings: ScopeSet,
+    /// Those in which it cannot take the heads, because of a row that has moved.
+    doubted: Vec<ScopeId>,
     /// The positions that it has told of.
     heads: BTreeMap<Lane, Seq>,
     /// The lanes in which it may lack something, each with a position that it is sure to cover.
@@ -429,7 +437,7 @@ impl Lag {
             left_out,
             mut blocked,
         } = obstacles;
-        let shown = snapshot.shown_scopes();
+        blocked.extend(&self.doubted);
         let mut spans = Vec::new();
         // Each pair is a scope, and one that must be sent with it.
         let mut ties = BTreeSet::new();
@@ -438,27 +446,19 @@ impl Lag {
             let Some(head) = head.filter(|head| from < head.position) else {
                 continue;
             };
-            // Each dependency, and whether it is a fellow copy.
-            let mut dependencies = Vec::from_iter(head.needs.iter().map(|need| (*need, false)));
-            dependencies.retain(|(need, _)| need.as_fellow_copy_of(writer).is_none());
-            if !head.needs_only(peer_holdings) {
-                let mut copies = snapshot.fellow_copies(&head)?;
-                copies.extend(&head.redoable);
-                dependencies.extend(copies.into_iter().map(|copy| (copy, true)));
+            for crossing in &head.moves.crossings {
+                if !peer_holdings.contains(crossing.to) {
+                    ties.insert((scope, crossing.from));
+                }
             }
-            for (dependency, is_fellow) in dependencies {
+            for dependency in head.dependencies() {
                 let other = (dependency.scope, dependency.writer);
                 if !peer_holdings.contains(dependency.scope)
                     || dependency.position <= self.heads.get(&other).copied().unwrap_or(0)
                 {
                     continue;
                 }
-                // This node may have the right to a scope and not hold it yet, or have hidden it.
-                let is_seen_to =
-                    scopes.contains(dependency.scope) && shown.contains(dependency.scope);
-                if is_fellow && is_seen_to {
-                    ties.insert((scope, dependency.scope));
-                } else if !scopes.contains(dependency.scope)
+                if !scopes.contains(dependency.scope)
                     || position(snapshot, other)? < dependency.position
                 {
                     blocked.insert(scope);

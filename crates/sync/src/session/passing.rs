@@ -40,7 +40,7 @@ use crate::replica::Replica;
 use crate::replica::wants::Moment;
 use crate::session::narrowing::{Narrowing, narrow_cursor};
 use crate::staging::files::OpenFile;
-use crate::staging::transfer::{Transfer, TransferId, scopes_of_maker};
+use crate::staging::transfer::{Transfer, TransferId};
 use crate::staging::view::InboxView;
 
 /// How long after a change a session looks at what is awaited. Most holds are over by then.
@@ -150,23 +150,47 @@ impl Passer {
     /// The transfers that the peer waits for and has not been sent. It may be sent `scopes`.
     pub(crate) fn parcels(&mut self, scopes: &ScopeSet) -> Result<Vec<Parcel>> {
         let heard = self.replica.wants.heard.lock().get(&self.number).cloned();
-        let Some((_, wants)) = heard else {
-            return Ok(Vec::new());
-        };
         let view = self.replica.view();
+        let mut wants = heard.map_or_else(Vec::new, |(_, wants)| wants);
+        wants.extend(self.doubted_spans(&view, scopes));
         let mut parcels = Vec::new();
         for transfer in choose(&view, &*self.replica.authority, &wants, scopes)? {
             if transfer.peer != self.peer && self.passed.insert(transfer.id) {
-                parcels.push(Parcel::new(
-                    transfer,
-                    &view,
-                    &*self.replica.authority,
-                    scopes,
-                )?);
+                parcels.push(Parcel::new(transfer, &view, scopes)?);
             }
         }
         self.passed.retain(|id| view.transfers.get(*id).is_some());
         Ok(parcels)
+    }
+
+    /// What is held back for a row that has moved, as if the peer wanted it, if the peer is a depot that can take it further. Only a
+    /// node that has had such a batch can clear it, and this one may be its sender's only way there.
+    fn doubted_spans(&self, view: &InboxView, scopes: &ScopeSet) -> Vec<Want> {
+        let authority = &*self.replica.authority;
+        let is_depot = authority.may_be_in_doubt(&self.replica.store.node());
+        let mut wants = Vec::new();
+        for transfer in view.transfers.iter() {
+            let Some((doubt, rights)) = transfer.doubt().zip(authority.rights(&self.peer)) else {
+                continue;
+            };
+            if !authority.may_be_in_doubt(&self.peer)
+                || (is_depot && !rights.read.contains(doubt.to))
+                || authority.may_be_in_doubt(&transfer.first_sender())
+            {
+                continue;
+            }
+            let spans = transfer.manifest.spans.iter();
+            wants.extend(
+                spans
+                    .filter(|it| scopes.contains(it.lane.0))
+                    .map(|&span| Want {
+                        span,
+                        hops: 0,
+                        senders: BTreeSet::new(),
+                    }),
+            );
+        }
+        wants
     }
 }
 
@@ -269,12 +293,7 @@ pub(crate) struct Parcel {
 }
 
 impl Parcel {
-    fn new(
-        transfer: &Transfer,
-        view: &InboxView,
-        authority: &dyn Authority,
-        scopes: &ScopeSet,
-    ) -> Result<Self> {
+    fn new(transfer: &Transfer, view: &InboxView, scopes: &ScopeSet) -> Result<Self> {
         let mut conditions = Vec::new();
         let earlier = view.transfers.heads_before(transfer);
         for head in earlier.iter().chain(transfer.conditions.iter()) {
@@ -290,10 +309,8 @@ impl Parcel {
         let is_narrowed = spans.len() < whole.spans.len();
         let reach = narrow_cursor(whole, scopes, transfer.cursor);
         let is_complete = transfer.has_last_frame || (is_narrowed && reach.span == spans.len());
-        let shared = scopes.intersection(&view.snapshot.shown_scopes());
         let passed_on = PassedOn {
             sender: transfer.first_sender(),
-            scopes: scopes_of_maker(whole, transfer.peer, authority).intersection(&shared),
             conditions,
             reach: (!is_complete).then_some(reach),
         };

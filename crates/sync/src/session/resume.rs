@@ -47,7 +47,7 @@ pub(crate) fn choose<'a>(
     may_take_over: bool,
 ) -> Result<Option<&'a Transfer>> {
     let mut all = Vec::from_iter(view.transfers.iter());
-    all.retain(|transfer| view.transfers.may_be_counted_on(transfer, peer, scopes));
+    all.retain(|transfer| view.transfers.may_be_counted_on(transfer, peer));
     let Some(&newest) = all.iter().rfind(|it| it.peer == peer && it.is_on_disk) else {
         return Ok(None);
     };

@@ -204,10 +204,7 @@ impl Round {
         receiver.resumed.clone_from(&resumed);
         let (mut counted_on, mut staged) = (Vec::new(), Vec::new());
         for transfer in inbox_view.transfers.iter() {
-            if !inbox_view
-                .transfers
-                .may_be_counted_on(transfer, *peer, &reads)
-            {
+            if !inbox_view.transfers.may_be_counted_on(transfer, *peer) {
                 continue;
             }
             let is_stuck = transfer.is_interrupted() || transfer.is_held_back();
@@ -225,7 +222,6 @@ impl Round {
         }
         (receiver.counted_on, receiver.setbacks) = (counted_on, setbacks);
         let pending = resumed.as_ref().map_or(&[][..], |it| &it.manifest.spans);
-        let gains = !is_within(&reads, &inbox_view.shown_scopes);
         let applies = Some(permissions.reads.intersection(&scopes)).filter(|it| *it != reads);
         let heads = HeadSet::new(SharedSnapshot::new(inbox_view.snapshot, &scopes)?, pending)?;
         Ok(Self {
@@ -233,7 +229,6 @@ impl Round {
             our_terms: Some(Terms {
                 scopes: scopes.clone(),
                 reads,
-                gains,
                 applies,
                 follows: *follows,
                 is_alone: *is_alone,
@@ -404,7 +399,6 @@ impl Round {
         {
             let Terms {
                 reads,
-                gains,
                 applies,
                 follows,
                 is_alone,
@@ -426,7 +420,6 @@ impl Round {
                 scopes: self.scopes_to_send(&reads),
                 peer_applies: self
                     .scopes_to_send(&applies.unwrap_or(reads.clone()).intersection(&reads)),
-                is_peer_gaining: gains,
                 is_followed: follows,
                 is_peer_alone: is_alone,
                 has_peer_room: has_room,

@@ -106,7 +106,7 @@ impl StagingFile {
         conditions: &[Dependency],
     ) -> Result<Self> {
         assert_unlocked();
-        let fields = (transfer.peer, conditions, &transfer.manifest.sender_holds);
+        let fields = (transfer.peer, conditions);
         let mut header = postcard::to_stdvec(&fields).expect("headers serialise");
         transfer.manifest.encode(&mut header, true);
         let header = seal(header);
@@ -231,15 +231,11 @@ impl StagingFile {
     pub(crate) fn read(&self) -> Option<(FileHeader, Records)> {
         let mut file = BufReader::new(self.open_at(0).ok()?);
         let first = read_record(&mut file).ok()?.frame;
-        let ((peer, conditions, sender_holds), rest) =
-            postcard::take_from_bytes(unseal(&first).ok()?).ok()?;
+        let ((peer, conditions), rest) = postcard::take_from_bytes(unseal(&first).ok()?).ok()?;
         let header = FileHeader {
             peer,
             conditions,
-            manifest: Manifest {
-                sender_holds,
-                ..Manifest::decode(&mut ByteReader::new(rest)).ok()?
-            },
+            manifest: Manifest::decode(&mut ByteReader::new(rest)).ok()?,
         };
         let start = PREFIX_BYTES + first.len() as u64;
         Some((header, Records { file, start }))

@@ -225,6 +225,7 @@ impl Inbox {
         }
         InboxView {
             transfers: self.transfers.clone(),
+            borders: store.borders(),
             shown_scopes: snapshot.shown_scopes(),
             snapshot,
             epoch: self.epoch,

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use siding_store::{
-    Batch, Dot, Head, Item, Link, LiveSet, NodeId, RowKey, ScopeId, ScopeSet, Store, VersionVector,
+    Batch, Dependency, Dot, Head, Item, Link, LiveSet, NodeId, RowKey, ScopeId, ScopeSet, Store,
+    VersionVector,
 };
 
 use crate::authority::{Authority, IMPOSSIBLE_TIME, ceiling_for, is_depot};
@@ -23,9 +24,9 @@ use crate::staging::transfer::{Addition, TransferHandle};
 /// About what a head, or a cell of the catalog, takes in memory while it waits.
 const KEPT_BYTES: usize = 256;
 
-/// The most needs and undecided transactions of a head, with which it still fits in a frame beside the
+/// The most conditions and undecided transactions of a head, with which it still fits in a frame beside the
 /// largest chunk. An honest one has a few hundred needs, and one transaction for each session.
-const HEAD_NEEDS_MAX: usize = 1 << 19;
+const HEAD_CONDITION_BYTES_MAX: usize = size_of::<Dependency>() << 19;
 const HEAD_UNDECIDED_MAX: usize = 1 << 16;
 
 /// How much of a frame has to be checked.
@@ -77,6 +78,25 @@ impl<'a> Checker<'a> {
 
     fn is_checked_already(&self) -> bool {
         matches!(self.trust, Trust::Staged)
+    }
+
+    /// Those of the [copies](Head::earlier_copies) of an earlier release's head that this node must wait for. It makes them itself if
+    /// it holds all that they were copied from, and a sender that holds their scope has seen to them.
+    fn earlier_copies(&self, head: &Head) -> Vec<Dependency> {
+        if head.needs.is_empty() && head.redoable.is_empty() {
+            return Vec::new();
+        }
+        let mut copies = head.earlier_copies();
+        if let Some((authority, sender)) = self.sender.filter(|_| !copies.is_empty()) {
+            let (shown, theirs) = (
+                self.store.snapshot().shown_scopes(),
+                authority.rights(&sender),
+            );
+            let can_copy = head.dependencies().all(|it| shown.contains(it.scope));
+            let is_seen_to = |scope| theirs.as_ref().is_some_and(|it| it.read.contains(scope));
+            copies.retain(|copy| !can_copy && !is_seen_to(copy.scope));
+        }
+        copies
     }
 
     /// Fails if `item` has a move that the sender itself has signed too late. Another node's only
@@ -372,7 +392,9 @@ impl Payload {
     ) -> Result<()> {
         let (scope, writer) = span.lane;
         head.position = span.to;
-        if head.condition_count() > HEAD_NEEDS_MAX || head.undecided.len() > HEAD_UNDECIDED_MAX {
+        if head.condition_bytes() > HEAD_CONDITION_BYTES_MAX
+            || head.undecided.len() > HEAD_UNDECIDED_MAX
+        {
             return Err(Error::Malformed("it has a head that is too large"));
         }
         if !checker.is_checked_already() && !head.is_authentic(checker.store.fleet(), scope, writer)
@@ -394,29 +416,14 @@ impl Payload {
                 }
             }
         }
-        let mut fellow_copies = Vec::new();
-        for need in &head.needs {
-            match need.as_fellow_copy_of(writer) {
-                Some(fellow) => fellow_copies.push(fellow),
-                None => _ = addition.requirements.dependencies.insert(*need),
-            }
-        }
-        if scope == ScopeId::GLOBAL {
-            addition.requirements.listed_copies.extend(&fellow_copies);
-        }
-        if head.awaits_forwarding() {
-            // A node that holds all that they were copied from makes the copies itself.
-            if head.needs_only(&checker.store.snapshot().shown_scopes()) {
-                let sources = head.needs.iter();
-                let sources = sources.filter(|need| need.as_fellow_copy_of(writer).is_none());
-                let scopes = &mut addition.requirements.scopes_to_copy_from;
-                scopes.extend(sources.map(|need| need.scope));
-            } else {
-                let copies = fellow_copies.iter().chain(&head.redoable);
-                addition
-                    .fellow_copies
-                    .extend(copies.map(|copy| (scope, *copy)));
-            }
+        let required = &mut addition.requirements;
+        required.dependencies.extend(head.dependencies());
+        required.dependencies.extend(checker.earlier_copies(&head));
+        if head.reaches_other_scopes() {
+            required
+                .across_scopes
+                .push(Arc::new((span.lane, head.clone())));
+            addition.memory += KEPT_BYTES + head.condition_bytes();
         }
         addition
             .requirements

@@ -67,7 +67,6 @@ fn read_transfer(
     {
         let mut addition = payload.recover(&checker, frame, record.finding).ok()?;
         addition.bytes += record.frame.len() as u64;
-        addition.require_fellow_copies(authority, &handle);
         addition.fetch_blobs(blobs, &handle).ok()?;
         transfer.add(addition, now);
         file.pass(&record.frame);

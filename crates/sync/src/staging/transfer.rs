@@ -18,13 +18,14 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use siding_store::{BlobId, CollectedRows, Dependency, Item, NodeId, ScopeId, ScopeSet, WriterId};
+use siding_store::{
+    BlobId, CollectedRows, Dependency, Doubt, Head, Item, NodeId, ScopeId, ScopeSet,
+};
 
 use crate::authority::Authority;
 use crate::blobs::{Exchange, Failure, Fetch};
 use crate::error::{Error, Result};
 use crate::proto::manifest::{Cursor, Lane, Manifest, Span};
-use crate::reconcile::sets::is_within;
 use crate::staging::late_edits::LateEdits;
 use crate::staging::moves::Signers;
 
@@ -82,6 +83,8 @@ pub(crate) enum Blocker {
     Blobs,
     /// It carries a [`LateChange`].
     LateChange,
+    /// With it, a row that has changed scope might be shown without its part of a transaction.
+    Move(Doubt),
 }
 
 /// A change of the schema or the membership, or a row's move, that a tablet took from a node whose
@@ -109,17 +112,8 @@ impl LateChange {
 pub(crate) struct Requirements {
     /// The dependencies of its heads. Those of one writer's heads are mostly the same.
     pub dependencies: BTreeSet<Dependency>,
-    /// The writers whose heads count on the fellow copies that their heads of the global scope list. Another transfer may
-    /// bring that head.
-    pub list_writers: BTreeSet<WriterId>,
-    /// Those of them with such a head in a scope that the batch's maker has hidden. It has seen to none of their copies.
-    pub hidden_list_writers: BTreeSet<WriterId>,
-    /// The scopes of the fellow copies among its dependencies.
-    pub scopes_of_copies: BTreeSet<ScopeId>,
-    /// The scopes from which this node was to make copies itself, so that those are not among its dependencies.
-    pub scopes_to_copy_from: BTreeSet<ScopeId>,
-    /// The fellow copies that its own heads of the global scope list.
-    pub listed_copies: Vec<Dependency>,
+    /// Those of its heads that say anything of other scopes, and so may bring a [`Doubt`] or end one.
+    pub across_scopes: Vec<Arc<(Lane, Head)>>,
     /// Its rows of the schema and the membership, whose signers must have the right.
     pub catalog: Vec<Arc<Item>>,
     /// The nodes that signed its heads, each with a scope that it must be allowed to write in.
@@ -158,8 +152,6 @@ pub(crate) struct Addition {
     pub requirements: Requirements,
     /// The ordinary large values that the frame refers to, until they are asked for.
     pub blob_ids: Vec<BlobId>,
-    /// The copies in other scopes that its heads' forwarded cells go with, each after its head's scope, until they are required.
-    pub fellow_copies: Vec<(ScopeId, Dependency)>,
     /// Where the frame ends in the transfer's file, if it was written there.
     pub file_length: u64,
     /// About the room that it takes, as a frame and as items.
@@ -173,30 +165,6 @@ pub(crate) struct Addition {
 }
 
 impl Addition {
-    /// Requires the fellow copies in the scopes that the batch's maker lacks. It has seen to the
-    /// others itself, perhaps with another node's copies, unless it has hidden the scope of their head.
-    pub(crate) fn require_fellow_copies(
-        &mut self,
-        authority: &dyn Authority,
-        transfer: &TransferHandle,
-    ) {
-        if self.fellow_copies.is_empty() {
-            return;
-        }
-        let seen_to = scopes_of_maker(&transfer.manifest, transfer.peer, authority);
-        for (scope, copy) in self.fellow_copies.drain(..) {
-            if copy.scope == ScopeId::GLOBAL {
-                self.requirements.list_writers.insert(copy.writer);
-                if !seen_to.contains(scope) {
-                    self.requirements.hidden_list_writers.insert(copy.writer);
-                }
-            } else if !seen_to.contains(copy.scope) || !seen_to.contains(scope) {
-                self.requirements.dependencies.insert(copy);
-                self.requirements.scopes_of_copies.insert(copy.scope);
-            }
-        }
-    }
-
     /// Starts to fetch the frame's large values from the sender of `transfer`.
     pub(crate) fn fetch_blobs(
         &mut self,
@@ -217,24 +185,6 @@ impl Addition {
             self.requirements.blobs.push(fetch);
         }
         Ok(())
-    }
-}
-
-/// The scopes that the maker of a batch from `peer` holds. Its rights must do where that is not known, although it may
-/// have yet to gain some. A batch that is passed on may have lost some on its way.
-pub(crate) fn scopes_of_maker(
-    manifest: &Manifest,
-    peer: NodeId,
-    authority: &dyn Authority,
-) -> ScopeSet {
-    if let Some(passed_on) = &manifest.passed_on {
-        return passed_on.scopes.clone();
-    }
-    let rights = authority.rights(&peer);
-    let allowed = rights.map_or(ScopeSet::only([]), |rights| rights.read);
-    match &manifest.sender_holds {
-        Some(held) => allowed.intersection(held),
-        None => allowed,
     }
 }
 
@@ -487,6 +437,14 @@ impl Transfer {
         }
     }
 
+    /// The doubt that it is held back for.
+    pub(crate) fn doubt(&self) -> Option<Doubt> {
+        match self.state {
+            TransferState::Blocked(Blocker::Move(doubt)) => Some(doubt),
+            _ => None,
+        }
+    }
+
     /// Whether it refers to ordinary large values that are not here.
     pub(crate) fn lacks_blobs(&self) -> bool {
         self.requirements.blobs.iter().any(|fetch| !fetch.is_done())
@@ -533,12 +491,7 @@ impl Transfer {
         let count_before = known.dependencies.len();
         known.dependencies.extend(added.dependencies);
         self.memory += (known.dependencies.len() - count_before) * 2 * size_of::<Dependency>();
-        self.memory += size_of_val(&added.listed_copies[..]);
-        known.list_writers.extend(added.list_writers);
-        known.hidden_list_writers.extend(added.hidden_list_writers);
-        known.scopes_of_copies.extend(added.scopes_of_copies);
-        known.scopes_to_copy_from.extend(added.scopes_to_copy_from);
-        known.listed_copies.extend(added.listed_copies);
+        known.across_scopes.extend(added.across_scopes);
         known.catalog.extend(added.catalog);
         known.late_moves.extend(added.late_moves);
         known.collected.merge(&added.collected);
@@ -556,16 +509,6 @@ impl Transfer {
             self.has_last_frame = true;
             self.state = TransferState::Complete;
         }
-    }
-
-    /// Whether it may wait for fellow copies that its sender would see to with a batch of `scopes`.
-    pub(crate) fn may_await_copies_in(&self, scopes: &ScopeSet) -> bool {
-        let Some(then) = &self.manifest.sender_holds else {
-            return false;
-        };
-        let mut awaited = self.requirements.scopes_of_copies.iter();
-        let is_listed = !self.requirements.list_writers.is_empty();
-        !is_within(scopes, then) && (is_listed || awaited.any(|it| scopes.contains(*it)))
     }
 
     /// Whether its sender may no longer write what it brings.
@@ -695,31 +638,10 @@ impl Transfers {
         !is_ready && so_far.any(|it| it.peer == transfer.peer && may_lead(it) && it.lacks_blobs())
     }
 
-    /// Whether `transfer`, or one that it may have to follow, is stuck and requires copies in `scopes` that its sender lacks.
-    ///
-    /// Those may be lost with their depot. A peer that holds their scope has others in their place, so
-    /// its own batch needs no wait, unless it leaves out what this transfer has.
-    fn waits_for_copies(&self, transfer: &Transfer, scopes: &ScopeSet) -> bool {
-        let requires_some = |it: &Transfer| {
-            let mut of_copies = it.requirements.scopes_of_copies.iter();
-            of_copies.any(|scope| scopes.contains(*scope))
-                || !it.requirements.list_writers.is_empty()
-        };
-        let is_stuck = |it: &Transfer| it.is_held_back() || it.is_interrupted();
-        let mut so_far = self.0.range(..=transfer.id).map(|(_, it)| it);
-        so_far.any(|it| it.peer == transfer.peer && is_stuck(it) && requires_some(it))
-    }
-
-    /// Whether a round in which `peer` sends `scopes` may leave out what `transfer` has. A round ends when that
+    /// Whether a round with `peer` may leave out what `transfer` has. A round ends when that
     /// stops being so, and would end at once, again and again, if it could begin by another rule.
-    pub(crate) fn may_be_counted_on(
-        &self,
-        transfer: &Transfer,
-        peer: NodeId,
-        scopes: &ScopeSet,
-    ) -> bool {
-        let may_never_end = transfer.peer != peer
-            && (self.waits_for_blobs(transfer) || self.waits_for_copies(transfer, scopes));
+    pub(crate) fn may_be_counted_on(&self, transfer: &Transfer, peer: NodeId) -> bool {
+        let may_never_end = transfer.peer != peer && self.waits_for_blobs(transfer);
         !transfer.manifest.is_passed_on() && !may_never_end
     }
 

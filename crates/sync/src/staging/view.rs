@@ -7,7 +7,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use siding_store::{ScopeSet, Seq, Snapshot};
+use siding_store::{BorderView, ScopeSet, Seq, Snapshot};
 
 use crate::error::Result;
 use crate::proto::manifest::{Cursor, Lane};
@@ -27,6 +27,7 @@ pub(super) type PositionCache = Arc<Mutex<HashMap<Lane, Seq>>>;
 pub(crate) struct InboxView {
     pub transfers: Transfers,
     pub snapshot: Snapshot,
+    pub borders: BorderView,
     /// Those of `snapshot`.
     pub shown_scopes: ScopeSet,
     /// See [`Inbox::epoch`](super::inbox::Inbox::epoch).
@@ -40,6 +41,7 @@ impl InboxView {
         Self {
             transfers: self.transfers.clone(),
             snapshot: earlier.clone(),
+            borders: self.borders.clone(),
             shown_scopes: earlier.shown_scopes(),
             epoch: self.epoch,
             positions: PositionCache::default(),

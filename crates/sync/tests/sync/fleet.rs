@@ -308,6 +308,7 @@ impl Fleet {
             .get(&self.id(node))
             .into_iter()
             .for_each(|rights| self.store(node).set_writable(rights.read.clone()));
+        self.nodes[&node].replica.review_scope_groups().unwrap();
     }
 
     /// In microseconds since 1970.

@@ -8,9 +8,13 @@ use super::{Ledger, Write, visible_rows};
 
 impl Ledger {
     /// Describes a transaction that shows in one visible row, or that the node's own client committed, while another visible
-    /// row has neither its write nor a later one.
+    /// row has neither its write nor a later one. No statement reads a table that is in doubt.
     pub fn find_half(&self, store: &Store) -> Option<String> {
-        let mut rows = visible_rows(&store.snapshot());
+        let snapshot = store.snapshot();
+        if !snapshot.tables_in_doubt().is_empty() {
+            return None;
+        }
+        let mut rows = visible_rows(&snapshot);
         rows.retain(|key, _| !self.damaged.contains(key));
         let version_in = |row: &Document, write: &Write| Some(row.cell(write.column)?.version);
         let is_shown = |write: &&Write| {

@@ -1,0 +1,108 @@
+//! Which transfers would have this node show a row that has changed scope without its part of a transaction.
+//!
+//! The store says what [`Doubt`]s some heads would bring (`borders.rs` there). This finds the transfers that are to blame.
+
+use std::collections::BTreeMap;
+
+use siding_store::{Doubt, NodeId, ScopeId, ScopeSet};
+
+use crate::apply::readiness::{Group, catalog_of};
+use crate::authority::Authority;
+use crate::staging::transfer::{Blocker, Transfer, TransferId};
+use crate::staging::view::InboxView;
+
+pub(super) struct Doubter<'a> {
+    view: &'a InboxView,
+    authority: &'a dyn Authority,
+}
+
+impl<'a> Doubter<'a> {
+    pub(super) fn new(view: &'a InboxView, authority: &'a dyn Authority) -> Self {
+        Self { view, authority }
+    }
+
+    /// Transfers that must be left out of `group`. Those of the `favoured` peer are named only if no other's is.
+    pub(super) fn blame(
+        &self,
+        group: &Group<'_>,
+        favoured: Option<NodeId>,
+    ) -> BTreeMap<TransferId, Blocker> {
+        let mut doubts = self.doubts(&group.transfers, &group.scopes);
+        // A merge that is running may end before this one or after it.
+        let mut with_running = Vec::from_iter(self.view.transfers.iter());
+        with_running.retain(|it| it.is_applying() || group.contains(it.id));
+        if with_running.len() > group.transfers.len() && !group.transfers.is_empty() {
+            doubts.extend(self.doubts(&with_running, &group.scopes));
+        }
+        let (theirs, others): (Vec<&Transfer>, _) =
+            (group.transfers.iter()).partition(|it| Some(it.peer) == favoured);
+        let mut blamed = BTreeMap::new();
+        for suspects in [others, theirs] {
+            for doubt in &doubts {
+                let culprits = suspects.iter().filter(|it| brings(it, doubt).is_some());
+                blamed.extend(culprits.map(|it| (it.id, Blocker::Move(*doubt))));
+            }
+            if !blamed.is_empty() {
+                return blamed;
+            }
+        }
+        // Both sides of each doubt are stored. They count because a scope is shown again, or a record is replaced.
+        if let Some(doubt) = doubts.first() {
+            let may_be_why = |it: &&&Transfer| {
+                it.manifest.whole_in.is_some() || !it.requirements.across_scopes.is_empty()
+            };
+            let is_favoured = |it: &&&Transfer| Some(it.peer) == favoured;
+            let last = group.transfers.iter().rev().filter(may_be_why);
+            blamed.extend(
+                last.min_by_key(is_favoured)
+                    .map(|it| (it.id, Blocker::Move(*doubt))),
+            );
+        }
+        blamed
+    }
+
+    /// The doubts that `transfers` would bring, each with the scope of the heads that are to blame.
+    pub(super) fn blame_scopes(
+        &self,
+        transfers: &[&Transfer],
+        scopes: &ScopeSet,
+    ) -> Vec<(Doubt, ScopeId)> {
+        let blame = |doubt: Doubt| {
+            let scope = transfers.iter().find_map(|it| brings(it, &doubt));
+            (doubt, scope.unwrap_or(doubt.named_in))
+        };
+        self.doubts(transfers, scopes)
+            .into_iter()
+            .map(blame)
+            .collect()
+    }
+
+    /// Those that keep this node from applying `transfers`, and then showing `scopes`.
+    fn doubts(&self, transfers: &[&Transfer], scopes: &ScopeSet) -> Vec<Doubt> {
+        if *scopes == ScopeSet::Everything || transfers.is_empty() {
+            return Vec::new();
+        }
+        let heads = transfers
+            .iter()
+            .flat_map(|it| &it.requirements.across_scopes);
+        let heads = Vec::from_iter(heads.map(|it| (it.0, &it.1)));
+        let mut doubts = self.view.borders.new_doubts(&heads, scopes);
+        if doubts.is_empty() {
+            return doubts;
+        }
+        if self.authority.may_be_in_doubt(&self.view.borders.node()) {
+            doubts.retain(|doubt| doubt.arrival.is_none());
+        }
+        // A depot that has released a position clears it if some head depends on it. None does on what this node has handed over.
+        let membership = self.authority.review(&catalog_of(transfers));
+        doubts.retain(|doubt| !doubt.is_handed_over || !membership.is_released(&doubt.named));
+        doubts
+    }
+}
+
+/// The scope of a head of `transfer` that brings one side of `doubt`.
+fn brings(transfer: &Transfer, doubt: &Doubt) -> Option<ScopeId> {
+    let mut heads = transfer.requirements.across_scopes.iter();
+    let found = heads.find(|it| doubt.is_named_by(it.0, &it.1) || doubt.arrives_with(it.0, &it.1));
+    found.map(|it| it.0.0)
+}
