@@ -282,7 +282,9 @@ impl<'a> Judge<'a> {
         }
         let peers = unblocked.transfers.iter();
         let mut first_try = None;
-        for (_, favoured) in BTreeSet::from_iter(peers.map(|it| (!it.is_from_depot, it.peer))) {
+        // A peer with a new scope comes first, and then the depots.
+        let rank = |it: &&Transfer| (it.manifest.whole_in.is_none(), !it.is_from_depot, it.peer);
+        for (.., favoured) in BTreeSet::from_iter(peers.map(rank)) {
             let mut group = unblocked.clone();
             loop {
                 let mut blamed = doubter.blame(&group, Some(favoured));

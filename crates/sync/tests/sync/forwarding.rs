@@ -130,7 +130,8 @@ fn forwarding_in_very_many_scopes_is_cheap_and_holds_no_bystander_back() {
 
     fleet.sync(IN_A, FIRST);
     assert!(fleet.sync(IN_A, SECOND).ends[1].session.status().in_sync);
-    assert!(fleet.sync(SECOND, FIRST).bytes() < 600_000);
+    let bytes = fleet.sync(SECOND, FIRST).bytes();
+    assert!(bytes < 600_000, "{bytes} bytes");
     assert!(keys.iter().all(|key| shows(&fleet, SECOND, *key, b"late")));
 }
 
@@ -635,7 +636,6 @@ fn the_old_halves_of_moves_can_be_lost_with_their_depot() {
 }
 
 #[test]
-#[should_panic(expected = "held back")] // Open bug: SYNC-18
 fn the_old_half_of_a_move_can_be_lost_after_many_lanes_have_moved() {
     let mut fleet = Fleet::new(Tuning::REAL, &["all", "all", "a", "b"]);
     let key = fleet.insert(FIRST, "a", 1)[0];
