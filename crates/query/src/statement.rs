@@ -287,20 +287,6 @@ impl Prepared {
         host.transaction().note_copying(&copying);
     }
 
-    /// Whether all that it reads, itself or through views, are tables for which `is_allowed` holds.
-    pub fn reads_only(&self, is_allowed: impl Fn(&Table) -> bool) -> bool {
-        let mut reads_more = false;
-        self.bound.plan.walk(&mut |node| {
-            reads_more |= match &node.step {
-                Step::Scan(scan) => !is_allowed(&scan.slots.table),
-                Step::Write(write) => write.on_conflict.is_some(),
-                Step::Virtual(_) => true,
-                _ => false,
-            }
-        });
-        !reads_more
-    }
-
     /// The tables that the statement inserts into, updates or deletes from.
     pub fn targets(&self) -> impl Iterator<Item = Oid> {
         let locks = self.bound.uses.locks.iter();
@@ -315,6 +301,9 @@ impl Prepared {
         for (relation, mode) in &self.bound.uses.locks {
             transaction.lock_table(*relation, *mode, Wait::Block)?;
         }
+        let only_inserts = |mode| mode == TableLock::RowExclusive && self.command() == Command::Insert;
+        let read = self.bound.uses.locks.iter().filter(|(_, mode)| !only_inserts(*mode));
+        transaction.expect_reads(read.map(|(relation, _)| *relation));
         if self.bound.uses.reads_indirectly {
             transaction.catch_up_with_unlocked_tables();
         }

@@ -451,13 +451,14 @@ impl Replica {
         Vec::from_iter(scopes)
     }
 
-    /// The doubts that this peer's held batches would bring.
-    pub fn doubts(&self, peer: &NodeId) -> Vec<Doubt> {
-        let doubts = Judge::new(&self.view(), &*self.authority).doubts_of(*peer);
-        doubts.into_iter().map(|(doubt, _)| doubt).collect()
+    /// The first doubt that a batch of this peer's is held back for, whether or not it is connected.
+    pub fn doubt(&self, peer: &NodeId) -> Option<Doubt> {
+        let inbox = self.inbox.lock();
+        let mut theirs = inbox.transfers.iter().filter(|it| it.peer == *peer);
+        theirs.find_map(Transfer::doubt)
     }
 
-    /// The scopes of the heads that are to blame for those.
+    /// The scopes of the heads in this peer's held batches that would bring doubts.
     pub(crate) fn doubted_scopes(&self, peer: &NodeId) -> Vec<ScopeId> {
         let doubts = Judge::new(&self.view(), &*self.authority).doubts_of(*peer);
         let shown = self.store.snapshot().shown_scopes();

@@ -7,6 +7,7 @@
 //! another version), `snapshot()`, `start_writing()`, scans and writes, `check_constraints()`.
 
 mod attachments;
+pub(crate) mod authorship;
 mod change_type;
 mod columns;
 mod commit;
@@ -15,6 +16,7 @@ mod conversions;
 mod copies;
 mod copy_records;
 mod define;
+pub(crate) mod doubts;
 mod locking;
 mod merges;
 mod numbering;
@@ -91,6 +93,8 @@ struct State {
     advisory_locks: usize,
     /// The one snapshot of a transaction above READ COMMITTED.
     pinned: Option<siding_store::Snapshot>,
+    /// The tables that the latest statement reads.
+    expected_reads: Vec<Oid>,
     sight: Sight,
     copies: Copies,
     participant: Option<Arc<Participant>>,
@@ -266,7 +270,7 @@ impl Transaction {
         }
         let pinned = state.pinned.clone();
         drop(state);
-        let stored = pinned.unwrap_or_else(|| self.stored());
+        let stored = pinned.unwrap_or_else(|| self.stored_without_doubt());
         let state = &mut *self.state.lock();
         if pins {
             state.sight.schema = Some(Arc::clone(catalog_of(&stored)));

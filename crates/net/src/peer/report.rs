@@ -7,7 +7,8 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant, SystemTime};
 
 use siding_members::Member;
-use siding_store::{NodeId, ScopeId};
+use siding_store::{Doubt, NodeId, ScopeId};
+use siding_sync::Wait;
 
 use crate::error::Trouble;
 use crate::fleet::collection::scope_name;
@@ -67,7 +68,7 @@ const SHARED_NAME: &str = "another node that is in use has this peer's name; rev
                            and start it with another --name and a new invite";
 
 /// The first few of `names`, and how many more there are.
-fn list_names(names: &BTreeSet<String>) -> String {
+pub(super) fn list_names(names: &BTreeSet<String>) -> String {
     const SHOWN: usize = 5;
     let shown = Vec::from_iter(names.iter().take(SHOWN).cloned()).join(", ");
     if names.len() > SHOWN {
@@ -216,7 +217,8 @@ impl Node {
             .filter(|_| status.in_sync)
             .map(|connection| connection.last_heard());
         let awaited = node.map_or_else(Vec::new, |node| self.replica.awaited_scopes(&node));
-        let held_back = !awaited.is_empty();
+        let doubt = node.and_then(|node| self.replica.doubt(&node));
+        let held_back = !awaited.is_empty() || doubt.is_some();
         // A failure says more than the silence that follows it.
         let failure = peer.trouble.clone().filter(|trouble| !trouble.passes());
         let silence = (!peer.connections.is_empty()).then(Trouble::silence);
@@ -244,10 +246,11 @@ impl Node {
             it + "; the sender's own work that does not rest on it is delivered meanwhile"
         });
         let waiting = match node {
-            Some(node) if held_back => Some(format!(
+            Some(node) if !awaited.is_empty() => Some(format!(
                 "a batch from this peer is held back {}",
                 self.explain_hold((node, self.id), &awaited, members())
             )),
+            _ if doubt.is_some() => doubt.map(|Doubt { from, to, .. }| self.explain_wait(Wait::Move { from, to })),
             Some(node) if status.peer_holds_back => Some(format!(
                 "this peer holds a batch of ours back {}",
                 self.explain_hold((self.id, node), &status.peer_awaits, members())
@@ -272,6 +275,22 @@ impl Node {
         let [sending, receiving] = live
             .map(|connection| connection.paces.transfers())
             .unwrap_or_default();
+        let is_uploading = sending.is_some_and(|it| it.done < it.total);
+        let wait = live
+            .and_then(|connection| connection.session.wait(Instant::now()))
+            .filter(|wait| *wait != Wait::Acknowledgement || !is_uploading);
+        // To be in sync with a depot is taken to mean up to date, so the scopes that it lacks count too.
+        let [out_of_sync, unserved] = match node {
+            Some(node) if status.in_sync && self.is_depot(node) => self.scopes_out_of_sync(),
+            _ => Default::default(),
+        };
+        let unserved = (!unserved.is_empty()).then(|| {
+            let names = unserved.iter().map(|scope| scope_name(*scope, members()));
+            format!(
+                "waiting for a peer that holds scope {}, which this depot lacks; give this node one as a --peer",
+                list_names(&names.collect())
+            )
+        });
         PeerReport {
             node,
             name: node
@@ -280,7 +299,7 @@ impl Node {
             address,
             connected: live.is_some(),
             transport: live.map(|connection| connection.line.transport),
-            in_sync: status.in_sync,
+            in_sync: status.in_sync && out_of_sync.is_empty(),
             last_synced_at: synced
                 .chain([synced_now])
                 .fold(peer.last_synced_at, Option::max),
@@ -296,7 +315,10 @@ impl Node {
                 .or(waiting)
                 .or(trouble.map(|trouble| trouble.to_string()))
                 .or(is_hiding.then(|| HIDING.to_owned()))
-                .or(shares_name.then(|| SHARED_NAME.to_owned())),
+                .or(shares_name.then(|| SHARED_NAME.to_owned()))
+                .or(unserved)
+                .or_else(|| self.explain_doubt())
+                .or(wait.map(|wait| self.explain_wait(wait))),
             sending,
             receiving,
             held_back,

@@ -4,10 +4,12 @@
 
 use std::collections::BTreeMap;
 
-use siding_store::{Doubt, NodeId, ScopeId, ScopeSet};
+use siding_store::{Doubt, NodeId, ScopeId, ScopeSet, Seq};
 
 use crate::apply::readiness::{Group, catalog_of};
 use crate::authority::Authority;
+use crate::error::Result;
+use crate::proto::manifest::Lane;
 use crate::staging::transfer::{Blocker, Transfer, TransferId};
 use crate::staging::view::InboxView;
 
@@ -21,11 +23,11 @@ impl<'a> Doubter<'a> {
         Self { view, authority }
     }
 
-    /// Transfers that must be left out of `group`. Those of the `favoured` peer are named only if no other's is.
+    /// Transfers that must be left out of `group`. The `favoured` ones are named only if no other is.
     pub(super) fn blame(
         &self,
         group: &Group<'_>,
-        favoured: Option<NodeId>,
+        favoured: &[TransferId],
     ) -> BTreeMap<TransferId, Blocker> {
         let mut doubts = self.doubts(&group.transfers, &group.scopes);
         // A merge that is running may end before this one or after it.
@@ -35,7 +37,7 @@ impl<'a> Doubter<'a> {
             doubts.extend(self.doubts(&with_running, &group.scopes));
         }
         let (theirs, others): (Vec<&Transfer>, _) =
-            (group.transfers.iter()).partition(|it| Some(it.peer) == favoured);
+            (group.transfers.iter()).partition(|it| favoured.contains(&it.id));
         let mut blamed = BTreeMap::new();
         for suspects in [others, theirs] {
             for doubt in &doubts {
@@ -51,7 +53,7 @@ impl<'a> Doubter<'a> {
             let may_be_why = |it: &&&Transfer| {
                 it.manifest.whole_in.is_some() || !it.requirements.across_scopes.is_empty()
             };
-            let is_favoured = |it: &&&Transfer| Some(it.peer) == favoured;
+            let is_favoured = |it: &&&Transfer| favoured.contains(&it.id);
             let last = group.transfers.iter().rev().filter(may_be_why);
             blamed.extend(
                 last.min_by_key(is_favoured)
@@ -105,4 +107,23 @@ fn brings(transfer: &Transfer, doubt: &Doubt) -> Option<ScopeId> {
     let mut heads = transfer.requirements.across_scopes.iter();
     let found = heads.find(|it| doubt.is_named_by(it.0, &it.1) || doubt.arrives_with(it.0, &it.1));
     found.map(|it| it.0.0)
+}
+
+/// The transfers of `peer` in `group`, and those that have nothing more. Its batches may have left out what these bring.
+pub(super) fn covered_by(peer: NodeId, group: &Group<'_>, view: &InboxView) -> Result<Vec<TransferId>> {
+    let mut heads = BTreeMap::<Lane, Seq>::new();
+    for head in group.transfers.iter().filter(|it| it.peer == peer).flat_map(|it| it.basis()) {
+        let known = heads.entry(head.lane()).or_default();
+        *known = head.position.max(*known);
+    }
+    let mut covered = Vec::new();
+    'transfers: for transfer in &group.transfers {
+        for head in transfer.basis() {
+            if heads.get(&head.lane()) < Some(&head.position) && view.applied(head.lane())? < head.position {
+                continue 'transfers;
+            }
+        }
+        covered.push(transfer.id);
+    }
+    Ok(covered)
 }

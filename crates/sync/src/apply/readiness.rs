@@ -25,7 +25,7 @@ use std::sync::Arc;
 
 use siding_store::{Dependency, Doubt, Item, NodeId, ScopeId, ScopeSet, Seq};
 
-use crate::apply::doubts::Doubter;
+use crate::apply::doubts::{Doubter, covered_by};
 use crate::apply::merge::check_in_time;
 use crate::authority::{Authority, Review};
 use crate::error::Result;
@@ -277,17 +277,18 @@ impl<'a> Judge<'a> {
     ) -> Result<Group<'a>> {
         let unblocked = self.without_blocked(transfers, BTreeMap::new(), &scopes_of)?;
         let doubter = Doubter::new(self.view, self.authority);
-        if !self.heeds_dependencies || doubter.blame(&unblocked, None).is_empty() {
+        if !self.heeds_dependencies || doubter.blame(&unblocked, &[]).is_empty() {
             return Ok(unblocked);
         }
         let peers = unblocked.transfers.iter();
         let mut first_try = None;
         // A peer with a new scope comes first, and then the depots.
         let rank = |it: &&Transfer| (it.manifest.whole_in.is_none(), !it.is_from_depot, it.peer);
-        for (.., favoured) in BTreeSet::from_iter(peers.map(rank)) {
+        for (.., peer) in BTreeSet::from_iter(peers.map(rank)) {
+            let favoured = covered_by(peer, &unblocked, self.view)?;
             let mut group = unblocked.clone();
             loop {
-                let mut blamed = doubter.blame(&group, Some(favoured));
+                let mut blamed = doubter.blame(&group, &favoured);
                 if blamed.is_empty() {
                     break;
                 }
