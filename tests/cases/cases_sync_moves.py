@@ -1,6 +1,6 @@
 """Rows that move between scopes."""
 
-from rig import answer, case, expected_failure, until
+from rig import answer, case, errors, until
 from steps_sync import CONTROL, DEFECTS, TWO_DEFECTS, back_up, comes_to, founder, leave, listening, restore
 
 
@@ -37,7 +37,6 @@ def lost_old_half_of_a_move_holds_tablet(f):
     comes_to(f, "converges", depot, "SELECT region, note FROM defects WHERE id = 2", [("1", "mended")], 30)
 
 
-@expected_failure
 @case("wrong", "SYNC-19")
 def writer_that_knows_of_no_move_brings_half_a_transaction(f):
     """One offline UPDATE closes two defects, one of which has been handed to region 3. A tablet that has both hears from the writer itself, and shows one closed."""
@@ -52,6 +51,29 @@ def writer_that_knows_of_no_move_brings_half_a_transaction(f):
     writer.rows("UPDATE defects SET note = 'closed'")
     query = "SELECT id, note FROM defects ORDER BY id"
     f.expect(not until(lambda: len({note for _, note in reader.rows(query)}) > 1, 20), f"whole: the reader shows {reader.rows(query)}")
+    f.expect(CONTROL or "moved from scope 1 to scope 3" in str(errors(reader)), f"named: the reader says {errors(reader)}")
+    reader.heal()
+    comes_to(f, "converges with the writer still out of the depot's reach", reader, query, [("1", "closed"), ("2", "closed")])
+
+
+@case("wrong", "SYNC-19")
+def tablet_between_two_depots_shows_half_an_update(f):
+    """The tablet has one region and no mate. One depot moves a row into it, and the other updates both rows."""
+    depot = founder(f, *DEFECTS, "INSERT INTO defects VALUES (1, 1, 'open'), (3, 3, 'open')")
+    other = f.add("other", [depot])
+    tablet = f.add("tablet", [depot, other], (3,))
+    f.settle()
+    other.cut()
+    tablet.links["other"].cut()
+    other.rows("UPDATE defects SET region = 3 WHERE id = 1")
+    depot.rows("UPDATE defects SET note = 'closed'")
+    f.require(until(lambda: tablet.rows("SELECT id FROM defects WHERE note = 'closed'"), 30), "set-up: the update must arrive")
+    tablet.cut()
+    tablet.links["other"].heal()
+    is_torn = until(lambda: tablet.one("SELECT count(DISTINCT note) FROM defects") > 1, 15, 0.001)
+    f.expect(not is_torn, f"whole: {tablet.rows('SELECT id, note FROM defects')}")
+    other.heal()
+    comes_to(f, "converges", tablet, "SELECT id, note FROM defects ORDER BY id", [("1", "closed"), ("3", "closed")])
 
 
 @case("wrong", "SYNC-17")
@@ -98,7 +120,6 @@ def gained_region_brings_half_a_transaction_of_moved_rows(f):
     comes_to(f, "converges", reader, query, [("1", "closed"), ("2", "closed")])
 
 
-@expected_failure
 @case("wrong", "SYNC-60")
 def tablet_that_changes_region_loses_sight_of_its_own_update(f):
     """A tablet delivers an update in region 1, and is given region 2 instead. A depot that lacks the update has moved the row there."""
@@ -119,3 +140,5 @@ def tablet_that_changes_region_loses_sight_of_its_own_update(f):
     tablet.links["other"].heal()
     is_stale = until(lambda: tablet.rows("SELECT 1 FROM defects WHERE visits = 0"), 60)
     f.expect(not is_stale, "own: the tablet shows the row without its own update")
+    other.heal()
+    comes_to(f, "converges", tablet, "SELECT visits FROM defects", [("1",)])

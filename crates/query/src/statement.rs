@@ -301,8 +301,14 @@ impl Prepared {
         for (relation, mode) in &self.bound.uses.locks {
             transaction.lock_table(*relation, *mode, Wait::Block)?;
         }
-        let only_inserts = |mode| mode == TableLock::RowExclusive && self.command() == Command::Insert;
-        let read = self.bound.uses.locks.iter().filter(|(_, mode)| !only_inserts(*mode));
+        let only_inserts =
+            |mode| mode == TableLock::RowExclusive && self.command() == Command::Insert;
+        let read = self
+            .bound
+            .uses
+            .locks
+            .iter()
+            .filter(|(_, mode)| !only_inserts(*mode));
         transaction.expect_reads(read.map(|(relation, _)| *relation));
         if self.bound.uses.reads_indirectly {
             transaction.catch_up_with_unlocked_tables();

@@ -254,6 +254,14 @@ impl BorderView {
         borders.has_moves || borders.groups.is_none()
     }
 
+    /// The doubts that this node has.
+    pub fn doubts(&self) -> Vec<Doubt> {
+        let shown = self.shared.snapshot().shown_scopes();
+        let borders = self.shared.borders.lock();
+        let all = borders.by_origin.values();
+        all.flat_map(|border| border.doubts(&shown, None)).collect()
+    }
+
     /// The doubts that this node does not have now, and would have if it merged `heads` and then showed the scopes `shown`.
     pub fn new_doubts(&self, heads: &[(Lane, &Head)], shown: &ScopeSet) -> Vec<Doubt> {
         let (shown_now, node) = (self.shared.snapshot().shown_scopes(), Some(self.node()));

@@ -52,6 +52,9 @@ pub enum Error {
     BlobUnavailable(String),
     #[error("the scope was written while it was being dropped; try again")]
     ScopeChanged,
+    /// See [`Publication::must_bring_no_doubt`](crate::Publication::must_bring_no_doubt).
+    #[error("a row was moved during the merge, and might lack its part of a transaction")]
+    BringsDoubt,
     /// The [`CommitHook`](crate::CommitHook) refused the commit, which is visible nowhere.
     #[error("{0}")]
     Refused(String),
@@ -64,7 +67,7 @@ impl Error {
     /// PostgreSQL's code for this error.
     pub fn sqlstate(&self) -> &'static str {
         match self {
-            Self::InUse(_) | Self::ScopeChanged => "55006",
+            Self::InUse(_) | Self::ScopeChanged | Self::BringsDoubt => "55006",
             Self::NewerFormat { .. } | Self::OlderFormat { .. } | Self::OtherFleet => "55000",
             Self::DiskFull | Self::NoRoomToUpgrade { .. } => "53100",
             Self::RowTooBig | Self::ValueTooBig => "54000",

@@ -15,8 +15,8 @@ use crate::keys::{self, KeyDecoder, KeyRange, Membership, OID_LEN, Span};
 use crate::large;
 use crate::layout::Decoder;
 use crate::refreshes::Refresh;
-use crate::transaction::doubts;
 use crate::snapshot::Snapshot;
+use crate::transaction::doubts;
 use crate::unreadable;
 use crate::writes::{RowVersion, TableWrites, Tick, Write};
 
@@ -94,8 +94,8 @@ impl Scan {
         if !snapshot.fits(table) || !snapshot.columns_with_new_labels(table).is_empty() {
             scan.shown = Shown::Unfit;
         } else if doubts::is_in_doubt(&snapshot.stored, table.oid) {
- scan.shown = Shown::InDoubt;
- }
+            scan.shown = Shown::InDoubt;
+        }
         scan
     }
 

@@ -132,8 +132,8 @@ impl Snapshot {
             return None;
         }
         if crate::transaction::doubts::is_in_doubt(&self.stored, table.oid) {
- return None;
-}
+            return None;
+        }
         self.reader.note_use(table, &self.stored);
         Some(self.stored.row_count(TableId(table.oid)))
     }

@@ -250,7 +250,9 @@ impl Node {
                 "a batch from this peer is held back {}",
                 self.explain_hold((node, self.id), &awaited, members())
             )),
-            _ if doubt.is_some() => doubt.map(|Doubt { from, to, .. }| self.explain_wait(Wait::Move { from, to })),
+            _ if doubt.is_some() => {
+                doubt.map(|Doubt { from, to, .. }| self.explain_wait(Wait::Move(from, to)))
+            }
             Some(node) if status.peer_holds_back => Some(format!(
                 "this peer holds a batch of ours back {}",
                 self.explain_hold((self.id, node), &status.peer_awaits, members())

@@ -5,8 +5,9 @@ use std::collections::BTreeSet;
 use siding_store::{ScopeId, ScopeSet};
 use siding_sync::Wait;
 
+use crate::fleet::collection::scope_name;
 use crate::node::Node;
-use crate::peer::report::{list_names, scope_name};
+use crate::peer::report::list_names;
 
 impl Node {
     /// The scopes of this tablet's that are not among those `served`. A depot has none, since it is what serves them.
@@ -78,7 +79,7 @@ impl Node {
             }
             Wait::LargeValues => "the large values of a batch from this peer",
             Wait::HeldBack => "other changes that a batch from this peer rests on",
-            Wait::Move { from, to } => &format!(
+            Wait::Move(from, to) => &format!(
                 "{}; until then a batch from this peer is held back, since it may have half of a transaction",
                 self.explain_move(from, to)
             ),

@@ -11,7 +11,8 @@ use crate::borders::{Borders, Lane, Preview};
 use crate::crdt::ids::digest;
 use crate::store::Shared;
 use crate::{
-    Dependency, Head, Origin, Result, ScopeId, ScopeSet, Seq, Snapshot, VersionVector, WriterId,
+    Dependency, Error, Head, Origin, Result, ScopeId, ScopeSet, Seq, Snapshot, VersionVector,
+    WriterId,
 };
 
 /// A clearance also lists so many of the lanes that were written last, although nothing names them yet. If one of them later writes
@@ -26,6 +27,8 @@ pub(crate) struct Findings {
     pub(crate) merged: BTreeSet<(ScopeId, ScopeId)>,
     /// The scopes in which the writer's new positions may stand for a write to a row that had left.
     pub(crate) written_late: BTreeSet<ScopeId>,
+    /// As in a [`Publication`](crate::Publication).
+    pub(crate) must_bring_no_doubt: bool,
 }
 
 /// One change, just before it is written.
@@ -70,11 +73,17 @@ impl Change<'_> {
                 borders.preview_of(&mut previews, *origin);
             }
         }
+        let must_stay_whole = findings.must_bring_no_doubt && self.now.tables_in_doubt().is_empty();
+        let is_in_doubt =
+            (must_stay_whole || !findings.arrivals.0.is_empty()) && self.is_in_doubt(&previews);
+        if is_in_doubt && must_stay_whole {
+            return Err(Error::BringsDoubt);
+        }
         let mut clerk = Clerk {
             change: self,
             borders,
             known: shown_before.union(self.shown),
-            may_vouch: !findings.arrivals.0.is_empty() && !self.is_in_doubt(&previews),
+            may_vouch: !is_in_doubt,
             findings,
             records: VersionVector::new(),
             recent: None,

@@ -344,8 +344,8 @@ impl Snapshot {
         let (keys, mut written) = (footprint.written.decode().ok_or_else(damaged)?, Vec::new());
         for (key, row) in keys.iter().zip(self.documents(&keys)?) {
             let row = row?;
-            // Only a live set can tell the peer of a row that has been collected.
-            if !row.has_root() {
+            // Only a live set can tell the peer of a row that has been collected. One that has moved goes a scope at a time.
+            if !row.has_root() || (row.is_deleted() && row.has_moved()) {
                 return Ok(None);
             }
             for cell in row.cells() {

@@ -110,16 +110,27 @@ fn brings(transfer: &Transfer, doubt: &Doubt) -> Option<ScopeId> {
 }
 
 /// The transfers of `peer` in `group`, and those that have nothing more. Its batches may have left out what these bring.
-pub(super) fn covered_by(peer: NodeId, group: &Group<'_>, view: &InboxView) -> Result<Vec<TransferId>> {
+pub(super) fn covered_by(
+    peer: NodeId,
+    group: &Group<'_>,
+    view: &InboxView,
+) -> Result<Vec<TransferId>> {
     let mut heads = BTreeMap::<Lane, Seq>::new();
-    for head in group.transfers.iter().filter(|it| it.peer == peer).flat_map(|it| it.basis()) {
+    for head in group
+        .transfers
+        .iter()
+        .filter(|it| it.peer == peer)
+        .flat_map(|it| it.basis())
+    {
         let known = heads.entry(head.lane()).or_default();
         *known = head.position.max(*known);
     }
     let mut covered = Vec::new();
     'transfers: for transfer in &group.transfers {
         for head in transfer.basis() {
-            if heads.get(&head.lane()) < Some(&head.position) && view.applied(head.lane())? < head.position {
+            if heads.get(&head.lane()) < Some(&head.position)
+                && view.applied(head.lane())? < head.position
+            {
                 continue 'transfers;
             }
         }

@@ -121,6 +121,7 @@ impl<'a> Judge<'a> {
         if offers.len() > 1 {
             offers.insert(0, scopes_with(held, &all));
         }
+        let mut doubted = BTreeMap::new();
         for offer in offers {
             let group = self.shrink(all.clone(), |transfers| {
                 scopes_with(held, transfers).intersection(&offer)
@@ -133,8 +134,13 @@ impl<'a> Judge<'a> {
             {
                 return Ok(group);
             }
+            let blockers = group.left_out.into_iter();
+            doubted.extend(blockers.filter(|(_, it)| matches!(it, Blocker::Move(_))));
         }
-        self.largest_group(all)
+        let mut group = self.largest_group(all)?;
+        doubted.retain(|id, _| group.left_out.get(id) == Some(&Blocker::Scope));
+        group.left_out.append(&mut doubted);
+        Ok(group)
     }
 
     /// The dependencies that no transfer meets, among those of the transfers of `peer` and of the
@@ -288,13 +294,21 @@ impl<'a> Judge<'a> {
             let favoured = covered_by(peer, &unblocked, self.view)?;
             let mut group = unblocked.clone();
             loop {
-                let mut blamed = doubter.blame(&group, &favoured);
-                if blamed.is_empty() {
+                let blamed = doubter.blame(&group, &favoured);
+                let Some(&first) = blamed.values().next() else {
                     break;
+                };
+                let mut rest = group.transfers.clone();
+                rest.retain(|it| !blamed.contains_key(&it.id));
+                let mut smaller = self.without_blocked(rest, group.left_out, &scopes_of)?;
+                // Those that need a blamed one wait for the same.
+                for transfer in group.transfers {
+                    if !smaller.contains(transfer.id) {
+                        let blocker = blamed.get(&transfer.id).unwrap_or(&first);
+                        smaller.left_out.insert(transfer.id, *blocker);
+                    }
                 }
-                group.transfers.retain(|it| !blamed.contains_key(&it.id));
-                group.left_out.append(&mut blamed);
-                group = self.without_blocked(group.transfers, group.left_out, &scopes_of)?;
+                group = smaller;
             }
             if group.transfers.iter().any(|it| !it.is_applying()) {
                 return Ok(group);

@@ -7,7 +7,9 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use siding_store::{Dependency, DotSet, NodeId, Origin, ScopeId, ScopeSet, Seq, WriterId, without_hidden};
+use siding_store::{
+    Dependency, DotSet, NodeId, Origin, ScopeId, ScopeSet, Seq, WriterId, without_hidden,
+};
 
 use crate::error::{Error, Result};
 use crate::proto::codec::{ByteReader, Put, short_hash};

@@ -129,6 +129,12 @@ fn apply(
         replica.shortages.abandon_merge(inbox, store, group, error);
         return Ok(());
     }
+    if matches!(merged, Err(Error::Store(siding_store::Error::BringsDoubt))) {
+        inbox
+            .lock()
+            .stop_applying(std::mem::take(claimed), |_| None);
+        return Ok(());
+    }
     let state = match &merged {
         Ok(()) => {
             let peers = claimed.iter().map(|(transfer, _)| transfer.peer);

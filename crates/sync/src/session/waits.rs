@@ -25,8 +25,8 @@ pub enum Wait {
     LargeValues,
     /// It is held back for something that is not on its way.
     HeldBack,
-    /// It is held back until a node that holds both of these scopes has had it, since rows have moved between them.
-    Move { from: ScopeId, to: ScopeId },
+    /// It is held back until a node that holds both of these scopes has had it, since rows have moved from the one to the other.
+    Move(ScopeId, ScopeId),
     /// It is ready, and other merges go first.
     Turn,
     /// It is being merged.
@@ -84,7 +84,7 @@ fn of_transfer(transfer: &Transfer) -> Option<Wait> {
         TransferState::Applying => Some(Wait::Merge),
         TransferState::Blocked(blocker) => match blocker {
             Blocker::Frames => Some(Wait::Frames),
-            Blocker::Move(doubt) => Some(Wait::Move { from: doubt.from, to: doubt.to }),
+            Blocker::Move(doubt) => Some(Wait::Move(doubt.from, doubt.to)),
             Blocker::Blobs => Some(Wait::LargeValues),
             Blocker::Source(id) => {
                 let source = transfer.sources.iter().find(|source| source.id == *id)?;

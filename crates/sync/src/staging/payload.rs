@@ -250,18 +250,26 @@ impl Payload {
         !self.is_taken
     }
 
-    /// All that has arrived, from the file if need be.
-    pub(crate) fn take_rows(&mut self, store: &Store, manifest: &Manifest) -> Result<StagedRows> {
+    /// All that has arrived, from the file if need be. If the merge `may_be_called_off`, a payload that can be read again stays intact.
+    pub(crate) fn take_rows(
+        &mut self,
+        store: &Store,
+        manifest: &Manifest,
+        may_be_called_off: bool,
+    ) -> Result<StagedRows> {
         assert_unlocked();
         assert!(self.is_intact());
-        self.is_taken = true;
+        self.is_taken = !(may_be_called_off && self.has_file() && self.live_sets.is_empty());
         let items = match self.items.take() {
             Some(items) => items,
             None => self.read_items(store, manifest)?,
         };
         Ok(StagedRows {
             items,
-            heads: std::mem::take(&mut self.heads),
+            heads: match self.is_taken {
+                true => std::mem::take(&mut self.heads),
+                false => self.heads.clone(),
+            },
             live_sets: std::mem::take(&mut self.live_sets),
         })
     }

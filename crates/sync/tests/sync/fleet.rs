@@ -1,6 +1,6 @@
 //! Nodes on real stores, the links between them, and a clock that only the test moves.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
@@ -119,6 +119,7 @@ pub struct Fleet {
     /// How each node deals with attachments, from its next start on.
     pub blob_configs: BTreeMap<usize, BlobConfig>,
     granted: Grants,
+    regional_depots: Arc<Mutex<BTreeSet<NodeId>>>,
     tuning: Tuning,
     wall_clock: Arc<AtomicU64>,
     /// How far each node's clock is ahead of that, in microseconds.
@@ -147,6 +148,7 @@ impl Fleet {
             now: Instant::now(),
             blob_configs: BTreeMap::new(),
             granted: Grants::default(),
+            regional_depots: Arc::default(),
             tuning,
             wall_clock,
             skews: BTreeMap::new(),
@@ -220,6 +222,7 @@ impl Fleet {
             store: Arc::downgrade(&store),
             roll: Mutex::new(self.roll.clone()),
             granted: self.granted.clone(),
+            regional_depots: self.regional_depots.clone(),
             regional_depot: Mutex::new(None),
         });
         let staging_directory = self.folder(node).join("staging");
@@ -299,6 +302,11 @@ impl Fleet {
         };
         let granted = rights.write.clone();
         self.granted.lock().insert(self.id(node), granted);
+    }
+
+    pub fn make_regional_depot(&self, node: usize) {
+        self.regional_depots.lock().insert(self.id(node));
+        self.inform(node);
     }
 
     /// Tells a node everybody's present rights.

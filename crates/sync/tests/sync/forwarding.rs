@@ -651,16 +651,21 @@ fn the_old_half_of_a_move_can_be_lost_after_many_lanes_have_moved() {
     assert!(status.in_sync, "held back");
 }
 
+/// The move may overwrite the value that it would otherwise have copied.
 #[test]
-fn a_move_waits_for_what_it_could_read_in_the_old_scope() {
-    for writer in [FIRST, IN_A] {
+fn a_move_waits_for_the_transactions_that_wrote_its_row_in_the_old_scope() {
+    for (writer, value) in [(FIRST, None), (IN_A, None), (FIRST, Some(b"new")), (IN_A, Some(b"new"))] {
         let mut fleet = Fleet::new(Tuning::REAL, &["all", "all", "a", "b"]);
         let keys = fleet.insert(FIRST, "a", 2);
         fleet.sync(IN_A, FIRST);
         fleet.sync(SECOND, FIRST);
-        fleet.update(writer, &keys[1..], b"read");
+        fleet.update(writer, &keys, b"read");
         fleet.sync(IN_A, FIRST);
-        scatter(&fleet, FIRST, &[(keys[0], 'b')]);
+        let (store, snapshot) = (fleet.store(FIRST), fleet.store(FIRST).snapshot());
+        let (mut draft, seen) = (store.draft(&snapshot), snapshot.document(keys[0]).unwrap());
+        let values = value.map(|value| (VALUE, value));
+        draft.update(keys[0], &seen, Location::of(scope('b')), values).unwrap();
+        store.commit(draft).unwrap();
         fleet.sync(IN_B, FIRST);
 
         let link = fleet.connect(IN_B, SECOND);

@@ -1,7 +1,7 @@
 //! The least membership that sync can run on. Rights are told to each node by the test, so that nodes can learn of a
 //! change at different times. Releases are catalog rows, so that they replicate.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
@@ -23,6 +23,8 @@ pub struct Membership {
     pub store: Weak<Store>,
     pub roll: Mutex<Roll>,
     pub granted: Grants,
+    /// The nodes with scopes that count as depots. The whole fleet shares one.
+    pub regional_depots: Arc<Mutex<BTreeSet<NodeId>>>,
     /// The only peer that this node was given to call, and the depot behind that.
     pub regional_depot: Mutex<Option<(NodeId, Weak<Store>)>>,
 }
@@ -67,6 +69,10 @@ impl Authority for Membership {
     fn is_trusted(&self, peer: &NodeId) -> bool {
         self.rights(peer)
             .is_some_and(|rights| rights.read == ScopeSet::Everything)
+    }
+
+    fn may_be_in_doubt(&self, node: &NodeId) -> bool {
+        self.is_trusted(node) || self.regional_depots.lock().contains(node)
     }
 
     fn members(&self) -> Vec<(NodeId, ScopeSet)> {

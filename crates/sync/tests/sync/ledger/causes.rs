@@ -37,7 +37,8 @@ impl Causes {
         }
 
         // A move is recorded in its old scope and then in its new one. The old one counts as only read.
-        let of_each_cell = writes.chunk_by(|one, next| (one.key, one.column) == (next.key, next.column));
+        let of_each_cell =
+            writes.chunk_by(|one, next| (one.key, one.column) == (next.key, next.column));
         let scopes = BTreeSet::from_iter(of_each_cell.map(|writes| writes.last().unwrap().scope));
         for (key, row) in rows.iter().filter(|(_, row)| row.is_here()) {
             let scope = row.scope().unwrap();

@@ -110,6 +110,7 @@ impl Simulation {
             self.settle();
             self.fleet.pass(Duration::from_secs(5));
         }
+        self.trace_waits();
         let depot = self.fleet.store(0).snapshot();
         self.ledger.assert_complete(&depot);
         for node in CREW {
