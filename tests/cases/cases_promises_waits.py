@@ -69,7 +69,6 @@ def control_lost_delete_of_unmoved_row(f):
     depot_restored_after_delete(f, 1)
 
 
-@expected_failure
 @case("stuck", "PROM-101")
 def lost_delete_holds_a_tablet_of_the_rows_old_scope(f):
     """B11, D20: a depot deletes one row of region 2 that once was in region 1, and is restored. No client wrote across scopes, so region 1's tablet must go on."""

@@ -245,7 +245,8 @@ impl Coordinator {
             votes.enquirers.insert(channel);
             return Ok(());
         }
-        if !self.is_witness_of(id)? {
+        // What it committed may be only in a database that has yet to be salvaged.
+        if self.replica.store.needs_salvage() || !self.is_witness_of(id)? {
             channel.send(Message::Forgotten { id });
             return Ok(());
         }

@@ -359,9 +359,17 @@ impl Border {
         for &(naming, position) in named.iter().filter(|_| shown.contains(self.scope)) {
             // A node that shows the arrival tells the old scope itself.
             let (entered, mover) = naming.lane;
-            let destination = self.destinations.get(&entered).filter(|_| shown.contains(entered));
+            let destination = self
+                .destinations
+                .get(&entered)
+                .filter(|_| shown.contains(entered));
             let arrived = destination.and_then(|it| it.arrivals.get(&mover));
-            let told = self.departures.get(&naming.lane).max(arrived).copied().unwrap_or(0);
+            let told = self
+                .departures
+                .get(&naming.lane)
+                .max(arrived)
+                .copied()
+                .unwrap_or(0);
             if told < position {
                 doubts.push(Doubt {
                     from: self.scope,

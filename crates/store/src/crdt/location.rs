@@ -319,18 +319,42 @@ fn erasures_of_old_values(document: &Document, home: ScopeId) -> Vec<(Cell, &Cel
 ///
 /// A write that is settled, or passes a held batch, has a second place. The delete's digests keep it from being listed here,
 /// but they may be left only in a scope that the row was moved to. Nodes which lack that scope would list it.
+/// Its erasures may also be lost with their depot, if the delete has come only by way of an old scope.
 fn erasures_of_seen_writes(now: &Snapshot, key: RowKey, document: &Document) -> Vec<Cell> {
     let (seen, _) = document
         .value(ColumnId::DELETED)
         .unwrap_or_default()
         .as_chunks();
+    let at_home = document
+        .scope()
+        .and_then(|home| document.cell_in(home, ColumnId::DELETED));
+    let is_stood_in_for = at_home.is_none_or(|cell| cell.place.writer != cell.version.author);
     let mut erasures = Vec::new();
     for cell in document.columns().filter(|cell| !cell.erased) {
-        if seen.contains(&cell.version.digest()) && document.was_seen_by_delete(cell) {
+        if seen.contains(&cell.version.digest())
+            && (is_stood_in_for || document.was_seen_by_delete(cell))
+        {
             erasures.push(cell.erasure(cell.scope, &now.schema().key_columns(key.table)));
         }
     }
     erasures
+}
+
+/// If `change` is this node's delete of a row that has moved: the places of the updates that it erases. Its copy in an old scope may
+/// stand for it, and must not be shown without those.
+pub(crate) fn sources_of_delete(stored: &Document, change: &Document) -> Sources {
+    let mut sources = Sources::new();
+    if stored.has_fragments()
+        && let Some(delete) = change.cell(ColumnId::DELETED)
+        && delete.place == Dot::PENDING
+    {
+        for cell in stored.fragment(delete.scope) {
+            if cell.column.is_plain() && cell.place.writer == cell.version.author {
+                sources.push((cell.scope, cell.place));
+            }
+        }
+    }
+    sources
 }
 
 fn is_location_in(cell: &Cell, scope: ScopeId) -> bool {

@@ -30,7 +30,7 @@ impl From<StoredHead> for format_7::StoredHead {
             needs: old.needs,
             redoable: Vec::new(),
             tail: 0,
-            written_at: 0,
+            _written_at: 0,
             // The time is not known. In a node's own heads 0 would say that no client has written, so they get the earliest.
             latest: old.signature.is_none().into(),
             undecided: old.undecided,

@@ -7,7 +7,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::crdt::location::{drag, followed_parent, forward, has_wandered, rescue};
+use crate::crdt::location::{
+    drag, followed_parent, forward, has_wandered, rescue, sources_of_delete,
+};
 use crate::crdt::provenance::Mover;
 use crate::gc::deaths::keep_dead;
 use crate::gc::forget::{sift_shown, without_hidden};
@@ -172,12 +174,19 @@ impl<'a> Round<'a> {
             .location_cell()
             .map(|cell| (cell.version, cell.value.clone()));
         let withdrawn = document.values_withdrawn_by(&change);
+        let mut sources = sources_of_delete(document, &change);
         document.join(change);
         document.review_fragments(key);
         document.hide(hidden);
         keep_dead(now, holdings, key, document)?;
         rescue(key, document, withdrawn, holdings);
-        let sources = forward(now, key, document, holdings, placer.scopes_to_redo())?;
+        sources.extend(forward(
+            now,
+            key,
+            document,
+            holdings,
+            placer.scopes_to_redo(),
+        )?);
         placer.place(key, document, &sources)?;
         if location
             != document

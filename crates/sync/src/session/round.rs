@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
-use siding_store::{NodeId, ScopeSet, Store, without_hidden};
+use siding_store::{NodeId, ScopeSet, Snapshot, Store, without_hidden};
 
 use crate::error::{Error, Result};
 use crate::fanout::sharing::Setbacks;
@@ -96,6 +96,7 @@ impl Permissions {
         };
         let may_hand_over =
             !is_within(&involved, &keep) && authority.may_take_over(peer) && !peer_may_go_back;
+        ours.read = new_scopes_first(&snapshot, ours.read, &theirs.read)?;
         // A peer that can take the hidden scopes over needs nothing carried to itself.
         let mut fetches = ours.read.clone();
         if !hidden.is_empty() && !may_hand_over {
@@ -113,6 +114,21 @@ impl Permissions {
             peer_may_go_back,
         })
     }
+}
+
+/// `wanted` without the scopes that this node has written in and given up, for as long as the peer has other new ones for it. Gained
+/// scopes come as one, and one that comes back may have to wait for those writes.
+fn new_scopes_first(snapshot: &Snapshot, wanted: ScopeSet, peers: &ScopeSet) -> Result<ScopeSet> {
+    let held = snapshot.holdings();
+    if is_within(&wanted, held) {
+        return Ok(wanted);
+    }
+    let mut returning =
+        BTreeSet::from_iter(snapshot.handed_over_writes()?.iter().map(|it| it.scope));
+    returning.retain(|scope| !held.contains(*scope));
+    let others = without_hidden(&wanted, &returning).into_owned();
+    let has_other_news = !is_within(&others.intersection(peers), held);
+    Ok(if has_other_news { others } else { wanted })
 }
 
 /// What a session brings to a new round.

@@ -7,6 +7,7 @@ use siding_store::{ColumnId, Location, RowKey};
 
 use crate::collection::delete;
 use crate::fleet::{Fleet, TABLE, Tuning, VALUE, scope};
+use crate::ledger::lost_updates;
 
 const FIRST: usize = 0;
 const SECOND: usize = 1;
@@ -273,6 +274,28 @@ fn a_delete_that_is_forwarded_again_needs_only_its_original() {
         fleet.sync(tablet, SECOND);
         let row = fleet.store(SECOND).snapshot().document(key).unwrap();
         assert!(row.is_deleted() && fleet.rows(SECOND) == 1, "{route}");
+    }
+}
+
+/// Only the tablet of the row's old scope has heard of the delete when its depot is lost.
+#[test]
+fn the_copy_of_a_delete_stands_for_a_transaction_that_did_nothing_else() {
+    for deletes_more in [false, true] {
+        let mut fleet = Fleet::new(Tuning::REAL, &["all", "all", "a", "b"]);
+        let keys = fleet.insert(FIRST, "ab", 1);
+        scatter(&fleet, FIRST, &[(keys[0], 'b')]);
+        fleet.sync(IN_B, FIRST);
+        fleet.update(IN_B, &keys[..1], b"seen");
+        fleet.sync(IN_B, FIRST);
+        fleet.sync(SECOND, FIRST);
+        delete(&mut fleet, FIRST, &keys[..=usize::from(deletes_more)]);
+        fleet.sync(IN_A, FIRST);
+
+        let status = fleet.sync(IN_A, SECOND).ends[1].session.status();
+        assert_eq!(status.in_sync, !deletes_more);
+        assert_eq!(fleet.rows(SECOND), if deletes_more { 2 } else { 1 });
+        let row = fleet.store(SECOND).snapshot().document(keys[0]).unwrap();
+        assert_eq!(lost_updates(&row).next(), None);
     }
 }
 
@@ -654,7 +677,12 @@ fn the_old_half_of_a_move_can_be_lost_after_many_lanes_have_moved() {
 /// The move may overwrite the value that it would otherwise have copied.
 #[test]
 fn a_move_waits_for_the_transactions_that_wrote_its_row_in_the_old_scope() {
-    for (writer, value) in [(FIRST, None), (IN_A, None), (FIRST, Some(b"new")), (IN_A, Some(b"new"))] {
+    for (writer, value) in [
+        (FIRST, None),
+        (IN_A, None),
+        (FIRST, Some(b"new")),
+        (IN_A, Some(b"new")),
+    ] {
         let mut fleet = Fleet::new(Tuning::REAL, &["all", "all", "a", "b"]);
         let keys = fleet.insert(FIRST, "a", 2);
         fleet.sync(IN_A, FIRST);
@@ -664,7 +692,9 @@ fn a_move_waits_for_the_transactions_that_wrote_its_row_in_the_old_scope() {
         let (store, snapshot) = (fleet.store(FIRST), fleet.store(FIRST).snapshot());
         let (mut draft, seen) = (store.draft(&snapshot), snapshot.document(keys[0]).unwrap());
         let values = value.map(|value| (VALUE, value));
-        draft.update(keys[0], &seen, Location::of(scope('b')), values).unwrap();
+        draft
+            .update(keys[0], &seen, Location::of(scope('b')), values)
+            .unwrap();
         store.commit(draft).unwrap();
         fleet.sync(IN_B, FIRST);
 

@@ -430,7 +430,6 @@ fn a_scope_comes_back_with_the_tablets_own_writes_or_by_a_release() {
 
 /// Scope a rightly waits for the tablet's own write, but the new scope c needs no wait.
 #[test]
-#[should_panic(expected = "the new scope is shown")] // Open bug: SYNC-180
 fn a_new_scope_does_not_wait_with_one_that_comes_back() {
     let (first, second, tablet) = (0, 1, 2);
     let mut fleet = Fleet::new(Tuning::REAL, &["all", "all", "ab"]);
