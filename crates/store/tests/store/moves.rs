@@ -533,7 +533,7 @@ fn a_row_that_has_outgrown_a_write_moves_in_several_items() {
 }
 
 #[test]
-fn a_move_writes_no_more_for_the_scopes_that_the_row_has_visited() {
+fn a_move_writes_no_more_rows_for_the_scopes_that_the_row_has_visited() {
     let depot = Node::depot();
     let parent = depot.insert(Location::of(ScopeId(100)), 1)[0];
     depot.insert(child_of(parent, ScopeId(100)), 10);
@@ -542,7 +542,7 @@ fn a_move_writes_no_more_for_the_scopes_that_the_row_has_visited() {
         let before = depot.store.snapshot();
         depot.relocate(parent, Location::of(scope));
         let after = depot.store.snapshot();
-        let (mut heads, mut items, mut cells) = (0, 0, 0);
+        let (mut heads, mut records, mut items, mut cells) = (0, 0, 0, 0);
         for scope in after.scopes().unwrap() {
             for head in after.heads(scope, WriterId::MIN..=WriterId::MAX) {
                 let (writer, head) = head.unwrap();
@@ -551,14 +551,18 @@ fn a_move_writes_no_more_for_the_scopes_that_the_row_has_visited() {
                 if first > head.position {
                     continue;
                 }
-                heads += 1;
+                let items_before = items;
                 let news = Dot::new(writer, first)..=Dot::new(writer, head.position);
                 for item in after.items(scope, news) {
                     items += 1;
                     cells += item.unwrap().cells.len();
                 }
+                let is_record = items == items_before && head.needs.is_empty();
+                *(if is_record { &mut records } else { &mut heads }) += 1;
             }
         }
+        // A clearance and a departure for each scope that the rows have lived in, however many rows there are.
+        assert_eq!(records, 2 * (scope.0 - 100));
         costs.push((heads, items, cells));
     }
     assert_eq!(costs[38], costs[1], "{costs:?}");

@@ -50,7 +50,7 @@ pub(crate) fn is_in_doubt(stored: &siding_store::Snapshot, table: Oid) -> bool {
     let in_doubt = stored.tables_in_doubt();
     let parent = |child: &Oid| {
         let key = catalog_of(stored).table(*child)?.scope_key.as_ref()?;
-        Some(key.foreign_key()?.table)
+        Some(key.foreign_key()?.parent)
     };
     !in_doubt.is_empty()
         && std::iter::successors(Some(table), parent)
