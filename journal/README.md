@@ -49,6 +49,8 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 
 - [Transactions on one node](transactions.md)
 - [A schema that merges](schema-changes.md)
+- [One change of the schema at a time](schema-ownership.md)
+- [The check after a fork](schema-forks.md)
 - [Who may change the schema](schema-rights.md)
 - [Finding conflicts without slowing a resync](conflicts.md)
 - [Materialized views in a fleet](materialized-views.md)

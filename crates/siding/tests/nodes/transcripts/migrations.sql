@@ -19,6 +19,7 @@ CREATE VIEW objects AS SELECT (SELECT count(*) FROM pg_class) AS relations, (SEL
 -- One long migration on two depots at once, while a tablet works on without it.
 CALL migrate(); CREATE TEMP TABLE expected AS TABLE objects; INSERT INTO visits (site) VALUES (1);
 -- @depot2
+-- @take
 CALL migrate(); INSERT INTO visits (site) VALUES (1), (2);
 -- @tablet
 UPDATE sites SET name = 'first', code = 12, seen = '2021-01-01 12:00', grade = 'bad', km = 3.14159;
@@ -41,6 +42,7 @@ SELECT kind, row_data->'id', row_data->>'grade', row_data->'km', siding.dismiss(
 
 -- ADD COLUMN sends a peer the column and no row.
 -- @depot
+-- @take
 CREATE TABLE big AS SELECT generate_series(1, 3000) AS n;
 -- @sync
 -- @depot2
@@ -63,6 +65,7 @@ SELECT count(*) FROM siding.conflicts WHERE siding.dismiss(row_id);
 -- Two depots make one table with different types. Neither's values are lost.
 CREATE TABLE clash (id int PRIMARY KEY, what int, mine int); INSERT INTO clash VALUES (1, 1, 1);
 -- @depot2
+-- @take
 SELECT pg_sleep(0.01); CREATE TABLE clash (id int, what date PRIMARY KEY, theirs int NOT NULL); INSERT INTO clash VALUES (2, '2020-01-01', 2);
 -- @sync
 SELECT id, what, mine, theirs FROM clash ORDER BY id;
@@ -78,13 +81,15 @@ CREATE TABLE base (a int, b int); CREATE TYPE doomed AS ENUM ('x');
 -- @sync
 CREATE VIEW stale AS SELECT b FROM base; ALTER TABLE base ADD kind doomed; INSERT INTO base VALUES (1, NULL, 'x');
 -- @depot
+-- @take
 ALTER TABLE base DROP b; DROP TYPE doomed;
 -- @sync
 TABLE base;
 --> 1 | x
 TABLE stale;
---> ERROR 42703
-DROP VIEW stale;
+--> ERROR 42P01
+SELECT kind, table_name, row_data->>'reason', siding.dismiss(row_id) FROM siding.conflicts;
+--> schema | stale | column "b" was dropped | t
 
 -- Converting a value is not a new write of it, so it beats no write that the converting node had not seen.
 -- @depot
@@ -97,6 +102,7 @@ UPDATE prices SET pence = 150 WHERE id = 1;
 ALTER TABLE prices ALTER paid TYPE bool USING paid::bool, ALTER pence TYPE numeric USING pence / 100.0;
 UPDATE prices SET pence = 9, paid = true WHERE id = 2; SELECT pg_sleep(0.01);
 -- @depot2
+-- @take
 ALTER TABLE prices ALTER paid TYPE bool USING paid::bool, ALTER pence TYPE numeric USING pence / 100.0;
 -- @sync
 SELECT id, paid, round(pence, 1) FROM prices ORDER BY id;
@@ -110,6 +116,7 @@ SELECT kind, row_data->'id', row_data->'paid', written_by FROM siding.conflicts;
 -- @tablet
 DELETE FROM prices WHERE id = 1;
 -- @depot
+-- @take
 ALTER TABLE prices ADD luck float8 DEFAULT random(); UPDATE prices SET luck = 7 WHERE id = 2; SELECT pg_sleep(0.01);
 -- @depot2
 ALTER TABLE prices ADD luck float8 DEFAULT random();
@@ -118,6 +125,7 @@ SELECT count(luck), max(luck), (SELECT count(*) FROM siding.conflicts) FROM pric
 --> 2 | 7 | 0
 
 -- A late row takes a new column's default even if the column's type has changed since.
+-- @take
 ALTER TABLE prices ADD checked int DEFAULT 1;
 ALTER TABLE prices ALTER checked DROP DEFAULT, ALTER checked TYPE bool USING checked::bool;
 -- @tablet
