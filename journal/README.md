@@ -22,6 +22,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [Publishing without a stall](publishing.md)
 - [A cache of key ranges above RocksDB](page-cache.md)
 - [A row that changes scope](moves.md)
+- [Whole transactions across moves](borders.md)
 - [Large values on one node](large-values.md)
 - [Collecting tombstones](collection.md)
 - [A damaged file](damage.md)

@@ -50,7 +50,7 @@ loops over its cells were quadratic too.
 
 **Choice.** A link is written only where the row leaves and where it arrives. A fragment that already says that the row has left is not told
 where it goes next. If a node that holds only stale fragments wrongly brings the row into one of them, that fragment then says that the row
-is there, and the next depot tells it. A move now writes the same heads, items and cells at the 40th scope as at the third. The row still
+is there, and the next depot tells it. A move now writes the same items and cells at the 40th scope as at the third, and up to three [records](borders.md) for each scope, whatever the number of rows. The row still
 keeps its old values in each fragment, so reading and rewriting it is linear.
 
 A move used to need every scope of its row. Needing only the one that each cell was copied from at first tore transactions, which thousands of seeds
@@ -178,6 +178,6 @@ then lost, that tablet was held back everywhere until `siding.release`, although
 **What the simulation then found.** A copy of a copy needed the first copy's place, which was lost; it now needs the author's. And the copy of a
 move needed only one of the two scopes where the move was written, so that a node with the other showed it without the rest of its transaction.
 
-The old half of a client's move can be redone too, [within a like bound](bugs/sync-18-lost-old-half-of-a-move.md).
+The old half of a client's move [can be redone too](bugs/sync-18-lost-old-half-of-a-move.md).
 
 **Limits.** A head names at most about 64 places that were copied from; the merge after that is placed like a transaction, and starts the count again.

@@ -1,4 +1,4 @@
-# PROM-101: a lost delete of a row that once moved holds the tablets of its old scope back (open)
+# PROM-101: a lost delete of a row that once moved holds the tablets of its old scope back
 
 **How it shows.** A row moves from region 1 to region 2. A depot later deletes it, and is restored or emptied before any other node of region 2 has heard. Region 1's tablets, which no longer even showed
 the row, are then held back until `siding.release`, with all of their work that rests on that depot's later writes. No client wrote across scopes. 737ac3f does the same.
@@ -26,6 +26,9 @@ To store the copy and not count it would mend only the first. The other two cann
 So once the old scope has been told, a row that returns there is either deleted everywhere, which is half a transaction, or shown by the depot and never by that tablet. The wait leaves that choice to the operator, and lists it.
 The only other way is not to tell the old scope while the original can still be lost. That was the first attempt, and with no other node of the new scope it means never.
 
-Neither argument covers a transaction that wrote nothing but the delete, as in the case. There the copy could stand for the original, as the new half of a move does for the old one. That was not built, since it would have helped none of the recorded runs that were traced.
+**Fix.** Neither argument covers a transaction that wrote nothing but deletes, as in the case. An old scope that gets a copy of each has all of it, so its head needs only the places of the updates that were erased.
+A node that gets the delete only that way erases what its digests name, or it would list updates that the delete had seen.
 
-**Test.** The case `lost_delete_holds_a_tablet_of_the_rows_old_scope` is expected to fail. `scripts/promises --without lost_deletes` steps round it.
+**What is left.** The recorded runs above would still wait. Their transactions wrote more, and that is really lost.
+
+**Tests.** The case `lost_delete_holds_a_tablet_of_the_rows_old_scope`, and `the_copy_of_a_delete_stands_for_a_transaction_that_did_nothing_else`. `scripts/promises --without lost_deletes` steps round the wait that is left.

@@ -13,3 +13,5 @@ The depot's batch is then whole, and the mate's turns out to be redundant. The r
 `a_depots_batch_does_not_count_on_a_mates_that_waits_for_a_lost_copy` replay the three seeds.
 
 **Cost.** The rows of such a transfer come a second time, from the depot.
+
+**Since then** [clearances and departures](../borders.md) have replaced this fix. Its tests still run.

@@ -13,3 +13,5 @@ Fellow copies had the same hole.
 **Test.** `a_node_that_hides_the_scope_of_a_new_half_waits_for_the_old_one`.
 
 **Cost.** Such a batch crosses the link twice.
+
+**Since then** [clearances and departures](../borders.md) have replaced this fix. Its tests still run.

@@ -12,3 +12,5 @@ The sender's rights do not tell: the mate may hear of the loss in that very batc
 **Test.** `a_hidden_scope_of_the_sender_stands_for_no_old_half`.
 
 **Cost.** The first manifest of a round is a byte longer, on the wire and in staging files.
+
+**Since then** [clearances and departures](../borders.md) have replaced this fix. Its tests still run.

@@ -15,3 +15,5 @@ a redoable position exists, so a stolen tablet could have named one too.
 **What is left.** A wide change on a node that lacks the old scope still needs the old half itself, as all moves did before.
 
 **Cost.** Such a merge counts as one transaction, as one with too many sources does.
+
+**Since then** [clearances and departures](../borders.md) have replaced this fix. Its tests still run.

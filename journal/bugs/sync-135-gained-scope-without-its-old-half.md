@@ -9,3 +9,5 @@ This came with the fix of [SYNC-18](sync-18-lost-old-half-of-a-move.md), and is 
 **Fix.** It is judged by the scopes that are shown (`unmet_by_gaining` in `sync/src/apply/readiness.rs`).
 
 **Test.** `a_node_that_has_hidden_the_scope_of_a_new_half_gains_the_old_scope_only_with_the_old_one`. It cost nothing.
+
+**Since then** [clearances and departures](../borders.md) have replaced this fix. Its tests still run.

@@ -20,3 +20,5 @@ is fetched again once that is hidden. The same ways were found by hand, and mend
 **Tests.** The seed, as `a_regional_depot_that_hides_a_scope_passes_no_torn_move_on`, and one test for each way, from `a_peer_that_hides_the_old_scope_has_not_seen_to_the_old_half` on in `forwarding.rs`.
 
 **Cost.** A round's first manifest grows by a byte, on the wire and in staging files. A node that hides a scope may fetch its held batches once more.
+
+**Since then** [clearances and departures](../borders.md) have replaced this fix. Its tests still run.

@@ -21,3 +21,5 @@ and `a_gained_scope_does_not_wait_for_copies_that_are_lost_with_their_depot`.
 After a wide merge, its writer's head of the global scope has an entry for each destination. The terms of a round have one more flag, and a peer of a node that gains a scope reads its heads once more.
 
 **What is left.** [SYNC-19](sync-19-writer-that-knows-of-no-move.md).
+
+**Since then** [clearances and departures](../borders.md) have replaced this fix. Its tests still run.

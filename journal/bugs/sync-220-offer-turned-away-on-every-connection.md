@@ -12,4 +12,4 @@ A connection that could not carry them all achieved nothing, and the next began 
 
 **Test.** `short_connections_add_up_while_a_scope_that_comes_back_waits`.
 
-**Cost.** SYNC-180 is open again.
+**Cost.** SYNC-180 was open again, until it was fixed another way.

@@ -13,3 +13,5 @@ Copies that a head names only through its writer's list in the global scope were
 **Tests.** `a_peer_has_seen_to_nothing_for_a_head_in_a_scope_that_it_hides` and `a_scope_is_not_gained_on_the_word_of_a_peer_that_hides_the_head`.
 
 **Cost.** A batch with rows of a scope that its sender has lost waits for their original old halves, if the receiver cannot redo those. No format changed.
+
+**Since then** [clearances and departures](../borders.md) have replaced this fix. Its tests still run.

@@ -12,3 +12,5 @@ A mate of both scopes synced with it, and showed the write in the first scope wi
 **Test.** `a_peer_that_hides_a_head_has_seen_to_none_of_its_listed_copies`.
 
 **Cost.** The same wait as in SYNC-223. No format changed.
+
+**Since then** [clearances and departures](../borders.md) have replaced this fix. Its tests still run.

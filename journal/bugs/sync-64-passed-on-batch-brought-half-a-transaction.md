@@ -10,3 +10,5 @@ regions, which showed that row alone. It is where the fixes of [SYNC-1](sync-1-d
 **Test.** `a_batch_that_is_passed_on_without_a_scope_brings_no_half_of_a_forwarded_transaction`.
 
 **Cost.** A new field in the manifest of such a batch.
+
+**Since then** [clearances and departures](../borders.md) have replaced this fix. Its tests still run.

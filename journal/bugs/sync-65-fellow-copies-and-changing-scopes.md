@@ -16,3 +16,5 @@ file records the scopes that its sender held, and a relayed batch is judged by t
 the two of `a_mate_that_is_gaining_a_scope`. The relayed batch has no test of its own.
 
 **Cost.** A batch that is thrown away crosses the link twice. The header of a staging file has a new field.
+
+**Since then** [clearances and departures](../borders.md) have replaced this fix. Its tests still run.

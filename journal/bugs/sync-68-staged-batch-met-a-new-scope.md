@@ -11,3 +11,5 @@ A batch that overtakes had the same fault from any peer, since it was judged by 
 **Tests.** `a_depots_staged_batch_brings_no_half_to_a_node_that_gains_the_other_scope_elsewhere` and `a_staged_batch_that_overtakes_brings_no_half_to_a_node_that_gains_the_other_scope`.
 
 **Cost.** If a tablet gains a scope while a depot's batch with such copies is staged, that batch crosses the link twice. No format changed.
+
+**Since then** [clearances and departures](../borders.md) have replaced this fix. Its tests still run.

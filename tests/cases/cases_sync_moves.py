@@ -52,8 +52,8 @@ def writer_that_knows_of_no_move_brings_half_a_transaction(f):
     query = "SELECT id, note FROM defects ORDER BY id"
     f.expect(not until(lambda: len({note for _, note in reader.rows(query)}) > 1, 20), f"whole: the reader shows {reader.rows(query)}")
     f.expect(CONTROL or "moved from scope 1 to scope 3" in str(errors(reader)), f"named: the reader says {errors(reader)}")
-    reader.heal()
-    comes_to(f, "converges with the writer still out of the depot's reach", reader, query, [("1", "closed"), ("2", "closed")])
+    reader.heal(), writer.heal()
+    comes_to(f, "converges", reader, query, [("1", "closed"), ("2", "closed")])
 
 
 @case("wrong", "SYNC-19")

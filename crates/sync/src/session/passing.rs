@@ -169,14 +169,23 @@ impl Passer {
         let authority = &*self.replica.authority;
         let is_depot = authority.may_be_in_doubt(&self.replica.store.node());
         let mut wants = Vec::new();
+        let rights = authority.rights(&self.peer);
+        let Some(rights) = rights.filter(|_| authority.may_be_in_doubt(&self.peer)) else {
+            return wants;
+        };
         for transfer in view.transfers.iter() {
-            let Some((doubt, rights)) = transfer.doubt().zip(authority.rights(&self.peer)) else {
+            let Some(doubt) = transfer.doubt() else {
                 continue;
             };
-            if !authority.may_be_in_doubt(&self.peer)
-                || (is_depot && !rights.read.contains(doubt.to))
-                || authority.may_be_in_doubt(&transfer.first_sender())
-            {
+            let is_for_peer = !is_depot || rights.read.contains(doubt.to);
+            let is_from_depot = authority.may_be_in_doubt(&transfer.first_sender());
+            // The peer asks for one part of a transaction by itself, once it has the other.
+            let is_one_part = doubt.named.scope == doubt.from
+                && transfer
+                    .manifest
+                    .find((doubt.named_in, doubt.named.writer))
+                    .is_some();
+            if !is_for_peer || is_from_depot || is_one_part {
                 continue;
             }
             let spans = transfer.manifest.spans.iter();
