@@ -23,6 +23,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [A cache of key ranges above RocksDB](page-cache.md)
 - [A row that changes scope](moves.md)
 - [Whole transactions across moves](borders.md)
+- [How rows leave the global scope](closing.md)
 - [Large values on one node](large-values.md)
 - [Collecting tombstones](collection.md)
 - [A damaged file](damage.md)
@@ -50,6 +51,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 
 - [Transactions on one node](transactions.md)
 - [A schema that merges](schema-changes.md)
+- [No excuses for a late write, and a history of what is removed](history.md)
 - [One change of the schema at a time](schema-ownership.md)
 - [The check after a fork](schema-forks.md)
 - [Who may change the schema](schema-rights.md)

@@ -23,4 +23,7 @@ The tests are `delete_destroys_what_an_export_missed` and the case after it. It 
 
 **What is left, and has no fix.** Two transactions, `SELECT * FROM readings` and later `DELETE FROM readings`, with a tablet's write between them. If the first was an export, the write must be listed. If it was
 a screen that someone opened an hour ago, the write came before the DELETE began, and must not be. The node gets the same statements, and a pooled session has always queried before. PostgreSQL loses such a write too.
-The open case is `delete_destroys_what_an_earlier_transactions_export_missed`.
+The case is `delete_destroys_what_an_earlier_transactions_export_missed`.
+
+**How it ended.** As a limit, not a fix: the write is still not listed. But the node that destroys it now keeps it in `siding.history` for 30 days ([history.md](../history.md)).
+The case used to ask for an entry. It now puts the value back from the history with SQL, and checks that the tablet gets it.

@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use siding_query::MemoryPool;
+use siding_store::NodeId;
 use siding_tables::catalog::is_users;
 use siding_tables::{Interpreter, Interrupt, Judge};
 use siding_values::{
@@ -85,11 +86,13 @@ impl Unattended {
         }
     }
 
+    fn engine(&self) -> Result<Arc<Engine>> {
+        let engine = self.engine.upgrade();
+        engine.ok_or_else(|| error!(ADMIN_SHUTDOWN, "the node is shutting down"))
+    }
+
     fn session(&self, is_confined: bool, formats: Settings) -> Result<Rc<SessionState>> {
-        let engine = self
-            .engine
-            .upgrade()
-            .ok_or_else(|| error!(ADMIN_SHUTDOWN, "the node is shutting down"))?;
+        let engine = self.engine()?;
         let login = engine.administrator();
         let (connection, mut values) = (engine.database.connect(), Values::new(&login.name, true));
         (values.default_modes.read_only, values.lock_timeout) = (is_confined, Some(LOCK_PATIENCE));
@@ -117,6 +120,10 @@ impl Unattended {
 }
 
 impl Interpreter for Unattended {
+    fn members(&self) -> Result<Vec<NodeId>> {
+        Ok(self.engine()?.network.members())
+    }
+
     fn is_ready(&self) -> bool {
         self.engine
             .upgrade()
