@@ -134,6 +134,9 @@ impl Snapshot {
         if self.log(table).is_some() || table.materialized.is_some() || !self.fits(table) {
             return None;
         }
+        if crate::transaction::doubts::is_in_doubt(&self.stored, table.oid) {
+            return None;
+        }
         self.reader.note_use(table, &self.stored);
         Some(self.stored.row_count(TableId(table.oid)))
     }

@@ -17,6 +17,7 @@ mod copies;
 mod copy_records;
 mod define;
 mod dismiss_updates;
+pub(crate) mod doubts;
 mod locking;
 mod merges;
 mod numbering;
@@ -98,6 +99,8 @@ struct State {
     advisory_locks: usize,
     /// The one snapshot of a transaction above READ COMMITTED.
     pinned: Option<siding_store::Snapshot>,
+    /// The tables that the latest statement reads.
+    expected_reads: Vec<Oid>,
     sight: Sight,
     copies: Copies,
     participant: Option<Arc<Participant>>,
@@ -274,7 +277,7 @@ impl Transaction {
         }
         let pinned = state.pinned.clone();
         drop(state);
-        let stored = pinned.unwrap_or_else(|| self.stored());
+        let stored = pinned.unwrap_or_else(|| self.stored_without_doubt());
         let state = &mut *self.state.lock();
         if pins {
             state.sight.schema = Some(Arc::clone(catalog_of(&stored)));

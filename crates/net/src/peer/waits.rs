@@ -5,7 +5,9 @@ use std::collections::BTreeSet;
 use siding_store::{ScopeId, ScopeSet};
 use siding_sync::Wait;
 
+use crate::fleet::collection::scope_name;
 use crate::node::Node;
+use crate::peer::report::list_names;
 
 impl Node {
     /// The scopes of this tablet's that are not among those `served`. A depot has none, since it is what serves them.
@@ -38,6 +40,32 @@ impl Node {
         [in_sync, held].map(|served| self.unserved_scopes(&served))
     }
 
+    /// What this node's statements wait for, if any of its tables is in doubt.
+    pub(crate) fn explain_doubt(&self) -> Option<String> {
+        let doubt = *self.store.snapshot().tables_in_doubt().first()?;
+        Some(format!(
+            "waiting for {}; until then statements that read those rows' tables wait, since they might see half of a transaction",
+            self.explain_move(doubt.from, doubt.to)
+        ))
+    }
+
+    fn explain_move(&self, from: ScopeId, to: ScopeId) -> String {
+        let members = self.membership.roster().members().unwrap_or_default();
+        let mut holders = BTreeSet::new();
+        for member in &members {
+            let holds_both = member.holdings.contains(from) && member.holdings.contains(to);
+            if holds_both && member.shut_out.is_none() && member.node != self.id {
+                holders.insert(member.name.clone());
+            }
+        }
+        format!(
+            "word of rows that have moved from scope {} to scope {}, from a node that holds both ({})",
+            scope_name(from, &members),
+            scope_name(to, &members),
+            list_names(&holders)
+        )
+    }
+
     pub(crate) fn explain_wait(&self, wait: Wait) -> String {
         let awaited = match wait {
             Wait::Comparison => "this peer to say what it has",
@@ -51,6 +79,10 @@ impl Node {
             }
             Wait::LargeValues => "the large values of a batch from this peer",
             Wait::HeldBack => "other changes that a batch from this peer rests on",
+            Wait::Move(from, to) => &format!(
+                "{}; until then a batch from this peer is held back, since it may have half of a transaction",
+                self.explain_move(from, to)
+            ),
             Wait::Turn => "other merges, which go before a batch from this peer",
             Wait::Merge => "the merge of a batch from this peer to end",
             Wait::OfferSlot => "large batches to other depots, which go before one to this peer",

@@ -166,6 +166,9 @@ impl ColumnId {
     pub const ROOTLESS: Self = Self(3);
     /// Says that the fragment has dropped its old marks (`gc/marks.rs`).
     pub const MARKS_DROPPED: Self = Self(8);
+    /// The scopes where the row has lived, but for that of its insert and that of the cell, at 8 bytes each. It is written only where the row
+    /// lives, and only if there are any.
+    pub const PAST_SCOPES: Self = Self(9);
     pub const FIRST_USER: Self = Self(16);
     /// Left, erased but with a value, by a delete that [yields](crate::WriteSet::delete_yielding) to others.
     pub const YIELDED: Self = Self(Self::FIRST_LINK.0 - 1);

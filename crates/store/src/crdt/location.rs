@@ -23,6 +23,7 @@ use std::collections::BTreeSet;
 
 use smallvec::SmallVec;
 
+use crate::borders::arrivals::past_scopes;
 use crate::crdt::provenance::{Link, Mover, needs_no_link};
 use crate::crdt::rootless::word_on_root;
 use crate::{
@@ -134,7 +135,9 @@ pub(crate) fn forward(
         for cell in document.winners() {
             // A copy must not stand in for a root that was collected.
             let is_root = cell.column == ColumnId::LOCATION && is_location_in(cell, home);
-            if !is_root && cell.column != ColumnId::MARKS_DROPPED {
+            let is_of_fragment =
+                matches!(cell.column, ColumnId::MARKS_DROPPED | ColumnId::PAST_SCOPES);
+            if !is_root && !is_of_fragment {
                 wanted.push((cell, home));
             }
         }
@@ -189,6 +192,9 @@ pub(crate) fn forward(
         }
         copies.extend(erasures_of_seen_writes(now, key, document));
     }
+    for replaced in values_replaced_by_move(document, home) {
+        sources.extend(sources_of(now, document, replaced)?);
+    }
     if informed.contains(&home) {
         // No query shows a rival, so its copy tears nothing. It needs its source only to count as forwarded at all.
         let needs_sources = sources.is_empty();
@@ -217,8 +223,40 @@ pub(crate) fn forward(
             }
         }
     }
+    // A move that has lost a race leaves only its link, by which others learn where else the row may have been written.
+    for &scope in to_redo
+        .iter()
+        .filter(|scope| document.has_fragment(**scope) && !is_deleted)
+    {
+        let links = document.cells().iter().filter_map(Link::of);
+        let links = links.map(|link| link.to_cell(scope));
+        copies.extend(links.filter(|link| document.cell_in(scope, link.column).is_none()));
+    }
     document.join(Document::from_cells(copies));
+    if let Some(list) = past_scopes(key, document) {
+        document.join_cell(list);
+    }
     Ok(sources)
+}
+
+/// If the row is just being moved to `home`: the values elsewhere that are overwritten on the way, and so are not copied.
+fn values_replaced_by_move(document: &Document, home: ScopeId) -> Vec<&Cell> {
+    let is_new = |cell: &&Cell| cell.place == Dot::PENDING;
+    let mut replaced = Vec::new();
+    if document
+        .cell_in(home, ColumnId::RELOCATION)
+        .filter(is_new)
+        .is_none()
+    {
+        return replaced;
+    }
+    for new in document.fragment(home).iter().filter(is_new) {
+        let is_older = |old: &&Cell| old.column == new.column && old.scope != home && !is_new(old);
+        let older = document.cells().iter().filter(is_older);
+        let newest = older.max_by(|one, other| one.compare_writes(other));
+        replaced.extend(newest.filter(|cell| cell.column.is_user()));
+    }
+    replaced
 }
 
 /// Keeps a row, and its `withdrawn` values, if a depot hears only that it has left the global scope. It goes before [`forward`].
@@ -304,22 +342,46 @@ fn erasures_of_old_values(document: &Document, home: ScopeId) -> Vec<(Cell, &Cel
 ///
 /// A write that is settled, or passes a held batch, has a second place. The delete's digests keep it from being listed here,
 /// but they may be left only in a scope that the row was moved to. Nodes which lack that scope would list it.
+/// Its erasures may also be lost with their depot, if the delete has come only by way of an old scope.
 fn erasures_of_seen_writes(now: &Snapshot, key: RowKey, document: &Document) -> Vec<Cell> {
     let (seen, _) = document
         .value(ColumnId::DELETED)
         .unwrap_or_default()
         .as_chunks();
+    let at_home = document
+        .scope()
+        .and_then(|home| document.cell_in(home, ColumnId::DELETED));
+    let is_stood_in_for = at_home.is_none_or(|cell| cell.place.writer != cell.version.author);
     let mut erasures = Vec::new();
     let edits = document
         .standing_edits()
         .into_iter()
         .filter(|cell| cell.is_change());
     for cell in document.columns().filter(|cell| !cell.erased).chain(edits) {
-        if seen.contains(&cell.version.digest()) && document.was_seen_by_delete(cell) {
+        if seen.contains(&cell.version.digest())
+            && (is_stood_in_for || document.was_seen_by_delete(cell))
+        {
             erasures.push(cell.erasure(cell.scope, &now.schema().key_columns(key.table)));
         }
     }
     erasures
+}
+
+/// If `change` is this node's delete of a row that has moved: the places of the updates that it erases. Its copy in an old scope may
+/// stand for it, and must not be shown without those.
+pub(crate) fn sources_of_delete(stored: &Document, change: &Document) -> Sources {
+    let mut sources = Sources::new();
+    if stored.has_fragments()
+        && let Some(delete) = change.cell(ColumnId::DELETED)
+        && delete.place == Dot::PENDING
+    {
+        for cell in stored.fragment(delete.scope) {
+            if cell.column.is_plain() && cell.place.writer == cell.version.author {
+                sources.push((cell.scope, cell.place));
+            }
+        }
+    }
+    sources
 }
 
 fn is_location_in(cell: &Cell, scope: ScopeId) -> bool {

@@ -1,9 +1,11 @@
 //! What is said on the bulk stream. A batch is a run of frames; a live commit fits in one.
 //!
 //! ```text
-//! frame: | flags | round, manifest: if it begins | live_sets: if any | cursor: unless it ends | count | head ... | chunk |
+//! frame: | flags | round, manifest: if it begins | live_sets: if any | cursor: unless it ends | heads | chunk |
+//! heads: | count | head ... |, or if flagged | length | that, compressed | length | padding |
 //! live_sets: | count | (1 if it goes on in the next frame | length | bytes) ... |
-//! head:  | node: 32 | nonce: 8 | signature: 64 | count | dep. ... | count | redoable dep. ... | tail |
+//! head:  | node: 32 | nonce: 8 | signature: 64 | count | dep. ... | count | redoable dep. ... |
+//!        | tail << 1, +1 if moves follow | length | moves |
 //!        | the time of its latest transaction | count | the time of an undecided transaction ... |
 //! dep.:  | position << 1, +1 if a writer follows | scope: 8 | writer: 8 |
 //! ```
@@ -17,7 +19,7 @@
 //! A head travels with the first rows of its span, which gives its lane and position.
 
 use bytes::Bytes;
-use siding_store::{Dependency, Head, NodeId, Origin, ScopeId, Signature, WriterId};
+use siding_store::{Dependency, Head, Moves, NodeId, Origin, ScopeId, Signature, WriterId};
 
 use crate::error::{Error, Result};
 use crate::proto::codec::{ByteReader, MAX_FRAME_BYTES, Put, seal, unseal};
@@ -28,6 +30,12 @@ const ENDS: u8 = 2;
 const OFFERS: u8 = 4;
 const HAS_LIVE_SETS: u8 = 8;
 const CONTINUES: u8 = 16;
+const HAS_COMPRESSED_HEADS: u8 = 32;
+
+/// Heads are compressed if their conditions take this much memory. The heads of one change mostly repeat each other's.
+const COMPRESSED_CONDITIONS_MIN: usize = 1024;
+/// Bounds the memory that a small frame can take. Heads that would shrink further are padded.
+const COMPRESSION_RATIO_MAX: usize = 16;
 
 /// An encoded live set, or as much of one as goes in one frame.
 #[derive(Clone, Copy)]
@@ -78,8 +86,7 @@ impl<'a> Frame<'a> {
         if let Some(cursor) = reach {
             cursor.encode(&mut bytes);
         }
-        bytes.put_varint(heads.len() as u64);
-        heads.iter().for_each(|head| put_head(&mut bytes, head));
+        put_heads(&mut bytes, heads);
         bytes.extend_from_slice(chunk);
         seal(bytes)
     }
@@ -92,7 +99,7 @@ impl<'a> Frame<'a> {
     /// Whether the frame that starts with `prefix` belongs to the batch of the frame before it.
     pub(crate) fn follows(prefix: &[u8]) -> bool {
         let flags = prefix.first();
-        flags.is_some_and(|flags| flags & !(ENDS | HAS_LIVE_SETS) == 0)
+        flags.is_some_and(|flags| flags & !(ENDS | HAS_LIVE_SETS | HAS_COMPRESSED_HEADS) == 0)
     }
 
     pub(crate) fn offer(round: u64, manifest: &Manifest) -> Bytes {
@@ -108,7 +115,7 @@ impl<'a> Frame<'a> {
         if flags == OFFERS {
             return Self::decode_offer(reader);
         }
-        if flags & !(BEGINS | ENDS | HAS_LIVE_SETS) != 0 {
+        if flags & !(BEGINS | ENDS | HAS_LIVE_SETS | HAS_COMPRESSED_HEADS) != 0 {
             return Err(Error::Malformed("it has unknown flags"));
         }
         let beginning = if flags & BEGINS == 0 {
@@ -136,7 +143,7 @@ impl<'a> Frame<'a> {
             is_offer: false,
             live_sets,
             reach,
-            heads: reader.list(read_head)?,
+            heads: read_heads(&mut reader, flags)?,
             chunk: reader.rest(),
         })
     }
@@ -223,6 +230,35 @@ impl<'a> Continuation<'a> {
     }
 }
 
+/// Adds them to a frame, whose first byte is its flags.
+fn put_heads(frame: &mut Vec<u8>, heads: &[Head]) {
+    let start = frame.len();
+    frame.put_varint(heads.len() as u64);
+    for head in heads {
+        put_head(frame, head);
+    }
+    if heads.iter().map(Head::condition_bytes).sum::<usize>() >= COMPRESSED_CONDITIONS_MIN
+        && let Ok(compressed) = zstd::bulk::compress(&frame[start..], 1)
+    {
+        let least = (frame.len() - start).div_ceil(COMPRESSION_RATIO_MAX);
+        frame.truncate(start);
+        frame[0] |= HAS_COMPRESSED_HEADS;
+        frame.put_bytes(&compressed);
+        frame.put_bytes(&vec![0; least.saturating_sub(compressed.len())]);
+    }
+}
+
+fn read_heads(reader: &mut ByteReader, flags: u8) -> Result<Vec<Head>> {
+    if flags & HAS_COMPRESSED_HEADS == 0 {
+        return reader.list(read_head);
+    }
+    let (compressed, padding) = (reader.bytes()?, reader.bytes()?);
+    let most = (compressed.len() + padding.len()) * COMPRESSION_RATIO_MAX;
+    let plain = zstd::bulk::decompress(compressed, most.min(MAX_FRAME_BYTES));
+    let plain = plain.or(Err(Error::Malformed("its heads are badly compressed")))?;
+    ByteReader::new(&plain).list(read_head)
+}
+
 fn put_head(bytes: &mut Vec<u8>, head: &Head) {
     bytes.extend_from_slice(&head.origin.node.0);
     bytes.put_u64(head.origin.nonce);
@@ -233,7 +269,11 @@ fn put_head(bytes: &mut Vec<u8>, head: &Head) {
     );
     put_dependencies(bytes, &head.needs, head.origin);
     put_dependencies(bytes, &head.redoable, head.origin);
-    bytes.put_varint(head.tail);
+    let moves = head.moves.encode();
+    bytes.put_varint(head.tail << 1 | u64::from(!moves.is_empty()));
+    if !moves.is_empty() {
+        bytes.put_bytes(&moves);
+    }
     bytes.put_varint(head.latest);
     bytes.put_varint(head.undecided.len() as u64);
     for micros in &head.undecided {
@@ -273,12 +313,14 @@ fn read_head(reader: &mut ByteReader) -> Result<Head> {
         })
     };
     let needs = reader.list(read_dependency)?;
+    let (redoable, tail) = (reader.list(read_dependency)?, reader.varint()?);
+    let moves = if tail & 1 == 1 { reader.bytes()? } else { &[] };
     Ok(Head {
         position: 0,
         needs,
-        redoable: reader.list(read_dependency)?,
-        tail: reader.varint()?,
-        written_at: 0,
+        redoable,
+        tail: tail >> 1,
+        moves: Moves::decode(moves).ok_or(Error::Malformed("a head's moves are unreadable"))?,
         latest: reader.varint()?,
         undecided: reader.list(|reader| reader.varint())?,
         horizon: Default::default(),

@@ -74,7 +74,7 @@ pub(crate) struct Manifest {
     /// The scopes that the batch is whole in, if that is news: the receiver may start to hold them
     /// with it.
     pub whole_in: Option<ScopeSet>,
-    /// Those of them that the sender has hidden. They have fallen behind the others, and nothing is forwarded there.
+    /// Those of them that the sender has hidden. They have fallen behind the others.
     pub hidden: BTreeSet<ScopeId>,
     /// The scopes of a repair, which has no spans and brings items from behind the receiver's
     /// heads.
@@ -97,9 +97,6 @@ pub(crate) struct Manifest {
     /// Not sent. For the receiver of a repair, the sequence of its snapshot that had the same heads
     /// as the sender's.
     pub compared: Option<u64>,
-    /// Not sent. For the receiver, the scopes that the sender's own batches are whole in and that it has not hidden, if it has
-    /// said so in this round.
-    pub sender_holds: Option<ScopeSet>,
 }
 
 /// What a batch that is passed on says of itself.
@@ -107,8 +104,6 @@ pub(crate) struct Manifest {
 pub(crate) struct PassedOn {
     /// The node that made it.
     pub sender: NodeId,
-    /// The scopes that it is whole in: those of its maker that every node on its way has held too.
-    pub scopes: ScopeSet,
     /// The heads of the batches before it, which must be covered too.
     pub conditions: Vec<Dependency>,
     /// Where it stops, if it was interrupted. Another batch then has the rest.
@@ -176,7 +171,7 @@ impl Manifest {
         short_hash(&bytes)
     }
 
-    /// The scopes of `whole_in` in which the sender has seen to all that must be forwarded.
+    /// The scopes of `whole_in` that the sender shows.
     pub(crate) fn shown_in(&self) -> Option<ScopeSet> {
         Some(without_hidden(self.whole_in.as_ref()?, &self.hidden).into_owned())
     }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
-use siding_store::{NodeId, ScopeSet, Store, without_hidden};
+use siding_store::{NodeId, ScopeSet, Snapshot, Store, without_hidden};
 
 use crate::error::{Error, Result};
 use crate::fanout::sharing::Setbacks;
@@ -96,6 +96,7 @@ impl Permissions {
         };
         let may_hand_over =
             !is_within(&involved, &keep) && authority.may_take_over(peer) && !peer_may_go_back;
+        ours.read = new_scopes_first(&snapshot, ours.read, &theirs.read)?;
         // A peer that can take the hidden scopes over needs nothing carried to itself.
         let mut fetches = ours.read.clone();
         if !hidden.is_empty() && !may_hand_over {
@@ -113,6 +114,21 @@ impl Permissions {
             peer_may_go_back,
         })
     }
+}
+
+/// `wanted` without the scopes that this node has written in and given up, for as long as the peer has other new ones for it. Gained
+/// scopes come as one, and one that comes back may have to wait for those writes.
+fn new_scopes_first(snapshot: &Snapshot, wanted: ScopeSet, peers: &ScopeSet) -> Result<ScopeSet> {
+    let held = snapshot.holdings();
+    if is_within(&wanted, held) {
+        return Ok(wanted);
+    }
+    let mut returning =
+        BTreeSet::from_iter(snapshot.handed_over_writes()?.iter().map(|it| it.scope));
+    returning.retain(|scope| !held.contains(*scope));
+    let others = without_hidden(&wanted, &returning).into_owned();
+    let has_other_news = !is_within(&others.intersection(peers), held);
+    Ok(if has_other_news { others } else { wanted })
 }
 
 /// What a session brings to a new round.
@@ -204,10 +220,7 @@ impl Round {
         receiver.resumed.clone_from(&resumed);
         let (mut counted_on, mut staged) = (Vec::new(), Vec::new());
         for transfer in inbox_view.transfers.iter() {
-            if !inbox_view
-                .transfers
-                .may_be_counted_on(transfer, *peer, &reads)
-            {
+            if !inbox_view.transfers.may_be_counted_on(transfer, *peer) {
                 continue;
             }
             let is_stuck = transfer.is_interrupted() || transfer.is_held_back();
@@ -225,7 +238,6 @@ impl Round {
         }
         (receiver.counted_on, receiver.setbacks) = (counted_on, setbacks);
         let pending = resumed.as_ref().map_or(&[][..], |it| &it.manifest.spans);
-        let gains = !is_within(&reads, &inbox_view.shown_scopes);
         let applies = Some(permissions.reads.intersection(&scopes)).filter(|it| *it != reads);
         let heads = HeadSet::new(SharedSnapshot::new(inbox_view.snapshot, &scopes)?, pending)?;
         Ok(Self {
@@ -233,7 +245,6 @@ impl Round {
             our_terms: Some(Terms {
                 scopes: scopes.clone(),
                 reads,
-                gains,
                 applies,
                 follows: *follows,
                 is_alone: *is_alone,
@@ -404,7 +415,6 @@ impl Round {
         {
             let Terms {
                 reads,
-                gains,
                 applies,
                 follows,
                 is_alone,
@@ -426,7 +436,6 @@ impl Round {
                 scopes: self.scopes_to_send(&reads),
                 peer_applies: self
                     .scopes_to_send(&applies.unwrap_or(reads.clone()).intersection(&reads)),
-                is_peer_gaining: gains,
                 is_followed: follows,
                 is_peer_alone: is_alone,
                 has_peer_room: has_room,
