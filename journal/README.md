@@ -22,6 +22,8 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [Publishing without a stall](publishing.md)
 - [A cache of key ranges above RocksDB](page-cache.md)
 - [A row that changes scope](moves.md)
+- [Whole transactions across moves](borders.md)
+- [How rows leave the global scope](closing.md)
 - [Large values on one node](large-values.md)
 - [Collecting tombstones](collection.md)
 - [A damaged file](damage.md)
@@ -39,6 +41,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [Finding a crew on a hotspot](discovery.md)
 - [Sharing a bottleneck, and the main job through the real kernel](congestion.md)
 - [A mesh that does not drown](mesh.md)
+- [A silent peer delays nobody](silent-peers.md)
 - [Passing a crew's work on before merging it](relays.md)
 - [Membership without agreement](membership.md)
 - [Moving large values](moving-large-values.md)
@@ -49,6 +52,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 
 - [Transactions on one node](transactions.md)
 - [A schema that merges](schema-changes.md)
+- [No excuses for a late write, and a history of what is removed](history.md)
 - [One change of the schema at a time](schema-ownership.md)
 - [The check after a fork](schema-forks.md)
 - [Who may change the schema](schema-rights.md)

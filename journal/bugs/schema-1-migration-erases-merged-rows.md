@@ -48,4 +48,7 @@ and a version vector is sent to each of them. The rows are in a new system table
 **What is left.** A node cannot protect a copy that it does not know of. These histories look the same to it: a client reads a table, stores the rows outside or by later transactions in some older place, and later removes
 them; and a client reads a table for a report, goes on with its work, and later removes rows that nobody wants. Listing in both would list nearly every row that is ever dropped. The same goes for
 a DELETE that follows other writes or comes from another session. PostgreSQL loses other sessions' writes in all of these too. A copy is also not remembered for over 30 days (SCHEMA-76).
-Nor does a depot know of one that was made before it joined, or whose record has yet to reach it. The open case is `drop_destroys_what_an_unknown_copy_missed`.
+Nor does a depot know of one that was made before it joined, or whose record has yet to reach it. The case is `drop_destroys_what_an_unknown_copy_missed`.
+
+**How it ended.** As a limit, not a fix: the write is still not listed. But the node that destroys it now keeps it in `siding.history` for 30 days ([history.md](../history.md)).
+The case used to ask for an entry. It now puts the value back from the history with SQL, and checks that the tablet gets it.

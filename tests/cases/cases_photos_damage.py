@@ -2,13 +2,13 @@
 import shutil
 
 from rig import Profile, answer, case, errors, expected_failure, fleet, listed, until
-from steps_photos import ATTACH, MB, PROMPT, SCOPE, TABLE, count, digest, files, flip_a_bit, forget_damage, go_offline, jpeg, read, retake, set_mode, take
+from steps_photos import ATTACH, FORGETFUL, MB, PROMPT, SCOPE, TABLE, count, digest, files, flip_a_bit, forget_damage, go_offline, jpeg, read, retake, set_mode, take
 
 
 @case("wrong", "PROM-71")
 def deleted_photograph_is_listed_as_lost_until_the_delete_arrives(f, removal="DELETE FROM photos WHERE id = 1"):
     """The author has deleted the row and freed the file. The delete is in a transaction whose large value takes over a minute to send."""
-    depot, tablet = f.pair(TABLE, SCOPE, ATTACH, flags=PROMPT)
+    depot, tablet = f.pair(TABLE, SCOPE, ATTACH, flags=FORGETFUL)
     set_mode(tablet, "rows")
     take(tablet, [1])
     f.sync()

@@ -31,6 +31,14 @@ pub trait Host: Context {
     /// The rows of a [`VirtualRelation`]. A statement asks once for each relation that it reads.
     fn virtual_rows(&self, relation: Oid, snapshot: &Snapshot) -> Result<Arc<Vec<Vec<Value>>>>;
 
+    /// Begins to read a [`VirtualRelation`] that is too large for [`Self::virtual_rows`]. `None` for any other.
+    fn open_virtual(
+        &self,
+        relation: Oid,
+        snapshot: &Snapshot,
+        read: &VirtualRead,
+    ) -> Result<Option<VirtualCursor>>;
+
     /// Whether a trigger's `WHEN` condition holds.
     fn trigger_condition_holds(&self, firing: Firing) -> Result<bool>;
 
@@ -78,7 +86,22 @@ pub struct VirtualRelation {
     pub schema: String,
     pub name: String,
     pub columns: Vec<Field>,
+    /// The position of a column by which the host can [look rows up](VirtualRead::keys), also for a join.
+    pub key: Option<usize>,
 }
+
+/// What a query needs of a [`VirtualRelation`]. The host may give it more.
+pub struct VirtualRead<'a> {
+    /// The positions of the columns that it reads.
+    pub wanted: &'a [usize],
+    /// The values among which its [key](VirtualRelation::key) must be, if the query says so.
+    pub keys: Option<&'a [Value]>,
+    /// The value that the column at a position must equal, if the query says so.
+    pub required_value: &'a dyn Fn(usize) -> Result<Option<Value>>,
+}
+
+/// Gives the next row of a [`VirtualRelation`].
+pub type VirtualCursor = Box<dyn FnMut() -> Result<Option<Vec<Value>>>>;
 
 /// One firing of a trigger.
 #[derive(Clone, Copy)]

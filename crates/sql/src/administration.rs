@@ -4,12 +4,14 @@
 //! commit at once and by themselves, since they must reach the fleet whatever the session does next.
 
 mod attachments;
+mod history;
+mod lost_updates;
 mod relations;
 mod rules;
 
 use std::time::Duration;
 
-pub use relations::{relation, relations, rows};
+pub use relations::{open, relation, relations, rows};
 use siding_members::{LastFullDepot, Scopes, Terms};
 use siding_store::{Dot, Reached, ScopeId};
 use siding_tables::catalog::ScopeRule;
@@ -29,6 +31,7 @@ const MOST_INVITES: i64 = siding_members::SLOTS as i64;
 const ALL_SCOPES: &str = "[0:0]={everything}";
 
 pub fn declare(library: &mut Library) {
+    lost_updates::declare(library);
     let terms = format!(
         "scopes text[] = {ALL_SCOPES}, valid_for interval = 7 days, may_invite bool = false, may_change_schema bool = false"
     );
@@ -69,12 +72,16 @@ pub fn declare(library: &mut Library) {
         Body::Scalar(settle),
     );
     command(
-        "siding.set_scope_column(table_name regclass, column_name text) -> void",
+        "siding.set_scope_column(table_name regclass, column_name text, freeze bool = false) -> void",
         Body::Scalar(|call| changing_schema(call, set_scope_column)),
     );
     command(
-        "siding.set_scope_parent(table_name regclass, column_name text) -> void",
+        "siding.set_scope_parent(table_name regclass, column_name text, freeze bool = false) -> void",
         Body::Scalar(|call| changing_schema(call, set_scope_parent)),
+    );
+    command(
+        "siding.unset_scope(table_name regclass) -> void",
+        Body::Scalar(|call| changing_schema(call, unset_scope)),
     );
     command(
         "siding.set_attachment(table_name regclass, column_name text) -> void",
@@ -310,8 +317,12 @@ fn settle(call: &Call) -> Result<Value> {
         .map_err(from_network)
 }
 
-/// Gives the table of the first argument the rule that `choose` makes for the column of the second.
-fn set_scope(call: &Call, choose: fn(&Table, usize) -> Result<ScopeRule>) -> Result<Value> {
+/// Gives the table of the first argument the rule that `choose` makes for it.
+fn set_scope(
+    call: &Call,
+    freeze: bool,
+    choose: impl FnOnce(&Table) -> Result<ScopeRule>,
+) -> Result<Value> {
     let (runner, oid) = (administrator(call)?, call.oid(0));
     if runner
         .catalog()
@@ -320,9 +331,10 @@ fn set_scope(call: &Call, choose: fn(&Table, usize) -> Result<ScopeRule>) -> Res
     {
         bail!(WRONG_OBJECT_TYPE, "only a permanent table can have a scope");
     }
+    // Readers and writers are locked out only once the members have been asked who is away.
     runner
         .transaction
-        .lock_table(oid, TableLock::AccessExclusive, Wait::Block)?;
+        .lock_table(oid, TableLock::ShareUpdateExclusive, Wait::Block)?;
     let table = runner.table(oid)?;
     if table.materialized.is_some() {
         let error = error!(
@@ -331,17 +343,27 @@ fn set_scope(call: &Call, choose: fn(&Table, usize) -> Result<ScopeRule>) -> Res
         );
         return Err(error.with_hint("Give scopes to the tables that it reads. A tablet then sees the result for its own rows."));
     }
-    let rule = choose(&table, column_position(&table, call.text(1))?)?;
+    let rule = choose(&table)?;
     runner.transaction.note_schema_attempt();
-    void(runner.transaction.set_scope(oid, rule))
+    void(runner.transaction.set_scope(oid, rule, freeze))
 }
 
 fn set_scope_column(call: &Call) -> Result<Value> {
-    set_scope(call, |_, position| Ok(ScopeRule::Column(position)))
+    set_scope(call, call.bool(2), |table| {
+        column_position(table, call.text(1)).map(ScopeRule::Column)
+    })
+}
+
+fn unset_scope(call: &Call) -> Result<Value> {
+    set_scope(call, false, |table| match table.scope {
+        ScopeRule::Column(_) | ScopeRule::Parent(_) => Ok(ScopeRule::Global),
+        ScopeRule::Global | ScopeRule::Depots => Ok(table.scope),
+    })
 }
 
 fn set_scope_parent(call: &Call) -> Result<Value> {
-    set_scope(call, |table, position| {
+    set_scope(call, call.bool(2), |table| {
+        let position = column_position(table, call.text(1))?;
         let keys = table
             .foreign_keys()
             .filter(|(_, key)| key.columns.contains(&position));
@@ -362,17 +384,22 @@ fn set_scope_parent(call: &Call) -> Result<Value> {
 fn dismiss(call: &Call) -> Result<Value> {
     let runner = runner(call)?;
     runner.check_may_write("siding.dismiss()")?;
+    runner
+        .transaction
+        .dismiss(row_argument(call)?)
+        .map(Value::from)
+}
+
+/// The first argument, which is a row's id as `uuid` or as text.
+fn row_argument(call: &Call) -> Result<RowId> {
     let id = match call.value(0).as_str() {
-        Some(text) => Value::from_text(text, &Type::UUID, runner)?,
+        Some(text) => Value::from_text(text, &Type::UUID, &NoSession)?,
         None => call.value(0).clone(),
     };
     let Value::Uuid(id) = id else {
-        return Ok(Value::Null);
+        bail!(NULL_VALUE_NOT_ALLOWED, "a row id cannot be null");
     };
-    runner
-        .transaction
-        .dismiss(RowId(u128::from_be_bytes(id)))
-        .map(Value::from)
+    Ok(RowId(u128::from_be_bytes(id)))
 }
 
 fn wait_for_sync(call: &Call) -> Result<Value> {

@@ -20,6 +20,7 @@ use crate::keys::{self, KeyRange, Link, Reference, Span};
 use crate::layout::{Decoder, has_labels_of};
 use crate::scan::{BuiltIndexes, Scan};
 use crate::serializable::Participant;
+use crate::transaction::DismissedUpdates;
 use crate::writes::{RowVersion, TableWrites, Tick, Write, Writes};
 
 const SPARE_READERS_MAX: usize = 16;
@@ -55,6 +56,7 @@ pub(crate) struct Reader {
     pub first_uses: Mutex<BTreeMap<Oid, siding_store::Snapshot>>,
     /// The tables that the transaction has locked other writers out of.
     pub lockouts: Mutex<Vec<Lockout>>,
+    pub dismissed_updates: Mutex<DismissedUpdates>,
 }
 
 /// A lock of SHARE mode or more.
@@ -130,6 +132,9 @@ impl Snapshot {
         self.remember(table, None);
         // A materialized view may store rows that it does not show.
         if self.log(table).is_some() || table.materialized.is_some() || !self.fits(table) {
+            return None;
+        }
+        if crate::transaction::doubts::is_in_doubt(&self.stored, table.oid) {
             return None;
         }
         self.reader.note_use(table, &self.stored);
@@ -352,6 +357,12 @@ impl Snapshot {
         }
     }
 
+    /// Whether the row has been inserted anew under another id.
+    pub(crate) fn has_successor(&self, table: &Table, row: RowId) -> Result<bool> {
+        let document = self.stored.document(table.key(row)).map_err(from_store)?;
+        Ok(document.successor(table.key(row)).is_some())
+    }
+
     /// A row with the wanted columns, and NULL for the others.
     pub(crate) fn row(
         &self,
@@ -389,7 +400,7 @@ impl Snapshot {
         }
         match self.choose_parent(link, &self.parents(link, key)?)? {
             Parent::Row(row) => Ok(Some(row)),
-            Parent::Ambiguous(_) => Ok(Some(first)),
+            Parent::Ambiguous(_) | Parent::Scattered => Ok(Some(first)),
         }
     }
 

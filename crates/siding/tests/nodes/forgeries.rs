@@ -144,13 +144,13 @@ fn a_key_in_a_depots_name_draws_no_children() {
         &["1", "2", "100"],
     );
 
-    depot.run("INSERT INTO readings VALUES (3, 2)");
+    depot.fails("INSERT INTO readings VALUES (3, 2)", "42501");
     depot.run("DELETE FROM defects WHERE id = 2 AND region = 4");
     wait_for_upkeep(&depot, &crew);
     sync_all(&[&thief, &crew.0]);
     thief.expect(READINGS, &[]);
     crew.0.expect(READINGS, &["1", "2"]);
-    depot.expect(ORPHANS, &["1", "2", "3"]);
+    depot.expect(ORPHANS, &["1", "2"]);
     assert_sound(&depot);
 }
 
@@ -417,12 +417,12 @@ fn a_tablet_does_not_escape_revocation_by_losing_its_invite_to_another_key() {
     second.eventually(IS_REVOKED, &["t"]);
 }
 
-/// Any tablet may still have an edit for a row that was on every node, and so can fetch it by its
+/// Any tablet may still have an edit for a row that 0.3.0 took from every node, and so can fetch it by its
 /// scope column. `docs/security.md` says how to end that.
 #[test]
 fn rows_that_were_scoped_late_cannot_be_fetched_once_they_are_inserted_again() {
     let fleet = fleet();
-    let depot = found(
+    let mut depot = found(
         &fleet,
         "CREATE TABLE defects (id int PRIMARY KEY, region int);
          CREATE TABLE readings (id int PRIMARY KEY, defect int REFERENCES defects);
@@ -446,7 +446,9 @@ fn rows_that_were_scoped_late_cannot_be_fetched_once_they_are_inserted_again() {
         });
         sync_all(&[thief]);
     };
-    depot.run("SELECT siding.set_scope_column('defects', 'region'), siding.set_scope_parent('readings', 'defect')");
+    crate::thefts::scope_as_0_3_0_did(&mut depot, "region", 3..=7);
+    thief.wait_for_sync().unwrap();
+    depot.run("SELECT siding.set_scope_parent('readings', 'defect')");
     thief.wait_for_sync().unwrap();
     fetch(&mut thief, &rows[0]);
     thief.expect(READINGS, &["1"]);

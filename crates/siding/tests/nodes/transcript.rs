@@ -41,6 +41,7 @@ transcripts!(
     late_conversions,
     late_rows,
     lost_parents,
+    lost_updates,
     migrations,
     no_worse,
     many_conflicts,
@@ -62,8 +63,18 @@ fn the_examples_of_the_guide_to_conflicts() {
 }
 
 #[test]
+fn the_examples_of_the_guide_to_lost_updates() {
+    run_examples(include_str!("../../../../docs/lost-updates.md"));
+}
+
+#[test]
 fn the_examples_of_the_guide_to_the_schema() {
     run_examples(include_str!("../../../../docs/schema.md"));
+}
+
+#[test]
+fn the_examples_of_the_guide_to_history() {
+    run_examples(include_str!("../../../../docs/history.md"));
 }
 
 fn run_examples(guide: &str) {

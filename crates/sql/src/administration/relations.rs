@@ -5,18 +5,25 @@ use std::time::{Duration, SystemTime};
 
 use siding_members::Scopes;
 use siding_net::Transfer;
-use siding_query::{Relation, VirtualRelation};
+use siding_query::{Relation, VirtualCursor, VirtualRead, VirtualRelation};
 use siding_store::Reached;
 use siding_tables::catalog::ScopeRule;
 use siding_tables::{Oid, Snapshot, from_members};
 use siding_values::{Field, Interval, Result, Type, Value, timestamp_from_unix_micros};
 
-use super::{attachments, from_network, row_id, rules};
+use super::{attachments, from_network, history, lost_updates, row_id, rules};
 use crate::names::SIDING_SCHEMA;
 use crate::runner::Runner;
 
 type Rows = Result<Vec<Vec<Value>>>;
 type Reader = fn(&Runner, &Snapshot) -> Rows;
+type Opener = fn(&Snapshot, &VirtualRead) -> Result<VirtualCursor>;
+
+const CONFLICT_COLUMNS: &str = "kind text, table_name text, constraint_name text, row_id uuid, row_data jsonb, \
+     written_by text, written_at timestamptz";
+
+/// The one relation that has a [key](VirtualRelation::key).
+const LOST_UPDATES: &str = "lost_updates";
 
 /// Each relation's name, its columns with their types, and what reads it.
 const RELATIONS: &[(&str, &str, Reader)] = &[
@@ -29,12 +36,7 @@ const RELATIONS: &[(&str, &str, Reader)] = &[
          receiving_time_left interval, transport text",
         peers,
     ),
-    (
-        "conflicts",
-        "kind text, table_name text, constraint_name text, row_id uuid, row_data jsonb, written_by text, \
-         written_at timestamptz",
-        conflicts,
-    ),
+    ("conflicts", CONFLICT_COLUMNS, conflicts),
     (
         "nodes",
         "name text, key text, is_local bool, scopes _text, may_invite bool, may_change_schema bool, shut_out text, \
@@ -64,13 +66,19 @@ const RELATIONS: &[(&str, &str, Reader)] = &[
     (
         "rules",
         "object text, rule text, value text",
-        |runner, _| Ok(rules::rows(runner)),
+        |runner, _| rules::rows(runner),
     ),
     (
         "attachments",
         "table_name text, column_name text, row_id uuid, bytes int8, is_local bool",
         attachments::rows,
     ),
+];
+
+/// The same for those that are too large to be read at once. Their OIDs follow the others'.
+const LONG_RELATIONS: &[(&str, &str, Opener)] = &[
+    ("history", history::COLUMNS, history::open),
+    (LOST_UPDATES, CONFLICT_COLUMNS, lost_updates::open),
 ];
 
 /// All of them. Their OIDs follow the schema's.
@@ -80,7 +88,7 @@ pub fn relations() -> &'static [Arc<VirtualRelation>] {
             text.split_once(' ')
                 .and_then(|(name, ty)| Some(Field::new(name, Type::from_name(ty)?)))
         };
-        let describe = |(oid, (name, columns, _)): (Oid, &(&str, &str, Reader))| {
+        let describe = |(oid, (name, columns)): (Oid, (&str, &str))| {
             let columns = columns
                 .split(", ")
                 .map(column)
@@ -89,11 +97,14 @@ pub fn relations() -> &'static [Arc<VirtualRelation>] {
             Arc::new(VirtualRelation {
                 oid,
                 schema: "siding".to_owned(),
-                name: (*name).to_owned(),
+                name: name.to_owned(),
                 columns,
+                key: (name == LOST_UPDATES).then_some(lost_updates::ROW_ID),
             })
         };
-        (SIDING_SCHEMA + 1..).zip(RELATIONS).map(describe).collect()
+        let short = RELATIONS.iter().map(|it| (it.0, it.1));
+        let all = short.chain(LONG_RELATIONS.iter().map(|it| (it.0, it.1)));
+        (SIDING_SCHEMA + 1..).zip(all).map(describe).collect()
     });
     &DESCRIPTIONS
 }
@@ -110,6 +121,13 @@ pub fn relation(name: &str) -> Option<Relation> {
 pub fn rows(runner: &Runner, oid: Oid, snapshot: &Snapshot) -> Option<Rows> {
     let (_, _, read) = RELATIONS.get(oid.checked_sub(SIDING_SCHEMA + 1)? as usize)?;
     Some(read(runner, snapshot))
+}
+
+/// Begins to read a relation, if it is one of the long ones.
+pub fn open(oid: Oid, snapshot: &Snapshot, read: &VirtualRead) -> Option<Result<VirtualCursor>> {
+    let place = oid.checked_sub(SIDING_SCHEMA + 1)? as usize;
+    let (_, _, open) = LONG_RELATIONS.get(place.checked_sub(RELATIONS.len())?)?;
+    Some(open(snapshot, read))
 }
 
 pub fn count(count: u64) -> Value {
@@ -202,18 +220,23 @@ fn collection(runner: &Runner, _: &Snapshot) -> Rows {
 }
 
 fn conflicts(_: &Runner, snapshot: &Snapshot) -> Rows {
-    let row = |conflict: siding_tables::Conflict| {
-        vec![
-            conflict.kind.into(),
-            conflict.table_name.into(),
-            conflict.constraint_name.into(),
-            row_id(conflict.row_id),
-            conflict.row_data,
-            conflict.written_by.into(),
-            conflict.written_at,
-        ]
-    };
-    Ok(snapshot.conflicts()?.into_iter().map(row).collect())
+    Ok(snapshot
+        .conflicts()?
+        .into_iter()
+        .map(conflict_row)
+        .collect())
+}
+
+pub(super) fn conflict_row(conflict: siding_tables::Conflict) -> Vec<Value> {
+    vec![
+        conflict.kind.into(),
+        conflict.table_name.into(),
+        conflict.constraint_name.into(),
+        row_id(conflict.row_id),
+        conflict.row_data,
+        conflict.written_by.into(),
+        conflict.written_at,
+    ]
 }
 
 fn nodes(runner: &Runner, _: &Snapshot) -> Rows {

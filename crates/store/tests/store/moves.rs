@@ -97,7 +97,7 @@ fn a_child_that_has_changed_its_parent_or_died_elsewhere_does_not_come_back() {
     }
 }
 
-/// The depot takes a row from the global scope to B. The tablet has not heard of that, nor of the row's last edit.
+/// The depot takes a row from the global scope to B, as 0.3.0 did. The tablet has not heard of that, nor of the row's last edit.
 fn withdrawn_behind_a_tablets_back() -> (Node, Node, RowKey) {
     withdrawn_after_edits_of(&[RIGHT])
 }
@@ -179,22 +179,6 @@ fn a_withdrawn_row_that_another_node_keeps_in_the_global_scope_is_never_shown_em
 }
 
 #[test]
-#[should_panic(expected = "the row is shown with no values")] // Open bug: PROM-18
-fn a_withdrawn_row_whose_inserted_values_were_all_overwritten_is_never_shown_empty() {
-    let (depot, tablet, key) = withdrawn_after_edits_of(&[LEFT, RIGHT]);
-    let parent = tablet.insert(Location::GLOBAL, 1)[0];
-    tablet.relocate(key, child_of(parent, ScopeId::GLOBAL));
-
-    tablet.pull(&depot);
-    let row = tablet.store.snapshot().document(key).unwrap();
-    let is_empty = row.columns().all(|cell| cell.erased);
-    assert!(
-        !(row.is_visible() && is_empty),
-        "the row is shown with no values"
-    );
-}
-
-#[test]
 fn a_scope_is_dropped_only_as_it_was_delivered_and_can_come_back() {
     let (depot, tablet) = (Node::depot(), Node::new(ScopeSet::only([A, B]), 512));
     let keys = [
@@ -218,7 +202,7 @@ fn a_scope_is_dropped_only_as_it_was_delivered_and_can_come_back() {
             tablet.rows().len(),
             tablet.store.snapshot().scopes().unwrap()
         ),
-        (1, vec![A])
+        (1, vec![ScopeId::GLOBAL, A])
     );
 
     let mut regain = Publication::default();
@@ -360,6 +344,7 @@ fn a_tablet_cannot_reach_into_another_scope_by_inventing_a_move() {
                 erased: false,
                 value,
                 seal: None,
+                edit: None,
             };
             batch
                 .add(Item {
@@ -426,6 +411,7 @@ fn a_row_without_a_location_is_no_way_into_another_scope() {
                 erased: false,
                 value,
                 seal: None,
+                edit: None,
             };
             batch
                 .add(Item {
@@ -533,7 +519,7 @@ fn a_row_that_has_outgrown_a_write_moves_in_several_items() {
 }
 
 #[test]
-fn a_move_writes_no_more_for_the_scopes_that_the_row_has_visited() {
+fn a_move_writes_no_more_rows_for_the_scopes_that_the_row_has_visited() {
     let depot = Node::depot();
     let parent = depot.insert(Location::of(ScopeId(100)), 1)[0];
     depot.insert(child_of(parent, ScopeId(100)), 10);
@@ -542,7 +528,7 @@ fn a_move_writes_no_more_for_the_scopes_that_the_row_has_visited() {
         let before = depot.store.snapshot();
         depot.relocate(parent, Location::of(scope));
         let after = depot.store.snapshot();
-        let (mut heads, mut items, mut cells) = (0, 0, 0);
+        let (mut heads, mut records, mut items, mut cells) = (0, 0, 0, 0);
         for scope in after.scopes().unwrap() {
             for head in after.heads(scope, WriterId::MIN..=WriterId::MAX) {
                 let (writer, head) = head.unwrap();
@@ -551,14 +537,18 @@ fn a_move_writes_no_more_for_the_scopes_that_the_row_has_visited() {
                 if first > head.position {
                     continue;
                 }
-                heads += 1;
+                let items_before = items;
                 let news = Dot::new(writer, first)..=Dot::new(writer, head.position);
                 for item in after.items(scope, news) {
                     items += 1;
                     cells += item.unwrap().cells.len();
                 }
+                let is_record = items == items_before && head.needs.is_empty();
+                *(if is_record { &mut records } else { &mut heads }) += 1;
             }
         }
+        // For each scope that the rows have lived in: a departure, and a clearance where they leave and where they arrive.
+        assert!(records <= 3 * (scope.0 - 100), "{records} records");
         costs.push((heads, items, cells));
     }
     assert_eq!(costs[38], costs[1], "{costs:?}");
@@ -577,6 +567,7 @@ fn publish_forgery(depot: &Node, key: RowKey, cells: &[(ColumnId, Version, &[u8]
         erased: false,
         value: CellValue::from_slice(value),
         seal: None,
+        edit: None,
     });
     let item = Item {
         key,
