@@ -54,8 +54,8 @@ PAIRS = list(itertools.combinations(range(len(STATEMENTS)), 2))
 # The pairs whose merge is broken until it is checked.
 CLASHES = [(0, 8), (0, 11), (0, 13), (1, 13), (2, 6), (2, 8), (2, 11), (2, 13), (3, 7), (3, 11),
            (4, 11), (4, 13), (8, 9), (9, 12), (10, 12), (10, 31), (15, 16), (24, 25), (24, 26), (24, 27)]
-# Those that lose a definition in a fork. Two clashes are mended, and twelve other pairs have a rule for what is dropped or has another type.
-LOSSES = {*CLASHES, (1, 15), (4, 8), (8, 10), *itertools.product([0, 2, 4], [14, 15, 18])} - {(9, 12), (10, 31)}
+# Those that lose a definition in a fork. Two clashes are mended, and thirteen other pairs build on what is dropped or has another type.
+LOSSES = {*CLASHES, (1, 15), (4, 8), (8, 10), (9, 31), *itertools.product([0, 2, 4], [14, 15, 18])} - {(9, 12), (10, 31)}
 BATCH = 31
 
 

@@ -35,9 +35,19 @@ def trigger_or_operator_class_does_not_fit_a_new_type(f):
 def column_outlasts_its_row_type(f):
     """One depot stores whole rows of two tables, while another drops one and alters the other. The values stay."""
     depots = apart(f, [*JOBS, "CREATE TABLE crews (id int, name text)", "CREATE TABLE vans (id int, plate text)"], ["DROP TABLE crews", "ALTER TABLE vans DROP id, ADD seats int, ADD doors int"],
-                   ["ALTER TABLE jobs ADD crew crews, ADD helpers crews[], ADD van vans, ADD spares vans[]",
+                   ["ALTER TABLE jobs ADD crew crews, ADD helpers crews[], ADD van vans, ADD spares vans[]", "CREATE DOMAIN hired AS vans", "CREATE TYPE trip AS (van hired, km int)",
+                    "ALTER TABLE jobs ADD trip trip", """UPDATE jobs SET trip = '("(5,EF)",9)'""",
                     """UPDATE jobs SET crew = (1, 'north'), helpers = '{"(2,south)"}', van = (3, 'AB 12'), spares = '{"(4,CD)"}'"""])
-    expect_checked(f, depots, [], [("SELECT (crew).name, helpers[1].id, (van).plate, spares[1].id FROM jobs", [("north", "2", "AB 12", "4")])])
+    expect_checked(f, depots, ["ALTER van TYPE", "ALTER spares TYPE", "ALTER trip TYPE"],
+                   [("SELECT (crew).name, helpers[1].id, (van).plate, spares[1].id, (trip).van.plate FROM jobs", [("north", "2", "AB 12", "4", "EF")])])
+
+
+@case("promise", "DEFAULT-6")
+def foreign_key_meets_a_deferrable_key(f):
+    """One depot makes a parent's key anew, as one that no foreign key may use."""
+    depots = apart(f, [*JOBS, "ALTER TABLE jobs ADD PRIMARY KEY (id)"], ["ALTER TABLE jobs DROP CONSTRAINT jobs_pkey, ADD PRIMARY KEY (id) DEFERRABLE"],
+                   ["CREATE TABLE notes (job int REFERENCES jobs)"])
+    expect_checked(f, depots, ["notes_job_fkey"])
 
 
 @case("loss", "DEFAULT-6")

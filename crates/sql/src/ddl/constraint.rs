@@ -148,7 +148,7 @@ fn unique_columns(index: &Index) -> Option<Vec<usize>> {
 }
 
 /// The index that a foreign key to these columns (or with none, to the primary key) relies on, and their positions.
-fn parent_key(parent: &Table, names: &[String]) -> Result<(Oid, Vec<usize>)> {
+pub fn parent_key(parent: &Table, names: &[String]) -> Result<(Oid, Vec<usize>)> {
     let mut columns = referenced_columns(parent, names)?;
     if names.is_empty() {
         columns = parent

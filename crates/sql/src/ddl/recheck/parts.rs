@@ -10,6 +10,7 @@ use siding_values::{Result, Type, bail, quote_identifier};
 
 use super::{LOST_INPUT, Recheck, unless_forbidden};
 use crate::ddl::column::next_value_of;
+use crate::ddl::constraint::parent_key;
 use crate::ddl::expression::collation;
 use crate::ddl::{index, storage};
 use crate::runner::Runner;
@@ -142,20 +143,26 @@ impl Recheck<'_> {
 
     /// Stores a column that has lost what this clause of `ALTER COLUMN` would give it.
     fn give_up_clause(&mut self, column: Column, clause: &str, reason: String) -> Result<()> {
-        let runner = self.runner;
-        let table = runner.table(column.table)?;
-        let (table_name, name) = (
-            self.qualified(table.schema, &table.name),
-            quote_identifier(&column.name),
-        );
-        let casualty = Casualty {
+        let (runner, casualty) = (self.runner, self.lost_clause(&column, clause, reason)?);
+        self.give_up(casualty, || {
+            runner.transaction.redefine(Definition::Column(column))
+        })
+    }
+
+    pub(super) fn lost_clause(
+        &self,
+        column: &Column,
+        clause: &str,
+        reason: String,
+    ) -> Result<Casualty> {
+        let table = self.runner.table(column.table)?;
+        let table_name = self.qualified(table.schema, &table.name);
+        let name = quote_identifier(&column.name);
+        Ok(Casualty {
             relation: self.listed_name(table.oid),
             name: None,
             sql: format!("ALTER TABLE {table_name} ALTER {name} {clause}"),
             reason,
-        };
-        self.give_up(casualty, || {
-            runner.transaction.redefine(Definition::Column(column))
         })
     }
 
@@ -215,7 +222,15 @@ fn check_constraint(runner: &Runner, oid: Oid) -> Result<()> {
                 .transaction
                 .redefine(Definition::Constraint(Constraint { kind, ..old }))
         }
-        ConstraintKind::ForeignKey(key) => runner.check_key_types(&old.name, old.table, key),
+        ConstraintKind::ForeignKey(key) => {
+            let parent = runner.table(key.parent)?;
+            let names = key
+                .parent_columns
+                .iter()
+                .map(|it| parent.columns[*it].name.clone());
+            parent_key(&parent, &Vec::from_iter(names))?;
+            runner.check_key_types(&old.name, old.table, key)
+        }
         _ => Ok(()),
     }
 }
