@@ -76,6 +76,20 @@ def serial_column_meets_a_move_to_another_schema(f):
     expect_checked(f, depots, [], [("SELECT pg_get_serial_sequence('old.jobs', 'number')", [("old.jobs_number_seq",)])])
 
 
+@case("promise", "DEFAULT-6")
+def identity_outgrows_its_column(f):
+    """One depot narrows the column, while another gives its sequence a wider bound."""
+    depots = apart(f, ["CREATE TABLE jobs (id int GENERATED ALWAYS AS IDENTITY)"], ["ALTER TABLE jobs ALTER id TYPE smallint"], ["ALTER TABLE jobs ALTER id SET MAXVALUE 40000"])
+    expect_checked(f, depots, ["ALWAYS AS IDENTITY"])
+
+
+@case("loss", "DEFAULT-6")
+def table_becomes_a_materialized_view(f):
+    """The depots create one of each under one name. They must stay two."""
+    depots = apart(f, [], JOBS, ["CREATE MATERIALIZED VIEW jobs AS SELECT 1 AS total"])
+    expect_checked(f, depots, [], [("SELECT relkind::text, relnatts FROM pg_class WHERE relname LIKE 'jobs%' ORDER BY 1", [("m", "1"), ("r", "2")])])
+
+
 @case("held")
 def check_changes_nothing_in_a_sound_schema(f):
     """The schema has every kind of definition, and an index whose function only its author's search_path can write out."""

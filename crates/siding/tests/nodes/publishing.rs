@@ -249,6 +249,8 @@ fn changes_of_the_schema_end_before_a_long_merge_does_and_its_conflicts_with_the
         "DELETE FROM t WHERE id < 102; INSERT INTO t VALUES (500); {INDEX_OF_FILE}"
     ));
     breakpoint.wait_for_hit();
+    // A loan of the right would come behind the merge.
+    take_schema(&other);
     for change in [
         "CREATE TABLE child (id int REFERENCES t); INSERT INTO child VALUES (101), (102)",
         "CREATE FUNCTION one() RETURNS int LANGUAGE sql AS 'SELECT 1'",

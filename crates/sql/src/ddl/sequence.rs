@@ -8,7 +8,7 @@ use siding_values::{Result, Type, bail, error};
 use crate::names::{column_position, undefined_relation};
 use crate::runner::Runner;
 
-fn range_of(ty: &Type) -> (i64, i64) {
+pub fn range_of(ty: &Type) -> (i64, i64) {
     match ty.length() {
         2 => (i16::MIN.into(), i16::MAX.into()),
         4 => (i32::MIN.into(), i32::MAX.into()),

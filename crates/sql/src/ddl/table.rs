@@ -20,6 +20,7 @@ impl Runner {
     fn empty_table(
         &self,
         name: &ast::Name,
+        is_view: bool,
         (persistence, on_commit): (Persistence, Option<OnCommit>),
         if_not_exists: bool,
         storage: &[NamedOption],
@@ -29,9 +30,11 @@ impl Runner {
             return Ok(None);
         }
         self.check_type_name(schema, &name.name)?;
-        let oid = self
-            .transaction
-            .new_oid(ObjectKind::Table, schema, &name.name)?;
+        // In a fork, a table must not become one with a materialized view, whose REFRESH would delete its rows.
+        let shape = if is_view { "materialized" } else { "" };
+        let oid =
+            self.transaction
+                .new_oid_by_shape(ObjectKind::Table, schema, &name.name, shape)?;
         if schema == TEMPORARY_SCHEMA {
             self.session
                 .on_commit
@@ -65,6 +68,7 @@ impl Runner {
         let lifetime = (create.persistence, create.on_commit);
         let Some(table) = self.empty_table(
             &create.name,
+            false,
             lifetime,
             create.if_not_exists,
             &create.storage,
@@ -262,6 +266,7 @@ impl Runner {
         let lifetime = (create.persistence, create.on_commit);
         let Some(table) = self.empty_table(
             &create.name,
+            create.materialized_view,
             lifetime,
             create.if_not_exists,
             &create.storage,

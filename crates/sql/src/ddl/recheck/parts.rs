@@ -1,5 +1,7 @@
 //! Checking columns, indexes, constraints and triggers after a fork.
 
+use std::sync::Arc;
+
 use siding_syntax::ast::Name;
 use siding_syntax::parse_expression;
 use siding_tables::catalog::{
@@ -12,6 +14,7 @@ use super::{LOST_INPUT, Recheck, unless_forbidden};
 use crate::ddl::column::next_value_of;
 use crate::ddl::constraint::parent_key;
 use crate::ddl::expression::collation;
+use crate::ddl::sequence::range_of;
 use crate::ddl::{index, storage};
 use crate::runner::Runner;
 
@@ -85,12 +88,25 @@ impl Recheck<'_> {
         let Some(identity) = column.identity.take() else {
             return Ok(());
         };
+        let catalog = self.runner.catalog();
+        let outgrows_column = |sequence: &Arc<Sequence>| {
+            let (least, most) = range_of(&column.data_type);
+            // A dump leaves out the bounds that are those of the sequence's own type.
+            let unsaid = <[i64; 2]>::from(range_of(&sequence.data_type));
+            let mut bounds = [sequence.minimum, sequence.maximum].into_iter();
+            bounds.any(|it| !unsaid.contains(&it) && !(least..=most).contains(&it))
+        };
         let reason = if column.default.is_some() || column.generated.is_some() {
             "an identity column cannot have a default"
         } else if !column.data_type.is_integer() {
             "identity column type must be smallint, integer, or bigint"
         } else if !column.not_null {
             "an identity column must be NOT NULL"
+        } else if catalog
+            .sequence(identity.sequence)
+            .is_some_and(outgrows_column)
+        {
+            "its sequence has a bound that is out of range for the column's type"
         } else {
             return Ok(());
         };
