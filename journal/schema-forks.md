@@ -15,6 +15,11 @@ since the check has none of its author's settings. So an expression is bound ane
 Run after each of the 727 statements of DDL in the SQL scripts of the tests, the check dropped nothing.
 
 **Of the 20 broken pairs,** 18 lose one definition. A view over a retyped column takes the new type, and a dropped table's row type is made again.
+Thirteen more of the 496 get an entry. Most of those used to lose a rule silently, or to cast a column back to its old type.
+
+A second set of 528 pairs, of rarer statements, was run once in a fork. It found four that were still broken: a domain over a row type whose table gained a column,
+a foreign key to a key that became deferrable, an identity's bound against a narrower column, and a table and a materialized view of one name, which merged into one object.
+Each now has a case in `cases_schema_rechecks.py`. A third set would probably find a few more.
 
 ## What stays of the old covering up
 

@@ -35,4 +35,11 @@ So it runs until its first change, is undone, waits with none of its locks, and 
 
 ## Cost
 
-COST
+The median of 200 `COMMENT`s, in ms, in three alternating runs. Two depots shared three cores of a busy machine, on loopback and tmpfs. A real link and disk add a round trip and the fsyncs of two small commits and merges.
+
+| | before | after |
+| --- | --- | --- |
+| On the owner | 0.76, 0.87, 0.87 | 0.94, 1.04, 1.01 |
+| On the other depot | 0.81, 0.86, 0.86 | 6.1, 7.5, 6.2 |
+
+`siding.take_schema()` with its check took 18 to 23 ms for 60 tables, each with 20 defaults, a CHECK, an index on an expression and a view.
