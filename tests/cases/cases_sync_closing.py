@@ -163,6 +163,21 @@ def open_transaction_cannot_write_rows_that_were_closed_under_it(f):
 
 
 @case("held")
+def migration_cannot_write_rows_that_moved_before_it_had_the_schema(f):
+    """A depot's transaction updates a row, and changes the schema only after another depot has moved that row."""
+    first = founder(f, DEFECTS[0], ROWS)
+    second = f.add("second", [first])
+    with connect(second.port) as migration:
+        migration.execute("BEGIN; UPDATE defects SET note = 'late'")
+        first.rows(DEFECTS[1])
+        try:
+            migration.execute("CREATE TABLE receipts (id int); COMMIT")
+            f.expect(False, f"refused: it was committed, and {listed(second)} is listed")
+        except psycopg.Error as error:
+            f.expect(error.sqlstate == "40001", f"refused: {error}")
+
+
+@case("held")
 def closed_child_of_a_repeated_key_waits_for_the_repair(f):
     """Two regions have made defect 7. A note that names its own goes with that. One that does not stays closed, and a second depot repairs it."""
     depot, tablet, away = with_one_away(f, NOTES[0], "CREATE TABLE tags (defect int REFERENCES defects)")

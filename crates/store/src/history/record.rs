@@ -125,7 +125,10 @@ impl Recorder<'_> {
         if key.table < TableId::FIRST_USER || old.is_empty() || !self.recording.is_whole() {
             return;
         }
-        if let Some(entry) = self.entry(key, old, new) {
+        // Nor does the delete of a row that is inserted anew.
+        if new.successor(key).is_none()
+            && let Some(entry) = self.entry(key, old, new)
+        {
             self.push(&entry, sink);
         }
     }

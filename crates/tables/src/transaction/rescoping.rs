@@ -330,19 +330,34 @@ impl Transaction {
     }
 }
 
-/// For a commit that does not hold the right to change the schema: fails if it is about to write a closed row.
-pub(super) fn refuse_closed(catalog: &Catalog, table: Oid, seen: &Document) -> Result<()> {
-    if seen
-        .cells()
-        .first()
-        .is_some_and(|cell| cell.scope == ScopeId::GLOBAL)
-        && let Some(table) = catalog.table(table)
-        && table.materialized.is_none()
-        && closing::is_closed(catalog, table, seen)
-    {
-        return Err(closing::refusal(table, "change"));
+/// Keeps a commit from writing rows that were closed, or have moved, after its statements.
+#[derive(Clone, Copy)]
+pub(super) struct ClosedRows<'a> {
+    pub catalog: &'a Catalog,
+    pub latest: &'a Snapshot,
+    /// Whether the transaction has the right to change the schema, and so comes before any move that is still to be.
+    pub holds_schema: bool,
+}
+
+impl ClosedRows<'_> {
+    pub fn allow_write(self, key: RowKey, seen: &Document) -> Result<()> {
+        if !closing::may_have_closed_rows(&self.latest.stored)
+            || seen.scope() != Some(ScopeId::GLOBAL)
+        {
+            return Ok(());
+        }
+        let table = self.catalog.table(key.table.0);
+        let Some(table) = table.filter(|it| it.materialized.is_none()) else {
+            return Ok(());
+        };
+        if !self.holds_schema && closing::is_confined(self.catalog, table) {
+            Err(closing::refusal(table, "change"))
+        } else if self.latest.has_successor(table, key.row)? {
+            Err(concurrent("move of a row to its scope"))
+        } else {
+            Ok(())
+        }
     }
-    Ok(())
 }
 
 /// Puts the rows that the transaction has not written where their table's rule says: all of them if the commit changes
