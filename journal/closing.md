@@ -39,6 +39,11 @@ Leaving the values in the deleted rows for a while does not help a depot that is
 So in a fleet that has had a release, the merge notes each such row, and the depot inserts the successors that have not come. If the tablets have collected the old rows, only the backup has them.
 To close that too, every node would have to keep a stub of every row for good.
 
+## Measured
+
+One run each, on three cores of a machine with a load of 88, so only the order of size means anything. For 200,000 parents and as many children, a lone node took 34 s, and 0.3.0 took 26 s.
+With two tablets all had their rows after 27 s, against 23 s. In a fleet of two depots and 40 tablets, the call took 0.8 s for 200 rows, probe and roll call included.
+
 ## What stays of the old way
 
 Stored rows of 0.3.0 have withdrawals and global ids, and its unsent work may bring more. So all that reads those stays: `departure.rs`, `latecomers.rs`, `late_edits.rs`, `spared.rs` and `rescue` in the store.

@@ -22,3 +22,4 @@ The open case is `restored_depot_waits_for_an_update_in_the_depots_scope`.
 **Cost.** A commit's head can name other writers' places, within the same bound as a merge's. No format changed.
 
 **How it ended.** Nothing is parked. A depot refuses a child of a key that rows of several scopes have, as other nodes did. The cases assert the refusal, write the child after the repair, and restore the depot. Users lose those inserts while the duplicate is listed.
+Random moves with repeated keys, and then a restore of both depots, failed on 7 seeds of 7 with 0.3.0, and on none of them now.

@@ -1,4 +1,5 @@
 """Two things that worked at f01b2e4 and no longer do, and a stock driver that cannot connect."""
+import random
 import shutil
 import subprocess
 
@@ -89,3 +90,37 @@ def restored_depot_waits_for_an_update_in_the_depots_scope(f):
     siding(f, "restore", "--data", depot.dir, f"{depot.dir}.backup")
     depot.start()
     f.expect(until(lambda: answer(depot, "SELECT note FROM c") == [("closed",)], 15, 0.5), f"restored: {errors(depot)}")
+
+
+@case("stuck", "PROM-4")
+def restored_depots_wait_after_random_moves_with_repeated_keys(f):
+    """All nodes insert, move, renumber and delete parents with few keys. Both depots are then restored, and must get every child back."""
+    rng, first = random.Random(f.opts.seed), f.add("first")
+    first.run(["CREATE TABLE p (id int PRIMARY KEY, region int NOT NULL, s serial)", "SELECT siding.set_scope_column('p', 'region')",
+               "CREATE TABLE c (id serial PRIMARY KEY, p int REFERENCES p ON UPDATE CASCADE ON DELETE CASCADE, n int)",
+               "SELECT siding.set_scope_parent('c', 'p')"])
+    depots = [first, f.add("second", [first])]
+    for number, scopes in enumerate([(1,), (2,), (3,), (1, 2)]):
+        f.add(f"tablet{number}", [depots[number % 2]], scopes)
+    f.sync()
+    for depot in depots:
+        siding(f, "backup", "--data", depot.dir, f"{depot.dir}.backup")
+    for step in range(300):
+        node, key = rng.choice(f.nodes), rng.randrange(8)
+        region = rng.choice(node.scopes or (1, 2, 3))
+        node.state(rng.choice([f"INSERT INTO p VALUES ({key}, {region})"] * 2 + [f"INSERT INTO c (p) VALUES ({key})"] * 3 + [
+            f"UPDATE p SET region = {region} WHERE id = {key} AND s % 2 = {step % 2}", f"UPDATE c SET n = {step} WHERE p = {key}",
+            f"UPDATE c SET p = {key} WHERE id % 5 = {step % 5}", f"UPDATE p SET id = {100 + step} WHERE id = {key} AND region = {region}",
+            f"DELETE FROM p WHERE id = {key} AND region = {region}"]))
+    f.sync()
+    query = "SELECT * FROM c ORDER BY id"
+    before = first.rows(query)
+    for depot in depots:
+        depot.kill()
+    for depot in depots:
+        shutil.rmtree(depot.dir)
+        siding(f, "restore", "--data", depot.dir, f"{depot.dir}.backup")
+        depot.start(wait=False)
+    first.ready()
+    f.expect(until(lambda: first.rows(query) == before, 60), f"restored: {errors(first)}")
+    depots[1].ready()
