@@ -14,6 +14,7 @@ mod derive;
 mod keys;
 mod large;
 mod layout;
+mod lost_updates;
 mod portions;
 mod read_marks;
 mod refreshes;
@@ -53,6 +54,7 @@ pub use interrupt::Interrupt;
 pub use keys::KeyRange;
 pub use large::{ATTACHMENT_BYTES, LARGE_VALUE_BYTES, is_stand_in};
 pub use locks::{AdvisoryKey, ListedLock, LockedThing, RowLock, TableLock, Wait};
+pub use lost_updates::listing::{LostUpdateQuery, count_lost_updates};
 pub use ownership::casualties::Casualty;
 pub use sample::{ColumnSample, Sample};
 pub use scan::Scan;
@@ -60,6 +62,6 @@ pub use scopes::deciding_columns;
 pub use siding_store::{Portion, Reader, RowId, Store, count_stored_keys};
 pub use snapshot::{Disagreement, Snapshot};
 pub use transaction::{
-    Attachment, Copying, Flow, Isolation, Locked, LockedRow, PendingChecks, Savepoint, Showing,
-    Transaction, Using,
+    Attachment, Copying, Flow, Isolation, Locked, LockedRow, PendingChecks, Savepoint, SetColumns,
+    Showing, Transaction, Using,
 };

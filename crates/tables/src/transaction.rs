@@ -16,6 +16,8 @@ mod conversions;
 mod copies;
 mod copy_records;
 mod define;
+mod dismiss_updates;
+pub(crate) mod doubts;
 mod locking;
 mod merges;
 mod numbering;
@@ -43,9 +45,11 @@ pub use constraints::PendingChecks;
 pub(crate) use conversions::source_of as source_of_conversion;
 pub(crate) use copies::{CopiedVectors, SessionCopies, cell_for_overwritten};
 pub use copies::{Copying, Flow, Showing};
+pub(crate) use dismiss_updates::DismissedUpdates;
 pub use locking::{Locked, LockedRow};
 pub(crate) use merges::LocalCommits;
 pub(crate) use parents::{KnownParents, REMEMBERED_MAX};
+pub use rows::SetColumns;
 
 use self::commit::Sweep;
 use self::constraints::{Check, Timing};
@@ -95,6 +99,8 @@ struct State {
     advisory_locks: usize,
     /// The one snapshot of a transaction above READ COMMITTED.
     pinned: Option<siding_store::Snapshot>,
+    /// The tables that the latest statement reads.
+    expected_reads: Vec<Oid>,
     sight: Sight,
     copies: Copies,
     participant: Option<Arc<Participant>>,
@@ -271,7 +277,7 @@ impl Transaction {
         }
         let pinned = state.pinned.clone();
         drop(state);
-        let stored = pinned.unwrap_or_else(|| self.stored());
+        let stored = pinned.unwrap_or_else(|| self.stored_without_doubt());
         let state = &mut *self.state.lock();
         if pins {
             state.sight.schema = Some(Arc::clone(catalog_of(&stored)));
@@ -362,6 +368,7 @@ impl Transaction {
         state.ddl_statements.retain(|ticks| ticks.end <= tick);
         state.sweeps.retain(|(at, _)| *at < tick);
         state.dismissed.retain(|(at, _)| *at < tick);
+        self.reader.dismissed_updates.lock().roll_back(tick);
         state.restarts.retain(|(at, ..)| *at < tick);
         state.timing = savepoint.timing.clone();
         drop(state);
@@ -388,6 +395,7 @@ impl Transaction {
         }
         self.connection.0.end_transaction();
         self.reader.first_uses.lock().clear();
+        self.reader.dismissed_updates.lock().roll_back(0);
         let mut state = self.state.lock();
         *state = State {
             is_over: true,

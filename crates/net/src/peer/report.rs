@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant, SystemTime};
 
 use siding_members::Member;
-use siding_store::{NodeId, ScopeId};
+use siding_store::{Doubt, NodeId, ScopeId};
 use siding_sync::Wait;
 
 use crate::Outdated;
@@ -71,7 +71,7 @@ const SHARED_NAME: &str = "another node that is in use has this peer's name; rev
                            and start it with another --name and a new invite";
 
 /// The first few of `names`, and how many more there are.
-fn list_names(names: &BTreeSet<String>) -> String {
+pub(super) fn list_names(names: &BTreeSet<String>) -> String {
     const SHOWN: usize = 5;
     let shown = Vec::from_iter(names.iter().take(SHOWN).cloned()).join(", ");
     if names.len() > SHOWN {
@@ -220,7 +220,8 @@ impl Node {
             .filter(|_| status.in_sync)
             .map(|connection| connection.last_heard());
         let awaited = node.map_or_else(Vec::new, |node| self.replica.awaited_scopes(&node));
-        let held_back = !awaited.is_empty();
+        let doubt = node.and_then(|node| self.replica.doubt(&node));
+        let held_back = !awaited.is_empty() || doubt.is_some();
         // A failure says more than the silence that follows it.
         let failure = peer.trouble.clone().filter(|trouble| !trouble.passes());
         let silence = (!peer.connections.is_empty()).then(Trouble::silence);
@@ -249,10 +250,13 @@ impl Node {
             it + "; the sender's own work that does not rest on it is delivered meanwhile"
         });
         let waiting = match node {
-            Some(node) if held_back => Some(format!(
+            Some(node) if !awaited.is_empty() => Some(format!(
                 "a batch from this peer is held back {}",
                 self.explain_hold((node, self.id), &awaited, members())
             )),
+            _ if doubt.is_some() => {
+                doubt.map(|Doubt { from, to, .. }| self.explain_wait(Wait::Move(from, to)))
+            }
             Some(node) if status.peer_holds_back => Some(format!(
                 "this peer holds a batch of ours back {}",
                 self.explain_hold((self.id, node), &status.peer_awaits, members())
@@ -319,6 +323,7 @@ impl Node {
                 .or(is_hiding.then(|| HIDING.to_owned()))
                 .or(shares_name.then(|| SHARED_NAME.to_owned()))
                 .or(unserved)
+                .or_else(|| self.explain_doubt())
                 .or(wait.map(|wait| self.explain_wait(wait))),
             sending,
             receiving,
