@@ -9,7 +9,7 @@ from pathlib import Path
 
 from rig import LAN, Skip, answer, by_hand, case, errors, now, skewed, until
 from steps_security import attempt, log_in, make_code_anew
-from steps_upgrades import answers, build, join, lay_out, summary
+from steps_upgrades import answers, build, has_attachments, join, lay_out, summary
 
 RELEASES = Path(__file__).parent.parent / "releases"
 HOUR, YEAR = 3600, 366 * 86400
@@ -167,7 +167,8 @@ def save_release(f):
         raise Skip("SAVE_TO is not set")
     nodes, out = build(f), f.dir / "out"
     out.mkdir()
-    for command, name, file, *flags in [("backup", "head", "head.backup"), ("backup", "north", "north.backup", "--one-file"),
+    one_file = ["--one-file"] * has_attachments(nodes["north"])
+    for command, name, file, *flags in [("backup", "head", "head.backup"), ("backup", "north", "north.backup", *one_file),
                                         ("seed", "head", "all.seed"), ("seed", "head", "one.seed", "--scopes", "1")]:
         subprocess.run([f.opts.bin, command, "--data", nodes[name].dir, out / file, *flags], check=True, capture_output=True)
     record = {"apart": answers(nodes), "saved_at": time.time()}

@@ -1,6 +1,6 @@
 """A fleet with a little of all that a release can store, and the queries whose answers an upgrade must keep.
 
-An old release's own binary builds it, so `build` may use only what every release since 0.2.0 has.
+An old release's own binary builds it, so `build` may use only what that release has.
 """
 import hashlib
 import shutil
@@ -50,7 +50,6 @@ SCHEMA = [
     "SELECT siding.set_scope_parent('readings', 'defect')",
     "CREATE TABLE photos (id int PRIMARY KEY, region int NOT NULL, photo bytea)",
     "SELECT siding.set_scope_column('photos', 'region')",
-    "SELECT siding.set_attachment('photos', 'photo')",
     "CREATE TABLE audit (what text)",
     "CREATE FUNCTION audited() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO audit VALUES (TG_NAME || ' ' || NEW.id); RETURN NEW; END $$",
     "CREATE TRIGGER grave AFTER INSERT ON defects FOR EACH ROW WHEN (NEW.severity = 'high' AND NEW.id < 1000) EXECUTE FUNCTION audited()",
@@ -153,6 +152,11 @@ def join(node):
     node.start().invite = None
 
 
+def has_attachments(node):
+    """0.1.0 has none."""
+    return node.state("SELECT FROM siding.attachments") is None
+
+
 def large(seed):
     return f"repeat(md5('{seed}'), 1500)"
 
@@ -162,6 +166,8 @@ def build(f):
     nodes = lay_out(f)
     head = nodes["head"].start()
     head.run(SCHEMA + ROWS)
+    if has_attachments(head):
+        head.rows("SELECT siding.set_attachment('photos', 'photo')")
     for node in list(nodes.values())[1:]:
         join(node)
     gone, stolen = (f.add(name, [head], (1,)) for name in ("gone", "stolen"))
