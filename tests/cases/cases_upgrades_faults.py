@@ -43,6 +43,8 @@ def saved_tablet(f, release):
     """One tablet with unsent work, and none of the others."""
     saved = Saved(f, release)
     f.nodes[:] = [saved.nodes["north"]]
+    # Each start would wait a moment for its peer.
+    f.nodes[0].links.clear()
     return saved, f.nodes[0]
 
 
@@ -176,6 +178,17 @@ def other_formats_are_refused_unchanged(f):
         done = subprocess.run([f.opts.bin, "restore", "--data", f.dir / "restored", "-"], capture_output=True,
                               input=b"siding-backup" + struct.pack(">II", number, number))
         f.expect(words in done.stderr.decode(), f"refuses: {done.stderr}")
+
+
+@case("held")
+def data_of_0_1_0_is_refused_unchanged(f):
+    """Its folder and its backup, until they can be converted."""
+    saved, tablet = saved_tablet(f, "0.1.0")
+    before = contents(tablet.dir)
+    f.expect("format 2, which is from before 0.2.0" in (message := refusal(tablet)), f"refuses: {message}")
+    f.expect(contents(tablet.dir) == before, "unchanged: the folder differs")
+    done = subprocess.run([f.opts.bin, "restore", "--data", f.dir / "restored", f.dir / "head.backup"], capture_output=True, text=True)
+    f.expect("pg_dump" in done.stderr, f"refuses: {done.stderr}")
 
 
 @case("held")

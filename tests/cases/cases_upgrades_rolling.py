@@ -3,8 +3,10 @@ import os
 
 from cases_upgrades_faults import cut_short, expect_whole, fill_up, refusal, saved_tablet
 from cases_upgrades_saved import Upgraded
-from rig import LAN, Skip, answer, by_hand, case, fleet, until
+from rig import LAN, Profile, Skip, answer, by_hand, case, fleet, until
+from steps_security import APP, log_in
 from steps_store import small_disk
+from steps_sync import DEFECTS, back_up, bulk, comes_to, founder, listening, restore
 from steps_upgrades import answers, build, metrics, status
 
 NEEDS_BINARY = "it needs an earlier release's binary"
@@ -93,3 +95,96 @@ def old_release_opens_what_was_not_upgraded(f):
         f.runs(tablet, old).start().stop()
         (disk / "filler").unlink()
         old_release_works_on()
+
+
+def begin_with_old_release(f):
+    """Nodes run the earlier release. Gives a function that upgrades some of them."""
+    new, f.opts.bin = f.opts.bin, old_release()[1]
+
+    def upgrade(*nodes):
+        for node in nodes:
+            node.kill()
+            f.runs(node, new).start(wait=False)
+        for node in nodes:
+            node.ready()
+    return upgrade
+
+
+@by_hand(NEEDS_BINARY)
+@case("held")
+def work_handed_to_a_mate_is_not_taken_for_delivered(f):
+    """A tablet has lost a scope, and only its mate has its last write there. It is upgraded, and meets the depot first."""
+    upgrade = begin_with_old_release(f)
+    depot = founder(f, *DEFECTS)
+    mate = listening(f, "mate", [depot], (1, 2))
+    tablet = f.add("tablet", [depot, mate], (1, 2))
+    messenger = f.add("messenger", [depot, mate], (1, 2))
+    f.settle()
+    for link in (tablet.links["depot"], mate.links["depot"], messenger.links["mate"]):
+        link.cut()
+    depot.rows("SELECT siding.set_scopes('tablet', ARRAY['2'])")
+    until(lambda: messenger.one("SELECT scopes FROM siding.nodes WHERE name = 'tablet'") == ["2"], 30)
+    messenger.links["depot"].cut()
+    tablet.rows("INSERT INTO defects VALUES (1, 1, 'handed over')")
+    comes_to(f, "set-up", mate, "SELECT note FROM defects", [("handed over",)])
+    messenger.links["mate"].heal()
+    comes_to(f, "set-up", tablet, "SELECT note FROM defects", [])
+    messenger.stop()
+    f.nodes.remove(messenger)
+    tablet.cut()
+    if tablet.one("SELECT siding.reached_depot()"):
+        raise Skip("the earlier release itself takes the mate for a depot")
+    upgrade(depot, tablet, mate)
+    tablet.links["depot"].heal()
+    tablet.rows("SELECT siding.sync_now()")
+    comes_to(f, "syncs", tablet, "SELECT in_sync FROM siding.peers WHERE name = 'depot'", [("t",)])
+    f.expect(not until(lambda: tablet.one("SELECT siding.reached_depot()"), 3), "truthful: the depot lacks the row")
+    mate.heal()
+    comes_to(f, "delivers", depot, "SELECT note FROM defects", [("handed over",)])
+    comes_to(f, "truthful", tablet, "SELECT siding.reached_depot()", [("t",)])
+
+
+@by_hand(NEEDS_BINARY)
+@case("held")
+def node_that_was_once_mended_keeps_its_logins(f):
+    """The earlier release has replaced a tablet's damaged database."""
+    upgrade = begin_with_old_release(f)
+    depot, tablet = f.pair(*DEFECTS)
+    tablet.run(APP)
+    tablet.stop()
+    (tablet.dir / "rows" / "CURRENT").unlink()
+    tablet.start()
+    f.require(any(tablet.dir.glob("salvaged-*")), "set-up: it was not mended")
+    upgrade(depot, tablet)
+    log_in(tablet, "app", "app").close()
+
+
+@by_hand(NEEDS_BINARY)
+@case("held")
+def held_and_unfinished_transfers_begin_again(f):
+    """A restored depot holds half of a transaction back, and a newcomer has part of its first copy, when all are upgraded."""
+    upgrade = begin_with_old_release(f)
+    depot = founder(f, *DEFECTS, bulk(3, 100_000))
+    one, two = (f.add(name, [depot], (scope,)) for name, scope in [("one", 1), ("two", 2)])
+    f.settle()
+    back_up(f, depot)
+    depot.rows("INSERT INTO defects VALUES (1, 1, 'half'), (2, 2, 'half')")
+    f.settle()
+    two.cut()
+    restore(f, depot)
+    one.rows("UPDATE defects SET note = 'rests on it'")
+    comes_to(f, "set-up", depot, "SELECT name FROM siding.peers WHERE held_back", [("one",)])
+    newcomer = f.add("newcomer", [depot], (3,), start=False)
+    newcomer.heal(Profile(0.5, 20, 0))
+    newcomer.enrol(wait=False)
+    f.require(until(lambda: newcomer.links["depot"].stats()["down_delivered"] > 300_000, 60), "set-up: no copy is coming")
+    newcomer.cut()
+    upgrade(depot, one, two)
+    f.expect(not answer(depot, "SELECT note FROM defects WHERE id < 3"), "torn: half of a transaction shows")
+    f.expect(not one.one("SELECT siding.reached_depot()"), "truthful: a held update counts as delivered")
+    newcomer.heal(LAN)
+    two.heal()
+    upgrade(newcomer)
+    f.sync()
+    comes_to(f, "delivers", depot, "SELECT note FROM defects WHERE id < 3 ORDER BY id", [("rests on it",), ("half",)])
+    comes_to(f, "joins", newcomer, "SELECT count(*) FROM defects", [("100000",)])

@@ -7,7 +7,7 @@ import tarfile
 import time
 from pathlib import Path
 
-from rig import LAN, Skip, answer, by_hand, case, errors, now, skewed, until
+from rig import LAN, Skip, answer, by_hand, case, errors, expected_failure, now, skewed, until
 from steps_security import attempt, log_in, make_code_anew
 from steps_upgrades import answers, build, has_attachments, join, lay_out, summary
 
@@ -157,6 +157,13 @@ def folders_of_0_2_0(f):
 def backups_and_seeds_of_0_2_0(f):
     """The same with a depot and a tablet that come from backups. New nodes then start from seeds."""
     backups_and_seeds(f, "0.2.0")
+
+
+@expected_failure
+@case("promise", "UPGRADE-1")
+def backups_and_seeds_of_0_1_0(f):
+    """The same for a fleet of 0.1.0, whose other nodes start from their folders."""
+    backups_and_seeds(f, "0.1.0")
 
 
 @by_hand("it writes a saved fleet, and scripts/releases runs it")
