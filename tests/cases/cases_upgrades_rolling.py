@@ -6,7 +6,7 @@ from cases_upgrades_saved import Upgraded
 from rig import LAN, Profile, Skip, answer, by_hand, case, fleet, until
 from steps_security import APP, log_in
 from steps_store import small_disk
-from steps_sync import DEFECTS, back_up, bulk, comes_to, founder, listening, restore
+from steps_sync import DEFECTS, back_up, bulk, comes_to, founder, leave, listening, restore
 from steps_upgrades import answers, build, metrics, status
 
 NEEDS_BINARY = "it needs an earlier release's binary"
@@ -114,29 +114,25 @@ def begin_with_old_release(f):
 @case("held")
 def work_handed_to_a_mate_is_not_taken_for_delivered(f):
     """A tablet has lost a scope, and only its mate has its last write there. It is upgraded, and meets the depot first."""
+    if old_release()[0] != "0.2.0":
+        raise Skip("later releases keep a scope until a depot has their work there")
     upgrade = begin_with_old_release(f)
     depot = founder(f, *DEFECTS)
-    mate = listening(f, "mate", [depot], (1, 2))
+    mate = listening(f, "mate", [depot], (1,))
     tablet = f.add("tablet", [depot, mate], (1, 2))
-    messenger = f.add("messenger", [depot, mate], (1, 2))
     f.settle()
-    for link in (tablet.links["depot"], mate.links["depot"], messenger.links["mate"]):
-        link.cut()
-    depot.rows("SELECT siding.set_scopes('tablet', ARRAY['2'])")
-    until(lambda: messenger.one("SELECT scopes FROM siding.nodes WHERE name = 'tablet'") == ["2"], 30)
-    messenger.links["depot"].cut()
+    to_depot = tablet.links.pop("depot")
+    leave(tablet, mate)
     tablet.rows("INSERT INTO defects VALUES (1, 1, 'handed over')")
-    comes_to(f, "set-up", mate, "SELECT note FROM defects", [("handed over",)])
-    messenger.links["mate"].heal()
-    comes_to(f, "set-up", tablet, "SELECT note FROM defects", [])
-    messenger.stop()
-    f.nodes.remove(messenger)
+    depot.rows("SELECT siding.set_scopes('tablet', ARRAY['2'])")
+    f.sync(mate)
+    leave(mate, depot)
+    tablet.heal()
+    comes_to(f, "set-up", tablet, "SELECT note FROM defects", [], 30)
     tablet.cut()
-    if tablet.one("SELECT siding.reached_depot()"):
-        raise Skip("the earlier release itself takes the mate for a depot")
+    f.require(not f.report.failed and not tablet.one("SELECT siding.reached_depot()"), "set-up: the scope was not handed to a mate")
+    tablet.links["depot"] = to_depot
     upgrade(depot, tablet, mate)
-    tablet.links["depot"].heal()
-    tablet.rows("SELECT siding.sync_now()")
     comes_to(f, "syncs", tablet, "SELECT in_sync FROM siding.peers WHERE name = 'depot'", [("t",)])
     f.expect(not until(lambda: tablet.one("SELECT siding.reached_depot()"), 3), "truthful: the depot lacks the row")
     mate.heal()
