@@ -24,6 +24,7 @@ mod unreadable;
 mod witness;
 
 // Reading and writing.
+mod closing;
 mod connection;
 mod database;
 mod errors;
@@ -42,7 +43,8 @@ mod transaction;
 mod writes;
 
 pub use catalog::{Catalog, Oid, Table};
-pub use conflicts::Conflict;
+pub use closing::ClosedTable;
+pub use conflicts::{Conflict, HistoryRow, HistoryRows};
 pub use connection::Connection;
 pub use database::Database;
 pub use errors::{from_coded, from_members, from_store};

@@ -16,6 +16,7 @@ mod conversions;
 mod copies;
 mod copy_records;
 mod define;
+pub(crate) mod doubts;
 mod locking;
 mod merges;
 mod numbering;
@@ -95,6 +96,8 @@ struct State {
     advisory_locks: usize,
     /// The one snapshot of a transaction above READ COMMITTED.
     pinned: Option<siding_store::Snapshot>,
+    /// The tables that the latest statement reads.
+    expected_reads: Vec<Oid>,
     sight: Sight,
     copies: Copies,
     participant: Option<Arc<Participant>>,
@@ -118,6 +121,7 @@ struct State {
     /// The catalog with `definitions`, and the version of the one that it was made from.
     catalog: Option<(u64, Arc<Catalog>)>,
     sweeps: Vec<(Tick, Sweep)>,
+    rescoping: rescoping::Rescoping,
     dismissed: Vec<(Tick, Dismissal)>,
     /// Those whose state the commit must take to other nodes.
     sequences: BTreeSet<Oid>,
@@ -270,7 +274,7 @@ impl Transaction {
         }
         let pinned = state.pinned.clone();
         drop(state);
-        let stored = pinned.unwrap_or_else(|| self.stored());
+        let stored = pinned.unwrap_or_else(|| self.stored_without_doubt());
         let state = &mut *self.state.lock();
         if pins {
             state.sight.schema = Some(Arc::clone(catalog_of(&stored)));
