@@ -41,6 +41,7 @@ transcripts!(
     late_conversions,
     late_rows,
     lost_parents,
+    lost_updates,
     migrations,
     no_worse,
     many_conflicts,
@@ -59,6 +60,11 @@ transcripts!(
 #[test]
 fn the_examples_of_the_guide_to_conflicts() {
     run_examples(include_str!("../../../../docs/conflicts.md"));
+}
+
+#[test]
+fn the_examples_of_the_guide_to_lost_updates() {
+    run_examples(include_str!("../../../../docs/lost-updates.md"));
 }
 
 #[test]

@@ -11,13 +11,19 @@ use siding_tables::catalog::ScopeRule;
 use siding_tables::{Oid, Snapshot, from_members};
 use siding_values::{Field, Interval, Result, Type, Value, timestamp_from_unix_micros};
 
-use super::{attachments, from_network, history, row_id, rules};
+use super::{attachments, from_network, history, lost_updates, row_id, rules};
 use crate::names::SIDING_SCHEMA;
 use crate::runner::Runner;
 
 type Rows = Result<Vec<Vec<Value>>>;
 type Reader = fn(&Runner, &Snapshot) -> Rows;
 type Opener = fn(&Snapshot, &VirtualRead) -> Result<VirtualCursor>;
+
+const CONFLICT_COLUMNS: &str = "kind text, table_name text, constraint_name text, row_id uuid, row_data jsonb, \
+     written_by text, written_at timestamptz";
+
+/// The one relation that has a [key](VirtualRelation::key).
+const LOST_UPDATES: &str = "lost_updates";
 
 /// Each relation's name, its columns with their types, and what reads it.
 const RELATIONS: &[(&str, &str, Reader)] = &[
@@ -30,12 +36,7 @@ const RELATIONS: &[(&str, &str, Reader)] = &[
          receiving_time_left interval, transport text",
         peers,
     ),
-    (
-        "conflicts",
-        "kind text, table_name text, constraint_name text, row_id uuid, row_data jsonb, written_by text, \
-         written_at timestamptz",
-        conflicts,
-    ),
+    ("conflicts", CONFLICT_COLUMNS, conflicts),
     (
         "nodes",
         "name text, key text, is_local bool, scopes _text, may_invite bool, may_change_schema bool, shut_out text, \
@@ -75,7 +76,10 @@ const RELATIONS: &[(&str, &str, Reader)] = &[
 ];
 
 /// The same for those that are too large to be read at once. Their OIDs follow the others'.
-const LONG_RELATIONS: &[(&str, &str, Opener)] = &[("history", history::COLUMNS, history::open)];
+const LONG_RELATIONS: &[(&str, &str, Opener)] = &[
+    ("history", history::COLUMNS, history::open),
+    (LOST_UPDATES, CONFLICT_COLUMNS, lost_updates::open),
+];
 
 /// All of them. Their OIDs follow the schema's.
 pub fn relations() -> &'static [Arc<VirtualRelation>] {
@@ -95,6 +99,7 @@ pub fn relations() -> &'static [Arc<VirtualRelation>] {
                 schema: "siding".to_owned(),
                 name: name.to_owned(),
                 columns,
+                key: (name == LOST_UPDATES).then_some(lost_updates::ROW_ID),
             })
         };
         let short = RELATIONS.iter().map(|it| (it.0, it.1));
@@ -215,18 +220,23 @@ fn collection(runner: &Runner, _: &Snapshot) -> Rows {
 }
 
 fn conflicts(_: &Runner, snapshot: &Snapshot) -> Rows {
-    let row = |conflict: siding_tables::Conflict| {
-        vec![
-            conflict.kind.into(),
-            conflict.table_name.into(),
-            conflict.constraint_name.into(),
-            row_id(conflict.row_id),
-            conflict.row_data,
-            conflict.written_by.into(),
-            conflict.written_at,
-        ]
-    };
-    Ok(snapshot.conflicts()?.into_iter().map(row).collect())
+    Ok(snapshot
+        .conflicts()?
+        .into_iter()
+        .map(conflict_row)
+        .collect())
+}
+
+pub(super) fn conflict_row(conflict: siding_tables::Conflict) -> Vec<Value> {
+    vec![
+        conflict.kind.into(),
+        conflict.table_name.into(),
+        conflict.constraint_name.into(),
+        row_id(conflict.row_id),
+        conflict.row_data,
+        conflict.written_by.into(),
+        conflict.written_at,
+    ]
 }
 
 fn nodes(runner: &Runner, _: &Snapshot) -> Rows {

@@ -5,7 +5,7 @@
 //! that changes, for its own commits and for merges alike:
 //!
 //! - the winning location is copied into each fragment that has yet to learn that the row has left;
-//! - every winning cell is copied into the fragment where the row lives, with its version and a new place;
+//! - every winning cell and every rival is copied into the fragment where the row lives, with its version and a new place;
 //! - a delete is copied into every fragment, and erases the old values there, so that none outlives the row.
 //!
 //! So a late edit or delete in the old scope reaches the new one through any node that holds both, and two nodes that
@@ -128,13 +128,16 @@ pub(crate) fn forward(
     let may_be_collected = !document.has_fragment(home)
         && needs_no_link(key, home)
         && document.cell(ColumnId::DELETED).is_some()
-        && document.columns().all(|cell| cell.erased);
+        && document.columns().all(|cell| cell.erased)
+        && !document.has_beaten_changes();
     if holdings.contains(home) && document.may_enter(home) && !may_be_collected {
         informed.push(home);
         for cell in document.winners() {
             // A copy must not stand in for a root that was collected.
             let is_root = cell.column == ColumnId::LOCATION && is_location_in(cell, home);
-            if !is_root && cell.column != ColumnId::PAST_SCOPES {
+            let is_of_fragment =
+                matches!(cell.column, ColumnId::MARKS_DROPPED | ColumnId::PAST_SCOPES);
+            if !is_root && !is_of_fragment {
                 wanted.push((cell, home));
             }
         }
@@ -191,6 +194,22 @@ pub(crate) fn forward(
     }
     for replaced in values_replaced_by_move(document, home) {
         sources.extend(sources_of(now, document, replaced)?);
+    }
+    if informed.contains(&home) {
+        // No query shows a rival, so its copy tears nothing. It needs its source only to count as forwarded at all.
+        let needs_sources = sources.is_empty();
+        let missing = document.rivals_missing_from(home);
+        let missing = missing.into_iter().map(|rival| (rival.clone(), rival));
+        for (copy, rival) in missing.chain(document.erasures_for_dropped_marks(home)) {
+            copies.push(Cell {
+                scope: home,
+                place: Dot::PENDING,
+                ..copy
+            });
+            if needs_sources {
+                sources.extend(sources_of(now, document, rival)?);
+            }
+        }
     }
     sources.sort_unstable();
     sources.dedup();
@@ -299,12 +318,16 @@ pub(crate) fn rescue(
 /// since: an erasure of that value, and the cell that beats it.
 fn erasures_of_old_values(document: &Document, home: ScopeId) -> Vec<(Cell, &Cell)> {
     let mut erasures = Vec::new();
-    for old in document.cells() {
+    for old in document.proven_cells() {
         if old.scope == home || old.erased || !old.column.is_user() {
             continue;
         }
         let winner = document.cell(old.column).unwrap_or(old);
-        if winner.compare_writes(old).is_le() {
+        if old.may_win() && winner.compare_writes(old).is_le() {
+            continue;
+        }
+        // To erase an edit that was only beaten would end it everywhere.
+        if old.edit.is_some() && !(old.is_edit_with_value() && document.has_ended(old)) {
             continue;
         }
         // An erased key keeps its value, so that a late write is listed with it.
@@ -330,7 +353,11 @@ fn erasures_of_seen_writes(now: &Snapshot, key: RowKey, document: &Document) -> 
         .and_then(|home| document.cell_in(home, ColumnId::DELETED));
     let is_stood_in_for = at_home.is_none_or(|cell| cell.place.writer != cell.version.author);
     let mut erasures = Vec::new();
-    for cell in document.columns().filter(|cell| !cell.erased) {
+    let edits = document
+        .standing_edits()
+        .into_iter()
+        .filter(|cell| cell.is_change());
+    for cell in document.columns().filter(|cell| !cell.erased).chain(edits) {
         if seen.contains(&cell.version.digest())
             && (is_stood_in_for || document.was_seen_by_delete(cell))
         {
@@ -433,7 +460,7 @@ fn sources_of(now: &Snapshot, document: &Document, cell: &Cell) -> Result<Source
     {
         return Ok(Sources::from_slice(&[(delete.scope, delete.place)]));
     }
-    for other in document.cells().iter().filter(is_alike) {
+    for other in document.proven_cells().filter(is_alike) {
         if other.place.writer == other.version.author {
             sources.push((other.scope, other.place));
         }
@@ -452,7 +479,7 @@ fn sources_of(now: &Snapshot, document: &Document, cell: &Cell) -> Result<Source
     // A conversion or a settled write has no author's place, and may have begun in any of its scopes.
     if sources.is_empty() {
         sources.push((cell.scope, cell.place));
-        for other in document.cells().iter().filter(is_alike) {
+        for other in document.proven_cells().filter(is_alike) {
             sources.push((other.scope, Dot::PENDING));
         }
     }

@@ -27,6 +27,7 @@ use crate::errors::from_store;
 use crate::heirs;
 use crate::interpreter::Interpreter;
 use crate::interrupt::Interrupt;
+use crate::lost_updates::tidying::{self, Tidier};
 use crate::ownership::Ownership;
 use crate::portions::Portions;
 use crate::sequences::{LOANS, Sequences};
@@ -78,6 +79,7 @@ struct Work {
     turn: Mutex<()>,
     /// Held from reading unsettled rows to committing, so that none is given two defaults.
     settling: Mutex<()>,
+    tidier: Tidier,
 }
 
 /// Apart from the rest, since the store keeps its listeners for good and must not keep itself.
@@ -128,6 +130,7 @@ impl Checker {
             should_hurry,
             turn,
             settling,
+            tidier: Tidier::default(),
         });
         Self {
             work,
@@ -352,6 +355,7 @@ impl Work {
         crate::unreadable::mend(&self.store)?;
         let review = start.elapsed();
         heirs::forget_own_keys(&self.store, own_keys)?;
+        self.tidier.step(&self.store, &self.interrupt)?;
         Ok(review)
     }
 
@@ -364,6 +368,7 @@ impl Work {
             && pages[0].number < end
         {
             self.settle_rows(&pages)?;
+            tidying::archive_noted(&self.store, &pages)?;
             self.check(&snapshot, &pages)?;
         }
         Ok(())
