@@ -15,12 +15,12 @@ needs room for the whole database twice, and for the sort.
 **Change a twin** (chosen). RocksDB never changes a table, so a twin costs hard links and a copy of the WAL. Heads and local records are rewritten in
 it, `siding.check()`'s comparison puts the derived keys right, and one rename of `FORMAT` decides. Whatever no step names is kept by construction.
 
-| 4M rows of 0.2.0, 392 MiB, three cores at a load of 127 | |
-| --- | --- |
-| Time | 24 s: 16 s to derive, 8 s to compare 19M keys |
-| CPU | 28 s |
-| Most extra room | 172 MiB |
-| Most memory, with `--cache-mb 256` | 249 MiB |
+| from 0.2.0, one run each, on three shared cores and in tmpfs | 4M rows, 392 MiB | 40M rows, 4,257 MiB |
+| --- | --- | --- |
+| Time, at a load of 100 to 130 on 32 cores | 24 s, of which 8 s to compare 19M keys | 287 s |
+| CPU | 28 s | 279 s |
+| Most extra room | 172 MiB | 1,762 MiB |
+| Most memory, and `--cache-mb` | 249 MiB, 256 | 564 MiB, 512 |
 
 The first guess at the room was twice the database. It now asks for once, since keys of enums may all have to be written again.
 `Store::mend` compares twice, once to look and once to write, so the upgrade calls only its second half.
@@ -45,7 +45,7 @@ The list came from a script that compared every type with `Deserialize` in the t
 - Logins have spare files since 0.3.0, and a database that was replaced and has none loses its logins. So the upgrade would have removed the logins of
   every node that 0.2.0 had ever mended. Reading found that, and the case with damaged folders then failed on its other half.
 
-Of about 700 answers from the saved fleet of 0.2.0, one query differs: 0.3.0 began to list the values of a column whose type lost a fork.
+Of about 350 answers, alone and again after a sync, from the saved fleet of 0.2.0, one query differs: 0.3.0 began to list the values of a column whose type lost a fork.
 
 ## Testing
 
@@ -59,3 +59,21 @@ namespace kept the dead file system alive. Copying the image at the cut needs no
 
 Staged transfers are dropped, since their frames are in the old protocol. Their senders have them, unless a sender is gone for good while its batch
 is held back. That is an upgrade step.
+
+## Format 2 is not built
+
+A wrong one-way conversion strands data, where a refusal leaves it usable. We worked through these on paper, and each has a hole. None was run.
+
+| design | what it still lacks |
+| --- | --- |
+| Give every row an id of the global scope, so that no move needs a proof | Any tablet could then claim any old row whose id it can guess, and one row that has moved in gives away its whole series. 0.1.0 itself was safer. |
+| One depot signs all anew, and the others mend from it | A tablet that carries a mate's undelivered move or membership cell cannot sign for it. If the mate is gone, the tablet's own work waits behind that for good. Signers also mean something, in `lapse.rs` and `succession.rs`. |
+| Every node translates alike, and old signatures are checked by translating back | It is no module apart. It needs lasting code in `verified_signer`, `is_authentic`, the decoding of columns and the check of moves, which must take an unsigned link from a sender that could have signed it. Depots must then sign those links anew, or no mate can pass a moved row on. |
+
+The third looks soundest, since seals and heads' signatures are in no fingerprint, and a depot's own links are not checked again. Any design must also see to these:
+
+- A child names its parent's id, whose birthmark depends on a row that the node may lack.
+- An era can become a floor beyond every clock. A delete's digests cannot be translated, since the versions are gone.
+- Heads have `proofs`, which are signed. Members' columns have a four-bit kind, and a booking has no end to its territory.
+- A column that was rewritten names its cell by a count, where it now takes that from its conversions.
+- Sequences are divided otherwise, and tables 17, 18 and 20 have other records.
