@@ -206,3 +206,18 @@ def history_is_read_like_a_table_and_cannot_be_changed(f):
     for sql in "DELETE FROM siding.history", "UPDATE siding.history SET old_data = NULL", "TRUNCATE siding.history", "DROP VIEW siding.history":
         f.expect(depot.state(sql) not in (None, "XX000"), f"refuses: {sql}")
     f.expect(depot.one(COUNT) == 1, "history: its entry is gone")
+
+
+@case("loss", "SCHEMA-28")
+def history_keeps_an_attachment_that_a_tablets_cache_has_no_room_for(f):
+    """The depot frees the photograph when the delete arrives, so the tablet's is the last copy."""
+    _, tablet = f.pair(TABLE, SCOPE, ATTACH, flags=PROMPT)
+    tablet.stop()
+    tablet.flags = [*PROMPT, "--attachments-mb", "1"]
+    take(tablet.start(), [1])
+    f.require(until(lambda: tablet.one("SELECT siding.reached_depot()"), 60), "set-up: the photograph was not delivered")
+    tablet.rows("DELETE FROM photos")
+    take(tablet, range(2, 14))
+    f.require(until(lambda: len(files(tablet)) <= 6, 60), f"evicts: {len(files(tablet))} files are left")
+    got = answer(tablet, "SELECT md5(siding.read_attachment(row_id, old_data->'jpeg'->>'blake3')) FROM siding.history")
+    f.expect(got == digest(1), f"history: the tablet reads {got}")
