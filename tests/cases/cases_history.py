@@ -211,7 +211,9 @@ def history_is_read_like_a_table_and_cannot_be_changed(f):
 @case("loss", "SCHEMA-28")
 def history_keeps_an_attachment_that_a_tablets_cache_has_no_room_for(f):
     """The depot frees the photograph when the delete arrives, so the tablet's is the last copy."""
-    _, tablet = f.pair(TABLE, SCOPE, ATTACH, flags=PROMPT)
+    depot, tablet = f.pair(TABLE, SCOPE, ATTACH, flags=PROMPT)
+    f.add("second", [depot])  # A tablet evicts only what two depots have.
+    f.settle()
     tablet.stop()
     tablet.flags = [*PROMPT, "--attachments-mb", "1"]
     take(tablet.start(), [1])
