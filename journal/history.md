@@ -61,3 +61,7 @@ Among those 605,000 entries, one row's three took 3 to 10 ms, and a scan of all 
 - A tablet that deletes a row keeps its attachment only if it has the bytes. The depots free them, since a merge leaves no history.
 - A strict commit that is settled after being in doubt is a merge too.
 - Expiry trusts the clock, and goes in order. A node cannot tell a clock that has jumped ahead from having been switched off.
+
+## What was run
+
+At 8f7f34e0, `siding-lab migrations` passed the seeds 810000 to 810499: 7,601 steps, 28,838 writes kept and 7,987 values listed. Two of its eight kinds of live migration are by trigger.
