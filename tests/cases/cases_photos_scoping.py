@@ -1,8 +1,10 @@
 """Large values of tables that are given scopes."""
 import time
 
-from rig import Profile, answer, case, errors, expected_failure, fleet, listed, until
+from rig import Profile, answer, case, errors, fleet, listed, until
 from steps_photos import ATTACH, MB, PROMPT, SCOPE, TABLE, back_up, count, delivered, digest, files, go_offline, local, mate_delivers_without_the_value, read, retake, set_mode, take, wipe_once_delivered
+
+FREEZE = "SELECT siding.set_scope_column('photos', 'region', freeze => true)"
 
 
 # Custody of attachments
@@ -74,7 +76,8 @@ def giving_a_table_a_scope_parent_keeps_attachments(f):
     f.sync()
     go_offline(tablet)
     retake(tablet, 3, 3)
-    depot.run(["SELECT siding.set_scope_column('sites', 'region')", "SELECT siding.set_scope_parent('photos', 'region')", "DELETE FROM photos WHERE id = 3"])
+    depot.run(["DELETE FROM photos WHERE id = 3", "SELECT siding.set_scope_column('sites', 'region', freeze => true)",
+               "SELECT siding.set_scope_parent('photos', 'region', freeze => true)"])
     tablet.heal()
     f.require(until(lambda: not count(tablet), 60), f"converges: {errors(tablet)}")
     time.sleep(3)
@@ -99,9 +102,9 @@ def scoping_a_table_lists_sound_attachments_as_lost(f):
     set_mode(tablet, "rows")
     take(tablet, [1])
     f.sync()
-    tablet.stop()
     f.require(not until(lambda: listed(depot), 15), "control: it is listed even before the table has a scope")
     depot.rows(SCOPE)
+    tablet.stop()
     f.expect(not (found := until(lambda: listed(depot), 25)), f"not-lost: {found}")
 
 
@@ -109,8 +112,9 @@ def scoping_a_table_lists_sound_attachments_as_lost(f):
 def scoping_a_table_spares_a_value_that_the_depot_lacks(f):
     """The same for a row that a new scope rule takes from its author."""
     depot, mate, author = mate_delivers_without_the_value(f, schema=[TABLE], region=2)
+    depot.rows(FREEZE)
+    f.sync(mate)
     mate.stop()
-    depot.rows(SCOPE)
     author.heal(Profile(1, 100, 0))
     author.start()
     wipe_once_delivered(f, depot, author)
@@ -120,10 +124,12 @@ def scoping_a_table_spares_a_value_that_the_depot_lacks(f):
 def value_that_was_missing_at_scoping_goes_to_every_tablet(f):
     """A table gets its scope while the depot lacks one row's value. Once it has that, a new tablet of another region must not be sent it."""
     depot, mate, author = mate_delivers_without_the_value(f, schema=[TABLE], region=2)
+    depot.rows(FREEZE)
+    f.sync(mate)
     mate.stop()
-    depot.rows(SCOPE)
     author.start()
     f.require(until(lambda: delivered(author) and read(depot, 1) == digest(1, MB), 90), f"set-up: {errors(author)}")
+    f.require(until(lambda: not count(author), 60), "set-up: the row has not moved")
     stranger = f.add("stranger", [depot], (3,), PROMPT)
     f.sync(stranger)
     f.expect(not files(stranger), "stays-in-scope: a tablet of region 3 has the value of region 2")
@@ -131,10 +137,11 @@ def value_that_was_missing_at_scoping_goes_to_every_tablet(f):
 
 @case("hole", "PHOTO-29")
 def tablet_that_joins_while_a_scoped_value_is_missing_gets_it(f):
-    """The same for a tablet that is connected when the value comes. The depot is restarted meanwhile, and the value's own region does get it."""
+    """A tablet that joins while the row is closed may have the value until the row moves. The depot is restarted meanwhile, and the value's own region does get it."""
     depot, mate, author = mate_delivers_without_the_value(f, schema=[TABLE], region=2)
+    depot.rows(FREEZE)
+    f.sync(mate)
     mate.stop()
-    depot.rows(SCOPE)
     stranger, crew = f.add("stranger", [depot], (3,), PROMPT), f.add("crew", [depot], (2,), PROMPT)
     f.sync(stranger, crew)
     depot.kill()
@@ -143,20 +150,57 @@ def tablet_that_joins_while_a_scoped_value_is_missing_gets_it(f):
     f.require(until(lambda: delivered(author) and read(depot, 1) == digest(1, MB), 90), f"set-up: {errors(author)}")
     f.expect(until(lambda: not files(author), 90), "withdrawn: a tablet of region 1 keeps the value of region 2")
     f.sync(stranger, crew)
-    f.expect(not files(stranger), "stays-in-scope: a tablet of region 3 has the value of region 2")
+    f.expect(until(lambda: not files(stranger), 90), "stays-in-scope: a tablet of region 3 keeps the value of region 2")
     f.expect((found := read(crew, 1)) == digest(1, MB), f"kept: a tablet of region 2 gives {found}")
 
 
-@expected_failure
 @case("hole", "PHOTO-29")
 def mates_pass_a_spared_value_to_another_region(f):
-    """The depot still lacks the value, and its author reaches only a mate. It must not get from there to a new tablet of region 1."""
-    depot, mate, author = mate_delivers_without_the_value(f, schema=[TABLE], region=2)
-    depot.rows(SCOPE)
+    """The depot lacks the value, and its author reaches only a mate. The row stays closed, and once it has moved no new tablet of region 1 gets the value."""
+    depot, mate, author = mate_delivers_without_the_value(f, calls_depot=False, schema=[TABLE], region=2)
+    depot.rows(FREEZE)
     f.sync(mate)
+    f.expect(count(mate) == 1, "closed: the row has moved without its value")
+    author.start()
+    f.require(until(lambda: not count(author), 90), f"moves: {errors(author)}")
+    f.expect((found := read(depot, 1)) == digest(1, MB), f"kept: the depot gives {found}")
     stranger = f.add("stranger", [depot, mate], (1,), PROMPT)
     f.sync(stranger)
     depot.stop()
-    author.start()
-    f.require(until(lambda: author.rows("TABLE siding.scope_rules"), 60), f"set-up: {errors(author)}")
-    f.expect(not until(lambda: files(stranger), 60), "stays-in-scope: a tablet that joined after the rule has the value of region 2")
+    f.expect(not until(lambda: files(stranger), 10), "stays-in-scope: a tablet that joined after the move has the value of region 2")
+
+
+@case("held")
+def moved_attachments_keep_their_copies(f):
+    """A second keeper and a crew's tablet give their files the new names. Neither may fetch, and both can read with the first depot gone."""
+    depot, tablet = f.pair(TABLE, ATTACH, flags=PROMPT)
+    second = f.add("second", [depot], flags=PROMPT)
+    take(depot, [1, 2])
+    f.require(until(lambda: local(second) == 2 and read(tablet, 1) == digest(1), 60), f"converges: {errors(second)}")
+    set_mode(second, "rows")
+    depot.rows(SCOPE)
+    f.sync()
+    depot.kill()
+    for node, kept in (second, 2), (tablet, 1):
+        f.expect(until(lambda: read(node, 1) == digest(1) and len(files(node)) == kept, 60), f"kept: {node.name} has {files(node)}")
+
+
+@case("held")
+def revoked_tablet_delivers_an_attachment_of_a_row_that_has_moved(f):
+    """The old row has been collected by the time that the tablet is let in again. It has the only copy, and the row is of another region."""
+    depot, tablet = f.pair(TABLE, ATTACH, flags=PROMPT)
+    set_mode(tablet, "rows")
+    take(tablet, [1], region=2)
+    f.sync()
+    tablet.stop()
+    depot.run([FREEZE, "SELECT siding.revoke('tablet')"])
+    is_collected = "SELECT NOT EXISTS (SELECT FROM siding.rules WHERE rule = 'closed_rows') AND NOT EXISTS (TABLE siding.collection)"
+    f.require(until(lambda: depot.one(is_collected), 60), "set-up: the old row was not collected")
+    tablet.invite = depot.one("SELECT siding.create_invite(ARRAY['1'])")
+    tablet.start()
+    f.require(until(lambda: not count(tablet), 60), f"converges: {errors(tablet)}")
+    f.expect(not until(lambda: not files(tablet) or delivered(tablet), 6), "kept: the tablet has let go of the only copy")
+    set_mode(tablet, "all")
+    f.require(until(lambda: delivered(tablet), 90, 0.5), f"converges: {errors(tablet)}")
+    tablet.kill()
+    f.expect((found := read(depot, 1)) == digest(1), f"kept: the depot gives {found}")

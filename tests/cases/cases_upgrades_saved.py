@@ -51,6 +51,8 @@ class Upgraded:
             node.heal(LAN)
             node.rows("SELECT siding.sync_now()")
         self.f.require(self.f.sync(), f"delivers: the head office says {errors(self.nodes['head'])}")
+        # Late inserts into a table that has been given scopes wait for every member, and this one was destroyed.
+        self.nodes["head"].rows("SELECT siding.revoke('gone')")
         self.expect("synced")
 
     def goes_on(self):

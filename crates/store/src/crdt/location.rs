@@ -5,7 +5,7 @@
 //! that changes, for its own commits and for merges alike:
 //!
 //! - the winning location is copied into each fragment that has yet to learn that the row has left;
-//! - every winning cell is copied into the fragment where the row lives, with its version and a new place;
+//! - every winning cell and every rival is copied into the fragment where the row lives, with its version and a new place;
 //! - a delete is copied into every fragment, and erases the old values there, so that none outlives the row.
 //!
 //! So a late edit or delete in the old scope reaches the new one through any node that holds both, and two nodes that
@@ -23,6 +23,7 @@ use std::collections::BTreeSet;
 
 use smallvec::SmallVec;
 
+use crate::borders::arrivals::past_scopes;
 use crate::crdt::provenance::{Link, Mover, needs_no_link};
 use crate::crdt::rootless::word_on_root;
 use crate::{
@@ -127,13 +128,16 @@ pub(crate) fn forward(
     let may_be_collected = !document.has_fragment(home)
         && needs_no_link(key, home)
         && document.cell(ColumnId::DELETED).is_some()
-        && document.columns().all(|cell| cell.erased);
+        && document.columns().all(|cell| cell.erased)
+        && !document.has_beaten_changes();
     if holdings.contains(home) && document.may_enter(home) && !may_be_collected {
         informed.push(home);
         for cell in document.winners() {
             // A copy must not stand in for a root that was collected.
             let is_root = cell.column == ColumnId::LOCATION && is_location_in(cell, home);
-            if !is_root {
+            let is_of_fragment =
+                matches!(cell.column, ColumnId::MARKS_DROPPED | ColumnId::PAST_SCOPES);
+            if !is_root && !is_of_fragment {
                 wanted.push((cell, home));
             }
         }
@@ -188,6 +192,25 @@ pub(crate) fn forward(
         }
         copies.extend(erasures_of_seen_writes(now, key, document));
     }
+    for replaced in values_replaced_by_move(document, home) {
+        sources.extend(sources_of(now, document, replaced)?);
+    }
+    if informed.contains(&home) {
+        // No query shows a rival, so its copy tears nothing. It needs its source only to count as forwarded at all.
+        let needs_sources = sources.is_empty();
+        let missing = document.rivals_missing_from(home);
+        let missing = missing.into_iter().map(|rival| (rival.clone(), rival));
+        for (copy, rival) in missing.chain(document.erasures_for_dropped_marks(home)) {
+            copies.push(Cell {
+                scope: home,
+                place: Dot::PENDING,
+                ..copy
+            });
+            if needs_sources {
+                sources.extend(sources_of(now, document, rival)?);
+            }
+        }
+    }
     sources.sort_unstable();
     sources.dedup();
     // The proof goes wherever the location does, so that either half of a move can redo the other.
@@ -200,8 +223,40 @@ pub(crate) fn forward(
             }
         }
     }
+    // A move that has lost a race leaves only its link, by which others learn where else the row may have been written.
+    for &scope in to_redo
+        .iter()
+        .filter(|scope| document.has_fragment(**scope) && !is_deleted)
+    {
+        let links = document.cells().iter().filter_map(Link::of);
+        let links = links.map(|link| link.to_cell(scope));
+        copies.extend(links.filter(|link| document.cell_in(scope, link.column).is_none()));
+    }
     document.join(Document::from_cells(copies));
+    if let Some(list) = past_scopes(key, document) {
+        document.join_cell(list);
+    }
     Ok(sources)
+}
+
+/// If the row is just being moved to `home`: the values elsewhere that are overwritten on the way, and so are not copied.
+fn values_replaced_by_move(document: &Document, home: ScopeId) -> Vec<&Cell> {
+    let is_new = |cell: &&Cell| cell.place == Dot::PENDING;
+    let mut replaced = Vec::new();
+    if document
+        .cell_in(home, ColumnId::RELOCATION)
+        .filter(is_new)
+        .is_none()
+    {
+        return replaced;
+    }
+    for new in document.fragment(home).iter().filter(is_new) {
+        let is_older = |old: &&Cell| old.column == new.column && old.scope != home && !is_new(old);
+        let older = document.cells().iter().filter(is_older);
+        let newest = older.max_by(|one, other| one.compare_writes(other));
+        replaced.extend(newest.filter(|cell| cell.column.is_user()));
+    }
+    replaced
 }
 
 /// Keeps a row, and its `withdrawn` values, if a depot hears only that it has left the global scope. It goes before [`forward`].
@@ -263,12 +318,16 @@ pub(crate) fn rescue(
 /// since: an erasure of that value, and the cell that beats it.
 fn erasures_of_old_values(document: &Document, home: ScopeId) -> Vec<(Cell, &Cell)> {
     let mut erasures = Vec::new();
-    for old in document.cells() {
+    for old in document.proven_cells() {
         if old.scope == home || old.erased || !old.column.is_user() {
             continue;
         }
         let winner = document.cell(old.column).unwrap_or(old);
-        if winner.compare_writes(old).is_le() {
+        if old.may_win() && winner.compare_writes(old).is_le() {
+            continue;
+        }
+        // To erase an edit that was only beaten would end it everywhere.
+        if old.edit.is_some() && !(old.is_edit_with_value() && document.has_ended(old)) {
             continue;
         }
         // An erased key keeps its value, so that a late write is listed with it.
@@ -283,18 +342,46 @@ fn erasures_of_old_values(document: &Document, home: ScopeId) -> Vec<(Cell, &Cel
 ///
 /// A write that is settled, or passes a held batch, has a second place. The delete's digests keep it from being listed here,
 /// but they may be left only in a scope that the row was moved to. Nodes which lack that scope would list it.
+/// Its erasures may also be lost with their depot, if the delete has come only by way of an old scope.
 fn erasures_of_seen_writes(now: &Snapshot, key: RowKey, document: &Document) -> Vec<Cell> {
     let (seen, _) = document
         .value(ColumnId::DELETED)
         .unwrap_or_default()
         .as_chunks();
+    let at_home = document
+        .scope()
+        .and_then(|home| document.cell_in(home, ColumnId::DELETED));
+    let is_stood_in_for = at_home.is_none_or(|cell| cell.place.writer != cell.version.author);
     let mut erasures = Vec::new();
-    for cell in document.columns().filter(|cell| !cell.erased) {
-        if seen.contains(&cell.version.digest()) && document.was_seen_by_delete(cell) {
+    let edits = document
+        .standing_edits()
+        .into_iter()
+        .filter(|cell| cell.is_change());
+    for cell in document.columns().filter(|cell| !cell.erased).chain(edits) {
+        if seen.contains(&cell.version.digest())
+            && (is_stood_in_for || document.was_seen_by_delete(cell))
+        {
             erasures.push(cell.erasure(cell.scope, &now.schema().key_columns(key.table)));
         }
     }
     erasures
+}
+
+/// If `change` is this node's delete of a row that has moved: the places of the updates that it erases. Its copy in an old scope may
+/// stand for it, and must not be shown without those.
+pub(crate) fn sources_of_delete(stored: &Document, change: &Document) -> Sources {
+    let mut sources = Sources::new();
+    if stored.has_fragments()
+        && let Some(delete) = change.cell(ColumnId::DELETED)
+        && delete.place == Dot::PENDING
+    {
+        for cell in stored.fragment(delete.scope) {
+            if cell.column.is_plain() && cell.place.writer == cell.version.author {
+                sources.push((cell.scope, cell.place));
+            }
+        }
+    }
+    sources
 }
 
 fn is_location_in(cell: &Cell, scope: ScopeId) -> bool {
@@ -373,7 +460,7 @@ fn sources_of(now: &Snapshot, document: &Document, cell: &Cell) -> Result<Source
     {
         return Ok(Sources::from_slice(&[(delete.scope, delete.place)]));
     }
-    for other in document.cells().iter().filter(is_alike) {
+    for other in document.proven_cells().filter(is_alike) {
         if other.place.writer == other.version.author {
             sources.push((other.scope, other.place));
         }
@@ -392,7 +479,7 @@ fn sources_of(now: &Snapshot, document: &Document, cell: &Cell) -> Result<Source
     // A conversion or a settled write has no author's place, and may have begun in any of its scopes.
     if sources.is_empty() {
         sources.push((cell.scope, cell.place));
-        for other in document.cells().iter().filter(is_alike) {
+        for other in document.proven_cells().filter(is_alike) {
             sources.push((other.scope, Dot::PENDING));
         }
     }

@@ -6,7 +6,7 @@ use super::Locals;
 use crate::{Dependency, Head, Horizon, Origin, Result, ScopeId, Seq, Signature, WriterId};
 
 /// Whether the upgrade must derive every key again, which takes as long as `siding.check()`.
-pub(super) const HAS_OTHER_DERIVED_KEYS: bool = false;
+pub(super) const HAS_OTHER_DERIVED_KEYS: bool = true;
 
 /// How the keys begin of the local records that nothing reads any more.
 const OBSOLETE_LOCALS: &[&[u8]] = &[];
@@ -19,7 +19,7 @@ pub(super) struct StoredHead {
     pub needs: Vec<StoredDependency>,
     pub redoable: Vec<StoredDependency>,
     pub tail: Seq,
-    pub written_at: u64,
+    pub _written_at: u64,
     pub latest: u64,
     pub undecided: Vec<u64>,
     pub horizon: Horizon,
@@ -39,7 +39,7 @@ impl From<StoredHead> for Head {
             needs: old.needs.into_iter().map(dependency).collect(),
             redoable: old.redoable.into_iter().map(dependency).collect(),
             tail: old.tail,
-            written_at: old.written_at,
+            moves: Default::default(),
             latest: old.latest,
             undecided: old.undecided,
             horizon: old.horizon,

@@ -9,18 +9,20 @@ use std::time::Duration;
 
 use crate::blobs::{BlobId, NewBlobs, References, StagedBlob};
 use crate::crdt::location::tag_of_delete_in;
-use crate::crdt::provenance::{Mover, unsigned_link};
+use crate::crdt::provenance::Mover;
 use crate::crdt::stamp::Clock;
+use crate::gc::marks;
 use crate::rocks::keys::{self, Sink};
 use crate::store::{Shared, Size};
 use crate::write::changes::{Changes, join_rows, stamp, value_bytes};
+use crate::write::editing::{Assignment, Editor, IsSame};
 use crate::write::evolution::evolve;
 use crate::write::outbox::Footprint;
 use crate::write::placer::NARROW_SCOPES_MAX;
 use crate::write::round::stored_children;
 use crate::{
-    Attempt, Cell, CellValue, ColumnId, Document, Dot, DotSet, Error, Location, Result, RowKey,
-    ScopeId, ScopeSet, Snapshot, TableId, Version,
+    Attempt, Cell, CellValue, ColumnId, Document, Dot, DotSet, Error, Location, Result, Role,
+    RowKey, ScopeId, ScopeSet, Snapshot, TableId, Version, WriterId,
 };
 
 /// The most that one write may put into a row, so that every item fits in a frame.
@@ -70,6 +72,8 @@ pub struct WriteSet {
     moved: Vec<RowKey>,
     /// The wall clock when the draft began, which says what is in the future and needs a floor.
     began: u64,
+    /// The author of its [edits](crate::Edit). Which writer commits them depends on how many there are.
+    editor: WriterId,
     /// What the transaction's time must exceed, to beat the values that it replaces.
     pub(crate) replaces: u64,
     /// Notes are kept if there was a merge after this sequence. `None` keeps them anyway.
@@ -96,7 +100,9 @@ impl WriteSet {
         let is_thinned = drafted_at.facts().last_collection > checked_at;
         let (changes, checked_at) = (Changes::new(&shared), Some(checked_at));
         let is_depot = *drafted_at.holdings() == ScopeSet::Everything;
+        let editor = shared.writers.read().ids[0];
         Self {
+            editor,
             footprint: (!is_depot).then(Footprint::default),
             began: Clock::round((shared.options.clock)()),
             shared,
@@ -132,7 +138,7 @@ impl WriteSet {
     }
 
     /// Writes `values` to the row that the transaction saw as `seen`, and moves it if `location` differs from its own.
-    /// Its children move with it. With an empty `seen` this is an insert.
+    /// Its children move with it. With an empty `seen` this is an insert. Each value is an [`Assignment::Overwrite`].
     pub fn update<V: AsRef<[u8]>>(
         &mut self,
         key: RowKey,
@@ -140,8 +146,79 @@ impl WriteSet {
         location: Location,
         values: impl IntoIterator<Item = (ColumnId, V)>,
     ) -> Result<()> {
-        let cells = self.cells_of_update(key, seen, location, values)?;
+        let values = values.into_iter();
+        let values = values.map(|(column, value)| (column, value, Assignment::Overwrite));
+        self.assign(key, seen, location, values, &|_, _| false)
+    }
+
+    /// The same for values that are to be kept if they lose to a write which never saw them.
+    pub fn assign<V: AsRef<[u8]>>(
+        &mut self,
+        key: RowKey,
+        seen: &Document,
+        location: Location,
+        values: impl IntoIterator<Item = (ColumnId, V, Assignment)>,
+        is_same: IsSame<'_>,
+    ) -> Result<()> {
+        let cells = self.cells_of_update(key, seen, location, values, is_same)?;
         self.add(key, Document::from_cells(cells))
+    }
+
+    /// Ends those of the row's [unshown edits](Document::unshown_edits) that `is_ended` picks.
+    pub fn end_edits(
+        &mut self,
+        key: RowKey,
+        seen: &Document,
+        is_ended: impl Fn(&Cell) -> bool,
+    ) -> Result<()> {
+        let mut ended = seen.unshown_edits();
+        ended.retain(|cell| is_ended(cell));
+        self.add_marks(key, seen, &ended, Role::Mark)
+    }
+
+    /// Ends these of the row's unshown edits as [archived](Role::Archived).
+    pub fn archive_edits(&mut self, key: RowKey, seen: &Document, edits: &[&Cell]) -> Result<()> {
+        self.add_marks(key, seen, edits, Role::Archived)
+    }
+
+    /// Has every node drop the row's marks up to the time `micros`. Only a node that holds everything may.
+    pub fn drop_marks(&mut self, key: RowKey, seen: &Document, micros: u64) -> Result<()> {
+        let Some(home) = seen.scope() else {
+            return Ok(());
+        };
+        let dropping = marks::dropping_cell(seen, home, micros.min(self.began - 1));
+        self.add(key, Document::from_cells(vec![dropping]))?;
+        // The scopes that the row has left keep their values for good, so those need their marks anew.
+        let is_left_behind =
+            |cell: &&Cell| cell.scope != home && cell.is_edit_with_value() && seen.has_ended(cell);
+        let left_behind = Vec::from_iter(seen.proven_cells().filter(is_left_behind));
+        self.add_marks(key, seen, &left_behind, Role::Mark)
+    }
+
+    fn add_marks(
+        &mut self,
+        key: RowKey,
+        seen: &Document,
+        edits: &[&Cell],
+        role: Role,
+    ) -> Result<()> {
+        if edits.is_empty() {
+            return Ok(());
+        }
+        // What is left of a collected row has no location, so nothing forwards its marks.
+        let home = |edit: &Cell| seen.location().map_or(edit.scope, |it| it.scope);
+        let mut marks = Vec::new();
+        for scope in BTreeSet::from_iter(edits.iter().map(|edit| home(edit))) {
+            let mut editor = Editor::new(seen, self.editor);
+            editor.end(edits.iter().copied().filter(|edit| home(edit) == scope));
+            editor.write_marks(&self.blank_mark(seen, scope), role, &mut marks);
+        }
+        self.add(key, Document::from_cells(marks))
+    }
+
+    /// What a mark is made from. It is later than those that the row has dropped, whatever this node's clock says.
+    fn blank_mark(&mut self, seen: &Document, scope: ScopeId) -> Cell {
+        self.cell(seen, scope, ColumnId::MARKS_DROPPED, CellValue::new())
     }
 
     /// Moves a row on no client's word. The move beats the location in `seen` and no other, so a client's that races it wins.
@@ -154,7 +231,7 @@ impl WriteSet {
         let Some(replaced) = seen.location_cell() else {
             return Ok(());
         };
-        let mut cells = self.cells_of_update::<&[u8]>(key, seen, location, [])?;
+        let mut cells = self.cells_of_update::<&[u8]>(key, seen, location, [], &|_, _| false)?;
         for cell in &mut cells {
             if cell.column == ColumnId::RELOCATION {
                 cell.version = replaced.version.converted();
@@ -168,7 +245,8 @@ impl WriteSet {
         key: RowKey,
         seen: &Document,
         location: Location,
-        values: impl IntoIterator<Item = (ColumnId, V)>,
+        values: impl IntoIterator<Item = (ColumnId, V, Assignment)>,
+        is_same: IsSame<'_>,
     ) -> Result<Vec<Cell>> {
         self.delete_if_collected(key, seen)?;
         let (values, previous) = (values.into_iter(), seen.location());
@@ -188,15 +266,29 @@ impl WriteSet {
                 self.refer_to(parent);
             }
         }
-        for (column, value) in values {
+        let mut editor = Editor::new(seen, self.editor);
+        for (column, value, assignment) in values {
             assert!(column.is_user(), "the other columns are the store's own");
-            self.note_shared_blob(key, seen, column);
-            cells.push(self.cell(
-                seen,
-                location.scope,
-                column,
-                CellValue::from_slice(value.as_ref()),
-            ));
+            // A repeat replaces nothing, so it has no time to beat.
+            let replaced = match assignment {
+                Assignment::Repeat => Document::EMPTY,
+                Assignment::Change | Assignment::Overwrite => seen,
+            };
+            self.note_shared_blob(key, replaced, column);
+            let value = CellValue::from_slice(value.as_ref());
+            let mut cell = self.cell(replaced, location.scope, column, value);
+            // Whoever writes a row has seen its insert, so that is never lost.
+            if !seen.is_empty() {
+                editor.assign(&mut cell, assignment, is_same);
+            }
+            cells.push(cell);
+        }
+        if editor.has_ended_any() {
+            editor.write_marks(
+                &self.blank_mark(seen, location.scope),
+                Role::Mark,
+                &mut cells,
+            );
         }
         if let Some(previous) = previous.filter(|previous| previous.scope != location.scope) {
             // Forwarding would copy it there, but not if the row is collected before this commits.
@@ -269,6 +361,7 @@ impl WriteSet {
             erased: true,
             value: CellValue::from_slice(value),
             seal: None,
+            edit: None,
         };
         if yields {
             cells.push(mark(Version::YIELDING, &[1]));
@@ -283,6 +376,11 @@ impl WriteSet {
         for cell in seen.columns() {
             self.note_replaced(seen, cell);
         }
+        let mut editor = Editor::new(seen, self.editor);
+        editor.end_all_but_winners();
+        if editor.has_ended_any() {
+            editor.write_marks(&self.blank_mark(seen, scope), Role::Mark, &mut cells);
+        }
         self.add(key, Document::from_cells(cells))
     }
 
@@ -290,10 +388,9 @@ impl WriteSet {
     /// If their author announces them too, they are merged as one write.
     pub fn adopt(&mut self, key: RowKey, change: Document) -> Result<()> {
         let mut change = Document::from_cells(change.into_all_cells());
-        change
-            .cells_mut()
-            .iter_mut()
-            .for_each(|cell| cell.place = Dot::PENDING);
+        for cell in change.all_cells_mut() {
+            cell.place = Dot::PENDING;
+        }
         self.keep_notes();
         // These cells may have been made from the ones that they replace.
         if self.footprint.is_some() {
@@ -421,14 +518,6 @@ impl WriteSet {
 
     /// The link that proves a move of the row to the scope `to`.
     fn link(&self, now: &Snapshot, key: RowKey, seen: &Document, to: ScopeId) -> Cell {
-        // Scoping a table moves all of its rows, and signatures would be larger than most of them.
-        // They prove nothing that the id of a row that was born in the global scope does not.
-        let is_being_scoped = seen.location() == Some(Location::GLOBAL)
-            && key.row.is_born_in(ScopeId::GLOBAL)
-            && *now.holdings() == ScopeSet::Everything;
-        if is_being_scoped {
-            return unsigned_link(to, to);
-        }
         let mover = Mover {
             key: &self.shared.key,
             fleet: now.fleet(),
@@ -465,6 +554,7 @@ impl WriteSet {
             erased: false,
             value,
             seal: None,
+            edit: None,
         }
     }
 
@@ -484,17 +574,16 @@ impl WriteSet {
     }
 
     fn add(&mut self, key: RowKey, change: Document) -> Result<()> {
-        if change.is_empty() {
+        if change.all_cells().next().is_none() {
             return Ok(());
         }
         if value_bytes(&change) > ROW_BYTES_MAX {
             return Err(Error::RowTooBig);
         }
-        self.scopes
-            .extend(change.fragments().map(|fragment| fragment[0].scope));
+        self.scopes.extend(change.scopes());
         self.note_written(key);
         let home = change.scope();
-        for cell in change.cells() {
+        for cell in change.all_cells() {
             self.references.add(key, cell);
             let is_move = cell.column == ColumnId::RELOCATION || cell.column.is_link();
             let is_old_half =

@@ -4,7 +4,7 @@
 
 use std::time::{Duration, Instant};
 
-use siding_store::NodeId;
+use siding_store::{NodeId, ScopeId};
 
 use crate::session::round::Round;
 use crate::staging::transfer::{Blocker, Transfer, TransferState};
@@ -25,6 +25,8 @@ pub enum Wait {
     LargeValues,
     /// It is held back for something that is not on its way.
     HeldBack,
+    /// It is held back until a node that holds both of these scopes has had it, since rows have moved from the one to the other.
+    Move(ScopeId, ScopeId),
     /// It is ready, and other merges go first.
     Turn,
     /// It is being merged.
@@ -82,6 +84,7 @@ fn of_transfer(transfer: &Transfer) -> Option<Wait> {
         TransferState::Applying => Some(Wait::Merge),
         TransferState::Blocked(blocker) => match blocker {
             Blocker::Frames => Some(Wait::Frames),
+            Blocker::Move(doubt) => Some(Wait::Move(doubt.from, doubt.to)),
             Blocker::Blobs => Some(Wait::LargeValues),
             Blocker::Source(id) => {
                 let source = transfer.sources.iter().find(|source| source.id == *id)?;

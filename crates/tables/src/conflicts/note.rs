@@ -7,6 +7,8 @@
 //! | 'p' | foreign key's OID: 4 | the referenced values, as a row |
 //! | 'r' | table: 4 | row id: 16 |
 //! | 'j' | the same |
+//! | 'a' | see `lost_updates/tidying.rs` |
+//! | 's' | see `closing/rescue.rs` |
 //! ```
 
 use siding_store::{RowId, RowKey};

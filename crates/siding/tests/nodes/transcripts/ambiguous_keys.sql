@@ -13,10 +13,13 @@ INSERT INTO defects SELECT id, 4, 4 FROM generate_series(1, 6) id;
 INSERT INTO readings SELECT id, id FROM generate_series(1, 5) id;
 -- @sync
 
--- A depot's new children wait on the depots, with their own children. Only the parents are listed.
+-- A depot refuses them new children. Only the parents are listed.
 -- @depot
-INSERT INTO readings SELECT 10 + id, id FROM generate_series(1, 6) id;
-INSERT INTO photos SELECT id, id FROM generate_series(11, 16) id;
+INSERT INTO readings VALUES (11, 1);
+--> ERROR 42501
+UPDATE readings SET defect = 6 WHERE id = 5;
+--> ERROR 42501
+INSERT INTO photos SELECT id, id FROM generate_series(1, 5) id;
 -- @sync
 -- @tablet
 SELECT (SELECT count(*) FROM readings), (SELECT count(*) FROM photos);
@@ -28,38 +31,37 @@ SELECT array_agg(id ORDER BY id) FROM readings;
 SELECT kind, count(*) FROM siding.conflicts GROUP BY kind;
 --> unique | 12
 
--- The real parent is deleted by a depot, or by its crew. Its children stay, old and new alike.
+-- The real parent is deleted by a depot, or by its crew. Its children stay.
 DELETE FROM defects WHERE id = 1 AND region = 4;
 SELECT array_agg(id ORDER BY id) FROM orphans;
---> {1,11}
+--> {1}
 -- @tablet4
 UPDATE readings SET defect = 5 WHERE id = 2; DELETE FROM defects WHERE id = 2;
 -- @sync
 -- @depot
 SELECT array_agg(id ORDER BY id) FROM orphans;
---> {1,11,12}
+--> {1}
 
 -- A cascade from the duplicate does not draw them either.
 UPDATE defects SET id = 101 WHERE id = 1;
 -- @sync
 SELECT array_agg(id ORDER BY id) FROM orphans;
---> {1,11,12}
+--> {1}
 -- @tablet
 SELECT (SELECT count(*) FROM readings), (SELECT count(*) FROM photos);
 --> 0 | 0
 
--- An operator who renumbers one of the two has said whose the key is. After a delete, it takes a dismiss.
+-- An operator who renumbers one of the two has said whose the key is.
 -- @depot
 UPDATE defects SET id = 103 WHERE id = 3 AND region = 3;
 DELETE FROM defects WHERE id = 4 AND region = 3;
-SELECT siding.dismiss(row_id) FROM orphans WHERE id = 14;
---> t
+INSERT INTO readings VALUES (13, 3), (14, 4);
 SELECT array_agg(id ORDER BY id) FROM orphans;
---> {1,11,12}
+--> {1}
 -- @sync
 -- @tablet4
 SELECT (SELECT array_agg(id ORDER BY id) FROM readings), (SELECT array_agg(id ORDER BY id) FROM photos);
---> {1,2,3,4,5,13,14} | {13,14}
+--> {1,2,3,4,5,13,14} | {1,2,3,4,5}
 
 -- A new rule for the parents leaves each child with the row that it was written under, or where it is.
 -- @depot

@@ -110,6 +110,7 @@ impl Simulation {
             self.settle();
             self.fleet.pass(Duration::from_secs(5));
         }
+        self.trace_waits();
         let depot = self.fleet.store(0).snapshot();
         self.ledger.assert_complete(&depot);
         for node in CREW {
@@ -145,4 +146,9 @@ fn a_tablet_hands_nothing_over_that_its_regional_depot_only_passes_on() {
 #[test]
 fn a_regional_depot_that_hides_a_scope_passes_no_torn_move_on() {
     Simulation::hiding(31001501, false).run_hiding();
+}
+
+#[test]
+fn batches_behind_one_of_a_withdrawn_scope_do_not_keep_their_large_values() {
+    Simulation::hiding_more(42003113, false).run_hiding();
 }
