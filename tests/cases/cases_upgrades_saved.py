@@ -73,6 +73,7 @@ class Upgraded:
         f.expect(head.state("INSERT INTO depot.samples (urgency) VALUES ('low')") == "23514", "goes-on: a domain's check is lost")
         f.sync()
         head.rows("ALTER TABLE notes ADD seen bool")
+        self.nodes["second"].rows("CREATE TABLE borrowed ()")
         f.sync()
         for sql, wanted in [
             ("SELECT count(*) FROM audit WHERE what = 'grave 70'", "1"),

@@ -21,7 +21,7 @@ pub(super) fn declare(library: &mut Library) {
         let signature =
             format!("siding.set_merge(table_name regclass, {column}policy text) -> void");
         library
-            .scalar(&signature, set_merge)
+            .scalar(&signature, |call| super::changing_schema(call, set_merge))
             .volatile()
             .accepts_null();
     }
