@@ -128,6 +128,11 @@ pub struct Doubt {
 }
 
 impl Doubt {
+    /// Whether the arrival is not stored yet.
+    pub fn has_new_arrival(&self) -> bool {
+        self.arrival.is_some_and(|it| it.position > self.excused.1)
+    }
+
     /// Whether `head` is one that names what is not cleared.
     pub fn is_named_by(&self, (scope, _): Lane, head: &Head) -> bool {
         let mut named = namings(scope, head.dependencies(), &head.moves.crossings);

@@ -186,7 +186,7 @@ impl Clerk<'_> {
             self.record_awareness(&mut border, &entered)?;
         }
         if !self.known.contains(from) {
-            return Ok(());
+            return self.vouch_before_leaving(&mut border, &entered);
         }
         let noticing = self.companions(changed_in);
         for to in Vec::from_iter(border.destinations.keys().copied()) {
@@ -260,6 +260,27 @@ impl Clerk<'_> {
             }
         }
         self.write_clearance(border, to, cleared, route)
+    }
+
+    /// A crossing needs no clearance while the node shows where it led. Before it stops doing so, it says that its rows lack nothing.
+    fn vouch_before_leaving(
+        &mut self,
+        border: &mut Border,
+        entered: &BTreeSet<ScopeId>,
+    ) -> Result<()> {
+        let Change { shown, now, .. } = *self.change;
+        if self.known == *shown || !now.tables_in_doubt().is_empty() {
+            return Ok(());
+        }
+        let doubted = border.tables_in_doubt(shown).into_iter().map(|it| it.to);
+        let mut cleared = border.cleared_in(shown);
+        for (naming, position) in border.named_in(shown, None) {
+            raise(&mut cleared, naming.lane, position);
+        }
+        for to in BTreeSet::from_iter(doubted).difference(entered) {
+            self.write_clearance(border, *to, cleared.clone(), None)?;
+        }
+        Ok(())
     }
 
     /// What a node that shows `to` may find named, as far as this node can clear it.

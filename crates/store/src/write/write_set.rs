@@ -64,8 +64,6 @@ pub struct WriteSet {
     pub(crate) scopes: BTreeSet<ScopeId>,
     /// Those of them in which it has written more than that rows have left.
     pub(crate) scopes_with_writes: BTreeSet<ScopeId>,
-    /// Whether all that it has written to users' rows in the depots' scope is that they come or go. `None` until there is any.
-    pub(crate) only_moves_in_depots: Option<bool>,
     /// The rows that get another scope or parent, until there are too many for a medium commit.
     moved: Vec<RowKey>,
     /// The wall clock when the draft began, which says what is in the future and needs a floor.
@@ -107,7 +105,6 @@ impl WriteSet {
             unsigned,
             scopes,
             scopes_with_writes: BTreeSet::new(),
-            only_moves_in_depots: None,
             replaces,
             moved: Vec::new(),
             checked_at,
@@ -493,9 +490,6 @@ impl WriteSet {
                 is_move && home.is_some_and(|home| home != cell.scope && change.has_fragment(home));
             if !is_old_half {
                 self.scopes_with_writes.insert(cell.scope);
-            }
-            if cell.scope == ScopeId::DEPOTS && key.table >= TableId::FIRST_USER {
-                *self.only_moves_in_depots.get_or_insert(true) &= is_move;
             }
         }
         if key.table.is_catalog() {

@@ -181,6 +181,7 @@ impl Passer {
             let is_from_depot = authority.may_be_in_doubt(&transfer.first_sender());
             // The peer asks for one part of a transaction by itself, once it has the other.
             let is_one_part = doubt.named.scope == doubt.from
+                && !doubt.has_new_arrival()
                 && transfer
                     .manifest
                     .find((doubt.named_in, doubt.named.writer))

@@ -43,7 +43,7 @@ fn region_of(defect: RowKey) -> ScopeId {
 }
 
 impl Simulation {
-    fn closing(seed: u64, is_traced: bool) -> Self {
+    pub(super) fn closing(seed: u64, is_traced: bool) -> Self {
         let mut simulation = if seed.is_multiple_of(3) {
             Self::collecting(seed, is_traced)
         } else {
@@ -53,7 +53,7 @@ impl Simulation {
         simulation
     }
 
-    fn run_closing(&mut self) {
+    pub(super) fn run_closing(&mut self) {
         self.trace(|| format!("{:?}", self.troubles));
         let mut edits = Edits::new();
         for _ in 0..4 {
@@ -79,6 +79,9 @@ impl Simulation {
                     self.meet(node, &peers);
                 }
                 _ => self.work_link(),
+            }
+            if self.troubles.salvages {
+                self.trouble_databases();
             }
             self.tend_closed_rows(node);
             self.check_defects(&edits);

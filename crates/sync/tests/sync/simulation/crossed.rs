@@ -1,42 +1,39 @@
-//! Mixed runs that always have moves and restores, and in which unscoped rows are also given scopes, and nodes salvage their databases.
+//! Runs that always have moves, restores and salvages. Half of them also give a table scopes, and the others mix in all else.
 
 use rand::Rng;
 
 use super::scattered::HUB;
-use super::{NODES, Simulation, run_seeds};
+use super::{NODES, Simulation, run_seeds_with};
 
 impl Simulation {
     fn crossed(seed: u64, is_traced: bool) -> Self {
-        let mut simulation = Self::mixed(seed, is_traced);
+        let mut simulation = match seed % 4 {
+            0 | 1 => Self::closing(seed, is_traced),
+            _ => Self::mixed(seed, is_traced),
+        };
         let troubles = &mut simulation.troubles;
-        (troubles.moves, troubles.restores, troubles.crossed) = (true, true, true);
-        troubles.scattered = !troubles.lost_forwarding && seed.is_multiple_of(3);
+        (troubles.moves, troubles.restores, troubles.salvages) = (true, true, true);
+        troubles.late_scoping = seed % 4 < 2;
+        troubles.scattered = seed % 12 >= 10 && !troubles.lost_forwarding;
         if seed.is_multiple_of(2) {
             simulation.fleet.make_regional_depot(HUB);
         }
         simulation
     }
 
-    pub(super) fn cross_troubles(&mut self) {
-        let node = self.random.random_range(1..NODES.len());
-        match self.random.random_range(0..500) {
-            0..2 => self.scope_late(),
-            2..5 => self.salvage(node),
-            _ => {}
+    fn run_crossed(&mut self) {
+        if self.troubles.late_scoping {
+            self.run_closing();
+        } else {
+            self.run();
         }
     }
 
-    /// The first depot deletes unscoped rows and inserts them anew. It holds no roll call, so any node may still write the old ones.
-    fn scope_late(&mut self) {
-        let store = self.fleet.store(0);
-        let Some((proposal, transaction)) = self.ledger.propose_scoping(store, &mut self.random)
-        else {
-            return;
-        };
-        self.trace(|| format!("scoping: {transaction:?}"));
-        self.ledger.record(proposal.version, transaction);
-        store.decide(proposal).unwrap();
-        self.check_whole(0);
+    pub(super) fn trouble_databases(&mut self) {
+        let node = self.random.random_range(1..NODES.len());
+        if self.random.random_ratio(3, 400) {
+            self.salvage(node);
+        }
     }
 
     /// The node sets its database aside, takes a copy from the first depot, and salvages the rest. All of that can be read.
@@ -67,5 +64,5 @@ impl Simulation {
 
 #[test]
 fn moves_late_scoping_restores_and_salvage_hold_when_crossed() {
-    run_seeds(Simulation::crossed);
+    run_seeds_with(Simulation::crossed, Simulation::run_crossed);
 }
