@@ -279,6 +279,9 @@ impl BorderView {
                 }
             }
             doubts.append(&mut found);
+            if shown.contains(origin) && !shown_now.contains(origin) {
+                doubts.extend(preview.border.doubts_of_gain(shown));
+            }
         }
         doubts
     }

@@ -390,6 +390,23 @@ impl Border {
         doubts
     }
 
+    /// Those of a node that gains the border's scope before that has heard of the rows which the node shows elsewhere. It may have
+    /// collected such a row, and nothing would then tell the node that the row is deleted.
+    pub(super) fn doubts_of_gain(&self, shown: &ScopeSet) -> Vec<Doubt> {
+        let mut exits = self.exits_to(shown);
+        exits.retain(|exit| self.departures.get(&exit.lane()) < Some(&exit.position));
+        let doubt = |exit: Dependency| Doubt {
+            from: self.scope,
+            to: exit.scope,
+            named: exit,
+            named_in: self.scope,
+            is_handed_over: false,
+            arrival: None,
+            excused: (Seq::MAX, 0),
+        };
+        exits.into_iter().map(doubt).collect()
+    }
+
     /// The pairs of one of `named` and an arrival in `to` that no record clears.
     pub(super) fn uncleared(&self, to: ScopeId, named: &[(Naming, Seq)]) -> Vec<Doubt> {
         let (destination, mut doubts) = (&self.destinations[&to], Vec::new());

@@ -365,6 +365,8 @@ impl Clerk<'_> {
         for (&to, destination) in &border.destinations {
             exits.extend(destination.arrivals().map(|(by, at)| ((to, by), at)));
         }
+        let by_route = border.exits_to(&self.known);
+        exits.extend(by_route.iter().map(|exit| (exit.lane(), exit.position)));
         let seen_to = named
             .iter()
             .filter(|(it, _)| self.known.contains(it.written_in));

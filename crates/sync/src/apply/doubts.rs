@@ -81,7 +81,7 @@ impl<'a> Doubter<'a> {
 
     /// Those that keep this node from applying `transfers`, and then showing `scopes`.
     fn doubts(&self, transfers: &[&Transfer], scopes: &ScopeSet) -> Vec<Doubt> {
-        if *scopes == ScopeSet::Everything || transfers.is_empty() {
+        if self.view.shown_scopes == ScopeSet::Everything || transfers.is_empty() {
             return Vec::new();
         }
         let heads = transfers

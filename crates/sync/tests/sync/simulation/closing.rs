@@ -195,7 +195,8 @@ impl Simulation {
                     };
                     assert!(
                         is_whole || is_listed(),
-                        "node {node} lacks a write of {key:?}"
+                        "node {node} lacks {version:?} of {key:?}: {:?}",
+                        snapshot.document(key)
                     );
                 }
             }
