@@ -59,6 +59,7 @@ class Upgraded:
         """What the old release has set up still does its work."""
         f, head, north = self.f, self.nodes["head"], self.nodes["north"]
         for node in (head, north):
+            f.expect((lost := answer(node, "SELECT row_data FROM siding.lost_updates")) == [], f"goes-on: old writes are listed as lost: {lost}")
             with log_in(node, "report", "report") as report:
                 f.expect(attempt(report, "CALL note(30)") == "42501", f"logins: a reader writes on {node.name}")
                 f.expect(report.execute("SHOW statement_timeout").fetchone() == ("88s",), f"logins: a setting is lost on {node.name}")
