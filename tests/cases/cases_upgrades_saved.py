@@ -7,9 +7,9 @@ import tarfile
 import time
 from pathlib import Path
 
-from rig import LAN, Skip, answer, by_hand, case, errors, now, skewed, until
+from rig import LAN, Skip, answer, by_hand, case, errors, expected_failure, now, skewed, until
 from steps_security import attempt, log_in, make_code_anew
-from steps_upgrades import answers, build, join, lay_out, summary
+from steps_upgrades import answers, build, has_attachments, join, lay_out, summary
 
 RELEASES = Path(__file__).parent.parent / "releases"
 HOUR, YEAR = 3600, 366 * 86400
@@ -59,6 +59,7 @@ class Upgraded:
         """What the old release has set up still does its work."""
         f, head, north = self.f, self.nodes["head"], self.nodes["north"]
         for node in (head, north):
+            f.expect((lost := answer(node, "SELECT row_data FROM siding.lost_updates")) == [], f"goes-on: old writes are listed as lost: {lost}")
             with log_in(node, "report", "report") as report:
                 f.expect(attempt(report, "CALL note(30)") == "42501", f"logins: a reader writes on {node.name}")
                 f.expect(report.execute("SHOW statement_timeout").fetchone() == ("88s",), f"logins: a setting is lost on {node.name}")
@@ -161,6 +162,13 @@ def backups_and_seeds_of_0_2_0(f):
     backups_and_seeds(f, "0.2.0")
 
 
+@expected_failure
+@case("promise", "UPGRADE-1")
+def backups_and_seeds_of_0_1_0(f):
+    """The same for a fleet of 0.1.0, whose other nodes start from their folders."""
+    backups_and_seeds(f, "0.1.0")
+
+
 @by_hand("it writes a saved fleet, and scripts/releases runs it")
 @case("held")
 def save_release(f):
@@ -169,7 +177,8 @@ def save_release(f):
         raise Skip("SAVE_TO is not set")
     nodes, out = build(f), f.dir / "out"
     out.mkdir()
-    for command, name, file, *flags in [("backup", "head", "head.backup"), ("backup", "north", "north.backup", "--one-file"),
+    one_file = ["--one-file"] * has_attachments(nodes["north"])
+    for command, name, file, *flags in [("backup", "head", "head.backup"), ("backup", "north", "north.backup", *one_file),
                                         ("seed", "head", "all.seed"), ("seed", "head", "one.seed", "--scopes", "1")]:
         subprocess.run([f.opts.bin, command, "--data", nodes[name].dir, out / file, *flags], check=True, capture_output=True)
     record = {"apart": answers(nodes), "saved_at": time.time()}

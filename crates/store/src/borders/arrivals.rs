@@ -107,6 +107,7 @@ pub(crate) fn past_scopes(key: RowKey, row: &Document) -> Option<Cell> {
         erased: false,
         value: CellValue::from_iter(scopes.iter().flat_map(|scope| scope.0.to_be_bytes())),
         seal: None,
+        edit: None,
     })
 }
 

@@ -164,6 +164,7 @@ impl WriteSet {
             erased: true,
             value,
             seal: None,
+            edit: None,
         };
         // A restored node may still edit or delete the old row, and that is listed with its key.
         let keep = self.drafted_at.schema().key_columns(key.table);
