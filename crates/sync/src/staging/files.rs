@@ -3,7 +3,7 @@
 //! ```text
 //! file:   | record ... |                         the first holds the header, the rest a frame each
 //! record: | length: u32 | flag: u8 | frame |     the flag is a `Finding`
-//! header: | peer | conditions | the scopes that the peer held | manifest |
+//! header: | peer | conditions | the database's number | manifest |
 //!                                                in postcard's encoding, sealed like a frame
 //! ```
 //!
@@ -62,6 +62,8 @@ pub(crate) enum Finding {
 pub(crate) struct FileHeader {
     pub peer: NodeId,
     pub conditions: Vec<Dependency>,
+    /// The [number](siding_store::Snapshot::replacement) of the database that the batch was made for.
+    pub replacement: u64,
     pub manifest: Manifest,
 }
 
@@ -104,9 +106,10 @@ impl StagingFile {
         directory: &Path,
         transfer: &TransferHandle,
         conditions: &[Dependency],
+        replacement: u64,
     ) -> Result<Self> {
         assert_unlocked();
-        let fields = (transfer.peer, conditions);
+        let fields = (transfer.peer, conditions, replacement);
         let mut header = postcard::to_stdvec(&fields).expect("headers serialise");
         transfer.manifest.encode(&mut header, true);
         let header = seal(header);
@@ -231,10 +234,12 @@ impl StagingFile {
     pub(crate) fn read(&self) -> Option<(FileHeader, Records)> {
         let mut file = BufReader::new(self.open_at(0).ok()?);
         let first = read_record(&mut file).ok()?.frame;
-        let ((peer, conditions), rest) = postcard::take_from_bytes(unseal(&first).ok()?).ok()?;
+        let ((peer, conditions, replacement), rest) =
+            postcard::take_from_bytes(unseal(&first).ok()?).ok()?;
         let header = FileHeader {
             peer,
             conditions,
+            replacement,
             manifest: Manifest::decode(&mut ByteReader::new(rest)).ok()?,
         };
         let start = PREFIX_BYTES + first.len() as u64;

@@ -141,12 +141,22 @@ impl PayloadLoan<'_> {
     }
 
     /// Gives the payload a file in `directory`, if its transfer is to be on disk and it has none.
-    pub(crate) fn make_file(&mut self, directory: &Path, transfer: &TransferHandle) -> Result<()> {
+    pub(crate) fn make_file(
+        &mut self,
+        store: &Store,
+        directory: &Path,
+        transfer: &TransferHandle,
+    ) -> Result<()> {
         let Some(conditions) = self.conditions.take() else {
             return Ok(());
         };
         if !self.payload().has_file() {
-            let file = StagingFile::create(directory, transfer, &conditions)?;
+            let file = StagingFile::create(
+                directory,
+                transfer,
+                &conditions,
+                store.snapshot().replacement()?,
+            )?;
             self.payload().set_file(file);
         }
         Ok(())

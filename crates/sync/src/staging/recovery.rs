@@ -52,6 +52,10 @@ fn read_transfer(
 ) -> Option<(Transfer, Payload)> {
     let (header, mut records) = file.read()?;
     file.rewind(&records);
+    // A batch leaves out all that its receiver had, which a new database lacks.
+    if header.replacement != store.snapshot().replacement().ok()? {
+        return None;
+    }
     let mut transfer = Transfer::new(id, header.peer, header.manifest, now);
     transfer.is_on_disk = true;
     transfer.memory += size_of_val(&header.conditions[..]);

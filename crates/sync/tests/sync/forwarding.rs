@@ -1107,3 +1107,104 @@ fn a_peer_that_hides_a_head_has_seen_to_none_of_its_listed_copies() {
         assert!(fleet.sync(hider, reader).ends[1].session.status().in_sync);
     }
 }
+
+/// The first depot has collected the row. The reader has only the new half of a late move, and gets the old scope then or later.
+#[test]
+fn a_late_move_without_its_old_half_does_not_revive_a_collected_row() {
+    let reader = 2;
+    for is_gaining in [false, true] {
+        let held = if is_gaining { "b" } else { "ab" };
+        let mut fleet = Fleet::new(Tuning::REAL, &["all", "all", held, "b"]);
+        let key = fleet.insert(FIRST, "a", 1)[0];
+        fleet.sync(SECOND, FIRST);
+        delete(&mut fleet, FIRST, &[key]);
+        let store = fleet.store(FIRST);
+        let sweep = store.collect(&store.snapshot().cutoffs().unwrap());
+        assert_eq!(sweep.unwrap().collected, 1);
+        scatter(&fleet, SECOND, &[(key, 'b')]);
+        fleet.sync(IN_B, SECOND);
+        fleet.sync(IN_B, reader);
+
+        fleet.set_scopes(reader, "ab");
+        (FIRST..=IN_B).for_each(|node| fleet.inform(node));
+        fleet.connect(reader, FIRST);
+        while fleet.flight().unwrap() {
+            let snapshot = fleet.store(reader).snapshot();
+            assert!(fleet.rows(reader) == 0 || !snapshot.holdings().contains(scope('a')));
+        }
+        assert!(
+            fleet
+                .store(reader)
+                .snapshot()
+                .holdings()
+                .contains(scope('a'))
+        );
+    }
+}
+
+/// The tablet moves a row from a on, after it has found that the depot's batch brings no doubt.
+#[test]
+fn a_merge_is_called_off_if_a_move_meanwhile_would_leave_a_tablet_in_doubt() {
+    let tablet = 1;
+    for count in [1, 3000] {
+        let mut fleet = Fleet::new(Tuning::REAL, &["all", "bc"]);
+        let key = fleet.insert(FIRST, "a", 1)[0];
+        scatter(&fleet, FIRST, &[(key, 'b')]);
+        fleet.sync(tablet, FIRST);
+        fleet.insert(FIRST, "ab", count);
+        let link = fleet.connect(tablet, FIRST);
+        while fleet.exchange().unwrap() {}
+        let merge = fleet.nodes[&tablet].replica.next_apply_task(fleet.now);
+        scatter(&fleet, tablet, &[(key, 'c')]);
+        merge.unwrap().run().unwrap();
+        assert!(fleet.rows(tablet) == 1 && fleet.store(tablet).borders().doubts().is_empty());
+
+        fleet.settle();
+        assert_eq!(fleet.rows(tablet), 1 + count as u64);
+        assert!(
+            fleet.status(link, 0).rows_received <= count as u64 + 1,
+            "it was sent again"
+        );
+    }
+}
+
+#[test]
+fn a_fleet_that_moves_no_rows_has_no_records() {
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "ab", "bc"]);
+    for (node, names) in [(0, "*abc"), (1, "*ab"), (2, "bc"), (1, "ab")] {
+        fleet.insert(node, names, 1);
+        fleet.sync(1, FIRST);
+        fleet.sync(2, FIRST);
+    }
+    let snapshot = fleet.store(FIRST).snapshot();
+    for (scope, writer) in fleet.heads(FIRST).into_keys() {
+        assert!(
+            snapshot
+                .head(scope, writer)
+                .unwrap()
+                .unwrap()
+                .moves
+                .is_empty()
+        );
+    }
+}
+
+/// Each connection ends after two round trips.
+#[test]
+fn a_tablet_that_moves_rows_between_short_connections_keeps_receiving() {
+    let tablet = 1;
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "bc"]);
+    let key = fleet.insert(FIRST, "a", 1)[0];
+    scatter(&fleet, FIRST, &[(key, 'b')]);
+    fleet.sync(tablet, FIRST);
+    for (round, to) in (0..8).zip("cb".chars().cycle()) {
+        fleet.insert(FIRST, "ab", 1);
+        scatter(&fleet, tablet, &[(key, to)]);
+        fleet.connect(tablet, FIRST);
+        for _ in 0..4 {
+            fleet.flight().unwrap();
+        }
+        fleet.links.clear();
+        assert_eq!(fleet.rows(tablet), round + 2);
+    }
+}

@@ -675,3 +675,24 @@ fn what_is_left_of_a_transaction_in_a_hidden_scope_does_not_overtake() {
         assert_eq!(row.value(VALUE), Some(&b"moved"[..]), "half is shown");
     }
 }
+
+/// The batch leaves out the tablet's first transaction, which only the depot's old database has.
+#[test]
+fn a_staged_batch_is_not_applied_to_the_database_that_replaces_a_damaged_one() {
+    let (depot, tablet) = (0, 1);
+    let mut fleet = Fleet::new(Tuning::SMALL, &["all", "a"]);
+    fleet.insert(tablet, "a", 1);
+    fleet.sync(tablet, depot);
+    fleet.restart(tablet);
+    fleet.insert(tablet, "a", 300);
+    fleet.connect(tablet, depot);
+    while fleet.exchange().unwrap() {}
+    assert!(!fleet.staging_files(depot).is_empty());
+
+    fleet.store(depot).condemn().unwrap();
+    fleet.restart(depot);
+    fleet.settle();
+    assert_eq!(fleet.rows(depot), 0);
+    fleet.sync(tablet, depot);
+    assert_eq!(fleet.rows(depot), 301);
+}
