@@ -2,6 +2,8 @@
 //!
 //! A migration's later steps need to know, so that they erase nothing which arrived after the copy.
 
+pub(crate) mod flows;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use siding_tables::{Copying, Flow, Oid, Showing, Table, TableLock};
@@ -103,10 +105,20 @@ impl<'a> Origins<'a> {
     /// The columns that `values` are made of, and their tables, in the form of [`Copying::sources`].
     /// A table of which only the key is taken is left out.
     fn of(&self, values: impl IntoIterator<Item = &'a Expr>) -> BTreeSet<(Oid, Oid)> {
+        self.trace(values, |_| {})
+    }
+
+    /// The same, showing `visit` each expression on the way.
+    fn trace(
+        &self,
+        values: impl IntoIterator<Item = &'a Expr>,
+        mut visit: impl FnMut(&Expr),
+    ) -> BTreeSet<(Oid, Oid)> {
         let (mut values, mut slots) = (Vec::from_iter(values), Vec::new());
         let (mut traced, mut found) = (BTreeSet::new(), BTreeSet::new());
         loop {
             while let Some(value) = values.pop() {
+                visit(value);
                 if let ExprKind::Column(slot) = value.kind {
                     slots.push(slot);
                 }

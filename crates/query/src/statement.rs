@@ -1,7 +1,7 @@
 //! Prepared statements, and their runs.
 
 use std::rc::Rc;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
 use parking_lot::Mutex;
@@ -12,7 +12,7 @@ use siding_values::{Expr, Field, Result, Type, Value, require_computed};
 
 use crate::Host;
 use crate::bind::{Binder, Bound};
-use crate::copying;
+use crate::copying::{self, flows::Flows};
 use crate::execute::{Execution, Measurements, WithParameters};
 use crate::explain::{ExplainOptions, Explainer};
 use crate::plan::{Slots, Step, add_reads};
@@ -80,6 +80,7 @@ pub struct Prepared {
     bound: Bound,
     copying: Option<Copying>,
     showing: Option<Showing>,
+    flows: OnceLock<Flows>,
     /// The last used first.
     plans: Mutex<Vec<Arc<Planned>>>,
 }
@@ -170,6 +171,7 @@ impl Prepared {
         Self {
             copying: copying::of_writes(&bound),
             showing: copying::shown(&bound),
+            flows: OnceLock::new(),
             bound,
             plans: Mutex::default(),
         }
@@ -284,6 +286,33 @@ impl Prepared {
     pub fn note_stored_result(&self, host: &dyn Host, table: &Table) {
         let copying = copying::of_result(&self.bound, table.oid);
         host.transaction().note_copying(&copying);
+    }
+
+    /// False if, as a client's own statement, it can take no value from one table to another.
+    pub fn may_copy(&self) -> bool {
+        let uses = &self.bound.uses;
+        uses.reads_indirectly || (self.copying.is_some() && uses.locks.len() > 1)
+    }
+
+    pub fn flows(&self) -> &Flows {
+        self.flows.get_or_init(|| Flows::of(&self.bound))
+    }
+
+    /// Whether it reads a relation such as `siding.conflicts`, which can have rows of any table as JSON.
+    pub fn reads_listed_rows(&self) -> bool {
+        let mut is_found = false;
+        self.bound.plan.walk(&mut |node| {
+            if let Step::Virtual(scan) = &node.step
+                && scan.relation.schema == "siding"
+            {
+                is_found |= scan
+                    .relation
+                    .columns
+                    .iter()
+                    .any(|it| it.ty.is(&Type::JSONB));
+            }
+        });
+        is_found
     }
 
     /// The tables that the statement inserts into, updates or deletes from.

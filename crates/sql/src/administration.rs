@@ -4,16 +4,18 @@
 //! commit at once and by themselves, since they must reach the fleet whatever the session does next.
 
 mod attachments;
+mod labels;
 mod relations;
 mod rules;
 
 use std::time::Duration;
 
+pub use labels::labels;
 pub use relations::{relation, relations, rows};
 use siding_members::{LastFullDepot, Scopes, Terms};
 use siding_store::{Dot, Reached, ScopeId};
-use siding_tables::catalog::ScopeRule;
-use siding_tables::{RowId, Table, TableLock, Wait, from_coded, from_members, from_store};
+use siding_tables::catalog::{Mode, ScopeRule};
+use siding_tables::{Oid, RowId, Table, TableLock, Wait, from_coded, from_members, from_store};
 use siding_values::{
     Body, Call, Context, Error, Library, NoSession, Result, Rows, Type, Value, bail, error,
 };
@@ -74,6 +76,10 @@ pub fn declare(library: &mut Library) {
     command(
         "siding.set_scope_parent(table_name regclass, column_name text) -> void",
         Body::Scalar(set_scope_parent),
+    );
+    command(
+        "siding.set_replication(table_name regclass, mode text, freeze bool = false) -> void",
+        Body::Scalar(set_replication),
     );
     command(
         "siding.set_attachment(table_name regclass, column_name text) -> void",
@@ -147,7 +153,9 @@ fn from_network(error: siding_net::Error) -> Error {
 fn administrator<'a>(call: &Call<'a>) -> Result<&'a Runner> {
     let (runner, name) = (runner(call)?, format!("siding.{}()", call.function.name));
     let action = format!("call {name}");
-    runner.check_superuser(&action)?;
+    if !runner.labels_new_table.get() {
+        runner.check_superuser(&action)?;
+    }
     runner.foreign_if(call.function.is_in_stored_sql, || {
         runner.check_own_code(&action)
     })?;
@@ -321,7 +329,8 @@ fn set_scope(call: &Call, choose: fn(&Table, usize) -> Result<ScopeRule>) -> Res
     }
     let rule = choose(&table, column_position(&table, call.text(1))?)?;
     runner.transaction.note_schema_attempt();
-    void(runner.transaction.set_scope(oid, rule))
+    runner.transaction.set_scope_rule(oid, rule, false)?;
+    void(tell_if_rule_waits(runner, oid))
 }
 
 fn set_scope_column(call: &Call) -> Result<Value> {
@@ -345,6 +354,52 @@ fn set_scope_parent(call: &Call) -> Result<Value> {
             })?;
         Ok(ScopeRule::Parent(constraint.oid))
     })
+}
+
+fn set_replication(call: &Call) -> Result<Value> {
+    let (runner, oid, name) = (administrator(call)?, call.oid(0), call.text(1));
+    if name == "local" {
+        return Err(Error::unsupported("the mode 'local'"));
+    }
+    let Some(mode) = Mode::named(name) else {
+        bail!(
+            INVALID_PARAMETER_VALUE,
+            "there is no mode \"{name}\"; give 'both', 'down' or 'depots'"
+        );
+    };
+    let catalog = runner.catalog();
+    let table = catalog.table(oid);
+    if table.is_none_or(|it| it.is_temporary() || it.materialized.is_some()) {
+        bail!(
+            INVALID_PARAMETER_VALUE,
+            "only a permanent table can have a mode"
+        );
+    }
+    let transaction = &runner.transaction;
+    transaction.lock_table(oid, TableLock::ShareUpdateExclusive, Wait::Block)?;
+    transaction.note_schema_attempt();
+    transaction.set_mode(oid, mode, call.bool(2))?;
+    void(tell_if_rule_waits(runner, oid))
+}
+
+fn tell_if_rule_waits(runner: &Runner, table: Oid) -> Result<()> {
+    let table = runner.table(table)?;
+    let Some(scope) = table
+        .named_scope()
+        .filter(|_| table.scope == ScopeRule::Depots)
+    else {
+        return Ok(());
+    };
+    let condition = match scope.key {
+        Some(key) if table.mode() != Some(Mode::Depots) => format!("has the foreign key \"{key}\""),
+        _ => "has another mode".to_owned(),
+    };
+    runner.notice(error!(
+        SUCCESSFUL_COMPLETION,
+        "table \"{}\" is kept on depots, and its scope rule applies once it {condition}",
+        table.name
+    ));
+    Ok(())
 }
 
 fn dismiss(call: &Call) -> Result<Value> {

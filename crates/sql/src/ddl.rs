@@ -185,6 +185,11 @@ impl Runner {
             } => Ok(()),
             Written::SetOwner { object, .. } => self.object(object).map(drop),
             Written::Comment { object, text } => self.comment(object, text.as_deref()),
+            Written::SecurityLabel {
+                provider,
+                object,
+                label,
+            } => self.security_label(provider.as_deref(), object, label.as_deref()),
             Written::CreateRole { name, options } => self.create_role(name, options),
             Written::AlterRole { role, options } => self.alter_role(&self.role_name(role), options),
             Written::SetDefault {
@@ -310,6 +315,7 @@ fn tag(statement: &Written) -> Cow<'static, str> {
         Written::CreateTrigger(_) => "CREATE TRIGGER",
         Written::CreateExtension { .. } => "CREATE EXTENSION",
         Written::Comment { .. } => "COMMENT",
+        Written::SecurityLabel { .. } => "SECURITY LABEL",
         Written::CreateRole { .. } => "CREATE ROLE",
         Written::SetDefault { role: None, .. } => "ALTER DATABASE",
         Written::AlterRole { .. } | Written::SetDefault { .. } => "ALTER ROLE",

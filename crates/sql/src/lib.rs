@@ -24,6 +24,7 @@ mod copy;
 mod ddl;
 mod names;
 mod portal;
+mod privacy;
 mod procedural;
 mod roles;
 mod runner;

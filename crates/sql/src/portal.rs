@@ -351,6 +351,9 @@ impl Runner {
         let portal = self.session.portal(name, "cursor")?;
         let (mut rows, mut count, mut budget) = (Vec::new(), 0u64, Budget::new(self));
         let mut cursor = portal.cursor(self)?;
+        if let Some(plan) = &cursor.declared {
+            self.trace_plan(plan)?;
+        }
 
         let mut visit = |row: &[Value]| {
             count += 1;

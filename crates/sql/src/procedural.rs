@@ -505,7 +505,8 @@ impl Runner {
         self.is_atomic
             .set(was_atomic || !settings.is_empty() || !routine.is_none_or(is_open));
         self.depth.set(self.depth.get() + 1);
-        let outcome = self.triggers.hiding_transition_tables(run);
+        let is_function = routine.is_some_and(|it| !it.returns.is(&Type::TRIGGER));
+        let outcome = self.trace_call(is_function, || self.triggers.hiding_transition_tables(run));
         self.depth.set(self.depth.get() - 1);
         self.is_atomic.set(was_atomic);
         let is_stable = self.in_stable_function.replace(was_stable);
@@ -632,6 +633,10 @@ impl Runner {
                         is_output(parameter),
                     );
                 }
+                self.session
+                    .secrets
+                    .borrow_mut()
+                    .assign_arguments(routine.parameters.len());
                 frame.run()?.loaded(self)
             }
         })

@@ -62,6 +62,8 @@ pub struct Runner {
     pub impostor: RefCell<Option<String>>,
     /// Whether the client's own code has [called](Self::note_call) any function of another's.
     pub has_called_foreign_code: Cell<bool>,
+    /// Whether the label of an empty table with no rules is being applied, which takes no superuser.
+    pub labels_new_table: Cell<bool>,
     /// Whether a CALL is being bound, to which procedures are visible.
     pub binding_call: Cell<bool>,
     /// The functions whose parameters' defaults are being bound.
@@ -123,6 +125,7 @@ impl Runner {
             runs_foreign_code: Cell::new(session.activity.process_id == 0),
             impostor: RefCell::default(),
             has_called_foreign_code: Cell::new(false),
+            labels_new_table: Cell::new(false),
             binding_call: Cell::new(false),
             binding_defaults: RefCell::default(),
             triggers: TriggerState::default(),

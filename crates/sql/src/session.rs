@@ -254,6 +254,7 @@ impl Session {
         runner.statement_started_at.set(now);
         runner.has_given_up_attempts.set(false);
         runner.forget_snapshot();
+        self.state.secrets.borrow_mut().start_afresh();
         let deadline = runner
             .values()
             .statement_timeout

@@ -13,6 +13,7 @@ use siding_values::{Result, bail, error};
 use crate::activity::Activity;
 use crate::memory::{Budget, LargeValues};
 use crate::portal::Portal;
+use crate::privacy::Secrets;
 use crate::procedural::RoutineCache;
 use crate::settings::Values;
 use crate::statement::Statement;
@@ -41,6 +42,7 @@ pub struct SessionState {
     /// The temporary tables that a commit empties or drops.
     pub on_commit: RefCell<BTreeMap<Oid, OnCommit>>,
     pub routines: RoutineCache,
+    pub secrets: RefCell<Secrets>,
     /// What its statements draw on, and all that it keeps between them.
     pub memory: Memory,
     pub large_values: RefCell<LargeValues>,
@@ -71,6 +73,7 @@ impl SessionState {
             notice_bytes: Cell::new(0),
             on_commit: RefCell::default(),
             routines: RoutineCache::default(),
+            secrets: RefCell::default(),
             memory: Memory::new(pool),
             large_values: RefCell::new(LargeValues::new(pool)),
             channels_memory: RefCell::default(),

@@ -436,10 +436,9 @@ impl Runner {
         let is_restricted =
             plan.writes() || (self.in_stable_function.get() && plan.writes_or_locks());
         if is_restricted {
-            self.check_may_write(command_name(plan.command()))
-        } else {
-            Ok(())
+            self.check_may_write(command_name(plan.command()))?;
         }
+        self.trace_plan(plan)
     }
 
     /// The value and type of an expression. With a `target`, it is converted as if assigned.
@@ -467,6 +466,7 @@ impl Runner {
             .columns()
             .and_then(<[_]>::first)
             .map_or(Type::TEXT, |column| column.ty.clone());
+        self.trace_plan(&plan)?;
         Ok((plan.evaluate(self, inputs.values, || self.snapshot())?, ty))
     }
 }

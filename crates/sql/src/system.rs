@@ -131,6 +131,8 @@ impl Reader<'_> {
             "pg_operator" => pg_routines::pg_operator(rows),
             "pg_proc" => self.pg_proc(rows),
             "pg_rewrite" => self.pg_rewrite(rows),
+            "pg_seclabel" => self.pg_seclabel(rows),
+            "pg_seclabels" => self.pg_seclabels(rows),
             "pg_sequence" => self.pg_sequence(rows),
             "pg_tablespace" => pg_objects::pg_tablespace(rows),
             "pg_trigger" => self.pg_trigger(rows),

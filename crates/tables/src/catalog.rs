@@ -11,6 +11,7 @@ pub(crate) mod identity;
 mod kept;
 mod objects;
 mod parts;
+mod replication;
 mod resolve;
 mod spelling;
 pub(crate) mod stored;
@@ -25,6 +26,7 @@ pub use definition::*;
 pub use identity::{ObjectKind, array_type_oid, is_users, row_type_oid};
 use objects::Objects;
 pub use parts::is_unfit;
+pub use replication::{Mode, NamedScope, Replication};
 pub use spelling::mentions_column;
 
 use crate::layout::Layout;

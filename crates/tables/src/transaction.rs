@@ -22,6 +22,7 @@ mod numbering;
 mod parents;
 mod renumber;
 mod repair;
+mod replication;
 mod rescoping;
 mod rows;
 mod shared_copies;

@@ -184,6 +184,9 @@ impl Effects {
         event: Event,
         columns: &[usize],
     ) -> Result<Writer> {
+        if let WriteTarget::Table(table) = target {
+            host.transaction().require_writable(&self.catalog, table)?;
+        }
         let is_updated = |position: &usize| {
             columns.contains(position) || self.is_generated_anew(target, *position, columns, event)
         };

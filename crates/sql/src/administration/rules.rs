@@ -1,80 +1,93 @@
-//! The rules that `siding.set_*` calls have added to the schema: `siding.rules`, which shows them,
-//! and `siding.dump_rules()`, which gives the calls again, since `pg_dump` cannot.
+//! The rules that `siding.set_*` calls have added to the schema. [`of_table`] is the one list of them, from which
+//! `siding.rules`, `siding.dump_rules()` and the labels in a dump are all made.
 
-use siding_tables::catalog::ScopeRule;
-use siding_tables::{Catalog, Table};
+use std::collections::BTreeSet;
+
+use siding_tables::catalog::{Mode, ScopeRule};
+use siding_tables::{Catalog, Oid, Table};
 use siding_values::{Call, Result, Value, quote_identifier, quote_literal};
 
 use crate::functions::runner;
 use crate::runner::Runner;
 
-/// Concurrent changes of rules can make a cycle of scope parents.
-const PARENTS_MAX: usize = 32;
-
-/// One rule, which `siding.set_<name>(table, column)` makes.
-struct Rule<'a> {
-    name: &'static str,
-    table: &'a Table,
-    column: &'a str,
-    /// Whether it is a rule of the column, rather than one of the table that names the column.
-    is_of_column: bool,
+/// One rule, which `siding.set_<name>(table [, column] [, value])` makes.
+pub(super) struct Rule<'a> {
+    pub name: &'static str,
+    pub table: &'a Table,
+    /// Set if it is a rule of this column, rather than one of the table.
+    column: Option<&'a str>,
+    value: Option<&'a str>,
 }
 
-/// In an order in which they can be made: a table's scope comes before those that follow it.
-fn all(catalog: &Catalog) -> Vec<Rule<'_>> {
-    let mut tables = Vec::from_iter(catalog.tables().filter(|table| !table.is_temporary()));
-    tables.sort_by_cached_key(|table| (count_parents(catalog, table), table.name.clone()));
+impl Rule<'_> {
+    /// Those of its call, after the table.
+    pub fn arguments(&self) -> impl Iterator<Item = &str> {
+        self.column.into_iter().chain(self.value)
+    }
+}
+
+/// A dump makes these calls in this order, on a table that has its columns and nothing else.
+pub(super) fn of_table(table: &Table) -> Vec<Rule<'_>> {
     let mut rules = Vec::new();
-    for table in tables {
-        if let Some((name, position)) = scope_rule(table) {
-            rules.push(Rule {
-                name,
-                table,
-                column: &table.columns[position].name,
-                is_of_column: false,
-            });
-        }
-        for column in table.columns.iter().filter(|column| column.is_attachment) {
-            rules.push(Rule {
-                name: "attachment",
-                table,
-                column: &column.name,
-                is_of_column: true,
-            });
-        }
+    let mut add = |name, column, value| {
+        rules.push(Rule {
+            name,
+            table,
+            column,
+            value,
+        })
+    };
+    if let Some(scope) = table.named_scope()
+        && let Some(position) = table.position_of(scope.column)
+    {
+        let name = if scope.key.is_some() {
+            "scope_parent"
+        } else {
+            "scope_column"
+        };
+        add(name, None, Some(&*table.columns[position].name));
+    }
+    for column in table.columns.iter().filter(|column| column.is_attachment) {
+        add("attachment", Some(&*column.name), None);
+    }
+    if let Some(mode) = table.mode() {
+        add("replication", None, Some(mode.name()));
     }
     rules
 }
 
-/// The name of the table's scope rule, and the position of the column that it names.
-fn scope_rule(table: &Table) -> Option<(&'static str, usize)> {
-    match table.scope {
-        ScopeRule::Global | ScopeRule::Depots => None,
-        ScopeRule::Column(position) => Some(("scope_column", position)),
-        ScopeRule::Parent(_) => {
-            let key = table.scope_key.as_ref()?.foreign_key()?;
-            // The call chooses the shortest key that has the column, so name one that leads here.
-            let is_in_rival = |position: &&usize| {
-                table.foreign_keys().any(|(_, other)| {
-                    other.columns != key.columns
-                        && other.columns.len() <= key.columns.len()
-                        && other.columns.contains(position)
-                })
-            };
-            let position = key.columns.iter().min_by_key(is_in_rival)?;
-            Some(("scope_parent", *position))
-        }
-    }
+/// In an order in which they can be made on a whole schema. A table's scope comes before those that follow it. Tables
+/// go to the depots last, each after those that refer to it.
+pub(super) fn all(catalog: &Catalog) -> Vec<Rule<'_>> {
+    let mut tables = Vec::from_iter(catalog.tables().filter(|table| !table.is_temporary()));
+    tables.sort_by_cached_key(|table| (catalog.scope_ancestors(table).count(), &table.name));
+    let order = referrers_first(catalog, tables.iter().map(|table| table.oid));
+    let mut rules = Vec::from_iter(tables.into_iter().flat_map(|table| of_table(table)));
+    rules.sort_by_cached_key(|rule| {
+        let leaves_tablets = rule.name == "replication" && rule.table.mode() == Some(Mode::Depots);
+        leaves_tablets.then(|| order.iter().position(|it| *it == rule.table.oid))
+    });
+    rules
 }
 
-fn count_parents<'a>(catalog: &'a Catalog, table: &'a Table) -> usize {
-    let parent = |child: &&'a Table| {
-        let key = child.scope_key.as_ref()?.foreign_key()?;
-        catalog.table(key.parent).map(|parent| &**parent)
-    };
-    std::iter::successors(parent(&table), parent)
-        .take(PARENTS_MAX)
-        .count()
+/// Orders `tables` so that each follows those whose foreign keys lead to it, unless they form a cycle.
+fn referrers_first(catalog: &Catalog, tables: impl DoubleEndedIterator<Item = Oid>) -> Vec<Oid> {
+    let mut stack = Vec::from_iter(tables.rev().map(|table| (table, false)));
+    let (mut order, mut met) = (Vec::new(), BTreeSet::new());
+    while let Some((table, is_due)) = stack.pop() {
+        if is_due {
+            order.push(table);
+        } else if met.insert(table) {
+            stack.push((table, true));
+            stack.extend(
+                catalog
+                    .references_to(table)
+                    .iter()
+                    .map(|key| (key.table, false)),
+            );
+        }
+    }
+    order
 }
 
 /// A table's name as `siding.conflicts` has it: with its schema, unless that is `public`.
@@ -91,12 +104,23 @@ pub(super) fn rows(runner: &Runner) -> Vec<Vec<Value>> {
     let mut rows = Vec::new();
     for rule in all(&catalog) {
         let table = table_name(&catalog, rule.table);
-        let (object, value) = if rule.is_of_column {
-            (format!("{table}.{}", rule.column), "true")
-        } else {
-            (table, rule.column)
+        let object = match rule.column {
+            Some(column) => format!("{table}.{column}"),
+            None => table,
         };
+        let value = rule.value.unwrap_or("true");
         rows.push(vec![object.into(), rule.name.into(), value.into()]);
+    }
+    for table in catalog.tables().filter(|it| it.scope == ScopeRule::Depots) {
+        if let Some(scope) = table.named_scope()
+            && scope.rule_in(table).is_none()
+        {
+            rows.push(vec![
+                table_name(&catalog, table).into(),
+                "awaits_key".into(),
+                scope.key.into(),
+            ]);
+        }
     }
     rows
 }
@@ -108,8 +132,8 @@ pub(super) fn dump(call: &Call) -> Result<Value> {
     for rule in all(&catalog) {
         let schema = quote_identifier(catalog.schema_name(rule.table.schema));
         let table = quote_literal(&format!("{schema}.{}", quote_identifier(&rule.table.name)));
-        let column = quote_literal(rule.column);
-        sql += &format!("SELECT siding.set_{}({table}, {column});\n", rule.name);
+        let arguments = Vec::from_iter(rule.arguments().map(quote_literal)).join(", ");
+        sql += &format!("SELECT siding.set_{}({table}, {arguments});\n", rule.name);
     }
     Ok(sql.into())
 }

@@ -236,7 +236,11 @@ impl Runner {
             kind,
             deferral,
             validated,
-        }))
+        }))?;
+        if matches!(written.kind, ast::ConstraintKind::ForeignKey(_)) {
+            self.transaction.admit_foreign_key(table.oid, oid)?;
+        }
+        Ok(())
     }
 
     /// Creates or adopts the index of a primary key or unique constraint. It has the constraint's name.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use siding_query::{Event, Firing, Loader};
 use siding_syntax::ast::{self, DataStatement, NamedOption, OnCommit, Persistence, TableElement};
 use siding_tables::catalog::{
-    Column, Constraint, ConstraintKind, Definition, ObjectKind, ScopeRule, Sequence,
+    Column, Constraint, ConstraintKind, Definition, ObjectKind, Replication, ScopeRule, Sequence,
     TEMPORARY_SCHEMA, TableAdvice, TableDefinition, Timing,
 };
 use siding_tables::{Oid, Table, TableLock};
@@ -49,6 +49,10 @@ impl Runner {
             schema,
             name,
             scope: ScopeRule::Global,
+            replication: Replication {
+                epoch: Some(self.catalog().epoch()),
+                ..Replication::default()
+            },
             options,
             materialized: None,
             ignores_foreign_keys: false,
@@ -279,19 +283,29 @@ impl Runner {
         if create.materialized_view {
             self.materialize(table, create)?;
         }
+        let copying = match &results {
+            Results::Running { plan, .. } if !create.materialized_view => Some(plan.clone()),
+            _ => None,
+        };
+        if let Some(plan) = &copying {
+            self.keep_copy_private(table, plan)?;
+        }
         if !create.with_data {
             return Ok(None);
         }
-        if !create.materialized_view
-            && let Results::Running { plan, .. } = &results
-        {
+        if let Some(plan) = &copying {
             plan.note_stored_result(self, &*self.table(table)?);
         }
         let mut loader = Loader::new(self, &self.table(table)?, &Vec::from_iter(0..columns.len()))?;
         while let Some(row) = results.next(self)? {
             loader.insert(self, &mut row.to_vec())?;
         }
-        loader.finish(self).map(Some)
+        let count = loader.finish(self)?;
+        // Only now is it known what the query's functions have read.
+        if let Some(plan) = &copying {
+            self.keep_copy_private(table, plan)?;
+        }
+        Ok(Some(count))
     }
 
     pub fn truncate(
@@ -303,6 +317,7 @@ impl Runner {
         self.check_may_write("TRUNCATE TABLE")?;
         let tables = self.tables_to_truncate(names, cascade)?;
         for table in &tables {
+            self.transaction.require_writable(&self.catalog(), table)?;
             self.transaction.note_write_attempt(table.oid);
         }
         tables

@@ -89,6 +89,7 @@ impl Frame<'_> {
 
     pub fn assign(&mut self, target: &Target, (value, ty): (Value, Type)) -> Result<()> {
         let (slot, variable) = (target.slot, &self.program.variables[target.slot]);
+        self.runner.session.secrets.borrow_mut().assign(slot);
         let value = with_fields(self.runner, value, &ty)?;
         if target.field.is_some() {
             let (position, wanted) = self.field(target)?;
@@ -295,6 +296,7 @@ impl Frame<'_> {
             .collect::<Result<_>>()?;
         let record = super::checked_record(self.runner, values, &ty)?;
         self.runner.hold(&record, LARGE_VARIABLE_BYTES)?;
+        self.runner.session.secrets.borrow_mut().assign(slot);
         self.give(slot, (record, ty), false);
         Ok(())
     }
@@ -316,8 +318,11 @@ impl Frame<'_> {
                         "query string argument of EXECUTE is null"
                     )
                 })?;
+                let secrets = &self.runner.session.secrets;
+                let secrecy_of_text = secrets.borrow().latest();
                 let arguments = arguments.iter().map(|argument| self.evaluate(argument));
                 let (values, types): (Vec<Value>, Vec<Type>) = arguments.collect::<Result<_>>()?;
+                secrets.borrow_mut().execute(secrecy_of_text);
                 // Each byte of a statement takes about as long to parse and plan as a step takes.
                 self.runner.take_steps(100 + text.len() as u64)?;
                 // The statement goes on running after this returns.

@@ -183,10 +183,10 @@ impl<'a> Frame<'a> {
     }
 
     fn block(&mut self, block: &'a Block) -> Result<Flow> {
-        block
-            .declarations
-            .iter()
-            .try_for_each(|(slot, default)| self.declare(*slot, default.as_ref()))?;
+        for (slot, default) in &block.declarations {
+            self.runner
+                .trace_statement(|| self.declare(*slot, default.as_ref()))?;
+        }
         let flow = match &block.handlers {
             Some(handlers) => self.guarded(&block.body, handlers)?,
             None => self.steps(&block.body)?,
@@ -275,7 +275,7 @@ impl<'a> Frame<'a> {
         for step in steps {
             self.place = (step.line, step.action.description());
             self.runner.forget_snapshot();
-            match self.step(&step.action)? {
+            match self.runner.trace_statement(|| self.step(&step.action))? {
                 Flow::Next => {}
                 flow => return Ok(flow),
             }

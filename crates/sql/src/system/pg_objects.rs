@@ -6,6 +6,7 @@ use siding_values::{Type, Value};
 
 use super::declaration::{Rows, row, set};
 use super::{DATABASE, Reader, class};
+use crate::administration::labels;
 use crate::extensions;
 use crate::names::{CATALOG_SCHEMA, SIDING_SCHEMA};
 
@@ -191,6 +192,19 @@ impl Reader<'_> {
         } in built_in.into_iter().flatten().chain(own)
         {
             row!(rows, objoid: object, classoid: class, objsubid: part, description: text);
+        }
+    }
+
+    pub(super) fn pg_seclabel(&self, rows: &mut Rows) {
+        for (table, label) in labels(&self.catalog) {
+            row!(rows, objoid: table.oid, classoid: class::CLASS, objsubid: 0, provider: "siding", label: label);
+        }
+    }
+
+    pub(super) fn pg_seclabels(&self, rows: &mut Rows) {
+        for (table, label) in labels(&self.catalog) {
+            row!(rows, objoid: table.oid, classoid: class::CLASS, objsubid: 0, provider: "siding", label: label);
+            set!(rows, objtype: "table", objnamespace: table.schema, objname: &*table.name);
         }
     }
 

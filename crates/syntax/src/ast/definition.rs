@@ -95,6 +95,11 @@ pub enum Definition {
         object: Object,
         text: Option<String>,
     },
+    SecurityLabel {
+        provider: Option<String>,
+        object: Object,
+        label: Option<String>,
+    },
     /// CREATE ROLE, or CREATE USER, which arrives with `login` set unless it said otherwise.
     CreateRole {
         name: String,

@@ -99,6 +99,11 @@ pub(super) fn definition(node: Node) -> Result<Definition> {
             object: object(comment.objtype, comment.object())?,
             text: optional_text(comment.comment().filter(|text| !text.is_empty())),
         },
+        Node::SecLabelStmt(label) => Definition::SecurityLabel {
+            provider: optional_text(label.provider()),
+            object: object(label.objtype, label.object())?,
+            label: optional_text(label.label()),
+        },
         Node::CreateRoleStmt(create) => rights::create_role(create)?,
         Node::AlterRoleStmt(alter) => rights::alter_role(alter)?,
         Node::DropRoleStmt(drop) => Definition::DropRole {

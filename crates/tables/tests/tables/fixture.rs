@@ -36,6 +36,7 @@ pub fn create_table(transaction: &Transaction, schema: Oid) -> Oid {
     let table = TableDefinition {
         materialized: None,
         ignores_foreign_keys: false,
+        replication: Default::default(),
         advice: Default::default(),
         oid,
         schema,

@@ -7,7 +7,7 @@ use siding_store::ColumnId;
 use siding_values::{Expr, Settings, Type, Value, cell};
 
 use super::{Expression, Oid, ViewQuery};
-use crate::catalog::{ColumnAdvice, TableAdvice};
+use crate::catalog::{ColumnAdvice, Replication, TableAdvice};
 use crate::large::ByteUse;
 use crate::type_history::{Method, TypeHistory};
 
@@ -20,6 +20,7 @@ pub struct TableDefinition {
     pub name: String,
     /// Set through [`Transaction::set_scope`](crate::Transaction::set_scope).
     pub scope: ScopeRule,
+    pub replication: Replication,
     /// Storage parameters, which are kept only to be shown.
     pub options: Vec<(String, String)>,
     /// Set if this table is a materialized view.
@@ -66,7 +67,7 @@ pub enum ScopeRule {
     Column(usize),
     /// The scope is that of the row which this foreign key points to.
     Parent(Oid),
-    /// Only nodes that hold everything have them. It is never set, but is the rule of each
+    /// Only nodes that hold everything have them. See [`Replication`]. It is also the rule of each
     /// materialized view that has a scoped table among its [`Sources`].
     Depots,
 }

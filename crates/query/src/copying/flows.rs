@@ -1,0 +1,97 @@
+//! What each value that leaves a statement is made of, so that the session can keep private values from all tablets.
+
+use std::collections::BTreeSet;
+
+use siding_tables::Oid;
+use siding_values::{Expr, ExprKind};
+
+use super::Origins;
+use crate::Command;
+use crate::bind::Bound;
+use crate::plan::{Action, Step};
+
+/// What some values are made of. What only chooses rows is not among that.
+#[derive(Debug, Default)]
+pub struct Ingredients {
+    pub tables: BTreeSet<Oid>,
+    pub parameters: BTreeSet<usize>,
+    /// Whether the result of a user's function is among them.
+    pub has_call: bool,
+}
+
+/// The ways by which values leave a statement.
+#[derive(Debug)]
+pub struct Flows {
+    pub result: Ingredients,
+    /// Those of all users' functions that it calls.
+    pub arguments: Ingredients,
+    /// What it stores, by relation.
+    pub stored: Vec<(Oid, Ingredients)>,
+}
+
+impl Flows {
+    pub(crate) fn of<'a>(bound: &'a Bound) -> Self {
+        let (plan, mut origins) = (&bound.plan, Origins::new(&bound.plan));
+        let mut expressions = Vec::from_iter(&plan.outputs);
+        expressions.extend(plan.subqueries.iter().flatten().map(|it| &it.result));
+        let mut stored = Vec::new();
+        plan.walk(&mut |node| {
+            node.step
+                .for_each_expression(&mut |it| expressions.push(it));
+            let Step::Write(write) = &node.step else {
+                return;
+            };
+            let mut values = Vec::new();
+            for clause in write.all_clauses() {
+                match &clause.action {
+                    Action::Insert(row) => values.extend(row),
+                    Action::Update { columns, .. } => values.extend(columns.iter().map(|it| &it.1)),
+                    Action::Nothing | Action::Delete => {}
+                }
+            }
+            // RETURNING can pass on what the statement has just stored.
+            for (slot, value) in &write.returning {
+                let formulas = origins.formulas.entry(*slot).or_default();
+                formulas.extend(&values);
+                if write.command == Command::Insert {
+                    formulas.push(value);
+                }
+            }
+            stored.push((write.target.oid(), values));
+        });
+        // An update can hand its own row's values to a function.
+        origins.dead_ends.clear();
+
+        let is_users_call = |part: &Expr| match &part.kind {
+            ExprKind::Call { function, .. } => bound.catalog.function(function.oid).is_some(),
+            _ => false,
+        };
+        let mut arguments = Vec::new();
+        while let Some(part) = expressions.pop() {
+            if is_users_call(part) {
+                arguments.extend(part.children());
+            } else {
+                expressions.extend(part.children());
+            }
+        }
+        let ingredients = |values: Vec<&'a Expr>| {
+            let mut found = Ingredients::default();
+            let columns = origins.trace(values, |part| {
+                if let ExprKind::Parameter(index) = part.kind {
+                    found.parameters.insert(index);
+                }
+                found.has_call |= is_users_call(part);
+            });
+            found.tables.extend(columns.iter().map(|(_, table)| table));
+            found
+        };
+        Self {
+            result: ingredients(Vec::from_iter(&plan.outputs)),
+            arguments: ingredients(arguments),
+            stored: stored
+                .into_iter()
+                .map(|(target, values)| (target, ingredients(values)))
+                .collect(),
+        }
+    }
+}

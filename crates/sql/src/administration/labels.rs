@@ -1,0 +1,157 @@
+//! `SECURITY LABEL FOR siding`, which is how `pg_dump` carries a table's rules.
+//!
+//! A label is a JSON list. `["attachment", "photo"]` in it stands for `siding.set_attachment(table, 'photo')`. So
+//! whatever [`rules::all`] gives is dumped and restored, with no code of its own here.
+//!
+//! A dump has the label right after its table, and so before any row, index or key. Two entries allow for that:
+//!
+//! ```text
+//! ["scope_parent", column, key]   names the foreign key, for which the rule waits
+//! ["age", n]                      so many rules are later than the table, or than its own rule (see `privacy.rs`)
+//! ```
+
+use std::collections::BTreeMap;
+
+use siding_syntax::ast::{Object, RelationKind};
+use siding_tables::catalog::{NamedScope, ScopeRule};
+use siding_tables::{Catalog, Oid, Table, TableLock};
+use siding_values::{Error, Result, Type, bail, error, quote_identifier, quote_literal};
+
+use super::rules;
+use crate::names::column_position;
+use crate::runner::Runner;
+use crate::statement::{Inputs, PlanCache};
+
+/// The label of each table that has one.
+pub fn labels(catalog: &Catalog) -> Vec<(&Table, String)> {
+    let mut entries = BTreeMap::<Oid, Vec<Vec<String>>>::new();
+    for rule in rules::all(catalog) {
+        let words = [rule.name].into_iter().chain(rule.arguments());
+        let mut entry = Vec::from_iter(words.map(str::to_owned));
+        if rule.name == "scope_parent" {
+            entry.extend(rule.table.named_scope().and_then(|it| it.key));
+        }
+        entries.entry(rule.table.oid).or_default().push(entry);
+    }
+    let epochs = catalog.epochs_of_rules();
+    for table in catalog.tables() {
+        let age = epochs.iter().filter(|it| **it > table.epoch()).count();
+        if age > 0 && !table.is_temporary() && table.materialized.is_none() {
+            entries
+                .entry(table.oid)
+                .or_default()
+                .push(vec!["age".to_owned(), age.to_string()]);
+        }
+    }
+    let as_text = |(table, entries)| {
+        Some((
+            &**catalog.table(table)?,
+            serde_json::Value::from(entries).to_string(),
+        ))
+    };
+    entries.into_iter().filter_map(as_text).collect()
+}
+
+impl Runner {
+    /// Gives a table the rules of a label. It keeps those that the label does not replace.
+    pub fn security_label(
+        &self,
+        provider: Option<&str>,
+        object: &Object,
+        label: Option<&str>,
+    ) -> Result<()> {
+        if let Some(provider) = provider.filter(|it| *it != "siding") {
+            bail!(
+                INVALID_PARAMETER_VALUE,
+                "security label provider \"{provider}\" is not loaded"
+            );
+        }
+        let Object::Relation(RelationKind::Table, name) = object else {
+            return Err(Error::unsupported(
+                "a security label on anything but a table",
+            ));
+        };
+        let table = self.lock_table(name, TableLock::ShareUpdateExclusive)?;
+        if table.is_temporary() {
+            bail!(WRONG_OBJECT_TYPE, "only a permanent table can have rules");
+        }
+        let Some(label) = label else {
+            return Err(Error::unsupported("removing a security label")
+                .with_hint("Take each rule back with the siding function that made it."));
+        };
+        let entries: Vec<Vec<String>> = serde_json::from_str(label).map_err(|_| invalid(label))?;
+        if entries.iter().flatten().any(|it| it.contains('\0')) {
+            return Err(invalid(label));
+        }
+
+        // Whoever may restore a table's rows must be able to restore its rules, or the rows would go to every tablet.
+        // That gives a writer nothing, since it could as well drop an empty table and create it again.
+        let is_new = rules::of_table(&table).is_empty() && self.snapshot().count(&table) == Some(0);
+        if !is_new {
+            self.check_superuser("label a table that has rows or rules")?;
+        }
+        self.check_own_code("give a table rules")?;
+        let was_labelling = self.labels_new_table.replace(is_new);
+        let outcome = self.apply_label(table.oid, &entries);
+        self.labels_new_table.set(was_labelling);
+        outcome
+    }
+
+    fn apply_label(&self, oid: Oid, entries: &[Vec<String>]) -> Result<()> {
+        let (before, epoch, mut age) = (self.table(oid)?, self.catalog().epoch(), None);
+        for entry in entries {
+            match &Vec::from_iter(entry.iter().map(String::as_str))[..] {
+                ["age", number] => age = Some(number.parse::<u16>().map_err(|_| invalid(number))?),
+                ["scope_parent", column, key] => {
+                    let scope = NamedScope {
+                        column: before.columns[column_position(&before, column)?].oid,
+                        key: Some((*key).to_owned()),
+                    };
+                    self.transaction.set_named_scope(oid, scope)?;
+                }
+                [name, arguments @ ..] => self.call_rule(oid, name, arguments)?,
+                [] => return Err(invalid("[]")),
+            }
+        }
+        // A dump has its tables by name, so the order in which their rules come back must not count.
+        if age.is_some() || before.epoch() != self.table(oid)?.epoch() {
+            self.transaction
+                .set_epoch(oid, epoch - i32::from(age.unwrap_or(0)))?;
+        }
+        Ok(())
+    }
+
+    fn call_rule(&self, table: Oid, rule: &str, arguments: &[&str]) -> Result<()> {
+        let name = format!("set_{rule}");
+        let is_rule = crate::functions::library().named(&name).iter().any(|it| {
+            it.schema == "siding"
+                && it
+                    .arguments
+                    .first()
+                    .is_some_and(|ty| ty.is(&Type::REGCLASS))
+        });
+        if !is_rule {
+            return Err(invalid(rule));
+        }
+        let arguments = String::from_iter(
+            arguments
+                .iter()
+                .flat_map(|it| [", ".to_owned(), quote_literal(it)]),
+        );
+        let sql = format!(
+            "SELECT siding.{}('{table}'::pg_catalog.regclass{arguments})",
+            quote_identifier(&name)
+        );
+        let statement = siding_syntax::parse_statement(&sql)?;
+        let results = self.execute(&statement, Inputs::new(&PlanCache::default(), &[], &[]));
+        results
+            .and_then(|mut it| it.finish(self))
+            .map(drop)
+            .map_err(Error::without_position)
+    }
+}
+
+fn invalid(part: &str) -> Error {
+    error!(INVALID_PARAMETER_VALUE, "invalid security label: {}", part)
+        .with_hint("A label is a JSON list of rules, such as [[\"scope_column\", \"region\"]].")
+}
