@@ -13,7 +13,7 @@
 use std::collections::BTreeMap;
 
 use siding_syntax::ast::{Object, RelationKind};
-use siding_tables::catalog::{NamedScope, ScopeRule};
+use siding_tables::catalog::NamedScope;
 use siding_tables::{Catalog, Oid, Table, TableLock};
 use siding_values::{Error, Result, Type, bail, error, quote_identifier, quote_literal};
 
