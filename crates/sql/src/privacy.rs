@@ -74,10 +74,10 @@ struct Call {
 struct Statement {
     /// What they have given so far.
     result: Secrecy,
-    /// What they pass to functions.
-    arguments: Secrecy,
-    /// Whether they pass one function's result to another.
-    passes_results_on: bool,
+    /// The functions to which they pass private values.
+    arguments: BTreeMap<Oid, Secrecy>,
+    /// The functions to which they pass the results of functions.
+    passes_results_to: Vec<Oid>,
     /// The tables in which they store the results of functions.
     stores_results_in: Vec<Oid>,
     /// Set for an EXECUTE: its text, and what it has after USING.
@@ -85,6 +85,16 @@ struct Statement {
 }
 
 impl Call {
+    fn pass(&mut self, function: Oid, secrecy: Secrecy) {
+        if secrecy != Secrecy::PUBLIC {
+            self.statement
+                .arguments
+                .entry(function)
+                .or_default()
+                .add(secrecy);
+        }
+    }
+
     fn produce(&mut self, secrecy: Secrecy) {
         self.statement.result.add(secrecy);
         self.results.add(secrecy);
@@ -137,14 +147,17 @@ impl Runner {
         for (target, values) in &flows.stored {
             self.trace_store(*target, self.secrecy_of(values))?;
         }
-        let (result, arguments) = (
-            self.secrecy_of(&flows.result),
-            self.secrecy_of(&flows.arguments),
-        );
+        for (function, values) in &flows.arguments {
+            let secrecy = self.secrecy_of(values);
+            let call = &mut self.session.secrets.borrow_mut().call;
+            call.pass(*function, secrecy);
+            if values.has_call && !call.statement.passes_results_to.contains(function) {
+                call.statement.passes_results_to.push(*function);
+            }
+        }
+        let result = self.secrecy_of(&flows.result);
         let call = &mut self.session.secrets.borrow_mut().call;
         call.produce(result);
-        call.statement.arguments.add(arguments);
-        call.statement.passes_results_on |= flows.arguments.has_call;
         for (target, values) in &flows.stored {
             if values.has_call {
                 call.statement.stores_results_in.push(*target);
@@ -161,21 +174,25 @@ impl Runner {
         outcome
     }
 
-    /// Runs a user's code. What goes in and out is traced only for a function, so a trigger's NEW and OLD are not.
-    pub fn trace_call<T>(&self, is_function: bool, run: impl FnOnce() -> Result<T>) -> Result<T> {
+    /// Runs a user's code. What goes in and out is traced only for a `function`, so a trigger's NEW and OLD are not.
+    pub fn trace_call<T>(
+        &self,
+        function: Option<Oid>,
+        run: impl FnOnce() -> Result<T>,
+    ) -> Result<T> {
         let secrets = &self.session.secrets;
         let outer = take(&mut secrets.borrow_mut().call);
-        if is_function {
-            secrets.borrow_mut().call.arguments = outer.statement.arguments;
+        if let Some(arguments) = function.and_then(|it| outer.statement.arguments.get(&it)) {
+            secrets.borrow_mut().call.arguments = *arguments;
         }
         let outcome = run();
         let results = replace(&mut secrets.borrow_mut().call, outer).results;
-        if is_function && outcome.is_ok() && results != Secrecy::PUBLIC {
+        if function.is_some() && outcome.is_ok() && results != Secrecy::PUBLIC {
             let targets = {
                 let call = &mut secrets.borrow_mut().call;
                 call.produce(results);
-                if call.statement.passes_results_on {
-                    call.statement.arguments.add(results);
+                for function in call.statement.passes_results_to.clone() {
+                    call.pass(function, results);
                 }
                 call.statement.stores_results_in.clone()
             };

@@ -482,7 +482,8 @@ impl Runner {
     }
 
     /// Runs users' code one level deeper, under the volatility and settings of its routine if it has one.
-    fn nested<T>(&self, routine: Option<&Routine>, run: impl FnOnce() -> Result<T>) -> Result<T> {
+    fn nested<T>(&self, function: Option<&Function>, run: impl FnOnce() -> Result<T>) -> Result<T> {
+        let routine = function.map(|it| &it.routine);
         self.check_stack()?;
         self.check_interrupt()?;
         self.has_queried.set(true);
@@ -505,8 +506,10 @@ impl Runner {
         self.is_atomic
             .set(was_atomic || !settings.is_empty() || !routine.is_none_or(is_open));
         self.depth.set(self.depth.get() + 1);
-        let is_function = routine.is_some_and(|it| !it.returns.is(&Type::TRIGGER));
-        let outcome = self.trace_call(is_function, || self.triggers.hiding_transition_tables(run));
+        let called = function
+            .filter(|it| !it.routine.returns.is(&Type::TRIGGER))
+            .map(|it| it.oid);
+        let outcome = self.trace_call(called, || self.triggers.hiding_transition_tables(run));
         self.depth.set(self.depth.get() - 1);
         self.is_atomic.set(was_atomic);
         let is_stable = self.in_stable_function.replace(was_stable);
@@ -586,7 +589,7 @@ impl Runner {
         for argument in call.values {
             self.hold(argument, LARGE_VARIABLE_BYTES)?;
         }
-        self.nested(Some(routine), || match &*self.body(function, 0)? {
+        self.nested(Some(function), || match &*self.body(function, 0)? {
             Body::Sql(script) if routine.is_procedure => script.run(
                 self,
                 &inputs_among(routine, &types),

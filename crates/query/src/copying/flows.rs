@@ -23,8 +23,8 @@ pub struct Ingredients {
 #[derive(Debug)]
 pub struct Flows {
     pub result: Ingredients,
-    /// Those of all users' functions that it calls.
-    pub arguments: Ingredients,
+    /// What it passes to users' functions, by function.
+    pub arguments: Vec<(Oid, Ingredients)>,
     /// What it stores, by relation.
     pub stored: Vec<(Oid, Ingredients)>,
 }
@@ -62,17 +62,16 @@ impl Flows {
         // An update can hand its own row's values to a function.
         origins.dead_ends.clear();
 
-        let is_users_call = |part: &Expr| match &part.kind {
-            ExprKind::Call { function, .. } => bound.catalog.function(function.oid).is_some(),
-            _ => false,
+        let users_function = |part: &Expr| match &part.kind {
+            ExprKind::Call { function, .. } => bound.catalog.function(function.oid),
+            _ => None,
         };
         let mut arguments = Vec::new();
         while let Some(part) = expressions.pop() {
-            if is_users_call(part) {
-                arguments.extend(part.children());
-            } else {
-                expressions.extend(part.children());
+            if let Some(function) = users_function(part) {
+                arguments.push((function.oid, Vec::from_iter(part.children())));
             }
+            expressions.extend(part.children());
         }
         let ingredients = |values: Vec<&'a Expr>| {
             let mut found = Ingredients::default();
@@ -80,18 +79,16 @@ impl Flows {
                 if let ExprKind::Parameter(index) = part.kind {
                     found.parameters.insert(index);
                 }
-                found.has_call |= is_users_call(part);
+                found.has_call |= users_function(part).is_some();
             });
             found.tables.extend(columns.iter().map(|(_, table)| table));
             found
         };
+        let by_object = |(object, values)| (object, ingredients(values));
         Self {
             result: ingredients(Vec::from_iter(&plan.outputs)),
-            arguments: ingredients(arguments),
-            stored: stored
-                .into_iter()
-                .map(|(target, values)| (target, ingredients(values)))
-                .collect(),
+            arguments: arguments.into_iter().map(by_object).collect(),
+            stored: stored.into_iter().map(by_object).collect(),
         }
     }
 }

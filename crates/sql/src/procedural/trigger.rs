@@ -274,7 +274,7 @@ impl Runner {
             firing_on.borrow_mut().pop();
             result
         };
-        self.foreign_if(true, || self.nested(Some(&function.routine), run))
+        self.foreign_if(true, || self.nested(Some(&function), run))
     }
 
     fn condition_holds(
