@@ -34,6 +34,7 @@ impl<'a> Origins<'a> {
         let (mut aliases, mut dead_ends) = (BTreeMap::new(), BTreeSet::new());
         let mut returned = BTreeMap::new();
         let mut excluded = BTreeSet::new();
+        let mut recursions = BTreeMap::<Slot, &Vec<Slot>>::new();
         let mut add = |slot: Slot, formula| formulas.entry(slot).or_default().push(formula);
         plan.walk(&mut |node| match &node.step {
             Step::Project(assignments) => assignments.iter().for_each(|it| add(it.0, &it.1)),
@@ -47,6 +48,16 @@ impl<'a> Origins<'a> {
             Step::Common(scan) => {
                 let slots = plan.common_tables[scan.id].iter().flat_map(|it| &it.slots);
                 aliases.extend(scan.slots.iter().copied().zip(slots.copied()));
+            }
+            Step::Recursive {
+                generation, slots, ..
+            } => _ = recursions.insert(*generation, slots),
+            // The walk has come through its recursion.
+            Step::Work {
+                generation, slots, ..
+            } => {
+                let results = recursions.get(generation).copied().into_iter().flatten();
+                aliases.extend(slots.iter().copied().zip(results.copied()));
             }
             Step::Expand(expand) => {
                 for call in &expand.calls {

@@ -15,6 +15,7 @@ mod replication;
 mod resolve;
 mod spelling;
 pub(crate) mod stored;
+pub(crate) mod unreadable;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
