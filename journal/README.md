@@ -22,6 +22,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [Publishing without a stall](publishing.md)
 - [A cache of key ranges above RocksDB](page-cache.md)
 - [A row that changes scope](moves.md)
+- [How rows leave the global scope](closing.md)
 - [Large values on one node](large-values.md)
 - [Collecting tombstones](collection.md)
 - [A damaged file](damage.md)
@@ -49,6 +50,8 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 
 - [Transactions on one node](transactions.md)
 - [A schema that merges](schema-changes.md)
+- [One change of the schema at a time](schema-ownership.md)
+- [The check after a fork](schema-forks.md)
 - [Who may change the schema](schema-rights.md)
 - [Private copies, and rules in dumps](private-copies.md)
 - [Finding conflicts without slowing a resync](conflicts.md)

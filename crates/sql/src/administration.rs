@@ -60,6 +60,7 @@ pub fn declare(library: &mut Library) {
         Body::Scalar(|call| set_scopes(call, LastFullDepot::Keep, || Ok(Scopes::Everything))),
     );
     command("siding.release(node text) -> bool", Body::Scalar(release));
+    command("siding.take_schema() -> void", Body::Scalar(take_schema));
     command("siding.sync_now() -> void", Body::Scalar(sync_now));
     command(
         "siding.set_sync_mode(mode text) -> void",
@@ -70,20 +71,24 @@ pub fn declare(library: &mut Library) {
         Body::Scalar(settle),
     );
     command(
-        "siding.set_scope_column(table_name regclass, column_name text) -> void",
-        Body::Scalar(set_scope_column),
+        "siding.set_scope_column(table_name regclass, column_name text, freeze bool = false) -> void",
+        Body::Scalar(|call| changing_schema(call, set_scope_column)),
     );
     command(
-        "siding.set_scope_parent(table_name regclass, column_name text) -> void",
-        Body::Scalar(set_scope_parent),
+        "siding.set_scope_parent(table_name regclass, column_name text, freeze bool = false) -> void",
+        Body::Scalar(|call| changing_schema(call, set_scope_parent)),
+    );
+    command(
+        "siding.unset_scope(table_name regclass) -> void",
+        Body::Scalar(|call| changing_schema(call, unset_scope)),
     );
     command(
         "siding.set_replication(table_name regclass, mode text, freeze bool = false) -> void",
-        Body::Scalar(set_replication),
+        Body::Scalar(|call| changing_schema(call, set_replication)),
     );
     command(
         "siding.set_attachment(table_name regclass, column_name text) -> void",
-        Body::Scalar(attachments::set_attachment),
+        Body::Scalar(|call| changing_schema(call, attachments::set_attachment)),
     );
     library
         .scalar(
@@ -297,6 +302,17 @@ fn release(call: &Call) -> Result<Value> {
         .map_err(from_network)
 }
 
+fn take_schema(call: &Call) -> Result<Value> {
+    let runner = administrator(call)?;
+    let interrupt = runner.session.connection.interrupt();
+    void(runner.engine().database.take_schema(interrupt))
+}
+
+/// Makes a call that may change the schema.
+fn changing_schema(call: &Call, body: fn(&Call) -> Result<Value>) -> Result<Value> {
+    runner(call)?.changing_schema(|| body(call))
+}
+
 fn settle(call: &Call) -> Result<Value> {
     administrator(call)?
         .engine()
@@ -306,8 +322,12 @@ fn settle(call: &Call) -> Result<Value> {
         .map_err(from_network)
 }
 
-/// Gives the table of the first argument the rule that `choose` makes for the column of the second.
-fn set_scope(call: &Call, choose: fn(&Table, usize) -> Result<ScopeRule>) -> Result<Value> {
+/// Gives the table of the first argument the rule that `choose` makes for it.
+fn set_scope(
+    call: &Call,
+    freeze: bool,
+    choose: impl FnOnce(&Table) -> Result<ScopeRule>,
+) -> Result<Value> {
     let (runner, oid) = (administrator(call)?, call.oid(0));
     if runner
         .catalog()
@@ -316,9 +336,10 @@ fn set_scope(call: &Call, choose: fn(&Table, usize) -> Result<ScopeRule>) -> Res
     {
         bail!(WRONG_OBJECT_TYPE, "only a permanent table can have a scope");
     }
+    // Readers and writers are locked out only once the members have been asked who is away.
     runner
         .transaction
-        .lock_table(oid, TableLock::AccessExclusive, Wait::Block)?;
+        .lock_table(oid, TableLock::ShareUpdateExclusive, Wait::Block)?;
     let table = runner.table(oid)?;
     if table.materialized.is_some() {
         let error = error!(
@@ -327,18 +348,28 @@ fn set_scope(call: &Call, choose: fn(&Table, usize) -> Result<ScopeRule>) -> Res
         );
         return Err(error.with_hint("Give scopes to the tables that it reads. A tablet then sees the result for its own rows."));
     }
-    let rule = choose(&table, column_position(&table, call.text(1))?)?;
+    let rule = choose(&table)?;
     runner.transaction.note_schema_attempt();
-    runner.transaction.set_scope_rule(oid, rule, false)?;
+    runner.transaction.set_scope_rule(oid, rule, freeze)?;
     void(tell_if_rule_waits(runner, oid))
 }
 
 fn set_scope_column(call: &Call) -> Result<Value> {
-    set_scope(call, |_, position| Ok(ScopeRule::Column(position)))
+    set_scope(call, call.bool(2), |table| {
+        column_position(table, call.text(1)).map(ScopeRule::Column)
+    })
+}
+
+fn unset_scope(call: &Call) -> Result<Value> {
+    set_scope(call, false, |table| match table.scope {
+        ScopeRule::Column(_) | ScopeRule::Parent(_) => Ok(ScopeRule::Global),
+        ScopeRule::Global | ScopeRule::Depots => Ok(table.scope),
+    })
 }
 
 fn set_scope_parent(call: &Call) -> Result<Value> {
-    set_scope(call, |table, position| {
+    set_scope(call, call.bool(2), |table| {
+        let position = column_position(table, call.text(1))?;
         let keys = table
             .foreign_keys()
             .filter(|(_, key)| key.columns.contains(&position));

@@ -6,16 +6,19 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use siding_members::Roster;
-use siding_store::Store;
+use siding_store::{NodeId, Store};
 use siding_values::{Result, bail, error};
 
 use crate::catalog::{Catalog, Oid, identity};
+use crate::closing::{self, Mover, RollCall};
 use crate::conflicts::checker::Checker;
 use crate::connection::{Connection, Shared};
 use crate::derive::StoredSchema;
 use crate::errors::from_members;
 use crate::interpreter::Interpreter;
+use crate::interrupt::Interrupt;
 use crate::locks::{Locks, Owner};
+use crate::ownership::Ownership;
 use crate::sample::Samples;
 use crate::sequences::Sequences;
 use crate::serializable::History;
@@ -33,6 +36,9 @@ pub struct Database {
     pub(crate) samples: Samples,
     pub(crate) sequences: Arc<Sequences>,
     pub(crate) checker: Checker,
+    pub(crate) roll_call: RollCall,
+    pub(crate) mover: Mover,
+    pub(crate) ownership: Arc<Ownership>,
     /// The memory that uncommitted writes and temporary tables take, and may take.
     pending_bytes: AtomicUsize,
     pending_bytes_max: AtomicUsize,
@@ -55,7 +61,9 @@ impl Database {
 
     pub fn new(store: Arc<Store>) -> Result<Arc<Self>> {
         crate::unreadable::load(&store.snapshot())?;
+        closing::Signs::load(&store.snapshot())?;
         let sequences = Arc::new(Sequences::new(&store));
+        let ownership = Arc::new(Ownership::new(&store));
         Ok(Arc::new(Self {
             locks: Locks::default(),
             history: Arc::default(),
@@ -63,7 +71,10 @@ impl Database {
             local_commits: LocalCommits::default(),
             copied_vectors: CopiedVectors::default(),
             samples: Samples::default(),
-            checker: Checker::new(&store, &sequences),
+            roll_call: RollCall::default(),
+            mover: Mover::default(),
+            checker: Checker::new(&store, &sequences, &ownership),
+            ownership,
             sequences,
             pending_bytes: AtomicUsize::new(0),
             pending_bytes_max: AtomicUsize::new(usize::MAX),
@@ -114,8 +125,38 @@ impl Database {
 
     /// Starts looking into what merges leave behind, until this is closed or dropped. Some of that takes SQL: giving
     /// late rows a volatile default, and holding rows to checks that call users' functions.
-    pub fn start_upkeep(&self, interpreter: Arc<dyn Interpreter>) -> Result<()> {
-        self.checker.start(interpreter)
+    pub fn start_upkeep(self: &Arc<Self>, interpreter: Arc<dyn Interpreter>) -> Result<()> {
+        self.ownership.start(Arc::clone(&interpreter));
+        self.checker.start(Arc::downgrade(self), interpreter)
+    }
+
+    /// The other nodes that may still write.
+    pub(crate) fn other_members(&self) -> Result<Vec<NodeId>> {
+        let is_in_fleet = Roster::new(&self.store.snapshot()).is_larger_than(1);
+        let Some(interpreter) = self.checker.interpreter().filter(|_| is_in_fleet) else {
+            return Ok(Vec::new());
+        };
+        let mut members = interpreter.members()?;
+        // A list that cannot be read is empty, and must not pass for that of a lone node.
+        if !members.contains(&self.store.node()) {
+            bail!(
+                INSUFFICIENT_PRIVILEGE,
+                "this node is not a member of its fleet"
+            );
+        }
+        members.retain(|member| *member != self.store.node());
+        Ok(members)
+    }
+
+    /// The full depot that owns the schema, as far as this node has heard.
+    pub fn schema_owner(&self) -> Result<Option<NodeId>> {
+        self.ownership.owner()
+    }
+
+    /// Makes this node the owner of the schema, by force if the right does not come soon.
+    pub fn take_schema(&self, interrupt: &Interrupt) -> Result<()> {
+        self.require_schema_rights()?;
+        self.ownership.take(interrupt)
     }
 
     /// Does at once what is otherwise done in the background: looks into all that merges have left to look into.

@@ -24,6 +24,7 @@ mod unreadable;
 mod witness;
 
 // Reading and writing.
+mod closing;
 mod connection;
 mod database;
 mod errors;
@@ -31,6 +32,7 @@ mod heirs;
 mod interpreter;
 mod interrupt;
 mod locks;
+mod ownership;
 mod sample;
 mod scan;
 mod sequences;
@@ -41,6 +43,7 @@ mod transaction;
 mod writes;
 
 pub use catalog::{Catalog, Oid, Table};
+pub use closing::ClosedTable;
 pub use conflicts::Conflict;
 pub use connection::Connection;
 pub use database::Database;
@@ -50,6 +53,7 @@ pub use interrupt::Interrupt;
 pub use keys::KeyRange;
 pub use large::{ATTACHMENT_BYTES, LARGE_VALUE_BYTES, is_stand_in};
 pub use locks::{AdvisoryKey, ListedLock, LockedThing, RowLock, TableLock, Wait};
+pub use ownership::casualties::Casualty;
 pub use sample::{ColumnSample, Sample};
 pub use scan::Scan;
 pub use scopes::deciding_columns;

@@ -9,7 +9,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
@@ -20,11 +20,14 @@ use siding_values::{Error, Result, error};
 use super::note::Note;
 use super::upkeep::Upkeep;
 use super::verify::{self, Suspect};
+use crate::closing::{self, Occasion, Progress};
+use crate::database::Database;
 use crate::derive::StoredSchema;
 use crate::errors::from_store;
 use crate::heirs;
 use crate::interpreter::Interpreter;
 use crate::interrupt::Interrupt;
+use crate::ownership::Ownership;
 use crate::portions::Portions;
 use crate::sequences::{LOANS, Sequences};
 use crate::snapshot::Snapshot;
@@ -58,11 +61,13 @@ pub(crate) struct Checker {
 struct Work {
     store: Arc<Store>,
     sequences: Arc<Sequences>,
+    ownership: Arc<Ownership>,
     /// The requests that the founder should answer, and when to step in. Their authors repeat them, so they are not stored.
     overheard: Mutex<BTreeMap<RowKey, Instant>>,
     bell: Arc<Bell>,
     interrupt: Arc<Interrupt>,
     interpreter: OnceLock<Arc<dyn Interpreter>>,
+    database: OnceLock<Weak<Database>>,
     /// Set by a reader that found a suspect innocent, and when the suspects have doubled.
     should_review: AtomicBool,
     /// How many suspects the last review of them all had to keep.
@@ -105,17 +110,19 @@ impl Bell {
 }
 
 impl Checker {
-    pub fn new(store: &Arc<Store>, sequences: &Arc<Sequences>) -> Self {
+    pub fn new(store: &Arc<Store>, sequences: &Arc<Sequences>, ownership: &Arc<Ownership>) -> Self {
         let (store, sequences) = (Arc::clone(store), Arc::clone(sequences));
         let (overheard, bell, interrupt, interpreter, should_review, should_hurry, turn, settling) =
             Default::default();
         let work = Arc::new(Work {
             store,
             sequences,
+            ownership: Arc::clone(ownership),
             overheard,
             bell,
             interrupt,
             interpreter,
+            database: OnceLock::new(),
             should_review,
             guilty_count: AtomicUsize::new(0),
             should_hurry,
@@ -128,8 +135,9 @@ impl Checker {
         }
     }
 
-    pub fn start(&self, interpreter: Arc<dyn Interpreter>) -> Result<()> {
+    pub fn start(&self, database: Weak<Database>, interpreter: Arc<dyn Interpreter>) -> Result<()> {
         let Self { work, thread } = self;
+        work.database.get_or_init(|| database);
         assert!(
             work.interpreter.set(interpreter).is_ok(),
             "a checker starts once"
@@ -139,6 +147,7 @@ impl Checker {
             Arc::downgrade(work),
             Arc::clone(work),
         );
+        work.report(work.ownership.tend());
         bell.ring();
         work.store.listen(move |_| bell.ring());
         work.store.follow_merges(move |began, first_note| {
@@ -161,6 +170,11 @@ impl Checker {
 
     pub fn interpreter(&self) -> Option<Arc<dyn Interpreter>> {
         self.work.interpreter.get().cloned()
+    }
+
+    /// Ends background work when the node stops.
+    pub fn interrupt(&self) -> &Arc<Interrupt> {
+        &self.work.interrupt
     }
 
     pub fn stop(&self) {
@@ -209,13 +223,16 @@ impl Work {
                 !is_burst || waited > LONGEST_PATIENCE
             };
             if self.is_ready() {
+                self.report(self.ownership.tend());
                 self.report(self.step_in());
                 if self.should_hurry.swap(false, Ordering::Relaxed) || is_due {
                     self.report(self.round().map(|review| rest = review * REST_PER_REVIEW));
                     put_off_at = None;
                 }
             }
-            if put_off_at.is_some() || !self.overheard.lock().is_empty() {
+            self.tend_closed_rows(Occasion::AtLeisure);
+            let owes_check = self.ownership.owes_check().unwrap_or(false);
+            if owes_check || put_off_at.is_some() || !self.overheard.lock().is_empty() {
                 self.bell.ring();
             }
         }
@@ -228,6 +245,7 @@ impl Work {
     }
 
     fn follow_merge(&self, began: Instant, first_note: u64) {
+        self.report(self.ownership.tend());
         self.report(self.sequences.follow_merge(&self.store));
         let stored = self.store.snapshot();
         let is_urgent = StoredSchema::has_noted_unsettled(&**stored.schema(), began);
@@ -237,6 +255,22 @@ impl Work {
                 .filter(|page| !page.as_ref().is_ok_and(|page| page.number < first_note));
             let mut batches = std::iter::from_fn(|| verify::next_batch(&mut pages).transpose());
             self.report(batches.try_for_each(|pages| self.settle_rows(&pages?)));
+        }
+        self.tend_closed_rows(Occasion::AfterMerge);
+    }
+
+    fn tend_closed_rows(&self, occasion: Occasion) {
+        if closing::may_need_tending(&self.store.snapshot())
+            && let Some(database) = self.database.get().and_then(Weak::upgrade)
+        {
+            let progress = database.tend_closed_rows(occasion);
+            if matches!(progress, Ok(Progress::PutOff)) {
+                self.bell.ring();
+            } else if let Err(error) = progress
+                && self.interrupt.check().is_ok()
+            {
+                tracing::warn!(%error, hint = "it is tried again after the next write", "could not see to closed rows");
+            }
         }
     }
 
@@ -256,6 +290,11 @@ impl Work {
                 _ if key.table == LOANS => self.hear_request(&snapshot, key)?,
                 Some(upkeep) => upkeep.settle(key, &mut draft)?,
                 None => {}
+            }
+        }
+        if self.upkeep(&snapshot).is_some() {
+            for note in pages.iter().flat_map(NotePage::notes) {
+                closing::rescue::settle(&snapshot.stored, note, &mut draft)?;
             }
         }
         self.store.commit(draft).map(drop).map_err(from_store)

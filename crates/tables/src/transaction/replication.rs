@@ -143,8 +143,7 @@ impl Transaction {
         } else {
             table.epoch()
         };
-        _ = freeze;
-        self.set_scope(table.oid, rule)?;
+        self.set_scope(table.oid, rule, freeze)?;
         self.set_replication(
             table.oid,
             Replication {

@@ -114,10 +114,11 @@ TABLE sourced;
 -- So does giving its table a scope, even if another depot makes the view meanwhile. The refresh of a
 -- tablet that has not heard of the scope does not replace that of a depot which has.
 -- @depot2
+-- @take
 CREATE MATERIALIZED VIEW unaware AS SELECT id FROM parts;
 -- @depot
 REFRESH MATERIALIZED VIEW stock_count;
-SELECT siding.set_scope_column('parts', 'region');
+SELECT siding.set_scope_column('parts', 'region', freeze => true);
 INSERT INTO parts VALUES (3, 3); REFRESH MATERIALIZED VIEW stock;
 -- @tablet4
 REFRESH MATERIALIZED VIEW stock;

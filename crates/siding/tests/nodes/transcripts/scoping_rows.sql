@@ -12,15 +12,17 @@ INSERT INTO readings VALUES (1, 1), (2, 2); INSERT INTO photos VALUES (1, 1), (2
 UPDATE defects SET note = 'late' WHERE id = 2; DELETE FROM defects WHERE id = 3; UPDATE defects SET region = 4 WHERE id = 4;
 INSERT INTO readings VALUES (3, 2);
 -- @depot2
-SELECT siding.set_scope_column('defects', 'region');
+-- @take
+SELECT siding.set_scope_column('defects', 'region', freeze => true);
 -- @depot
 BEGIN;
 UPDATE defects SET note = 'own' WHERE id = 1; UPDATE defects SET note = note WHERE id = 2; DELETE FROM defects WHERE id = 5;
 INSERT INTO defects VALUES (6, 4, 4, 'f');
 SELECT siding.set_scope_parent('photos', 'reading'), siding.set_scope_parent('readings', 'defect');
-SELECT siding.set_scope_column('defects', 'region');
+SELECT siding.set_scope_column('defects', 'region', freeze => true);
 INSERT INTO readings VALUES (4, 1);
 COMMIT;
+-- @sync
 -- @sync
 TABLE held;
 --> 1own 2late 4d 6f | {1,2,3,4} | {1,2}
@@ -35,6 +37,7 @@ TABLE held;
 
 -- Another rule moves them again.
 -- @depot
+-- @take
 SELECT siding.set_scope_column('defects', 'crew'); ALTER TABLE defects DROP spare;
 -- @sync
 SELECT count(*) FROM siding.conflicts;
@@ -50,8 +53,9 @@ TABLE held;
 -- @depot
 CREATE TABLE crews (region int, spare text); INSERT INTO crews VALUES (3, 'x');
 -- @sync
-SELECT siding.set_scope_column('crews', 'region');
+SELECT siding.set_scope_column('crews', 'region', freeze => true);
 -- @depot2
+-- @take
 ALTER TABLE crews DROP spare;
 -- @sync
 SELECT count(*) FROM siding.conflicts;
