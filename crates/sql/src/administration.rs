@@ -4,6 +4,7 @@
 //! commit at once and by themselves, since they must reach the fleet whatever the session does next.
 
 mod attachments;
+mod history;
 mod labels;
 mod relations;
 mod rules;
@@ -11,6 +12,7 @@ mod rules;
 use std::time::Duration;
 
 pub use labels::labels;
+pub use relations::{open, relation, relations, rows};
 pub use relations::{relation, relations, rows};
 use siding_members::{LastFullDepot, Scopes, Terms};
 use siding_store::{Dot, Reached, ScopeId};

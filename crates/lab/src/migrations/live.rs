@@ -22,6 +22,7 @@ const SETUP: &str = "
     CREATE TABLE gauges (id bigint PRIMARY KEY, region int NOT NULL, phase phase NOT NULL, mm bigint);
     SELECT siding.set_scope_column('gauges', 'region');
     CREATE TABLE archive (id bigint, mm bigint);
+    SELECT siding.set_replication('archive', 'both');
     CREATE TABLE chatter (n int);
     CREATE FUNCTION fill() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.copy = NEW.mm; RETURN NEW; END';
     CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO archive VALUES (NEW.id, NEW.mm); RETURN NULL; END';
@@ -90,6 +91,7 @@ type Acknowledged = BTreeMap<i64, Option<i64>>;
 /// Fails with what was lost or wrong. The statements of the migrations are added to `script`.
 pub fn run(nodes: &Nodes, seed: u64, script: &mut Vec<String>) -> Result<()> {
     const CONNECTED: [Name; 3] = ["tablet3", "tablet4", "depot2"];
+    nodes.take_schema("depot")?;
     nodes.connect("depot")?.batch_execute(SETUP)?;
     nodes.sync(&["depot2", "tablet3", "tablet4"])?;
     nodes.heal(&CONNECTED)?;

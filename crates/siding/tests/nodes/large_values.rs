@@ -55,6 +55,13 @@ fn with_photos(fleet: &Fleet, kind: Kind, count: usize) -> Node {
     node
 }
 
+/// Has a node free the values that it overwrites or deletes itself.
+fn without_history(mut node: Node) -> Node {
+    node.reconfigure(|it| it.arguments(["--history-days", "0"]));
+    node.restart().unwrap();
+    node
+}
+
 /// Every file under `folder`, in order.
 fn files_in(folder: &Path) -> Vec<PathBuf> {
     let mut files = Vec::new();
@@ -206,7 +213,7 @@ fn memory_does_not_grow_with_the_number_of_large_values() {
 #[test]
 fn only_committed_values_stay_on_disk_and_only_while_something_needs_them() {
     let fleet = fleet();
-    let mut node = with_photos(&fleet, Kind::Attachment, 3);
+    let mut node = without_history(with_photos(&fleet, Kind::Attachment, 3));
     node.run("INSERT INTO photos (id, jpeg) SELECT 4, jpeg FROM photos WHERE id = 1");
     let digests = node.rows(DIGESTS);
     let scratch = node.data().join("scratch");
@@ -300,7 +307,7 @@ fn restored(fleet: &Fleet, name: &str, file: &Path) -> Node {
 fn backups_hold_large_values_and_copy_each_once() {
     for kind in KINDS {
         let fleet = fleet();
-        let node = with_photos(&fleet, kind, 20);
+        let node = without_history(with_photos(&fleet, kind, 20));
         let vault = fleet.folder().join("vault");
         fs::create_dir(&vault).unwrap();
         let back_up = |name: &str| succeeds(siding("backup", node.data()).arg(vault.join(name)));
@@ -442,7 +449,7 @@ fn indexes_checks_and_conversions_read_large_values_on_every_node_and_only_when_
 fn a_large_value_that_loses_to_a_delete_is_kept_while_it_is_listed() {
     for kind in KINDS {
         let fleet = fleet();
-        let depot = with_photos(&fleet, kind, 1);
+        let depot = without_history(with_photos(&fleet, kind, 1));
         let (tablet, link) = enrol(&fleet, "tablet", &depot, &["1"]);
         link.cut();
         depot.run("DELETE FROM photos");
@@ -525,6 +532,7 @@ fn attachments_are_read_rightly_whatever_raced_with_the_rule() {
         let (other, link) = enrol(&fleet, "other", &depot, &[]);
         link.cut();
         depot.run("SELECT siding.set_attachment('photos', 'jpeg')");
+        take_schema(&other);
         other.run(race);
         link.heal();
         other.wait_for_sync().unwrap();
@@ -711,6 +719,7 @@ fn a_value_that_has_moved_between_scopes_is_freed_everywhere_once_its_row_is_del
         depot.run("SELECT siding.set_scope_column('photos', 'region')");
         let (first, _link) = enrol(&fleet, "first", &depot, &["1"]);
         let (second, _link) = enrol(&fleet, "second", &depot, &["2"]);
+        let second = without_history(second);
         first.run("INSERT INTO photos (id, jpeg) VALUES (1, noise(100))");
         let digests = first.rows(DIGESTS);
         first.eventually("SELECT siding.reached_depot()", &["t"]);
