@@ -13,7 +13,6 @@ use std::time::Duration;
 
 pub use labels::labels;
 pub use relations::{open, relation, relations, rows};
-pub use relations::{relation, relations, rows};
 use siding_members::{LastFullDepot, Scopes, Terms};
 use siding_store::{Dot, Reached, ScopeId};
 use siding_tables::catalog::{Mode, ScopeRule};
