@@ -15,6 +15,7 @@ DEFECTS = ["CREATE TABLE defects (id int PRIMARY KEY, region int NOT NULL, note 
 SCHEMA = [
     "CREATE TABLE summary (note text)",
     *DEFECTS,
+    "SELECT siding.set_merge('defects', 'review'), siding.set_merge('defects', 'safe', 'quiet')",
     "CREATE TABLE kinds (id int PRIMARY KEY)",
     "SELECT siding.set_replication('kinds', 'down')",
     "INSERT INTO kinds VALUES (1), (3)",

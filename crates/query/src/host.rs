@@ -86,12 +86,16 @@ pub struct VirtualRelation {
     pub schema: String,
     pub name: String,
     pub columns: Vec<Field>,
+    /// The position of a column by which the host can [look rows up](VirtualRead::keys), also for a join.
+    pub key: Option<usize>,
 }
 
 /// What a query needs of a [`VirtualRelation`]. The host may give it more.
 pub struct VirtualRead<'a> {
     /// The positions of the columns that it reads.
     pub wanted: &'a [usize],
+    /// The values among which its [key](VirtualRelation::key) must be, if the query says so.
+    pub keys: Option<&'a [Value]>,
     /// The value that the column at a position must equal, if the query says so.
     pub required_value: &'a dyn Fn(usize) -> Result<Option<Value>>,
 }

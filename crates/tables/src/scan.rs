@@ -16,6 +16,7 @@ use crate::large;
 use crate::layout::Decoder;
 use crate::refreshes::Refresh;
 use crate::snapshot::Snapshot;
+use crate::transaction::doubts;
 use crate::unreadable;
 use crate::writes::{RowVersion, TableWrites, Tick, Write};
 
@@ -48,6 +49,8 @@ enum Shown {
     Only(Refresh),
     /// The stored rows belong to a newer schema than the table does, so reading fails.
     Unfit,
+    /// Some may lack their part of a transaction, so reading fails.
+    InDoubt,
 }
 
 enum Source {
@@ -90,6 +93,8 @@ impl Scan {
         scan.raced = table.raced_columns(columns.iter().copied());
         if !snapshot.fits(table) || !snapshot.columns_with_new_labels(table).is_empty() {
             scan.shown = Shown::Unfit;
+        } else if doubts::is_in_doubt(&snapshot.stored, table.oid) {
+            scan.shown = Shown::InDoubt;
         }
         scan
     }
@@ -177,7 +182,7 @@ impl Scan {
         let (stored, table) = (&self.snapshot.stored, &self.table);
         match (&self.source, self.index.as_deref_mut()) {
             _ if self.log.is_some() || !self.has_stored_rows => None,
-            _ if matches!(self.shown, Shown::Unfit) => None,
+            _ if matches!(self.shown, Shown::Unfit | Shown::InDoubt) => None,
             (Source::Table(_), _) => Some(
                 self.rows
                     .take()
@@ -250,6 +255,10 @@ impl Scan {
                 Some(id) => self.hide_stale_values(id, row).map(|()| Some(id)),
                 None => Ok(None),
             },
+            Shown::InDoubt => {
+                self.snapshot.check_interrupt()?;
+                Err(doubts::unreadable(&self.table, self.snapshot.is_pinned))
+            }
             Shown::Unfit => Err(concurrent("change of the schema")),
             _ => self.next_of_latest_refresh(row),
         }

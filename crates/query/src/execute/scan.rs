@@ -399,6 +399,25 @@ impl<'p> VirtualRows<'p> {
         }
     }
 
+    /// The keys that the plan looks up, if it does.
+    fn keys(&self, run: &Run<'_, 'p>, frame: &[Value]) -> Result<Option<Vec<Value>>> {
+        match &self.scan.access {
+            Access::Rows(KeyValues::Array(array)) => {
+                let array = array.eval(frame, run)?;
+                Ok(Some(
+                    array
+                        .as_array()
+                        .map_or(Vec::new(), |it| it.elements().to_vec()),
+                ))
+            }
+            Access::Rows(list) => {
+                let values = list.expressions().iter().map(|it| it.eval(frame, run));
+                values.collect::<Result<_>>().map(Some)
+            }
+            Access::Full | Access::Index { .. } => Ok(None),
+        }
+    }
+
     /// What a condition equates the column at `position` with, if that is the same for all rows.
     fn required_value(&self, position: usize, run: &Run) -> Option<&'p Expr> {
         let first = self.scan.first;
@@ -429,7 +448,9 @@ impl<'p> Operator<'p> for VirtualRows<'p> {
     fn open(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<()> {
         self.position = 0;
         if self.rows.is_none() {
+            let keys = self.keys(run, frame)?;
             let read = VirtualRead {
+                keys: keys.as_deref(),
                 wanted: &self.scan.wanted,
                 required_value: &|position| {
                     let value = self.required_value(position, run);

@@ -50,6 +50,12 @@ pub(super) fn of_table(table: &Table) -> Vec<Rule<'_>> {
     for column in table.columns.iter().filter(|column| column.is_attachment) {
         add("attachment", Some(&*column.name), None);
     }
+    let of_columns = table.columns.iter().map(|it| (Some(&*it.name), it.merge));
+    for (column, policy) in std::iter::once((None, table.merge)).chain(of_columns) {
+        if let Some(policy) = policy {
+            add("merge", column, Some(policy.name()));
+        }
+    }
     if let Some(mode) = table.mode() {
         add("replication", None, Some(mode.name()));
     }

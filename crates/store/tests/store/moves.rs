@@ -202,7 +202,7 @@ fn a_scope_is_dropped_only_as_it_was_delivered_and_can_come_back() {
             tablet.rows().len(),
             tablet.store.snapshot().scopes().unwrap()
         ),
-        (1, vec![A])
+        (1, vec![ScopeId::GLOBAL, A])
     );
 
     let mut regain = Publication::default();
@@ -344,6 +344,7 @@ fn a_tablet_cannot_reach_into_another_scope_by_inventing_a_move() {
                 erased: false,
                 value,
                 seal: None,
+                edit: None,
             };
             batch
                 .add(Item {
@@ -410,6 +411,7 @@ fn a_row_without_a_location_is_no_way_into_another_scope() {
                 erased: false,
                 value,
                 seal: None,
+                edit: None,
             };
             batch
                 .add(Item {
@@ -517,7 +519,7 @@ fn a_row_that_has_outgrown_a_write_moves_in_several_items() {
 }
 
 #[test]
-fn a_move_writes_no_more_for_the_scopes_that_the_row_has_visited() {
+fn a_move_writes_no_more_rows_for_the_scopes_that_the_row_has_visited() {
     let depot = Node::depot();
     let parent = depot.insert(Location::of(ScopeId(100)), 1)[0];
     depot.insert(child_of(parent, ScopeId(100)), 10);
@@ -526,7 +528,7 @@ fn a_move_writes_no_more_for_the_scopes_that_the_row_has_visited() {
         let before = depot.store.snapshot();
         depot.relocate(parent, Location::of(scope));
         let after = depot.store.snapshot();
-        let (mut heads, mut items, mut cells) = (0, 0, 0);
+        let (mut heads, mut records, mut items, mut cells) = (0, 0, 0, 0);
         for scope in after.scopes().unwrap() {
             for head in after.heads(scope, WriterId::MIN..=WriterId::MAX) {
                 let (writer, head) = head.unwrap();
@@ -535,14 +537,18 @@ fn a_move_writes_no_more_for_the_scopes_that_the_row_has_visited() {
                 if first > head.position {
                     continue;
                 }
-                heads += 1;
+                let items_before = items;
                 let news = Dot::new(writer, first)..=Dot::new(writer, head.position);
                 for item in after.items(scope, news) {
                     items += 1;
                     cells += item.unwrap().cells.len();
                 }
+                let is_record = items == items_before && head.needs.is_empty();
+                *(if is_record { &mut records } else { &mut heads }) += 1;
             }
         }
+        // For each scope that the rows have lived in: a departure, and a clearance where they leave and where they arrive.
+        assert!(records <= 3 * (scope.0 - 100), "{records} records");
         costs.push((heads, items, cells));
     }
     assert_eq!(costs[38], costs[1], "{costs:?}");
@@ -561,6 +567,7 @@ fn publish_forgery(depot: &Node, key: RowKey, cells: &[(ColumnId, Version, &[u8]
         erased: false,
         value: CellValue::from_slice(value),
         seal: None,
+        edit: None,
     });
     let item = Item {
         key,
