@@ -25,6 +25,7 @@ mod parents;
 mod recheck;
 mod renumber;
 mod repair;
+mod replication;
 mod rescoping;
 mod rows;
 mod schema_right;

@@ -37,6 +37,7 @@ pub fn create_table(transaction: &Transaction, schema: Oid) -> Oid {
         merge: None,
         materialized: None,
         ignores_foreign_keys: false,
+        replication: Default::default(),
         advice: Default::default(),
         oid,
         schema,
