@@ -30,3 +30,12 @@ have stopped those two from converging. `a_mate_that_has_not_heard_passes_on_one
 The two signed cells could be closed, but no fix has been tried. An unsigned cell that is displaced gets a later version, and so replaces itself at the old place. A signed one cannot. To let a displaced copy win
 the tie fails, since the thief chooses the old place and can make it the greater. The place would have to go to the lesser row on every node, which takes a merge that can move a stored cell which no change beats.
 Both nodes have all rows meanwhile, and give the same answers but for `siding.fingerprint`.
+
+**Three more fixes of the signed cells were reasoned through, and none was built.**
+
+- *Sign a version's time but not its author, so that a displaced cell can take the next author.* That would pass the test and close nothing. Cells of earlier releases must go on verifying, so a thief signs in the old form, or names
+  the greatest author. And any relay could then renumber any signed cell, which `lapse.rs` takes for news, and by whose version `latecomers.rs` knows a scoping.
+- *Accept a signature for any of the eight versions before the cell's.* The thief starts at the eighth.
+- *Leave a signed item's place out of its hash.* Fingerprints also count items, and a displacement can join two into one.
+
+What would hold is an unsigned time of displacement beside the signature, which breaks only ties and has the rising ceiling of forged times. It changes the stored cell, the chunk and the merge rule.

@@ -2,6 +2,8 @@
 //!
 //! A migration's later steps need to know, so that they erase nothing which arrived after the copy.
 
+pub(crate) mod flows;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use siding_tables::{Copying, Flow, Oid, Showing, Table, TableLock};
@@ -32,6 +34,7 @@ impl<'a> Origins<'a> {
         let (mut aliases, mut dead_ends) = (BTreeMap::new(), BTreeSet::new());
         let mut returned = BTreeMap::new();
         let mut excluded = BTreeSet::new();
+        let mut recursions = BTreeMap::<Slot, &Vec<Slot>>::new();
         let mut add = |slot: Slot, formula| formulas.entry(slot).or_default().push(formula);
         plan.walk(&mut |node| match &node.step {
             Step::Project(assignments) => assignments.iter().for_each(|it| add(it.0, &it.1)),
@@ -45,6 +48,16 @@ impl<'a> Origins<'a> {
             Step::Common(scan) => {
                 let slots = plan.common_tables[scan.id].iter().flat_map(|it| &it.slots);
                 aliases.extend(scan.slots.iter().copied().zip(slots.copied()));
+            }
+            Step::Recursive {
+                generation, slots, ..
+            } => _ = recursions.insert(*generation, slots),
+            // The walk has come through its recursion.
+            Step::Work {
+                generation, slots, ..
+            } => {
+                let results = recursions.get(generation).copied().into_iter().flatten();
+                aliases.extend(slots.iter().copied().zip(results.copied()));
             }
             Step::Expand(expand) => {
                 for call in &expand.calls {
@@ -103,10 +116,20 @@ impl<'a> Origins<'a> {
     /// The columns that `values` are made of, and their tables, in the form of [`Copying::sources`].
     /// A table of which only the key is taken is left out.
     fn of(&self, values: impl IntoIterator<Item = &'a Expr>) -> BTreeSet<(Oid, Oid)> {
+        self.trace(values, |_| {})
+    }
+
+    /// The same, showing `visit` each expression on the way.
+    fn trace(
+        &self,
+        values: impl IntoIterator<Item = &'a Expr>,
+        mut visit: impl FnMut(&Expr),
+    ) -> BTreeSet<(Oid, Oid)> {
         let (mut values, mut slots) = (Vec::from_iter(values), Vec::new());
         let (mut traced, mut found) = (BTreeSet::new(), BTreeSet::new());
         loop {
             while let Some(value) = values.pop() {
+                visit(value);
                 if let ExprKind::Column(slot) = value.kind {
                     slots.push(slot);
                 }
