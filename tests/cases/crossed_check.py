@@ -63,7 +63,7 @@ class Checker:
         node, kind, state, text = self.nodes[e["node"]], e.get("kind") or e["in"], e.get("state"), e.get("error", "")
         return {
             "55P03": "the right to change the schema" in text and not node["scopes"] or "have moved here" in text and node["role"] == "regional",
-            "55000": kind.endswith("_late") and "closed" in text or kind == "change_rule" and "freeze" not in e["sql"],
+            "55000": kind.endswith("_late") and "closed" in text or kind == "change_rule" and "freeze" not in e.get("sql", "freeze"),
             "42501": kind == "copy_publicly" or node["scopes"] and (kind == "edit_guarded" or kind.endswith("_late")),
             "42830": kind == "change_rule",
             "42703": kind == "take_turn",  # The other depot was first.
@@ -124,7 +124,7 @@ class Checker:
             if row["place"] not in self.places[uid]:
                 self.broke("B2", f"{about} is in {row['place']}, where nobody put it", (node, uid))
             region = rows.get(row["place"], {}).get("place") if row["table"] in PARENTS else row["place"]
-            if region is None:
+            if region is None and not (scopes and row["table"] == "twigs"):  # Until they have a rule, their foreign key crosses scopes.
                 self.broke("B10 D24 D58", f"{about} is shown without its parent {row['place']}, which nobody deleted", (node, uid))
             elif scopes and (row["table"] == "salaries" or row["table"] not in LATE and region not in scopes):
                 self.broke("D19 D59", f"{about} is not for this node", (node, uid))
@@ -224,10 +224,15 @@ class Checker:
                     self.figures["values looked for in a history"] += 1
                     old = kept.get((uid, column, t["id"]))
                     # A merge between the statement and its commit may have replaced the value, or deleted the row.
-                    if old is None and not self.may_be_deleted(uid, t):
+                    if old is None and not self.may_be_deleted(uid, t) and not self.may_be_beaten((uid, column), t):
                         self.broke("D57", f"{about} lacks the old value of {column}")
                     elif old is not None and (old not in self.replaced[uid, column] or self.precedes((uid, column), old, saw)):
                         self.broke("D57", f"{about} has {old} for {column}, which was {saw}")
+
+    def may_be_beaten(self, cell, t):
+        """Whether another node's later write of the cell can have arrived while `t` was being committed."""
+        rivals = (self.txns[txn] for txn in self.replaced[cell])
+        return any(rival["node"] != t["node"] and t["t_commit"] < rival["t1"] and rival["t_commit"] < t["t1"] for rival in rivals)
 
     def agreement(self):
         for e in self.of["agreed"]:
