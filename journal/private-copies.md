@@ -20,6 +20,12 @@ A client's statement that calls no function and names one table is not traced at
 The first run of 52 forms of copy and 11 harmless statements found two faults. A recursive `WITH` that shifts a value to another column was missed, as it had been for migrations too.
 And one mark for all arguments of a statement refused `SELECT note_of(id), log('seen') FROM defects`, so each function now has its own.
 
+## Listed rows
+
+A row of `siding.conflicts` or `siding.history` can have any table's values (SEC-300). To count them all as private would refuse the manual's way of putting values back into an unscoped table.
+To read `table_name = '...'` off the plan would miss conditions on `row_id`, and take a new table for a dropped one of its name. So each such row carries its table's OID in no column,
+and the scan reports it if the row passes the scan's own filter. From there it goes the way of a function's result. A join that drops the row later is not seen, and that errs towards refusing.
+
 ## Which table is newer
 
 A table that was there when the rule was made has been left unscoped on purpose, and applications already write to it.

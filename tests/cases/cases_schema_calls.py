@@ -106,3 +106,26 @@ def namesake_of_a_type_does_not_restore(f):
     f.require(depot.one("SELECT place FROM marks") == "own", "set-up: the default does not call the function")
     shown = depot.one("SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'marks'::regclass")
     f.expect((got := answer(depot, f"SELECT {shown}")) == [("own",)], f"restores: {shown} gives {got}")
+
+
+@case("wrong", "SCHEMA-301")
+def copied_expression_keeps_its_meaning(f):
+    """In LIKE and in a change of type, whatever the session's settings. PostgreSQL takes each of these rows."""
+    node = f.add("alone")
+    for settings, ty, condition, value in [
+        ("SET extra_float_digits = 0", "float8", "v = '0.30000000000000004'", "0.30000000000000004"),
+        ("SET DateStyle = 'SQL, DMY'; SET TimeZone = 'Asia/Kolkata'", "timestamptz", "v = '2020-02-01Z'", "2020-02-01Z"),
+        ("SET DateStyle = 'German, MDY'", "date", "v = '2020-02-01'", "2020-02-01"),
+        ("", "int[]", "num_nulls(VARIADIC v) = 1", "{1,NULL}"),
+        ("", "int[]", "v IN ('{1,2}', '{3}')", "{3}"),
+        ("", "regclass", "v = 'pg_class'::regclass", "pg_class"),
+    ]:
+        got = answer(node, f"""BEGIN; CREATE TABLE a (k int, v {ty}, CHECK (k > 0 AND {condition})); {settings};
+            CREATE TABLE b (LIKE a INCLUDING ALL); ALTER TABLE a ALTER k TYPE bigint;
+            INSERT INTO a VALUES (1, '{value}'); INSERT INTO b TABLE a; ROLLBACK""")
+        f.expect(got == [], f"as-postgresql: {condition} gives {got}")
+    for ty in "text", "varchar", "int", "smallint":
+        for named, wanted in ("'1', '2'", None), ("'1', '3'", "42P10"):
+            state = node.state(f"""CREATE TABLE a (k int, v {ty}); CREATE UNIQUE INDEX ON a (k) WHERE v NOT IN ('1', '2');
+                CREATE TABLE b (LIKE a INCLUDING ALL); INSERT INTO b VALUES (1) ON CONFLICT (k) WHERE v NOT IN ({named}) DO NOTHING; DROP TABLE a, b""")
+            f.expect(state == wanted, f"as-postgresql: an upsert with {ty} NOT IN ({named}) gives {state}")

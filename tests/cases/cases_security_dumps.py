@@ -143,3 +143,17 @@ def label_that_is_no_list_of_rules_changes_nothing(f):
             state = attempt(app, f"""SECURITY LABEL ON TABLE {table} IS '[["replication", "depots"]]'""")
             f.expect(state == "42501", f"writer: its label on {table} gave {state}")
     f.expect(depot.rows("TABLE siding.rules") == before, f"unchanged: {depot.rows('TABLE siding.rules')}")
+
+
+@case("hole", "SEC-301")
+def table_whose_scope_parent_was_dropped_is_restored_on_depots(f):
+    """No label can state its rule."""
+    depot = f.add("depot")
+    depot.run([*DEFECTS, "CREATE TABLE checks (defect int REFERENCES defects)", "SELECT siding.set_scope_parent('checks', 'defect')",
+               "INSERT INTO checks VALUES (1), (3)", "DROP TABLE defects CASCADE"])
+    restored = f.add("restored")
+    psql(restored, client(depot, "pg_dump"))
+    tablet = f.add("newcomer", [restored], (1,))
+    f.sync(tablet)
+    counts = [node.one("SELECT count(*) FROM checks") for node in (restored, tablet)]
+    f.expect(counts == [2, 0], f"private: the depot and the tablet have {counts} rows")

@@ -116,15 +116,15 @@ impl<'a> Origins<'a> {
     /// The columns that `values` are made of, and their tables, in the form of [`Copying::sources`].
     /// A table of which only the key is taken is left out.
     fn of(&self, values: impl IntoIterator<Item = &'a Expr>) -> BTreeSet<(Oid, Oid)> {
-        self.trace(values, |_| {})
+        self.trace(values, |_| {}).0
     }
 
-    /// The same, showing `visit` each expression on the way.
+    /// The same, showing `visit` each expression on the way. It also gives the slots on the way.
     fn trace(
         &self,
         values: impl IntoIterator<Item = &'a Expr>,
         mut visit: impl FnMut(&Expr),
-    ) -> BTreeSet<(Oid, Oid)> {
+    ) -> (BTreeSet<(Oid, Oid)>, BTreeSet<Slot>) {
         let (mut values, mut slots) = (Vec::from_iter(values), Vec::new());
         let (mut traced, mut found) = (BTreeSet::new(), BTreeSet::new());
         loop {
@@ -142,7 +142,7 @@ impl<'a> Origins<'a> {
                 values.extend(value.children());
             }
             let Some(slot) = slots.pop() else {
-                return found;
+                return (found, traced);
             };
             if !traced.insert(slot) || self.dead_ends.contains(&slot) {
                 continue;

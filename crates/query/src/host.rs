@@ -39,6 +39,10 @@ pub trait Host: Context {
         read: &VirtualRead,
     ) -> Result<Option<VirtualCursor>>;
 
+    /// Told that a query uses a *listed row* of this table. That is a row of a [`VirtualRelation`] which has a table's
+    /// values as `jsonb`, and the table's OID after its last column.
+    fn note_listed_row(&self, table: Oid) -> Result<()>;
+
     /// Whether a trigger's `WHEN` condition holds.
     fn trigger_condition_holds(&self, firing: Firing) -> Result<bool>;
 

@@ -302,14 +302,8 @@ impl Prepared {
     pub fn reads_listed_rows(&self) -> bool {
         let mut is_found = false;
         self.bound.plan.walk(&mut |node| {
-            if let Step::Virtual(scan) = &node.step
-                && scan.relation.schema == "siding"
-            {
-                is_found |= scan
-                    .relation
-                    .columns
-                    .iter()
-                    .any(|it| it.ty.is(&Type::JSONB));
+            if let Step::Virtual(scan) = &node.step {
+                is_found |= scan.slots_of_listed_rows().next().is_some();
             }
         });
         is_found

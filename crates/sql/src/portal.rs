@@ -16,6 +16,7 @@ use siding_values::{Context, Error, Result, Value, error};
 
 use crate::Format;
 use crate::memory::{Budget, statement_bytes};
+use crate::privacy::Secrecy;
 use crate::runner::Runner;
 use crate::statement::{Inputs, Results, Statement};
 
@@ -50,6 +51,8 @@ pub struct Cursor {
     passed_lost: Option<Error>,
     /// The query of DECLARE, whose tables are in use until the cursor is closed or its transaction ends.
     declared: Option<Rc<Prepared>>,
+    /// That of its rows, by what its parameters were when it was declared.
+    secrecy: Secrecy,
     /// Rows count from 1, with a place before the first and one after the last.
     position: usize,
     exhausted: bool,
@@ -133,6 +136,7 @@ impl Cursor {
             passed: None,
             passed_lost: None,
             declared: None,
+            secrecy: Secrecy::default(),
             position: 0,
             exhausted: false,
             failed: false,
@@ -336,6 +340,7 @@ impl Runner {
         portal.reserve(self, statement_bytes(Some(&declare.statement), columns))?;
         (portal.hold, portal.scroll) = (declare.hold, declare.scroll);
         let mut cursor = Cursor::new(self.start_plan(Rc::clone(&plan), inputs.values)?);
+        cursor.secrecy = self.session.secrets.borrow().latest();
         cursor.declared = Some(plan);
         match declare.scroll {
             Some(true) => _ = cursor.keep(self)?,
@@ -354,6 +359,7 @@ impl Runner {
         if let Some(plan) = &cursor.declared {
             self.trace_plan(plan)?;
         }
+        self.session.secrets.borrow_mut().produce(cursor.secrecy);
 
         let mut visit = |row: &[Value]| {
             count += 1;

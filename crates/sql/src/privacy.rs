@@ -4,13 +4,15 @@
 //! Values are traced by what their statements' [plans](siding_query::Flows) make them of, never row by row. That
 //! follows them through temporary tables, the arguments and results of functions, and PL/pgSQL's variables. It guards
 //! against accidents only: a client can always read a value and send it back.
+//!
+//! No plan can tell whose values a row of `siding.conflicts` or `siding.history` has, so those are traced as they are read.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem::{replace, take};
 
 use siding_query::{Ingredients, Prepared};
 use siding_tables::catalog::ScopeRule;
-use siding_tables::{Catalog, Oid, Table};
+use siding_tables::{Catalog, Oid, RowId};
 use siding_values::{Result, error};
 
 use crate::runner::Runner;
@@ -28,14 +30,9 @@ impl Secrecy {
         source: Oid::MAX,
     };
 
-    fn of(catalog: &Catalog, table: &Table) -> Self {
-        if catalog.scope_root(table).scope == ScopeRule::Global {
-            return Self::PUBLIC;
-        }
-        Self {
-            epoch: table.epoch(),
-            source: table.oid,
-        }
+    fn of(catalog: &Catalog, source: Oid) -> Self {
+        let epoch = catalog.private_since(source);
+        epoch.map_or(Self::PUBLIC, |epoch| Self { epoch, source })
     }
 
     fn add(&mut self, other: Self) {
@@ -64,8 +61,10 @@ struct Call {
     arguments: Secrecy,
     /// Those of PL/pgSQL that have been given a private value, by slot.
     variables: BTreeMap<usize, Secrecy>,
-    /// All that its statements have given, and so all that it can return.
+    /// All that its statements have given, and so all that a function in SQL can return.
     results: Secrecy,
+    /// Set for one in PL/pgSQL: what it has returned so far.
+    returned: Option<Secrecy>,
     statement: Statement,
 }
 
@@ -76,12 +75,27 @@ struct Statement {
     result: Secrecy,
     /// The functions to which they pass private values.
     arguments: BTreeMap<Oid, Secrecy>,
-    /// The functions to which they pass the results of functions.
-    passes_results_to: Vec<Oid>,
-    /// The tables in which they store the results of functions.
-    stores_results_in: Vec<Oid>,
+    /// Where they put the results of functions.
+    of_calls: Outlets,
+    of_listed_rows: Outlets,
     /// Set for an EXECUTE: its text, and what it has after USING.
     dynamic: Option<(Secrecy, Secrecy)>,
+}
+
+/// Where a statement puts values whose secrecy is known only once it runs.
+#[derive(Clone, Default)]
+struct Outlets {
+    functions: BTreeSet<Oid>,
+    tables: BTreeSet<Oid>,
+    is_result: bool,
+}
+
+impl Statement {
+    fn outlets_of(&mut self, values: &Ingredients) -> impl Iterator<Item = &mut Outlets> {
+        let of_calls = values.has_call.then_some(&mut self.of_calls);
+        let of_listed_rows = values.has_listed_row.then_some(&mut self.of_listed_rows);
+        of_calls.into_iter().chain(of_listed_rows)
+    }
 }
 
 impl Call {
@@ -120,8 +134,31 @@ impl Secrets {
         }
     }
 
-    /// Takes in that the running function has its arguments in its first `count` variables.
+    /// Takes in that the statement gives values which were traced earlier, as a cursor's were when it was opened.
+    pub fn produce(&mut self, secrecy: Secrecy) {
+        self.call.produce(secrecy);
+    }
+
+    /// Takes in that the running function returns what the statement has given, and these variables.
+    pub fn note_return(&mut self, slots: &[usize]) {
+        let Call {
+            returned: Some(returned),
+            variables,
+            statement,
+            ..
+        } = &mut self.call
+        else {
+            return;
+        };
+        returned.add(statement.result);
+        for secrecy in slots.iter().filter_map(|slot| variables.get(slot)) {
+            returned.add(*secrecy);
+        }
+    }
+
+    /// Takes in that the running function is in PL/pgSQL, and has its arguments in its first `count` variables.
     pub fn assign_arguments(&mut self, count: usize) {
+        self.call.returned = Some(Secrecy::PUBLIC);
         let secrecy = take(&mut self.call.arguments);
         if secrecy != Secrecy::PUBLIC {
             self.call
@@ -151,16 +188,19 @@ impl Runner {
             let secrecy = self.secrecy_of(values);
             let call = &mut self.session.secrets.borrow_mut().call;
             call.pass(*function, secrecy);
-            if values.has_call && !call.statement.passes_results_to.contains(function) {
-                call.statement.passes_results_to.push(*function);
+            for outlets in call.statement.outlets_of(values) {
+                outlets.functions.insert(*function);
             }
         }
         let result = self.secrecy_of(&flows.result);
         let call = &mut self.session.secrets.borrow_mut().call;
         call.produce(result);
+        for outlets in call.statement.outlets_of(&flows.result) {
+            outlets.is_result = true;
+        }
         for (target, values) in &flows.stored {
-            if values.has_call {
-                call.statement.stores_results_in.push(*target);
+            for outlets in call.statement.outlets_of(values) {
+                outlets.tables.insert(*target);
             }
         }
         Ok(())
@@ -186,21 +226,52 @@ impl Runner {
             secrets.borrow_mut().call.arguments = *arguments;
         }
         let outcome = run();
-        let results = replace(&mut secrets.borrow_mut().call, outer).results;
-        if function.is_some() && outcome.is_ok() && results != Secrecy::PUBLIC {
-            let targets = {
-                let call = &mut secrets.borrow_mut().call;
-                call.produce(results);
-                for function in call.statement.passes_results_to.clone() {
-                    call.pass(function, results);
-                }
-                call.statement.stores_results_in.clone()
-            };
-            for target in targets {
-                self.trace_store(target, results)?;
-            }
+        let call = replace(&mut secrets.borrow_mut().call, outer);
+        if function.is_some() && outcome.is_ok() {
+            self.trace_found(call.returned.unwrap_or(call.results), |it| &it.of_calls)?;
         }
         outcome
+    }
+
+    /// Runs a step of ALTER TABLE that fills a column by an expression, which has no plan and can read only through functions.
+    pub fn trace_filling<T>(&self, table: Oid, fill: impl FnOnce() -> T) -> T {
+        self.trace_statement(|| {
+            let secrets = &self.session.secrets;
+            secrets.borrow_mut().call.statement.of_calls.tables = BTreeSet::from([table]);
+            fill()
+        })
+    }
+
+    /// To be called when the running statement reads a row of this table in a relation such as `siding.conflicts`.
+    pub fn trace_listed_row(&self, table: Oid) -> Result<()> {
+        let secrecy = Secrecy::of(&self.catalog(), table);
+        let outcome = self.trace_found(secrecy, |it| &it.of_listed_rows);
+        outcome.map_err(|it| it.with_detail("The statement reads a listed row of that table. A condition on table_name leaves it out."))
+    }
+
+    /// The same for a row that it reads by its id.
+    pub fn trace_row(&self, row: RowId) -> Result<()> {
+        let table = self.transaction.snapshot().table_of_row(row)?;
+        table.map_or(Ok(()), |it| self.trace_listed_row(it))
+    }
+
+    fn trace_found(&self, secrecy: Secrecy, outlets: fn(&Statement) -> &Outlets) -> Result<()> {
+        if secrecy == Secrecy::PUBLIC {
+            return Ok(());
+        }
+        let mut secrets = self.session.secrets.borrow_mut();
+        let outlets = outlets(&secrets.call.statement).clone();
+        if outlets.is_result {
+            secrets.produce(secrecy);
+        }
+        for function in outlets.functions {
+            secrets.call.pass(function, secrecy);
+        }
+        drop(secrets);
+        for table in outlets.tables {
+            self.trace_store(table, secrecy)?;
+        }
+        Ok(())
     }
 
     /// Keeps the new table of a CREATE TABLE AS on depots, if `plan` reads private rows or its functions have so far.
@@ -211,12 +282,20 @@ impl Runner {
             secrecy.add(self.secrecy_of(&plan.flows().result));
             return self.trace_store(copy.oid, secrecy);
         }
+        // Here it is enough to read a table, so a function counts wherever it is called.
+        self.session
+            .secrets
+            .borrow_mut()
+            .call
+            .statement
+            .of_calls
+            .is_result = true;
         for table in plan.relations() {
             secrecy.add(self.secrecy_of_table(table));
         }
         if plan.reads_listed_rows() {
             for table in catalog.tables() {
-                secrecy.add(Secrecy::of(&catalog, table));
+                secrecy.add(Secrecy::of(&catalog, table.oid));
             }
         }
         if secrecy == Secrecy::PUBLIC || copy.scope == ScopeRule::Depots {
@@ -254,7 +333,7 @@ impl Runner {
         // Whoever made the rule has seen an older table, and has left it unscoped.
         let is_decided = table.mode().is_some() || table.epoch() < secrecy.epoch;
         if is_decided
-            || Secrecy::of(&catalog, table) != Secrecy::PUBLIC
+            || Secrecy::of(&catalog, table.oid) != Secrecy::PUBLIC
             || self.transaction.is_on_tablet()?
         {
             return Ok(());
@@ -290,10 +369,7 @@ impl Runner {
         if let Some(secrecy) = self.session.secrets.borrow().temporary_tables.get(&oid) {
             return *secrecy;
         }
-        let catalog = self.catalog();
-        catalog
-            .table(oid)
-            .map_or(Secrecy::PUBLIC, |table| Secrecy::of(&catalog, table))
+        Secrecy::of(&self.catalog(), oid)
     }
 }
 

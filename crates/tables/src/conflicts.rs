@@ -46,6 +46,8 @@ const UNSENDABLE_HINT: &str = "This value is damaged on this node, and a peer th
 #[derive(Clone, Debug, PartialEq)]
 pub struct Conflict {
     pub kind: &'static str,
+    /// The table whose values it has, if it has any.
+    pub table: Option<Oid>,
     /// `None` for an `incomplete` entry that is about a transaction.
     pub table_name: Option<String>,
     pub constraint_name: Option<String>,
@@ -190,6 +192,7 @@ pub(crate) fn incomplete(stored: &siding_store::Snapshot) -> Result<Vec<Conflict
         }
         let peer = roster.name(release.peer).map_err(from_members)?;
         conflicts.push(Conflict {
+            table: None,
             kind: "incomplete",
             table_name: None,
             constraint_name: None,
@@ -213,6 +216,7 @@ pub(crate) fn dropped_definitions(stored: &siding_store::Snapshot) -> Result<Vec
         let data = [("sql", casualty.sql), ("reason", casualty.reason)];
         let checker = record.seal.as_ref().map(|seal| roster.name(seal.signer));
         conflicts.push(Conflict {
+            table: None,
             kind: "schema",
             table_name: casualty.relation,
             constraint_name: casualty.name,

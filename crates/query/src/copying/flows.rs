@@ -3,12 +3,12 @@
 use std::collections::BTreeSet;
 
 use siding_tables::Oid;
-use siding_values::{Expr, ExprKind};
+use siding_values::{Expr, ExprKind, Type};
 
 use super::Origins;
 use crate::Command;
 use crate::bind::Bound;
-use crate::plan::{Action, Step};
+use crate::plan::{Action, Slot, Step, VirtualScan};
 
 /// What some values are made of. What only chooses rows is not among that.
 #[derive(Debug, Default)]
@@ -17,6 +17,8 @@ pub struct Ingredients {
     pub parameters: BTreeSet<usize>,
     /// Whether the result of a user's function is among them.
     pub has_call: bool,
+    /// Whether the values of a [listed row](crate::Host::note_listed_row) are, or those of a row that is read by its id.
+    pub has_listed_row: bool,
 }
 
 /// The ways by which values leave a statement.
@@ -29,15 +31,28 @@ pub struct Flows {
     pub stored: Vec<(Oid, Ingredients)>,
 }
 
+impl VirtualScan {
+    /// Those of its slots that can have any table's values, as `row_data` of `siding.conflicts` does.
+    pub(crate) fn slots_of_listed_rows(&self) -> impl Iterator<Item = Slot> {
+        let columns = (self.first..).zip(&self.relation.columns);
+        columns
+            .filter(|(_, it)| self.relation.schema == "siding" && it.ty.is(&Type::JSONB))
+            .map(|(slot, _)| slot)
+    }
+}
+
 impl Flows {
     pub(crate) fn of<'a>(bound: &'a Bound) -> Self {
         let (plan, mut origins) = (&bound.plan, Origins::new(&bound.plan));
         let mut expressions = Vec::from_iter(&plan.outputs);
         expressions.extend(plan.subqueries.iter().flatten().map(|it| &it.result));
-        let mut stored = Vec::new();
+        let (mut stored, mut listed) = (Vec::new(), Vec::new());
         plan.walk(&mut |node| {
             node.step
                 .for_each_expression(&mut |it| expressions.push(it));
+            if let Step::Virtual(scan) = &node.step {
+                listed.extend(scan.slots_of_listed_rows());
+            }
             let Step::Write(write) = &node.step else {
                 return;
             };
@@ -75,12 +90,18 @@ impl Flows {
         }
         let ingredients = |values: Vec<&'a Expr>| {
             let mut found = Ingredients::default();
-            let columns = origins.trace(values, |part| {
-                if let ExprKind::Parameter(index) = part.kind {
-                    found.parameters.insert(index);
+            let (columns, slots) = origins.trace(values, |part| {
+                match &part.kind {
+                    ExprKind::Parameter(index) => _ = found.parameters.insert(*index),
+                    ExprKind::Call { function, .. } if function.schema == "siding" => {
+                        found.has_listed_row |=
+                            part.ty.is(&Type::JSONB) || part.ty.is(&Type::BYTEA);
+                    }
+                    _ => {}
                 }
                 found.has_call |= users_function(part).is_some();
             });
+            found.has_listed_row |= listed.iter().any(|it| slots.contains(it));
             found.tables.extend(columns.iter().map(|(_, table)| table));
             found
         };

@@ -5,12 +5,12 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use siding_tables::catalog::Index;
-use siding_tables::{KeyRange, RowId};
+use siding_tables::{KeyRange, Oid, RowId};
 use siding_values::key::{self, Order};
 use siding_values::{Comparison, Context, Expr, ExprKind, Result, Value, bail};
 
 use super::buffer::{Memory, Reservation, size_of_row};
-use super::{Input, Operator, Run};
+use super::{Input, Operator, Run, all_hold};
 use crate::bind::is_volatile;
 use crate::plan::{Access, IndexRange, KeyBound, KeyValues, Scan, VirtualScan, reads_any};
 use crate::{VirtualCursor, VirtualRead};
@@ -399,6 +399,19 @@ impl<'p> VirtualRows<'p> {
         }
     }
 
+    /// Tells the host if the row in `frame` is a listed one that the filter may pass.
+    fn note(&self, table: Option<&Value>, run: &Run<'_, 'p>, frame: &[Value]) -> Result<()> {
+        let Some(&Value::Int(table)) = table else {
+            return Ok(());
+        };
+        let is_repeatable = |it: &&Expr| !is_volatile(it, &run.shared.plan.subqueries);
+        let repeatable = self.conditions.iter().take_while(is_repeatable).count();
+        if all_hold(&self.conditions[..repeatable], frame, run)? {
+            run.session().note_listed_row(table as Oid)?;
+        }
+        Ok(())
+    }
+
     /// The keys that the plan looks up, if it does.
     fn keys(&self, run: &Run<'_, 'p>, frame: &[Value]) -> Result<Option<Vec<Value>>> {
         match &self.scan.access {
@@ -471,7 +484,8 @@ impl<'p> Operator<'p> for VirtualRows<'p> {
         run.check_interrupt()
     }
 
-    fn next(&mut self, _: &Run<'_, 'p>, frame: &mut [Value]) -> Result<bool> {
+    fn next(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<bool> {
+        let width = self.scan.relation.columns.len();
         if let Some(cursor) = &mut self.cursor {
             let Some(mut row) = cursor()? else {
                 return Ok(false);
@@ -479,6 +493,7 @@ impl<'p> Operator<'p> for VirtualRows<'p> {
             for position in &self.scan.wanted {
                 frame[self.scan.first + position] = std::mem::take(&mut row[*position]);
             }
+            self.note(row.get(width), run, frame)?;
             return Ok(true);
         }
         let Some(row) = self.rows.as_ref().and_then(|rows| rows.get(self.position)) else {
@@ -488,6 +503,7 @@ impl<'p> Operator<'p> for VirtualRows<'p> {
         for position in &self.scan.wanted {
             frame[self.scan.first + position] = row[*position].clone();
         }
+        self.note(row.get(width), run, frame)?;
         Ok(true)
     }
 }

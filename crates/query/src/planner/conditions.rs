@@ -5,7 +5,7 @@ use std::cmp::Ordering;
 use siding_tables::Table;
 use siding_tables::catalog::{Index, IndexKey, KeySource};
 use siding_values::{
-    Coercion, Comparison, Expr, ExprKind, Interval, NoSession, Test, Type, Value, oid,
+    Coercion, Comparison, Expr, ExprKind, Interval, NoSession, Test, Type, Value, Volatility, oid,
 };
 
 use crate::plan::{KeyBound, KeyValues, Slot, reads_any};
@@ -278,7 +278,7 @@ fn implies(known: &Expr, wanted: &Expr) -> bool {
     {
         return true;
     }
-    if implies_bound(known, wanted) {
+    if implies_bound(known, wanted) || implies_exclusion(known, wanted) {
         return true;
     }
     let [slot] = wanted.columns()[..] else {
@@ -315,6 +315,45 @@ fn implies(known: &Expr, wanted: &Expr) -> bool {
         && values
             .iter()
             .all(|value| value.as_constant().is_some_and(passes))
+}
+
+/// Whether both say that one expression has none of some constants, and `known` names all that `wanted` does.
+fn implies_exclusion(known: &Expr, wanted: &Expr) -> bool {
+    let (Some((operand, known)), Some((other, wanted))) = (excluded(known), excluded(wanted))
+    else {
+        return false;
+    };
+    operand.ty.is(&other.ty)
+        && operand.peel() == other.peel()
+        && wanted.iter().all(|it| known.contains(it))
+}
+
+/// The operand and the values of `x NOT IN (...)`, or of `x <> ALL (...)`, which is how a dump or LIKE restates that.
+fn excluded(condition: &Expr) -> Option<(&Expr, Vec<Value>)> {
+    let constant = |expr: &Expr| {
+        let is_fixed = expr.columns().is_empty() && expr.volatility() == Volatility::Immutable;
+        is_fixed.then(|| expr.eval(&[], &NoSession).ok())?
+    };
+    match &condition.kind {
+        ExprKind::Not(inner) if let ExprKind::InList { operand, list } = &inner.kind => {
+            Some((operand, list.iter().map(constant).collect::<Option<_>>()?))
+        }
+        ExprKind::Quantified {
+            all: true,
+            operand,
+            array,
+            test,
+        } if let ExprKind::Compare {
+            comparison: Comparison::NotEqual,
+            left,
+            ..
+        } = &test.kind
+            && left.as_column().is_some() =>
+        {
+            Some((operand, constant(array)?.as_array()?.elements().to_vec()))
+        }
+        _ => None,
+    }
 }
 
 /// Whether both compare one expression with a constant, and `known` is at least as tight on the same side.

@@ -137,6 +137,7 @@ pub(super) fn read_attachment(call: &Call) -> Result<Value> {
         );
     };
     let row = RowId(u128::from_be_bytes(*row));
+    runner.trace_row(row)?;
     let snapshot = runner.transaction.snapshot();
     Ok(snapshot.read_blob(row, hash.as_bytes(), runner)?.into())
 }

@@ -41,6 +41,7 @@ fn values(row: HistoryRow) -> Vec<Value> {
         row.old_data,
         row.new_data,
         row.has_won.into(),
+        row.table.into(),
     ]
 }
 

@@ -13,7 +13,7 @@
 use std::collections::BTreeMap;
 
 use siding_syntax::ast::{Object, RelationKind};
-use siding_tables::catalog::NamedScope;
+use siding_tables::catalog::{Mode, NamedScope, ScopeRule};
 use siding_tables::{Catalog, Oid, Table, TableLock};
 use siding_values::{Error, Result, Type, bail, error, quote_identifier, quote_literal};
 
@@ -35,6 +35,11 @@ pub fn labels(catalog: &Catalog) -> Vec<(&Table, String)> {
     }
     let epochs = catalog.epochs_of_rules();
     for table in catalog.tables() {
+        // Its rule has lost its parent or its column, and cannot be stated. With no label its rows would go to every tablet.
+        if matches!(table.scope, ScopeRule::Parent(_)) && table.named_scope().is_none() {
+            let entry = ["replication", Mode::Depots.name()].map(str::to_owned);
+            entries.entry(table.oid).or_default().push(entry.into());
+        }
         let age = epochs.iter().filter(|it| **it > table.epoch()).count();
         if age > 0 && !table.is_temporary() && table.materialized.is_none() {
             entries

@@ -112,8 +112,7 @@ fn dismiss_update(call: &Call) -> Result<Value> {
 
 /// `siding.row_data(row_id)`.
 fn row_data(call: &Call) -> Result<Value> {
-    runner(call)?
-        .transaction
-        .snapshot()
-        .row_data(row_argument(call)?)
+    let (runner, row) = (runner(call)?, row_argument(call)?);
+    runner.trace_row(row)?;
+    runner.transaction.snapshot().row_data(row)
 }

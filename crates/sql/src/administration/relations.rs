@@ -236,6 +236,7 @@ pub(super) fn conflict_row(conflict: siding_tables::Conflict) -> Vec<Value> {
         conflict.row_data,
         conflict.written_by.into(),
         conflict.written_at,
+        conflict.table.into(),
     ]
 }
 

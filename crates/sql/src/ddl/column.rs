@@ -262,8 +262,9 @@ impl Runner {
         {
             crate::copy::read_value(self, None, &column.data_type, crate::Format::Text)?;
         }
-        self.transaction
-            .add_column(column, default.as_ref(), self)?;
+        self.trace_filling(table, || {
+            self.transaction.add_column(column, default.as_ref(), self)
+        })?;
         sequence.map_or(Ok(()), |sequence| {
             self.store(Definition::Sequence(Sequence { owner, ..sequence }))
         })
@@ -430,7 +431,9 @@ impl Runner {
             sql: using.and_then(|expr| formula(expr, &old.name, source.ty.is(&new))),
             expression: source,
         };
-        self.transaction.change_column_type(column, using, self)?;
+        self.trace_filling(table.oid, || {
+            self.transaction.change_column_type(column, using, self)
+        })?;
         if let Some(identity) = old.identity {
             let options = SequenceOptions {
                 type_name: Some(ast::TypeName::built_in(&new.name())),

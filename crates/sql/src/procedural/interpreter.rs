@@ -166,6 +166,8 @@ impl<'a> Frame<'a> {
 
     /// The output parameters as one value.
     fn output(&self) -> Result<Value> {
+        let secrets = &self.runner.session.secrets;
+        secrets.borrow_mut().note_return(&self.outputs);
         let values: Vec<Value> = self
             .outputs
             .iter()
@@ -364,6 +366,7 @@ impl<'a> Frame<'a> {
     /// A value to return, converted to the function's type.
     fn result(&self, sql: &Sql) -> Result<Value> {
         let (value, ty) = self.evaluate_lazily(sql)?;
+        self.runner.session.secrets.borrow_mut().note_return(&[]);
         let value = super::with_fields(self.runner, value, &ty)?;
         if self.wanted.ty.is_record() && !value.is_null() && value.as_record().is_none() {
             bail!(
@@ -417,6 +420,7 @@ impl<'a> Frame<'a> {
             super::check_not_rounded(row, &value)?;
             self.add_row(value)?;
         }
+        self.runner.session.secrets.borrow_mut().note_return(&[]);
         self.row_count = (self.rows.len() - before) as u64;
         self.set_found(self.row_count > 0);
         Ok(())

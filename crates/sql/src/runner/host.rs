@@ -182,6 +182,10 @@ impl Host for Runner {
         crate::administration::open(relation, snapshot, read).transpose()
     }
 
+    fn note_listed_row(&self, table: Oid) -> Result<()> {
+        self.trace_listed_row(table)
+    }
+
     fn memory(&self) -> &siding_query::Memory {
         &self.session.memory
     }

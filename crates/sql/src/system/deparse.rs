@@ -8,7 +8,7 @@ use siding_syntax::{Brackets, parse_expression};
 use siding_tables::Table;
 use siding_tables::catalog::{Column, Expression, Routine, is_unfit};
 use siding_values::{
-    Comparison, Expr, ExprKind, Field, Function, Result, Subscript, Test, Type, Value, oid,
+    Comparison, Context, Expr, ExprKind, Field, Function, Result, Subscript, Test, Type, Value, oid,
 };
 
 use super::Reader;
@@ -18,6 +18,17 @@ use crate::runner::Runner;
 struct Deparser<'a> {
     reader: &'a Reader<'a>,
     columns: &'a [ast::Expr],
+    /// What constants are written under.
+    context: &'a dyn Context,
+}
+
+/// A session with the usual settings, under which a value's text reads back as that value in any session.
+struct Exactly<'a>(&'a Runner);
+
+impl Context for Exactly<'_> {
+    fn object_name(&self, ty: &Type, oid: u32) -> Option<String> {
+        self.0.object_name(ty, oid)
+    }
 }
 
 impl Runner {
@@ -25,13 +36,26 @@ impl Runner {
     /// its functions, so a namesake that has come since does not take a call.
     pub(crate) fn restate(&self, table: &Table, expression: &Expression) -> Result<ast::Expr> {
         let declared = self.as_declared(table, expression);
-        parse_expression(&Reader::new(self).deparse(&declared, table, Brackets::All))
+        self.restate_by(table, |deparser| deparser.outermost(&declared))
     }
 
     /// The same for the key of an index.
     pub(crate) fn restate_key(&self, table: &Table, key: &Expression) -> Result<ast::Expr> {
         let declared = self.as_declared(table, key);
-        parse_expression(&Reader::new(self).deparse_key(&declared, table, Brackets::All))
+        self.restate_by(table, |deparser| deparser.expression(&declared))
+    }
+
+    fn restate_by(
+        &self,
+        table: &Table,
+        write: impl FnOnce(&Deparser) -> ast::Expr,
+    ) -> Result<ast::Expr> {
+        let deparser = Deparser {
+            reader: &Reader::new(self),
+            context: &Exactly(self),
+            columns: &columns_of(table),
+        };
+        parse_expression(&write(&deparser).to_sql(Brackets::All))
     }
 }
 
@@ -40,6 +64,7 @@ impl Reader<'_> {
     pub(super) fn deparse(&self, expr: &Expr, table: &Table, brackets: Brackets) -> String {
         Deparser {
             reader: self,
+            context: self.runner,
             columns: &columns_of(table),
         }
         .outermost(expr)
@@ -50,6 +75,7 @@ impl Reader<'_> {
     pub(super) fn deparse_key(&self, expr: &Expr, table: &Table, brackets: Brackets) -> String {
         Deparser {
             reader: self,
+            context: self.runner,
             columns: &columns_of(table),
         }
         .expression(expr)
@@ -62,6 +88,7 @@ impl Reader<'_> {
         let columns = [ast::Expr::column("\0")];
         Deparser {
             reader: self,
+            context: self.runner,
             columns: &columns,
         }
         .outermost(expr)
@@ -92,6 +119,7 @@ impl Reader<'_> {
         let deparse = |bound| {
             Deparser {
                 reader: self,
+                context: self.runner,
                 columns: &[],
             }
             .expression(&bound)
@@ -134,6 +162,7 @@ impl Reader<'_> {
             ["old", "new"].map(|name| ast::Expr::Star(vec![name.into()], Position::default()));
         Deparser {
             reader: self,
+            context: self.runner,
             columns: &columns,
         }
         .outermost(&bound)
@@ -304,7 +333,7 @@ impl Deparser<'_> {
 
     /// A constant is bare only if reading it back gives its type.
     fn constant(&self, value: &Value, ty: &Type) -> ast::Expr {
-        let text = (!value.is_null()).then(|| value.to_text(ty, self.reader.runner));
+        let text = (!value.is_null()).then(|| value.to_text(ty, self.context));
         let literal = match (text, ty.oid()) {
             (None, _) => Literal::Null,
             (Some(_), oid::BOOL) => return ast::Expr::literal(Literal::Boolean(value.is_true())),
@@ -373,9 +402,14 @@ impl Deparser<'_> {
             given = arguments.len();
         }
         let is_variadic = function.variadic || own.is_some_and(|own| own.is_variadic());
-        let variadic = is_variadic
-            && given == arguments.len()
-            && function.arguments.last().is_some_and(Type::is_array);
+        let variadic = match function.arguments.last() {
+            // Here the binder packs nothing. It clears the flag of a call that was written with VARIADIC.
+            Some(ty) if ty.is(&Type::ANY) => {
+                let namesakes = siding_values::builtins().named(&function.name);
+                !function.variadic && namesakes.iter().any(|it| it.variadic)
+            }
+            last => is_variadic && given == arguments.len() && last.is_some_and(Type::is_array),
+        };
         // Whether a call was written as one is not kept, so these are printed as they are usually written.
         let special_syntax = function.schema == "pg_catalog"
             && matches!(
@@ -418,8 +452,8 @@ impl Deparser<'_> {
 
     /// PostgreSQL turns a list into an array, of `varchar` if that is what the operand is.
     fn in_list(&self, operand: &Expr, list: &[Expr], negated: bool) -> ast::Expr {
-        // With ANY, rows would be compared as wholes, where NULL equals NULL.
-        if operand.ty.is_record() {
+        // With ANY, rows would be compared as wholes, where NULL equals NULL. And there is no array of arrays.
+        if operand.ty.is_record() || (operand.ty.base().is_array() && list.len() > 1) {
             return ast::Expr::InList {
                 operand: self.boxed(operand),
                 list: self.list(list),

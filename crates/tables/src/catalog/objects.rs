@@ -9,7 +9,7 @@ use siding_values::Settings;
 
 use super::identity::stable_hash;
 use super::stored::{self, Cells};
-use super::{Definition, Oid, PUBLIC_SCHEMA, Schema};
+use super::{Definition, Oid, PUBLIC_SCHEMA, Schema, TableDefinition};
 
 /// The same on any two nodes that have the same definitions, whoever wrote them and whenever.
 pub(crate) type Digest = u128;
@@ -20,6 +20,8 @@ pub(crate) struct Objects {
     all: OrdMap<Oid, Arc<Object>>,
     /// Those that are neither dropped nor part of a table.
     roots: OrdSet<Oid>,
+    /// With dropped ones.
+    tables: OrdSet<Oid>,
     /// The parts of each table or view.
     parts: OrdMap<Oid, OrdSet<Oid>>,
     /// For each table, the sorted columns that each foreign key to it has ever pointed to.
@@ -74,6 +76,7 @@ impl Default for Objects {
         Self {
             all: OrdMap::unit(PUBLIC_SCHEMA, public),
             roots: OrdSet::unit(PUBLIC_SCHEMA),
+            tables: OrdSet::new(),
             parts: OrdMap::new(),
             referenced: OrdMap::new(),
             digest: 0,
@@ -104,6 +107,14 @@ impl Objects {
 
     pub fn roots(&self) -> impl Iterator<Item = &Definition> {
         self.roots.iter().filter_map(|oid| self.live(*oid))
+    }
+
+    /// With dropped ones.
+    pub fn tables(&self) -> impl Iterator<Item = &TableDefinition> {
+        self.tables.iter().filter_map(|oid| match self.any(*oid)? {
+            Definition::Table(table) => Some(table),
+            _ => None,
+        })
     }
 
     /// With dropped ones.
@@ -153,6 +164,9 @@ impl Objects {
             }
             Some(_) if !object.is_dropped() => drop(self.roots.insert(oid)),
             _ => drop(self.roots.remove(&oid)),
+        }
+        if let Some(Definition::Table(_)) = &object.definition {
+            self.tables.insert(oid);
         }
         if let Some(Definition::Constraint(constraint)) = &object.definition
             && let Some(key) = constraint.foreign_key()

@@ -78,7 +78,6 @@ impl Catalog {
         let mut definition = match self.positioned(&Definition::Table(stored.clone()), &own) {
             Some(Definition::Table(definition)) => definition,
             _ => TableDefinition {
-                merge: None,
                 scope: ScopeRule::LOST_COLUMN,
                 ..stored.clone()
             },
@@ -169,8 +168,16 @@ impl Catalog {
     }
 
     /// Dropped tables count, since a view still has the rows that were made from them.
+    /// A rule that was taken away counts too, since the view may still have rows from that time.
     fn has_scoped_table(&self, sources: &Sources) -> bool {
-        let is_scoped = |definition: &Definition| matches!(definition, Definition::Table(table) if table.scope != ScopeRule::Global);
+        let is_scoped = |definition: &Definition| {
+            let Definition::Table(table) = definition else {
+                return false;
+            };
+            let object = self.objects.get(table.oid);
+            table.scope != ScopeRule::Global
+                || object.is_some_and(|it| stored::has_scoping_marker(&it.cells))
+        };
         if sources.any_table {
             return self.objects.all().any(is_scoped);
         }

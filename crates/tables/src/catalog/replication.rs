@@ -4,19 +4,20 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Catalog, Oid, ScopeRule, Table};
+use super::{Catalog, Definition, Oid, ScopeRule, Table, TableDefinition};
 
 /// Concurrent changes of rules can make a cycle of scope parents.
 const PARENTS_MAX: usize = 32;
 
-/// One cell of a table's definition. Tables of earlier releases lack it.
+/// Part of a table's definition. Each field has its own cell, so in a fork no change of one undoes that of another.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Replication {
     /// The mode that the table has been given. A private copy is on depots without one.
     pub mode: Option<Mode>,
-    /// The scope rule that the table has while it is kept on depots: by its mode, or because the rule's key is missing.
-    pub waiting: Option<NamedScope>,
-    /// See [`Table::epoch`].
+    /// The scope rule that it has been given. This counts only while it is kept on depots: by its mode, or because the
+    /// rule's key is missing.
+    pub rule: Option<NamedScope>,
+    /// See [`TableDefinition::epoch`].
     pub epoch: Option<i32>,
 }
 
@@ -72,12 +73,12 @@ impl NamedScope {
 impl Table {
     /// The mode that is in force, unless that is only the default.
     pub fn mode(&self) -> Option<Mode> {
-        let given = self.replication.mode;
-        if self.scope != ScopeRule::Depots || self.materialized.is_some() {
-            // After a fork, the other branch's scope rule may have won.
-            given.filter(|mode| *mode != Mode::Depots)
-        } else if self.named_scope().is_some() {
-            given
+        let awaits_key = || {
+            self.named_scope()
+                .is_some_and(|it| it.rule_in(self).is_none())
+        };
+        if self.scope != ScopeRule::Depots || self.materialized.is_some() || awaits_key() {
+            self.replication.mode
         } else {
             Some(Mode::Depots)
         }
@@ -88,7 +89,7 @@ impl Table {
         if self.scope != ScopeRule::Depots {
             return self.name_scope(self.scope);
         }
-        let waiting = self.replication.waiting.clone();
+        let waiting = self.replication.rule.clone();
         waiting.filter(|it| self.position_of(it.column).is_some())
     }
 
@@ -116,7 +117,9 @@ impl Table {
         let column = self.columns[position].oid;
         Some(NamedScope { column, key })
     }
+}
 
+impl TableDefinition {
     /// Tells whether a table is newer than a rule, with no clock and also within one transaction.
     ///
     /// Each table that is given a rule begins a new epoch, and has that. Any other table has the one that it was created
@@ -129,9 +132,37 @@ impl Table {
 }
 
 impl Catalog {
-    /// The [epoch](Table::epoch) of a table that is created now.
+    /// The [epoch](TableDefinition::epoch) of a table that is created now. Dropped tables count, since their values can outlast them.
     pub fn epoch(&self) -> i32 {
-        self.tables().map(|table| table.epoch()).fold(0, i32::max)
+        self.objects
+            .tables()
+            .map(|table| table.epoch())
+            .fold(0, i32::max)
+    }
+
+    /// The epoch of the rule that keeps a table's values from some tablet, if one does. The table may have been dropped.
+    pub fn private_since(&self, table: Oid) -> Option<i32> {
+        let by_own_rule = |table: &TableDefinition| {
+            let root = self
+                .table(table.oid)
+                .map_or(table, |it| &self.scope_root(it).definition);
+            (root.scope != ScopeRule::Global).then(|| table.epoch())
+        };
+        let Definition::Table(table) = self.objects.any(table)? else {
+            return None;
+        };
+        let Some(view) = &table.materialized else {
+            return by_own_rule(table);
+        };
+        let is_source = |it: &&TableDefinition| {
+            it.materialized.is_none()
+                && (view.sources.any_table || view.sources.tables.contains(&it.oid))
+        };
+        self.objects
+            .tables()
+            .filter(is_source)
+            .filter_map(by_own_rule)
+            .min()
     }
 
     /// The epochs that the present rules have begun.

@@ -578,6 +578,7 @@ impl<'a> Describer<'a> {
             .flatten();
         self.conflicts.push(Conflict {
             kind,
+            table: Some(key.table.0),
             table_name: self.table_name(key.table.0),
             constraint_name,
             row_id: key.row,
@@ -625,6 +626,7 @@ impl<'a> Describer<'a> {
             .map_or(Json::Null, |_| Json::Number((loss.count as i64).into()));
         self.conflicts.push(Conflict {
             kind: "incomplete",
+            table: None,
             table_name: loss.table.and_then(|table| self.table_name(table.0)),
             constraint_name: None,
             row_id,

@@ -101,6 +101,17 @@ impl Snapshot {
         Ok(Value::Null)
     }
 
+    /// The table that a stored row is in, even if either has been deleted.
+    pub fn table_of_row(&self, row: RowId) -> Result<Option<Oid>> {
+        for table in self.tables_ever() {
+            let document = self.stored.document(RowKey::new(TableId(table), row));
+            if !document.map_err(from_store)?.is_empty() {
+                return Ok(Some(table));
+            }
+        }
+        Ok(None)
+    }
+
     /// Adds the entries that are in `siding.conflicts` too.
     pub(crate) fn describe_updates_to_review(&self, describer: &mut Describer) -> Result<()> {
         for table in self.tables_ever() {
@@ -198,12 +209,8 @@ impl Snapshot {
 
     /// All tables, dropped ones too, by name.
     fn tables_ever(&self) -> Vec<Oid> {
-        let mut tables = Vec::new();
-        for definition in self.catalog().objects.all() {
-            if let Definition::Table(table) = definition {
-                tables.push((&table.name, table.oid));
-            }
-        }
+        let tables = self.catalog().objects.tables();
+        let mut tables = Vec::from_iter(tables.map(|table| (&table.name, table.oid)));
         tables.sort_unstable();
         tables.into_iter().map(|(_, oid)| oid).collect()
     }

@@ -125,6 +125,9 @@ impl Transaction {
         if scopes::deciding_columns(table)
             .iter()
             .any(|position| table.columns[*position].oid == column.oid)
+            || table
+                .named_scope()
+                .is_some_and(|it| it.column == column.oid)
         {
             return Err(scopes::still_needed(
                 table,

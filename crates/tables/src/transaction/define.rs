@@ -95,6 +95,9 @@ impl Transaction {
                 if let (Definition::Sequence(sequence), None) = (&definition, &old) {
                     self.start_sequence(sequence.oid)?;
                 }
+                if let Some(Definition::Constraint(old)) = &old {
+                    self.follow_renamed_key(old, definition.heading().name)?;
+                }
                 self.keep_settings(&definition, old.as_ref(), context.settings());
                 self.validate(&definition, old.as_ref(), context)
             }

@@ -21,11 +21,10 @@ impl Transaction {
     /// Gives a table a scope rule, or takes it away. While the table has been given the mode `depots`, no row moves.
     pub fn set_scope_rule(&self, table: Oid, rule: ScopeRule, freeze: bool) -> Result<()> {
         let table = self.table_to_place(table)?;
-        if table.scope == ScopeRule::Depots && table.replication.mode == Some(Mode::Depots) {
+        if table.mode() == Some(Mode::Depots) && table.replication.mode.is_some() {
             return self.place_by_name(&table, table.mode(), table.name_scope(rule), freeze);
         }
-        let mode = table.replication.mode.filter(|mode| *mode != Mode::Depots);
-        self.place(&table, rule, (mode, None), freeze)
+        self.place(&table, rule, (table.replication.mode, None), freeze)
     }
 
     /// The same for a rule whose foreign key may be yet to come. Until then the table is kept on depots.
@@ -44,7 +43,7 @@ impl Transaction {
     }
 
     /// Keeps a table that this transaction has created on depots, until it is given a mode or a scope rule. It is a
-    /// copy of a table with this [epoch](Table::epoch).
+    /// copy of a table with this [epoch](TableDefinition::epoch).
     pub fn keep_copy_private(&self, table: Oid, epoch: i32) -> Result<()> {
         self.place(
             &*self.table_to_place(table)?,
@@ -68,6 +67,7 @@ impl Transaction {
         let child = self.table_to_place(table)?;
         if child.scope == ScopeRule::Depots
             && let Some(scope) = child.named_scope()
+            && scope.rule_in(&child) == Some(ScopeRule::Parent(key))
         {
             self.set_named_scope(table, scope)?;
         }
@@ -76,6 +76,17 @@ impl Transaction {
             Some(key) if lacks_parents(&catalog, key) => Err(parents_out_of_reach(&catalog, key)),
             _ => Ok(()),
         }
+    }
+
+    /// To be called when a constraint has been renamed, since a waiting rule knows its key by name.
+    pub(super) fn follow_renamed_key(&self, old: &Constraint, name: &str) -> Result<()> {
+        let mut replication = self.table_to_place(old.table)?.replication.clone();
+        if let Some(NamedScope { key: Some(key), .. }) = &mut replication.rule
+            && *key == old.name
+        {
+            name.clone_into(key);
+        }
+        self.set_replication(old.table, replication)
     }
 
     /// Fails if the table's mode keeps this node's statements from writing it.
@@ -148,7 +159,7 @@ impl Transaction {
             table.oid,
             Replication {
                 mode,
-                waiting,
+                rule: waiting.or_else(|| table.name_scope(rule)),
                 epoch: Some(epoch),
             },
         )?;

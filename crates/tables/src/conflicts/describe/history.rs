@@ -11,7 +11,7 @@ use siding_store::{
 use siding_values::{Json, Result, Value};
 
 use super::{Describer, timestamp, to_json};
-use crate::catalog::Column;
+use crate::catalog::{Column, Oid};
 use crate::errors::{from_members, from_store};
 use crate::snapshot::Snapshot;
 
@@ -23,6 +23,7 @@ pub struct HistoryRow {
     /// timestamptz.
     pub written_at: Value,
     pub written_by: String,
+    pub table: Oid,
     pub table_name: Option<String>,
     pub row_id: RowId,
     pub operation: &'static str,
@@ -100,6 +101,7 @@ impl HistoryRows {
             applied_at: Value::TimestampTz(timestamp(applied_at)),
             written_at: Value::TimestampTz(timestamp(entry.transaction.time.micros)),
             written_by: self.authors[&entry.author].clone(),
+            table: entry.key.table.0,
             table_name: describer.table_name(entry.key.table.0),
             row_id: entry.key.row,
             operation: match entry.operation {

@@ -23,6 +23,7 @@ impl Describer<'_> {
         let row_data = wants_data.then(|| self.key_and_lost_values(key, document, entry));
         self.conflicts.push(Conflict {
             kind: entry.id.kind.name(),
+            table: Some(key.table.0),
             table_name: self.table_name(key.table.0),
             constraint_name: None,
             row_id: key.row,
