@@ -8,7 +8,7 @@ use siding_values::{Result, Value};
 use super::archive::Archived;
 use super::index::{self, Part, Pointer};
 use super::{Columns, EntryId, entries};
-use crate::catalog::{Definition, Oid};
+use crate::catalog::Oid;
 use crate::conflicts::{Conflict, Describer};
 use crate::errors::from_store;
 use crate::snapshot::Snapshot;
