@@ -83,6 +83,40 @@ def closed_rows_wait_for_the_last_tablet(f):
 
 
 @case("held")
+def lost_updates_move_with_their_rows(f):
+    """The entry keeps its value and its author, leaves other regions' tablets, and can be dismissed under the new id."""
+    depot, tablet, away = with_one_away(f)
+    away.rows("UPDATE defects SET note = 'cracked' WHERE id = 1")
+    depot.run(["UPDATE defects SET note = 'sound' WHERE id = 1", FREEZE])
+    away.heal()
+    comes_to(f, "moved", tablet, ALL, [("1", "1", "sound")])
+    lost = "SELECT row_data ->> 'note', written_by, row_id IN (SELECT _row_id FROM defects) FROM siding.lost_updates"
+    for node in depot, tablet:
+        comes_to(f, "listed", node, lost, [("cracked", "away", "t")])
+    comes_to(f, "stays-in-scope", away, lost, [])
+    f.expect(not depot.rows("SELECT FROM siding.history WHERE operation = 'delete'"), "history: the move counts as a delete")
+    tablet.rows("SELECT siding.dismiss_update(row_id) FROM siding.lost_updates")
+    comes_to(f, "dismissed", depot, lost, [])
+
+
+@case("held")
+def heir_of_the_schema_ends_a_roll_call(f):
+    """The depot that made the rule is destroyed and revoked. The other moves the rows."""
+    first = founder(f, DEFECTS[0], ROWS)
+    second = f.add("second", [first])
+    tablet = f.add("tablet", [second], (1,))
+    f.sync()
+    leave(tablet, second)
+    tablet.rows("UPDATE defects SET note = 'late'")
+    first.rows(FREEZE)
+    f.sync(second)
+    first.kill()
+    tablet.heal()
+    second.rows("SELECT siding.revoke('depot')")
+    comes_to(f, "moved", tablet, ALL, [("1", "1", "late")])
+
+
+@case("held")
 def revocation_ends_a_roll_call(f):
     """If the tablet is let in again, its new row moves too, and its edit and its delete are listed."""
     depot, tablet, away = with_one_away(f)
