@@ -323,6 +323,7 @@ def tablet_cascade_takes_a_newer_unnoted_child_of_an_unseen_twin(f):
     f.expect(depot.rows("TABLE orders") == [(7,)], "kept: the other region's order is gone")
 
 
+FREEZE = "SELECT siding.set_scope_column('defects', 'region', freeze => true)"
 SCOPED_DEFECTS = ["CREATE TABLE defects (id int PRIMARY KEY, region int NOT NULL)", "SELECT siding.set_scope_column('defects', 'region')"]
 ORDERS_KEY = "ALTER TABLE orders ADD FOREIGN KEY (defect) REFERENCES defects ON DELETE CASCADE ON UPDATE CASCADE"
 
@@ -391,7 +392,7 @@ def tablet_cascade_takes_a_child_that_was_written_in_sight_of_both_twins(f):
 
 
 @case("wrong", "SCHEMA-71")
-def tablet_cascade_reaches_children_of_parents_that_were_filled_in(f, migration=("INSERT INTO defects SELECT defect, 1 FROM orders", SCOPED_DEFECTS[1], ORDERS_KEY)):
+def tablet_cascade_reaches_children_of_parents_that_were_filled_in(f, migration=("INSERT INTO defects SELECT defect, 1 FROM orders", FREEZE, ORDERS_KEY)):
     """A depot makes parents for a tablet's orders, and adds the foreign key. The tablet's cascades must reach those older orders."""
     depot, tablet = f.pair(SCOPED_DEFECTS[0], "CREATE TABLE orders (defect int)")
     tablet.rows("INSERT INTO orders VALUES (6), (7), (8)")
@@ -400,6 +401,7 @@ def tablet_cascade_reaches_children_of_parents_that_were_filled_in(f, migration=
     tablet.rows("DELETE FROM orders WHERE defect = 6")
     depot.run(migration)
     tablet.heal()
+    arrives(f, depot, "SELECT FROM siding.rules WHERE rule = 'closed_rows'", [])
     f.sync()
     tablet.run(["DELETE FROM defects WHERE id = 7", "UPDATE defects SET id = 9 WHERE id = 8"])
     f.sync()
@@ -423,7 +425,7 @@ def new_foreign_key_is_no_concurrent_update_of_its_children(f):
 @case("wrong", "SCHEMA-71")
 def tablet_cascade_reaches_children_of_parents_that_were_scoped_last(f):
     """The same where the parents get their scopes after the foreign key."""
-    tablet_cascade_reaches_children_of_parents_that_were_filled_in(f, ["INSERT INTO defects SELECT defect, 1 FROM orders", ORDERS_KEY, SCOPED_DEFECTS[1]])
+    tablet_cascade_reaches_children_of_parents_that_were_filled_in(f, ["INSERT INTO defects SELECT defect, 1 FROM orders", ORDERS_KEY, FREEZE])
 
 
 @case("wrong", "SCHEMA-71")

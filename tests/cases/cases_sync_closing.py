@@ -117,6 +117,19 @@ def heir_of_the_schema_ends_a_roll_call(f):
 
 
 @case("held")
+def emptied_tablet_is_not_awaited_under_its_old_key(f):
+    """It joins again under its name, and nobody revokes its former self."""
+    depot, tablet, away = with_one_away(f)
+    depot.rows(FREEZE)
+    away.kill()
+    shutil.rmtree(away.dir)
+    away.invite = depot.one("SELECT siding.create_invite(ARRAY['2'])")
+    away.heal()
+    away.start()
+    comes_to(f, "moved", tablet, ALL, [("1", "1", "open")])
+
+
+@case("held")
 def revocation_ends_a_roll_call(f):
     """If the tablet is let in again, its new row moves too, and its edit and its delete are listed."""
     depot, tablet, away = with_one_away(f)
