@@ -1,4 +1,4 @@
-# PHOTO-20: a second loss in a dismissed row was never listed (partly open)
+# PHOTO-20: a second loss in a dismissed row was never listed
 
 **How it showed.** A lost photograph was dismissed and taken again. When the new one was lost too, nothing was listed. Nor was a value listed again
 that had once been lost and found.
@@ -10,8 +10,8 @@ depot says that it lacks it.
 
 **Tests.** `second_loss_in_a_dismissed_row_is_never_listed`, `an_attachment_that_was_found_and_is_lost_again_is_listed_again`.
 
-**Cost, and what is left.** Dismissals of lost values that older versions wrote no longer count. A value that was found and lost again, with no new
-write, is not listed while a depot cannot be asked.
+**Cost.** Dismissals of lost values that older versions wrote no longer count.
 
-`an_attachment_that_is_lost_again_is_listed_although_a_depot_is_away` shows that, and is expected to fail. No fix was built. To list it after ten minutes, like a first loss, would also list a value that the
-absent depot has found, and the two would take turns at the entry.
+**How it ended.** That fix listed nothing while any depot could not be asked. To list after ten minutes, like a first loss, would also list a value that the absent depot has found, and the two would take turns at the entry.
+But the entry is signed, so it says who found the value. Only that keeper's word matters: the value is listed again once the finder lacks it or has left, after the usual wait for other depots. A depot that has the bytes
+then becomes the finder, and nobody overrules it while it is away. `an_attachment_that_is_lost_again_is_listed_although_a_depot_is_away` passes unchanged.

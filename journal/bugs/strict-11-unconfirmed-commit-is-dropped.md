@@ -13,10 +13,10 @@ Asked about a later transaction, or in another directory, it answers `Forgotten`
 **Cost.** A new message of the strict lane, a local record of another form, and a fourth fsync for each strict commit, which concurrent commits share. A copy of a
 refused transaction also stays in doubt if its writer is restored before the peer has heard.
 
-**What is left, and why it cannot be fixed.** A snapshot of the whole disk that is taken *during* the commit, in the round trip between that record and the decision.
+**What that left, and why it seemed beyond a fix.** A snapshot of the whole disk that is taken *during* the commit, in the round trip between that record and the decision.
 Take two histories. In one the writer crashes at that moment. In the other it is snapshotted, commits, answers `08007`, and is put back. Its disk, and all that the peer
 has heard, are the same in both. In the first the copy must be dropped, since after a crash the two are promised to settle everything by themselves. In the second it must be kept.
-The open case is `unconfirmed_commit_is_dropped_after_a_snapshot_in_its_midst`.
+The case is `unconfirmed_commit_is_dropped_after_a_snapshot_in_its_midst`.
 
 Both other answers were weighed:
 
@@ -28,3 +28,16 @@ Both other answers were weighed:
 More rounds of messages only move the moment. Cut the link from the writer at any point, and let the peer's answers still arrive or not. Cut early enough, the client gets `58000`, since the peer is out of reach. Not cut, it succeeds.
 So there is a first message whose arrival at the writer turns `58000` into a commit. While that one is on its way, the writer's disk and all that the peer will ever hear are the same for both outcomes.
 To record a refusal before it is answered does not help, since the snapshot takes that record back too.
+
+**How it ended.** The argument stands: no peer can tell the two histories apart. Its mistake was to allow a copy only two fates, dropped or in doubt. It now has a third, which is harmless in both.
+`Decided` says whether the transaction is of an earlier run. If so, and sync does not bring it, the peer *sets it aside* (`sync/src/strict/interrupted.rs`). It leaves `siding.in_doubt`, the status and the writer's limits,
+and nobody asks about it again. The one party that can tell the histories apart is the client, so `08007` now names the id, and `siding.settle` takes it. An id that comes from there cannot double a row.
+
+- To keep these in `siding.in_doubt` with a flag was rejected: `SELECT siding.settle(id, true) FROM siding.in_doubt` is what our own tests run, and it would double rows after each crash.
+- To delete the record of beginnings would save an fsync. But it is what tells an ordinary restore, which deserves a warning, from a crash, which does not.
+- They are bounded by number and size, and not by age. A crash leaves a few, and a wrong clock should not drop one.
+
+The crash case passes with all of its old demands. The snapshot case asked for the copy in `siding.in_doubt`; it now asks for it in the new list, through a crash of the peer, and then for the row on both nodes.
+`a_crash_of_the_writer_sets_aside_the_copies_that_it_has_not_committed` has both outcomes in the simulated fleet.
+
+**What is left.** Nothing warns in the snapshot's history, so the application must have kept its `08007`. A copy all of whose values have been beaten by later writes is dropped, as one in doubt is, and so is never a lost update.

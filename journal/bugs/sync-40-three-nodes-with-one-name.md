@@ -1,4 +1,4 @@
-# SYNC-40: of three nodes with one name, a live one was taken for replaced (partly open)
+# SYNC-40: of three nodes with one name, a live one was taken for replaced
 
 **How it showed.** With a depot and two tablets of one name, as on one host with no `--name`, `reached_depot()` was false for good. That came
 with the fix of [PROM-3](prom-3-reached-depot-wrongly-true.md), which stopped counting replaced depots. And in fault seed 990016 a scope's
@@ -14,7 +14,5 @@ heard of it, and so the *newest* key passed for replaced.
 
 **Cost.** A depot writes one cell for each node that has its name.
 
-**What is left.** A node states at most 64 namesakes. A depot that shares its name with more than that counts as replaced, until it is given a name
-of its own. Every node warns of the shared name long before. `reached_depot()` then says "not yet" wrongly, which is the safe side: to trust a depot whose list is full would count a replaced one.
-
-`reached_depot_counts_a_depot_with_over_64_namesakes` is expected to fail, and is run by hand. No fix was tried.
+**How it ended.** A node stated at most 64 namesakes, so a depot with more still counted as replaced. That limit bounds the look-ups that a stolen tablet can cause, and now holds only for tablets
+(`most_namesakes` in `members/src/roster.rs`). `reached_depot_counts_a_depot_with_over_64_namesakes` passes unchanged, and is run by hand.

@@ -2,7 +2,7 @@
 import threading
 import time
 
-from rig import LAN, Profile, Skip, case, connect, errors, expected_failure, until
+from rig import LAN, Profile, Skip, case, connect, errors, until
 from steps_strict import DEFECTS, back_up, commit_unconfirmed, restore, revert_disk, snapshot_disk
 
 
@@ -134,24 +134,30 @@ def unconfirmed_commit_is_dropped_after_a_disk_snapshot(f):
     f.expect(not is_gone(), "durable: the only copy of a committed transaction was thrown away")
 
 
-@expected_failure
 @case("loss", "STRICT-11")
 def unconfirmed_commit_is_dropped_after_a_snapshot_in_its_midst(f):
-    """The same with a snapshot that is taken while the writer waits for its peer to store the transaction."""
+    """The same with a snapshot that is taken while the writer waits for its peer to store the transaction. The id in the error brings it back."""
     depot, writer = strict_pair(f)
-    commit_unconfirmed(f, writer, depot, "INSERT INTO defects VALUES (3, 1, 'new')", lambda: snapshot_disk(writer))
+    name = commit_unconfirmed(f, writer, depot, "INSERT INTO defects VALUES (3, 1, 'new')", lambda: snapshot_disk(writer))
     revert_disk(writer)
     writer.heal(LAN)
     writer.start()
-    is_kept = not until(lambda: not depot.rows("TABLE siding.in_doubt"), 60)
+    f.require(until(lambda: not depot.rows("TABLE siding.in_doubt"), 60), "settles: the copy waits for an operator")
     if writer.rows("SELECT * FROM defects WHERE id = 3"):
         raise Skip("the snapshot was taken after the commit")
-    f.expect(is_kept, "durable: the only copy of a committed transaction was thrown away")
+    depot.kill(), depot.start()
+    f.sync()
+    kept = depot.rows("SELECT id FROM siding.interrupted_commits")
+    f.require(kept == [(name,)], f"durable: the only copy of the committed {name} was thrown away, and {kept} is left")
+    depot.rows(f"SELECT siding.settle('{name}', true)")
+    f.agree([depot, writer], ["TABLE defects ORDER BY id"])
+    f.expect(writer.rows("SELECT * FROM defects WHERE id = 3"), "durable: the settled row is missing")
+    f.expect(not depot.rows("TABLE siding.interrupted_commits"), "settles: the copy is still listed")
 
 
 @case("held", "STRICT-11")
 def crash_in_the_midst_of_a_commit_leaves_nothing_in_doubt(f):
-    """The writer is killed where the last case takes its snapshot. It comes back with the same disk as there, and the copy must go."""
+    """The writer is killed where the last case takes its snapshot. It comes back with the same disk as there, and nothing may wait for an operator."""
     depot, writer = strict_pair(f)
     writer.heal(Profile(1000, 800, 0))
     client = threading.Thread(target=writer.state, args=["INSERT INTO defects VALUES (3, 1, 'new')"])
@@ -164,6 +170,10 @@ def crash_in_the_midst_of_a_commit_leaves_nothing_in_doubt(f):
     writer.start()
     f.expect(until(lambda: not depot.rows("TABLE siding.in_doubt"), 60), "settles: the copy waits for an operator")
     f.agree([depot, writer], ["TABLE defects ORDER BY id"])
+    again = "INSERT INTO defects VALUES (3, 1, 'new') ON CONFLICT DO NOTHING"
+    f.require(until(lambda: not writer.state(again), 60), "blocks-nothing: the client cannot run it again")
+    depot.rows("SELECT siding.settle(id, true) FROM siding.in_doubt")
+    f.expect(depot.one("SELECT count(*) FROM defects") == 2, "once: settling all that is in doubt has doubled a row")
 
 
 @case("stuck", "SCHEMA-173")

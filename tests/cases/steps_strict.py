@@ -4,6 +4,7 @@ import shutil
 import signal
 import threading
 
+import psycopg
 from rig import Profile, connect, until
 
 DEFECTS = ["CREATE TABLE defects (id serial PRIMARY KEY, region int NOT NULL, status text)",
@@ -36,10 +37,20 @@ def add_defects(count):
 
 
 def commit_unconfirmed(f, writer, peer, sql, meanwhile=lambda: None):
-    """Cuts the link once the peer has stored the transaction, so that the writer commits it and answers 08007."""
+    """Cuts the link once the peer has stored the transaction, so that the writer commits it and answers 08007. Returns the id that this names."""
     link, states = writer.links[peer.name], []
     link.heal(Profile(1000, 800, 0))
-    client = threading.Thread(target=lambda: states.append(writer.state(sql)))
+    messages = []
+
+    def commit():
+        try:
+            writer.rows(sql)
+            states.append(None)
+        except psycopg.Error as error:
+            messages.append(str(error))
+            states.append(error.sqlstate)
+
+    client = threading.Thread(target=commit)
     with connect(peer.port) as conn:
         client.start()
         until(lambda: conn.execute("SELECT * FROM siding.in_doubt WHERE written_by = %s", [writer.name]).fetchall() or states, 10, 0.005)
@@ -48,6 +59,7 @@ def commit_unconfirmed(f, writer, peer, sql, meanwhile=lambda: None):
     client.join()
     link.cut()
     f.require(states == ["08007"], f"set-up: the commit got {states}")
+    return messages[0].partition("its id is ")[2].partition(")")[0]
 
 
 def snapshot_disk(node):

@@ -17,7 +17,7 @@ use crate::head_office::LastFullDepot;
 use crate::lapse::Standing;
 use crate::latecomers::admission_column;
 use crate::layout::{self, Booking, Kind, invite_row, node_row, release_row};
-use crate::roster::NAMESAKES_MAX;
+use crate::roster::most_namesakes;
 use crate::slots::Slot;
 use crate::{
     Admitted, Credential, Error, Invite, Lineage, Member, Refusal, Result, Rights, Roster, Scopes,
@@ -437,7 +437,7 @@ impl Membership {
         let is_depot = own.holdings == ScopeSet::Everything || own.rights.members;
         let may_be_silent = !is_depot && !roster.shared_names(&unstated)?.is_empty();
         unstated.retain(|other| !own.namesakes.contains(&other.node));
-        unstated.truncate(NAMESAKES_MAX - own.namesakes.len());
+        unstated.truncate(most_namesakes(own.rights) - own.namesakes.len());
         if !may_be_silent && !unstated.is_empty() {
             let mut change = Change::default();
             for Member { node, .. } in &unstated {

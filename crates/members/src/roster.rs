@@ -17,7 +17,16 @@ use crate::slots::Slot;
 use crate::{Refusal, Result, Rights, Scopes};
 
 /// Bounds the look-ups that a stolen tablet can cause by what it states about itself.
-pub(crate) const NAMESAKES_MAX: usize = 64;
+const TABLETS_NAMESAKES_MAX: usize = 64;
+
+/// How many namesakes a node may state. A depot must state all, or it would pass for replaced.
+pub(crate) fn most_namesakes(rights: Rights) -> usize {
+    if rights.members {
+        usize::MAX
+    } else {
+        TABLETS_NAMESAKES_MAX
+    }
+}
 
 /// More than the row of an invite has that only honest nodes have used.
 const CROWDED_INVITE_CELLS: usize = 16;
@@ -294,6 +303,8 @@ impl Roster {
             _ => u64::from_be_bytes(*invite.0.first_chunk().expect("an id has 32 bytes")).max(1),
         };
         let record = self.invite(invite)?;
+        let rights = offer.rights.with(scopes);
+        let namesakes = history.namesakes.iter().take(most_namesakes(rights));
         Ok(Some(Member {
             node: certificate.claim.node,
             name: certificate.claim.name.clone(),
@@ -307,9 +318,9 @@ impl Roster {
             holdings: scopes.holdings(),
             ever_held: history.ever_held(),
             lapses_at: self.lapses_at(&history, certificate, shut_out.is_some())?,
-            rights: offer.rights.with(scopes),
+            rights,
             shut_out,
-            namesakes: history.namesakes.clone(),
+            namesakes: namesakes.copied().collect(),
         }))
     }
 }
@@ -356,7 +367,6 @@ impl History {
             .collect();
         let namesakes = Kind::Namesake
             .read(document)
-            .take(NAMESAKES_MAX)
             .map(|(node, _)| node)
             .collect();
         let certificates = Kind::Vouched

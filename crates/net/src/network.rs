@@ -407,6 +407,11 @@ impl Network {
         self.node.in_doubt()
     }
 
+    /// Those whose writers have come back without them, as after a crash.
+    pub fn interrupted_commits(&self) -> Result<Vec<InDoubt>> {
+        self.node.interrupted_commits()
+    }
+
     /// The node's dealings in large values.
     pub fn blobs(&self) -> &Exchange {
         self.node.replica.blobs()

@@ -5,7 +5,7 @@ mod gate;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use siding_store::{NodeId, ROW_BYTES_MAX};
+use siding_store::{NodeId, ROW_BYTES_MAX, Version};
 use siding_sync::strict::{Channel, Coordinator, Participant, PreparedTransaction, Request};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
 
@@ -135,12 +135,22 @@ async fn speak(strict: &Lane, lane: &mut FrameWriter) -> Ending {
     }
 }
 
-fn name_of(copy: &PreparedTransaction) -> String {
-    format!("{}-{}", copy.writer, copy.id.time.micros)
+fn name_of(writer: NodeId, id: Version) -> String {
+    format!("{writer}-{}", id.time.micros)
 }
 
 impl Node {
     pub fn in_doubt(&self) -> Result<Vec<InDoubt>> {
+        self.describe_copies(self.clerk.prepared_transactions()?)
+    }
+
+    pub fn interrupted_commits(&self) -> Result<Vec<InDoubt>> {
+        let mut copies = self.clerk.stored_transactions()?;
+        copies.retain(|copy| copy.is_interrupted);
+        self.describe_copies(copies)
+    }
+
+    fn describe_copies(&self, copies: Vec<PreparedTransaction>) -> Result<Vec<InDoubt>> {
         let roster = self.membership.roster();
         let describe = |copy: PreparedTransaction| {
             let since_1970 = Duration::from_micros(copy.id.time.micros);
@@ -148,30 +158,26 @@ impl Node {
                 .checked_add(since_1970)
                 .unwrap_or(SystemTime::UNIX_EPOCH);
             Ok(InDoubt {
-                id: name_of(&copy),
+                id: name_of(copy.writer, copy.id),
                 writer: roster.name(copy.writer)?,
                 written_at,
                 rows: copy.rows,
             })
         };
-        self.clerk
-            .prepared_transactions()?
-            .into_iter()
-            .map(describe)
-            .collect()
+        copies.into_iter().map(describe).collect()
     }
 
     pub fn settle(&self, name: &str, commit: bool) -> Result<bool> {
         let Some(copy) = self
             .clerk
-            .prepared_transactions()?
+            .stored_transactions()?
             .into_iter()
-            .find(|copy| name_of(copy) == name)
+            .find(|copy| name_of(copy.writer, copy.id) == name)
         else {
             return Ok(false);
         };
         let is_connected = self.peers.lock().connection_to(copy.writer).is_some();
-        if is_connected && !self.clerk.is_forgotten(&copy) {
+        if is_connected && !copy.is_interrupted && !self.clerk.is_forgotten(&copy) {
             return Err(Error::Unsettled(
                 "its writer is connected, and will settle it by itself",
             ));

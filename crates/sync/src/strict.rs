@@ -16,7 +16,8 @@
 //! carries only what the writer committed. So a refusal is final wherever its messages have got to,
 //! and no crash leaves anything to be undone. The prepared transaction is there for one case, a
 //! writer that is destroyed between its decision and the sync. It is then listed as in doubt, and
-//! an administrator can [commit](Coordinator::commit_prepared) it.
+//! an administrator can [commit](Coordinator::commit_prepared) it. One that was cut short by the end
+//! of its writer's run is [set aside](interrupted) instead.
 //!
 //! Transactions do not wait for each other at any step, and the prepared transactions that arrive
 //! together share an fsync.
@@ -26,6 +27,7 @@
 
 mod channel;
 mod commit;
+mod interrupted;
 mod participant;
 mod prepared;
 
@@ -92,6 +94,9 @@ pub enum Message {
         id: Version,
         /// The heads that cover it, if it was committed.
         reach: Vec<Dependency>,
+        /// Only my disk says how it ended, and that may be a snapshot from the midst of the commit.
+        /// So set it aside unless sync brings it.
+        is_of_earlier_run: bool,
     },
 
     /// From the peer.
@@ -143,7 +148,9 @@ pub struct Coordinator {
     directory: AtomicU64,
     /// By author, the time of the latest transaction that waits to be recorded as [`Begun`].
     unrecorded: Mutex<HashMap<WriterId, u64>>,
-    /// Held while such a record is written, so that its time never goes back.
+    /// The authors that have begun a transaction in this run.
+    authors: Mutex<BTreeSet<WriterId>>,
+    /// Held while a [`Begun`] is written, so that its time never goes back.
     recording: Mutex<()>,
     /// The prepared transactions here whose writers have said that they do not know the outcome.
     forgotten: Mutex<BTreeSet<(NodeId, Version)>>,
@@ -177,6 +184,7 @@ impl Coordinator {
             desertions: AtomicU64::new(0),
             directory: AtomicU64::new(0),
             unrecorded: Mutex::default(),
+            authors: Mutex::default(),
             recording: Mutex::default(),
             forgotten: Mutex::default(),
         })
@@ -193,7 +201,7 @@ impl Coordinator {
         self.forgotten.lock().contains(&name)
     }
 
-    /// Whether the transaction had begun on this very disk, which then has it if it was committed.
+    /// Whether the transaction had begun on this very disk.
     ///
     /// A backup that was made since has its original's id in the record. A snapshot of the whole disk
     /// has the same id, but if it was taken before the transaction, its record ends earlier.
@@ -211,6 +219,7 @@ impl Coordinator {
     /// Records that a transaction has begun here, before any peer hears of it. Those that wait for
     /// one fsync share the next.
     fn record_beginning(&self, id: Version) -> siding_store::Result<()> {
+        self.authors.lock().insert(id.author);
         let mut unrecorded = self.unrecorded.lock();
         let latest = unrecorded.entry(id.author).or_default();
         *latest = id.time.micros.max(*latest);
@@ -275,7 +284,12 @@ impl Coordinator {
                 .is_some_and(|it| it.read.contains(dependency.scope))
         };
         let reach = reach.iter().copied().filter(is_held).collect();
-        channel.send(Message::Decided { id, reach });
+        let is_of_earlier_run = !self.authors.lock().contains(&id.author);
+        channel.send(Message::Decided {
+            id,
+            reach,
+            is_of_earlier_run,
+        });
     }
 }
 

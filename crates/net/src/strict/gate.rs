@@ -271,9 +271,10 @@ impl Admission for Waiter {
     fn confirm(mut self: Box<Self>, receipt: &Receipt) -> Result<()> {
         self.commit.committed(receipt, Instant::now());
         self.wait()?.map_or(Ok(()), |peers| {
+            let id = super::name_of(self.node.id, self.commit.id());
             Err(Error::Unconfirmed(format!(
                 "the transaction is committed here and stored on the peers, but contact was lost before it was \
-                 confirmed by {peers}; do not run it again"
+                 confirmed by {peers}; do not run it again (its id is {id})"
             )))
         })
     }

@@ -22,6 +22,8 @@ type Opener = fn(&Snapshot, &VirtualRead) -> Result<VirtualCursor>;
 const CONFLICT_COLUMNS: &str = "kind text, table_name text, constraint_name text, row_id uuid, row_data jsonb, \
      written_by text, written_at timestamptz";
 
+const STRICT_COPY_COLUMNS: &str = "id text, written_by text, written_at timestamptz, rows int8";
+
 /// The one relation that has a [key](VirtualRelation::key).
 const LOST_UPDATES: &str = "lost_updates";
 
@@ -48,11 +50,7 @@ const RELATIONS: &[(&str, &str, Reader)] = &[
         "table_name regclass, column_name text, parent_constraint text",
         scope_rules,
     ),
-    (
-        "in_doubt",
-        "id text, written_by text, written_at timestamptz, rows int8",
-        in_doubt,
-    ),
+    ("in_doubt", STRICT_COPY_COLUMNS, in_doubt),
     (
         "unsynced",
         "on_no_peer int8, oldest_on_no_peer timestamptz, on_no_depot int8, oldest_on_no_depot timestamptz",
@@ -72,6 +70,11 @@ const RELATIONS: &[(&str, &str, Reader)] = &[
         "attachments",
         "table_name text, column_name text, row_id uuid, bytes int8, is_local bool",
         attachments::rows,
+    ),
+    (
+        "interrupted_commits",
+        STRICT_COPY_COLUMNS,
+        interrupted_commits,
     ),
 ];
 
@@ -310,6 +313,14 @@ fn scope_rules(runner: &Runner, _: &Snapshot) -> Rows {
 }
 
 fn in_doubt(runner: &Runner, _: &Snapshot) -> Rows {
+    strict_copies(runner.engine().network.in_doubt())
+}
+
+fn interrupted_commits(runner: &Runner, _: &Snapshot) -> Rows {
+    strict_copies(runner.engine().network.interrupted_commits())
+}
+
+fn strict_copies(copies: siding_net::Result<Vec<siding_net::InDoubt>>) -> Rows {
     let row = |found: siding_net::InDoubt| {
         vec![
             found.id.into(),
@@ -318,14 +329,7 @@ fn in_doubt(runner: &Runner, _: &Snapshot) -> Rows {
             count(found.rows),
         ]
     };
-    Ok(runner
-        .engine()
-        .network
-        .in_doubt()
-        .map_err(from_network)?
-        .into_iter()
-        .map(row)
-        .collect())
+    Ok(copies.map_err(from_network)?.into_iter().map(row).collect())
 }
 
 fn unsynced(runner: &Runner, _: &Snapshot) -> Rows {

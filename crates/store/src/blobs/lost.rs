@@ -6,15 +6,17 @@
 //!
 //! The name is a hash. Only a node that has the blob's row can tell which blob is meant.
 //!
-//! A blob that has been found is listed again only if it has been written again since, or every
-//! depot says that it lacks it. So two nodes that cannot reach each other do not take turns at
-//! listing it and taking it back.
+//! "Found" is the word of the keeper that signed it, the *finder*. The blob is listed again once the
+//! finder lacks it or has left, or it has been written again. Nobody overrules a finder that is away,
+//! so two nodes that cannot reach each other do not take turns at listing it and taking it back.
 //!
 //! The entries are signed as the membership is, so no tablet can hide or fake one. Still, the list is
 //! only ever shown. Nothing that fetches, offers, evicts or collects a blob may depend on it.
 
 use super::BlobId;
-use crate::{Cell, ColumnId, Location, Result, RowId, RowKey, Snapshot, Store, TableId, Version};
+use crate::{
+    Cell, ColumnId, Location, NodeId, Result, RowId, RowKey, Snapshot, Store, TableId, Version,
+};
 
 const LOST_BLOBS: TableId = TableId::LOST_BLOBS;
 const IS_LOST: ColumnId = ColumnId(ColumnId::FIRST_USER.0 + 1);
@@ -65,18 +67,26 @@ impl Snapshot {
 }
 
 impl Store {
-    /// Lists blobs as lost, each with whether every depot has said that it lacks it.
+    /// The keeper that has taken a blob off the list, unless it is on it or never was.
+    pub fn finder_of(&self, id: BlobId) -> Result<Option<NodeId>> {
+        let key = row_of(id);
+        let entry = self.snapshot().document(key)?;
+        let found = entry.cell(IS_LOST).filter(|cell| cell.value[..] == [0]);
+        Ok(found.and_then(|cell| cell.verified_signer(self.fleet(), key)))
+    }
+
+    /// Lists blobs as lost, each with whether its finder's word has ceased to count.
     pub fn note_lost_blobs(&self, blobs: &[(BlobId, bool)]) -> Result<()> {
         let snapshot = self.snapshot();
         let mut write_set = self.draft(&snapshot);
         write_set.skip_gate();
-        for &(id, is_denied_by_all) in blobs {
+        for &(id, overrules_finder) in blobs {
             let key = row_of(id);
             let seen = snapshot.document(key)?;
             let is_due = match seen.cell(IS_LOST) {
                 None => true,
                 Some(listing) if listing.value[..] == [1] => false,
-                Some(found) => is_denied_by_all || snapshot.shown_write(id)? > Some(found.version),
+                Some(found) => overrules_finder || snapshot.shown_write(id)? > Some(found.version),
             };
             if is_due {
                 write_set.update(key, &seen, Location::GLOBAL, [(IS_LOST, [1])])?;

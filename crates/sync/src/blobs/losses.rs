@@ -42,7 +42,7 @@ impl Exchange {
                 depots.push(*node);
             }
         }
-        let mut lost = Vec::new();
+        let mut given_up = Vec::new();
         let mut state = self.state.lock();
         for id in hopeless {
             let Some(want) = state.wants.get_mut(id) else {
@@ -67,16 +67,26 @@ impl Exchange {
                 let is_ordinary = want.write.is_none();
                 author.any(|it| *it == self.store.node() || (is_ordinary && has_denied(it)))
             };
-            let is_denied_by_all = depots.iter().all(has_denied);
-            let has_asked_enough = is_denied_by_all || want.hopeless_reviews >= PATIENCE_REVIEWS;
+            let possible_holders = Vec::from_iter(depots.iter().filter(|it| !has_denied(it)));
+            let has_asked_enough =
+                possible_holders.is_empty() || want.hopeless_reviews >= PATIENCE_REVIEWS;
             if (is_gone || is_denied_by_author(want) || want.has_signed_denial())
                 && has_asked_enough
                 && !want.has_live_supplier(&state.links)
             {
-                lost.push((*id, is_denied_by_all));
+                given_up.push((*id, possible_holders));
             }
         }
         drop(state);
+
+        let mut lost = Vec::new();
+        for (id, possible_holders) in given_up {
+            let finder = self.store.finder_of(id)?;
+            lost.push((
+                id,
+                finder.is_some_and(|it| !possible_holders.contains(&&it)),
+            ));
+        }
         Ok(self.store.note_lost_blobs(&lost)?)
     }
 

@@ -147,6 +147,11 @@ impl Commit {
         })
     }
 
+    /// The transaction's version, which names it.
+    pub fn id(&self) -> Version {
+        self.id
+    }
+
     /// Asks those of `peers` that have not been asked on their present connection, and counts the
     /// answers.
     pub fn poll(&mut self, peers: &[Required], now: Instant) -> Result<Count> {

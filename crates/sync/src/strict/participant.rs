@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering;
 use siding_store::{Dependency, Version, WriteSet};
 
 use super::prepared::{self, Header, PreparedKey, is_met};
-use super::{Channel, Message, Request, encode, malformed};
+use super::{Channel, Message, Request, encode, interrupted, malformed};
 use crate::blobs::{Failure, Fetch, hold};
 use crate::error::Result;
 use crate::replica::Replica;
@@ -49,6 +49,8 @@ struct Open {
     /// Whether the disk refused some of the prepared transaction. The rest is then not stored
     /// either.
     is_lost: bool,
+    /// From [`Message::Decided`].
+    is_of_earlier_run: bool,
     /// Its large values. It is not stored until they are all here.
     blobs: Vec<Arc<Fetch>>,
 }
@@ -147,7 +149,8 @@ impl Participant {
             Err(error) => return Err(error.into()),
         }
         if may_answer {
-            self.answer(session, &mut ended)?;
+            let interrupted = self.answer(session, &mut ended)?;
+            self.set_aside(&interrupted)?;
         }
         self.remove(ended)?;
         Ok(has_asked)
@@ -163,6 +166,23 @@ impl Participant {
                 open.wait = Wait::Writer;
             }
             self.channel.send(Message::NoRoom { id });
+        }
+    }
+
+    fn set_aside(&mut self, ids: &[Version]) -> Result<()> {
+        if ids.is_empty() {
+            return Ok(());
+        }
+        match interrupted::set_aside(self.replica(), self.channel.peer, ids) {
+            Ok(()) => {
+                for id in ids {
+                    self.open.remove(id);
+                }
+                Ok(())
+            }
+            // They go on waiting, so the next step tries again.
+            Err(error) if error.of_bad_disk().is_some() => Ok(()),
+            Err(error) => Err(error),
         }
     }
 
@@ -210,7 +230,11 @@ impl Participant {
         if self.adopted_at.replace(desertions) == Some(desertions) {
             return Ok(());
         }
-        for (id, bytes) in prepared::sizes(&self.replica().store.snapshot(), self.channel.peer)? {
+        let (snapshot, writer) = (self.replica().store.snapshot(), self.channel.peer);
+        for (id, bytes) in prepared::sizes(&snapshot, writer)? {
+            if interrupted::is_set_aside(&snapshot, PreparedKey { writer, id })? {
+                continue;
+            }
             self.open.entry(id).or_insert_with(|| {
                 self.channel.send(Message::Enquire { id });
                 Open {
@@ -233,6 +257,9 @@ impl Participant {
         let (id, bytes, wait) = match request {
             Message::Part { id, number, rows } => {
                 let blobs = prepared::check_rows(self.replica(), writer, &rows)?;
+                // Or a thief could add to a copy that no limit counts.
+                let snapshot = self.replica().store.snapshot();
+                interrupted::unmark(&snapshot, write_set, PreparedKey { writer, id })?;
                 let blob_bytes = prepared::blob_bytes(&rows);
                 self.open.entry(id).or_default().count(blob_bytes);
                 if !blobs.is_empty() {
@@ -258,12 +285,16 @@ impl Participant {
             }
             Message::Confirm { id, reach } => (id, 0, Wait::Reach(reach)),
             // A confirmation that is under way will remove the prepared transaction itself.
-            Message::Decided { id, reach }
-                if self
-                    .open
-                    .get(&id)
-                    .is_some_and(|open| matches!(open.wait, Wait::Writer)) =>
+            Message::Decided {
+                id,
+                reach,
+                is_of_earlier_run,
+            } if self
+                .open
+                .get(&id)
+                .is_some_and(|open| matches!(open.wait, Wait::Writer)) =>
             {
+                self.open.entry(id).or_default().is_of_earlier_run = is_of_earlier_run;
                 (id, 0, Wait::Sync(session.ask(), reach))
             }
             Message::Forgotten { id } if self.open.contains_key(&id) => {
@@ -319,7 +350,8 @@ impl Participant {
         Ok(())
     }
 
-    fn answer(&mut self, session: &Session, ended: &mut Vec<Version>) -> Result<()> {
+    /// Returns the transactions that have turned out to be interrupted.
+    fn answer(&mut self, session: &Session, ended: &mut Vec<Version>) -> Result<Vec<Version>> {
         let Replica {
             store, authority, ..
         } = self.replica();
@@ -329,6 +361,7 @@ impl Participant {
                 it.write.contains(dependency.scope) && !it.read.contains(dependency.scope)
             })
         };
+        let (writer, mut interrupted) = (self.channel.peer, Vec::new());
         for (&id, open) in &mut self.open {
             match &open.wait {
                 Wait::Before(_) if open.has_no_room_for_blobs() => {
@@ -352,12 +385,18 @@ impl Participant {
                             .copied()
                             .filter(|dependency| !is_lost(dependency)),
                     );
-                    if is_met(&snapshot, &kept)? {
+                    if !is_met(&snapshot, &kept)? {
+                        continue;
+                    }
+                    if open.is_of_earlier_run
+                        && prepared::is_worth_keeping(&snapshot, PreparedKey { writer, id })?
+                    {
+                        interrupted.push(id);
+                    } else {
                         ended.push(id);
                     }
                 }
                 Wait::Forgotten(ticket) if session.has_exchanged(*ticket) => {
-                    let writer = self.channel.peer;
                     if prepared::is_worth_keeping(&snapshot, PreparedKey { writer, id })? {
                         let forgotten = &self.channel.coordinator.forgotten;
                         forgotten.lock().insert((writer, id));
@@ -369,7 +408,7 @@ impl Participant {
                 _ => {}
             }
         }
-        Ok(())
+        Ok(interrupted)
     }
 }
 

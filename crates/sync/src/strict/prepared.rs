@@ -17,7 +17,7 @@ use siding_store::{
 };
 use siding_store::{HybridTimestamp, Version, WriterId};
 
-use super::{Coordinator, Rows, blobs_in, malformed};
+use super::{Coordinator, Rows, blobs_in, interrupted, malformed};
 use crate::authority::{IMPOSSIBLE_TIME, ceiling_for, is_depot};
 use crate::blobs::release_holds;
 use crate::error::{Error, Result};
@@ -36,6 +36,8 @@ pub struct PreparedTransaction {
     pub id: Version,
     /// How many rows it writes.
     pub rows: u64,
+    /// Whether its writer has come back without it, so that it is set aside and no longer in doubt.
+    pub is_interrupted: bool,
     after: Vec<Dependency>,
 }
 
@@ -177,6 +179,7 @@ pub(super) fn remove(replica: &Replica, writer: NodeId, ids: &[Version]) -> Resu
     let snapshot = store.snapshot();
     let mut write_set = store.draft(&snapshot);
     for &id in ids {
+        interrupted::unmark(&snapshot, &mut write_set, PreparedKey { writer, id })?;
         let mut cursor = snapshot.locals(&PreparedKey { writer, id }.header());
         while let Some((key, _)) = cursor.advance()? {
             write_set.delete_local(key);
@@ -273,11 +276,19 @@ impl Coordinator {
     /// A prepared transaction is listed from the moment that it is whole, so those of a healthy
     /// writer pass through the list.
     pub fn prepared_transactions(&self) -> Result<Vec<PreparedTransaction>> {
+        let mut transactions = self.stored_transactions()?;
+        transactions.retain(|it| !it.is_interrupted);
+        Ok(transactions)
+    }
+
+    /// The same, and the interrupted ones.
+    pub fn stored_transactions(&self) -> Result<Vec<PreparedTransaction>> {
         // Each with the number of its next part, or `None` once one is missing. The end of a
         // transaction on one connection removes the parts that have come on another, and the rest
         // can still follow there.
         let mut transactions = Vec::<(PreparedTransaction, Option<u32>)>::new();
-        let mut cursor = self.replica.store.snapshot().locals(DOUBT);
+        let snapshot = self.replica.store.snapshot();
+        let mut cursor = snapshot.locals(DOUBT);
         while let Some((key, value)) = cursor.advance()? {
             let (name @ PreparedKey { writer, id }, is_header) = PreparedKey::parse(key)?;
             if is_header {
@@ -287,6 +298,7 @@ impl Coordinator {
                         writer,
                         id,
                         rows,
+                        is_interrupted: interrupted::is_set_aside(&snapshot, name)?,
                         after,
                     },
                     Some(0),

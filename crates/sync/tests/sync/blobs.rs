@@ -803,7 +803,6 @@ fn an_attachment_that_was_found_and_is_lost_again_is_listed_again() {
 }
 
 #[test]
-#[should_panic(expected = "the second loss is not listed")] // Open bug: PHOTO-20
 fn an_attachment_that_is_lost_again_is_listed_although_a_depot_is_away() {
     let mut fleet = fleet(&["all", "all"]);
     let id = fleet.photograph(0, 'a', &noise(0, MB), ATTACHMENT);

@@ -459,3 +459,53 @@ fn a_copy_stays_until_its_transaction_has_come_although_its_writer_has_given_the
     fleet.sync(keeper, heir);
     assert_eq!((fleet.rows(keeper), copies(&fleet)), (1, 0));
 }
+
+#[test]
+fn a_crash_of_the_writer_sets_aside_the_copies_that_it_has_not_committed() {
+    for is_committed in [false, true] {
+        let mut fleet = Fleet::new(Tuning::REAL, &["a", "all"]);
+        fleet.connect(0, 1);
+        fleet.settle();
+        let store = fleet.store(0);
+        let key = RowKey::new(TABLE, store.new_row_id(TABLE, scope('a')));
+        let mut draft = store.draft(&store.snapshot());
+        draft
+            .insert(key, Location::of(scope('a')), [(VALUE, b"strict")])
+            .unwrap();
+        let proposal = store.propose(draft).unwrap();
+        let (clerk, wake) = (&fleet.nodes[&0].clerk, Box::new(|| {}));
+        let mut commit =
+            Commit::begin(clerk, Strict::default(), &proposal, wake, fleet.now).unwrap();
+        commit.poll(&[required(&fleet, 0, 1)], fleet.now).unwrap();
+        fleet.settle();
+        fleet.links.clear();
+        if is_committed {
+            fleet.store(0).decide(proposal).unwrap();
+        } else {
+            drop(proposal);
+        }
+        drop(commit);
+
+        for restarted in [0, 1] {
+            fleet.restart(restarted);
+            fleet.connect(0, 1);
+            fleet.settle();
+            let clerk = &fleet.nodes[&1].clerk;
+            assert!(clerk.prepared_transactions().unwrap().is_empty());
+            assert_eq!(
+                clerk.stored_transactions().unwrap().is_empty(),
+                is_committed
+            );
+            assert_eq!(fleet.rows(1) == 1, is_committed);
+        }
+        let clerk = &fleet.nodes[&1].clerk;
+        for copy in clerk.stored_transactions().unwrap() {
+            clerk
+                .commit_prepared(&copy, &ScopeSet::Everything)
+                .unwrap()
+                .unwrap();
+        }
+        fleet.settle();
+        assert_eq!((fleet.rows(0), fleet.rows(1)), (1, 1));
+    }
+}

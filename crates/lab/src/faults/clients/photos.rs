@@ -122,6 +122,11 @@ impl Clients {
         self.on_every_node(|node| {
             self.end_lost_connections(node);
             self.discard_copies_without_writer(node, &keys);
+            // These keep their values too.
+            self.run(
+                node,
+                "SELECT siding.settle(id, false) FROM siding.interrupted_commits",
+            );
             self.await_freeing_on(node, &exempt, limit);
         });
     }
