@@ -1,4 +1,4 @@
--- Attachment columns, and the rules that pg_dump cannot carry.
+-- Attachment columns, and the list of rules.
 CREATE SCHEMA "Yard";
 > CREATE SCHEMA
 CREATE TABLE defects (id int PRIMARY KEY, region int NOT NULL);
