@@ -81,6 +81,10 @@ impl Exchange {
 
         let mut lost = Vec::new();
         for (id, possible_holders) in given_up {
+            // Its want can outlast its arrival, and this node may be its finder.
+            if self.store.blobs().has(&id) {
+                continue;
+            }
             let finder = self.store.finder_of(id)?;
             lost.push((
                 id,
