@@ -15,3 +15,4 @@ depot says that it lacks it.
 **How it ended.** That fix listed nothing while any depot could not be asked. To list after ten minutes, like a first loss, would also list a value that the absent depot has found, and the two would take turns at the entry.
 But the entry is signed, so it says who found the value. Only that keeper's word matters: the value is listed again once the finder lacks it or has left, after the usual wait for other depots. A depot that has the bytes
 then becomes the finder, and nobody overrules it while it is away. `an_attachment_that_is_lost_again_is_listed_although_a_depot_is_away` passes unchanged. It caught a first version in which a finder overruled itself, since its want had outlasted the value's arrival.
+That want also pinned the file, so a review now ends the wants whose files have turned up.

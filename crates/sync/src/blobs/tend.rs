@@ -530,6 +530,8 @@ impl Exchange {
         chores.rewritten.retain(|id| custody.get(*id).is_some());
         drop(state);
 
+        // No event tells of a file that has turned up.
+        doubtful.extend(hopeless.iter().filter(|id| self.store.blobs().has(id)));
         candidates.extend(&hopeless);
         for id in candidates {
             let is_stale = chores.rewritten.contains(&id) && self.is_stale(&snapshot, id)?;
