@@ -5,14 +5,16 @@
     scripts/promises crossed --check FILE
 
 Two full depots run DDL, close rows, change modes and make private copies. All nodes race for a few rows, move them between scopes and update
-parents that have many children. Depots die while they have the right to change the schema, and in large merges. Unlike in record.py, no folder
-is lost and the schema never forks, so the checker can ask for every value. A run that fails keeps its folders, its logs and its record.
+parents that have many children. Depots die while they have the right to change the schema, and in large merges. Unlike in record.py, no commit
+is lost and the schema never forks, so the checker can ask for every value. With --restores, nodes are also put back to a backup once all
+their commits are elsewhere, and both full depots are down at once. A run that fails keeps its folders, its logs and its record.
 """
 import argparse
 import itertools
 import json
 import os
 import random
+import subprocess
 import sys
 import threading
 import time
@@ -30,6 +32,7 @@ from record import REGIONS, Client, clock
 from rig import fleet
 
 FAULTS = {"kill": 4, "restart": 1, "pause": 3, "cut": 2, "cut_link": 3, "one_way": 1, "slow": 1, "die_with_the_right": 3, "die_in_a_merge": 2}
+FURTHER_FAULTS = {"restore": 8, "lose_head_office": 1}
 # name, role, peers, scopes
 FLEET = [
     ("depot2", "full", ["depot1"], None),
@@ -44,20 +47,30 @@ FLEET = [
 ]
 
 
+def can_suffer(node, fault):
+    return {"die_with_the_right": not node.scopes, "lose_head_office": not node.scopes, "die_in_a_merge": node.sync_port}.get(fault, True)
+
+
+def receipts(node):
+    return set(node.one(record.RECEIPTS).split())
+
+
 class Run(record.Faults):
     each, log = record.Load.each, record.Run.log
 
     def __init__(self, opts, nodes, file):
         self.opts, self.fleet, self.file, self.nodes = opts, nodes, file, {}
         self.numbers, self.is_over, self.cuts, self.links = itertools.count(1), threading.Event(), defaultdict(list), {}
-        self.log_lock, self.link_lock = threading.Lock(), threading.Lock()
+        self.log_lock, self.link_lock, self.restoring = threading.Lock(), threading.Lock(), threading.Lock()
         rng = random.Random(opts.seed)
         self.faults, self.writes, self.ddl = ({kind: weight * rng.choice([0.2, 1, 1, 3]) for kind, weight in kinds.items()} for kinds in (FAULTS, load.WRITES, load.DDL))
+        if opts.restores:
+            self.faults |= FURTHER_FAULTS
 
     def add(self, name, role, peers, scopes):
         flags = ["--collect-every-ms", 200 if self.opts.seed % 3 else 5000, "--log", "info,siding_sync=debug"] + ["--strict"] * (role == "strict")
         node = self.fleet.add(name, [self.nodes[peer] for peer in peers], scopes, flags, start=False)
-        node.__dict__.update(life=0, skew=0, receipts=set(), is_hurt=False, is_strict=role == "strict")
+        node.__dict__.update(life=0, skew=0, receipts=set(), committing=set(), may_commit=True, is_hurt=False, is_strict=role == "strict")
         node.dir.mkdir()
         if role == "regional":
             node.sync_port = fleet.free_port()
@@ -92,12 +105,41 @@ class Run(record.Faults):
         self.away(rng.uniform(0.1, 1.5))
         self.kill(depot, rng)
 
+    def lose_head_office(self, depot, rng):
+        """One full depot is dead and the other cut off."""
+        other = next(node for node in self.nodes.values() if not node.scopes and node is not depot)
+        with self.severed(self.links_of(other)):
+            self.down(depot)
+            self.away(rng.choice([8, 15]))
+            self.up(depot)
+
+    def restore(self, node, rng):
+        """The node goes back to a backup, once another full depot has every transaction that it shows."""
+        backup = self.fleet.dir / f"backup-{next(self.numbers)}"
+        backup.mkdir()
+        copy = {"path": str(backup), "is_backup": True, "t": clock()}
+        if subprocess.run([self.opts.bin, "backup", "--data", node.dir, backup / "backup"], capture_output=True).returncode:
+            return  # It has yet to start after the last fault.
+        self.away(rng.choice([1, 3, 8]))
+        keeper = self.nodes["depot2" if node.name == "depot1" else "depot1"]
+        with self.restoring:
+            node.may_commit = False
+            try:
+                if rig.until(lambda: not node.committing, 8) and (shown := receipts(node)) and rig.until(lambda: shown <= receipts(keeper), 8, 0.5):
+                    self.down(node)
+                    self.lose_folder(node, clock(), copy)
+                    self.up(node)
+                    rig.until(node.usable, 30)
+            finally:
+                node.may_commit = True
+
     def hurt(self, number):
         rng = random.Random(f"{self.opts.seed} faults {number}")
         while not self.is_over.wait(rng.uniform(0.5, 5)):
             fault = rng.choices([*self.faults], [*self.faults.values()])[0]
             with self.link_lock:
-                fit = [n for n in self.nodes.values() if not n.is_hurt and {"die_with_the_right": not n.scopes, "die_in_a_merge": n.sync_port}.get(fault, True)]
+                fit = [node for node in self.nodes.values() if not node.is_hurt and can_suffer(node, fault)]
+                fit += [node for node in fit if fault == "restore" and not node.scopes] * 2
                 node = rng.choice(fit)
                 node.is_hurt = True
             event = {"e": "fault", "fault": fault, "node": node.name, "t0": clock()}
@@ -215,6 +257,7 @@ def main():
     parser.add_argument("--bin", default="target/release/siding")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--seconds", type=float, default=60, help="of load and faults")
+    parser.add_argument("--restores", action="store_true", help="also restore nodes, and take the head office away")
     parser.add_argument("--ports", default="16384-31999")
     parser.add_argument("--dir", help="where the scratch folders go")
     parser.add_argument("--keep", action="store_true", help="keep the folders and the record")

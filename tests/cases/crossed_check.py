@@ -1,4 +1,4 @@
-"""Judges a record of crossed.py, and reads nothing else. No folder is lost in that run, so every committed value must be accounted for."""
+"""Judges a record of crossed.py, and reads nothing else. No commit is lost in that run, so every committed value must be accounted for."""
 import json
 from collections import Counter, defaultdict
 
@@ -67,6 +67,7 @@ class Checker:
             "42501": kind == "copy_publicly" or node["scopes"] and (kind == "edit_guarded" or kind.endswith("_late")),
             "42830": kind == "change_rule",
             "42703": kind == "take_turn",  # The other depot was first.
+            "42P07": kind == "copy_privately",  # Both found nothing to drop.
             "58000": node["role"] == "strict",
             "08007": node["role"] == "strict",
         }.get(state, state in (None, "40001", "40P01", "57P01", "57P03"))
@@ -76,7 +77,7 @@ class Checker:
             self.figures[f"state {e.get('state')}"] += "state" in e
             if not self.is_explained(e):
                 self.broke("D41", f"{e.get('kind') or e['in']} #{e.get('id')} on {e['node']} got {e['state']}: {e['error']}")
-        for e in self.of["exited"] + self.of["hung"]:
+        for e in self.of["exited"] + self.of["hung"] + self.of["restore_failed"]:
             self.broke("D41", f"a node exited, panicked or hung: {e}")
         for e in self.of["rig"]:
             self.broke("RIG", e["error"][-600:])
@@ -94,22 +95,26 @@ class Checker:
                 self.broke("D60", f"{e['node']} has rows of a private copy")
 
     def snapshots(self, node):
-        receipts, rows = set(), {}
+        receipts, rows, life = set(), {}, 0
         owed = sorted(((t["t1"], t["id"]) for t in self.committed.values() if t["node"] == node and t["outcome"] == "yes"), reverse=True)
         for s in (s for s in self.of["snapshot"] if s["node"] == node):
             self.figures[f"snapshots on {self.nodes[node]['role']} nodes"] += 1
             at, before, rows = f"{node} at {s['t0']:.2f}", rows, rows_of(s)
-            receipts |= set(s["receipts"])
-            if s["no_receipts"]:
+            receipts = receipts - set(s["no_receipts"]) | set(s["receipts"])
+            if s["life"] != life:
+                before, life = {}, s["life"]
+                self.figures["restores"] += 1
+            elif s["no_receipts"]:
                 self.broke("B8 D2", f"{at}: {self.name(s['no_receipts'][0] // 4)} had been shown, and is gone")
             while owed and owed[-1][0] < s["t0"]:
                 t = self.txns[owed.pop()[1]]
-                if t["id"] * 4 + t["receipt"] not in receipts:
+                if t["life"] == life and t["id"] * 4 + t["receipt"] not in receipts:
                     self.broke("B8", f"{at}: {self.name(t['id'])} was acknowledged, and is not shown")
             if len(rows) != sum(map(len, s["rows"].values())):
                 twice = [uid for uid, n in Counter(row[0] for found in s["rows"].values() for row in found).items() if n > 1]
                 self.broke("B2 D58", f"{at}: the rows {twice} appear twice", (node, "twice"))
             self.changes(s, at, before, rows)
+            self.orphans(s, at, rows)
             shown = {row[column] for row in rows.values() for column in COLUMNS} | {batch for batch, _ in s.get("batches", ())}
             for txn in shown | {receipt // 4 for receipt in s["receipts"]}:
                 self.whole(s, at, txn, rows, receipts)
@@ -124,9 +129,7 @@ class Checker:
             if row["place"] not in self.places[uid]:
                 self.broke("B2", f"{about} is in {row['place']}, where nobody put it", (node, uid))
             region = rows.get(row["place"], {}).get("place") if row["table"] in PARENTS else row["place"]
-            if region is None and not (scopes and row["table"] == "twigs"):  # Until they have a rule, their foreign key crosses scopes.
-                self.broke("B10 D24 D58", f"{about} is shown without its parent {row['place']}, which nobody deleted", (node, uid))
-            elif scopes and (row["table"] == "salaries" or row["table"] not in LATE and region not in scopes):
+            if scopes and (row["table"] == "salaries" or row["table"] not in LATE and region not in (*scopes, None)):
                 self.broke("D19 D59", f"{about} is not for this node", (node, uid))
             for column in COLUMNS:
                 if row[column] not in self.replaced[uid, column]:
@@ -136,6 +139,17 @@ class Checker:
         for uid in () if scopes else before.keys() - rows.keys():
             if not self.may_be_deleted(uid, s):
                 self.broke("B13 D58", f"{at}: {before[uid]['table']} {uid} is gone, and nobody deleted it", (node, uid))
+
+    def orphans(self, s, at, rows):
+        """No parent is ever deleted. But a node with scopes can have a child that has no rule yet, or has yet to follow its parent."""
+        orphans = {uid for uid, row in rows.items() if row["table"] in PARENTS and row["place"] not in rows}
+        self.figures["orphans in snapshots"] += len(orphans)
+        if orphans and not self.nodes[s["node"]]["scopes"]:
+            self.broke("B10 D24 D58", f"{at}: {orphans} are shown without their parents", (s["node"], min(orphans)))
+        if unlisted := orphans - set(s["orphans"]):
+            self.broke("B13 D17", f"{at}: the orphans {unlisted} are not listed", (s["node"], min(unlisted)))
+        if sound := set(s["orphans"]) - orphans:
+            self.broke("D17", f"{at}: {sound} are listed as foreign_key, and have their parents", (s["node"], min(sound)))
 
     def may_be_deleted(self, uid, s):
         return any(t["t0"] < s["t1"] for t, _ in self.deletes[uid])
@@ -174,7 +188,9 @@ class Checker:
         for kind, table, text in final["listed"]:
             data = json.loads(text or "{}")
             self.figures[f"listed {kind}"] += 1
-            if kind not in ("update_update", "update_delete") or kind == "update_delete" and data.get("uid") in rows:
+            # A roll call does not wait again for a node that is put back after it has answered.
+            is_unawaited = table in LATE and all(self.txns[data[column]]["life"] for column in data.keys() & set(COLUMNS)) and self.of["folder"]
+            if kind not in ("update_update", "update_delete") or kind == "update_delete" and data.get("uid") in rows and not is_unawaited:
                 self.broke("D17 D58", f"{table} {text} is listed as {kind}")
             for column in data.keys() & set(COLUMNS):
                 listed[data.get("uid"), column].add(data[column])
@@ -213,7 +229,10 @@ class Checker:
                 kept[new["uid"], column, new[column]] = old[column]
                 if self.committed.get(new[column], {}).get("node") != node:
                     self.broke("D57", f"the history of {node} has {self.name(new[column])}")
+        undone = [(folder["copy"]["t"], folder["t"]) for folder in self.of["folder"] if folder["node"] == node]
         for t in (t for t in self.committed.values() if t["node"] == node and t["outcome"] == "yes"):
+            if any(backed_up < t["t1"] and t["t0"] < restored for backed_up, restored in undone):
+                continue
             for write in t["writes"]:
                 uid, about = write["uid"], f"the history of {node}, for {write['table']} {write['uid']} and {self.name(t['id'])},"
                 if write["table"] in LATE and self.nodes[node]["scopes"]:

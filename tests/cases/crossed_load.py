@@ -42,7 +42,7 @@ class Transaction:
     def __init__(self, run, sql, rng, kind):
         self.run, self.sql, self.rng, self.id = run, sql, rng, next(run.numbers)
         self.regions = sql.node.scopes or REGIONS
-        self.event = {"e": "txn", "id": self.id, "node": sql.node.name, "kind": kind, "t0": clock(), "writes": [], "outcome": "no",
+        self.event = {"e": "txn", "id": self.id, **sql.who(), "kind": kind, "t0": clock(), "writes": [], "outcome": "no",
                       "receipt": rng.choice([GLOBAL, *self.regions, *self.regions])}
 
     @contextmanager
@@ -52,6 +52,9 @@ class Transaction:
             yield self
             scope = self.event["receipt"]
             self.sql(f"INSERT INTO receipts VALUES ({self.id}, {scope})" if scope else f"INSERT INTO global_receipts VALUES ({self.id})")
+            self.sql.node.committing.add(self.id)
+            if not self.sql.node.may_commit:
+                raise Nothing
             self.event["t_commit"] = clock()
             self.sql("COMMIT")
             self.event["outcome"] = "yes"
@@ -63,6 +66,7 @@ class Transaction:
                 self.event["outcome"] = "maybe"
             self.sql("ROLLBACK")
         finally:
+            self.sql.node.committing.discard(self.id)
             self.run.log({**self.event, "t1": clock()})
 
     def pick(self, table, count=1, where="true"):
@@ -208,10 +212,11 @@ def request(run, kinds, sql, rng):
 
 
 def snapshot(run, sql, rng, is_final=False):
-    event = {"e": "snapshot", "node": sql.node.name, "t0": clock(), "final": is_final}
+    event = {"e": "snapshot", **sql.who(), "t0": clock(), "final": is_final}
     sql("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY")
     event["rows"] = {table: sql(scan(table)) for table in rng.sample(TABLES, len(TABLES))}
     receipts = set(map(int, (sql(RECEIPTS)[0][0] or "").split()))
+    event["orphans"] = [uid for uid, in sql("SELECT (row_data ->> 'uid')::bigint FROM siding.conflicts WHERE kind = 'foreign_key'")]
     if is_final or rng.random() < 0.15:
         event["batches"] = sql(BATCHES)
     if is_final:

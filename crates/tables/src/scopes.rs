@@ -471,6 +471,13 @@ impl<'a> Locator<'a> {
                     parent = Parent::Scattered;
                 }
             }
+        } else if matches!(parent, Parent::Scattered)
+            && parents
+                .iter()
+                .any(|&row| self.snapshot.has_written_key(link, row))
+        {
+            // The key was free when this transaction took it, so a merge has brought the others since.
+            return Err(concurrent("update"));
         }
         self.under_chosen(link, parent)
     }
