@@ -100,3 +100,21 @@ def check_changes_nothing_in_a_sound_schema(f):
                "CREATE TABLE gauges (mm int)", "CREATE UNIQUE INDEX ON gauges (slack(mm))"])
     take_schema(depot)
     f.expect(not (entries := answer(depot, "TABLE siding.conflicts")), f"nothing-dropped: {entries}")
+
+
+@case("wrong", "SCHEMA-302")
+def check_binds_anew_only_what_calls_a_replaced_function(f):
+    """The others keep the values that their author's time zone and search path gave them."""
+    function = "CREATE OR REPLACE FUNCTION {} IMMUTABLE LANGUAGE sql AS $$ SELECT {} $$".format
+    schema = ["CREATE SCHEMA own", "SET search_path = own; SET TimeZone = 'Asia/Tokyo'",
+              function("public.step(int) RETURNS int", "0"), function("step(int) RETURNS int", "$1 + 1"), function("next(int) RETURNS int", "step($1)"),
+              function("is_late(timestamptz) RETURNS bool", "$1 > '2020-01-01 12:00'"),
+              function("public.factor() RETURNS int", "1"), function("public.scaled(int) RETURNS int", "$1 * public.factor()"),
+              """CREATE TABLE t (a int, at timestamptz DEFAULT '2020-01-01 13:00',
+                 b int GENERATED ALWAYS AS (own.next(a)) STORED, c bool GENERATED ALWAYS AS (is_late(at)) STORED)""",
+              "CREATE UNIQUE INDEX ON t (own.next(a))", "INSERT INTO t VALUES (1), (2)"]
+    depots = apart(f, schema, ["ALTER TABLE own.t ADD d int GENERATED ALWAYS AS (scaled(a)) STORED"], [function("factor() RETURNS int", "10")])
+    f.settle()
+    for depot in depots:
+        got = depot.rows("SELECT b, c, d FROM own.t ORDER BY a"), depot.rows("SELECT kind FROM siding.conflicts")
+        f.expect(got == ([(2, True, 10), (3, True, 20)], []), f"unchanged: {depot.name} has {got}")

@@ -235,7 +235,9 @@ impl Runner {
 
     /// Stores a new or changed definition.
     fn store(&self, definition: Definition) -> Result<()> {
-        self.transaction.define(definition, self)
+        self.recording_bodies(definition.oid(), || {
+            self.transaction.define(definition, self)
+        })
     }
 
     /// Fails with this error, or if `skip` is set only remarks on it.

@@ -262,8 +262,10 @@ impl Runner {
         {
             crate::copy::read_value(self, None, &column.data_type, crate::Format::Text)?;
         }
-        self.trace_filling(table, || {
-            self.transaction.add_column(column, default.as_ref(), self)
+        self.recording_bodies(column.oid, || {
+            self.trace_filling(table, || {
+                self.transaction.add_column(column, default.as_ref(), self)
+            })
         })?;
         sequence.map_or(Ok(()), |sequence| {
             self.store(Definition::Sequence(Sequence { owner, ..sequence }))

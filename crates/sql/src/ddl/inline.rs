@@ -3,10 +3,12 @@
 //! Every node computes those for each row that it merges, with no session to run a function in. So a function that is
 //! immutable, and is one expression in SQL, is written out in place of its call. The stored text still has the call.
 
+use std::collections::BTreeMap;
+
 use siding_syntax::ast;
 use siding_syntax::visit::{Visitor, walk_expression};
-use siding_tables::Table;
-use siding_tables::catalog::{Expression, Function, KeySource, ParameterMode};
+use siding_tables::catalog::{Definition, Expression, Function, KeySource, ParameterMode};
+use siding_tables::{Oid, Table};
 use siding_values::{Body, Error, Expr, ExprKind, Field, Result, Test, Type, Volatility};
 
 use super::expression::fields;
@@ -110,6 +112,24 @@ fn merged_expressions(table: &Table) -> impl Iterator<Item = &Expression> {
     )
 }
 
+/// The functions that have been written out, each with its [`wording`].
+type Bodies = BTreeMap<Oid, String>;
+
+/// All of a function that decides what is written out for it.
+fn wording(function: &Function) -> String {
+    let routine = &function.routine;
+    format!("{} {}", routine.strict, routine.body)
+}
+
+/// The table of an index or a column, and those of its expressions in which functions are written out.
+fn inlined_parts(definition: &Definition) -> Option<(Oid, Vec<&Expression>)> {
+    match definition {
+        Definition::Index(index) => Some((index.table, index.expressions().collect())),
+        Definition::Column(column) => Some((column.table, vec![column.generated.as_ref()?])),
+        _ => None,
+    }
+}
+
 fn is_users_call(part: &Expr) -> bool {
     matches!(&part.kind, ExprKind::Call { function, .. } if matches!(function.body, Body::Host))
 }
@@ -117,20 +137,25 @@ fn is_users_call(part: &Expr) -> bool {
 impl Runner {
     /// Writes out each function that can be. Other calls stay.
     pub fn inline(&self, expr: &mut Expr) {
-        self.inline_within(expr, None);
+        self.inline_within(expr, None, &mut Bodies::new());
     }
 
     /// `allowance` is what is left to the outermost call that this is part of the body of.
-    fn inline_within(&self, expr: &mut Expr, mut allowance: Option<&mut usize>) {
+    fn inline_within(
+        &self,
+        expr: &mut Expr,
+        mut allowance: Option<&mut usize>,
+        bodies: &mut Bodies,
+    ) {
         expr.children_mut()
             .into_iter()
-            .for_each(|child| self.inline_within(child, allowance.as_deref_mut()));
-        if let Some(body) = self.body_of(expr, allowance.unwrap_or(&mut { MOST_BODIES })) {
+            .for_each(|child| self.inline_within(child, allowance.as_deref_mut(), bodies));
+        if let Some(body) = self.body_of(expr, allowance.unwrap_or(&mut { MOST_BODIES }), bodies) {
             *expr = body;
         }
     }
 
-    fn body_of(&self, call: &Expr, allowance: &mut usize) -> Option<Expr> {
+    fn body_of(&self, call: &Expr, allowance: &mut usize, bodies: &mut Bodies) -> Option<Expr> {
         let ExprKind::Call {
             function,
             arguments,
@@ -170,7 +195,8 @@ impl Runner {
         let bound =
             siding_query::bind_new_expression(self, &written, scope, "this function", used).ok()?;
         let mut body = bound.assign_to(&stored.name, &call.ty, self).ok()?;
-        self.inline_within(&mut body, Some(allowance));
+        bodies.insert(stored.oid, wording(&stored));
+        self.inline_within(&mut body, Some(allowance), bodies);
         if body.volatility() != Volatility::Immutable {
             return None;
         }
@@ -209,8 +235,54 @@ impl Runner {
             .unwrap_or_else(|| expression.bound.clone())
     }
 
-    /// Whether a function that is written out in one of a table's expressions has been replaced since, as only a fork can do.
-    pub(super) fn has_old_bodies(&self, table: &Table, expression: &Expression) -> bool {
+    /// Runs a step that defines an object. If that binds an index or a generated column, it records the functions in it.
+    pub(super) fn recording_bodies(
+        &self,
+        oid: Oid,
+        define: impl FnOnce() -> Result<()>,
+    ) -> Result<()> {
+        let old = self.catalog().definition(oid);
+        define()?;
+        let new = self.catalog().definition(oid);
+        let [old, new] = [&old, &new].map(|it| inlined_parts(it.as_ref()?));
+        if new != old
+            && let Some((table, expressions)) = new
+        {
+            let (table, mut bodies) = (self.table(table)?, Bodies::new());
+            for mut expr in expressions
+                .iter()
+                .filter_map(|it| self.with_calls(&table, it))
+            {
+                self.inline_within(&mut expr, None, &mut bodies);
+            }
+            self.transaction.record_bodies(oid, &bodies);
+        }
+        Ok(())
+    }
+
+    /// Whether a function that is written out in an index or a column has been replaced since, as only a fork can do.
+    ///
+    /// Binding alone cannot tell, since an unchanged body reads otherwise under another time zone or `search_path`.
+    pub(super) fn has_old_bodies(&self, oid: Oid) -> bool {
+        let catalog = self.catalog();
+        let is_unchanged = |(oid, body): (Oid, String)| {
+            catalog
+                .function(oid)
+                .is_some_and(|it| wording(it) == body && only_expression(it).is_some())
+        };
+        if catalog.bodies_in(oid).into_iter().all(is_unchanged) {
+            return false;
+        }
+        let definition = catalog.definition(oid);
+        let Some((table, expressions)) = definition.as_ref().and_then(inlined_parts) else {
+            return false;
+        };
+        catalog
+            .table(table)
+            .is_some_and(|table| expressions.iter().any(|it| self.binds_otherwise(table, it)))
+    }
+
+    fn binds_otherwise(&self, table: &Table, expression: &Expression) -> bool {
         let Some(mut now) = self.with_calls(table, expression) else {
             return true;
         };

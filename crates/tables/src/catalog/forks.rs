@@ -1,6 +1,7 @@
 //! What a fork has left in the stored definitions, and the catalog only covers up. The check after a fork asks for it.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 
 use super::*;
 
@@ -70,6 +71,14 @@ impl Catalog {
         };
         let mut expressions = expressions.into_iter();
         expressions.any(|it| it.bound.any(&mut is_retyped) || self.calls_lost_function(it))
+    }
+
+    /// What was [recorded](crate::Transaction::record_bodies) for an index or a column. Earlier releases recorded nothing.
+    pub fn bodies_in(&self, oid: Oid) -> BTreeMap<Oid, String> {
+        let object = self.objects.get(oid);
+        object
+            .and_then(|it| stored::field(&it.cells, stored::BODIES))
+            .unwrap_or_default()
     }
 
     pub fn calls_lost_function(&self, expression: &Expression) -> bool {

@@ -3,7 +3,7 @@
 //! A change is a few cells of a definition's document. They are laid over the committed catalog for this transaction,
 //! and go to the store with its rows.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use siding_members::{Roster, Scopes};
@@ -122,6 +122,16 @@ impl Transaction {
         if has_new_check && *settings != Settings::default() {
             let cells = Cells::from([(stored::SETTINGS, stored::to_bytes(settings))]);
             self.stage(definition.oid(), cells);
+        }
+    }
+
+    /// Records the functions that are written out in an index or a column which this transaction has just defined.
+    pub fn record_bodies(&self, oid: Oid, bodies: &BTreeMap<Oid, String>) {
+        if self.catalog().bodies_in(oid) != *bodies {
+            self.stage(
+                oid,
+                Cells::from([(stored::BODIES, stored::to_bytes(bodies))]),
+            );
         }
     }
 

@@ -72,11 +72,13 @@ impl Recheck<'_> {
         }
         let table = runner.table(column.table)?;
         match column.generated.take() {
-            Some(old) if catalog.is_outdated(column.oid) || runner.has_old_bodies(&table, &old) => {
+            Some(old) if catalog.is_outdated(column.oid) || runner.has_old_bodies(column.oid) => {
                 self.drop_unless(column.oid, || {
                     let written = parse_expression(&old.sql)?;
                     column.generated = Some(runner.generation(&written, &table, &column)?);
-                    runner.transaction.redefine(Definition::Column(column))
+                    runner.recording_bodies(column.oid, || {
+                        runner.transaction.redefine(Definition::Column(column))
+                    })
                 })
             }
             _ => Ok(()),
@@ -204,15 +206,14 @@ impl Recheck<'_> {
 
 fn check_index(runner: &Runner, old: &Index) -> Result<()> {
     let table = runner.table(old.table)?;
-    let is_outdated = runner.catalog().is_outdated(old.oid)
-        || old
-            .expressions()
-            .any(|it| runner.has_old_bodies(&table, it));
+    let is_outdated = runner.catalog().is_outdated(old.oid) || runner.has_old_bodies(old.oid);
     if is_outdated {
         let as_stored = |it: &Expression| parse_expression(&it.sql);
         let written = index::written_with(&table, old, as_stored, as_stored)?;
         let new = runner.bind_index(&table, &written, old.oid, old.name.clone())?;
-        return runner.transaction.redefine(Definition::Index(new));
+        return runner.recording_bodies(old.oid, || {
+            runner.transaction.redefine(Definition::Index(new))
+        });
     }
     for key in &old.keys {
         if let KeySource::Column(position) = key.source {

@@ -1,0 +1,13 @@
+# SCHEMA-302: the check after a fork changed generated values
+
+**How it showed.** `siding.take_schema()` on a schema that had never forked gave a generated column other values, and listed every row of a unique index. Any fork did the same.
+
+**Cause.** The check took a function for replaced if writing it out again gave another expression. But it runs in a session of its own,
+where a body in quotes can find another function by the `search_path`, and reads `'2020-01-01 12:00'` in another zone.
+
+**Fix.** An index or a generated column records the bodies that were written out in it, and is bound anew for their sake only if one has changed.
+The cells' times would have needed no record, but in a fork the replacement can be the earlier of the two.
+
+**Test.** `check_binds_anew_only_what_calls_a_replaced_function`. The check was also run after the DDL of the SQL scripts, statement by statement, and listed nothing.
+
+**What is left.** Earlier releases recorded nothing, so their indexes keep an old body, as they did then.
