@@ -1,4 +1,4 @@
-# PHOTO-10: one damaged ordinary value stopped all of a node's work (partly open)
+# PHOTO-10: one damaged ordinary value stopped all of a node's work
 
 **How it showed.** One wrong bit in an undelivered value kept a tablet's whole week from the depot. A damaged old value of a moved row kept every new
 tablet of the old scope from joining.
@@ -17,5 +17,6 @@ from another scope, is not excused.
 scopes, as it could an attachment. If that is an index's key, queries that scan a range of the index fail until the listed row is repaired.
 The fix caused PHOTO-29.
 
-Those queries fail on a depot too, even if they ask only for another scope's rows, and an honest loss does the same. `lost_value_in_an_index_fails_a_query_of_another_region` is expected to fail.
-The same query works once the index is dropped. No fix was tried.
+**How it ended.** Those queries failed on a depot too, even if they asked only for another scope's rows. A scan that fails for unreadable rows now tests each against its filter, and goes on if all are ruled out
+(`pass_unreadable_rows` in `query/src/execute/scan.rs`). The plan stays the same, so all nodes still give one order. `lost_value_in_an_index_fails_a_query_of_another_region` passes, and also demands the error where the row could be in the answer.
+A row that only a join, or an earlier column of the same index, would rule out still fails the query.

@@ -1,7 +1,7 @@
 """Large values that are lost or damaged."""
 import shutil
 
-from rig import Profile, answer, case, errors, expected_failure, fleet, listed, until
+from rig import Profile, answer, case, errors, fleet, listed, until
 from steps_photos import ATTACH, FORGETFUL, MB, PROMPT, SCOPE, TABLE, count, digest, files, flip_a_bit, forget_damage, go_offline, jpeg, read, retake, set_mode, take
 
 
@@ -129,7 +129,6 @@ def lost_ordinary_value_is_listed_everywhere_and_can_be_written_again(f):
     forget_damage(f)
 
 
-@expected_failure
 @case("stuck", "PHOTO-10")
 def lost_value_in_an_index_fails_a_query_of_another_region(f):
     """A value of region 1 is lost, and is an index's key. The depot must still answer for region 2, as it does with no index."""
@@ -143,6 +142,9 @@ def lost_value_in_an_index_fails_a_query_of_another_region(f):
     f.require(until(lambda: listed(depot), 60, 0.5), f"set-up: the loss is not listed; {errors(tablet)}")
     query = "SELECT id FROM photos WHERE region = 2 AND jpeg > ''"
     f.expect((found := answer(depot, query)) == [("2",)], f"other-rows: {found}")
+    for condition in "region = 1", "true":
+        state = depot.state(query.replace("region = 2", condition))
+        f.expect(state == "XX001", f"own-row: with {condition} the lost row may be in the answer, and the query gives {state}")
     depot.rows("DROP INDEX by_jpeg")
     f.expect((found := answer(depot, query)) == [("2",)], f"remedy: with no index, {found}")
     forget_damage(f)

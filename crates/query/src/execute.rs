@@ -216,7 +216,7 @@ impl<'p> Shared<'p> {
         let memory = &self.memory;
         let operator: Input = match &node.step {
             Step::Unit => Box::new(simple::Unit::default()),
-            Step::Scan(scan) => Box::new(scan::TableScan::new(scan, memory)),
+            Step::Scan(scan) => Box::new(scan::TableScan::new(scan, &[], memory)),
             Step::Fetch(scan) => Box::new(scan::FetchColumns::new(input(0), scan)),
             Step::Gather(gather) => {
                 Box::new(gather::Gathering::new(input(0), &node.inputs[0], gather))
@@ -231,6 +231,10 @@ impl<'p> Shared<'p> {
                 let input = match &node.inputs[0].step {
                     Step::Virtual(scan) => {
                         let rows = scan::VirtualRows::new(scan, conditions);
+                        self.measured(&node.inputs[0], Box::new(rows))
+                    }
+                    Step::Scan(scan) => {
+                        let rows = scan::TableScan::new(scan, conditions, memory);
                         self.measured(&node.inputs[0], Box::new(rows))
                     }
                     _ => input(0),

@@ -160,11 +160,29 @@ impl Scan {
             )?)),
         };
         write(&self.table, scan.place, &mut scan.span);
-        if let Some(error) = &scan.unreadable
+        if let Some(unreadable) = &scan.unreadable
             && scan.needs_unreadable_rows(&self.table)
         {
-            return Err(error.clone());
+            return Err(unreadable.error.clone());
         }
+        self.start_without_unreadable_rows(backwards)
+    }
+
+    /// After [`Self::start_range`] has failed: the rows that it failed for, if that is because large
+    /// values of their keys cannot be read. They may or may not be in the range.
+    pub fn unreadable_rows(&self) -> Option<Vec<RowId>> {
+        let mut rows = self.index.as_ref()?.unreadable.as_ref()?.rows.clone();
+        if let Some(log) = &self.log {
+            // The transaction has entries of its own for these.
+            rows.retain(|id| log.lock().get(*id, self.snapshot.tick).is_none());
+        }
+        Some(rows)
+    }
+
+    /// Starts on that range all the same, for a caller that has no use for any of those rows.
+    #[inline]
+    pub fn start_without_unreadable_rows(&mut self, backwards: bool) -> Result<()> {
+        let scan = self.index.as_mut().expect("a range has been set");
         self.snapshot.remember(&self.table, Some(&scan.span));
         if scan.span.is_empty() {
             self.source = Source::One(None);
@@ -427,9 +445,15 @@ struct TableScan {
     own: Option<Write>,
 }
 
+/// The rows that have no entry, since a large value of their key could not be read.
+#[derive(Clone)]
+struct Unreadable {
+    rows: Vec<RowId>,
+    error: Error,
+}
+
 struct IndexScan {
-    /// Why a row has no entry, if a large value of its key could not be read.
-    unreadable: Option<Error>,
+    unreadable: Option<Unreadable>,
     place: usize,
     is_check: bool,
     /// If the keys have all the wanted columns.
@@ -613,8 +637,7 @@ struct Built {
     is_pinned: bool,
     from: siding_store::Snapshot,
     entries: Arc<SortedEntries>,
-    /// Why a row has no entry, if a large value of its key could not be read.
-    failure: Option<Error>,
+    failure: Option<Unreadable>,
 }
 
 impl BuiltIndexes {
@@ -629,7 +652,7 @@ impl BuiltIndexes {
         table: &Arc<Table>,
         place: usize,
         is_marked: bool,
-    ) -> Result<(Arc<SortedEntries>, Option<Error>)> {
+    ) -> Result<(Arc<SortedEntries>, Option<Unreadable>)> {
         let (stored, signature) = (&snapshot.stored, table.layout.indexes[place].signature);
         let mut all = self.0.lock();
         // If no other session can have written the table since the entries were built, only merges count.
@@ -662,7 +685,11 @@ impl BuiltIndexes {
             snapshot.reader.interrupt.check()?;
             match decoder.decode(id, &record, &mut row) {
                 Err(error) if is_marked && large::is_unreadable(&error) => {
-                    failure = Some(error);
+                    let rows = Vec::new();
+                    failure
+                        .get_or_insert(Unreadable { rows, error })
+                        .rows
+                        .push(id);
                     continue;
                 }
                 decoded => decoded?,

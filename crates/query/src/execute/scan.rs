@@ -7,7 +7,7 @@ use std::sync::Arc;
 use siding_tables::catalog::Index;
 use siding_tables::{KeyRange, RowId};
 use siding_values::key::{self, Order};
-use siding_values::{Comparison, Context, Expr, ExprKind, Result, Value, bail};
+use siding_values::{Comparison, Context, Error, Expr, ExprKind, Result, Value, bail};
 
 use super::buffer::{Memory, Reservation, size_of_row};
 use super::{Input, Operator, Run};
@@ -35,6 +35,8 @@ pub fn as_row_id(value: &Value) -> Option<RowId> {
 
 pub struct TableScan<'p> {
     scan: &'p Scan,
+    /// Those of the filter that the rows go to.
+    conditions: &'p [Expr],
     /// What is left to read, last first.
     parts: Vec<Part<'p>>,
     parts_memory: Reservation,
@@ -53,8 +55,9 @@ enum Part<'p> {
 }
 
 impl<'p> TableScan<'p> {
-    pub fn new(scan: &'p Scan, memory: &Memory) -> Self {
+    pub fn new(scan: &'p Scan, conditions: &'p [Expr], memory: &Memory) -> Self {
         Self {
+            conditions,
             scan,
             parts: Vec::new(),
             parts_memory: memory.reserve(),
@@ -73,6 +76,31 @@ impl<'p> TableScan<'p> {
                 ..
             }
         )
+    }
+
+    /// Starts on a range that has failed with `error`, if that was only for rows whose keys cannot be
+    /// read, and which the filter would turn down anyway.
+    #[cold]
+    fn pass_unreadable_rows(&mut self, error: Error, frame: &mut [Value], run: &Run) -> Result<()> {
+        let backwards = self.is_backwards();
+        let rows = self.reader.as_ref().and_then(|it| it.unreadable_rows());
+        let (Some(reader), Some(rows)) = (&mut self.reader, rows) else {
+            return Err(error);
+        };
+        let slots = &self.scan.slots;
+        'rows: for id in rows {
+            reader.read(id, &mut frame[slots.columns()])?;
+            frame[slots.row_id()].set(row_id_value(id));
+            for condition in self.conditions {
+                if !is_volatile(condition, &run.shared.plan.subqueries)
+                    && !matches!(condition.eval(frame, run)?, Value::Bool(true))
+                {
+                    continue 'rows;
+                }
+            }
+            return Err(error);
+        }
+        reader.start_without_unreadable_rows(backwards)
     }
 
     /// Puts a range with one value for each leading key into `only`. False if a NULL leaves it empty.
@@ -262,10 +290,12 @@ impl<'p> Operator<'p> for TableScan<'p> {
                     && range.equal.iter().all(KeyValues::is_single) =>
             {
                 self.is_reading = self.set_only(range, frame, run)?;
-                let reader = self.reader.as_mut().filter(|_| self.is_reading);
-                return reader.map_or(Ok(()), |reader| {
-                    reader.start_range(range.index.oid, &self.only, *backwards)
-                });
+                if let Some(reader) = self.reader.as_mut().filter(|_| self.is_reading)
+                    && let Err(error) = reader.start_range(range.index.oid, &self.only, *backwards)
+                {
+                    self.pass_unreadable_rows(error, frame, run)?;
+                }
+                return Ok(());
             }
             Access::Full => {
                 reader.start_whole();
@@ -293,12 +323,12 @@ impl<'p> Operator<'p> for TableScan<'p> {
         Ok(())
     }
 
-    fn next(&mut self, _: &Run<'_, 'p>, frame: &mut [Value]) -> Result<bool> {
+    fn next(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<bool> {
         let (slots, backwards) = (&self.scan.slots, self.is_backwards());
-        let Some(reader) = &mut self.reader else {
-            return Ok(false);
-        };
         loop {
+            let Some(reader) = &mut self.reader else {
+                return Ok(false);
+            };
             while self.is_reading
                 && let Some(id) = reader.next(&mut frame[slots.columns()])?
             {
@@ -314,7 +344,9 @@ impl<'p> Operator<'p> for TableScan<'p> {
             match self.parts.pop() {
                 Some(Part::Row(id)) => reader.start_row(id)?,
                 Some(Part::Range(index, range)) => {
-                    reader.start_range(index.oid, &range, backwards)?
+                    if let Err(error) = reader.start_range(index.oid, &range, backwards) {
+                        self.pass_unreadable_rows(error, frame, run)?;
+                    }
                 }
                 None => return Ok(false),
             }
