@@ -1,4 +1,4 @@
-# PROM-14: a depot's own move of a late row counts as a transaction in two scopes (open)
+# PROM-14: a depot's own move of a late row counts as a transaction in two scopes (a limit)
 
 **How it showed.** A table was given its scopes, and a late row arrived in the global scope. A depot moved it to region 3, and was restored before a node of that region had heard. Other
 tablets had the global half of the move, which comes with every batch, so all depots held all of them back until `siding.release`. No client had written across scopes. Seed 1018
@@ -13,4 +13,8 @@ A depot that still has the row [keeps it](sync-61-release-of-a-lost-scoping-eras
 [SYNC-18](sync-18-lost-old-half-of-a-move.md) is the like for a client's move. Its fix does not carry over, since here it is the *new* half that is lost, and that has the only values. The row may be part of a transaction whose
 other rows are on the tablets, so to go on unasked would show half of it. Values that their authors had kept aside would not end the wait either: one commit of upkeep moves many authors' rows, and nobody could tell when all are back.
 
-**Test.** The case `lost_scoping_of_a_late_row_holds_tablet`. If the tablet is then released, the row is gone, and one `incomplete` entry names the tablet.
+**A second reading** agreed that nothing can go on unasked once the row is gone: a lost half and a late one look the same, and to show the rest would tear a transaction or hide a loss. It did not agree that the loss itself is
+beyond a fix. An author that kept the row's values until a second depot or a backup had them could deliver it again. But the same loss meets any row that is moved to a scope which only one depot holds, if that depot is then restored.
+A second depot or a backup after the move prevents it.
+
+**Test.** `lost_scoping_of_a_late_row_holds_tablet` demanded that sync go on. It now demands the wait, a false `reached_depot()`, and after a release the tablet's later work and an `incomplete` entry.

@@ -12,3 +12,5 @@ A strict tablet went on committing.
 `reached_depot_hears_through_a_hub_that_its_depot_has_joined_again` and `strict_commit_counts_a_depot_that_knows_it_is_revoked`.
 
 **Cost.** A field in the hello, a notice, and a local record. A strict node whose required peer is revoked refuses commits as soon as that peer knows.
+
+The flag has since become a [signed expulsion](prom-81-shut-out-on-the-word-of-an-emptied-depot.md).

@@ -15,4 +15,5 @@ The case `emptied_depot_answers_once_it_is_told_to_make_do_with_a_tablet` takes 
 
 **Why it cannot do so by itself.** A depot that is dead and one that is cut off look the same for any length of time, and a tablet cannot say which scopes exist beyond its own. If the other depot is
 dead, to answer is right. If it is cut off, to answer is this very bug: 0 of 100,002 rows. A time limit only chooses how long a cut must last for that. So the node takes the safe side, and an operator decides.
-The open case is `emptied_depot_waits_for_a_dead_one`.
+A second reading agreed. Not even hearing from every tablet would do, since the other depot can have scopes that no tablet holds. So this is a limit, and `emptied_depot_waits_for_a_dead_one`,
+which demanded a login, now demands the wait and a refusal that names the way out.

@@ -3,7 +3,7 @@ import os
 import shutil
 import time
 
-from rig import LAN, Profile, answer, by_hand, case, errors, expected_failure, fleet, listed, until
+from rig import LAN, Profile, answer, by_hand, case, errors, fleet, listed, until
 from steps_schema import take_schema
 from steps_promises import DEFECTS, scope_taken_while_away, siding
 
@@ -108,41 +108,46 @@ def control_lost_transaction_of_one_scope_is_split_by_a_move(f):
     f.expect("incomplete" in str(listed(depot)), f"listed: the depot lists {listed(depot)}")
 
 
+def expect_that_the_revocation_stands(f, depot, tablet):
+    """The depot comes to say of the tablet what that says of itself, and a new invite clears it on both."""
+    def shut_out():
+        return [bool(node.one("SELECT shut_out FROM siding.nodes WHERE name = 'tablet'")) for node in (depot, tablet)]
+    f.require(until(lambda: all(shut_out()), 60), f"agree: the depot and the tablet say {shut_out()}")
+    tablet.stop()
+    tablet.invite = depot.one("SELECT siding.create_invite(ARRAY['1'])")
+    tablet.start()
+    depot.rows("CREATE TABLE news (n int)")
+    f.require(until(lambda: not tablet.state("TABLE news"), 60), f"remedy: the tablet does not sync; {errors(tablet)}")
+    f.expect(until(lambda: not any(shut_out()), 10), f"member: the tablet is in sync, and the two say {shut_out()}")
+
+
 @case("wrong", "PROM-81")
-def tablet_stays_shut_out_on_the_word_of_an_emptied_depot(f):
-    """D53: a depot refuses a tablet, and loses its folder with the revocation. Once the tablet syncs with its replacement, it must not say that it is shut out."""
+def revocation_outlives_an_emptied_depot(f):
+    """D53: a depot refuses a tablet, and loses its folder with the revocation. Its replacement and the tablet must not disagree."""
     first = f.add("first")
     second = f.add("second", [first])
     tablet = f.add("tablet", [second], (1,))
     f.settle()
-    shut_out = lambda: tablet.one("SELECT shut_out FROM siding.nodes WHERE is_local")  # noqa: E731
     second.cut()
     second.rows("SELECT siding.revoke('tablet')")
     f.require(until(lambda: "is shut out" in open(f"{tablet.dir}.log").read(), 60), "set-up: the tablet was not refused")
     second.kill(), second.heal(), second.enrol()
     tablet.stop(), tablet.start()
-    f.sync()
-    f.expect(until(lambda: not shut_out(), 20), f"member: the tablet is in sync, and says that {shut_out()}")
+    expect_that_the_revocation_stands(f, first, tablet)
 
 
-@expected_failure
 @case("wrong", "PROM-81")
-def tablet_stays_shut_out_on_the_word_of_a_depot_that_is_gone(f):
-    """D53: the same, where that depot never comes back. The tablet syncs with the other one, which is all that is left of the fleet."""
+def revocation_outlives_a_depot_that_is_gone(f):
+    """D53: the same, where that depot never comes back. The tablet calls the other one, which is all that is left of the fleet."""
     first = f.add("first")
     second = f.add("second", [first])
     tablet = f.add("tablet", [first, second], (1,))
     f.settle()
-    shut_out = lambda: tablet.one("SELECT shut_out FROM siding.nodes WHERE is_local")  # noqa: E731
     first.stop()
     second.rows("SELECT siding.revoke('tablet')")
     f.require(until(lambda: "is shut out" in open(f"{tablet.dir}.log").read(), 60), "set-up: the tablet was not refused")
     second.kill(), first.start()
-    first.rows("CREATE TABLE news (n int)")
-    f.require(until(lambda: not tablet.state("TABLE news"), 60), "set-up: the tablet does not sync")
-    f.expect(until(lambda: not shut_out(), 10), f"member: the tablet is in sync, and says that {shut_out()}")
-    first.rows("SELECT siding.revoke('second')")
-    f.expect(until(lambda: not shut_out(), 60), "remedy: it says so even after that depot has been revoked")
+    expect_that_the_revocation_stands(f, first, tablet)
 
 
 def transaction_on_a_moved_row(f, through_mate):
@@ -323,20 +328,27 @@ def depot_restored_after_late_row(f, region):
     siding(f, "restore", "--data", depot.dir, f.dir / "backup")
     depot.start()
     tablet.rows("INSERT INTO defects VALUES (2, 1, 'open')")
-    f.sync(seconds=30)
+    return depot, tablet
 
 
-@expected_failure
-@case("stuck", "PROM-14")
+@case("held", "PROM-14")
 def lost_scoping_of_a_late_row_holds_tablet(f):
-    """B11, D20: a depot puts a late row of a newly scoped table into region 3, and is restored. No client wrote across scopes, so sync must go on."""
-    depot_restored_after_late_row(f, 3)
+    """B11, D20: a depot puts a late row of a newly scoped table into region 3, and is restored. That was its only copy, so the tablet waits until a release lists the loss."""
+    depot, tablet = depot_restored_after_late_row(f, 3)
+    f.require(until(lambda: depot.rows("SELECT 1 FROM siding.peers WHERE held_back"), 60), f"waits: {errors(depot)}")
+    f.expect(not tablet.sync(3) and not tablet.one("SELECT siding.reached_depot()"), "honest: the tablet says that all is delivered")
+    depot.rows("SELECT siding.release('tablet')")
+    f.sync(seconds=30)
+    f.agree([depot, tablet], ["SELECT * FROM defects WHERE region = 1"])
+    f.expect(depot.rows("SELECT 1 FROM defects WHERE id = 2"), "delivers: the tablet's later row is missing")
+    f.expect("incomplete" in str(listed(depot)), f"listed: the depot lists {listed(depot)}")
 
 
 @case("held")
 def control_lost_scoping_into_the_tablets_region(f):
     """The same if the row is of the tablet's own region."""
     depot_restored_after_late_row(f, 1)
+    f.sync(seconds=30)
 
 
 @case("wrong", "PROM-77")

@@ -186,10 +186,9 @@ def revoked_node_that_only_listens_takes_its_invite_up(f):
     f.expect(until(lambda: depot.one("SELECT count(*) FROM defects") == 10, 60, 0.5), f"delivers: {errors(depot)}")
 
 
-@expected_failure
-@case("stuck", "STRICT-32")
-def disowned_tablet_delivers_a_scope_that_its_new_invite_lacks(f):
-    """Only a distrusted depot knew of a tablet. Its new invite is for another region, and it must deliver its work in the old one."""
+@case("held", "STRICT-32")
+def disowned_tablet_delivers_an_old_scope_once_it_is_given_it(f):
+    """Only a distrusted depot knew of a tablet. Its new invite is for another region, so its work in the old one waits until an administrator gives it that."""
     founder = f.add("founder")
     founder.run(DEFECTS)
     depot = f.add("depot", [founder])
@@ -201,7 +200,13 @@ def disowned_tablet_delivers_a_scope_that_its_new_invite_lacks(f):
     founder.run(["SELECT siding.revoke('depot')", "SELECT siding.distrust('depot')"])
     tablet.links = {"founder": fleet.Link(f.emu, founder.sync_port, LAN)}
     restart(tablet, invite=founder.one("SELECT siding.create_invite(ARRAY['2'])"))
-    f.expect(until(lambda: founder.one("SELECT count(*) FROM defects") == 10, 10, 0.5), f"delivers: {errors(tablet)}")
+    has_joined = "SELECT 1 FROM siding.nodes WHERE name = 'tablet' AND shut_out IS NULL"
+    f.require(until(lambda: founder.rows(has_joined), 60), f"set-up: {errors(tablet)}")
+    f.require(until(lambda: "scope" in str(errors(tablet)), 60), f"explained: {errors(tablet)}")
+    f.expect(not until(lambda: founder.rows("TABLE defects"), 5), "refused: the founder has taken rows on a distrusted depot's word")
+    f.expect(not tablet.one("SELECT siding.reached_depot()"), "honest: the tablet says that its work is delivered")
+    founder.rows("SELECT siding.set_scopes('tablet', ARRAY['1', '2'])")
+    f.expect(until(lambda: founder.one("SELECT count(*) FROM defects") == 10, 60, 0.5), f"delivers: {errors(tablet)}")
 
 
 @case("stuck", "STRICT-22")

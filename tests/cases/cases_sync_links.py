@@ -7,7 +7,7 @@ import threading
 import time
 
 import fleet
-from rig import LAN, Link, Profile, Skip, answer, by_hand, case, connect, errors, expected_failure, until
+from rig import LAN, Link, Profile, Skip, answer, by_hand, case, connect, errors, until
 from steps_sync import CONTROL, DEFECTS, NOTES, TWO_DEFECTS, back_up, behind, bulk, comes_to, first_answer, founder, leave, listening, restore
 
 
@@ -240,10 +240,9 @@ def emptied_depot_answers_once_it_is_told_to_make_do_with_a_tablet(f):
     f.expect(not state, f"writes: an insert in a scope that nobody has left gets {state}")
 
 
-@expected_failure
-@case("stuck", "SYNC-7")
+@case("held", "SYNC-7")
 def emptied_depot_waits_for_a_dead_one(f):
-    """Both depots are lost, and one is replaced, with no --peer. Once the only tablet has brought all that is left, it must take a login."""
+    """Both depots are lost, and one is replaced, with no --peer. The other may only be cut off, so it must take no login, and name the last case's way out."""
     a = founder(f, *DEFECTS, name="a")
     b = f.add("b", [a])
     tablet = f.add("tablet", [a], (1,))
@@ -253,8 +252,9 @@ def emptied_depot_waits_for_a_dead_one(f):
     a.kill()
     b.kill()
     a.enrol(wait=False)
-    if not f.expect(until(a.usable, 20, 0.5), f"answers: {getattr(a, 'refusal', None)}"):
-        a.kill()
+    f.expect(not until(a.usable, 20, 0.5), "catches-up-first: it answers with one tablet's rows")
+    f.expect(until(lambda: not a.usable() and "--peer" in str(getattr(a, "refusal", "")), 60, 0.2), "explained: its refusal names no way out")
+    a.kill()
 
 
 @case("promise", "SYNC-13")

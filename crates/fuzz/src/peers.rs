@@ -38,7 +38,7 @@ pub const GREETINGS: Target = Target {
             is_read_only: true,
             joining: true,
             may_go_back: true,
-            is_dismissed: false,
+            expulsions: Vec::new(),
             strict: true,
             clock: 3,
             your_last_run: Some(run),

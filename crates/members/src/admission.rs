@@ -69,6 +69,11 @@ impl Credential {
         &self.enrolment.certificate.claim.name
     }
 
+    /// See [`Member::seat`].
+    pub fn seat(&self) -> u64 {
+        self.certificate().seat()
+    }
+
     pub(crate) fn lacks_witness(&self) -> bool {
         self.enrolment.witness.is_none()
     }

@@ -88,6 +88,22 @@ pub(crate) struct Certificate {
 }
 
 impl Certificate {
+    /// See [`Member::seat`](crate::Member::seat).
+    pub fn seat(&self) -> u64 {
+        if self.offer().slot == Slot::FOUNDER {
+            return 0;
+        }
+        u64::from_be_bytes(
+            *self
+                .claim
+                .invite
+                .0
+                .first_chunk()
+                .expect("an id has 32 bytes"),
+        )
+        .max(1)
+    }
+
     pub fn new(grant: Grant, invite: &NodeKey, node: &NodeKey, name: &str) -> Self {
         let signature = invite.sign(&digest("claim", &(node.id(), name)));
         let claim = Claim {

@@ -20,8 +20,8 @@ use crate::layout::{self, Booking, Kind, invite_row, node_row, release_row};
 use crate::roster::most_namesakes;
 use crate::slots::Slot;
 use crate::{
-    Admitted, Credential, Error, Invite, Lineage, Member, Refusal, Result, Rights, Roster, Scopes,
-    Terms,
+    Admitted, Credential, Error, Expulsion, Invite, Lineage, Member, Refusal, Result, Rights,
+    Roster, Scopes, Terms,
 };
 
 /// A file in the node's folder.
@@ -507,6 +507,25 @@ impl Membership {
         self.commit(change)?;
         self.review_revocations()?;
         Ok(revoked)
+    }
+
+    /// Writes down another depot's revocation, which may have been lost with it. The caller has
+    /// checked the signature, and that both its signer and this node may revoke.
+    pub fn adopt(&self, expulsion: &Expulsion) -> Result<()> {
+        if expulsion.reason != Refusal::Revoked || expulsion.node == self.store.node() {
+            return Ok(());
+        }
+        let _turn = self.turn.lock();
+        let roster = self.roster();
+        if let Some(invite) = roster.invite_of(expulsion)?
+            && roster.objection(invite, expulsion.node)? != Some(Refusal::Revoked)
+        {
+            let mut change = Change::default();
+            change.state(invite_row(invite), layout::REVOKED, &());
+            self.commit(change)?;
+            self.review_revocations()?;
+        }
+        Ok(())
     }
 
     /// Gives up the row ids that a node could foretell which has been revoked since the last call. What it

@@ -13,7 +13,6 @@ use crate::bookings::usable_slot;
 use crate::certificate::{Certificate, Claim, InviteId, Rescoping, Warrant};
 use crate::lapse::Standing;
 use crate::layout::{self, Kind, decode, invite_row, node_row, release_row};
-use crate::slots::Slot;
 use crate::{Refusal, Result, Rights, Scopes};
 
 /// Bounds the look-ups that a stolen tablet can cause by what it states about itself.
@@ -298,10 +297,6 @@ impl Roster {
             .latest_change(certificate.claim.invite)
             .map_or(&offer.scopes, |change| &change.scopes);
         let invite = certificate.claim.invite;
-        let seat = match offer.slot {
-            Slot::FOUNDER => 0,
-            _ => u64::from_be_bytes(*invite.0.first_chunk().expect("an id has 32 bytes")).max(1),
-        };
         let record = self.invite(invite)?;
         let rights = offer.rights.with(scopes);
         let namesakes = history.namesakes.iter().take(most_namesakes(rights));
@@ -309,7 +304,7 @@ impl Roster {
             node: certificate.claim.node,
             name: certificate.claim.name.clone(),
             slot: usable_slot(offer.slot, &record.document),
-            seat,
+            seat: certificate.seat(),
             inviter: offer.issuer,
             joined_at: history
                 .joined_at(invite)

@@ -90,7 +90,7 @@ impl Trouble {
         match self {
             Self::Rejected(why) | Self::Rejecting(why) => !matches!(
                 why,
-                Rejection::Membership(Refusal::UnknownIssuer)
+                Rejection::Membership(Refusal::UnknownIssuer, _)
                     | Rejection::BothJoining
                     | Rejection::BothMending
                     | Rejection::MendingAnother
@@ -129,7 +129,7 @@ impl From<io::Error> for Trouble {
 
 impl From<OtherFleet> for Trouble {
     fn from(_: OtherFleet) -> Self {
-        Self::Rejected(Rejection::Membership(Refusal::OtherFleet))
+        Self::Rejected(Rejection::Membership(Refusal::OtherFleet, None))
     }
 }
 

@@ -12,7 +12,7 @@
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use siding_members::{Credential, Refusal, Witness};
+use siding_members::{Credential, Expulsion, Refusal, Witness};
 use siding_store::NodeId;
 use siding_sync::Progress;
 
@@ -47,8 +47,8 @@ pub struct Hello {
     pub joining: bool,
     /// Whether the sender is mending, and may yet go back to its damaged database and forget what it is sent.
     pub may_go_back: bool,
-    /// Whether the sender has been told that it is no longer a member. The receiver may not have heard.
-    pub is_dismissed: bool,
+    /// Those that the sender has been shown, about itself or others. The receiver may not have heard.
+    pub expulsions: Vec<Expulsion>,
     /// Whether the sender is a strict node. If it dialled, its commits count on the receiver's disk.
     pub strict: bool,
     /// Microseconds since 1970.
@@ -72,8 +72,8 @@ pub enum Rejection {
     Version { refused: u16, refusing: u16 },
     #[error("its greeting is malformed")]
     Malformed,
-    #[error(transparent)]
-    Membership(Refusal),
+    #[error("{0}")]
+    Membership(Refusal, Option<Box<Expulsion>>),
     #[error("neither node has its first copy yet")]
     BothJoining,
     #[error("the address is this node's own")]
@@ -108,8 +108,8 @@ pub enum Notice {
     /// The enquiry with this id stands no longer.
     Withdrawal(u64),
     Statement(Statement),
-    /// What [`Hello::is_dismissed`] is now.
-    Dismissed(bool),
+    /// What [`Hello::expulsions`] is now.
+    Expulsions(Vec<Expulsion>),
 }
 
 /// What stands for a node in [`Notice::Neighbours`]. It sorts as the keys do.

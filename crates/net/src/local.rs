@@ -3,8 +3,7 @@
 //! ```text
 //! net/self                 what this node knows of its own state        catching_up::Saved
 //! net/joining              whether the first copy is still to come       bool
-//! net/dismissal            a peer's word that this node is shut out      Option<standing::Dismissal>
-//! net/dismissed-peers      the depots that say so, and their seats       BTreeMap<NodeId, u64>
+//! net/expulsions           signed refusals that the roster lacks         Vec<Expulsion>
 //! net/scrubbed             when the store was last checked and mended    SystemTime
 //! net/mode                 how much this node syncs                      SyncMode
 //! net/run/ | node          the latest run of that node that we met      Run
@@ -21,8 +20,7 @@ use crate::{Error, Result};
 
 pub(crate) const SELF: &[u8] = b"net/self";
 pub(crate) const JOINING: &[u8] = b"net/joining";
-pub(crate) const DISMISSAL: &[u8] = b"net/dismissal";
-pub(crate) const DISMISSED_PEERS: &[u8] = b"net/dismissed-peers";
+pub(crate) const EXPULSIONS: &[u8] = b"net/expulsions";
 pub(crate) const SCRUBBED: &[u8] = b"net/scrubbed";
 pub(crate) const SYNC_MODE: &[u8] = b"net/mode";
 

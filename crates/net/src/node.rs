@@ -120,7 +120,6 @@ impl Node {
     pub fn open(store: Arc<Store>, config: Config) -> Result<Self> {
         let membership = Membership::new(store.clone());
         enrol(&membership, &store, &config)?;
-        let standing = Standing::load(&store)?;
         match Lineage::renew(&store) {
             // If this is a copy, no slot or serial value is handed out until that can be recorded.
             Err(siding_members::Error::Store(error)) if error.is_bad_disk() => {}
@@ -182,7 +181,7 @@ impl Node {
             listening: Router::new(false, Transport::Udp),
             calling: Router::new(true, Transport::Udp),
             catch_up,
-            standing,
+            standing: Standing::default(),
             deliveries: Deliveries::default(),
             listens: config.listen.is_some(),
             strict: config.strict,
@@ -209,7 +208,7 @@ impl Node {
 
     /// Takes up the invite of the options, if `trouble` shows that this node is shut out. Tells whether it did.
     pub fn join_again(&self, trouble: &Trouble) -> bool {
-        let Trouble::Rejected(Rejection::Membership(refusal)) = trouble else {
+        let Trouble::Rejected(Rejection::Membership(refusal, _)) = trouble else {
             return false;
         };
         self.take_up_invite(*refusal)
@@ -230,7 +229,8 @@ impl Node {
                 "this node was shut out of the fleet, and is joining again with its new invite"
             );
             self.authority.forget(self.id);
-            self.standing.forget_dismissal(&self.store)?;
+            self.wakers.review.notify_one();
+            self.wakers.deliveries.notify_one();
         }
         Ok(is_new)
     }
@@ -318,7 +318,6 @@ fn enrol(membership: &Membership, store: &Store, config: &Config) -> Result<()> 
             }
             Ok(Some(invite)) if is_shut_out => {
                 membership.join_again(&invite, &config.name)?;
-                Standing::load(store)?.forget_dismissal(store)?;
             }
             // A founder that is alone has never used an invite, so this one is meant to be used.
             Err(error) if is_shut_out || is_alone => return Err(error.into()),

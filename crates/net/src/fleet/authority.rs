@@ -1,16 +1,17 @@
 //! Answers sync's questions about rights from the membership.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
 use parking_lot::{Mutex, MutexGuard};
-use siding_members::{Credential, Member, Review, Roster};
+use siding_members::{Credential, Expulsion, Member, Refusal, Review, Roster};
 use siding_store::{
     Departure, Dependency, Item, NodeId, ScopeId, ScopeSet, SignedMove, Snapshot, Store,
 };
 use siding_sync::Rights;
+use tokio::sync::watch;
 
-use crate::local;
+use super::expulsions;
 
 /// Knows the members that this node deals with, as the newest snapshot has them.
 pub(crate) struct Authority {
@@ -19,9 +20,8 @@ pub(crate) struct Authority {
     credentials: Mutex<HashMap<NodeId, Credential>>,
     /// The peers that were mending at their last hello, and have not said since that they are done.
     mending: Mutex<HashSet<NodeId>>,
-    /// The depots that last said of themselves that they are shut out, each with the [seat](Member::seat) that
-    /// it then had. The roster may not have heard.
-    dismissed: Mutex<BTreeMap<NodeId, u64>>,
+    /// Those that the roster does not bear out yet.
+    pub expulsions: watch::Sender<Vec<Expulsion>>,
     /// Who is known to answer at the configured addresses.
     dialled: Mutex<Vec<NodeId>>,
     /// The scopes that this node is to hold, according to a batch that is held back.
@@ -44,9 +44,8 @@ struct Cache {
 
 impl Authority {
     pub fn load(store: Arc<Store>) -> crate::Result<Self> {
-        let dismissed = local::read(&store, local::DISMISSED_PEERS)?.unwrap_or_default();
         Ok(Self {
-            dismissed: Mutex::new(dismissed),
+            expulsions: watch::Sender::new(expulsions::load(&store)?),
             store,
             credentials: Mutex::default(),
             mending: Mutex::default(),
@@ -71,29 +70,46 @@ impl Authority {
         }
     }
 
-    /// Tells whether that is news.
-    pub fn set_dismissed(&self, peer: NodeId, is_dismissed: bool) -> crate::Result<bool> {
-        let seat = self.member(peer).map(|member| member.seat);
-        let mut dismissed = self.dismissed.lock();
-        let is_news = match seat.filter(|_| is_dismissed) {
-            Some(seat) => dismissed.insert(peer, seat) != Some(seat),
-            None => dismissed.remove(&peer).is_some(),
-        };
-        let all = dismissed.clone();
-        drop(dismissed);
-        if is_news {
-            local::write_if_possible(&self.store, local::DISMISSED_PEERS, &all)?;
-        }
-        Ok(is_news)
+    pub fn may_revoke(&self, node: NodeId) -> bool {
+        self.member(node)
+            .is_some_and(|member| member.present_rights().members)
     }
 
-    /// Whether `peer` last said of itself that it is shut out, and has not joined again since. This node may never
-    /// meet it again, and still need its receipts.
-    pub fn is_dismissed(&self, peer: &NodeId) -> bool {
-        let Some(seat) = self.dismissed.lock().get(peer).copied() else {
-            return false;
+    /// Why a depot has shut `node` out, unless it has joined again since. The roster may not have heard.
+    pub fn expelled_for(&self, node: NodeId) -> Option<Refusal> {
+        let kept = Vec::from_iter(
+            self.expulsions
+                .borrow()
+                .iter()
+                .filter(|it| it.node == node)
+                .copied(),
+        );
+        let is_current = |expulsion: &Expulsion| {
+            if node == self.store.node() {
+                return self.is_own_expulsion(expulsion);
+            }
+            // Either may be the first to tell of a new invite.
+            let shown = self.credentials.lock().get(&node).map(Credential::seat);
+            let listed = self.member(node).map(|member| member.seat);
+            shown
+                .into_iter()
+                .chain(listed)
+                .all(|seat| seat == expulsion.seat)
         };
-        self.member(*peer).is_none_or(|member| member.seat == seat)
+        let found = kept
+            .iter()
+            .find(|it| self.may_revoke(it.signer) && is_current(it));
+        found.map(|it| it.reason)
+    }
+
+    pub fn is_expelled(&self, node: &NodeId) -> bool {
+        self.expelled_for(*node).is_some()
+    }
+
+    /// Whether it is about the enrolment that this node has now.
+    pub fn is_own_expulsion(&self, expulsion: &Expulsion) -> bool {
+        let seat = Roster::new(&self.store.snapshot()).own_seat();
+        expulsion.node == self.store.node() && seat.is_ok_and(|it| it == Some(expulsion.seat))
     }
 
     /// Tells whether that is news.
@@ -225,7 +241,7 @@ impl siding_sync::Authority for Authority {
                 .is_some_and(|rights| rights.read == ScopeSet::Everything)
         };
         let dialled = self.dialled.lock().clone();
-        if self.is_dismissed(peer) {
+        if self.is_expelled(peer) {
             return false;
         }
         if is_depot(peer) {
@@ -344,7 +360,7 @@ impl siding_sync::Authority for Authority {
     }
 
     fn has_left(&self, node: &NodeId) -> bool {
-        if self.is_dismissed(node) {
+        if self.is_expelled(node) {
             return true;
         }
         if self.is_standing(node) {

@@ -318,10 +318,6 @@ impl Node {
             let is_connected = self.peers.lock().connection_to(depot).is_some();
             let is_direct = own.connected_depots.contains(&depot) || is_connected;
             let only_given_up = own.only_given_up || is_direct;
-            // A depot that is shut out vouches for nothing, so this one has joined again if it ever was.
-            if !is_direct && heads.values().any(|position| *position > 0) {
-                _ = self.hear_of_peers_dismissal(depot, false);
-            }
             if is_restored {
                 self.note_restored_run(depot, run);
             }

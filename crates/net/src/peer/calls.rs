@@ -14,6 +14,7 @@ use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
 use crate::error::Trouble;
+use crate::fleet::expulsions;
 use crate::greeting::{
     Hello, LARGEST_FRAME, Notice, Rejection, Run, decode_opening, encode, encode_opening,
 };
@@ -69,9 +70,9 @@ async fn greet_callee(
     let line = link.line.clone();
     let outcome = within_limits(node, &line, call(node, index, link)).await;
     if let Some(trouble) = outcome.as_ref().err().cloned() {
-        let (node, peer) = (node.clone(), NodeId(line.peer_key));
+        let node = node.clone();
         _ = tokio::task::spawn_blocking(move || {
-            node.note_dismissal(peer, &trouble);
+            node.note_expulsion(&trouble);
             // For a configured peer, whoever dials it sees to this.
             if index.is_none() {
                 node.join_again(&trouble);
@@ -275,7 +276,7 @@ impl Node {
             is_read_only: self.store.is_read_only(),
             joining: self.has_no_copy_to_give(),
             may_go_back: self.store.may_go_back(),
-            is_dismissed: self.dismissal().is_some(),
+            expulsions: self.shown_expulsions(),
             strict: self.strict.is_some(),
             clock: (self.store.options().clock)(),
             your_last_run: local::read(&self.store, &local::run_key(peer))?,
@@ -323,12 +324,15 @@ impl Node {
         };
         let admitted = match self.membership.admit(peer, &hello.credential, caller)? {
             Ok(admitted) => admitted,
-            Err(refusal) => return Ok(Err(Rejection::Membership(refusal))),
+            Err(refusal) => return Ok(Err(self.rejection(peer, hello.credential.seat(), refusal))),
         };
         self.take_any_offer(hello)?;
         self.authority.set_may_go_back(peer, hello.may_go_back);
         self.authority.introduce(peer, hello.credential.clone());
-        self.hear_of_peers_dismissal(peer, hello.is_dismissed)?;
+        self.keep_expulsions(&expulsions::authentic(&hello.expulsions))?;
+        if let Err(Trouble::Rejecting(rejection)) = self.check_standing(peer) {
+            return Ok(Err(rejection));
+        }
         hello
             .witness
             .map(|witness| self.membership.keep_witness(witness))
@@ -389,7 +393,7 @@ impl Node {
         let caller = NodeId(line.peer_key);
         if !matches!(
             trouble,
-            Trouble::Rejecting(Rejection::Membership(_) | Rejection::Version { .. })
+            Trouble::Rejecting(Rejection::Membership(..) | Rejection::Version { .. })
         ) {
             return;
         }
@@ -437,8 +441,8 @@ impl Node {
             .iter()
             .filter(|dial| !dial.is_itself())
             .map(|dial| match &dial.trouble {
-                Some(Trouble::Rejected(Rejection::Membership(Refusal::UnknownIssuer))) => None,
-                Some(Trouble::Rejected(why @ Rejection::Membership(_))) => {
+                Some(Trouble::Rejected(Rejection::Membership(Refusal::UnknownIssuer, _))) => None,
+                Some(Trouble::Rejected(why @ Rejection::Membership(..))) => {
                     Some(format!("{} refused this node: {why}", dial.address))
                 }
                 _ => None,

@@ -201,7 +201,7 @@ impl Dialling {
 
     async fn pause_after(&mut self, trouble: &Trouble) {
         let node = &self.node;
-        if let Trouble::Rejected(Rejection::Membership(_)) = trouble {
+        if let Trouble::Rejected(Rejection::Membership(..)) = trouble {
             let trouble = trouble.clone();
             let join = move |node: &Arc<Node>| Ok::<_, Trouble>(node.join_again(&trouble));
             if node.blocking(join).await == Ok(true) {

@@ -233,7 +233,7 @@ impl Node {
             (None, Some(refusal @ (Trouble::Rejected(_) | Trouble::Rejecting(_)))) => Some(refusal),
             (None, absence) => failure.or(absence),
         };
-        let is_refusing = matches!(trouble, Some(Trouble::Rejected(Rejection::Membership(_))));
+        let is_refusing = matches!(trouble, Some(Trouble::Rejected(Rejection::Membership(..))));
         let other_version = trouble.as_ref().and_then(Trouble::other_version);
         let shares_name = node.is_some_and(|node| self.has_live_namesake(node));
         let members =

@@ -126,7 +126,7 @@ impl StrictGate {
         let (mut showing, mut missing) = (BTreeSet::new(), Vec::new());
         for (address, peer, connection, last_applied) in required {
             let is_member =
-                |it: &Arc<Member>| it.shut_out.is_none() && !node.authority.is_dismissed(&it.node);
+                |it: &Arc<Member>| it.shut_out.is_none() && !node.authority.is_expelled(&it.node);
             let Some(member) = member(peer).filter(is_member) else {
                 missing.push(address);
                 continue;
@@ -218,9 +218,7 @@ impl Waiter {
             let status = connection.map(|it| it.status()).unwrap_or_default();
             // A peer that takes no batches can confirm nothing, and the requests would pile up there.
             let channel = connection
-                .filter(|it| {
-                    !status.peer_out_of_room && !self.node.authority.is_dismissed(&it.peer)
-                })
+                .filter(|it| !status.peer_out_of_room && !self.node.authority.is_expelled(&it.peer))
                 .map(|it| it.strict.channel.clone());
             let peer_applied = status.peer_applied;
             (
@@ -249,7 +247,7 @@ impl Waiter {
             Some(member) if self.has_no_room(member.node) => {
                 format!("{} ({address}), whose disk is full or failing", member.name)
             }
-            Some(member) if self.node.authority.is_dismissed(&member.node) => {
+            Some(member) if self.node.authority.is_expelled(&member.node) => {
                 format!(
                     "{} ({address}), which is shut out of the fleet",
                     member.name
