@@ -19,3 +19,6 @@ Erasing would be sound once every holder of both scopes has seen the move and th
 
 Keeping the cell and freeing only its bytes, as for an attachment, was considered too. The old scope's tablets cannot know of the overwrite, so each first copy of that scope would ask for the bytes. A depot would have to
 answer that the value is lost, and the tablet would go on asking for it, and count it as damaged. A concurrent move back would then show a row that cannot be read. That risks more than the disk that it saves, and has not been tried either.
+
+A third plan, to treat every ordinary value in a fragment that its row has left as an attachment, was read against the code and not built. A receiver decides from each item alone which bytes a batch waits for (`sync/src/staging/payload.rs`),
+and the move may be in another item or batch. And a tablet's late write in that fragment is a live value, which would then be delivered without its bytes. That would risk a loss to save disk.

@@ -22,3 +22,4 @@ and that a new invite clears both. `it_can_neither_sign_nor_forge_an_expulsion` 
 
 **Cost, and what is left.** A restore no longer undoes a revocation by accident. The unsigned notes of 0.3.0 are kept through the upgrade, until the node has synced with a depot in good standing.
 An expulsion for a used invite cannot be written down, since that would revoke the rightful holder. Depots keep it and refuse the node, until it has a new invite.
+A depot that writes a revocation down dates it anew, so the 30 days to the lapse count from then.

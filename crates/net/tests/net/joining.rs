@@ -285,3 +285,20 @@ fn only_nodes_with_the_right_administer_and_they_give_no_more_than_they_have() {
     invitee.put(1, "4", "text");
     eventually("the founder has it", || founder.has(1));
 }
+
+#[test]
+fn the_unsigned_refusal_that_0_3_0_kept_counts_until_a_depot_has_been_heard() {
+    let founder = Node::founder();
+    let tablet = founder.tablet("tablet", &["3"]).ready();
+    let note = Some((founder.store.node(), siding_members::Refusal::Revoked));
+    let mut draft = tablet.store.draft(&tablet.store.snapshot());
+    draft.put_local(b"net/dismissal", &postcard::to_stdvec(&note).unwrap());
+    tablet.store.commit(draft).unwrap();
+
+    let tablet = tablet.stop().peers(&[]).listening().start();
+    assert!(tablet.network.shut_out().is_some());
+    let tablet = tablet.stop().peers(&[founder.address()]).ready();
+    eventually("the note is gone", || tablet.network.shut_out().is_none());
+    let tablet = tablet.stop().peers(&[]).start();
+    assert!(tablet.network.shut_out().is_none());
+}
