@@ -104,6 +104,7 @@ def scoping_a_table_lists_sound_attachments_as_lost(f):
     f.sync()
     f.require(not until(lambda: listed(depot), 15), "control: it is listed even before the table has a scope")
     depot.rows(SCOPE)
+    f.require(until(lambda: not depot.rows("SELECT FROM siding.rules WHERE rule = 'closed_rows'"), 60), "set-up: the row has not moved")
     tablet.stop()
     f.expect(not (found := until(lambda: listed(depot), 25)), f"not-lost: {found}")
 
@@ -167,7 +168,7 @@ def mates_pass_a_spared_value_to_another_region(f):
     stranger = f.add("stranger", [depot, mate], (1,), PROMPT)
     f.sync(stranger)
     depot.stop()
-    f.expect(not until(lambda: files(stranger), 10), "stays-in-scope: a tablet that joined after the move has the value of region 2")
+    f.expect(not until(lambda: files(stranger), 60), "stays-in-scope: a tablet that joined after the move has the value of region 2")
 
 
 @case("held")

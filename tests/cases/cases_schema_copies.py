@@ -677,6 +677,24 @@ def trigger_counts_as_a_copy_after_it_is_gone_and_on_other_depots(f):
     arrives(f, north, "SELECT table_name, row_data->>'mm' FROM siding.conflicts ORDER BY 1", [(table, "7002") for table in tables])
 
 
+@case("loss", "DEFAULT-5")
+def migration_by_an_old_trigger_erases_a_late_update(f):
+    """The trigger gets another body or another function, or is enabled. To rename or disable it, or to write its function again, is no copy."""
+    idle = "CREATE OR REPLACE FUNCTION {0}() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END'"
+    copies = {"body": FILL.replace("fill", "body"), "enabled": "ALTER TABLE {0} ENABLE TRIGGER fill", "replaced": ADD_TRIGGER.replace("CREATE", "CREATE OR REPLACE")}
+    changes = {**copies, "renamed": "ALTER TRIGGER fill ON {0} RENAME TO idle", "disabled": "ALTER TABLE {0} DISABLE TRIGGER fill", "again": idle}
+    create = ["CREATE TABLE {0} AS SELECT 1 AS id, 0 AS day, 10 AS mm", idle, ADD_TRIGGER.replace("fill()", "{0}()")]
+    depot, tablet = f.pair(FILL, *[sql.format(table) for table in changes for sql in create], FILL.replace("fill", "enabled"), "ALTER TABLE enabled DISABLE TRIGGER fill")
+    tablet.cut()
+    tablet.run([f"UPDATE {table} SET mm = 7002" for table in changes])
+    depot.run([sql.format(table) for table, change in changes.items() for sql in (change, "UPDATE {0} SET id = id")])
+    tablet.heal()
+    f.sync()
+    depot.run([f"ALTER TABLE {table} DROP mm" for table in changes])
+    got = answer(depot, "SELECT table_name, row_data->>'mm' FROM siding.conflicts ORDER BY 1")
+    f.expect(got == [(table, "7002") for table in copies], f"listed: {got}")
+
+
 @case("held", "DEFAULT-5")
 def trigger_that_every_writer_has_had_is_no_copy(f):
     """One trigger is from before any node joined, and another came with its table. A drop lists nothing for them."""

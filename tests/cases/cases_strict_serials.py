@@ -366,6 +366,7 @@ def keys_that_a_second_restore_repeats_are_listed(f):
     f.settle()
     f.expect(founder.one("SELECT count(*) FROM defects") == 200_000, "kept: rows are gone")
     shared = founder.one("SELECT coalesce(sum(n), 0) FROM (SELECT count(*) FROM defects GROUP BY id) AS keys (n) WHERE n > 1")
+    f.require(shared, "set-up: no key was repeated")
     def count_listed():
         return founder.one("SELECT count(*) FROM siding.conflicts WHERE kind = 'unique'")
     f.expect(until(lambda: count_listed() == shared, 60, 0.2), f"listed: {count_listed()} of {shared} rows")

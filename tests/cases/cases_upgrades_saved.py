@@ -51,9 +51,20 @@ class Upgraded:
             node.heal(LAN)
             node.rows("SELECT siding.sync_now()")
         self.f.require(self.f.sync(), f"delivers: the head office says {errors(self.nodes['head'])}")
-        # Late inserts into a table that has been given scopes wait for every member, and this one was destroyed.
-        self.nodes["head"].rows("SELECT siding.revoke('gone')")
+        self.end_the_roll_call()
         self.expect("synced")
+
+    def end_the_roll_call(self):
+        """Late inserts into a table that has been given scopes wait for every member, and one was destroyed. Nothing else may wait for it."""
+        f, head = self.f, self.nodes["head"]
+        queries = {sql for answered in self.record["synced"].values() for sql in answered if "siding.rules" not in sql}
+        self.expect("synced", [head, self.nodes["second"]], queries)
+        self.expect("synced", only=[sql for sql in queries if "bridges" not in sql and "surveys" not in sql])
+        awaited = "SELECT DISTINCT value FROM siding.rules WHERE rule = 'awaits' AND value <> 'gone'"
+        f.expect(until(lambda: not head.rows(awaited), 60), f"roll-call: the head office awaits {head.rows(awaited)}")
+        state = head.state("BEGIN; UPDATE bridges SET state = 'closed?' WHERE id < 20; ROLLBACK")
+        f.expect(state is None, f"not-frozen: an update of rows that the old release had scoped gives {state}")
+        head.rows("SELECT siding.revoke('gone')")
 
     def goes_on(self):
         """What the old release has set up still does its work."""

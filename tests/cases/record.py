@@ -1426,6 +1426,12 @@ class Checker:
         doubtful = [t for t in self.writes[cell] if t not in final.visible and self.txns[t]["outcome"] != "no" and not self.txns[t].get("receipts")]
         return [t for t in present + doubtful if not any(self.beats(cell, o, t) for o in present)], doubtful
 
+    def drops_after_a_copy(self):
+        """Whether a migration has dropped what an earlier one wrote, after a still earlier one had made a copy on another node or in another life."""
+        migrations = sorted((t for t in self.txns.values() if t["kind"] == "migrate" and t["outcome"] != "no"), key=lambda t: t["t0"])
+        last_drop = max((n for n, t in enumerate(migrations) if t.get("how") in ("new column", "new table")), default=0)
+        return len({(t["node"], t["life"]) for t in migrations[:last_drop]}) > 1
+
     def had_at_start(self, t, txn):
         """Whether the node of `t` certainly had `txn` when `t` began. What arrives later may be listed, although a delete returns it."""
         other = self.txns[txn]
@@ -1726,9 +1732,7 @@ class View:
             note = json.loads(data) if (kind, table) == ("schema", "notes") else None
             is_overwritten = note and (note["uid"], note["code"]) in self.c.new_codes and any(map(self.may_show, self.c.cascades[note["uid"]]))
             self.c.figures["listed under a cascade"] += bool(is_overwritten)
-            # A migration that drops lists what another depot's has written since an earlier one copied.
-            migrations = [t for t in self.c.txns.values() if t["kind"] == "migrate" and t["outcome"] != "no"] if table == "limits" else []
-            is_after_copy = len({(t["node"], t["life"]) for t in migrations}) > 1
+            is_after_copy = table == "limits" and self.c.drops_after_a_copy()
             if kind == "schema" and table != "extras" and not is_overwritten and not is_after_copy:
                 self.broke("D26", f"a value that fits is listed as schema: {table} {data}", (kind, table, data[:30]))
 

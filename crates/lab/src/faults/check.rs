@@ -273,6 +273,16 @@ impl History<'_> {
     }
 }
 
+/// Only a change of the schema may fail for want of the right to make one.
+fn rows_waited_for_the_schema(event: &Event) -> bool {
+    let Event::Write(write) = event else {
+        return false;
+    };
+    let is_ddl = |sql: &String| sql.starts_with("ALTER") || sql.contains("take_schema");
+    let code = write.failure.as_ref().and_then(|it| it.code.as_deref());
+    code == Some("55P03") && !write.sent.iter().any(is_ddl)
+}
+
 pub fn check(events: &[Event]) -> Result<Verdict> {
     let start = events.iter().find_map(|event| match event {
         Event::Start {
@@ -385,7 +395,8 @@ fn check_health(history: &History<'_>, verdict: &mut Verdict) {
             _ => None,
         };
         if let Some((node, span, failure, is_write)) = failed
-            && !history.excuses(node, span, failure, is_write)
+            && (!history.excuses(node, span, failure, is_write)
+                || rows_waited_for_the_schema(event))
         {
             let what = if is_write { "write" } else { "read" };
             verdict.violate(

@@ -68,6 +68,7 @@ impl Binder<'_> {
         let (oid, name) = (relation.oid(), alias.unwrap_or(relation.name()));
         self.need_lock(oid, TableLock::AccessShare);
         if let Relation::Table(table) = relation {
+            self.catalog.require_readable(oid, false)?;
             self.count_parts(1 + table.columns.len())?;
         }
         let (node, item) = match relation {

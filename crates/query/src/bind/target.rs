@@ -173,6 +173,7 @@ impl Binder<'_> {
                 )
             }
             Relation::Table(table) => {
+                self.catalog.require_readable(oid, true)?;
                 self.uses.writes |= !table.is_temporary();
                 let first = self.slots.len();
                 let (node, item) = self.read_relation(relation, alias)?;

@@ -314,6 +314,15 @@ fn a_definition_that_cannot_be_decoded_is_reported() {
         "SELECT object FROM siding.check() WHERE problem LIKE 'the definition of \"gauge\" % cannot be read'",
         &["schema"],
     );
+    for statement in [
+        "TABLE t",
+        "COPY t TO STDOUT",
+        "INSERT INTO t DEFAULT VALUES",
+        "DELETE FROM t",
+    ] {
+        depot.fails(statement, "XX001");
+    }
+    depot.run("DROP TABLE t; CREATE TABLE t (gauge int); INSERT INTO t VALUES (1435)");
 }
 
 #[test]

@@ -179,6 +179,22 @@ fn a_withdrawn_row_that_another_node_keeps_in_the_global_scope_is_never_shown_em
 }
 
 #[test]
+#[should_panic(expected = "the row is shown with no values")] // Open bug: PROM-18
+fn a_row_that_0_3_0_withdrew_after_overwriting_all_its_values_is_never_shown_empty() {
+    let (depot, tablet, key) = withdrawn_after_edits_of(&[LEFT, RIGHT]);
+    let parent = tablet.insert(Location::GLOBAL, 1)[0];
+    tablet.relocate(key, child_of(parent, ScopeId::GLOBAL));
+
+    tablet.pull(&depot);
+    let row = tablet.store.snapshot().document(key).unwrap();
+    let is_empty = row.columns().all(|cell| cell.erased);
+    assert!(
+        !(row.is_visible() && is_empty),
+        "the row is shown with no values"
+    );
+}
+
+#[test]
 fn a_scope_is_dropped_only_as_it_was_delivered_and_can_come_back() {
     let (depot, tablet) = (Node::depot(), Node::new(ScopeSet::only([A, B]), 512));
     let keys = [
@@ -520,6 +536,19 @@ fn a_row_that_has_outgrown_a_write_moves_in_several_items() {
 
 #[test]
 fn a_move_writes_no_more_rows_for_the_scopes_that_the_row_has_visited() {
+    let costs = costs_of_moves_through_new_scopes();
+    assert_eq!(costs[38].0, costs[1].0, "{costs:?}");
+}
+
+#[test]
+#[should_panic(expected = "records have grown")] // Open bug: SYNC-290
+fn a_move_writes_no_more_heads_for_the_scopes_that_the_row_has_visited() {
+    let costs = costs_of_moves_through_new_scopes();
+    assert_eq!(costs[38].1, costs[1].1, "records have grown");
+}
+
+/// What each writes: its heads, items and cells of rows, and its records.
+fn costs_of_moves_through_new_scopes() -> Vec<((u64, usize, usize), u64)> {
     let depot = Node::depot();
     let parent = depot.insert(Location::of(ScopeId(100)), 1)[0];
     depot.insert(child_of(parent, ScopeId(100)), 10);
@@ -549,9 +578,9 @@ fn a_move_writes_no_more_rows_for_the_scopes_that_the_row_has_visited() {
         }
         // For each scope that the rows have lived in: a departure, and a clearance where they leave and where they arrive.
         assert!(records <= 3 * (scope.0 - 100), "{records} records");
-        costs.push((heads, items, cells));
+        costs.push(((heads, items, cells), records));
     }
-    assert_eq!(costs[38], costs[1], "{costs:?}");
+    costs
 }
 
 /// Publishes cells in scope A as a tablet's next item, with no head. Links' signatures are for sync

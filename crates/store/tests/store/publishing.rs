@@ -182,9 +182,13 @@ fn commits_pass_a_slow_small_merge_again_after_they_have_changed_its_row_or_the_
 }
 
 fn assert_ends(thread: ScopedJoinHandle<'_, ()>) {
+    assert_ends_within(PATIENCE, thread);
+}
+
+fn assert_ends_within(patience: Duration, thread: ScopedJoinHandle<'_, ()>) {
     let began = Instant::now();
     while !thread.is_finished() {
-        assert!(began.elapsed() < PATIENCE, "it waits for the merge");
+        assert!(began.elapsed() < patience, "it waits for the merge");
         std::thread::sleep(Duration::from_millis(1));
     }
 }
@@ -243,6 +247,33 @@ fn commits_pass_a_merge_whose_rows_have_their_parent_moved_at_the_last_moment() 
     let moved = node.rows().into_values().filter(|(scope, ..)| *scope == to);
     assert_eq!(moved.count(), 1 + ROWS + 1);
     assert_same_once_merged(&node, &peer);
+}
+
+/// Each move comes while the merge has the children follow the one before.
+#[test]
+#[should_panic(expected = "it waits for the merge")] // Open bug: STRESS-3
+fn commits_pass_a_merge_whose_rows_have_their_parent_moved_to_and_fro() {
+    let (node, peer, scopes) = (Node::depot(), Node::depot(), [ScopeId(1), ScopeId(2)]);
+    let parent = peer.insert(Location::of(scopes[1]), 1)[0];
+    node.pull(&peer);
+    let child = Location {
+        scope: scopes[1],
+        parent: Some(parent),
+    };
+    let last_child = peer.insert(child, ROWS)[ROWS - 1];
+    let (node, publication) = (&node, node.fetch(&peer));
+    let mut hits = node.breakpoint.set(last_child);
+    std::thread::scope(move |threads| {
+        threads.spawn(|| node.store.publish(publication).unwrap());
+        for scope in scopes.into_iter().cycle().take(40) {
+            let _moving_children = hits.recv_timeout(PATIENCE).unwrap();
+            let moving = threads.spawn(move || node.relocate(parent, Location::of(scope)));
+            assert_ends_within(PATIENCE / 12, moving);
+            println!("a move has passed the merge");
+            hits = node.breakpoint.set(last_child);
+        }
+    });
+    assert_same_once_merged(node, &peer);
 }
 
 /// Has `peer` catch up with `node`, and compares their documents and their indexes.

@@ -29,6 +29,17 @@ pub(crate) fn seal(mut body: Vec<u8>) -> Bytes {
 
 /// The body of a frame that [`seal`] made.
 pub(crate) fn unseal(frame: &[u8]) -> Result<&[u8]> {
+    match unseal_any(frame)? {
+        (PROTOCOL_VERSION, body) => Ok(body),
+        (theirs, _) => Err(Error::Version {
+            ours: PROTOCOL_VERSION,
+            theirs,
+        }),
+    }
+}
+
+/// The protocol's version and the body, of a frame that any release has sealed.
+pub(crate) fn unseal_any(frame: &[u8]) -> Result<(u8, &[u8])> {
     if frame.len() > MAX_FRAME_BYTES {
         return Err(Error::Malformed("it is too large"));
     }
@@ -38,13 +49,8 @@ pub(crate) fn unseal(frame: &[u8]) -> Result<&[u8]> {
     if blake3::hash(sealed).as_bytes()[..CHECKSUM_BYTES] != *checksum {
         return Err(Error::Malformed("its checksum is wrong"));
     }
-    match sealed.split_last().ok_or(TRUNCATED)? {
-        (&PROTOCOL_VERSION, body) => Ok(body),
-        (&theirs, _) => Err(Error::Version {
-            ours: PROTOCOL_VERSION,
-            theirs,
-        }),
-    }
+    let (version, body) = sealed.split_last().ok_or(TRUNCATED)?;
+    Ok((*version, body))
 }
 
 /// Eight bytes that tell `bytes` from others, unless somebody has worked at making them agree.

@@ -23,6 +23,7 @@ use std::io::{self, BufReader, Read, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use siding_store::{Dependency, NodeId, check_scratch_room};
 
@@ -244,6 +245,34 @@ impl StagingFile {
         };
         let start = PREFIX_BYTES + first.len() as u64;
         Some((header, Records { file, start }))
+    }
+
+    /// The header as it is stored.
+    pub(super) fn sealed_header(&self) -> Option<Vec<u8>> {
+        Some(read_record(&mut self.open_at(0).ok()?).ok()?.frame)
+    }
+
+    /// Replaces the file, all at once, by one with this header and each frame converted. That ends at the first damaged frame.
+    pub(super) fn rewrite(
+        &self,
+        header: &[u8],
+        convert: impl Fn(&[u8]) -> Result<Bytes>,
+    ) -> Result<()> {
+        let mut old = BufReader::new(self.open_at(0)?);
+        let path = self.path.with_extension("new");
+        let mut new = File::create(&path)?;
+        let mut write = |finding: Finding, frame: &[u8]| {
+            let [length @ .., _] = record_prefix(frame.len());
+            new.write_all(&[&length[..], &[finding as u8], frame].concat())
+        };
+        write(read_record(&mut old)?.finding, header)?;
+        while let Ok(record) = read_record(&mut old)
+            && let Ok(frame) = convert(&record.frame)
+        {
+            write(record.finding, &frame)?;
+        }
+        new.sync_data()?;
+        Ok(fs::rename(path, &self.path)?)
     }
 
     /// Goes back to where `records` begin, to pass over them again.

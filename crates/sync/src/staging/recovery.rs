@@ -10,6 +10,7 @@ use crate::blobs::Exchange;
 use crate::config::Config;
 use crate::error::Result;
 use crate::proto::frame::Frame;
+use crate::staging::earlier_protocols;
 use crate::staging::files::StagingFile;
 use crate::staging::inbox::SharedInbox;
 use crate::staging::payload::{Checker, Payload};
@@ -27,6 +28,7 @@ pub(crate) fn recover_inbox(
     std::fs::create_dir_all(directory)?;
     let inbox = SharedInbox::default();
     for (id, mut file) in StagingFile::list(directory)? {
+        earlier_protocols::upgrade(&file)?;
         let Some((mut transfer, mut payload)) =
             read_transfer(store, authority, blobs, id, &mut file, now)
         else {

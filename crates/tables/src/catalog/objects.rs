@@ -9,6 +9,7 @@ use siding_values::Settings;
 
 use super::identity::stable_hash;
 use super::stored::{self, Cells};
+use super::unreadable::is_readable;
 use super::{Definition, Oid, PUBLIC_SCHEMA, Schema};
 
 /// The same on any two nodes that have the same definitions, whoever wrote them and whenever.
@@ -24,6 +25,8 @@ pub(crate) struct Objects {
     parts: OrdMap<Oid, OrdSet<Oid>>,
     /// For each table, the sorted columns that each foreign key to it has ever pointed to.
     referenced: OrdMap<Oid, OrdSet<Vec<Oid>>>,
+    /// Those that are not dropped, and cannot be decoded in full.
+    unreadable: OrdSet<Oid>,
     pub digest: Digest,
 }
 
@@ -76,6 +79,7 @@ impl Default for Objects {
             roots: OrdSet::unit(PUBLIC_SCHEMA),
             parts: OrdMap::new(),
             referenced: OrdMap::new(),
+            unreadable: OrdSet::new(),
             digest: 0,
         }
     }
@@ -115,6 +119,11 @@ impl Objects {
             .filter_map(|oid| self.get(*oid))
     }
 
+    pub fn unreadable(&self) -> impl Iterator<Item = (Oid, &Object)> {
+        let oids = self.unreadable.iter();
+        oids.filter_map(|oid| Some((*oid, self.get(*oid)?)))
+    }
+
     /// The columns of each key of a table that a foreign key points to, or did before it was dropped.
     pub fn keys_ever_referenced(&self, table: Oid) -> impl Iterator<Item = &Vec<Oid>> {
         self.referenced.get(&table).into_iter().flatten()
@@ -147,6 +156,11 @@ impl Objects {
             definition: stored::decode(oid, &cells),
             cells,
         };
+        if object.is_dropped() || is_readable(object.definition.as_ref(), &object.cells) {
+            self.unreadable.remove(&oid);
+        } else {
+            self.unreadable.insert(oid);
+        }
         match object.definition.as_ref().map(Definition::heading) {
             Some(heading) if heading.is_part() => {
                 self.parts.entry(heading.parent).or_default().insert(oid);

@@ -1,0 +1,65 @@
+"""A batch that is held back outlasts an upgrade."""
+import os
+import shutil
+import tarfile
+import time
+from pathlib import Path
+
+from rig import Skip, answer, by_hand, case, errors, listed, skewed, until
+from steps_promises import DEFECTS
+from steps_sync import founder, listening
+
+RELEASES = Path(__file__).parent.parent / "releases"
+LARGE = "(SELECT string_agg(md5(n::text), '') FROM generate_series(1, 1100) n)"
+NOTES = "SELECT count(*), count(*) FILTER (WHERE note = md5(id::text)) FROM defects"
+
+
+@by_hand("it writes a saved folder, and scripts/releases runs it")
+@case("held")
+def save_held_batch(f):
+    """A mate passes on half of a transaction with its own work, and both tablets are then lost. The depot's folder goes to the file that SAVE_TO names."""
+    if "SAVE_TO" not in os.environ:
+        raise Skip("SAVE_TO is not set")
+    depot = founder(f, *DEFECTS)
+    mate = listening(f, "tablet", [depot], (1,))
+    writer = f.add("writer", [depot, mate], (1, 2))
+    f.settle()
+    mate.links["depot"].cut()
+    writer.links["depot"].cut()
+    writer.rows("INSERT INTO defects VALUES (1, 1, md5('1')), (2, 2, md5('2'))")
+    f.require(until(lambda: mate.rows("TABLE defects"), 60), "set-up: the mate has nothing")
+    writer.kill()
+    mate.run(["INSERT INTO defects SELECT id, 1, md5(id::text) FROM generate_series(3, 2001) id", f"INSERT INTO defects VALUES (0, 1, {LARGE})"])
+    mate.heal()
+    f.require(until(lambda: "siding.release" in str(errors(depot)), 120), f"set-up: the depot says {errors(depot)}")
+    mate.kill()
+    depot.stop()
+    shutil.copytree(depot.dir, f.dir / "out", ignore=shutil.ignore_patterns("*.sock", "LOG", "LOG.old.*"))
+    with tarfile.open(os.environ["SAVE_TO"], "w:xz") as archive:
+        archive.add(f.dir / "out", "depot")
+
+
+def release_after_the_upgrade(f, release):
+    depot = f.add("depot", start=False)
+    with tarfile.open(RELEASES / f"{release}-held.tar.xz") as archive:
+        archive.extractall(f.dir)
+        depot.env = skewed(round(archive.getmember("depot").mtime + 3600 - time.time()))
+    depot.start().kill()
+    depot.start()
+    f.expect((got := answer(depot, NOTES)) == [("0", "0")], f"held: the depot shows {got}")
+    depot.state("SELECT siding.release('tablet')")
+    f.require(until(lambda: answer(depot, NOTES) == [("2001", "2000")], 60), f"kept: the depot shows {answer(depot, NOTES)}")
+    f.expect(depot.one(f"SELECT note = {LARGE} FROM defects WHERE id = 0"), "kept: the large value has changed")
+    f.expect("incomplete" in str(listed(depot)), f"listed: {listed(depot)}")
+
+
+@case("loss", "UPGRADE-20")
+def held_batch_of_0_3_0(f):
+    """The depot has the only copy of a lost tablet's work, and releases it after its upgrade."""
+    release_after_the_upgrade(f, "0.3.0")
+
+
+@case("loss", "UPGRADE-20")
+def held_batch_of_0_2_0(f):
+    """The same from the release before."""
+    release_after_the_upgrade(f, "0.2.0")
