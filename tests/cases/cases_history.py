@@ -4,7 +4,7 @@ import threading
 from pathlib import Path
 
 import psycopg
-from rig import answer, case, connect, skewed, until
+from rig import answer, case, connect, listed, skewed, until
 from steps_photos import ATTACH, PROMPT, SCOPE, TABLE, back_up, digest, files, restore, siding, take
 from steps_schema import arrives
 from steps_store import flip, manifest, records, small_disk
@@ -223,3 +223,19 @@ def history_keeps_an_attachment_that_a_tablets_cache_has_no_room_for(f):
     f.require(until(lambda: len(files(tablet)) <= 6, 60), f"evicts: {len(files(tablet))} files are left")
     got = answer(tablet, "SELECT md5(siding.read_attachment(row_id, old_data->'jpeg'->>'blake3')) FROM siding.history")
     f.expect(got == digest(1), f"history: the tablet reads {got}")
+
+
+@case("loss", "SCHEMA-19")
+def values_that_were_only_listed_go_to_the_history(f):
+    """A tablet's writes to a dropped column are listed. A DELETE, a TRUNCATE and a DROP by itself each take such an entry with them."""
+    removals = {"deleted": "DELETE FROM", "dropped": "DROP TABLE", "truncated": "TRUNCATE"}
+    depot, tablet = f.pair(*[f"CREATE TABLE {table} AS SELECT 1 AS id, 10 AS mm" for table in removals])
+    tablet.cut()
+    tablet.run([f"UPDATE {table} SET mm = 7002" for table in removals])
+    depot.run([f"ALTER TABLE {table} DROP mm" for table in removals])
+    tablet.heal()
+    f.sync()
+    f.require(len(listed(depot)) == 3, f"set-up: {listed(depot)}")
+    depot.run([f"{removal} {table}" for table, removal in removals.items()])
+    kept = answer(depot, "SELECT table_name FROM siding.history WHERE old_data->>'mm' = '7002' UNION SELECT table_name FROM siding.conflicts ORDER BY 1")
+    f.expect(kept == [(table,) for table in removals], f"kept: {kept}")

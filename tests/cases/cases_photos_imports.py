@@ -138,3 +138,17 @@ def import_takes_a_schema_that_is_named_like_a_heading(f):
     f.require(done.returncode == 0, f"imports: {done.stdout[-300:]} {done.stderr[-300:]}")
     found = answer(depot, f"TABLE {table}")
     f.expect(found == [("1",)], f"same-rows: {found}")
+
+
+@case("wrong", "PHOTO-27")
+def import_changes_what_backslashes_in_a_function_mean(f):
+    """With standard_conforming_strings off in the source, a backslash in a function's string is an escape. It must stay one, or the function be refused."""
+    depot = f.add("depot")
+    with postgres() as (url, source):
+        source.execute(r"CREATE FUNCTION heading() RETURNS text LANGUAGE sql AS $$SELECT 'km\tmm'$$")
+        source.execute("ALTER SYSTEM SET standard_conforming_strings = off")
+        source.execute("SELECT pg_reload_conf()")
+        f.require(until(lambda: source.execute("SELECT heading()").fetchone() == ("km\tmm",), 30), "set-up: the setting has no effect")
+        done = run_import(f, url, depot)
+    found = answer(depot, "SELECT heading()")
+    f.expect(found == [("km\tmm",)] or "heading" in done.stdout + done.stderr, f"same-or-named: {found}")

@@ -3,7 +3,7 @@
 Where a case has the argument `trigger`, `trigger=False` runs the same steps without the cause, and passes."""
 import itertools
 
-from rig import LAN, Link, answer, case, connect, fleet, listed, until
+from rig import LAN, Link, answer, case, connect, expected_failure, fleet, listed, until
 from steps_schema import apart, arrives, ask, in_background, lets_merge, migrated_while_offline
 
 
@@ -575,3 +575,16 @@ def merged_delete_of_a_parent_fails_a_new_foreign_key(f):
         depot.rows("INSERT INTO notes VALUES ('busy')")
         got = [ask(admin, sql) for sql in ("ALTER TABLE surveys ADD FOREIGN KEY (bridge) REFERENCES bridges", "COMMIT")]
     f.expect(got[-1] == "COMMIT", f"finishes: {got}")
+
+
+@expected_failure
+@case("loss", "SCHEMA-7")
+def child_that_takes_its_scope_from_twins_goes_with_one_of_them(f):
+    """A remark is written in sight of two defects with its key and of one region. Both are renumbered, and the one that it has followed is deleted."""
+    north, _ = apart(f, ["CREATE TABLE defects (id int PRIMARY KEY, note text, region int NOT NULL DEFAULT 1)", "CREATE TABLE remarks (defect int)", CASCADE,
+                         "SELECT siding.set_scope_column('defects', 'region'), siding.set_scope_parent('remarks', 'defect')"],
+                     *([f"INSERT INTO defects VALUES (7, '{name}')"] for name in ("north", "south")))
+    f.sync()
+    north.run(["INSERT INTO remarks VALUES (7)", "UPDATE defects SET id = 8 WHERE note = 'north'", "UPDATE defects SET id = 9 WHERE note = 'south'",
+               "DELETE FROM defects WHERE id IN (TABLE remarks)"])
+    f.expect(north.rows("TABLE remarks") or listed(north), "kept-or-listed: the remark is gone, and nothing is listed")

@@ -2,7 +2,7 @@
 
 import psycopg
 
-from rig import answer, case, connect, listed, until
+from rig import answer, case, connect, expected_failure, listed, until
 from steps_security import APP, attempt, log_in
 
 DEFECTS = ["CREATE TABLE defects (id int PRIMARY KEY, region int NOT NULL, note text, safe bool)",
@@ -269,3 +269,15 @@ def foreign_key_needs_its_parents_wherever_its_children_are(f):
     expect_states(f, tablet, (mode % ("staff", "both"), "42501"), ("DELETE FROM defects", None))
     rules = answer(tablet, "SELECT object, value FROM siding.rules WHERE rule = 'replication'")
     f.expect(rules == [("pay", "depots"), ("staff", "depots")], f"rules: {rules}")
+
+
+@expected_failure
+@case("hole", "DEFAULT-1")
+def copy_of_the_history_goes_to_every_tablet(f):
+    """An operator saves the deleted rows of a scoped table before they expire."""
+    depot, tablet = f.pair("CREATE TABLE defects (id int PRIMARY KEY, region int, note text)", "SELECT siding.set_scope_column('defects', 'region')",
+                           "INSERT INTO defects VALUES (2, 2, 'secret')", "DELETE FROM defects")
+    depot.rows("CREATE TABLE saved (data jsonb)")
+    depot.state("INSERT INTO saved SELECT old_data FROM siding.history")
+    f.sync()
+    f.expect("secret" not in str(got := answer(tablet, "TABLE saved")), f"scopes: a tablet of region 1 has {got}")

@@ -222,3 +222,19 @@ def only_depot_is_restored_to_before_a_rule(f):
     f.require(until(lambda: "siding.release" in str(errors(depot)), 90), "set-up: nothing is held back")
     depot.rows("SELECT siding.release('tablet')")
     comes_to(f, "kept", depot, ALL, [("1", "1", "mended"), ("2", "2", "open")])
+
+
+@case("held")
+def revoked_tablets_delete_of_a_row_that_has_been_given_its_scope(f):
+    """It deletes a row offline, and is revoked so that the roll call ends. The old row has been collected when it joins again."""
+    depot, tablet = f.pair(DEFECTS[0], "INSERT INTO defects VALUES (1, 1, 'open'), (2, 1, 'open')", flags=["--collect-every-ms", "200"])
+    tablet.cut()
+    tablet.run(["DELETE FROM defects WHERE id = 1", "UPDATE defects SET note = 'mended'"])
+    tablet.stop()
+    depot.run([FREEZE, "SELECT siding.revoke('tablet')"])
+    f.require(until(lambda: not depot.rows(WAIT) and not depot.rows("TABLE siding.collection"), 60), "set-up: the old rows were not collected")
+    tablet.invite = depot.one("SELECT siding.create_invite(ARRAY['1'])")
+    tablet.heal()
+    tablet.start()
+    f.require(until(lambda: "mended" in str(listed(depot)), 60), f"listed: the update is not, and the tablet says {errors(tablet)}")
+    f.expect(until(lambda: len(listed(depot)) == 2 or len(depot.rows(ALL)) == 1, 10), f"applied-or-listed: {depot.rows(ALL)}, and only {listed(depot)}")

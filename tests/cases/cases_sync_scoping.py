@@ -1,7 +1,7 @@
 """Tables that are given scopes when they have rows."""
 import os
 
-from rig import answer, case, errors, listed, until
+from rig import answer, case, errors, expected_failure, listed, until
 from steps_schema import take_schema
 from steps_sync import DEFECTS, NOTES, TWO_DEFECTS, comes_to, founder, leave
 
@@ -238,3 +238,18 @@ def late_row_without_a_scope_is_not_listed(f):
     f.sync()
     f.expect((got := [answer(node, "TABLE notes") for node in (tablet, other)]) == [[("1", "edited", "1")], []], f"scopes: {got}")
     f.expect(not listed(depot), f"listed: {listed(depot)}")
+
+
+@expected_failure
+@case("wrong", "SYNC-63")
+def child_that_was_given_a_new_parent_before_a_second_rule_stays_with_the_old_one(f):
+    """The notes had scopes of their own, so none is closed. One statement of the tablet inserts a defect and gives it the note."""
+    depot, tablet = f.pair(*DEFECTS, TWO_DEFECTS, "CREATE TABLE notes (id int PRIMARY KEY, defect int REFERENCES defects)",
+                           "SELECT siding.set_scope_column('notes', 'id')", "INSERT INTO notes VALUES (1, 2)")
+    leave(tablet, depot)
+    tablet.rows("WITH new AS (INSERT INTO defects VALUES (3, 1, 'open')) UPDATE notes SET defect = 3")
+    depot.rows("SELECT siding.set_scope_parent('notes', 'defect')")
+    tablet.heal()
+    f.sync()
+    comes_to(f, "follows", tablet, "TABLE notes", [("1", "3")], 20)
+    f.expect(not listed(depot), f"no-false-conflict: the depot lists {listed(depot)}")

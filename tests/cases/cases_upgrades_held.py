@@ -11,7 +11,7 @@ from steps_sync import founder, listening
 
 RELEASES = Path(__file__).parent.parent / "releases"
 LARGE = "(SELECT string_agg(md5(n::text), '') FROM generate_series(1, 1100) n)"
-NOTES = "SELECT count(*), count(*) FILTER (WHERE note = md5(id::text)) FROM defects"
+NOTES = "SELECT count(*), count(*) FILTER (WHERE note = 'note ' || id) FROM defects"
 
 
 @by_hand("it writes a saved folder, and scripts/releases runs it")
@@ -26,10 +26,10 @@ def save_held_batch(f):
     f.settle()
     mate.links["depot"].cut()
     writer.links["depot"].cut()
-    writer.rows("INSERT INTO defects VALUES (1, 1, md5('1')), (2, 2, md5('2'))")
+    writer.rows("INSERT INTO defects VALUES (1, 1, 'note 1'), (2, 2, 'note 2')")
     f.require(until(lambda: mate.rows("TABLE defects"), 60), "set-up: the mate has nothing")
     writer.kill()
-    mate.run(["INSERT INTO defects SELECT id, 1, md5(id::text) FROM generate_series(3, 2001) id", f"INSERT INTO defects VALUES (0, 1, {LARGE})"])
+    mate.run(["INSERT INTO defects SELECT id, 1, 'note ' || id FROM generate_series(3, 5001) id", f"INSERT INTO defects VALUES (0, 1, {LARGE})"])
     mate.heal()
     f.require(until(lambda: "siding.release" in str(errors(depot)), 120), f"set-up: the depot says {errors(depot)}")
     mate.kill()
@@ -47,8 +47,8 @@ def release_after_the_upgrade(f, release):
     depot.start().kill()
     depot.start()
     f.expect((got := answer(depot, NOTES)) == [("0", "0")], f"held: the depot shows {got}")
-    depot.state("SELECT siding.release('tablet')")
-    f.require(until(lambda: answer(depot, NOTES) == [("2001", "2000")], 60), f"kept: the depot shows {answer(depot, NOTES)}")
+    f.require(until(lambda: depot.one("SELECT siding.release('tablet')"), 30), "kept: there is nothing to release")
+    f.require(until(lambda: answer(depot, NOTES) == [("5001", "5000")], 60), f"kept: the depot shows {answer(depot, NOTES)}")
     f.expect(depot.one(f"SELECT note = {LARGE} FROM defects WHERE id = 0"), "kept: the large value has changed")
     f.expect("incomplete" in str(listed(depot)), f"listed: {listed(depot)}")
 

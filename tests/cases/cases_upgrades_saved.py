@@ -59,7 +59,8 @@ class Upgraded:
         f, head = self.f, self.nodes["head"]
         queries = {sql for answered in self.record["synced"].values() for sql in answered if "siding.rules" not in sql}
         self.expect("synced", [head, self.nodes["second"]], queries)
-        self.expect("synced", only=[sql for sql in queries if "bridges" not in sql and "surveys" not in sql])
+        # Every tablet has those rows meanwhile, and lists the late survey if it lacks its bridge.
+        self.expect("synced", only=[sql for sql in queries if not any(it in sql for it in ("bridges", "surveys", "siding.conflicts"))])
         awaited = "SELECT DISTINCT value FROM siding.rules WHERE rule = 'awaits' AND value <> 'gone'"
         f.expect(until(lambda: not head.rows(awaited), 60), f"roll-call: the head office awaits {head.rows(awaited)}")
         state = head.state("BEGIN; UPDATE bridges SET state = 'closed?' WHERE id < 20; ROLLBACK")

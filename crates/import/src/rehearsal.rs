@@ -106,6 +106,8 @@ struct Surroundings {
     settings: Vec<String>,
     /// Those of [`MEANINGFUL_SETTINGS`] that a new session does not have at their defaults.
     server_settings: Vec<String>,
+    /// The functions with a backslash in a quoted body, if the server takes that for an escape.
+    escaping_functions: Vec<String>,
 }
 
 /// The settings that change what an application's statements mean, or how their results read.
@@ -186,7 +188,10 @@ impl Findings {
                 ARRAY(SELECT unnest(setconfig) FROM pg_db_role_setting WHERE setdatabase IN (0, d.oid)) AS settings,
                 ARRAY(SELECT name || '=' || reset_val FROM pg_settings WHERE name IN ({MEANINGFUL_SETTINGS})
                       AND reset_val <> boot_val AND reset_val NOT IN ('Default', 'C', 'POSIX', 'C.UTF-8', 'C.utf8')
-                      ORDER BY 1) AS server_settings
+                      ORDER BY 1) AS server_settings,
+                ARRAY(SELECT p.oid::regprocedure::text FROM pg_proc p, pg_settings s
+                    WHERE s.name = 'standard_conforming_strings' AND s.reset_val = 'off'
+                    AND p.oid >= 16384 AND strpos(p.prosrc, chr(92)) > 0 ORDER BY 1) AS escaping_functions
             FROM pg_database d WHERE datname = current_database()");
         for Surroundings {
             collation,
@@ -196,6 +201,7 @@ impl Findings {
             logins,
             settings,
             server_settings,
+            escaping_functions,
         } in source.rows(&query)?
         {
             if large_objects > 0 {
@@ -240,6 +246,13 @@ impl Findings {
             );
             let reason = "the server's settings are not copied, and this one changes how statements are read or answered; \
                           set it with ALTER DATABASE";
+            for function in escaping_functions {
+                note(
+                    true,
+                    format!("function {function}"),
+                    "a backslash in its strings is no escape here; write those as E'...'",
+                );
+            }
             for setting in server_settings {
                 note(
                     !settings.contains(&setting),

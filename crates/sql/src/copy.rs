@@ -90,6 +90,7 @@ impl Runner {
                     );
                 }
                 let table = self.lock_table(table, TableLock::RowExclusive)?;
+                self.catalog().require_readable(table.oid, true)?;
                 self.transaction.note_write_attempt(table.oid);
                 // Stable functions in defaults, checks and triggers see none of the rows that are being copied.
                 self.snapshot();

@@ -314,15 +314,38 @@ fn a_definition_that_cannot_be_decoded_is_reported() {
         "SELECT object FROM siding.check() WHERE problem LIKE 'the definition of \"gauge\" % cannot be read'",
         &["schema"],
     );
+}
+
+#[test]
+fn no_statement_passes_over_a_part_of_its_table_that_cannot_be_decoded() {
+    /// Only a column has this cell.
+    const STORAGE: ColumnId = ColumnId(42 + 256);
+    /// Only a change writes this one.
+    const VALIDATED: ColumnId = ColumnId(36);
+    let fleet = fleet();
+    let mut depot = found(
+        &fleet,
+        "CREATE TABLE t (gauge int); CREATE TABLE u (); ALTER TABLE u ADD CONSTRAINT empty CHECK (false) NOT VALID",
+    );
+    depot.run("ALTER TABLE u VALIDATE CONSTRAINT empty");
+    tamper(&mut depot, |store| {
+        forge_cells(store, DEFINITIONS, |cell| {
+            cell.value = [0xff][..].into();
+            raise(cell) && [STORAGE, VALIDATED].contains(&cell.column)
+        });
+    });
     for statement in [
         "TABLE t",
         "COPY t TO STDOUT",
-        "INSERT INTO t DEFAULT VALUES",
+        "COPY t FROM STDIN",
         "DELETE FROM t",
+        "INSERT INTO u DEFAULT VALUES",
     ] {
         depot.fails(statement, "XX001");
     }
-    depot.run("DROP TABLE t; CREATE TABLE t (gauge int); INSERT INTO t VALUES (1435)");
+    depot.expect("SELECT count(*) FROM u", &["0"]);
+    depot.run("DROP TABLE t, u");
+    depot.run("CREATE TABLE t (gauge int); INSERT INTO t VALUES (1435)");
 }
 
 #[test]

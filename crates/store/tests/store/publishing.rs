@@ -252,12 +252,12 @@ fn commits_pass_a_merge_whose_rows_have_their_parent_moved_at_the_last_moment() 
 /// Each move comes while the merge has the children follow the one before.
 #[test]
 #[should_panic(expected = "it waits for the merge")] // Open bug: STRESS-3
-fn commits_pass_a_merge_whose_rows_have_their_parent_moved_to_and_fro() {
-    let (node, peer, scopes) = (Node::depot(), Node::depot(), [ScopeId(1), ScopeId(2)]);
-    let parent = peer.insert(Location::of(scopes[1]), 1)[0];
+fn commits_pass_a_merge_whose_rows_have_their_parent_moved_again_and_again() {
+    let (node, peer) = (Node::depot(), Node::depot());
+    let parent = peer.insert(Location::of(ScopeId(1)), 1)[0];
     node.pull(&peer);
     let child = Location {
-        scope: scopes[1],
+        scope: ScopeId(1),
         parent: Some(parent),
     };
     let last_child = peer.insert(child, ROWS)[ROWS - 1];
@@ -265,7 +265,7 @@ fn commits_pass_a_merge_whose_rows_have_their_parent_moved_to_and_fro() {
     let mut hits = node.breakpoint.set(last_child);
     std::thread::scope(move |threads| {
         threads.spawn(|| node.store.publish(publication).unwrap());
-        for scope in scopes.into_iter().cycle().take(40) {
+        for scope in (2..40).map(ScopeId) {
             let _moving_children = hits.recv_timeout(PATIENCE).unwrap();
             let moving = threads.spawn(move || node.relocate(parent, Location::of(scope)));
             assert_ends_within(PATIENCE / 12, moving);
