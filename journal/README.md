@@ -79,4 +79,6 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [Upgrading in place](upgrades.md)
 - [The simulation](simulation.md)
 - [Fault runs](fault-runs.md)
+- [A second reading of the tests that changed for 0.4.0](second-reading.md)
+- [What the bug pages had left](remainders.md)
 - [Running on other kernels](platforms.md)

@@ -57,8 +57,7 @@ namespace kept the dead file system alive. Copying the image at the cut needs no
 
 ## Left out
 
-Staged transfers are dropped, since their frames are in the old protocol. Their senders have them, unless a sender is gone for good while its batch
-is held back. That is an upgrade step.
+Staged transfers were at first dropped, since their frames are in the old protocol. That lost a held batch whose sender was gone, so they are now [rewritten](bugs/upgrade-20-a-held-batch-was-dropped.md).
 
 ## Format 2 is not built
 

@@ -8,4 +8,4 @@
 
 **Tests.** `copy_of_a_scoped_table_goes_to_every_tablet`, and the rest of `cases_security_copies.py`.
 
-**What is left.** docs/replication.md lists the ways that are not noticed.
+**What is left.** docs/replication.md lists the ways that are not noticed. `copy_of_the_history_goes_to_every_tablet` shows one, and is expected to fail ([why](../remainders.md#two-fixes-that-were-not-kept)).

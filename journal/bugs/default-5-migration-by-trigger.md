@@ -13,6 +13,8 @@ the later. The earlier is now shown as `mm (2)`.
 
 **Cost.** For 30 days after a trigger is added, a `DROP` lists all that peers have written since, although most of those writes fired it.
 
-**What is left.** Replacing an old trigger's function is not noticed. What a drop then erases is in [the history](../history.md).
+**An old trigger** that is replaced or enabled, or whose function is replaced, counts too: `migration_by_an_old_trigger_erases_a_late_update`.
+
+**What is left.** Replacing a function that the trigger's function calls is not noticed. What a drop then erases is in [the history](../history.md).
 
 **Tests.** `migration_by_trigger_erases_a_late_update` and the three cases after it, and two kinds of migration in `siding-lab migrations`.

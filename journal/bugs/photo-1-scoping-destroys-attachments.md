@@ -15,3 +15,5 @@ if it has no such row.
 
 **Cost, and what is left.** A merge that withdraws values waits for the look at the attachments after a start. A tablet keeps such photographs of
 other scopes until they are safe.
+
+**Since then** rows leave the global scope [under new ids](../closing.md). What was left concerns only the rows that an earlier release has scoped.

@@ -10,4 +10,4 @@ anything.
 
 **Tests.** `import_doubles_backslashes_in_the_schema`.
 
-**Cost, and what is left.** Strings in functions' bodies are not rewritten. The report names the setting (PHOTO-25).
+**Cost, and what is left.** Strings in functions' bodies are not rewritten. The report names the setting (PHOTO-25), and each function that has a backslash: `import_changes_what_backslashes_in_a_function_mean`.

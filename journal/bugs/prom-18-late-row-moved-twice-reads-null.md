@@ -23,4 +23,4 @@ for good once such a write is lost with its depot.
 `a_withdrawn_row_whose_inserted_values_were_all_overwritten_is_never_shown_empty` shows that in the store, for a row that is kept in the global scope, and is expected to fail. On real nodes, such a row that was withdrawn
 under the transaction that moved it kept its values, in READ COMMITTED and in REPEATABLE READ. No other fix was tried.
 
-**How it ended.** No node moves a row out of the global scope any more, and none writes a withdrawal: see [closing.md](../closing.md). The case now asserts that the tablet's move is refused, and that it shows the whole row until that leaves. The store's expected failure is deleted, since it needed a depot to write a withdrawal. Unsent work of 0.3.0 can still meet as described, until a depot has heard of both.
+**How it ended.** No node moves a row out of the global scope any more, and none writes a withdrawal: see [closing.md](../closing.md). The case now asserts that the tablet's move is refused, and that it shows the whole row until that leaves. Unsent work of 0.3.0 can still meet as described, until a depot has heard of both. So the store's test stays an expected failure, as `a_row_that_0_3_0_withdrew_after_overwriting_all_its_values_is_never_shown_empty`.

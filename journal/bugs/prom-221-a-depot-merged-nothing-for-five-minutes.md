@@ -16,3 +16,5 @@ strict writes refused, and an end by itself. The sixth turn at challenging came 
 Whether older code has it is not known. [KNOWN-4](known-4-a-fleet-took-102-seconds.md) may be the same.
 
 **Test.** `tablet_that_loses_its_link_stops_a_depot_for_minutes`.
+
+**A model's second reading.** The seed also passed five times before the fix, so this stays a known issue.

@@ -14,3 +14,5 @@ which locks nothing and reports the rows that come out (`watching` in `query/src
 **Cost.** Such a query is planned anew each time, and runs on one thread. Others pay nothing.
 
 **What is left.** A row that only goes into an aggregate, a DISTINCT, a set operation or a subquery's value is not returned, and does not count as read. Its update is listed, which is the safe side.
+
+**Since then** nothing excuses a late write. It is listed whatever is read or copied afterwards ([history.md](../history.md)).

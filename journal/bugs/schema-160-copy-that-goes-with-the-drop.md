@@ -10,3 +10,5 @@ or `DROP TABLE staged, readings`. The update was in no table, and was not listed
 **Test.** `copy_that_goes_with_the_drop_hides_what_a_migration_missed`. It cost nothing.
 
 **What is left.** A staging table that a later transaction empties or drops still had the update at the DROP, so that goes with it like any row of a dropped table.
+
+**Since then** nothing excuses a late write. It is listed whatever is read or copied afterwards ([history.md](../history.md)).

@@ -10,3 +10,5 @@ had those values, and nobody had dismissed them.
 **Test.** `rebuild_keeps_what_was_listed`, and the second part of `siding-lab migrations`. It cost nothing.
 
 **What is left.** A DROP by itself, and a DELETE, still take a row's listed values with them, as the way to be rid of those.
+
+**Since then** those go to [the history](../history.md), as `values_that_were_only_listed_go_to_the_history` shows.

@@ -14,3 +14,5 @@ so a DELETE after it lists what has arrived since the transaction first used the
 A lock that showed only keys and was rolled back counts for no more than a query of keys, so a DELETE after it lists nothing.
 
 **What cannot be told.** A client or a function that fetches a value has been shown it, whatever it then does.
+
+**Since then** nothing excuses a late write. It is listed whatever is read or copied afterwards ([history.md](../history.md)).

@@ -11,3 +11,5 @@
 **Cost.** The commit of a whole copy that has other inputs reads the records of each table along the way.
 
 **What is left** is part of [SCHEMA-204](schema-204-second-copy-that-has-lost-the-update.md). A table that has been dropped or is temporary has no records of its own copies, so the trail ends there.
+
+**Since then** nothing excuses a late write. It is listed whatever is read or copied afterwards ([history.md](../history.md)).

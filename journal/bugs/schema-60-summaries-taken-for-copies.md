@@ -19,3 +19,5 @@ only if it takes at least half as many rows, and does not return their values. A
 
 **What is left.** For 30 days after a real copy, a DROP lists what the copy lacks even if the copy was only a backup. A transaction that queries values, writes and deletes
 lists an update that arrived after its first query and that it has not read. In both the node cannot know whether the copy matters, and listing is the safe side.
+
+**Since then** nothing excuses a late write. It is listed whatever is read or copied afterwards ([history.md](../history.md)).

@@ -11,3 +11,5 @@
 **Cost.** For 30 days after a backup or a report, a DROP of its source lists the peers' writes that it lacks.
 
 **What is left.** An older copy is one that the node does not know of, as in [SCHEMA-1](schema-1-migration-erases-merged-rows.md).
+
+**Since then** what such a drop erases is in [the history](../history.md).

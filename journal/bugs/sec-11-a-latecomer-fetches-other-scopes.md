@@ -13,3 +13,5 @@ the honest side.
 
 **Cost, and what is left.** The membership has a new statement, of about 150 bytes for each tablet. A tablet's write to a row that was born unscoped
 costs one more read on arrival. What was left is in the pages of SEC-19, SEC-24 and SEC-26.
+
+**Since then** rows leave the global scope [under new ids](../closing.md). What was left concerns only the rows that an earlier release has scoped.

@@ -10,3 +10,5 @@
 
 **Cost, and what is left.** For another scope's row, such a trigger must use `pg_advisory_xact_lock`. How often it draws from a sequence or calls `random()` can still
 tell its later code something, as in [SEC-61](sec-61-what-limited-code-can-still-learn.md).
+
+**Since then** [only a full depot changes the schema](../schema-rights.md). That closes what was left, and the sandbox and its cases are gone.

@@ -16,3 +16,5 @@ A depot's trigger that fired later then gave the row to another scope. The table
 And the tablet can keep the depot's trigger from firing, by skipping the row first or by dropping that trigger ([SEC-40](sec-40-the-schema-decides-where-rows-go.md)).
 
 **Second reading.** The refusal held for `COPY`, `MERGE`, `UPDATE`, `ON CONFLICT DO NOTHING`, a child that is given another parent, a function in the trigger's `WHEN`, and a `DO` block that catches the error. Rows that stay were taken.
+
+**Since then** [only a full depot changes the schema](../schema-rights.md). That closes what was left, and the sandbox and its cases are gone.

@@ -19,3 +19,5 @@ a node warns of them. Code from depots is not affected.
 client copies from, name a depot's function in a default, or change a scope rule. The first is also what an honest migration does, with the very same cells, and
 the depot's client then writes to an unscoped table on purpose. To refuse it is to take the right away, so it cannot be closed while a node with scopes may have that right.
 `tablet_puts_an_unscoped_table_in_the_place_of_a_scoped_one` shows it, and is expected to fail. Limited code can also signal a few bits, by skipping a row or drawing from a sequence.
+
+**Since then** [only a full depot changes the schema](../schema-rights.md). That closes what was left, and the sandbox and its cases are gone.

@@ -13,3 +13,5 @@ deletes. At first a mate never took it. A stale tablet then kept its stubs, and 
 
 **Cost, and what is left.** A tablet's live set of the global scope may have the receiver's items there read twice. A thief that has a newer head of
 another node than the receiver has can still put the live set beside it, which is part of SEC-19.
+
+**Since then** rows leave the global scope [under new ids](../closing.md). What was left concerns only the rows that an earlier release has scoped.

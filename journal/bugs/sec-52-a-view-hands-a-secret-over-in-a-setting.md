@@ -11,3 +11,5 @@ A depot's client had only to read the view.
 
 **Cost, and what is left.** In such a fleet a depot's own view is held to the same, and must call a function to do it. A view that a depot's *trigger* reads, or that
 names a depot's function, is part of SEC-40.
+
+**Since then** [only a full depot changes the schema](../schema-rights.md). That closes what was left, and the sandbox and its cases are gone.

@@ -10,3 +10,5 @@ the whole value in an unscoped table.
 **Test.** The case `code_of_a_tablet_cannot_search_an_index_by_catching_refusals`.
 
 **Cost.** Honest code that went on after such a refusal by `WHEN OTHERS` now fails with it. What is left is in SEC-61.
+
+**Since then** [only a full depot changes the schema](../schema-rights.md). That closes what was left, and the sandbox and its cases are gone.

@@ -11,3 +11,5 @@ tables.
 **Test.** The case `view_of_a_tablet_spells_a_secret_by_which_function_it_calls`.
 
 **Cost.** One pass over the catalog for each such call of limited code. A column's default can still store, unless one of those names its function too.
+
+**Since then** [only a full depot changes the schema](../schema-rights.md). That closes what was left, and the sandbox and its cases are gone.

@@ -11,3 +11,5 @@ Other fleets are as they were, since all who define defaults there can read ever
 with the second.
 
 **Cost, and what is left.** In such a fleet a depot's own default is held to the same, and a late row that it fails for is listed. Triggers and functions were SEC-18.
+
+**Since then** [only a full depot changes the schema](../schema-rights.md). That closes what was left, and the sandbox and its cases are gone.

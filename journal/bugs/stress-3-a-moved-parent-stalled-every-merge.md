@@ -13,7 +13,7 @@
 
 **Tests.** `hot_parent_that_once_moved_stops_commits_in_every_merge`, by hand, and `commits_pass_a_merge_whose_rows_have_their_parent_moved_at_the_last_moment`.
 
-**What is left.** These still grow under the lock. All are by reading, and none loses anything.
+**What is left.** These still grow under the lock. None loses anything. `commits_pass_a_merge_whose_rows_have_their_parent_moved_again_and_again` shows the second, and is expected to fail. The others are by reading.
 
 - A small commit that moves a parent is sized before it queues. If a merge lands that parent's children in between, they follow it in the group commit.
 - The last round keeps the lock at its sixth attempt, or a client that moves such a parent to and fro could keep a merge out for ever. Its count reads the keys of all staged children of a row that has just moved.

@@ -26,3 +26,5 @@ and `child_that_was_given_a_new_scoped_parent_before_the_rule_stays_with_the_old
 No fix was built. To compare ids without their scopes, as cascades do, looks as if it would let a stolen tablet make a row of its own scope that passes for the parent.
 
 **How it ended.** The child is [closed](../closing.md) until the tablet's write is in, and then goes by its key. Both open cases pass, with `freeze => true`. The fix above stays for a table that goes from one rule to another, where its remainder is a documented limit.
+
+**Still open** for a table that goes from one rule to another, since its rows are not closed. `child_that_was_given_a_new_parent_before_a_second_rule_stays_with_the_old_one` is expected to fail.

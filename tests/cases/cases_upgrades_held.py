@@ -30,7 +30,9 @@ def save_held_batch(f):
     f.require(until(lambda: mate.rows("TABLE defects"), 60), "set-up: the mate has nothing")
     writer.kill()
     mate.run(["INSERT INTO defects SELECT id, 1, 'note ' || id FROM generate_series(3, 5001) id", f"INSERT INTO defects VALUES (0, 1, {LARGE})"])
+    mate.stop()  # A new connection sends it all as one batch. Only a large one is kept on disk.
     mate.heal()
+    mate.start()
     f.require(until(lambda: "siding.release" in str(errors(depot)), 120), f"set-up: the depot says {errors(depot)}")
     mate.kill()
     depot.stop()

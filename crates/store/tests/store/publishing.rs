@@ -265,11 +265,10 @@ fn commits_pass_a_merge_whose_rows_have_their_parent_moved_again_and_again() {
     let mut hits = node.breakpoint.set(last_child);
     std::thread::scope(move |threads| {
         threads.spawn(|| node.store.publish(publication).unwrap());
-        for scope in (2..40).map(ScopeId) {
+        for scope in (2..100).map(ScopeId) {
             let _moving_children = hits.recv_timeout(PATIENCE).unwrap();
             let moving = threads.spawn(move || node.relocate(parent, Location::of(scope)));
             assert_ends_within(PATIENCE / 12, moving);
-            println!("a move has passed the merge");
             hits = node.breakpoint.set(last_child);
         }
     });

@@ -1,0 +1,12 @@
+# UPGRADE-20: an upgrade dropped a batch that was held back
+
+**How it showed.** A depot held 5,000 rows of a tablet back, for the half of a transaction that they rested on. The tablet was lost. After the depot's upgrade there was nothing to release.
+
+**Cause.** A staging file has the frames as they came, and one of another protocol was deleted as unreadable.
+
+**Fix.** The files of 0.2.0 and 0.3.0 are rewritten at the first start (`sync/src/staging/earlier_protocols.rs`). Only their envelopes differ. To refuse the upgrade instead would have needed the old binary to end each wait.
+
+**Tests.** `held_batch_of_0_3_0` and `held_batch_of_0_2_0`, on folders that those releases saved. No saved batch has a live set, or was passed on.
+
+**What is left.** An old file does not say which database it was made for, so it is dropped if the node has ever replaced a damaged one. A held batch of up to 2,048 rows is only in memory, and any restart drops it,
+so that those behind it cannot be released either. None of these was acknowledged.

@@ -1,0 +1,53 @@
+# A second reading of the tests that changed for 0.4.0
+
+These verdicts are a model's. It wrote none of the changes, and read the whole difference of `tests/`, `crates/*/tests` and `crates/lab` since 0bc5a411.
+It asked of each changed test whether it is as strict as before, or weaker only by what a new rule says. The authors' lists had left out no weakening.
+
+## Weaker than its rule allows, and now strict again
+
+| test | what was lost | now |
+| --- | --- | --- |
+| The fault run's checker | Any write could fail with `55P03` for the right to change the schema, though rows never wait for it. | A writer's transaction must have sent DDL. The clients of the gauges record no statements, and keep the wider excuse. |
+| `record.py`, D26 | Any entry for `limits` passed, once two nodes had migrated it in any way. | A drop must have followed both. It still does not check which values are listed. |
+| The saved fleets | A destroyed member was revoked before anything was compared, which hid all that waits for it. | First the full depots must give every old answer but `siding.rules`, and the others all that closed rows do not touch. Rows that the old release scoped must be writable. This showed that a tablet lists a closed child whose parent is in another scope, which is the documented rule for keys across scopes. |
+| PROM-18's test in the store | It was deleted, though unsent work of 0.3.0 still meets the bug. | An expected failure again, and a known issue. |
+| `a_move_writes_no_more_for_the_scopes_…` | Heads may now grow with the scopes that a row has visited. No rule asks for that. | An expected failure, [SYNC-290](bugs/sync-290-a-move-writes-for-each-scope-visited.md). |
+| SYNC-63's two open cases | They pass because the child is closed. The same steps fail if it goes from one rule to another. | That form is an expected failure, and a known issue. |
+| `mates_pass_a_spared_value_…` | It watched for the leak for 10 s, not 60. | 60 s. It passes. |
+| PHOTO-21's case | It would pass if the row never moved. | It requires the move. |
+| `keys_that_a_second_restore_repeats_are_listed` | It would pass if no key were repeated. | It requires a repeat, which 100,000 keys make certain. |
+
+## Weaker by exactly a rule
+
+| tests | rule |
+| --- | --- |
+| 32 cases of copies and exports, `shared_inputs.sql`, D16 in `record.py` | A late write is listed even if it was read. Every step still runs, and nothing that was listed has stopped being so. |
+| SCHEMA-2, 70, 133, 165, 241 and 243; two transcripts | After a fork a definition is bound anew, or dropped and listed. A real dump must now restore, which is stricter. SCHEMA-65's case has little left to show, since such indexes are dropped. |
+| 42 cases and one test of a tablet's DDL | Only a full depot changes the schema. Each began with an invite that is now refused. |
+| `take_schema` in cases, transcripts, the model and both fault runs | They fork as before. Half of the fault runs' changes borrow the right instead, by their ids, so no random draw has moved. |
+| `ledger/causes.rs`, `a_move_waits_for_what_it_could_read_…` | A scope that rows only left counts as read (SYNC-18). One with any other write is checked as before. |
+| PROM-18, 222, SYNC-61, 62, 114, PHOTO-1, 29, SEC-19 and 41; one test of a late edit | Closed rows are public and cannot be changed. SYNC-61 no longer has an edit that the moving depot missed, which the roll call rules out. |
+| `PhotosFreed`, `assert_no_value_outlives_its_row` | A lost update keeps its value. Only the values that are listed are excused. |
+| Tests of freeing, with `--history-days 0` | The assertions are the same. But the simulation and four fault seeds in five, CI's among them, now run without the default history. |
+| The model, and `reassigned` in SCHEMA-290's case | A cascade spares a listed child. The model still compares every row after a delete. |
+
+New kinds of migration, and edits in the simulation, change what a seed does. So an old failure's seed may no longer replay that failure. No seed was removed.
+
+## Closed only by a rewritten case
+
+Each of these is a limit in docs/guarantees.md, and no fix: SCHEMA-1, 28, 50 and 71, STRICT-10, and SEC-5's allowance. These were missing there, and have been added:
+
+- PROM-4 and SQL-201, whose statements are now refused.
+- `a_copy_from_before_the_first_peer_can_give_a_table_its_scope`. The fleet's edit and delete used to be applied, and are now only listed. That follows from "nothing waits on a node with no other member", and it is a step back.
+- A change of the schema on a depot that must borrow the right can wait for a merge. Its test now takes the schema first.
+
+## PROM-78's workload
+
+The test was wrong, and the narrowing is accepted. It demanded agreement with no `siding.release` after half of a transaction was lost, which the guarantees rule out.
+The rows that the doomed depot now leaves alone are those that others can move: tags belong only to roaming cells. A case has the wait, the release and the entry.
+No fault run now loses a depot's own write to a row that moves. `record.py` still has the false premise, which is a known issue.
+
+## PROM-221
+
+Not proved, and back among the known issues. STRESS-2 fits well: a tablet had been restarted just after a large commit, and 304 s is close to the 310 s of a sixth challenge.
+But the seed passed five times before the fix too, so one pass after it shows nothing.
