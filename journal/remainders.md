@@ -10,7 +10,7 @@ and looked for losses and wrong answers that the rules of 0.4.0 leave open. Thos
 | UPGRADE-21 | Queries left out a column whose definition cannot be decoded. | Fixed: `XX001`. |
 | PHOTO-27 | An import changed what a function's backslashes mean. | The report names each such function. |
 | SCHEMA-7 | A cascade takes a child that was written in sight of twins, if it has its scope from them. | Reproduced. Open, with a test. |
-| DEFAULT-1 | An `INSERT` from `siding.history` gives every region's rows to every tablet. | Reproduced. Open, with a test. |
+| DEFAULT-1 | An `INSERT` from `siding.history` gives every region's rows to every tablet. | Reproduced, and fixed as SEC-300. |
 | SYNC-63, PROM-18 | A child stays with its old parent after a second rule. Work of 0.3.0 can show a row empty. | Reproduced. Open, with tests. |
 | STRESS-3 | Three kinds of work grow under the commit lock. | One reproduced. Open, with a test of that one. |
 | SCHEMA-12, STORE-20, 21, 64, 70 | Each needs a repair, or two or three faults of a disk at once. | Not reproduced. Known issues with no test. |
@@ -26,9 +26,6 @@ and looked for losses and wrong answers that the rules of 0.4.0 leave open. Thos
 
 One guess was wrong. A revoked tablet's delete of a row that was given its scope meanwhile looked as if it were lost once the depot had collected the old row. It is listed, and a case now shows that.
 
-## Two fixes that were not kept
-
-**DEFAULT-1.** Counting the JSON columns of the `siding` relations as private takes about 20 lines. But the plan does not say which table's rows they are. So it would also refuse the manual's way
-to put a value back into any unscoped table that is newer than any scope rule. A right answer needs the table of each row that is stored.
+## A fix that was not built
 
 **SCHEMA-7.** Such a child could be noted as in doubt, as other children are. That costs a look-up for every insert of a child, and would be the fifth fix of that mechanism. It was only reasoned about.

@@ -29,6 +29,7 @@ It asked of each changed test whether it is as strict as before, or weaker only 
 | PROM-18, 222, SYNC-61, 62, 114, PHOTO-1, 29, SEC-19 and 41; one test of a late edit | Closed rows are public and cannot be changed. SYNC-61 no longer has an edit that the moving depot missed, which the roll call rules out. |
 | `PhotosFreed`, `assert_no_value_outlives_its_row` | A lost update keeps its value. Only the values that are listed are excused. |
 | Tests of freeing, with `--history-days 0` | The assertions are the same. But the simulation and four fault seeds in five, CI's among them, now run without the default history. |
+| STRICT-11's case; the fault run's discarding of interrupted commits | The copy is kept in `siding.interrupted_commits`, and the case now settles it and finds the row. The run discards such copies only after its checks of agreement, as it does those in doubt. |
 | The model, and `reassigned` in SCHEMA-290's case | A cascade spares a listed child. The model still compares every row after a delete. |
 
 New kinds of migration, and edits in the simulation, change what a seed does. So an old failure's seed may no longer replay that failure. No seed was removed.
