@@ -3,7 +3,7 @@
 Where a case has the argument `trigger`, `trigger=False` runs the same steps without the cause, and passes."""
 import itertools
 
-from rig import LAN, Link, answer, case, connect, fleet, listed, until
+from rig import LAN, Link, answer, case, connect, expected_failure, fleet, listed, until
 from steps_schema import apart, arrives, ask, in_background, lets_merge, migrated_while_offline
 
 
@@ -323,6 +323,7 @@ def tablet_cascade_takes_a_newer_unnoted_child_of_an_unseen_twin(f):
     f.expect(depot.rows("TABLE orders") == [(7,)], "kept: the other region's order is gone")
 
 
+FREEZE = "SELECT siding.set_scope_column('defects', 'region', freeze => true)"
 SCOPED_DEFECTS = ["CREATE TABLE defects (id int PRIMARY KEY, region int NOT NULL)", "SELECT siding.set_scope_column('defects', 'region')"]
 ORDERS_KEY = "ALTER TABLE orders ADD FOREIGN KEY (defect) REFERENCES defects ON DELETE CASCADE ON UPDATE CASCADE"
 
@@ -391,7 +392,7 @@ def tablet_cascade_takes_a_child_that_was_written_in_sight_of_both_twins(f):
 
 
 @case("wrong", "SCHEMA-71")
-def tablet_cascade_reaches_children_of_parents_that_were_filled_in(f, migration=("INSERT INTO defects SELECT defect, 1 FROM orders", SCOPED_DEFECTS[1], ORDERS_KEY)):
+def tablet_cascade_reaches_children_of_parents_that_were_filled_in(f, migration=("INSERT INTO defects SELECT defect, 1 FROM orders", FREEZE, ORDERS_KEY)):
     """A depot makes parents for a tablet's orders, and adds the foreign key. The tablet's cascades must reach those older orders."""
     depot, tablet = f.pair(SCOPED_DEFECTS[0], "CREATE TABLE orders (defect int)")
     tablet.rows("INSERT INTO orders VALUES (6), (7), (8)")
@@ -400,6 +401,7 @@ def tablet_cascade_reaches_children_of_parents_that_were_filled_in(f, migration=
     tablet.rows("DELETE FROM orders WHERE defect = 6")
     depot.run(migration)
     tablet.heal()
+    arrives(f, depot, "SELECT FROM siding.rules WHERE rule = 'closed_rows'", [])
     f.sync()
     tablet.run(["DELETE FROM defects WHERE id = 7", "UPDATE defects SET id = 9 WHERE id = 8"])
     f.sync()
@@ -423,7 +425,7 @@ def new_foreign_key_is_no_concurrent_update_of_its_children(f):
 @case("wrong", "SCHEMA-71")
 def tablet_cascade_reaches_children_of_parents_that_were_scoped_last(f):
     """The same where the parents get their scopes after the foreign key."""
-    tablet_cascade_reaches_children_of_parents_that_were_filled_in(f, ["INSERT INTO defects SELECT defect, 1 FROM orders", ORDERS_KEY, SCOPED_DEFECTS[1]])
+    tablet_cascade_reaches_children_of_parents_that_were_filled_in(f, ["INSERT INTO defects SELECT defect, 1 FROM orders", ORDERS_KEY, FREEZE])
 
 
 @case("wrong", "SCHEMA-71")
@@ -575,3 +577,16 @@ def merged_delete_of_a_parent_fails_a_new_foreign_key(f):
         depot.rows("INSERT INTO notes VALUES ('busy')")
         got = [ask(admin, sql) for sql in ("ALTER TABLE surveys ADD FOREIGN KEY (bridge) REFERENCES bridges", "COMMIT")]
     f.expect(got[-1] == "COMMIT", f"finishes: {got}")
+
+
+@expected_failure
+@case("loss", "SCHEMA-7")
+def child_that_takes_its_scope_from_twins_goes_with_one_of_them(f):
+    """A remark is written in sight of two defects with its key and of one region. Both are renumbered, and the one that it has followed is deleted."""
+    north, _ = apart(f, ["CREATE TABLE defects (id int PRIMARY KEY, note text, region int NOT NULL DEFAULT 1)", "CREATE TABLE remarks (defect int)", CASCADE,
+                         "SELECT siding.set_scope_column('defects', 'region'), siding.set_scope_parent('remarks', 'defect')"],
+                     *([f"INSERT INTO defects VALUES (7, '{name}')"] for name in ("north", "south")))
+    f.sync()
+    north.run(["INSERT INTO remarks VALUES (7)", "UPDATE defects SET id = 8 WHERE note = 'north'", "UPDATE defects SET id = 9 WHERE note = 'south'",
+               "DELETE FROM defects WHERE id IN (TABLE remarks)"])
+    f.expect(north.rows("TABLE remarks") or listed(north), "kept-or-listed: the remark is gone, and nothing is listed")

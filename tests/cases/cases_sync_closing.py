@@ -83,6 +83,53 @@ def closed_rows_wait_for_the_last_tablet(f):
 
 
 @case("held")
+def lost_updates_move_with_their_rows(f):
+    """The entry keeps its value and its author, leaves other regions' tablets, and can be dismissed under the new id."""
+    depot, tablet, away = with_one_away(f)
+    away.rows("UPDATE defects SET note = 'cracked' WHERE id = 1")
+    depot.run(["UPDATE defects SET note = 'sound' WHERE id = 1", FREEZE])
+    away.heal()
+    comes_to(f, "moved", tablet, ALL, [("1", "1", "sound")])
+    lost = "SELECT row_data ->> 'note', written_by, row_id IN (SELECT _row_id FROM defects) FROM siding.lost_updates"
+    for node in depot, tablet:
+        comes_to(f, "listed", node, lost, [("cracked", "away", "t")])
+    comes_to(f, "stays-in-scope", away, lost, [])
+    f.expect(not depot.rows("SELECT FROM siding.history WHERE operation = 'delete'"), "history: the move counts as a delete")
+    tablet.rows("SELECT siding.dismiss_update(row_id) FROM siding.lost_updates")
+    comes_to(f, "dismissed", depot, lost, [])
+
+
+@case("held")
+def heir_of_the_schema_ends_a_roll_call(f):
+    """The depot that made the rule is destroyed and revoked. The other moves the rows."""
+    first = founder(f, DEFECTS[0], ROWS)
+    second = f.add("second", [first])
+    tablet = f.add("tablet", [second], (1,))
+    f.sync()
+    leave(tablet, second)
+    tablet.rows("UPDATE defects SET note = 'late'")
+    first.rows(FREEZE)
+    f.sync(second)
+    first.kill()
+    tablet.heal()
+    second.rows("SELECT siding.revoke('depot')")
+    comes_to(f, "moved", tablet, ALL, [("1", "1", "late")])
+
+
+@case("held")
+def emptied_tablet_is_not_awaited_under_its_old_key(f):
+    """It joins again under its name, and nobody revokes its former self."""
+    depot, tablet, away = with_one_away(f)
+    depot.rows(FREEZE)
+    away.kill()
+    shutil.rmtree(away.dir)
+    away.invite = depot.one("SELECT siding.create_invite(ARRAY['2'])")
+    away.heal()
+    away.start()
+    comes_to(f, "moved", tablet, ALL, [("1", "1", "open")])
+
+
+@case("held")
 def revocation_ends_a_roll_call(f):
     """If the tablet is let in again, its new row moves too, and its edit and its delete are listed."""
     depot, tablet, away = with_one_away(f)
@@ -222,3 +269,19 @@ def only_depot_is_restored_to_before_a_rule(f):
     f.require(until(lambda: "siding.release" in str(errors(depot)), 90), "set-up: nothing is held back")
     depot.rows("SELECT siding.release('tablet')")
     comes_to(f, "kept", depot, ALL, [("1", "1", "mended"), ("2", "2", "open")])
+
+
+@case("held")
+def revoked_tablets_delete_of_a_row_that_has_been_given_its_scope(f):
+    """It deletes a row offline, and is revoked so that the roll call ends. The old row has been collected when it joins again."""
+    depot, tablet = f.pair(DEFECTS[0], "INSERT INTO defects VALUES (1, 1, 'open'), (2, 1, 'open')", flags=["--collect-every-ms", "200"])
+    tablet.cut()
+    tablet.run(["DELETE FROM defects WHERE id = 1", "UPDATE defects SET note = 'mended'"])
+    tablet.stop()
+    depot.run([FREEZE, "SELECT siding.revoke('tablet')"])
+    f.require(until(lambda: not depot.rows(WAIT) and not depot.rows("TABLE siding.collection"), 60), "set-up: the old rows were not collected")
+    tablet.invite = depot.one("SELECT siding.create_invite(ARRAY['1'])")
+    tablet.heal()
+    tablet.start()
+    f.require(until(lambda: "mended" in str(listed(depot)), 60), f"listed: the update is not, and the tablet says {errors(tablet)}")
+    f.expect(until(lambda: len(listed(depot)) == 2 or len(depot.rows(ALL)) == 1, 10), f"applied-or-listed: {depot.rows(ALL)}, and only {listed(depot)}")

@@ -9,7 +9,8 @@ use siding_values::Settings;
 
 use super::identity::stable_hash;
 use super::stored::{self, Cells};
-use super::{Definition, Oid, PUBLIC_SCHEMA, Schema};
+use super::unreadable::is_readable;
+use super::{Definition, Oid, PUBLIC_SCHEMA, Schema, TableDefinition};
 
 /// The same on any two nodes that have the same definitions, whoever wrote them and whenever.
 pub(crate) type Digest = u128;
@@ -20,10 +21,14 @@ pub(crate) struct Objects {
     all: OrdMap<Oid, Arc<Object>>,
     /// Those that are neither dropped nor part of a table.
     roots: OrdSet<Oid>,
+    /// With dropped ones.
+    tables: OrdSet<Oid>,
     /// The parts of each table or view.
     parts: OrdMap<Oid, OrdSet<Oid>>,
     /// For each table, the sorted columns that each foreign key to it has ever pointed to.
     referenced: OrdMap<Oid, OrdSet<Vec<Oid>>>,
+    /// Those that are not dropped, and cannot be decoded in full.
+    unreadable: OrdSet<Oid>,
     pub digest: Digest,
 }
 
@@ -74,8 +79,10 @@ impl Default for Objects {
         Self {
             all: OrdMap::unit(PUBLIC_SCHEMA, public),
             roots: OrdSet::unit(PUBLIC_SCHEMA),
+            tables: OrdSet::new(),
             parts: OrdMap::new(),
             referenced: OrdMap::new(),
+            unreadable: OrdSet::new(),
             digest: 0,
         }
     }
@@ -107,12 +114,25 @@ impl Objects {
     }
 
     /// With dropped ones.
+    pub fn tables(&self) -> impl Iterator<Item = &TableDefinition> {
+        self.tables.iter().filter_map(|oid| match self.any(*oid)? {
+            Definition::Table(table) => Some(table),
+            _ => None,
+        })
+    }
+
+    /// With dropped ones.
     pub fn parts(&self, table: Oid) -> impl Iterator<Item = &Object> {
         self.parts
             .get(&table)
             .into_iter()
             .flatten()
             .filter_map(|oid| self.get(*oid))
+    }
+
+    pub fn unreadable(&self) -> impl Iterator<Item = (Oid, &Object)> {
+        let oids = self.unreadable.iter();
+        oids.filter_map(|oid| Some((*oid, self.get(*oid)?)))
     }
 
     /// The columns of each key of a table that a foreign key points to, or did before it was dropped.
@@ -147,12 +167,20 @@ impl Objects {
             definition: stored::decode(oid, &cells),
             cells,
         };
+        if object.is_dropped() || is_readable(object.definition.as_ref(), &object.cells) {
+            self.unreadable.remove(&oid);
+        } else {
+            self.unreadable.insert(oid);
+        }
         match object.definition.as_ref().map(Definition::heading) {
             Some(heading) if heading.is_part() => {
                 self.parts.entry(heading.parent).or_default().insert(oid);
             }
             Some(_) if !object.is_dropped() => drop(self.roots.insert(oid)),
             _ => drop(self.roots.remove(&oid)),
+        }
+        if let Some(Definition::Table(_)) = &object.definition {
+            self.tables.insert(oid);
         }
         if let Some(Definition::Constraint(constraint)) = &object.definition
             && let Some(key) = constraint.foreign_key()
