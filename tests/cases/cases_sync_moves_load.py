@@ -6,8 +6,9 @@ import time
 
 import psycopg
 from cases_sync_moves_regional import regional_depot
-from rig import Profile, by_hand, case, connect, now
-from steps_sync import comes_to, founder
+from link import FIELD, WAN
+from rig import answer, by_hand, case, connect, errors, now, until
+from steps_sync import founder
 
 PAIRS = 300
 SECONDS = 60
@@ -62,7 +63,7 @@ def spread(seconds):
 
 
 def rows_move_under_load(f, has_office):
-    """Three tablets have one region, and three have two and each move a row every 3 s. Their links have a round trip of 100 ms."""
+    """Three tablets have one region, and three have two and each move a row every 3 s. Their links have a round trip of 60 ms."""
     office, ring, tablets = founder(f, *SCHEMA), [], []
     for region in 1, 2, 3:
         both = (region, region % 3 + 1)
@@ -71,9 +72,9 @@ def rows_move_under_load(f, has_office):
         tablets += [f.add(f"tablet{region}-{len(scopes)}", [office, *ring[-1:]], scopes) for scopes in (both[:1], both)]
     f.settle()
     for tablet in tablets:
-        tablet.heal(Profile(rtt_ms=100))
+        tablet.heal(FIELD)
     for depot in ring:
-        depot.heal(Profile(rtt_ms=20))
+        depot.heal(WAN)
     if not has_office:
         office.stop()
     depots = ring or [office]
@@ -84,9 +85,8 @@ def rows_move_under_load(f, has_office):
         f.expect(client.reads and not client.failures, f"served: {client.node.name} failed with {set(client.failures)}")
     for tablet in tablets:
         query = f"SELECT md5(string_agg(halves::text, '' ORDER BY id)) FROM halves WHERE region = ANY(ARRAY{list(tablet.scopes)})"
-        for node in 2 * (tablets + depots):
-            node.sync(5)
-        comes_to(f, "converges", tablet, query, tablet.peers[-1].rows(query))
+        is_alike = until(lambda tablet=tablet, query=query: answer(tablet, query) == answer(tablet.peers[-1], query), 60)
+        f.expect(is_alike, f"converges: {tablet.name} differs from its depot, and says {errors(tablet)}")
 
     waits = [wait for client in clients[:len(tablets)] for wait in client.waits]
     reads = [read for client in clients[len(tablets):] for read in client.reads]
