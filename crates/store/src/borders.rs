@@ -59,6 +59,8 @@ pub(crate) struct Borders {
     by_origin: BTreeMap<ScopeId, Border>,
     /// Whether any head names a move.
     has_moves: bool,
+    /// Whether a merge of this run was called off because two moves of a row had raced.
+    has_met_race: bool,
     /// The sets of several scopes that members hold, once [`Store::set_scope_groups`] has told them.
     groups: Option<BTreeSet<BTreeSet<ScopeId>>>,
     /// What no change has looked at yet. While there is one, even if it is empty, the next change looks at every border.
@@ -269,6 +271,10 @@ impl BorderView {
         let mut doubts = Vec::new();
         for (origin, preview) in borders.preview(heads, *shown != shown_now) {
             let mut found = preview.border.doubts(shown, node);
+            // A node that shows both scopes clears these itself, unless the merge finds that the moves were of one row.
+            if shown.contains(origin) && !borders.has_met_race {
+                found.retain(|doubt| doubt.arrival.is_none() || doubt.is_handed_over);
+            }
             if let Some(stored) = borders.by_origin.get(&origin)
                 && !found.is_empty()
             {

@@ -36,7 +36,7 @@ impl Arrivals {
         origins.extend(row.scopes_visited());
         origins.extend(birthplace(row));
         origins.retain(|scope| *scope != home);
-        // Another move out of its home may have raced the round trip.
+        // Another move out of its home may have raced this, and lost.
         origins.extend(has_returned.then_some(home));
         for origin in origins {
             let arrived = self.0.entry((origin, home)).or_default();
@@ -67,14 +67,13 @@ pub(crate) fn home_of_moved(key: RowKey, row: &Document) -> Option<ScopeId> {
         .filter(|_| key.table >= TableId::FIRST_USER && row.is_here())
 }
 
-/// Whether the cells that have no place yet bring the row back to a scope that it had left.
+/// Whether the cells that have no place yet give the row a location where it has been before: it comes back, or has a new parent.
 pub(crate) fn is_returning(key: RowKey, row: &Document) -> bool {
     let Some(home) = home_of_moved(key, row) else {
         return false;
     };
     let is_new = |cell: &Cell| cell.place == Dot::PENDING;
-    row.has_moved()
-        && row.cell_in(home, ColumnId::RELOCATION).is_some_and(is_new)
+    row.cell_in(home, ColumnId::RELOCATION).is_some_and(is_new)
         && !row.fragment(home).iter().all(is_new)
 }
 

@@ -74,16 +74,23 @@ impl Change<'_> {
             }
         }
         let must_stay_whole = findings.must_bring_no_doubt && self.now.tables_in_doubt().is_empty();
-        let is_in_doubt =
-            (must_stay_whole || !findings.arrivals.0.is_empty()) && self.is_in_doubt(&previews);
-        if is_in_doubt && must_stay_whole {
+        let mut doubted = BTreeSet::new();
+        if must_stay_whole || !findings.arrivals.0.is_empty() {
+            doubted = self.doubted_origins(&previews);
+        }
+        if must_stay_whole && doubted.iter().any(|from| !self.shown.contains(*from)) {
+            return Err(Error::BringsDoubt);
+        }
+        if must_stay_whole && !doubted.is_empty() && self.must_vouch(&findings.arrivals, &previews)
+        {
+            borders.has_met_race = true;
             return Err(Error::BringsDoubt);
         }
         let mut clerk = Clerk {
             change: self,
             borders,
             known: shown_before.union(self.shown),
-            may_vouch: !is_in_doubt,
+            may_vouch: doubted.is_empty(),
             findings,
             records: VersionVector::new(),
             recent: None,
@@ -125,13 +132,28 @@ impl Change<'_> {
         Ok(())
     }
 
-    /// Whether the node would be, but for the arrivals that it has yet to record.
-    fn is_in_doubt(&self, previews: &BTreeMap<ScopeId, Preview>) -> bool {
-        let has_doubt = |it: &Preview| !it.border.tables_in_doubt(self.shown).is_empty();
-        let mut before = self.now.tables_in_doubt().iter();
-        *self.shown != ScopeSet::Everything
-            && (before.any(|it| !previews.contains_key(&it.from))
-                || previews.values().any(has_doubt))
+    /// The scopes whose rows would be in doubt, but for the records that the change has yet to write.
+    fn doubted_origins(&self, previews: &BTreeMap<ScopeId, Preview>) -> BTreeSet<ScopeId> {
+        let mut doubted = BTreeSet::from_iter(self.now.tables_in_doubt().iter().map(|it| it.from));
+        for (from, preview) in previews {
+            if *self.shown == ScopeSet::Everything
+                || preview.border.tables_in_doubt(self.shown).is_empty()
+            {
+                doubted.remove(from);
+            } else {
+                doubted.insert(*from);
+            }
+        }
+        doubted
+    }
+
+    /// Whether some of `arrivals` have no record yet, and are from a scope that the node lacks.
+    fn must_vouch(&self, arrivals: &Arrivals, previews: &BTreeMap<ScopeId, Preview>) -> bool {
+        arrivals.0.iter().any(|((from, to), arrived)| {
+            let recorded = previews[from].border.destinations.get(to);
+            let is_new = |(writer, at)| recorded.and_then(|it| it.arrivals.get(writer)) < Some(at);
+            !self.shown.contains(*from) && arrived.at.iter().any(is_new)
+        })
     }
 
     fn stored_position(&self, (scope, writer): Lane) -> Result<Seq> {

@@ -1208,3 +1208,32 @@ fn a_tablet_that_moves_rows_between_short_connections_keeps_receiving() {
         assert_eq!(fleet.rows(tablet), round + 2);
     }
 }
+
+/// The tablet gives a row a new parent in its scope. The depot has moved that row, or else another, and updated it with an unscoped one.
+#[test]
+fn a_tablet_waits_for_a_move_that_lost_to_its_own_write_only_if_it_was_of_that_row() {
+    let (tablet, mate) = (1, 2);
+    for moved in [0, 1] {
+        let mut fleet = Fleet::new(Tuning::REAL, &["all", "a", "a"]);
+        let (keys, unscoped) = (fleet.insert(FIRST, "a", 3), fleet.insert(FIRST, "*", 1)[0]);
+        fleet.sync(tablet, FIRST);
+        scatter(&fleet, FIRST, &[(keys[moved], 'b')]);
+        fleet.update(FIRST, &[keys[moved], unscoped], b"both");
+        fleet.sync(mate, FIRST);
+        fleet.pass(Duration::from_secs(5));
+        let (store, snapshot) = (fleet.store(tablet), fleet.store(tablet).snapshot());
+        let (mut draft, seen) = (store.draft(&snapshot), snapshot.document(keys[0]).unwrap());
+        let location = Location {
+            scope: scope('a'),
+            parent: Some(keys[2]),
+        };
+        draft.update::<&[u8]>(keys[0], &seen, location, []).unwrap();
+        store.commit(draft).unwrap();
+
+        fleet.sync(tablet, mate);
+        assert_eq!(shows(&fleet, tablet, unscoped, b"both"), moved == 1);
+        fleet.sync(tablet, FIRST);
+        assert!(shows(&fleet, tablet, unscoped, b"both"));
+        assert_eq!(shows(&fleet, tablet, keys[0], b"both"), moved == 0);
+    }
+}
