@@ -333,7 +333,7 @@ def tablet_cascade_spares_an_unseen_twins_child_after_a_rebuild(f):
     depot, tablet = f.pair(*SCOPED_DEFECTS)
     tablet.cut()
     tablet.rows("INSERT INTO defects VALUES (7, 1)")
-    depot.run(["INSERT INTO defects VALUES (6, 1), (7, 2)", f"BEGIN; CREATE TABLE orders AS SELECT id AS defect FROM defects; {ORDERS_KEY}; COMMIT"])
+    depot.run(["INSERT INTO defects VALUES (6, 1), (7, 2)", f"BEGIN; CREATE TABLE orders AS SELECT id AS defect FROM defects; SELECT siding.set_replication('orders', 'both'); {ORDERS_KEY}; COMMIT"])
     tablet.heal()
     f.sync()
     tablet.rows("DELETE FROM defects")

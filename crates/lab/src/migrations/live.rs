@@ -22,6 +22,7 @@ const SETUP: &str = "
     CREATE TABLE gauges (id bigint PRIMARY KEY, region int NOT NULL, phase phase NOT NULL, mm bigint);
     SELECT siding.set_scope_column('gauges', 'region');
     CREATE TABLE archive (id bigint, mm bigint);
+    SELECT siding.set_replication('archive', 'both');
     CREATE TABLE chatter (n int);
     CREATE FUNCTION fill() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.copy = NEW.mm; RETURN NEW; END';
     CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO archive VALUES (NEW.id, NEW.mm); RETURN NULL; END';

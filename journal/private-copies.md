@@ -1,0 +1,42 @@
+# Private copies, and rules in dumps
+
+## The problem
+
+A new table is unscoped, so two everyday acts gave every tablet every region's rows: a backup table made on a depot (DEFAULT-1), and restoring a dump (DEFAULT-2).
+Neither gave any sign. And rows that have reached 3,000 tablets cannot be called back.
+
+## What counts as a copy
+
+| option | verdict |
+| --- | --- |
+| New tables start on depots | It holds by construction, but every program that creates a look-up table would break. |
+| Refuse a write to a newer unscoped table once the statement has *read* a private one | One flag. But a trigger that checks a parent would forbid another that logs `NEW.id`. |
+| Mark each value at run time | Exact, but it touches `Value` and every operator. |
+| **Trace the plans** | Chosen. The tracing of migrations' copies already said which columns a stored value is made of. |
+
+`query/src/copying/flows.rs` extends that to a plan's parameters and calls, and `sql/src/privacy.rs` joins the plans of one client statement through variables, arguments and results.
+A client's statement that calls no function and names one table is not traced at all. Others are analysed once for each cached plan.
+
+The first run of 52 forms of copy and 11 harmless statements found two faults. A recursive `WITH` that shifts a value to another column was missed, as it had been for migrations too.
+And one mark for all arguments of a statement refused `SELECT note_of(id), log('seen') FROM defects`, so each function now has its own.
+
+## Which table is newer
+
+A table that was there when the rule was made has been left unscoped on purpose, and applications already write to it.
+
+The times in the definitions' cells would have cost no format. But they are equal within a migration's transaction, follow wrong clocks, and are lost in a dump, which has its tables by name:
+`archive` would come back older than the rule of `defects`, and `summary` newer. So tables count rules instead (`Table::epoch`), and a label carries the difference.
+Tables of earlier releases have no count, and pass for older. Their programs keep working, and whatever they leaked they go on leaking.
+
+## The mode `depots`
+
+It reuses the scope that materialized views had. Simply replacing a table's scope rule by it would have made `depots` and then `both` a leak, so the rule waits beside the mode.
+A dump needs the same: it loads children before parents and adds keys last. The waiting rule names its key, since a column can be in two, and a dump may add the wrong one first.
+The cost is that a restore writes a child table's rows twice, once on the depots and once in their scopes.
+
+## The form of a label
+
+`pg_dump` emits the rows of `pg_seclabel` right after their table, also with `-t`, and has a switch to leave them out. A comment belongs to the user, and PostgreSQL refuses an unknown storage parameter with no such switch.
+A label is a JSON list of calls, made from the same list as `siding.rules`. So a new kind of rule is dumped with no further code, provided that it can be set on a table with no keys yet.
+
+`psql` goes on after an error. If labels took a superuser, a writer's restore would lose them and then load the rows for every tablet. So a writer may label an empty table with no rules, which it could have dropped and created anyway.
