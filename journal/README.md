@@ -17,6 +17,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 
 - [What identifies a row](row-identity.md)
 - [Stamps: versions, places and wrong clocks](stamps.md)
+- [Listing the values that lose](lost-updates.md)
 - [The storage engine](storage-engine.md)
 - [How rows lie on disk: packs](row-layout.md)
 - [Publishing without a stall](publishing.md)

@@ -1,9 +1,10 @@
 """Values that lose to a write which never saw them: that they are listed, and what becomes of old entries."""
 import json
+import random
 import subprocess
 import time
 
-from rig import answer, case, listed, skewed, until
+from rig import answer, by_hand, case, listed, skewed, until
 from steps_sync import back_up, comes_to, restore
 
 DEFECTS = ["CREATE TABLE defects (id int PRIMARY KEY, region int NOT NULL, note text, safe bool)",
@@ -82,6 +83,25 @@ def lost_large_values_keep_their_bytes(f):
 
 
 @case("held")
+def entries_follow_their_rows_into_scopes(f):
+    """When a table is given scopes, and when a row moves, a tablet lists only the values of its own rows."""
+    depot, tablet = f.pair(DEFECTS[0], DEFECTS[2])
+    other = f.add("other", [depot], (3,))
+    race(f, depot, tablet, "UPDATE defects SET note = 'cracked'", "UPDATE defects SET note = 'ok'")
+    comes_to(f, "unscoped", other, LOST_IDS, [("1 3",)])
+    depot.rows(DEFECTS[1])
+    joined = "SELECT id, row_data->>'note', written_by FROM defects JOIN siding.lost_updates ON row_id = _row_id"
+    for node, id in (tablet, "1"), (other, "3"):
+        comes_to(f, "scoped", node, LOST_IDS, [(id,)])
+        comes_to(f, "scoped", node, joined, [(id, "cracked", tablet.name)])
+    depot.rows("UPDATE defects SET region = 3")
+    for node, ids in (tablet, None), (other, "1 3"), (depot, "1 3"):
+        comes_to(f, "moved", node, LOST_IDS, [(ids,)])
+    other.rows("SELECT siding.dismiss_update(row_id) FROM siding.lost_updates")
+    comes_to(f, "ended", depot, LOST_IDS, [(None,)])
+
+
+@case("held")
 def old_entries_leave_tablets_and_stay_on_depots(f):
     """Also on a depot that joins later, and until a depot ends them. Those under review stay everywhere."""
     depot, tablet = f.pair(*DEFECTS, "INSERT INTO defects SELECT generate_series(4, 9), 1", "ALTER TABLE defects ADD mm int",
@@ -147,3 +167,48 @@ def busy_row_sheds_its_old_marks(f):
     away.start()
     f.agree([depot, tablet, away], ["SELECT siding.fingerprint('1')", LOST])
     f.expect(answer(depot, LOST) == [], f"none-invented: {answer(depot, LOST)}")
+
+
+READINGS = ["CREATE TABLE readings (id bigserial PRIMARY KEY, region int NOT NULL, a int, b int, c int, d int, note text, at timestamptz DEFAULT now())",
+            "CREATE INDEX ON readings (a)",
+            "SELECT siding.set_scope_column('readings', 'region')",
+            "INSERT INTO readings (region, a, b, c, d, note) SELECT 1, n, n, n, n, md5(n::text) FROM generate_series(1, 66000) n"]
+
+
+def weeks_work(dice):
+    """What one of Harrowgate's crews does to one of its 60 tables, in transactions of three rows."""
+    updated, statements = set(), []
+    while len(updated) < 2250:
+        rank = int((1 + dice.random() * (66000 ** 0.1 - 1)) ** 10)  # Zipf's law, with an exponent of 0.9.
+        if rank not in updated:
+            updated.add(rank)
+            changes = ", ".join(f"{it} = {dice.randrange(10 ** 5)}" for it in dice.sample("abcd", dice.randint(1, 3)))
+            values = ", ".join(str(dice.randrange(10 ** 5)) for _ in "abcd")
+            statements += [f"UPDATE readings SET {changes} WHERE id = {rank * 2654435761 % 66000 + 1}",
+                           f"INSERT INTO readings (region, a, b, c, d, note) VALUES (1, {values}, '{dice.getrandbits(48):x}')"]
+    return ["; ".join(statements[at:at + 3]) for at in range(0, len(statements), 3)]
+
+
+@by_hand("it only measures, for a comparison with another --bin")
+@case("held")
+def ten_weeks_of_seven_mates(f):
+    """Seven tablets of one region work apart for a week at a time. It prints what each week's sync and archiving cost."""
+    depot, first = f.pair(*READINGS)
+    tablets = [first, *(f.add(f"mate{n}", [depot], (1,)) for n in range(6))]
+    dice = random.Random(1)
+    for week in range(1, 11):
+        for tablet in tablets:
+            tablet.rows("SELECT siding.set_sync_mode('paused')")
+        days_later(7 * week, depot, *tablets)
+        for tablet in tablets:
+            tablet.run(weeks_work(dice))
+        before = sum(it.usage()[0] for it in tablets)
+        for tablet in tablets:
+            tablet.rows("SELECT siding.set_sync_mode('all')")
+            tablet.sync()
+        f.require(f.sync(), "synced: the week was not delivered")
+        time.sleep(3)
+        cpu = (sum(it.usage()[0] for it in tablets) - before) / len(tablets)
+        sent = depot.one("SELECT sum(bytes_sent + bytes_received) FROM siding.peers")
+        counts = [answer(it, "SELECT count(*) FROM siding.lost_updates") for it in (depot, first)]
+        print(f"week {week}: {sent} bytes, depot {depot.usage()[0]:.2f} s, tablet {cpu:.2f} s, entries {counts}", flush=True)

@@ -87,6 +87,13 @@ class Upgraded:
         ]:
             for node in (head, north):
                 f.expect((got := answer(node, sql)) == [(wanted,)], f"goes-on: {sql} gives {got} on {node.name}")
+        north.cut()
+        for node in (north, head):
+            node.rows(f"UPDATE bridges SET state = '{node.name}' WHERE id = 7")
+        north.heal(LAN)
+        f.sync()
+        got = answer(north, "SELECT row_data->>'state' FROM siding.lost_updates")
+        f.expect(got == [("north",)], f"old-cells: a race over an old value lists {got}")
 
 
 class Saved(Upgraded):
