@@ -2,7 +2,7 @@
 import os
 
 import psycopg
-from rig import answer, case, connect, errors, listed, until
+from rig import answer, case, connect, errors, expected_failure, listed, until
 from steps_schema import take_schema
 from steps_sync import DEFECTS, NOTES, TWO_DEFECTS, comes_to, founder, leave
 
@@ -258,3 +258,18 @@ def twin_that_arrives_under_a_transaction_is_no_matter_of_permission(f):
         f.expect(state == "40001", f"retryable: the commit of {sql} gives {state}")
         f.expect((state := depot.state(sql)) == "23505", f"explained: a second try gives {state}")
     comes_to(f, "unchanged", depot, "TABLE notes", [("1", "2")])
+
+
+@expected_failure
+@case("wrong", "SYNC-63")
+def child_that_was_given_a_new_parent_before_a_second_rule_stays_with_the_old_one(f):
+    """The notes had scopes of their own, so none is closed. One statement of the tablet inserts a defect and gives it the note."""
+    depot, tablet = f.pair(*DEFECTS, TWO_DEFECTS, "CREATE TABLE notes (id int PRIMARY KEY, defect int REFERENCES defects)",
+                           "SELECT siding.set_scope_column('notes', 'id')", "INSERT INTO notes VALUES (1, 2)")
+    leave(tablet, depot)
+    tablet.rows("WITH new AS (INSERT INTO defects VALUES (3, 1, 'open')) UPDATE notes SET defect = 3")
+    depot.rows("SELECT siding.set_scope_parent('notes', 'defect')")
+    tablet.heal()
+    f.sync()
+    comes_to(f, "follows", tablet, "TABLE notes", [("1", "3")], 20)
+    f.expect(not listed(depot), f"no-false-conflict: the depot lists {listed(depot)}")
