@@ -80,6 +80,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [Upgrading in place](upgrades.md)
 - [The simulation](simulation.md)
 - [Fault runs](fault-runs.md)
+- [The promise checks](promise-checks.md), and [those of 0.3.0](promise-checks-0.3.md)
 - [A second reading of the tests that changed for 0.4.0](second-reading.md)
 - [What the bug pages had left](remainders.md)
 - [Running on other kernels](platforms.md)

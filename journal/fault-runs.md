@@ -216,7 +216,7 @@ faults for 130 s. A small one has 9 nodes and all faults for 40 s. The runs that
 | --- | --- | --- | --- | --- | --- |
 | `a98ac70` | 41 | 20142 | 138 | 21184 | 7,000 seeds of each kind of simulation. 2021735 of `wrong_clocks` failed. |
 | `580554c` | 14 | 9511 | 28 | | 2 real power cuts and more simulation seeds, with no failure |
-| `d14aba6` | 48 | 40142 | 172 | | [The guarantees](../docs/guarantees.md#what-has-been-run) list them. |
+| `d14aba6` | 48 | 40142 | 172 | | [Another page](promise-checks-0.3.md#the-runs-before-the-fixes) lists them. |
 
 On `d14aba6` the large runs had the old seeds 7021, 8002, 9003, 9511, 10410 and 20142, and the first three or four from each multiple of 20 between
 40000 and 40220. The small ones had 1, 10020, 21184, the first nine to eleven from each of 41000, 41030 and so on to 41390, and on 2 cores 42000 to 42031.
@@ -291,7 +291,7 @@ The first row is from before the fault run had photographs, and the runs made wh
 | `fda6622`, with one excuse less | 15 | 60703 | 60 | 60773 | 300 random migrations. 400 seeds of each kind of simulation, and 1,500 to 3,000 more of five kinds: seven failed. |
 | `6024e2d` | 5 | 70721, 70740 | 22 | | 400 random migrations, and 4 real power cuts in 150 s. 10,000 simulations: 7000208 failed. |
 | `92557c7` | 2 | | 12 | | 400 random migrations |
-| `ee50a82` | 13 | | 50 | | [The guarantees](../docs/guarantees.md#what-has-been-run) list them. |
+| `ee50a82` | 13 | | 50 | | [Another page](promise-checks-0.3.md#the-runs-before-the-fixes) lists them. |
 
 | seed | what was wrong | now |
 | --- | --- | --- |

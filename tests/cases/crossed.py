@@ -2,7 +2,7 @@
 """Crosses the features that meet in a fleet with regional depots, hurts its nodes, and checks the clients' record against docs/promises.md.
 
     scripts/promises crossed --seed 1 --seconds 60
-    scripts/promises crossed --check FILE
+    scripts/promises crossed --check FILE [--corrupt]
 
 Two full depots run DDL, close rows, change modes and make private copies. All nodes race for a few rows, move them between scopes and update
 parents that have many children. Depots die while they have the right to change the schema, and in large merges. Unlike in record.py, no commit
@@ -28,6 +28,7 @@ import psycopg
 import record
 import rig
 from crossed_check import Checker
+from crossed_spoilers import SPOILERS
 from record import REGIONS, Client, clock
 from rig import fleet
 
@@ -233,6 +234,17 @@ def judge(path):
     return record.broken(checker.problems.values())
 
 
+def unnoticed(path):
+    """The ways of spoiling this record that the checker does not notice."""
+    lines = Path(path).read_text().splitlines()
+    known, missed = set(Checker(map(json.loads, lines)).problems.values()), []
+    for spoil, promise in SPOILERS.items():
+        spoil(events := [*map(json.loads, lines)])
+        if promise not in record.broken(set(Checker(events).problems.values()) - known):
+            missed.append(f"(not noticed: {spoil.__name__})")
+    return missed
+
+
 def run_and_judge(opts):
     opts.bin, opts.scale, opts.size, opts.tablet_cache_mb = str(Path(opts.bin).resolve()), 0, 0, "128"
     rig.use_ports(*map(int, opts.ports.split("-")))
@@ -262,8 +274,11 @@ def main():
     parser.add_argument("--dir", help="where the scratch folders go")
     parser.add_argument("--keep", action="store_true", help="keep the folders and the record")
     parser.add_argument("--check", metavar="FILE", help="judge this record, and run nothing")
+    parser.add_argument("--corrupt", action="store_true", help="with --check, show that the checker notices a spoilt record")
     opts = parser.parse_args()
     failed = judge(opts.check) if opts.check else run_and_judge(opts)
+    if opts.check and opts.corrupt:
+        failed += unnoticed(opts.check)
     print(f"FAIL {' '.join(failed)}" if failed else "PASS")
     return bool(failed)
 
