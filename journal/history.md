@@ -55,6 +55,8 @@ The limit is a share of the disk's size and not of its free room. Otherwise anot
 
 Among those 605,000 entries, one row's three took 3 to 10 ms, and a scan of all with their `jsonb` 3 s.
 
+An entry first took its scope from the row's location. A row that left a tablet between a statement and its commit so had an entry that nobody was shown. It now counts as in the scope that it left.
+
 ## What is left
 
 - The history is on one disk, and in that node's backups.

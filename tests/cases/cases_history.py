@@ -239,3 +239,17 @@ def values_that_were_only_listed_go_to_the_history(f):
     depot.run([f"{removal} {table}" for table, removal in removals.items()])
     kept = answer(depot, "SELECT table_name FROM siding.history WHERE old_data->>'mm' = '7002' UNION SELECT table_name FROM siding.conflicts ORDER BY 1")
     f.expect(kept == [(table,) for table in removals], f"kept: {kept}")
+
+
+@case("held")
+def history_has_a_row_that_left_the_tablet_before_the_commit(f):
+    """A tablet deletes one row and updates another. A depot's move of both arrives before it commits."""
+    depot, tablet = f.pair(*DEFECTS, "INSERT INTO defects VALUES (1, 1, 'cracked'), (2, 1, 'loose')")
+    with connect(tablet.port) as conn:
+        conn.execute("BEGIN; DELETE FROM defects WHERE id = 1; UPDATE defects SET note = 'mended'")
+        depot.rows("UPDATE defects SET region = 2")
+        arrives(f, tablet, "TABLE defects", [])
+        conn.execute("COMMIT")
+    arrives(f, depot, "TABLE defects", [("2", "2", "mended")])
+    got = answer(tablet, "SELECT operation, old_data->>'id', old_data->>'note' FROM siding.history ORDER BY 2")
+    f.expect(got == [("delete", "1", "cracked"), ("update", "2", "loose")], f"kept: {got}")

@@ -12,7 +12,7 @@ use super::{blob_key, limit, page_key, window_key, window_of};
 use crate::rocks::health::{disk_size, is_nearly_full};
 use crate::rocks::keys::Sink;
 use crate::store::Shared;
-use crate::{CellValue, ColumnId, Document, RowKey, Schema, Snapshot, TableId, Version};
+use crate::{CellValue, ColumnId, Document, RowKey, Schema, ScopeId, Snapshot, TableId, Version};
 
 const PAGE_BYTES: usize = 64 << 10;
 /// What the keys of a step count for, and those of a page or of a large value.
@@ -180,7 +180,7 @@ impl Recorder<'_> {
                 Operation::Update
             },
             has_won: true,
-            scopes: (old.scope()?, new.scope()?),
+            scopes: (held_in(old)?, held_in(new)?),
             values,
         })
     }
@@ -223,6 +223,14 @@ impl Recorder<'_> {
             sink.put(&page_key(self.recording.number, first), &page.bytes);
             sink.put(&window_key(first, self.recording.number), &[]);
         }
+    }
+}
+
+/// A row can leave the node's scopes between a statement and its commit. Its values here are then those of the scope that it left.
+fn held_in(row: &Document) -> Option<ScopeId> {
+    match row.location_cell() {
+        Some(pointer) if !row.is_here() => Some(pointer.scope),
+        _ => row.scope(),
     }
 }
 
