@@ -34,6 +34,8 @@ It asked of each changed test whether it is as strict as before, or weaker only 
 
 New kinds of migration, and edits in the simulation, change what a seed does. So an old failure's seed may no longer replay that failure. No seed was removed.
 
+The load of moves, which is itself new, had links that could not be built, and now has a field's. It no longer prompts any sync, which is stricter.
+
 ## Closed only by a rewritten case
 
 Each of these is a limit in docs/guarantees.md, and no fix: SCHEMA-1, 28, 50 and 71, STRICT-10, and SEC-5's allowance. These were missing there, and have been added:

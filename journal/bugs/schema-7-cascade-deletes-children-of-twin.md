@@ -45,5 +45,5 @@ It costs a look-up for each child that an action reaches, in tables with a renum
 **What is left.** Where nothing says that a child was written in sight of twins, it goes with a new key of the row that it is under. That is one with no cell, or one that takes its scope from its parent and so was put under one twin.
 The children of a twin that is renumbered with no cascade point to the other twin, as documented, and are listed only when that one goes.
 
-**Since then** a renumbering gives a twin no children (OTHER-240). The child that takes its scope from twins is still deleted unlisted with the one that it has followed, and is then only in the history.
-`child_that_takes_its_scope_from_twins_goes_with_one_of_them` is expected to fail.
+**Since then** a renumbering gives a twin no children (OTHER-240). A child that takes its scope from twins is noted as in doubt like any other, where a cascade had deleted it unlisted:
+`child_that_takes_its_scope_from_twins_goes_with_one_of_them`. An insert has already looked its parents up, so that costs a look-up only when such a child's key is updated. Children from before 0.4.0 lack the note.

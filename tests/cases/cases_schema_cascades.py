@@ -3,7 +3,7 @@
 Where a case has the argument `trigger`, `trigger=False` runs the same steps without the cause, and passes."""
 import itertools
 
-from rig import LAN, Link, answer, case, connect, expected_failure, fleet, listed, until
+from rig import LAN, Link, answer, case, connect, fleet, listed, until
 from steps_schema import apart, arrives, ask, in_background, lets_merge, migrated_while_offline
 
 
@@ -579,14 +579,25 @@ def merged_delete_of_a_parent_fails_a_new_foreign_key(f):
     f.expect(got[-1] == "COMMIT", f"finishes: {got}")
 
 
-@expected_failure
 @case("loss", "SCHEMA-7")
 def child_that_takes_its_scope_from_twins_goes_with_one_of_them(f):
-    """A remark is written in sight of two defects with its key and of one region. Both are renumbered, and the one that it has followed is deleted."""
-    north, _ = apart(f, ["CREATE TABLE defects (id int PRIMARY KEY, note text, region int NOT NULL DEFAULT 1)", "CREATE TABLE remarks (defect int)", CASCADE,
-                         "SELECT siding.set_scope_column('defects', 'region'), siding.set_scope_parent('remarks', 'defect')"],
-                     *([f"INSERT INTO defects VALUES (7, '{name}')"] for name in ("north", "south")))
+    """A remark is written in sight of two defects with its key and of one region. Both are renumbered, in either order, and the one that it has
+    followed is deleted. On a depot and on a tablet, that takes only the remark from before the merge."""
+    depot, tablet = f.pair("CREATE TABLE defects (id int PRIMARY KEY, note text, region int NOT NULL DEFAULT 1)", "CREATE TABLE remarks (defect int, note text)",
+                           CASCADE, "SELECT siding.set_scope_column('defects', 'region'), siding.set_scope_parent('remarks', 'defect')")
+    ways = dict(zip(range(10, 50, 10), itertools.product([depot, tablet], itertools.permutations(["depot", "tablet"])), strict=True))
+    tablet.cut()
+    for node in depot, tablet:
+        node.run([f"INSERT INTO {table} VALUES ({key}, '{node.name}')" for key in ways for table in ("defects", "remarks")])
+    tablet.heal()
     f.sync()
-    north.run(["INSERT INTO remarks VALUES (7)", "UPDATE defects SET id = 8 WHERE note = 'north'", "UPDATE defects SET id = 9 WHERE note = 'south'",
-               "DELETE FROM defects WHERE id IN (TABLE remarks)"])
-    f.expect(north.rows("TABLE remarks") or listed(north), "kept-or-listed: the remark is gone, and nothing is listed")
+    for key, (node, order) in ways.items():
+        node.rows(f"INSERT INTO remarks VALUES ({key}, '{key}')")
+        for step, name in enumerate(order, 1):
+            node.rows(f"UPDATE defects SET id = id + {step} WHERE id = {key} AND note = '{name}'")
+            f.sync()
+        node.rows(f"DELETE FROM defects WHERE id = (SELECT defect FROM remarks WHERE note = '{key}')")
+    f.sync()
+    for node in depot, tablet:
+        arrives(f, node, "SELECT kind, row_data->>'note' FROM siding.conflicts ORDER BY 2", [("foreign_key", str(key)) for key in ways])
+        arrives(f, node, "SELECT count(*), count(d.id) FROM remarks r LEFT JOIN defects d ON (d.id, d.note) = (r.defect, r.note)", [("8", "4")])

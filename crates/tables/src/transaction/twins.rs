@@ -11,7 +11,7 @@
 //! | the parent's row id: 16 | a hash of the child's key, so that a later key is not taken for it: 4 |
 //! ```
 //!
-//! The first kind gets that cell too, when a depot's upkeep takes it from a parent that lives on.
+//! The first kind gets that cell too, when several rows have its key, or a depot's upkeep takes it from a parent that lives on.
 //! And a depot that adds a foreign key gives it to the children that are there, if tablets may lack their parents.
 //! Its upkeep does so for those that come later, from nodes that did not know the key.
 //!
@@ -498,27 +498,49 @@ impl Transaction {
             {
                 continue;
             }
-            if link.decides_scope() {
-                // Its new location names its parent, so what the upkeep has noted must not count again.
-                if change.old.is_some() && version.cell_value(link.parent_cell())?.is_some() {
-                    push_change(&mut changes, link.parent_cell(), |_| {});
-                }
-            } else if link.parent_key(new, &mut key) == Reference::Key && self.has_peers() {
-                let child = (link.constraint.oid, change.row);
-                let stays_in_doubt = self.state.lock().following_in_doubt.remove(&child);
-                let parent = match self.latest().parents(&link, &key)?[..] {
-                    [] if !stays_in_doubt => YET_TO_COME,
-                    [only] if !stays_in_doubt => only,
-                    _ => IN_DOUBT,
-                };
+            let has_key = link.parent_key(new, &mut key) == Reference::Key;
+            let parent = match has_key && self.has_peers() {
+                true => self.parent_to_note(&link, change.row, &key)?,
+                false => None,
+            };
+            if let Some(parent) = parent {
                 let note = link.note_of(&version, parent)?;
                 push_change(&mut changes, link.parent_cell(), |out| out.extend(note));
+            } else if link.decides_scope()
+                && change.old.is_some()
+                && version.cell_value(link.parent_cell())?.is_some()
+            {
+                // Its new location names its parent, so what was noted before must not count again.
+                push_change(&mut changes, link.parent_cell(), |_| {});
             }
         }
         if changes.is_empty() {
             return Ok(version);
         }
         Ok(version.changed(&mut changes))
+    }
+
+    /// What a child that is given this `key` must name. `None` if its location says enough.
+    fn parent_to_note(&self, link: &Link, child: RowId, key: &[u8]) -> Result<Option<RowId>> {
+        let mut state = self.state.lock();
+        if state
+            .following_in_doubt
+            .remove(&(link.constraint.oid, child))
+        {
+            return Ok(Some(IN_DOUBT));
+        }
+        // A location is remembered only for a key that one row has, so an ordinary insert needs no look-up.
+        let has_one_parent = matches!(state.parents.get(key), Some(Some(_)));
+        drop(state);
+        if link.decides_scope() && (has_one_parent || !link.has_action()) {
+            return Ok(None);
+        }
+        Ok(match self.latest().parents(link, key)?[..] {
+            [] | [_] if link.decides_scope() => None,
+            [] => Some(YET_TO_COME),
+            [only] => Some(only),
+            _ => Some(IN_DOUBT),
+        })
     }
 
     /// The foreign keys whose actions a tablet cannot follow by keys alone, and that this transaction has
