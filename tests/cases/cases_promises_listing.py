@@ -5,7 +5,7 @@ import subprocess
 import threading
 from contextlib import contextmanager
 
-from rig import Skip, by_hand, case, connect, expected_failure, listed, until
+from rig import Skip, by_hand, case, connect, listed, until
 from steps_promises import DEFECTS, LIMITS, QUICK_COLLECTION, TO_KMH, scope_taken_while_away, siding
 
 
@@ -285,12 +285,14 @@ def update_that_collection_overlooks(f, scope, *on_depot):
     return lambda: [row for row, in depot.rows("SELECT row_data FROM siding.conflicts WHERE kind = 'update_delete'")]
 
 
-@expected_failure
 @case("wrong", "PROM-70")
 def beaten_update_of_a_collected_row_is_listed(f):
-    """D16: a later update had beaten the tablet's, and the delete saw that one. Before the row is collected nothing would be listed."""
+    """D16: a later update had beaten the tablet's, and the delete saw that one. It is a lost update, as before the row is collected."""
     entries = update_that_collection_overlooks(f, 1, "UPDATE defects SET note = 'mended'")
     f.expect(not until(entries, 5), f"not-listed: {entries()}")
+    for node in f.nodes:
+        lost = lambda node=node: [row for row, in node.rows("SELECT row_data FROM siding.lost_updates")]  # noqa: E731
+        f.expect(until(lambda lost=lost: lost() == [{"id": 1, "note": "cracked"}], 60), f"listed: {node.name} has lost {lost()}")
 
 
 @case("wrong", "PROM-70")

@@ -477,14 +477,11 @@ def salvage_gives_up_places_that_its_own_heads_need(f):
     comes_to(f, "resumes", depot, "SELECT mm FROM readings WHERE id = -1", [("7",)])
 
 
-@case("held")
-def release_ends_the_wait_for_places_that_a_salvage_gave_up(f):
-    """The way out of what is left of STORE-40: the tablet has lost an earlier commit in each scope, and so gives its places up."""
+@case("stuck", "STORE-40")
+def nobody_waits_for_places_that_a_salvage_gave_up(f):
+    """The tablet has lost an earlier commit in each scope, and so gives its places up. The mate's work must arrive with no siding.release."""
     depot = mend_from_a_restored_depot(f, doomed=(1, 2))
-    has_arrived = lambda: depot.one("SELECT mm FROM readings WHERE id = -1") == 7  # noqa: E731
-    f.require(not until(has_arrived, 5, 0.5), "set-up: the mate is not held back")
-    is_released = lambda: not depot.state("SELECT siding.release('mate')")  # noqa: E731
-    f.require(until(lambda: has_arrived() or is_released() and has_arrived(), 60, 1), f"released: {answer(depot, 'SELECT * FROM siding.peers')}")
+    comes_to(f, "resumes", depot, "SELECT mm FROM readings WHERE id = -1", [("7",)])
     f.sync()
     f.agree(f.nodes, ["SELECT * FROM readings WHERE region = 1"])
 
@@ -559,6 +556,22 @@ def salvaged_depot_takes_the_last_copies_from_an_offline_tablet(f):
         comes_to(f, "listed-rightly", node, "SELECT kind FROM siding.conflicts", [])
 
 
+@case("wrong", "STORE-163")
+def salvaged_tablet_shows_a_row_whose_delete_it_has_lost(f):
+    """A tablet loses the write to its log that has a delete, and is salvaged with no copy. Its first answer must lack the row."""
+    depot, tablet = f.pair(*READINGS, insert(1, 10))
+    depot.rows("DELETE FROM readings WHERE id = 1; INSERT INTO readings VALUES (11, 1, 0, 'beside the delete')")
+    f.sync()
+    depot.rows(insert(12, 12))
+    f.sync()
+    tablet.kill()
+    path = max((tablet.dir / "rows").glob("*.log"))
+    flip(path, path.read_bytes().index(b"beside the delete"))
+    f.require("incomplete" in salvage(f, tablet).stdout, "set-up: nothing was lost")
+    found = tablet.start().ready().rows("SELECT min(id), count(*) FROM readings")
+    f.expect(found == [(2, 11)], f"stays-deleted: the lowest id and the count are {found}")
+
+
 # While the file $FULL exists, writes to the note of heads find the disk full.
 FULL_FOR_THE_NOTE = r"""
 #define _GNU_SOURCE
@@ -605,7 +618,6 @@ def mend_a_log_that_the_depot_has(f, was_full):
     f.expect(not listed(depot), f"listed-rightly: every row is back, and the depot lists {listed(depot)}")
 
 
-@expected_failure
 @case("wrong", "PROM-220")
 def salvage_lists_a_loss_after_the_disk_was_once_full(f):
     """The disk fills just after a merge is written, and has room again long before the damage. Nothing is lost."""

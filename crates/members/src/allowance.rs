@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use siding_store::{Cell, Item, NodeId};
 
 use crate::certificate::{Certificate, Claim, InviteId};
-use crate::layout::{INVITES, Kind, NODES, decode};
+use crate::layout::{INVITES, Kind, NODES, RELEASES, decode};
 use crate::{Error, Result, Roster};
 
 /// An honest node records one key for an invite, and refuses the next.
@@ -55,7 +55,7 @@ pub(crate) fn check(roster: &Roster, sender: NodeId, items: &[&Item]) -> Result<
     let mut has_news = false;
     for item in items
         .iter()
-        .filter(|it| [NODES, INVITES].contains(&it.key.table))
+        .filter(|it| [NODES, INVITES, RELEASES].contains(&it.key.table))
     {
         for cell in &item.cells {
             if !has_news && device.has_signed(cell)? {
@@ -84,7 +84,7 @@ pub(crate) fn check(roster: &Roster, sender: NodeId, items: &[&Item]) -> Result<
     for document in roster.arriving.values() {
         count(document.cells())?;
     }
-    for table in [NODES, INVITES] {
+    for table in [NODES, INVITES, RELEASES] {
         for row in roster.snapshot.rows(table).documents() {
             let (key, document) = row?;
             if !roster.arriving.contains_key(&key) {

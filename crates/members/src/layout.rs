@@ -22,6 +22,7 @@
 //!                            claim(node)          Claim         any node, since the value proves itself
 //!                            admission(hash)      Admission     any node, about itself and the invite's node
 //! RELEASES  scope, writer    release(hash)        Need, node    a node with the `members` right
+//!                            given up(need)       Need, Origin  the writer's own node
 //! ```
 
 use serde::de::DeserializeOwned;
@@ -33,7 +34,7 @@ use crate::slots::Slot;
 
 pub(crate) const NODES: TableId = TableId(8);
 pub(crate) const INVITES: TableId = TableId(9);
-/// What `siding.release` has given up.
+/// What `siding.release` or a salvage has given up.
 pub const RELEASES: TableId = TableId(10);
 
 /// The floors of sequences that bind the whole fleet. They are no part of the membership, but are
@@ -76,6 +77,7 @@ pub(crate) enum Kind {
     Namesake,
     Holder,
     Admission,
+    GivenUp = 14,
     Disowned = 15,
 }
 

@@ -658,6 +658,23 @@ impl Membership {
         Ok(is_any)
     }
 
+    /// Tells the fleet to wait no more for the places that a salvage of this node has given up. It lists nothing, since the
+    /// salvage has listed what is lost.
+    pub fn release_given_up_places(&self) -> Result<()> {
+        // Until then the new database is only a copy, and the places are those of an earlier salvage.
+        if self.store.needs_salvage() {
+            return Ok(());
+        }
+        let (roster, mut change) = (self.roster(), Change::default());
+        for (need, origin) in roster.snapshot.given_up_places()? {
+            if origin.node == self.store.node() && !roster.is_released(&need)? {
+                let column = Kind::GivenUp.column(&need);
+                change.state(release_row(&need), column, &(need, origin));
+            }
+        }
+        self.commit(change)
+    }
+
     fn administrator(&self) -> Result<(Roster, Member)> {
         let roster = self.roster();
         match roster.local()?.ok_or(Error::NotEnrolled)? {

@@ -8,12 +8,16 @@
 use std::collections::BTreeMap;
 
 use parking_lot::Mutex;
-use siding_store::{Cell, ColumnId, Document, FleetId, Item, Location, NodeId, RowKey, ScopeId};
+use siding_store::{
+    Cell, ColumnId, Dependency, Document, FleetId, Item, Location, NodeId, Origin, RowKey, ScopeId,
+};
 
 use crate::certificate::{Certificate, Claim, fleet_of};
 use crate::lapse::Standing;
 use crate::latecomers::{Admission, admission_column};
-use crate::layout::{INVITES, Kind, NODES, decode, invite_row, node_row, takes_schema_right};
+use crate::layout::{
+    INVITES, Kind, NODES, RELEASES, decode, invite_row, node_row, release_row, takes_schema_right,
+};
 use crate::{Error, Result, Rights, Roster};
 
 /// The membership as it will be once a batch is merged. A first copy brings the signers along with what they signed.
@@ -136,7 +140,7 @@ impl Review {
         }
         if cell.column.is_location() {
             // Elsewhere a tablet has nothing to state, and no allowance counts its empty rows.
-            let may_add_rows = rights.members || [NODES, INVITES].contains(&key.table);
+            let may_add_rows = rights.members || [NODES, INVITES, RELEASES].contains(&key.table);
             return Ok(may_add_rows && Location::decode(&cell.value) == Some(Location::GLOBAL));
         }
         if rights.members {
@@ -148,6 +152,13 @@ impl Review {
             return Ok(key.table == INVITES
                 && is_member
                 && decode(&cell.value).is_some_and(is_in_place));
+        }
+        if Kind::GivenUp.has(cell.column) {
+            let is_own = |(need, origin): (Dependency, Origin)| {
+                (origin.node, origin.writer()) == (seal.signer, need.writer)
+                    && (release_row(&need), Kind::GivenUp.column(&need)) == (key, cell.column)
+            };
+            return Ok(decode(&cell.value).is_some_and(is_own));
         }
         if Kind::is_own_word(cell.column) {
             return Ok(key == node_row(seal.signer) && self.may_say(seal.signer, cell)?);

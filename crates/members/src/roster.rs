@@ -6,7 +6,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use siding_store::{ColumnId, Dependency, Document, NodeId, RowKey, ScopeId, ScopeSet, Snapshot};
+use siding_store::{
+    ColumnId, Dependency, Document, NodeId, Origin, RowKey, ScopeId, ScopeSet, Snapshot,
+};
 
 use crate::admission::Enrolment;
 use crate::bookings::usable_slot;
@@ -165,8 +167,11 @@ impl Roster {
 
     /// Whether nothing is to wait for `need` any more.
     pub fn is_released(&self, need: &Dependency) -> Result<bool> {
-        Ok(releases_in(&self.document(release_row(need))?)
-            .any(|release| release.need.position >= need.position))
+        let row = self.document(release_row(need))?;
+        let given_up = Kind::GivenUp.read::<(Dependency, Origin)>(&row);
+        let released = releases_in(&row).map(|release| release.need);
+        let mut all = released.chain(given_up.map(|((need, _), _)| need));
+        Ok(all.any(|released| released.position >= need.position))
     }
 
     pub(crate) fn enrolment(&self) -> Result<Option<Enrolment>> {

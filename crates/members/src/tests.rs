@@ -3,11 +3,13 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use siding_store::{Dot, Item, Location, Options, ScopeId, Store, Unindexed};
+use siding_store::{
+    ColumnId, Dependency, Dot, Item, Location, Options, Origin, RowKey, ScopeId, Store, Unindexed,
+};
 use tempfile::TempDir;
 
 use crate::certificate::{Certificate, Offer, encode};
-use crate::layout::{Kind, node_row};
+use crate::layout::{Kind, node_row, release_row};
 use crate::{Caller, Invite, Membership, Refusal, Review, Rights, Scopes, Terms};
 
 const DAY: u64 = 86_400_000_000;
@@ -87,9 +89,13 @@ impl Node {
             node_row(certificate.claim.node),
             kind.column(&certificate.claim.invite),
         );
+        self.may_state(judge, (key, column), encode(certificate))
+    }
+
+    fn may_state(&self, judge: &Self, (key, column): (RowKey, ColumnId), value: Vec<u8>) -> bool {
         let mut draft = self.store.draft(&self.store.snapshot());
         draft
-            .insert(key, Location::GLOBAL, [(column, encode(certificate))])
+            .insert(key, Location::GLOBAL, [(column, value)])
             .unwrap();
         self.store.commit(draft).unwrap();
         let cells = Vec::from_iter(
@@ -183,4 +189,24 @@ fn an_expired_invite_still_lets_in_a_node_that_a_member_saw_use_it_in_time() {
     };
     assert_eq!(with_witness(&stranger), Err(Refusal::InviteExpired));
     assert_eq!(with_witness(&mate), Ok(()));
+}
+
+#[test]
+fn a_tablet_may_give_up_only_its_own_places() {
+    let founder = Node::founder();
+    let tablet = Node::with(&founder.invite());
+    founder.admit(&tablet).unwrap();
+    let [own, other] = [&tablet, &founder].map(|it| Origin {
+        node: it.store.node(),
+        nonce: 7,
+    });
+    let may_give_up = |position, of: Origin, proof: Origin, row_of: Origin| {
+        let need = |origin: Origin| Dependency::at((ScopeId::GLOBAL, origin.writer()), position);
+        let slot = (release_row(&need(row_of)), Kind::GivenUp.column(&need(of)));
+        tablet.may_state(&founder, slot, encode(&(need(of), proof)))
+    };
+    assert!(may_give_up(1, own, own, own));
+    assert!(!may_give_up(2, other, other, other));
+    assert!(!may_give_up(3, other, own, other));
+    assert!(!may_give_up(4, own, own, other));
 }

@@ -34,7 +34,7 @@ pub mod transport;
 
 pub use config::Config;
 pub use error::{Error, Result};
-pub use fleet::catching_up::note_restored;
+pub use fleet::catching_up::{note_restored, note_salvaged};
 pub use fleet::collection::Collection;
 pub use fleet::last_seen::LastSeen;
 pub use network::{CopyProgress, Network};

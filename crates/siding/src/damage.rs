@@ -280,6 +280,7 @@ pub fn salvage(options: &Options) -> Result<()> {
     eprintln!("Copying what can be read...");
     // A store that has lost its settings is in no fleet, and takes itself for a depot.
     Membership::new(Arc::clone(&store)).restore_enrolment()?;
+    siding_net::note_salvaged(&store)?;
     let salvaged = store.salvage_alone()?;
     println!(
         "Kept {} rows. At least {} could not be read.",

@@ -205,6 +205,13 @@ pub fn note_restored(store: &Store) -> Result<()> {
     )
 }
 
+/// For a store that is salvaged with no copy. It may have lost what its peers have, so it catches up as an old folder does.
+pub fn note_salvaged(store: &Store) -> Result<()> {
+    let mut saved: Saved = local::read(store, local::SELF)?.unwrap_or_default();
+    saved.behind = true;
+    local::write(store, local::SELF, &saved)
+}
+
 /// The connections to peers that have a copy of their own, by whether this node has caught up with them.
 #[derive(Default)]
 struct Suppliers<'a> {
@@ -309,6 +316,7 @@ impl Node {
             };
             // Logins are turned away meanwhile, and should not have to wait to be told.
             MutexGuard::unlocked(&mut state, || self.replica.salvage(&writable))?;
+            self.membership.release_given_up_places()?;
             self.wakers.sessions.notify_one();
             self.wakers.deliveries.notify_one();
         }

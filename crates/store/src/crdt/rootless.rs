@@ -48,7 +48,9 @@ fn mark(scope: ScopeId, word: Word, digests: CellValue) -> Cell {
 
 /// What to announce of a collected row that was `gone`, so that its `late` writes are listed rightly and with its key.
 pub(crate) fn epitaph(gone: &Document, late: &Document, key_columns: &[ColumnId]) -> Document {
-    let has_late_writes = late.has_fragments() || late.columns().any(|cell| !cell.erased);
+    let has_late_writes = late.has_fragments()
+        || late.columns().any(|cell| !cell.erased)
+        || late.has_beaten_changes();
     let Some(root) = gone.cell(ColumnId::LOCATION).filter(|_| has_late_writes) else {
         return Document::default();
     };

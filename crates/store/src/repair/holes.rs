@@ -1,4 +1,4 @@
-//! The places whose cells a salvage has lost, although its heads cover them.
+//! The places whose cells a salvage has lost, although its heads cover them. `kept_heads.rs` says when they may.
 //!
 //! A place inside a horizon that has no item passes for collected. So a salvaged node's live sets would take the lost rows from
 //! the very nodes that still have them, and so would those of any node that took its copy from it. Every live set therefore
@@ -16,8 +16,8 @@ use std::collections::BTreeSet;
 use crate::repair::losses::LOSSES;
 use crate::rocks::collected_places::CollectedPlaces;
 use crate::{
-    ColumnId, Document, Dot, DotSet, Error, LiveSet, Location, Publication, Result, RowId, RowKey,
-    ScopeId, Seq, Snapshot, Store,
+    ColumnId, Document, DotSet, LiveSet, Location, Result, RowId, RowKey, ScopeId, Seq, Snapshot,
+    Store,
 };
 
 /// The columns before this are those of the list of losses, whose table the rows share.
@@ -46,40 +46,15 @@ fn remove_collected(holes: &mut DotSet, collected: &CollectedPlaces) {
     }
 }
 
-impl Publication {
-    /// The scopes in which this may fill places behind the heads.
-    pub(crate) fn repaired_scopes(&self) -> BTreeSet<ScopeId> {
-        let mut scopes = BTreeSet::new();
-        if self.mends.is_some() || self.heads.is_empty() {
-            scopes.extend(self.batches.iter().flat_map(|batch| &batch.scopes));
-        }
-        scopes
-    }
-}
-
 impl Snapshot {
     /// The holes in `scope`.
     pub(crate) fn holes(&self, scope: ScopeId) -> Result<DotSet> {
         let mut holes = self.written_holes(scope)?;
         // This node may have collected a row before it heard that another had lost it.
         if !holes.is_empty() {
-            let note = CollectedPlaces::read(&self.engine().folder.rows());
-            remove_collected(&mut holes, &note);
+            remove_collected(&mut holes, &self.collected_places());
         }
         Ok(holes)
-    }
-
-    /// The scopes in which merging `publication` will outdate the note of collected places: it removes or leaves out rows
-    /// that this node has not collected itself.
-    pub(crate) fn scopes_to_survey(&self, publication: &Publication) -> Result<BTreeSet<ScopeId>> {
-        let mut scopes = BTreeSet::from_iter(publication.live_sets.iter().map(LiveSet::scope));
-        for (&(scope, writer), head) in &publication.heads {
-            if head.horizon.position > 0 {
-                let covered = self.head(scope, writer)?.map_or(0, |it| it.position);
-                scopes.extend((covered < head.horizon.position).then_some(scope));
-            }
-        }
-        Ok(scopes)
     }
 
     /// The holes in `scope` as its row has them.
@@ -139,14 +114,18 @@ impl Store {
     pub(crate) fn close_merged_holes(
         &self,
         before: &Snapshot,
-        scopes: BTreeSet<ScopeId>,
+        scopes: &BTreeSet<ScopeId>,
     ) -> Result<()> {
         let now = self.snapshot();
         if !now.has_had_losses() {
             return Ok(());
         }
         let shown = before.shown_scopes();
-        for scope in scopes.into_iter().filter(|scope| shown.contains(*scope)) {
+        for scope in scopes
+            .iter()
+            .copied()
+            .filter(|scope| shown.contains(*scope))
+        {
             let mut new = now.written_holes(scope)?;
             for (lane, from, to) in before.written_holes(scope)?.ranges() {
                 new.remove_range(lane, from, to);
@@ -156,64 +135,6 @@ impl Store {
             }
         }
         Ok(())
-    }
-
-    /// Notes which places are vacant in `scopes`, so that a later salvage does not take them for holes.
-    ///
-    /// So it does in those of the `repaired` scopes whose items are not as they were `before`. Most repairs bring nothing, and
-    /// a tablet that hands a scope over sends many.
-    pub(crate) fn survey(
-        &self,
-        mut scopes: BTreeSet<ScopeId>,
-        repaired: BTreeSet<ScopeId>,
-        before: &Snapshot,
-    ) -> Result<()> {
-        let snapshot = self.snapshot();
-        for scope in repaired {
-            let items_of = |snapshot: &Snapshot| snapshot.summary(scope, Dot::MIN..=Dot::MAX);
-            if items_of(before)? != items_of(&snapshot)? {
-                scopes.insert(scope);
-            }
-        }
-        self.survey_scopes(scopes)
-    }
-
-    fn survey_scopes(&self, scopes: BTreeSet<ScopeId>) -> Result<()> {
-        if scopes.is_empty() {
-            return Ok(());
-        }
-        let _turn = self.survey_turn.lock();
-        let (snapshot, mut places) = (self.snapshot(), CollectedPlaces::default());
-        for scope in scopes {
-            places.survey(&snapshot, scope)?;
-        }
-        let engine = &self.shared.engine;
-        if !engine.collection_note.lock().add(&engine.folder, places) {
-            return Err(Error::Io("rows/COLLECTED cannot be written".into()));
-        }
-        Ok(())
-    }
-
-    /// At a start, surveys every scope if the last run ended between a repair and its survey.
-    pub(crate) fn survey_after_crash(&self) -> Result<()> {
-        let engine = &self.shared.engine;
-        if !engine.collection_note.lock().resume_repair(&engine.folder) {
-            return Ok(());
-        }
-        self.survey_scopes(BTreeSet::from_iter(self.snapshot().scopes()?))?;
-        self.end_repair();
-        Ok(())
-    }
-
-    /// From now until [`Store::end_repair`], a salvage would not go by the surveys.
-    pub(crate) fn begin_repair(&self) -> Result<()> {
-        let engine = &self.shared.engine;
-        engine.collection_note.lock().begin_repair(&engine.folder)
-    }
-
-    pub(crate) fn end_repair(&self) {
-        let engine = &self.shared.engine;
-        engine.collection_note.lock().end_repair(&engine.folder);
     }
 
     /// Writes anew each column of `scope` from which `shrink` takes anything.

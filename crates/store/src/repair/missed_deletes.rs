@@ -10,8 +10,8 @@
 //! ```
 //!
 //! If the row and the item are both in a gap, the row is alive unless the note names it. That does not follow if the copy
-//! has missed deletes of which the note knows nothing, and then there can be no live set. Nor can there if a delete that was
-//! not yet collected may be lost, or a row that would then pass for collected. The rows that the note names are then deleted anew.
+//! has missed deletes of which the note knows nothing, and then there can be no live set. Nor can there if a lane goes back
+//! to before its horizon (`kept_heads.rs`). The rows that the note names are then deleted anew.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -28,7 +28,7 @@ use crate::{
 };
 
 /// How far the damaged database had come in one lane.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Reach {
     pub(crate) head: Seq,
     pub(crate) horizon: Horizon,
@@ -41,9 +41,9 @@ pub(crate) struct Reach {
 /// What is to be done about the scopes in which a copy has missed collected deletes.
 #[derive(Default)]
 pub(crate) struct MissedDeletes {
-    pub(crate) live_sets: Vec<LiveSet>,
-    /// Those that get no live set.
-    to_delete_again: BTreeMap<ScopeId, BTreeMap<WriterId, Reach>>,
+    pub(crate) live_sets: BTreeMap<ScopeId, LiveSet>,
+    /// All such scopes.
+    behind: BTreeMap<ScopeId, BTreeMap<WriterId, Reach>>,
     /// Those of them whose heads, taken together, would say something false. With each, the writers of whom that is not so.
     doubted: BTreeMap<ScopeId, BTreeSet<WriterId>>,
     /// Whether the copy may have collected rows that nothing here tells from live ones.
@@ -74,35 +74,30 @@ impl MissedDeletes {
             if !witnesses.scopes_with_rows.contains_key(&scope) && witnesses.may_be_given_up(scope)
             {
                 missed.doubted.insert(scope, BTreeSet::new());
-                missed.to_delete_again.insert(scope, writers);
+                missed.behind.insert(scope, writers);
                 continue;
             }
             let deaths = DeathRecords::of_sorted(deaths.remove(&scope).unwrap_or_default());
             let gone = witnesses.collected_places(scope, &writers, &deaths)?;
             missed.may_revive_rows |= gone.is_none();
-            let holed = witnesses.writers_with_misleading_holes(scope, &writers)?;
             match gone {
-                Some(gone) if holed.is_empty() => {
-                    // With no head to carry a delete's horizon, the peers would keep the row, and repair would bring it back.
-                    if !writers.values().any(|reach| reach.is_head_lost) {
-                        let live_set = LiveSet::all_but(scope, writers, &gone, deaths);
-                        missed.live_sets.push(live_set);
-                        continue;
-                    }
+                // With no head to carry a delete's horizon, the peers would keep the row, and repair would bring it back.
+                Some(_) if writers.values().any(|reach| reach.is_head_lost) => {}
+                Some(gone) => {
+                    let live_set = LiveSet::all_but(scope, writers.clone(), &gone, deaths);
+                    missed.live_sets.insert(scope, live_set);
                 }
-                _ => {
+                None => {
                     let mut sound = BTreeSet::new();
                     for (writer, reach) in &writers {
-                        if !holed.contains(writer)
-                            && witnesses.is_note_enough(scope, *writer, reach)?
-                        {
+                        if witnesses.is_note_enough(scope, *writer, reach)? {
                             sound.insert(*writer);
                         }
                     }
                     missed.doubted.insert(scope, sound);
                 }
             }
-            missed.to_delete_again.insert(scope, writers);
+            missed.behind.insert(scope, writers);
         }
         Ok(missed)
     }
@@ -110,8 +105,8 @@ impl MissedDeletes {
     /// Whether the salvage must leave this head out, since it would vouch for rows that may have been deleted. Without it, the
     /// next peer that knows better sends a live set.
     ///
-    /// But heads in other scopes may need its places, and nobody else may have them. So a lane is kept if it has lost nothing,
-    /// and all that was collected of it is [deleted anew](Self::delete_again).
+    /// But heads in other scopes may need its places, and nobody else may have them. So a lane is kept if
+    /// all that was collected of it is [deleted anew](Self::delete_again).
     pub(crate) fn doubts(&self, (scope, writer): (ScopeId, WriterId)) -> bool {
         let sound = self.doubted.get(&scope);
         sound.is_some_and(|sound| !sound.contains(&writer))
@@ -124,7 +119,10 @@ impl MissedDeletes {
         old_database: &DamagedDatabase,
         draft: &mut WriteSet,
     ) -> Result<()> {
-        for (&scope, writers) in &self.to_delete_again {
+        for (&scope, writers) in &self.behind {
+            if self.live_sets.contains_key(&scope) {
+                continue;
+            }
             let mut deleted = BTreeSet::new();
             for item in copy.item_keys(scope, Dot::MIN..=Dot::MAX) {
                 let (place, key) = item?;
@@ -265,32 +263,6 @@ impl Witnesses<'_> {
         let note = &self.old_database.collected;
         let unnamed = note.unnamed_up_to((scope, writer), reach.horizon.position);
         Ok(unnamed <= covered(self.copy, scope, writer)?)
-    }
-
-    /// The writers of whom a place that the copy lacks has lost its cells, so that their heads would say something false of it.
-    ///
-    /// If it had a tombstone, a head that covers it keeps every peer from sending that. If it had a live row and is within the
-    /// horizon, this node's live sets would take the row from the peers that still have it.
-    fn writers_with_misleading_holes(
-        &self,
-        scope: ScopeId,
-        writers: &BTreeMap<WriterId, Reach>,
-    ) -> Result<BTreeSet<WriterId>> {
-        let (old_database, items, mut holed) = (self.old_database, self.items, BTreeSet::new());
-        for (writer, reach) in writers {
-            let last = if old_database.has_gap_in(keys::GRAVE) {
-                reach.head
-            } else if old_database.has_gap_in(keys::DOCUMENT) {
-                reach.horizon.position
-            } else {
-                break;
-            };
-            let range = ((scope, *writer), covered(self.copy, scope, *writer)?, last);
-            if !items.missing(old_database, range, &self.places).is_empty() {
-                holed.insert(*writer);
-            }
-        }
-        Ok(holed)
     }
 
     /// The places of the copy's items in `scope` whose rows the damaged database no longer had. `None` if that cannot be told.

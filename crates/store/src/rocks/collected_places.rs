@@ -23,6 +23,7 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::Path;
+use std::sync::Arc;
 
 use roaring::RoaringTreemap;
 
@@ -151,6 +152,18 @@ impl CollectedPlaces {
             }
         }
         note
+    }
+
+    /// What of this still holds in a database that replaces its own. That one has other items, and its copy may lack rows
+    /// that a peer has collected.
+    pub(crate) fn for_new_database(&self) -> Self {
+        let carried = |entry: &Entry| Entry {
+            unnamed_up_to: entry.horizon(),
+            positions: entry.positions.clone(),
+            ..Entry::default()
+        };
+        let entries = self.0.iter().filter(|(_, it)| !it.positions.is_empty());
+        Self(entries.map(|(lane, it)| (*lane, carried(it))).collect())
     }
 
     /// [`Self::read`], with the number of its last record.
@@ -288,6 +301,16 @@ impl CollectedPlaces {
     }
 }
 
+impl Snapshot {
+    /// The note as it is now, which may be ahead of this snapshot.
+    pub(crate) fn collected_places(&self) -> Arc<CollectedPlaces> {
+        let engine = self.engine();
+        let read = || Arc::new(CollectedPlaces::read(&engine.folder.rows()));
+        let mut note = engine.collection_note.lock();
+        note.cached.get_or_insert_with(read).clone()
+    }
+}
+
 fn put_bitmap(bytes: &mut Vec<u8>, mut bitmap: RoaringTreemap) {
     bitmap.optimize();
     bitmap
@@ -303,6 +326,8 @@ pub(crate) struct CollectionNote {
     last_number: u64,
     /// The repairs that have begun and not ended. One whose survey has failed never ends, which leaves it to the next start.
     unsurveyed_repairs: usize,
+    /// Only a fleet that has had losses reads the note while it runs.
+    cached: Option<Arc<CollectedPlaces>>,
 }
 
 impl CollectionNote {
@@ -336,6 +361,7 @@ impl CollectionNote {
         if places.is_empty() {
             return true;
         }
+        self.cached = None;
         if self.room == 0 {
             return self.write_anew(&folder.rows(), places);
         }

@@ -30,7 +30,7 @@ use crate::rocks::packed::Shape;
 use crate::rocks::table_file::{Change, Gap, Kind, TableFile};
 use crate::rocks::watermark::{LIST_PREFIX, Level, SPARE_LIST, current_list};
 use crate::upgrade::{Format, format_of_damaged};
-use crate::{Document, Dot, DotSet, Fingerprint, Result, ScopeId, Seq, WriterId};
+use crate::{Document, Dot, DotSet, Fingerprint, Head, Result, ScopeId, Seq, WriterId};
 
 pub(crate) struct DamagedDatabase {
     /// In the order of their numbers.
@@ -45,6 +45,8 @@ pub(crate) struct DamagedDatabase {
     pub(crate) may_lack_tables: bool,
     /// The first sequence number of the oldest file that has lost both rows and items, and so perhaps all trace of a delete.
     pub(crate) traceless_from: Option<u64>,
+    /// No change before the one with this sequence number is lost.
+    pub(crate) intact_before: u64,
     pub(crate) collected: CollectedPlaces,
     /// Scans give heads in the present format, and local records in this one.
     pub(crate) format: Format,
@@ -71,6 +73,7 @@ impl DamagedDatabase {
             knows_its_tables: false,
             may_lack_tables: false,
             traceless_from: None,
+            intact_before: u64::MAX,
             collected: CollectedPlaces::read_for_salvage(rows),
             format: format_of_damaged(rows)?,
         };
@@ -108,6 +111,8 @@ impl DamagedDatabase {
                 .extend(table.gaps.iter().map(|gap| (gap.clone(), newest)));
             if let Some(file) = listed {
                 self.note_lost_traces(file, &table.gaps);
+            } else if !table.gaps.is_empty() {
+                self.intact_before = 0;
             }
             self.tables.push(Table {
                 number,
@@ -119,6 +124,9 @@ impl DamagedDatabase {
         }
         let is_any_missing = list.files.keys().any(|number| !present.contains(number));
         self.may_lack_tables = !self.knows_its_tables || (has_unlisted_successor && is_any_missing);
+        if self.may_lack_tables {
+            self.intact_before = 0;
+        }
         for file in list.files.values() {
             if present.contains(&file.number) {
                 continue;
@@ -164,6 +172,9 @@ impl DamagedDatabase {
     }
 
     fn note_lost_traces(&mut self, file: &ListedFile, gaps: &[Gap]) {
+        if !gaps.is_empty() {
+            self.intact_before = self.intact_before.min(file.spares_all_before());
+        }
         let has_lost = |space: u8| {
             let reaches_it =
                 |gap: &Gap| gap.first.first() <= Some(&space) && Some(&space) <= gap.last.first();
@@ -207,8 +218,20 @@ impl DamagedDatabase {
         let ends_early = stated < Level::read(rows).writes && (has_counts || !numbers.is_empty());
         if has_hole || ends_early || (has_counts && added_up < stated) || stated == 0 {
             self.gaps.push((Gap::everything(), u64::MAX));
+            self.intact_before = self.intact_before.min(self.first_change_not_logged());
         }
         Ok(())
+    }
+
+    /// The first sequence number after those of the tables that the logs lack.
+    fn first_change_not_logged(&self) -> u64 {
+        let last_of = |table: &Table| table.sequence.unwrap_or(table.file.last_sequence);
+        let mut next = self.tables.iter().map(last_of).max().unwrap_or(0) + 1;
+        let logged = HashSet::<u64>::from_iter(self.logged.iter().map(|it| it.sequence));
+        while logged.contains(&next) {
+            next += 1;
+        }
+        next
     }
 
     /// Whether the damage has taken no key at all, as when it is in a footer or in the list of files.
@@ -317,6 +340,37 @@ impl DamagedDatabase {
             }
             visit(&newest.key, &value(newest))
         })
+    }
+
+    /// Calls `visit` with every readable head that each lane has had since its scope was last given up.
+    pub(crate) fn scan_every_head(
+        &self,
+        mut visit: impl FnMut((ScopeId, WriterId), Head) -> Result<()>,
+    ) -> Result<()> {
+        self.scan_histories(keys::HEAD, u64::MAX, |history| {
+            for change in history.iter().take_while(|it| it.kind == Kind::Put) {
+                let value = self.format.upgrade_stored_head(&change.value);
+                let head = decode_head(&value.unwrap_or_default());
+                if let (Ok(lane), Ok((_, head))) = (head_key(&change.key), head) {
+                    visit(lane, head)?;
+                }
+            }
+            Ok(())
+        })
+    }
+
+    /// The places of all cells that can be read. It reads every row.
+    pub(crate) fn readable_places(&self) -> Result<DotSet> {
+        let mut readable = DotSet::default();
+        for space in [keys::DOCUMENT, keys::GRAVE] {
+            self.scan_rows(space, |_, value| {
+                for (scope, place) in Document::decode(value).unwrap_or_default().places() {
+                    readable.insert(scope, place);
+                }
+                Ok(())
+            })?;
+        }
+        Ok(readable)
     }
 
     /// [`Self::scan`] for a packed space. An entry that is known to have been removed is visited with no value.

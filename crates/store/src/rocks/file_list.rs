@@ -59,6 +59,15 @@ impl Edit {
 }
 
 impl ListedFile {
+    /// A sequence number before which no change can be lost with this file.
+    ///
+    /// A flush has one stretch of time. A compaction has merged older changes into later ones, and the files of one ingestion
+    /// can have different numbers.
+    pub(crate) fn spares_all_before(&self) -> u64 {
+        let is_flushed = self.level == 0 && self.first_sequence < self.last_sequence;
+        if is_flushed { self.first_sequence } else { 0 }
+    }
+
     /// Whether this has the older change of any key that `other` has too.
     pub(crate) fn lies_below(&self, other: &Self) -> bool {
         self.level > other.level

@@ -22,6 +22,7 @@
 //! t | table                             summary        the same; counts the table's visible rows
 //! u | +                                 summary        the same; counts the writes to the log
 //! u | =                                 summary        how many there had been by the last of them
+//! v | see `gc/last_writes.rs`                         the updates of collected rows, without their values
 //! w | table | row                       -              rows that have lived in another scope
 //! x | scope | table | row               -              death records: rows that had moved, and were collected
 //! ```
@@ -49,6 +50,7 @@ pub(crate) const NOTE: u8 = b'n';
 pub(crate) const OUTBOX: u8 = b'o';
 pub(crate) const SUMMARY: u8 = b's';
 pub(crate) const TABLE_SIZE: u8 = b't';
+pub(crate) const LAST_WRITES: u8 = b'v';
 pub(crate) const WANDERER: u8 = b'w';
 pub(crate) const DEATH_RECORD: u8 = b'x';
 

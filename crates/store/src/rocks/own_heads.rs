@@ -14,8 +14,9 @@
 
 use std::collections::HashMap;
 use std::fs::{self, File};
+use std::io;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use crate::bytes::Reader;
 use crate::rocks::watermark::{LEVEL_BYTES, Level};
@@ -31,6 +32,8 @@ type Lane = (ScopeId, WriterId);
 
 #[derive(Default)]
 pub(crate) struct OwnHeads {
+    path: PathBuf,
+    /// `None` if a write has failed, as on a full disk. The next header then brings all records with it.
     file: Option<File>,
     header: Header,
     /// For each lane, which record is its own and what that says.
@@ -106,7 +109,7 @@ impl OwnHeads {
     /// Replaces the note in `rows`. A failure costs only the precision of a later salvage, so it is not reported.
     pub(crate) fn create(rows: &Path, level: Level, heads: &[NotedHead]) -> Self {
         let mut note = Self {
-            file: File::create(rows.join(OWN_HEADS)).ok(),
+            path: rows.join(OWN_HEADS),
             ..Self::default()
         };
         (note.header.level, note.header.boot) = (level, current_boot().unwrap_or(0));
@@ -119,17 +122,18 @@ impl OwnHeads {
     /// The watermark is about to come to `level`.
     pub(crate) fn note_level(&mut self, level: Level) {
         self.header.level = level;
-        self.write_at(0, &self.header.encode());
+        self.write_header(self.header);
     }
 
     /// For a clean stop. The note can then be believed after the machine's next boot too.
-    pub(crate) fn close(&self) {
+    pub(crate) fn close(&mut self) {
+        self.write_header(self.header);
         self.sync();
         let closed = Header {
             boot: CLOSED,
             ..self.header
         };
-        self.write_at(0, &closed.encode());
+        self.write_header(closed);
         self.sync();
     }
 
@@ -150,7 +154,7 @@ impl OwnHeads {
             }
         }
         self.write_at(HEADER_BYTES + old_count * RECORD_BYTES, &appended);
-        self.write_at(0, &self.header.encode());
+        self.write_header(self.header);
     }
 
     /// Takes in that all scopes but those to `keep` have been given up.
@@ -167,10 +171,26 @@ impl OwnHeads {
         self.note_heads(&dropped);
     }
 
-    fn write_at(&self, at: usize, bytes: &[u8]) {
-        if let Some(file) = &self.file {
-            _ = file.write_all_at(bytes, at as u64);
+    fn write_header(&mut self, header: Header) {
+        if self.file.is_none() {
+            self.file = self.write_records().ok();
         }
+        self.write_at(0, &header.encode());
+    }
+
+    fn write_records(&self) -> io::Result<File> {
+        let mut records = Vec::from_iter(self.records.values());
+        records.sort_unstable_by_key(|(index, _)| *index);
+        let bytes = Vec::from_iter(records.iter().flat_map(|(_, head)| head.encode()));
+        // It is emptied first, so that no old header vouches for records that are half written.
+        let file = File::create(&self.path)?;
+        file.write_all_at(&bytes, HEADER_BYTES as u64)?;
+        Ok(file)
+    }
+
+    fn write_at(&mut self, at: usize, bytes: &[u8]) {
+        self.file
+            .take_if(|file| file.write_all_at(bytes, at as u64).is_err());
     }
 
     fn sync(&self) {

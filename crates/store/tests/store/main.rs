@@ -4,6 +4,7 @@ mod blobs;
 mod clocks;
 mod commits;
 mod damage;
+mod late_writes;
 mod lost_updates;
 mod moves;
 mod node;

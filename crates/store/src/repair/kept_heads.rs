@@ -1,0 +1,292 @@
+//! Which heads a salvage keeps: none that covers a delete which may be lost.
+//!
+//! Peers send nothing that a head covers, and repair believes a node with the same heads. So such a head would keep a deleted
+//! row alive, and spread it. A lane with a hole therefore goes back to its newest head that has none, or to the copy's. What
+//! can be read beyond that gets new places, and ordinary batches and live sets bring the rest.
+//!
+//! Two more things go back with it, so that the heads which stay make a state that a sound node could have had:
+//!
+//! - a head that depends on a place which is given up, since it has only a part of some transaction;
+//! - a head that covers collected deletes of which this node could then tell nobody.
+//!
+//! A lane that goes back is sent again, and may have millions of rows. So if the damage has taken nothing but live rows, the
+//! heads stay, and repair fills their holes (`holes.rs`).
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::read::ranges::{decode_head, head_key};
+use crate::repair::salvage::{Coverage, Items};
+use crate::rocks::damaged_database::DamagedDatabase;
+use crate::rocks::keys;
+use crate::rocks::own_heads::NotedHead;
+use crate::{
+    Dependency, Dot, Error, Head, Horizon, NodeId, Origin, Result, ScopeId, Seq, Snapshot,
+    VersionVector, WriteSet, WriterId,
+};
+
+type Lane = (ScopeId, WriterId);
+
+/// How the local keys of [`Snapshot::given_up_places`] begin.
+const GIVEN_UP: &[u8] = b"store/given up/";
+
+pub(super) struct KeptHeads<'a> {
+    old_database: &'a DamagedDatabase,
+    coverage: &'a Coverage<'a>,
+    /// How far each lane had come, if `rows/OWN-HEADS` tells.
+    noted: Option<BTreeMap<Lane, Seq>>,
+    /// The newest readable head of each lane.
+    readable: VersionVector,
+    /// The heads from before anything that is lost.
+    intact: VersionVector,
+    /// Each lane's heads that the copy does not cover and that may yet be kept, the newest last.
+    candidates: BTreeMap<Lane, Vec<Head>>,
+    /// For each lane that may have holes, how far it is known what was written there.
+    known_until: BTreeMap<Lane, Seq>,
+}
+
+impl<'a> KeptHeads<'a> {
+    /// At first, all that can be read.
+    pub(super) fn read(
+        old_database: &'a DamagedDatabase,
+        coverage: &'a Coverage<'a>,
+        noted: Option<&[NotedHead]>,
+    ) -> Result<Self> {
+        let readable = heads_before(old_database, u64::MAX)?;
+        let mut candidates = BTreeMap::<Lane, Vec<Head>>::new();
+        let mut add = |lane: Lane, head: Head| -> Result<()> {
+            if coverage.is_news(lane.0, Dot::new(lane.1, head.position))? {
+                candidates.entry(lane).or_default().push(head);
+            }
+            Ok(())
+        };
+        old_database.scan_every_head(|lane, mut head| {
+            let Some(newest) = readable.get(&lane).filter(|it| head.position < it.position) else {
+                return Ok(());
+            };
+            // What it covers may have been collected since.
+            head.horizon = head.horizon.join(Horizon {
+                position: newest.horizon.position.min(head.position),
+                inserted: newest.horizon.inserted.min(head.latest),
+            });
+            add(lane, head)
+        })?;
+        for (lane, head) in &readable {
+            add(*lane, head.clone())?;
+        }
+        for heads in candidates.values_mut() {
+            heads.sort_by_key(|head| head.position);
+        }
+        Ok(Self {
+            old_database,
+            coverage,
+            noted: noted.map(|noted| noted.iter().map(|it| (it.lane, it.position)).collect()),
+            readable,
+            intact: heads_before(old_database, old_database.intact_before)?,
+            candidates,
+            known_until: BTreeMap::new(),
+        })
+    }
+
+    pub(super) fn readable(&self) -> &VersionVector {
+        &self.readable
+    }
+
+    /// A file that is gone can take all trace of a collected delete with it, and uncover the row in an older file. That leaves
+    /// no hole to find. So a scope that has been collected in since gets the heads that it had before that file.
+    pub(super) fn go_back_before_lost_collections(&mut self) -> Result<()> {
+        let Some(sequence) = self.old_database.traceless_from else {
+            return Ok(());
+        };
+        let earlier = heads_before(self.old_database, sequence)?;
+        // Only a row that was there before the file can be uncovered.
+        let had_rows = BTreeSet::from_iter(earlier.keys().map(|(scope, _)| *scope));
+        let mut scopes = BTreeSet::new();
+        for (lane, head) in self.heads() {
+            let horizon = earlier.get(&lane).map_or(0, |head| head.horizon.position);
+            if horizon < head.horizon.position && had_rows.contains(&lane.0) {
+                scopes.insert(lane.0);
+            }
+        }
+        for (lane, heads) in &mut self.candidates {
+            if scopes.contains(&lane.0) {
+                heads.retain(|head| head.position <= position_in(&earlier, *lane));
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes each lane back to before its first hole, unless only live rows are lost.
+    ///
+    /// A lost head is reason enough too. Its lane is sent again, and a row would then come without its values in the holes.
+    pub(super) fn go_back_before_holes(&mut self, items: &Items) -> Result<()> {
+        let old_database = self.old_database;
+        let has_lost_more =
+            old_database.has_gap_in(keys::GRAVE) || old_database.has_gap_in(keys::HEAD);
+        if !old_database.may_lack_rows() || !has_lost_more {
+            return Ok(());
+        }
+        let places = old_database.readable_places()?;
+        for lane in self.lanes() {
+            let covered = self.coverage.covered(lane.0, lane.1)?;
+            let from = covered.max(position_in(&self.intact, lane));
+            let last = self.last_position(lane);
+            if last <= from || self.readable.get(&lane).is_some_and(Head::is_record) {
+                continue;
+            }
+            let mut holes = items.missing(old_database, (lane, from, last), &places);
+            let note = &old_database.collected;
+            note.remove_vacant_from(&mut holes, lane, Seq::MAX);
+            let holes = Vec::from_iter(holes.ranges_of(lane));
+            if let (Some(&(sound, _)), Some(heads)) =
+                (holes.first(), self.candidates.get_mut(&lane))
+            {
+                heads.retain(|head| head.position <= sound);
+            }
+            if let Some(&(known, _)) = holes.last().filter(|(_, to)| *to == last) {
+                let head = position_in(&self.readable, lane);
+                self.known_until.insert(lane, known.max(head));
+            }
+        }
+        Ok(())
+    }
+
+    /// Leaves the lanes that are `doubted` at the copy's heads, and takes back all that must go with those which have gone back.
+    pub(super) fn settle(&mut self, is_doubted: impl Fn(Lane) -> bool) -> Result<()> {
+        self.candidates.retain(|lane, _| !is_doubted(*lane));
+        loop {
+            let (mute, mut has_changed) = (self.mute_scopes()?, false);
+            for lane in Vec::from_iter(self.candidates.keys().copied()) {
+                let covered = self.coverage.covered(lane.0, lane.1)?;
+                let hides_deletes = mute.contains(&lane.0) && covered < self.unnamed_up_to(lane);
+                while let Some(head) = self.candidates[&lane].last()
+                    && (hides_deletes || self.has_lost_dependency(lane, head)?)
+                {
+                    self.candidates.entry(lane).or_default().pop();
+                    has_changed = true;
+                }
+            }
+            if !has_changed {
+                return Ok(());
+            }
+        }
+    }
+
+    /// The lanes that have gone back to before their horizons. No live set can tell what was collected beyond.
+    pub(super) fn short_of_horizons(&self) -> Result<Vec<Lane>> {
+        let mut lanes = Vec::new();
+        for (&lane, head) in &self.readable {
+            if self.coverage.holds(lane.0) && self.kept(lane)? < head.horizon.position {
+                lanes.push(lane);
+            }
+        }
+        Ok(lanes)
+    }
+
+    /// The scopes in which only the note of collected places could remove a row, and it may not name the row.
+    fn mute_scopes(&self) -> Result<BTreeSet<ScopeId>> {
+        let mut scopes = BTreeSet::new();
+        for lane in self.short_of_horizons()? {
+            // A copy would have had a live set for all lanes of the scope.
+            if self.coverage.has_copy_of(lane.0)? || self.kept(lane)? < self.unnamed_up_to(lane) {
+                scopes.insert(lane.0);
+            }
+        }
+        Ok(scopes)
+    }
+
+    fn unnamed_up_to(&self, lane: Lane) -> Seq {
+        let horizon = self.readable[&lane].horizon.position;
+        self.old_database.collected.unnamed_up_to(lane, horizon)
+    }
+
+    /// One that the damaged database did not meet either does not count. It was released, or is in a hidden scope.
+    fn has_lost_dependency(&self, lane: Lane, head: &Head) -> Result<bool> {
+        for dependency in head.dependencies() {
+            let other = dependency.lane();
+            if !self.coverage.holds(other.0) || dependency.position <= self.kept(other)? {
+                continue;
+            }
+            let may_have_been_met = self.noted.is_none()
+                && position_in(&self.intact, lane) < head.position
+                && self.old_database.is_in_gap(&keys::head(other.0, other.1));
+            if dependency.position <= self.last_position(other) || may_have_been_met {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    pub(super) fn heads(&self) -> VersionVector {
+        let lanes = self.candidates.iter();
+        let newest = lanes.filter_map(|(lane, heads)| Some((*lane, heads.last()?.clone())));
+        newest.collect()
+    }
+
+    /// Adds to the [places that `node` has given up](Snapshot::given_up_places).
+    ///
+    /// That leaves out the end of a lane if nothing of it is left. Whoever needs that has half of a transaction that is lost.
+    pub(super) fn note_given_up(&self, node: NodeId, draft: &mut WriteSet) -> Result<()> {
+        let origins = self.readable.values().map(|head| head.origin);
+        let own = origins.filter(|origin| origin.node == node);
+        let own = BTreeMap::from_iter(own.map(|origin| (origin.writer(), origin)));
+        for lane @ (scope, writer) in self.lanes() {
+            let known = self.known_until.get(&lane).copied();
+            let position = known.unwrap_or(self.last_position(lane));
+            if let Some(origin) = own.get(&writer)
+                && self.kept(lane)? < position
+            {
+                let key = [GIVEN_UP, &scope.0.to_be_bytes(), &writer.0.to_be_bytes()].concat();
+                let value = postcard::to_stdvec(&(Dependency::at(lane, position), origin));
+                draft.put_local(&key, &value.expect("places serialise"));
+            }
+        }
+        Ok(())
+    }
+
+    /// Every lane of the damaged database in the scopes that are salvaged.
+    fn lanes(&self) -> BTreeSet<Lane> {
+        let noted = self.noted.iter().flat_map(BTreeMap::keys);
+        let lanes = self.readable.keys().chain(noted).copied();
+        lanes.filter(|lane| self.coverage.holds(lane.0)).collect()
+    }
+
+    fn last_position(&self, lane: Lane) -> Seq {
+        let noted = self.noted.as_ref().and_then(|noted| noted.get(&lane));
+        position_in(&self.readable, lane).max(noted.copied().unwrap_or(0))
+    }
+
+    /// How far the lane will be covered.
+    fn kept(&self, lane: Lane) -> Result<Seq> {
+        match self.candidates.get(&lane).and_then(|heads| heads.last()) {
+            Some(head) => Ok(head.position),
+            None => self.coverage.covered(lane.0, lane.1),
+        }
+    }
+}
+
+fn position_in(heads: &VersionVector, lane: Lane) -> Seq {
+    heads.get(&lane).map_or(0, |head| head.position)
+}
+
+/// The heads as they were before the change numbered `sequence`, as far as those can be read.
+fn heads_before(old_database: &DamagedDatabase, sequence: u64) -> Result<VersionVector> {
+    let mut heads = VersionVector::new();
+    old_database.scan_before(keys::HEAD, sequence, |key, value| {
+        if let (Ok(lane), Ok((_, head))) = (head_key(key), decode_head(value)) {
+            heads.insert(lane, head);
+        }
+        Ok(())
+    })?;
+    Ok(heads)
+}
+
+impl Snapshot {
+    /// How far this node's own writers had come in the lanes that a salvage has taken back. What it could read of those has new
+    /// places, so no peer should wait for the old ones. With each comes the proof of whose writer it is.
+    pub fn given_up_places(&self) -> Result<Vec<(Dependency, Origin)>> {
+        let places = self.locals(GIVEN_UP).decoded(|_, value| {
+            postcard::from_bytes(value).map_err(|_| Error::damaged("the places that were given up"))
+        });
+        places.collect()
+    }
+}

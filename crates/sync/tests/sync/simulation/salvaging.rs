@@ -1,0 +1,119 @@
+//! Runs with collection in which nodes lose a write to their log or a whole table, and salvage with a copy or without.
+//!
+//! In most runs the first depot has all that is lost, so in the end no row may be missing and no deleted one be back.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use rand::Rng;
+use siding_store::{ColumnId, Document, RowKey, Snapshot};
+
+use super::{NODES, Simulation, run_seeds, seeds};
+use crate::ledger::all_rows;
+use crate::membership::release;
+
+static LOST_DELETES: AtomicUsize = AtomicUsize::new(0);
+
+fn newest(rows: &Path, extension: &str) -> Option<PathBuf> {
+    let files = fs::read_dir(rows).unwrap().map(|it| it.unwrap().path());
+    let has_bytes = |path: &PathBuf| path.metadata().unwrap().len() > 0;
+    let files = files.filter(|path| path.extension() == Some(extension.as_ref()));
+    files.filter(has_bytes).max()
+}
+
+/// A row that was deleted `before` may be back only if the heads say that the delete has yet to come.
+fn assert_no_head_covers_a_lost_delete(before: &BTreeMap<RowKey, Document>, after: &Snapshot) {
+    for (key, row) in before {
+        let Some(delete) = row.cell(ColumnId::DELETED) else {
+            continue;
+        };
+        if after.document(*key).unwrap().is_visible() {
+            LOST_DELETES.fetch_add(1, Ordering::Relaxed);
+            let head = after.head(delete.scope, delete.place.writer).unwrap();
+            let covered = head.map_or(0, |head| head.position);
+            assert!(covered < delete.place.position, "{delete:?} is covered");
+        }
+    }
+}
+
+impl Simulation {
+    fn salvaging(seed: u64, is_traced: bool) -> Self {
+        let mut simulation = Self::collecting(seed, is_traced);
+        let troubles = &mut simulation.troubles;
+        (troubles.damage, troubles.losses) = (true, seed.is_multiple_of(4));
+        (troubles.scope_changes, troubles.lost_rows) = (false, false);
+        simulation
+    }
+
+    pub(super) fn damage_a_disk(&mut self) {
+        if self.random.random_range(0..100) > 0 {
+            return;
+        }
+        let node = self.random.random_range(1..NODES.len());
+        if !self.troubles.losses && !self.deliver_everything(node) {
+            return;
+        }
+        let before = all_rows(&self.fleet.store(node).snapshot());
+        self.damage(node);
+        let source = self.random.random_range(0..3);
+        self.trace(|| format!("node {node} salvages, with source {source}"));
+        if source < 2 && source != node {
+            let others = std::mem::take(&mut self.fleet.links);
+            self.fleet.sync(node, source);
+            self.fleet.links = others;
+            let writable = &self.fleet.roll[&self.fleet.id(node)].write;
+            self.fleet.nodes[&node].replica.salvage(writable).unwrap();
+        } else {
+            self.fleet.store(node).salvage_alone().unwrap();
+            self.fleet.restart(node);
+        }
+
+        let after = self.fleet.store(node).snapshot();
+        assert_no_head_covers_a_lost_delete(&before, &after);
+        let given_up = after.given_up_places().unwrap();
+        let given_up = Vec::from_iter(given_up.into_iter().map(|(place, _)| place));
+        if !given_up.is_empty() {
+            release(self.fleet.store(node), &given_up);
+        }
+        // A listed loss says that transactions may show in part.
+        self.has_released |= !after.losses().unwrap().is_empty();
+        self.may_be_in_doubt.insert(node);
+        self.forget(node);
+        self.check_whole(node);
+    }
+
+    fn damage(&mut self, node: usize) {
+        let (folder, loses_table) = (self.fleet.folder(node), self.random.random_bool(0.4));
+        let rows = folder.join("rows");
+        self.fleet.stop(node);
+        // Compaction stays off, so that a seed replays.
+        fs::write(folder.join("LIMPING"), "").unwrap();
+        if loses_table {
+            // The start turns the log into a table.
+            self.fleet.start(node);
+            self.fleet.stop(node);
+            fs::remove_file(newest(&rows, "sst").unwrap()).unwrap();
+        } else if let Some(log) = newest(&rows, "log") {
+            let mut bytes = fs::read(&log).unwrap();
+            let end = bytes.iter().rposition(|byte| *byte != 0).unwrap_or(0);
+            bytes[end * self.random.random_range(0..100) / 100] ^= 0x55;
+            fs::write(log, bytes).unwrap();
+        }
+        fs::write(folder.join("CONDEMNED"), "").unwrap();
+        self.fleet.start(node);
+        // A real node has a spare copy of its enrolment.
+        let scopes = self.fleet.roll[&self.fleet.id(node)].read.clone();
+        let fleet = self.fleet.store(0).fleet();
+        self.fleet.store(node).enrol(fleet, scopes).unwrap();
+    }
+}
+
+#[test]
+fn a_salvage_leaves_no_deleted_row_alive() {
+    run_seeds(Simulation::salvaging);
+    let count = LOST_DELETES.load(Ordering::Relaxed);
+    println!("{count} deletes were lost");
+    assert!(count > 0 || seeds().len() == 1);
+}
