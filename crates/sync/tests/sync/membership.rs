@@ -6,8 +6,8 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use siding_store::{
-    ColumnId, Dependency, Item, Location, NodeId, RowKey, ScopeId, ScopeSet, Store, TableId,
-    WriterId,
+    Cell, ColumnId, Dependency, Item, Location, NodeId, Origin, RowKey, ScopeId, ScopeSet, Store,
+    TableId, WriterId,
 };
 use siding_sync::{Authority, Review, Rights};
 
@@ -117,7 +117,7 @@ impl Review for View {
             .cells
             .iter()
             .all(|cell| is_depot(&cell.seal.as_ref().unwrap().signer));
-        if is_allowed {
+        if is_allowed || (item.key.table == RELEASES && item.cells.iter().any(is_own_release)) {
             Ok(())
         } else {
             Err("only a depot may change the membership".into())
@@ -142,17 +142,35 @@ impl Review for View {
     }
 }
 
+/// Whether the cell releases only places of its signer's own writers.
+fn is_own_release(cell: &Cell) -> bool {
+    let release = postcard::from_bytes::<(Vec<Dependency>, Vec<Origin>)>(&cell.value);
+    release.is_ok_and(|(needs, mut origins)| {
+        origins.retain(|origin| origin.node == cell.seal.as_ref().unwrap().signer);
+        let is_own = |need: &Dependency| origins.iter().any(|it| it.writer() == need.writer);
+        !needs.is_empty() && needs.iter().all(is_own)
+    })
+}
+
 pub fn release(store: &Store, needs: &[Dependency]) {
+    insert_release(store, postcard::to_stdvec(needs).unwrap());
+}
+
+pub fn release_given_up_places(store: &Store) {
+    let given_up = store.snapshot().given_up_places().unwrap();
+    if !given_up.is_empty() {
+        let release: (Vec<_>, Vec<_>) = given_up.into_iter().unzip();
+        insert_release(store, postcard::to_stdvec(&release).unwrap());
+    }
+}
+
+fn insert_release(store: &Store, value: Vec<u8>) {
     let (mut draft, key) = (
         store.draft(&store.snapshot()),
         RowKey::new(RELEASES, store.new_row_id(RELEASES, ScopeId::GLOBAL)),
     );
     draft
-        .insert(
-            key,
-            Location::GLOBAL,
-            [(ColumnId::FIRST_USER, postcard::to_stdvec(needs).unwrap())],
-        )
+        .insert(key, Location::GLOBAL, [(ColumnId::FIRST_USER, value)])
         .unwrap();
     store.commit(draft).unwrap();
 }

@@ -12,7 +12,7 @@ use siding_store::{ColumnId, Document, RowKey, Snapshot};
 
 use super::{NODES, Simulation, run_seeds, seeds};
 use crate::ledger::all_rows;
-use crate::membership::release;
+use crate::membership::release_given_up_places;
 
 static LOST_DELETES: AtomicUsize = AtomicUsize::new(0);
 
@@ -72,11 +72,7 @@ impl Simulation {
 
         let after = self.fleet.store(node).snapshot();
         assert_no_head_covers_a_lost_delete(&before, &after);
-        let given_up = after.given_up_places().unwrap();
-        let given_up = Vec::from_iter(given_up.into_iter().map(|(place, _)| place));
-        if !given_up.is_empty() {
-            release(self.fleet.store(node), &given_up);
-        }
+        release_given_up_places(self.fleet.store(node));
         // A listed loss says that transactions may show in part.
         self.has_released |= !after.losses().unwrap().is_empty();
         self.may_be_in_doubt.insert(node);
