@@ -56,6 +56,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [One change of the schema at a time](schema-ownership.md)
 - [The check after a fork](schema-forks.md)
 - [Who may change the schema](schema-rights.md)
+- [Private copies, and rules in dumps](private-copies.md)
 - [Finding conflicts without slowing a resync](conflicts.md)
 - [Materialized views in a fleet](materialized-views.md)
 - [Serial keys on 3,040 offline nodes](sequences.md)

@@ -148,7 +148,7 @@ fn unique_columns(index: &Index) -> Option<Vec<usize>> {
 }
 
 /// The index that a foreign key to these columns (or with none, to the primary key) relies on, and their positions.
-fn parent_key(parent: &Table, names: &[String]) -> Result<(Oid, Vec<usize>)> {
+pub fn parent_key(parent: &Table, names: &[String]) -> Result<(Oid, Vec<usize>)> {
     let mut columns = referenced_columns(parent, names)?;
     if names.is_empty() {
         columns = parent
@@ -236,7 +236,11 @@ impl Runner {
             kind,
             deferral,
             validated,
-        }))
+        }))?;
+        if matches!(written.kind, ast::ConstraintKind::ForeignKey(_)) {
+            self.transaction.admit_foreign_key(table.oid, oid)?;
+        }
+        Ok(())
     }
 
     /// Creates or adopts the index of a primary key or unique constraint. It has the constraint's name.

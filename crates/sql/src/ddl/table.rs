@@ -5,7 +5,7 @@ use std::sync::Arc;
 use siding_query::{Event, Firing, Loader};
 use siding_syntax::ast::{self, DataStatement, NamedOption, OnCommit, Persistence, TableElement};
 use siding_tables::catalog::{
-    Column, Constraint, ConstraintKind, Definition, ObjectKind, ScopeRule, Sequence,
+    Column, Constraint, ConstraintKind, Definition, ObjectKind, Replication, ScopeRule, Sequence,
     TEMPORARY_SCHEMA, TableAdvice, TableDefinition, Timing,
 };
 use siding_tables::{Oid, Table, TableLock};
@@ -20,6 +20,7 @@ impl Runner {
     fn empty_table(
         &self,
         name: &ast::Name,
+        is_view: bool,
         (persistence, on_commit): (Persistence, Option<OnCommit>),
         if_not_exists: bool,
         storage: &[NamedOption],
@@ -29,9 +30,11 @@ impl Runner {
             return Ok(None);
         }
         self.check_type_name(schema, &name.name)?;
-        let oid = self
-            .transaction
-            .new_oid(ObjectKind::Table, schema, &name.name)?;
+        // In a fork, a table must not become one with a materialized view, whose REFRESH would delete its rows.
+        let shape = if is_view { "materialized" } else { "" };
+        let oid =
+            self.transaction
+                .new_oid_by_shape(ObjectKind::Table, schema, &name.name, shape)?;
         if schema == TEMPORARY_SCHEMA {
             self.session
                 .on_commit
@@ -49,6 +52,10 @@ impl Runner {
             schema,
             name,
             scope: ScopeRule::Global,
+            replication: Replication {
+                epoch: Some(self.catalog().epoch()),
+                ..Replication::default()
+            },
             options,
             materialized: None,
             ignores_foreign_keys: false,
@@ -65,6 +72,7 @@ impl Runner {
         let lifetime = (create.persistence, create.on_commit);
         let Some(table) = self.empty_table(
             &create.name,
+            false,
             lifetime,
             create.if_not_exists,
             &create.storage,
@@ -262,6 +270,7 @@ impl Runner {
         let lifetime = (create.persistence, create.on_commit);
         let Some(table) = self.empty_table(
             &create.name,
+            create.materialized_view,
             lifetime,
             create.if_not_exists,
             &create.storage,
@@ -280,19 +289,29 @@ impl Runner {
         if create.materialized_view {
             self.materialize(table, create)?;
         }
+        let copying = match &results {
+            Results::Running { plan, .. } if !create.materialized_view => Some(plan.clone()),
+            _ => None,
+        };
+        if let Some(plan) = &copying {
+            self.keep_copy_private(table, plan)?;
+        }
         if !create.with_data {
             return Ok(None);
         }
-        if !create.materialized_view
-            && let Results::Running { plan, .. } = &results
-        {
+        if let Some(plan) = &copying {
             plan.note_stored_result(self, &*self.table(table)?);
         }
         let mut loader = Loader::new(self, &self.table(table)?, &Vec::from_iter(0..columns.len()))?;
         while let Some(row) = results.next(self)? {
             loader.insert(self, &mut row.to_vec())?;
         }
-        loader.finish(self).map(Some)
+        let count = loader.finish(self)?;
+        // Only now is it known what the query's functions have read.
+        if let Some(plan) = &copying {
+            self.keep_copy_private(table, plan)?;
+        }
+        Ok(Some(count))
     }
 
     pub fn truncate(
@@ -304,6 +323,7 @@ impl Runner {
         self.check_may_write("TRUNCATE TABLE")?;
         let tables = self.tables_to_truncate(names, cascade)?;
         for table in &tables {
+            self.transaction.require_writable(&self.catalog(), table)?;
             self.transaction.note_write_attempt(table.oid);
         }
         tables

@@ -14,14 +14,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use crate::crdt::version_vector::require;
 use crate::read::ranges::{decode_head, head_key};
+use crate::read::snapshot::row_key;
 use crate::repair::salvage::{Coverage, Items};
 use crate::rocks::damaged_database::DamagedDatabase;
 use crate::rocks::keys;
 use crate::rocks::own_heads::NotedHead;
 use crate::{
-    Dependency, Dot, Error, Head, Horizon, NodeId, Origin, Result, ScopeId, Seq, Snapshot,
-    VersionVector, WriteSet, WriterId,
+    Dependency, Dot, DotSet, Error, Head, Horizon, NodeId, Origin, Result, RowKey, ScopeId, Seq,
+    Snapshot, VersionVector, WriteSet, WriterId,
 };
 
 type Lane = (ScopeId, WriterId);
@@ -34,6 +36,8 @@ pub(super) struct KeptHeads<'a> {
     coverage: &'a Coverage<'a>,
     /// How far each lane had come, if `rows/OWN-HEADS` tells.
     noted: Option<BTreeMap<Lane, Seq>>,
+    /// The lanes that it knows to be this node's own.
+    own: BTreeSet<Lane>,
     /// The newest readable head of each lane.
     readable: VersionVector,
     /// The heads from before anything that is lost.
@@ -76,7 +80,9 @@ impl<'a> KeptHeads<'a> {
         for heads in candidates.values_mut() {
             heads.sort_by_key(|head| head.position);
         }
+        let own = noted.unwrap_or_default().iter().filter(|it| it.is_own);
         Ok(Self {
+            own: own.map(|it| it.lane).collect(),
             old_database,
             coverage,
             noted: noted.map(|noted| noted.iter().map(|it| (it.lane, it.position)).collect()),
@@ -126,15 +132,20 @@ impl<'a> KeptHeads<'a> {
             return Ok(());
         }
         let places = old_database.readable_places()?;
+        let vanished = places_of_vanished_rows(old_database, &places)?;
         for lane in self.lanes() {
             let covered = self.coverage.covered(lane.0, lane.1)?;
             let from = covered.max(position_in(&self.intact, lane));
             let last = self.last_position(lane);
-            if last <= from || self.readable.get(&lane).is_some_and(Head::is_record) {
+            if last <= covered || self.readable.get(&lane).is_some_and(Head::is_record) {
                 continue;
             }
             let mut holes = items.missing(old_database, (lane, from, last), &places);
             let note = &old_database.collected;
+            for (start, end) in vanished.ranges_of(lane) {
+                holes.insert_range(lane, start.max(covered), end.min(from));
+            }
+            note.remove_from(&mut holes, lane, Seq::MAX);
             note.remove_vacant_from(&mut holes, lane, Seq::MAX);
             let holes = Vec::from_iter(holes.ranges_of(lane));
             if let (Some(&(sound, _)), Some(heads)) =
@@ -222,6 +233,33 @@ impl<'a> KeptHeads<'a> {
         newest.collect()
     }
 
+    /// What the heads that are given up depended on, unless that is given up too. Their cells need it under their new places.
+    pub(super) fn bequeathed_dependencies(&self) -> Result<Vec<Dependency>> {
+        let mut needs = Vec::new();
+        for (&lane, head) in &self.readable {
+            if !self.coverage.holds(lane.0) || head.position <= self.kept(lane)? {
+                continue;
+            }
+            for mut need in head.dependencies() {
+                if self.coverage.holds(need.scope) {
+                    need.position = need.position.min(self.kept(need.lane())?);
+                }
+                if need.position > 0 {
+                    require(&mut needs, need);
+                }
+            }
+        }
+        Ok(needs)
+    }
+
+    /// Whether any of the `saved` places is another node's, and has lost its head. Nothing then tells what it depended on.
+    pub(super) fn has_lost_dependencies_of(&self, saved: &DotSet) -> bool {
+        let mut ranges = saved.ranges();
+        ranges.any(|(lane, _, to)| {
+            position_in(&self.readable, lane) < to && !self.own.contains(&lane)
+        })
+    }
+
     /// Adds to the [places that `node` has given up](Snapshot::given_up_places).
     ///
     /// That leaves out the end of a lane if nothing of it is left. Whoever needs that has half of a transaction that is lost.
@@ -262,6 +300,36 @@ impl<'a> KeptHeads<'a> {
             None => self.coverage.covered(lane.0, lane.1),
         }
     }
+}
+
+/// The places of the items whose rows cannot be read in any form. A lost write can take an older row with it, if a pack has
+/// since been written without the row.
+fn places_of_vanished_rows(old_database: &DamagedDatabase, readable: &DotSet) -> Result<DotSet> {
+    let mut rows = BTreeMap::<RowKey, Vec<(ScopeId, Dot)>>::new();
+    if old_database.intact_before > 0 {
+        old_database.scan_buckets(keys::ITEM, |key, row| {
+            if let (Some((scope, place)), Some(Ok(row))) = (keys::split_item(key), row.map(row_key))
+                && place.position > 0
+                && !readable.contains(scope, place)
+            {
+                rows.entry(row).or_default().push((scope, place));
+            }
+            Ok(())
+        })?;
+    }
+    for space in [keys::GRAVE, keys::DOCUMENT] {
+        if !rows.is_empty() {
+            old_database.scan_rows(space, |key, _| {
+                _ = row_key(key).map(|row| rows.remove(&row));
+                Ok(())
+            })?;
+        }
+    }
+    let mut places = DotSet::default();
+    for (scope, place) in rows.into_values().flatten() {
+        places.insert(scope, place);
+    }
+    Ok(places)
 }
 
 fn position_in(heads: &VersionVector, lane: Lane) -> Seq {

@@ -21,8 +21,8 @@ use crate::write::outbox::Footprint;
 use crate::write::placer::NARROW_SCOPES_MAX;
 use crate::write::round::stored_children;
 use crate::{
-    Attempt, Cell, CellValue, ColumnId, Document, Dot, DotSet, Error, Location, Result, Role,
-    RowKey, ScopeId, ScopeSet, Snapshot, TableId, Version, WriterId,
+    Attempt, Cell, CellValue, ColumnId, Dependency, Document, Dot, DotSet, Error, Location, Result,
+    Role, RowKey, ScopeId, ScopeSet, Snapshot, TableId, Version, WriterId,
 };
 
 /// The most that one write may put into a row, so that every item fits in a frame.
@@ -66,8 +66,6 @@ pub struct WriteSet {
     pub(crate) scopes: BTreeSet<ScopeId>,
     /// Those of them in which it has written more than that rows have left.
     pub(crate) scopes_with_writes: BTreeSet<ScopeId>,
-    /// Whether all that it has written to users' rows in the depots' scope is that they come or go. `None` until there is any.
-    pub(crate) only_moves_in_depots: Option<bool>,
     /// The rows that get another scope or parent, until there are too many for a medium commit.
     moved: Vec<RowKey>,
     /// The wall clock when the draft began, which says what is in the future and needs a floor.
@@ -87,6 +85,8 @@ pub struct WriteSet {
     pub touched_scopes: BTreeSet<ScopeId>,
     /// The newest snapshot when the draft was begun.
     pub(crate) drafted_at: Snapshot,
+    /// For a salvage, the dependencies of the transactions that it announces again.
+    pub(crate) inherited: Vec<Dependency>,
     /// Whether rows were collected before that, while the transaction ran.
     is_thinned: bool,
     /// `None` on a node that holds everything, and once the transaction cannot have one.
@@ -113,7 +113,6 @@ impl WriteSet {
             unsigned,
             scopes,
             scopes_with_writes: BTreeSet::new(),
-            only_moves_in_depots: None,
             replaces,
             moved: Vec::new(),
             checked_at,
@@ -121,6 +120,7 @@ impl WriteSet {
             attempt: None,
             touched_scopes: BTreeSet::new(),
             waited,
+            inherited: Vec::new(),
             drafted_at,
             is_thinned,
         }
@@ -590,9 +590,6 @@ impl WriteSet {
                 is_move && home.is_some_and(|home| home != cell.scope && change.has_fragment(home));
             if !is_old_half {
                 self.scopes_with_writes.insert(cell.scope);
-            }
-            if cell.scope == ScopeId::DEPOTS && key.table >= TableId::FIRST_USER {
-                *self.only_moves_in_depots.get_or_insert(true) &= is_move;
             }
         }
         if key.table.is_catalog() {

@@ -1,5 +1,7 @@
 //! Checking columns, indexes, constraints and triggers after a fork.
 
+use std::sync::Arc;
+
 use siding_syntax::ast::Name;
 use siding_syntax::parse_expression;
 use siding_tables::catalog::{
@@ -10,7 +12,9 @@ use siding_values::{Result, Type, bail, quote_identifier};
 
 use super::{LOST_INPUT, Recheck, unless_forbidden};
 use crate::ddl::column::next_value_of;
+use crate::ddl::constraint::parent_key;
 use crate::ddl::expression::collation;
+use crate::ddl::sequence::range_of;
 use crate::ddl::{index, storage};
 use crate::runner::Runner;
 
@@ -84,12 +88,25 @@ impl Recheck<'_> {
         let Some(identity) = column.identity.take() else {
             return Ok(());
         };
+        let catalog = self.runner.catalog();
+        let outgrows_column = |sequence: &Arc<Sequence>| {
+            let (least, most) = range_of(&column.data_type);
+            // A dump leaves out the bounds that are those of the sequence's own type.
+            let unsaid = <[i64; 2]>::from(range_of(&sequence.data_type));
+            let mut bounds = [sequence.minimum, sequence.maximum].into_iter();
+            bounds.any(|it| !unsaid.contains(&it) && !(least..=most).contains(&it))
+        };
         let reason = if column.default.is_some() || column.generated.is_some() {
             "an identity column cannot have a default"
         } else if !column.data_type.is_integer() {
             "identity column type must be smallint, integer, or bigint"
         } else if !column.not_null {
             "an identity column must be NOT NULL"
+        } else if catalog
+            .sequence(identity.sequence)
+            .is_some_and(outgrows_column)
+        {
+            "its sequence has a bound that is out of range for the column's type"
         } else {
             return Ok(());
         };
@@ -142,20 +159,26 @@ impl Recheck<'_> {
 
     /// Stores a column that has lost what this clause of `ALTER COLUMN` would give it.
     fn give_up_clause(&mut self, column: Column, clause: &str, reason: String) -> Result<()> {
-        let runner = self.runner;
-        let table = runner.table(column.table)?;
-        let (table_name, name) = (
-            self.qualified(table.schema, &table.name),
-            quote_identifier(&column.name),
-        );
-        let casualty = Casualty {
+        let (runner, casualty) = (self.runner, self.lost_clause(&column, clause, reason)?);
+        self.give_up(casualty, || {
+            runner.transaction.redefine(Definition::Column(column))
+        })
+    }
+
+    pub(super) fn lost_clause(
+        &self,
+        column: &Column,
+        clause: &str,
+        reason: String,
+    ) -> Result<Casualty> {
+        let table = self.runner.table(column.table)?;
+        let table_name = self.qualified(table.schema, &table.name);
+        let name = quote_identifier(&column.name);
+        Ok(Casualty {
             relation: self.listed_name(table.oid),
             name: None,
             sql: format!("ALTER TABLE {table_name} ALTER {name} {clause}"),
             reason,
-        };
-        self.give_up(casualty, || {
-            runner.transaction.redefine(Definition::Column(column))
         })
     }
 
@@ -215,7 +238,15 @@ fn check_constraint(runner: &Runner, oid: Oid) -> Result<()> {
                 .transaction
                 .redefine(Definition::Constraint(Constraint { kind, ..old }))
         }
-        ConstraintKind::ForeignKey(key) => runner.check_key_types(&old.name, old.table, key),
+        ConstraintKind::ForeignKey(key) => {
+            let parent = runner.table(key.parent)?;
+            let names = key
+                .parent_columns
+                .iter()
+                .map(|it| parent.columns[*it].name.clone());
+            parent_key(&parent, &Vec::from_iter(names))?;
+            runner.check_key_types(&old.name, old.table, key)
+        }
         _ => Ok(()),
     }
 }

@@ -33,7 +33,7 @@ fn assert_no_head_covers_a_lost_delete(before: &BTreeMap<RowKey, Document>, afte
             LOST_DELETES.fetch_add(1, Ordering::Relaxed);
             let head = after.head(delete.scope, delete.place.writer).unwrap();
             let covered = head.map_or(0, |head| head.position);
-            assert!(covered < delete.place.position, "{delete:?} is covered");
+            assert!(covered < delete.place.position, "{key:?} is back: {row:?}");
         }
     }
 }
