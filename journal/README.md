@@ -27,6 +27,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [Large values on one node](large-values.md)
 - [Collecting tombstones](collection.md)
 - [A damaged file](damage.md)
+- [Which heads a salvage keeps, and what a collected row leaves](salvaged-heads.md)
 - [Syncing with a full disk](full-disk.md)
 
 ## Sync

@@ -37,3 +37,5 @@ very same heads and no row, and the update would have to be listed. Listing is t
 
 That does not show that no fix is possible. If a keeper's heads named the transactions that it has settled, and live sets carried those, the two histories would differ. It has not been built.
 A mistake there drops a late write unlisted, as two earlier forms of this fix did, where the bug only lists one too many.
+
+**How it ended.** A depot keeps the erased updates of the rows that it collects ([the rule](../salvaged-heads.md)), and the open test passes unchanged. The update is listed as before once no depot has the record, which lasts a year.

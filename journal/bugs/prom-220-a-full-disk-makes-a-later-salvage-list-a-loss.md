@@ -1,4 +1,4 @@
-# PROM-220: a salvage lists a loss that is none, if the disk was once full (open)
+# PROM-220: a salvage lists a loss that is none, if the disk was once full
 
 This came with `rows/OWN-HEADS`, the note by which a salvage tells what it has lost ([STORE-11](store-11-losses-are-listed.md)). The case passes on 737ac3f, which lists no losses at all.
 
@@ -13,3 +13,5 @@ Each start writes the note anew, which ends this.
 
 **Test.** The case `salvage_lists_a_loss_after_the_disk_was_once_full` is expected to fail. Its control is `salvage_lists_no_loss_if_the_disk_was_never_full`.
 The fault run was left as it is, so it can meet this again, as a breach of `ConflictsListed`.
+
+**How it ended.** After a failed write, the next header brings all records with it. The case passes unchanged.

@@ -13,3 +13,6 @@ same heads and no row afterwards. In the second history the late update must be 
 it now first announces the key from them (`epitaph_from_old_cells` in `store/src/gc/live_set.rs`). The key is still lost if the late node's folder is lost between its batch and that step, since nobody has it then.
 
 **Tests.** `update_of_a_collected_row_is_listed_without_its_key`. `beaten_update_of_a_collected_row_is_listed` is expected to fail.
+
+**How it ended.** A depot keeps the erased updates of the rows that it collects ([the rule](../salvaged-heads.md)). The beaten update is now a lost update, with its key, and the case demands that too.
+The fault run's excuse stays, since a restored depot has no such records.

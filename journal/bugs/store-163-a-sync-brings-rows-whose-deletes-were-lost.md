@@ -27,3 +27,6 @@ A row also shows if its values can be read, or come from a peer that has not see
 **Second reading (9ac2ac07).** The two tests lost only their marks as expected failures, and check what they did. They and the controls passed 30 of 30 runs on a busy machine.
 On real nodes, lost rows with only a key or a default came with the first batch. Those with nothing but NULLs came a moment later, by repair, so their transaction can show in part until then, while the loss is listed.
 An attack on this fix found [STORE-221](store-221-overwritten-places-counted-as-holes.md).
+
+**How it ended.** By [the rule](../salvaged-heads.md), a lane that may have lost a delete goes back to an earlier head, and the first batch brings the delete. The holding back of bare roots is gone. The open test passes unchanged, and `salvaged_tablet_shows_a_row_whose_delete_it_has_lost` shows it on real nodes.
+It stays open for a delete that two depots lose at once and that their trial covers: `a_sync_brings_a_delete_that_two_depots_have_lost_at_once`. A node that reaches no peer still shows the row.

@@ -1,4 +1,4 @@
-# STORE-200: repair spread a row whose delete a salvage had lost (partly open)
+# STORE-200: repair spread a row whose delete a salvage had lost
 
 This was found by attacking the fixes of STORE-160 to 163.
 
@@ -19,3 +19,5 @@ but so it does if a stolen mate has sent a head without its row, and repair must
 `repair_spreads_no_row_with_a_lost_delete_to_a_node_that_had_it_removed_by_a_live_set` is expected to fail.
 
 An attack on this fix found [STORE-220](store-220-a-forged-tombstone-had-a-row-of-the-catalog-deleted.md).
+
+**How it ended.** By [the rule](../salvaged-heads.md), the salvaged depot does not cover the delete, and gets a live set before any repair. The open test passes unchanged. The trial of two depots remains, under STORE-163.

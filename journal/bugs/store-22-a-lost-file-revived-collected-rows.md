@@ -27,3 +27,6 @@ Every file that says which row it was is lost, so the two folders have the same 
 Both keep both rows, and list a loss. `a_lost_file_revives_no_collected_row_although_both_notes_are_lost_with_it` is expected to fail.
 
 **Second reading.** The test of the lost note (54b117ce) has its old steps and its old assertion, and adds the spare and the listing of a loss. It is stricter.
+
+**How it ended.** A second reading agrees that STORE-23 cannot be fixed. Its test loses the newest table and both notes. All that is left was written before the delete, but for `rows/OWN-HEADS`, the watermark and the list of files, none of which records which rows were deleted.
+The history is in the lost table too. It is a limit in docs/guarantees.md, and not fixed. `a_collected_delete_that_is_lost_with_both_notes_is_listed_and_can_be_made_good` demands the listed loss, that no other row changes, and both ways out.

@@ -34,3 +34,7 @@ A whole fix has the node tell its peers which places it has given up. That must 
 
 **Second reading (f82f3203).** Nothing is weaker. The test that lost its mark has the same body, the older cases take the same steps, and what is left has its own expected failure.
 The case of the release shows only that the mate waits 5 s without it, so it would also pass if the wait ended by itself within the next minute.
+
+**How it ended.** The node now releases the places that it gives up ([the rule](../salvaged-heads.md)), so `nobody_waits_for_places_that_a_salvage_gave_up` is the case of the release without the release.
+The open test demanded a head over a lost delete, which is the cause of STORE-163. `a_lane_that_has_lost_an_own_delete_is_given_up_and_its_later_writes_are_kept` replaces it.
+A mate still waits for half of a transaction of which the salvaged node has no trace, or if no head of that writer can be read.
