@@ -17,6 +17,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 
 - [What identifies a row](row-identity.md)
 - [Stamps: versions, places and wrong clocks](stamps.md)
+- [Listing the values that lose](lost-updates.md)
 - [The storage engine](storage-engine.md)
 - [How rows lie on disk: packs](row-layout.md)
 - [Publishing without a stall](publishing.md)
@@ -80,4 +81,6 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [Upgrading in place](upgrades.md)
 - [The simulation](simulation.md)
 - [Fault runs](fault-runs.md)
+- [A second reading of the tests that changed for 0.4.0](second-reading.md)
+- [What the bug pages had left](remainders.md)
 - [Running on other kernels](platforms.md)

@@ -51,9 +51,21 @@ class Upgraded:
             node.heal(LAN)
             node.rows("SELECT siding.sync_now()")
         self.f.require(self.f.sync(), f"delivers: the head office says {errors(self.nodes['head'])}")
-        # Late inserts into a table that has been given scopes wait for every member, and this one was destroyed.
-        self.nodes["head"].rows("SELECT siding.revoke('gone')")
+        self.end_the_roll_call()
         self.expect("synced")
+
+    def end_the_roll_call(self):
+        """Late inserts into a table that has been given scopes wait for every member, and one was destroyed. Nothing else may wait for it."""
+        f, head = self.f, self.nodes["head"]
+        queries = {sql for answered in self.record["synced"].values() for sql in answered if "siding.rules" not in sql}
+        self.expect("synced", [head, self.nodes["second"]], queries)
+        # Every tablet has those rows meanwhile, and lists the late survey if it lacks its bridge.
+        self.expect("synced", only=[sql for sql in queries if not any(it in sql for it in ("bridges", "surveys", "siding.conflicts"))])
+        awaited = "SELECT DISTINCT value FROM siding.rules WHERE rule = 'awaits' AND value <> 'gone'"
+        f.expect(until(lambda: not head.rows(awaited), 60), f"roll-call: the head office awaits {head.rows(awaited)}")
+        state = head.state("BEGIN; UPDATE bridges SET state = 'closed?' WHERE id < 20; ROLLBACK")
+        f.expect(state is None, f"not-frozen: an update of rows that the old release had scoped gives {state}")
+        head.rows("SELECT siding.revoke('gone')")
 
     def goes_on(self):
         """What the old release has set up still does its work."""
@@ -88,6 +100,13 @@ class Upgraded:
         ]:
             for node in (head, north):
                 f.expect((got := answer(node, sql)) == [(wanted,)], f"goes-on: {sql} gives {got} on {node.name}")
+        north.cut()
+        for node in (north, head):
+            node.rows(f"UPDATE bridges SET state = '{node.name}' WHERE id = 7")
+        north.heal(LAN)
+        f.sync()
+        got = answer(north, "SELECT row_data->>'state' FROM siding.lost_updates")
+        f.expect(got == [("north",)], f"old-cells: a race over an old value lists {got}")
 
 
 class Saved(Upgraded):
