@@ -1,7 +1,7 @@
 # A second reading of the tests that changed for 0.4.0
 
 These verdicts are a model's. It wrote none of the changes, and read the whole difference of `tests/`, `crates/*/tests` and `crates/lab` since 0bc5a411.
-It asked of each changed test whether it is as strict as before, or weaker only by what a new rule says. The authors' lists had left out no weakening.
+It asked of each changed test whether it is as strict as before, or weaker only by what a new rule says. It last read cb844e5b.
 
 ## Weaker than its rule allows, and now strict again
 
@@ -30,6 +30,9 @@ It asked of each changed test whether it is as strict as before, or weaker only 
 | `PhotosFreed`, `assert_no_value_outlives_its_row` | A lost update keeps its value. Only the values that are listed are excused. |
 | Tests of freeing, with `--history-days 0` | The assertions are the same. But the simulation and four fault seeds in five, CI's among them, now run without the default history. |
 | STRICT-11's case; the fault run's discarding of interrupted commits | The copy is kept in `siding.interrupted_commits`, and the case now settles it and finds the row. The run discards such copies only after its checks of agreement, as it does those in doubt. |
+| STORE-40's test, `a_row_that_was_collected_before_a_first_copy_…` | No head covers a lost delete. So a node that has had the delete must call before a stale one loses the row, which is a stated limit. The mate's case needs no release now, which is stricter. |
+| `a_late_write_that_only_one_node_can_tell_…` | A depot remembers what it collected, so the collector is now a tablet. The assertions are the same. |
+| The cases of PROM-81 and PHOTO-130 | A signed revocation stands. All must agree on it, and a new invite must end it. |
 | The model, and `reassigned` in SCHEMA-290's case | A cascade spares a listed child. The model still compares every row after a delete. |
 
 New kinds of migration, and edits in the simulation, change what a seed does. So an old failure's seed may no longer replay that failure. No seed was removed.
@@ -43,6 +46,9 @@ Each of these is a limit in docs/guarantees.md, and no fix: SCHEMA-1, 28, 50 and
 - PROM-4 and SQL-201, whose statements are now refused.
 - `a_copy_from_before_the_first_peer_can_give_a_table_its_scope`. The fleet's edit and delete used to be applied, and are now only listed. That follows from "nothing waits on a node with no other member", and it is a step back.
 - A change of the schema on a depot that must borrow the right can wait for a merge. Its test now takes the schema first.
+
+PROM-14, STRICT-32, SYNC-7 and STORE-23 did ask for the impossible. In each, no copy is left, or the node sees the same bytes in a history where going on would be wrong.
+Their tests now demand the wait or the listed loss, and the way out. All four are limits in the guarantees.
 
 ## PROM-78's workload
 
