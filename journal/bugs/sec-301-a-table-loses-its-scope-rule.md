@@ -8,9 +8,6 @@ A table whose scope parent had been dropped was dumped with no rule.
 
 **Fix.** Each has a cell of its own, among those that a second creation cannot undo. The rule is recorded in every mode, and the mode `depots` decides the rule in force whenever a definition is decoded.
 To have the check after a fork repair it was turned down, since a depot that has both branches would send rows out before the check reached it.
-A waiting rule holds its column and follows its key's name. A rule that cannot be stated is dumped as `depots`.
+A waiting rule holds its column and follows its key's name. A rule that cannot be stated is dumped as `depots`, and keeps its table from leaving that mode.
 
-**Tests.** `fork_keeps_both_the_mode_depots_and_the_scope_rule`, `waiting_rule_keeps_its_column_and_follows_its_keys_name`, `table_whose_scope_parent_was_dropped_is_restored_on_depots`.
-
-**What is left.** A waiting rule is lost if the other branch of a fork drops its column, or takes the table out of `depots` without knowing the rule. So is one whose parent has been dropped, if the table then goes to `depots`.
-`siding.rules` shows none in those cases.
+**Tests.** `table_whose_rule_has_lost_its_parent_does_not_leave_the_depots`, `fork_keeps_both_the_mode_depots_and_the_scope_rule`, `waiting_rule_keeps_its_column_and_follows_its_keys_name`, `table_whose_scope_parent_was_dropped_is_restored_on_depots`.

@@ -362,3 +362,14 @@ def materialized_view_has_rows_on_tablets_after_its_table_has_lost_its_rule(f):
     tablet.kill()
     expect_rows(f, tablet.start(), "TABLE notes", [("open",)])
     expect_rows(f, depot, "TABLE notes ORDER BY 1", [("open",), ("secret",)])
+
+
+@case("hole", "SEC-301")
+def table_whose_rule_has_lost_its_parent_does_not_leave_the_depots(f):
+    """Not until somebody has said where its rows go."""
+    both = "SELECT siding.set_replication('checks', 'both')"
+    depot, tablet = f.pair(*DEFECTS, "CREATE TABLE checks (defect int REFERENCES defects)", "SELECT siding.set_scope_parent('checks', 'defect')",
+                           "INSERT INTO checks VALUES (1), (3)", "DROP TABLE defects CASCADE", "SELECT siding.set_replication('checks', 'depots')")
+    expect_states(f, depot, (both, "55000"), ("SELECT siding.unset_scope('checks')", None), (both, None))
+    f.sync()
+    expect_rows(f, tablet, "TABLE checks", [(1,), (3,)])

@@ -57,6 +57,12 @@ pub struct NamedScope {
 }
 
 impl NamedScope {
+    /// Stands for a rule whose column or parent has been dropped.
+    pub(crate) const LOST: Self = Self {
+        column: 0,
+        key: None,
+    };
+
     /// `None` while the key is missing.
     pub fn rule_in(&self, table: &Table) -> Option<ScopeRule> {
         let position = table.position_of(self.column)?;

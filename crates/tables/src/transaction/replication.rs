@@ -39,7 +39,20 @@ impl Transaction {
         if mode != Mode::Depots && table.scope != ScopeRule::Depots {
             return self.place(&table, table.scope, (Some(mode), None), freeze);
         }
-        self.place_by_name(&table, Some(mode), table.named_scope(), freeze)
+        let scope = table.named_scope();
+        let has_rule = match table.scope {
+            ScopeRule::Depots => table.replication.rule.is_some(),
+            rule => rule != ScopeRule::Global,
+        };
+        let lost_rule = (has_rule && scope.is_none()).then_some(NamedScope::LOST);
+        if lost_rule.is_some() && mode != Mode::Depots {
+            let error = error!(
+                OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "the scope rule of table \"{}\" has lost its column or its parent", table.name
+            );
+            return Err(error.with_hint("Give it another rule first, or call siding.unset_scope if every tablet is to have all of its rows."));
+        }
+        self.place_by_name(&table, Some(mode), scope.or(lost_rule), freeze)
     }
 
     /// Keeps a table that this transaction has created on depots, until it is given a mode or a scope rule. It is a
