@@ -21,8 +21,8 @@ use crate::write::outbox::Footprint;
 use crate::write::placer::NARROW_SCOPES_MAX;
 use crate::write::round::stored_children;
 use crate::{
-    Attempt, Cell, CellValue, ColumnId, Document, Dot, DotSet, Error, Location, Result, Role,
-    RowKey, ScopeId, ScopeSet, Snapshot, TableId, Version, WriterId,
+    Attempt, Cell, CellValue, ColumnId, Dependency, Document, Dot, DotSet, Error, Location, Result,
+    Role, RowKey, ScopeId, ScopeSet, Snapshot, TableId, Version, WriterId,
 };
 
 /// The most that one write may put into a row, so that every item fits in a frame.
@@ -85,6 +85,8 @@ pub struct WriteSet {
     pub touched_scopes: BTreeSet<ScopeId>,
     /// The newest snapshot when the draft was begun.
     pub(crate) drafted_at: Snapshot,
+    /// For a salvage, the dependencies of the transactions that it announces again.
+    pub(crate) inherited: Vec<Dependency>,
     /// Whether rows were collected before that, while the transaction ran.
     is_thinned: bool,
     /// `None` on a node that holds everything, and once the transaction cannot have one.
@@ -118,6 +120,7 @@ impl WriteSet {
             attempt: None,
             touched_scopes: BTreeSet::new(),
             waited,
+            inherited: Vec::new(),
             drafted_at,
             is_thinned,
         }
