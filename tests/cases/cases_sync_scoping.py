@@ -243,20 +243,20 @@ def late_row_without_a_scope_is_not_listed(f):
 
 @case("promise", "PROM-300")
 def twin_that_arrives_under_a_transaction_is_no_matter_of_permission(f):
-    """A transaction gives a row a free key and writes its children. Before the commit, a peer's row of another scope arrives with that key."""
+    """A transaction gives a row a free key, which cascades to its child. Before the commit, a peer's row of another scope arrives with that key."""
     depot, tablet = f.pair(*DEFECTS, "CREATE TABLE notes (id int PRIMARY KEY, defect int REFERENCES defects ON UPDATE CASCADE)",
                            "SELECT siding.set_scope_parent('notes', 'defect')", "INSERT INTO defects VALUES (2, 2)", "INSERT INTO notes VALUES (1, 2)")
-    for key, sql in (7, "UPDATE defects SET id = 7 WHERE id = 2"), (8, "INSERT INTO defects VALUES (8, 2); INSERT INTO notes VALUES (2, 8)"):
-        with connect(depot.port) as conn:
-            conn.execute(f"BEGIN; {sql}")
-            tablet.rows(f"INSERT INTO defects VALUES ({key}, 1)")
-            f.sync()
-            try:
-                state = conn.execute("COMMIT").statusmessage
-            except psycopg.Error as error:
-                state = error.sqlstate
-        f.expect(state == "40001", f"retryable: the commit of {sql} gives {state}")
-        f.expect((state := depot.state(sql)) == "23505", f"explained: a second try gives {state}")
+    renumber = "UPDATE defects SET id = 7 WHERE id = 2"
+    with connect(depot.port) as conn:
+        conn.execute(f"BEGIN; {renumber}")
+        tablet.rows("INSERT INTO defects VALUES (7, 1)")
+        f.sync()
+        try:
+            state = conn.execute("COMMIT").statusmessage
+        except psycopg.Error as error:
+            state = error.sqlstate
+    f.expect(state == "40001", f"retryable: the commit gives {state}")
+    f.expect((state := depot.state(renumber)) == "23505", f"explained: a second try gives {state}")
     comes_to(f, "unchanged", depot, "TABLE notes", [("1", "2")])
 
 

@@ -1,7 +1,7 @@
 """Ways to spoil a passing record of crossed.py, to show that its checker can fail."""
 
 
-def first(events, kind, **fields):
+def first(events, kind, /, **fields):
     return next(e for e in events if e["e"] == kind and all(e.get(name) == value for name, value in fields.items()))
 
 
