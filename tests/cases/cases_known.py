@@ -216,6 +216,21 @@ def broken_upload_keeps_deleted_photos_for_weeks(f):
     f.expect(not kept, f"freed: {kept} after 75 s")
 
 
+@case("promise", "KNOWN-2")
+def revoked_tablet_that_had_fallen_silent_keeps_deleted_photos(f):
+    """The depot keeps a silent peer's connection for ten minutes, with its snapshots. A revocation must end that too."""
+    depot, lost = f.pair(*SITES, *PHOTOS, "INSERT INTO sites VALUES (1, 1, 'old')", flags=[*NO_HISTORY, "--collect-every-ms", "200"])
+    take_photo(depot, 1, region=2)
+    f.settle()
+    lost.kill()
+    depot.run(["UPDATE sites SET note = 'new'"])
+    f.require(until(lambda: not depot.rows("SELECT FROM siding.peers WHERE connected"), 60), "set-up: the tablet is still connected")
+    time.sleep(20)  # Until then the timer of its first audit would wake the session, which then notices by itself.
+    depot.run(["DELETE FROM photos", "SELECT siding.revoke('tablet')"])
+    kept = frees(depot, [depot], 40)
+    f.expect(not kept, f"freed: {kept} after 40 s")
+
+
 @case("stuck", "KNOWN-1")
 def absent_tablet_stops_two_depots_syncing(f):
     """A tablet's link to one depot fails in the middle of a large value. That depot then takes nothing from the other, which has it all."""
