@@ -112,6 +112,20 @@ def old_entries_leave_tablets_and_stay_on_depots(f):
         f.expect((ids := answer(node, LOST_IDS)) == [("1 7 8",)], f"ended: {ids}")
 
 
+@case("wrong", "SYNC-311")
+def archived_entries_keep_the_old_ids_of_rows_that_are_given_scopes(f):
+    """They must still join with their rows, and end with them."""
+    depot, tablet = f.pair(DEFECTS[0], DEFECTS[2])
+    race(f, depot, tablet, "UPDATE defects SET note = 'cracked'", "UPDATE defects SET note = 'ok'")
+    days_later(31, depot, tablet)
+    comes_to(f, "set-up", tablet, LOST, [])
+    depot.rows("SELECT siding.set_scope_column('defects', 'region', freeze => true)")
+    comes_to(f, "set-up", tablet, "SELECT id FROM defects", [("1",)])
+    comes_to(f, "joined", depot, f"{LOST_IDS} JOIN defects ON _row_id = row_id", [("1 3",)], 20)
+    depot.run(["SELECT siding.dismiss_update(_row_id) FROM defects WHERE id = 1", "DELETE FROM defects WHERE id = 3"])
+    f.expect(not (got := answer(depot, LOST)), f"ended: {got}")
+
+
 @case("held")
 def restored_depot_keeps_what_its_lost_self_had_archived(f):
     """The tablet tells it only that the entry has left the row. Its clock is set back, so it does not archive by age."""

@@ -3,8 +3,8 @@ import shutil
 import subprocess
 
 import psycopg
-from rig import answer, case, connect, errors, fleet, listed, until
-from steps_sync import DEFECTS, comes_to, founder, leave
+from rig import answer, case, connect, errors, expected_failure, fleet, listed, until
+from steps_sync import DEFECTS, back_up, comes_to, founder, leave, restore
 
 ROWS = "INSERT INTO defects VALUES (1, 1, 'open'), (2, 2, 'open')"
 NOTES = ["CREATE TABLE notes (id int PRIMARY KEY, defect int REFERENCES defects ON DELETE CASCADE ON UPDATE CASCADE)",
@@ -285,3 +285,97 @@ def revoked_tablets_delete_of_a_row_that_has_been_given_its_scope(f):
     tablet.start()
     f.require(until(lambda: "mended" in str(listed(depot)), 60), f"listed: the update is not, and the tablet says {errors(tablet)}")
     f.expect(until(lambda: len(listed(depot)) == 2 or len(depot.rows(ALL)) == 1, 10), f"applied-or-listed: {depot.rows(ALL)}, and only {listed(depot)}")
+
+
+def restored_after_collection(f, rules, on_tablet=()):
+    """The only depot is restored to before the move, and its tablet has collected the old rows."""
+    depot, tablet = f.pair(DEFECTS[0], ROWS, "INSERT INTO defects VALUES (3, 1, 'open'), (4, 2, repeat('long', 20000))", NOTES[0],
+                           "INSERT INTO notes VALUES (1, 1), (2, 2), (3, 3)", flags=["--collect-every-ms", "200"])
+    back_up(f, depot)
+    depot.run(rules)
+    comes_to(f, "set-up", tablet, "SELECT count(*) FROM notes WHERE id = 2", [("0",)])
+    tablet.run(on_tablet)
+    comes_to(f, "set-up", tablet, "TABLE siding.collection", [])
+    restore(f, depot)
+    f.require(until(lambda: "siding.release" in str(errors(depot)), 90), "set-up: nothing is held back")
+    depot.rows("SELECT siding.release('tablet')")
+    f.sync()
+    return depot, tablet
+
+
+@case("loss", "SYNC-310")
+def release_erases_rows_whose_old_ids_were_collected(f):
+    """Region 2 has no tablet, so the backup is all that is left of it. Region 1's delete must stand."""
+    rules = [f"BEGIN; {FREEZE}; SELECT siding.set_scope_parent('notes', 'defect', freeze => true); COMMIT"]
+    depot, tablet = restored_after_collection(f, rules, ["DELETE FROM defects WHERE id = 3"])
+    comes_to(f, "kept", depot, "SELECT id, right(note, 4) FROM defects ORDER BY id", [("1", "open"), ("2", "open"), ("4", "long")], 20)
+    comes_to(f, "kept", depot, "SELECT id FROM notes ORDER BY id", [("1",), ("2",)], 20)
+    comes_to(f, "in-scope", f.add("other", [depot], (2,)), "TABLE notes", [("2", "2")], 20)
+    f.expect((got := answer(tablet, ALL)) == [("1", "1", "open")], f"in-scope: {got}")
+
+
+@case("loss", "SYNC-310")
+def release_empties_a_table_that_was_kept_on_depots(f):
+    """No tablet has any of the new rows."""
+    rules = [NOTES[1], "SELECT siding.set_replication('defects', 'depots', freeze => true)"]
+    depot, tablet = restored_after_collection(f, rules)
+    both = "SELECT (SELECT count(*) FROM defects), count(*) FROM notes"
+    comes_to(f, "kept", depot, both, [("4", "3")], 20)
+    f.sync()
+    f.expect((got := answer(tablet, both)) == [("0", "0")], f"in-scope: {got}")
+
+
+@case("wrong", "SYNC-311")
+def dismissed_update_of_a_closed_row_comes_back(f):
+    """A tablet has answered, so the move would miss its dismissal. That of a depot counts, even if another moves the rows."""
+    depot, tablet, away = with_one_away(f, "SELECT siding.set_merge('defects', 'review')")
+    second = f.add("second", [depot])
+    leave(tablet, depot)
+    tablet.rows("UPDATE defects SET note = 'cracked'")
+    depot.rows("UPDATE defects SET note = 'sound'")
+    tablet.heal()
+    f.sync(tablet)
+    with connect(tablet.port) as early:
+        early.execute("BEGIN; SELECT siding.dismiss_update(_row_id) FROM defects WHERE id = 1")
+        depot.rows(FREEZE)
+        f.sync(tablet, second)
+        try:
+            early.execute("COMMIT")
+            f.expect(False, "refused: a dismissal in a closed row was committed")
+        except psycopg.Error as error:
+            f.expect(error.sqlstate == "55000", f"refused: {error}")
+    expect_states(f, tablet, "55000", "SELECT siding.dismiss_update(_row_id) FROM defects", "SELECT siding.dismiss(_row_id) FROM defects")
+    second.rows("SELECT siding.dismiss_update(_row_id) FROM defects WHERE id = 2")
+    away.heal()
+    comes_to(f, "moved", tablet, ALL, [("1", "1", "sound")])
+    comes_to(f, "dismissed", depot, "SELECT row_data ->> 'id' FROM siding.lost_updates", [("1",)], 20)
+
+
+@case("wrong", "SYNC-311")
+def late_edit_of_a_moved_row_is_listed_with_a_column_that_does_not_exist(f):
+    """The sign that leads to the new row is no value."""
+    depot, tablet, away = with_one_away(f)
+    away.rows("UPDATE defects SET note = 'late' WHERE id = 2")
+    away.stop()
+    depot.rows(FREEZE)
+    comes_to(f, "set-up", depot, WAIT, [("defects", "awaits", "away"), ("defects", "closed_rows", "2")])
+    tablet.stop()  # So the old rows are not collected.
+    depot.rows("SELECT siding.revoke('away')")
+    comes_to(f, "moved", depot, WAIT, [])
+    away.invite = depot.one("SELECT siding.create_invite(ARRAY['2'])")
+    away.heal()
+    away.start()
+    comes_to(f, "listed", depot, "SELECT row_data FROM siding.conflicts", [('{"id": 2, "note": "late"}',)], 20)
+
+
+@expected_failure
+@case("hole", "SEC-310")
+def entry_of_a_deleted_row_stays_on_every_node_after_a_rule(f):
+    """Only rows that are there move. A tablet that joins afterwards reads the lost edit of another region's deleted defect."""
+    depot, _, away = with_one_away(f)
+    away.rows("UPDATE defects SET note = 'private' WHERE id = 2")
+    depot.run(["DELETE FROM defects WHERE id = 2", FREEZE])
+    away.heal()
+    comes_to(f, "set-up", depot, WAIT, [])
+    got = listed(f.add("newcomer", [depot], (3,)))
+    f.expect(not got, f"stays-in-scope: {got}")

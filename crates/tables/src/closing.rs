@@ -28,7 +28,7 @@ use siding_values::{Error, Result, error};
 
 pub(crate) use self::mover::{Mover, Occasion, Progress};
 pub(crate) use self::roll_call::RollCall;
-use crate::catalog::{Catalog, Definition, Oid, ScopeRule, Table};
+use crate::catalog::{Catalog, Definition, Oid, ScopeRule, Table, stored};
 use crate::database::Database;
 use crate::derive::StoredSchema;
 use crate::errors::from_store;
@@ -43,6 +43,8 @@ const PREFIX: [u8; 4] = 7_u32.to_be_bytes();
 pub(crate) struct Signs {
     has_had_closed_rows: AtomicBool,
     has_releases: AtomicBool,
+    /// Whether one of those is sure to have been here before any merge that is running.
+    has_earlier_releases: AtomicBool,
 }
 
 impl Signs {
@@ -58,13 +60,16 @@ impl Signs {
             signs.has_had_closed_rows.store(true, Ordering::Relaxed);
         }
         if stored.row_count(RELEASES) > 0 {
-            Self::of(stored).note_release();
+            Self::of(stored).note_release(false);
         }
         Ok(())
     }
 
-    pub fn note_release(&self) {
+    pub fn note_release(&self, is_merged: bool) {
         self.has_releases.store(true, Ordering::Relaxed);
+        if !is_merged {
+            self.has_earlier_releases.store(true, Ordering::Relaxed);
+        }
     }
 
     /// Says how a row's entry changes.
@@ -146,6 +151,18 @@ fn rule_chain<'a>(catalog: &'a Catalog, table: &'a Table) -> impl Iterator<Item 
     std::iter::successors(Some(table), parent).take(scopes::DEPTH_MAX + 1)
 }
 
+/// Each table of the [`rule_chain`], with the time at which its rule was written.
+fn rule_times(stored: &Snapshot, table: &Table) -> Result<Vec<(Oid, Option<u64>)>> {
+    let mut times = Vec::new();
+    for ruled in rule_chain(Database::catalog_of(stored), table) {
+        let definition = stored.document(stored::key(ruled.oid));
+        let definition = definition.map_err(from_store)?;
+        let rule = stored::cells_for(&definition, stored::SCOPE).next();
+        times.push((ruled.oid, rule.map(|cell| cell.version.time.micros)));
+    }
+    Ok(times)
+}
+
 /// Whether the table's rule keeps its rows out of the global scope.
 pub(crate) fn is_confined(catalog: &Catalog, table: &Table) -> bool {
     rule_chain(catalog, table).any(|it| {
@@ -163,6 +180,16 @@ pub(crate) fn is_closed(catalog: &Catalog, table: &Table, row: &Document) -> boo
     first_scope == Some(ScopeId::GLOBAL)
         && is_confined(catalog, table)
         && row.scope() == Some(ScopeId::GLOBAL)
+}
+
+/// The table of a stored row, if that is visible and closed.
+pub(crate) fn table_if_closed<'a>(
+    catalog: &'a Catalog,
+    key: RowKey,
+    row: &Document,
+) -> Option<&'a Arc<Table>> {
+    let table = catalog.table(key.table.0)?;
+    (row.is_visible() && is_closed(catalog, table, row)).then_some(table)
 }
 
 /// Whether a stored row may be moved to `wanted` under its own id. None leaves the global scope so, and none follows a

@@ -388,7 +388,7 @@ impl<'a> Locator<'a> {
     }
 
     /// Where the table's rule puts a row. `None` if a merge has left it without a scope, or a parent to go by.
-    fn by_rule(
+    pub fn by_rule(
         &mut self,
         table: &Arc<Table>,
         id: RowId,

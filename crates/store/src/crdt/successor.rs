@@ -20,7 +20,7 @@ use crate::{
 /// Where an id has the start of its run.
 const START_SHIFT: u32 = 96;
 
-/// How far a blob's successor is looked for. A row takes a step each time that it gets a scope which it has had before.
+/// How far a successor is looked for. A row takes a step each time that it gets a scope which it has had before.
 const STEPS_SEARCHED: u32 = 3;
 
 /// The row that takes the place of another.
@@ -42,6 +42,12 @@ impl RowId {
         Self(self.0.wrapping_add(u128::from(steps) << START_SHIFT))
     }
 
+    /// This row's ids after so many steps, in whatever scope.
+    fn range_after(self, steps: u32) -> RangeInclusive<Self> {
+        let lowest = self.after_steps(steps).0 / Self::STEP * Self::STEP;
+        Self(lowest)..=Self(lowest + (Self::STEP - 1))
+    }
+
     fn steps_to(self, later: Self) -> u32 {
         ((later.0 >> START_SHIFT) as u32).wrapping_sub((self.0 >> START_SHIFT) as u32)
     }
@@ -60,13 +66,13 @@ impl BlobId {
 
     /// The blobs of this one's row after so many steps, in whatever scope.
     fn range_after(self, steps: u32) -> RangeInclusive<Self> {
-        let lowest = self.row.row.after_steps(steps).0 / RowId::STEP * RowId::STEP;
+        let (first, last) = self.row.row.range_after(steps).into_inner();
         let bound = |row, byte| Self {
-            row: RowKey::new(self.row.table, RowId(row)),
+            row: RowKey::new(self.row.table, row),
             hash: [byte; 32],
             length: u32::from_be_bytes([byte; 4]),
         };
-        bound(lowest, 0)..=bound(lowest + (RowId::STEP - 1), u8::MAX)
+        bound(first, 0)..=bound(last, u8::MAX)
     }
 }
 
@@ -125,6 +131,17 @@ impl Snapshot {
         let has_come = head.is_some_and(|head| head.covers(sign.version))
             || !self.document(successor.key)?.is_empty();
         Ok((!has_come).then_some(successor))
+    }
+
+    /// The visible row that has taken the place of the row `key`, which may have been collected.
+    pub fn visible_successor(&self, key: RowKey) -> Result<Option<RowKey>> {
+        for steps in 0..STEPS_SEARCHED {
+            let rows = self.rows_in(key.table, key.row.range_after(steps));
+            if let Some((found, _)) = rows.documents().next().transpose()? {
+                return Ok((found != key).then_some(found));
+            }
+        }
+        Ok(None)
     }
 
     /// The blob with the same bytes that a successor of its row refers to. The old row may have been collected.

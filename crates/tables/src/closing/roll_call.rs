@@ -23,9 +23,9 @@ use siding_members::Roster;
 use siding_store::{ColumnId, Document, Location, NodeId, RowId, RowKey, Snapshot, Store, TableId};
 use siding_values::Result;
 
-use super::{is_confined, rule_chain, tables_with_closed_rows};
+use super::{is_confined, rule_times, tables_with_closed_rows};
+use crate::catalog::Table;
 use crate::catalog::identity::stable_hash;
-use crate::catalog::{Table, stored};
 use crate::database::Database;
 use crate::errors::{from_members, from_store};
 use crate::interrupt::Interrupt;
@@ -205,13 +205,7 @@ fn closure_of(stored: &Snapshot, table: &Table) -> Result<Option<Closure>> {
     if table.materialized.is_some() {
         return Ok(None);
     }
-    let mut writes = Vec::new();
-    for ruled in rule_chain(Database::catalog_of(stored), table) {
-        let definition = stored.document(stored::key(ruled.oid));
-        let definition = definition.map_err(from_store)?;
-        let rule = stored::cells_for(&definition, stored::SCOPE).next();
-        writes.push((ruled.oid, rule.map(|cell| cell.version.time.micros)));
-    }
+    let writes = rule_times(stored, table)?;
     Ok(Some((stable_hash(&writes) as u64).to_be_bytes()))
 }
 

@@ -258,6 +258,7 @@ impl Work {
                 .filter(|page| !page.as_ref().is_ok_and(|page| page.number < first_note));
             let mut batches = std::iter::from_fn(|| verify::next_batch(&mut pages).transpose());
             self.report(batches.try_for_each(|pages| self.settle_rows(&pages?)));
+            self.report(self.rescue_collected_rows());
         }
         self.tend_closed_rows(Occasion::AfterMerge);
     }
@@ -301,6 +302,11 @@ impl Work {
             }
         }
         self.store.commit(draft).map(drop).map_err(from_store)
+    }
+
+    fn rescue_collected_rows(&self) -> Result<()> {
+        let _settling = self.settling.lock();
+        closing::rescue::settle_collected(&self.store, || self.snapshot())
     }
 
     fn hear_request(&self, snapshot: &Snapshot, key: RowKey) -> Result<()> {
@@ -362,6 +368,7 @@ impl Work {
     /// Ends with the notes that there were at the start, so that a stream of merges cannot keep it going for ever.
     fn clear_notes(&self) -> Result<()> {
         let end = self.store.next_note_number();
+        self.rescue_collected_rows()?;
         // A new snapshot for each batch, so that a long backlog does not keep old data on disk.
         while let snapshot = self.snapshot()
             && let Some(pages) = verify::next_batch(&mut snapshot.stored.notes())?

@@ -303,7 +303,8 @@ impl<'a> Describer<'a> {
         };
         let shown = document.columns().filter(|cell| {
             let has_value = !cell.value.is_empty() && !document.is_withdrawal(cell);
-            cell.column != ColumnId::YIELDED && has_value && is_shown(cell)
+            let is_sign = [ColumnId::YIELDED, ColumnId::SUCCESSOR].contains(&cell.column);
+            !is_sign && has_value && is_shown(cell)
         });
         // Of two cells with one name, the later write is shown.
         let mut shown = Vec::from_iter(shown);

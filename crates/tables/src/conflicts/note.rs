@@ -8,7 +8,7 @@
 //! | 'r' | table: 4 | row id: 16 |
 //! | 'j' | the same |
 //! | 'a' | see `lost_updates/tidying.rs` |
-//! | 's' | see `closing/rescue.rs` |
+//! | 's' or 'g' | see `closing/rescue.rs` |
 //! ```
 
 use siding_store::{RowId, RowKey};

@@ -11,12 +11,13 @@
 use serde::{Deserialize, Serialize};
 use siding_store::{
     Cell, ColumnId, Document, Edit, HybridTimestamp, Location, NodeId, Role, RowId, RowKey,
-    ScopeId, TableId, Version, WriteSet, WriterId,
+    ScopeId, Store, TableId, Version, WriteSet, WriterId,
 };
 use siding_values::Result;
 
 use super::index::{self, Part, Pointer};
 use super::{Columns, EntryId, Kind};
+use crate::catalog::Oid;
 use crate::catalog::stored::to_bytes;
 use crate::database::Database;
 use crate::errors::from_store;
@@ -80,6 +81,25 @@ pub(crate) fn add(
     let values = entry.iter().map(|cell| (cell.column, &cell.value[..]));
     let values = values.chain([(HEADER, &header[..])]);
     draft.insert(key, LOCATION, values).map_err(from_store)
+}
+
+/// Gives the entries of `table` the new ids of their rows, once those have been inserted anew.
+pub(crate) fn follow_successors(store: &Store, table: Oid) -> Result<()> {
+    let stored = store.snapshot();
+    let mut draft = store.draft(&stored);
+    draft.skip_gate();
+    for archived in Archived::all(&stored, Part::Table(table)) {
+        let mut entry = archived?;
+        let successor = stored.visible_successor(entry.header.row);
+        if let Some(row) = successor.map_err(from_store)? {
+            entry.header.row = row;
+            let header = [(HEADER, to_bytes(&entry.header))];
+            draft
+                .update(entry.key, &entry.document, LOCATION, header)
+                .map_err(from_store)?;
+        }
+    }
+    store.commit(draft).map(drop).map_err(from_store)
 }
 
 /// An entry in the archive.

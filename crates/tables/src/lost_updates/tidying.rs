@@ -23,6 +23,7 @@ use super::index::{self, Part, Pointer};
 use super::{Columns, EntryId, archive, entries};
 use crate::catalog::Catalog;
 use crate::catalog::stored::to_bytes;
+use crate::closing;
 use crate::database::Database;
 use crate::errors::{from_members, from_store};
 use crate::interrupt::Interrupt;
@@ -230,6 +231,10 @@ fn tidy(store: &Store, stored: &Snapshot, rows: &[RowKey], due: u64) -> Result<(
     let mut ends = BTreeMap::<Option<ScopeId>, WriteSet>::new();
     for (&key, document) in rows.iter().zip(stored.documents(rows).map_err(from_store)?) {
         let document = document.map_err(from_store)?;
+        // Another depot may be moving it with all of its entries.
+        if closing::table_if_closed(Database::catalog_of(stored), key, &document).is_some() {
+            continue;
+        }
         let columns = Columns::new(Database::catalog_of(stored), key.table.0);
         let draft = ends
             .entry(document.scope())

@@ -10,6 +10,7 @@ use siding_values::Result;
 use super::Transaction;
 use super::commit::{Sweep, SweepKind};
 use super::merges::catalog_of;
+use super::rescoping::ClosedRows;
 use crate::catalog::{Catalog, Column, Definition, MergePolicy, Table, TableDefinition};
 use crate::conflicts::timestamp;
 use crate::errors::from_store;
@@ -80,6 +81,7 @@ impl Transaction {
         if entries.is_empty() {
             return Ok(false);
         }
+        self.allow_dismissal(key)?;
         let tick = self.connection.0.take_tick(0);
         let dismissed = &mut self.reader.dismissed_updates.lock().0;
         dismissed.extend(entries.iter().map(|entry| ((key, entry.id), tick)));
@@ -90,11 +92,15 @@ impl Transaction {
     pub(super) fn end_dismissed_updates(
         &self,
         latest: &Snapshot,
+        closed_rows: ClosedRows,
         draft: &mut WriteSet,
     ) -> Result<()> {
         let dismissed = &self.reader.dismissed_updates.lock().0;
         for key in rows_of(dismissed) {
             let document = latest.stored.document(key).map_err(from_store)?;
+            if document.is_visible() {
+                closed_rows.allow_write(key, &document)?;
+            }
             let columns = Columns::new(latest.catalog(), key.table.0);
             let is_ended = |cell: &Cell| {
                 dismissed.contains_key(&(key, EntryId::of(cell)))

@@ -21,7 +21,7 @@ use crate::lost_updates::Columns;
 #[derive(Clone)]
 pub(super) struct Dismissal {
     pub key: RowKey,
-    seen: Document,
+    pub seen: Document,
     remedy: Remedy,
 }
 
@@ -79,6 +79,7 @@ impl Transaction {
         let Some(remedy) = remedy else {
             return Ok(has_dismissed_other);
         };
+        self.allow_dismissal(key)?;
         // Its lost updates have entries of their own, which a delete of all that was seen would end.
         let seen = Columns::new(catalog, key.table.0).without_lost(seen);
         let tick = self.connection.0.take_tick(0);

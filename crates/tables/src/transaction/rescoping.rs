@@ -10,7 +10,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use siding_members::{Lineage, Roster};
-use siding_store::{Document, RowKey, ScopeId, ScopeSet, Store, Successor, TableId, WriteSet};
+use siding_store::{
+    Document, RowId, RowKey, ScopeId, ScopeSet, Store, Successor, TableId, WriteSet,
+};
 use siding_values::{Result, error};
 
 use super::Transaction;
@@ -21,6 +23,7 @@ use crate::database::Database;
 use crate::errors::{Violation, concurrent, from_members, from_store, vanished};
 use crate::heirs::is_under_nobody;
 use crate::locks::{TableLock, Wait};
+use crate::lost_updates::archive;
 use crate::refreshes::Refresh;
 use crate::scopes::{self, Locator, lineage};
 use crate::snapshot::Snapshot;
@@ -211,6 +214,32 @@ impl Transaction {
         Ok(())
     }
 
+    /// The same for the dismissal of an entry in a row, which a move could otherwise miss. A full depot may do that, with
+    /// the right to change the schema.
+    pub(super) fn allow_dismissal(&self, key: RowKey) -> Result<()> {
+        if !self.is_closed_to_statements(key.table.0) {
+            return Ok(());
+        }
+        let committed = self.committed();
+        let row = committed.stored.document(key).map_err(from_store)?;
+        let Some(table) = closing::table_if_closed(committed.catalog(), key, &row) else {
+            return Ok(());
+        };
+        if !self.holds_everything() {
+            return Err(closing::refusal(table, "dismiss an entry of"));
+        }
+        self.hold_schema()?;
+        self.lock_table(table.oid, TableLock::RowExclusive, Wait::Block)?;
+        self.require_unmoved(table, key.row)
+    }
+
+    fn require_unmoved(&self, table: &Arc<Table>, row: RowId) -> Result<()> {
+        match self.committed().version(table, row)? {
+            Some(_) => Ok(()),
+            None => Err(concurrent("move of a row to its scope")),
+        }
+    }
+
     /// A rule closes rows from its commit on, so the transaction that makes it may still fill the scope column.
     fn is_closed_to_statements(&self, table: Oid) -> bool {
         let committed = self.database().store().snapshot();
@@ -230,10 +259,7 @@ impl Transaction {
         if self.holds_everything() && !self.could_leave(change)? {
             self.hold_schema()?;
             self.state.lock().rescoping.has_repaired = true;
-            return match self.committed().version(table, row)? {
-                Some(_) => Ok(()),
-                None => Err(concurrent("move of a row to its scope")),
-            };
+            return self.require_unmoved(table, row);
         }
         let what = change.new.map_or("delete", |_| "update");
         Err(closing::refusal(table, what))
@@ -313,6 +339,19 @@ impl Transaction {
             });
         }
         Ok(tables)
+    }
+
+    /// After the commit, has archived lost updates follow the rows that it has given new ids. As a part of it, they would
+    /// make the rows depend on the depots' scope, which no tablet could give back to a restored depot.
+    pub(super) fn move_archived_updates(&self, rescoped: &[Oid]) {
+        let answered = self.state.lock().rescoping.answered.clone();
+        for &table in rescoped.iter().chain(&answered) {
+            if let Err(error) = archive::follow_successors(self.database().store(), table) {
+                tracing::warn!(
+                    "some old lost updates are listed under their rows' former ids: {error}"
+                );
+            }
+        }
     }
 
     /// After the commit, removes the tombstones that a lone node's rows have left under their old

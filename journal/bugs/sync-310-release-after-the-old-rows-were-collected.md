@@ -1,0 +1,21 @@
+# SYNC-310: a release erased rows that the restored depot had
+
+**How it showed.** A table with rows was given scopes, or the mode `depots`. Later the only depot was restored to before that, held its tablet back, and asked for `siding.release`.
+The release took from the depot every row of the scopes that no tablet brought. With the mode `depots` that was the whole table.
+
+**Cause.** The fix of [SYNC-61](sync-61-release-of-a-lost-scoping-erased-the-table.md) goes by the sign that the move leaves in each old row. A connected fleet collects those rows in half a minute,
+and its case restored the depot sooner than any operator could. After that a tablet sends a live set, which only says that the rows are gone.
+
+**Fix.** A depot that has released something notes each closed row that a live set takes from it. It inserts that row where the rule puts it, under the id that the move gave it, if all of these hold (`closing/rescue.rs`):
+
+- Something was released in that scope after the rule was made, and has not come since.
+- No other such row has its successor there. Otherwise the scope has had the move, and the row was deleted afterwards.
+- The release did not come with the same merge. Otherwise another depot has seen to the rows, and may have deleted some.
+
+**Options.** Keeping the signs for good would leave every key on every node. Inserting the rows as closed ones again would give them to tablets that joined later.
+Parking them in the depots' scope would bring back the rows that a tablet had deleted in a scope which it did deliver.
+
+**Tests.** `release_erases_rows_whose_old_ids_were_collected` and `release_empties_a_table_that_was_kept_on_depots`.
+
+**What is left.** A collected row does not say why it went. One that a client deleted between the backup and the move comes back if its scope was given up.
+One whose scope column was changed meanwhile, from a delivered scope to one that was given up, is taken for deleted. The release is listed as `incomplete`.
