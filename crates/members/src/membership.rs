@@ -20,8 +20,8 @@ use crate::layout::{self, Booking, Kind, invite_row, node_row, release_row};
 use crate::roster::most_namesakes;
 use crate::slots::Slot;
 use crate::{
-    Admitted, Credential, Error, Invite, Lineage, Member, Refusal, Result, Rights, Roster, Scopes,
-    Terms,
+    Admitted, Credential, Error, Expulsion, Invite, Lineage, Member, Refusal, Result, Rights,
+    Roster, Scopes, Terms,
 };
 
 /// A file in the node's folder.
@@ -509,6 +509,25 @@ impl Membership {
         Ok(revoked)
     }
 
+    /// Writes down another depot's revocation, which may have been lost with it. The caller has
+    /// checked the signature, and that both its signer and this node may revoke.
+    pub fn adopt(&self, expulsion: &Expulsion) -> Result<()> {
+        if expulsion.reason != Refusal::Revoked || expulsion.node == self.store.node() {
+            return Ok(());
+        }
+        let _turn = self.turn.lock();
+        let roster = self.roster();
+        if let Some(invite) = roster.invite_of(expulsion)?
+            && roster.objection(invite, expulsion.node)? != Some(Refusal::Revoked)
+        {
+            let mut change = Change::default();
+            change.state(invite_row(invite), layout::REVOKED, &());
+            self.commit(change)?;
+            self.review_revocations()?;
+        }
+        Ok(())
+    }
+
     /// Gives up the row ids that a node could foretell which has been revoked since the last call. What it
     /// has written for them may still be on its way through other nodes.
     pub fn review_revocations(&self) -> Result<()> {
@@ -656,6 +675,23 @@ impl Membership {
         let is_any = !change.rows.is_empty();
         self.commit(change)?;
         Ok(is_any)
+    }
+
+    /// Tells the fleet to wait no more for the places that a salvage of this node has given up. It lists nothing, since the
+    /// salvage has listed what is lost.
+    pub fn release_given_up_places(&self) -> Result<()> {
+        // Until then the new database is only a copy, and the places are those of an earlier salvage.
+        if self.store.needs_salvage() {
+            return Ok(());
+        }
+        let (roster, mut change) = (self.roster(), Change::default());
+        for (need, origin) in roster.snapshot.given_up_places()? {
+            if origin.node == self.store.node() && !roster.is_released(&need)? {
+                let column = Kind::GivenUp.column(&need);
+                change.state(release_row(&need), column, &(need, origin));
+            }
+        }
+        self.commit(change)
     }
 
     fn administrator(&self) -> Result<(Roster, Member)> {

@@ -6,14 +6,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use siding_store::{ColumnId, Dependency, Document, NodeId, RowKey, ScopeId, ScopeSet, Snapshot};
+use siding_store::{
+    ColumnId, Dependency, Document, NodeId, Origin, RowKey, ScopeId, ScopeSet, Snapshot,
+};
 
 use crate::admission::Enrolment;
 use crate::bookings::usable_slot;
 use crate::certificate::{Certificate, Claim, InviteId, Rescoping, Warrant};
 use crate::lapse::Standing;
 use crate::layout::{self, Kind, decode, invite_row, node_row, release_row};
-use crate::slots::Slot;
 use crate::{Refusal, Result, Rights, Scopes};
 
 /// Bounds the look-ups that a stolen tablet can cause by what it states about itself.
@@ -174,8 +175,11 @@ impl Roster {
 
     /// Whether nothing is to wait for `need` any more.
     pub fn is_released(&self, need: &Dependency) -> Result<bool> {
-        Ok(releases_in(&self.document(release_row(need))?)
-            .any(|release| release.need.position >= need.position))
+        let row = self.document(release_row(need))?;
+        let given_up = Kind::GivenUp.read::<(Dependency, Origin)>(&row);
+        let released = releases_in(&row).map(|release| release.need);
+        let mut all = released.chain(given_up.map(|((need, _), _)| need));
+        Ok(all.any(|released| released.position >= need.position))
     }
 
     pub(crate) fn enrolment(&self) -> Result<Option<Enrolment>> {
@@ -298,10 +302,6 @@ impl Roster {
             .latest_change(certificate.claim.invite)
             .map_or(&offer.scopes, |change| &change.scopes);
         let invite = certificate.claim.invite;
-        let seat = match offer.slot {
-            Slot::FOUNDER => 0,
-            _ => u64::from_be_bytes(*invite.0.first_chunk().expect("an id has 32 bytes")).max(1),
-        };
         let record = self.invite(invite)?;
         let rights = offer.rights.with(scopes);
         let namesakes = history.namesakes.iter().take(most_namesakes(rights));
@@ -309,7 +309,7 @@ impl Roster {
             node: certificate.claim.node,
             name: certificate.claim.name.clone(),
             slot: usable_slot(offer.slot, &record.document),
-            seat,
+            seat: certificate.seat(),
             inviter: offer.issuer,
             joined_at: history
                 .joined_at(invite)
