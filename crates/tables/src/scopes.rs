@@ -471,6 +471,12 @@ impl<'a> Locator<'a> {
                     parent = Parent::Scattered;
                 }
             }
+        } else if matches!(parent, Parent::Scattered) {
+            // A key that this transaction gave a row was free then, so a merge has brought the others since.
+            let is_keyed_here = |row: &RowId| self.snapshot.has_written_key(link, *row);
+            if parents.iter().any(is_keyed_here) && !parents.iter().all(is_keyed_here) {
+                return Err(concurrent("update"));
+            }
         }
         self.under_chosen(link, parent)
     }
