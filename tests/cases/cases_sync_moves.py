@@ -1,6 +1,10 @@
 """Rows that move between scopes."""
 
-from rig import answer, case, errors, until
+import contextlib
+
+import psycopg
+
+from rig import answer, case, connect, errors, until
 from steps_sync import CONTROL, DEFECTS, TWO_DEFECTS, back_up, comes_to, founder, leave, listening, restore
 
 
@@ -142,3 +146,18 @@ def tablet_that_changes_region_loses_sight_of_its_own_update(f):
     f.expect(not is_stale, "own: the tablet shows the row without its own update")
     other.heal()
     comes_to(f, "converges", tablet, "SELECT visits FROM defects", [("1",)])
+
+
+@case("wrong", "SYNC-312")
+def open_move_pulls_back_a_row_that_has_left_and_shows_half_a_transaction(f):
+    """While a tablet's move is uncommitted, a depot hands the row to region 3 and closes it there together with another."""
+    depot, tablet = f.pair(*DEFECTS, TWO_DEFECTS, scopes=(1, 2))
+    query = "SELECT id, note FROM defects ORDER BY id"
+    with connect(tablet.port) as mover:
+        mover.execute("BEGIN; UPDATE defects SET region = 2 WHERE id = 1")
+        depot.run(["UPDATE defects SET region = 3 WHERE id = 1", "UPDATE defects SET note = 'closed'"])
+        f.sync()
+        tablet.cut()
+        with contextlib.suppress(psycopg.errors.SerializationFailure):
+            mover.execute("COMMIT")
+    f.expect({note for _, note in tablet.rows(query)} == {"closed"}, f"whole: the tablet shows {tablet.rows(query)}")

@@ -59,6 +59,10 @@ pub enum Error {
     /// See [`Publication::must_bring_no_doubt`](crate::Publication::must_bring_no_doubt).
     #[error("a row was moved during the merge, and might lack its part of a transaction")]
     BringsDoubt,
+    #[error(
+        "another node has moved a row that this transaction moves, and it has left this node's scopes; try again"
+    )]
+    RowHasLeft,
     /// The [`CommitHook`](crate::CommitHook) refused the commit, which is visible nowhere.
     #[error("{0}")]
     Refused(String),
@@ -80,6 +84,7 @@ impl Error {
                 "XX001"
             }
             Self::Io(_) => "58030",
+            Self::RowHasLeft => "40001",
             Self::OutOfScope(_) => "42501",
             Self::Refused(_) => "58000",
             Self::Unconfirmed(_) => "08007",

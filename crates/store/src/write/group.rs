@@ -187,7 +187,8 @@ fn write_together(
     let mut writes = Writes::on_top_of(&now);
     for request in group {
         let Request { changes, terms, .. } = request;
-        if let Err(refusal) = terms.check(&lock, now.holdings(), now.hidden_scopes()) {
+        let allowed = terms.check(&lock, now.holdings(), now.hidden_scopes());
+        if let Err(refusal) = allowed.and_then(|()| terms.check_moves(&now)) {
             outcomes.push(Err(refusal));
             continue;
         }

@@ -67,7 +67,7 @@ pub struct WriteSet {
     /// Those of them in which it has written more than that rows have left.
     pub(crate) scopes_with_writes: BTreeSet<ScopeId>,
     /// The rows that get another scope or parent, until there are too many for a medium commit.
-    moved: Vec<RowKey>,
+    pub(crate) moved: Vec<RowKey>,
     /// The wall clock when the draft began, which says what is in the future and needs a floor.
     began: u64,
     /// The author of its [edits](crate::Edit). Which writer commits them depends on how many there are.

@@ -191,6 +191,7 @@ impl Strictness {
                             client.answer_by.max(fleet.now + writer.strict.timeout / 2);
                         return node;
                     }
+                    Err(siding_store::Error::RowHasLeft) => {}
                     Err(error) => assert!(self.rescoped.contains(&node), "{error}"),
                 }
             }
