@@ -147,12 +147,31 @@ impl Document {
             unproven: into_winners(unproven, &mut beaten),
             rivals,
         };
-        if !document.rivals.is_sorted_by_key(rivals::order) {
+        if !document.has_joined_rivals() {
             beaten.append(&mut document.rivals);
         }
         beaten.sort_unstable_by_key(rivals::order);
         document.join_rivals(beaten);
         document
+    }
+
+    /// Whether the rivals are as a join leaves them.
+    fn has_joined_rivals(&self) -> bool {
+        let follows = |one: &Cell, next: &Cell| rivals::order(one) < rivals::order(next);
+        let mut columns = self.rivals.chunk_by(|one, next| one.slot() == next.slot());
+        let stand = |column: &[Cell]| {
+            let (scope, id) = (column[0].scope, column[0].column);
+            let winner = match cells_in(&self.unproven, scope) {
+                [] => find(cells_in(&self.cells, scope), id),
+                unproven => find(unproven, id),
+            };
+            let is_rival = |cell: &Cell| match winner {
+                Some(winner) => !(winner.ends(cell) || (cell.may_win() && cell.beats(winner))),
+                None => !cell.may_win(),
+            };
+            column.iter().all(is_rival) && column.is_sorted_by(|one, next| !next.ends(one))
+        };
+        self.rivals.is_sorted_by(follows) && columns.all(stand)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -444,7 +463,7 @@ impl Document {
     }
 
     /// Whether the row's delete was collected, and is known here only by a death record's word.
-    pub(crate) fn has_stand_in(&self) -> bool {
+    pub fn has_stand_in(&self) -> bool {
         let deleted = self.cell(ColumnId::DELETED);
         deleted.is_some_and(|cell| cell.version == Version::STAND_IN)
     }

@@ -127,8 +127,12 @@ impl Ledger {
         let mut listed = BTreeSet::new();
         for (key, row) in all_rows(snapshot) {
             // What is left of a collected row has no location, and stays where it was written.
-            let is_held =
-                |it: &&Cell| scopes.contains(row.location().map_or(it.scope, |at| at.scope));
+            let is_held = |cell: &&Cell| match row.location() {
+                Some(location) => scopes.contains(location.scope),
+                None => row.proven_cells().any(|it| {
+                    (it.column, it.edit) == (cell.column, cell.edit) && scopes.contains(it.scope)
+                }),
+            };
             let given = |cell| self.given(key, cell).expect("it was committed");
             listed.extend(listed_cells(&row).filter(is_held).map(given));
         }
@@ -193,7 +197,10 @@ impl Ledger {
             };
             let is_lost = !is_shown && !ended.contains(given);
             // A node that has missed a dropped mark can take a replaced value to another scope.
-            if self.edits.has_dropped_marks && row.has_moved() && !is_lost {
+            // So can one that has missed a collected row's marks, if the row had moved (PROM-70).
+            let may_lack_marks =
+                (self.edits.has_dropped_marks && row.has_moved()) || row.has_stand_in();
+            if may_lack_marks && !is_lost {
                 continue;
             }
             assert_eq!(

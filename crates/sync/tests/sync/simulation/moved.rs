@@ -47,7 +47,12 @@ impl Simulation {
             if row.cell(ColumnId::DELETED).is_none() || row.location().is_none() {
                 continue;
             }
-            let beaten = row.rivals().iter().filter(|cell| cell.is_change());
+            // An old disk's copies of a collected row's beaten values are only hidden, by digests.
+            let was_collected = row.cell(ColumnId::ROOTLESS).is_some();
+            let beaten = row
+                .rivals()
+                .iter()
+                .filter(|cell| cell.is_change() && !was_collected);
             for cell in row
                 .cells()
                 .iter()
