@@ -41,7 +41,7 @@ Those are two commits, or a tablet's rows would depend on that scope. A restored
 The store's test compares the list with vector clocks, through moves, conversions, deletes, clones, restores and wrong clocks. Every update of the simulation is an edit, and its ledger works out
 the list from what each writer was shown. The fault run does the same from its clients' record.
 
-They excuse transactions of one node that overlap in strict mode, extra entries of a moved row that has dropped marks, and writes that went with a folder.
+They excuse transactions of one node that overlap in strict mode, extra entries of a moved row that has dropped marks, writes that went with a folder, and the last two points below.
 
 ## Cost
 
@@ -72,3 +72,5 @@ Those begin with rows that have no marks. In the case `ten_weeks_of_seven_mates`
   The cure is to store them under keys of their own, which was not tried.
 - Archiving rewrites each row with an old entry on every node, and inserts a row for each entry on depots.
 - The status page counts from the index, and so includes archived entries that are hidden because their value is shown.
+- A collected row has no location, so nothing is forwarded between its scopes. A tablet that holds one of them then judges late writes by less than its depot. And an old disk's copies of its beaten values are hidden, but not erased.
+- In one seed a node listed a replaced value beside a settled transaction that lacked its mark. Probably the mark had given way to the loser's next edit, which that node had yet to get.

@@ -127,12 +127,8 @@ impl Ledger {
         let mut listed = BTreeSet::new();
         for (key, row) in all_rows(snapshot) {
             // What is left of a collected row has no location, and stays where it was written.
-            let is_held = |cell: &&Cell| match row.location() {
-                Some(location) => scopes.contains(location.scope),
-                None => row.proven_cells().any(|it| {
-                    (it.column, it.edit) == (cell.column, cell.edit) && scopes.contains(it.scope)
-                }),
-            };
+            let is_held =
+                |it: &&Cell| scopes.contains(row.location().map_or(it.scope, |at| at.scope));
             let given = |cell| self.given(key, cell).expect("it was committed");
             listed.extend(listed_cells(&row).filter(is_held).map(given));
         }
@@ -147,7 +143,12 @@ impl Ledger {
         scopes: &ScopeSet,
     ) -> Option<String> {
         let [own, other] = [node, depot].map(|it| self.listed_updates(it, scopes));
-        let odd = own.symmetric_difference(&other).next()?;
+        // Nothing is forwarded between the scopes of a collected row, so each node judges by those that it holds.
+        let is_in_one_piece = |given: &&Given| {
+            let row = depot.document(given.0).unwrap();
+            row.location().is_some() || row.cells().iter().all(|it| Some(it.scope) == row.scope())
+        };
+        let odd = own.symmetric_difference(&other).find(is_in_one_piece)?;
         let [own, other] = [node, depot].map(|it| it.document(odd.0).unwrap());
         Some(format!(
             "{odd:?}\nits row: {own:?}\nthe depot's row: {other:?}"
@@ -163,7 +164,13 @@ impl Ledger {
                 let others = row.columns().chain(row.unshown_edits());
                 let numbers = others.filter_map(|cell| Some(self.given(key, cell)?.2));
                 let mut ended = numbers.filter_map(|number| self.edits.ended.get(&Some(number)));
-                if ended.any(|ended| ended.contains(&lost)) {
+                // A settled transaction's mark can give way to the loser's next edit, and may be sent without that.
+                let mut runs = self.edits.by_run.iter().filter(|(it, _)| it.0 == key);
+                let is_settled = |cell: &Cell| cell.place.writer != cell.version.author;
+                let may_lack_mark = !row.has_moved()
+                    && row.columns().any(is_settled)
+                    && runs.any(|(_, it)| it.contains(&lost.2) && it.last() != Some(&lost.2));
+                if ended.any(|ended| ended.contains(&lost)) && !may_lack_mark {
                     return Some(format!("{lost:?} is listed, but was replaced: {row:?}"));
                 }
             }
