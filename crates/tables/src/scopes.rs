@@ -388,7 +388,7 @@ impl<'a> Locator<'a> {
     }
 
     /// Where the table's rule puts a row. `None` if a merge has left it without a scope, or a parent to go by.
-    fn by_rule(
+    pub fn by_rule(
         &mut self,
         table: &Arc<Table>,
         id: RowId,
@@ -470,6 +470,12 @@ impl<'a> Locator<'a> {
                 if self.under(link.parent, other)?.scope != first {
                     parent = Parent::Scattered;
                 }
+            }
+        } else if matches!(parent, Parent::Scattered) {
+            // A key that this transaction gave a row was free then, so a merge has brought the others since.
+            let is_keyed_here = |row: &RowId| self.snapshot.has_written_key(link, *row);
+            if parents.iter().any(is_keyed_here) && !parents.iter().all(is_keyed_here) {
+                return Err(concurrent("update"));
             }
         }
         self.under_chosen(link, parent)
