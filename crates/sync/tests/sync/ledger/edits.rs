@@ -143,7 +143,12 @@ impl Ledger {
         scopes: &ScopeSet,
     ) -> Option<String> {
         let [own, other] = [node, depot].map(|it| self.listed_updates(it, scopes));
-        let odd = own.symmetric_difference(&other).next()?;
+        // Nothing is forwarded between the scopes of a collected row, so each node judges by those that it holds.
+        let is_in_one_piece = |given: &&Given| {
+            let row = depot.document(given.0).unwrap();
+            row.location().is_some() || row.cells().iter().all(|it| Some(it.scope) == row.scope())
+        };
+        let odd = own.symmetric_difference(&other).find(is_in_one_piece)?;
         let [own, other] = [node, depot].map(|it| it.document(odd.0).unwrap());
         Some(format!(
             "{odd:?}\nits row: {own:?}\nthe depot's row: {other:?}"
@@ -159,7 +164,13 @@ impl Ledger {
                 let others = row.columns().chain(row.unshown_edits());
                 let numbers = others.filter_map(|cell| Some(self.given(key, cell)?.2));
                 let mut ended = numbers.filter_map(|number| self.edits.ended.get(&Some(number)));
-                if ended.any(|ended| ended.contains(&lost)) {
+                // A settled transaction's mark can give way to the loser's next edit, and may be sent without that.
+                let mut runs = self.edits.by_run.iter().filter(|(it, _)| it.0 == key);
+                let is_settled = |cell: &Cell| cell.place.writer != cell.version.author;
+                let may_lack_mark = !row.has_moved()
+                    && row.columns().any(is_settled)
+                    && runs.any(|(_, it)| it.contains(&lost.2) && it.last() != Some(&lost.2));
+                if ended.any(|ended| ended.contains(&lost)) && !may_lack_mark {
                     return Some(format!("{lost:?} is listed, but was replaced: {row:?}"));
                 }
             }
@@ -193,7 +204,10 @@ impl Ledger {
             };
             let is_lost = !is_shown && !ended.contains(given);
             // A node that has missed a dropped mark can take a replaced value to another scope.
-            if self.edits.has_dropped_marks && row.has_moved() && !is_lost {
+            // So can one that has missed a collected row's marks, if the row had moved (PROM-70).
+            let may_lack_marks =
+                (self.edits.has_dropped_marks && row.has_moved()) || row.has_stand_in();
+            if may_lack_marks && !is_lost {
                 continue;
             }
             assert_eq!(
