@@ -161,3 +161,19 @@ def open_move_pulls_back_a_row_that_has_left_and_shows_half_a_transaction(f):
         with contextlib.suppress(psycopg.errors.SerializationFailure):
             mover.execute("COMMIT")
     f.expect({note for _, note in tablet.rows(query)} == {"closed"}, f"whole: the tablet shows {tablet.rows(query)}")
+
+
+@case("wrong", "SYNC-312")
+def large_open_move_pulls_back_a_row_that_has_left(f):
+    """The same for the last of 52,000 rows, which are too many for a medium commit."""
+    depot, tablet = f.pair(*DEFECTS, "INSERT INTO defects SELECT generate_series(3, 52001), 1", TWO_DEFECTS, scopes=(1, 2))
+    query = "SELECT id, note FROM defects WHERE id < 3 ORDER BY id"
+    with connect(tablet.port) as mover:
+        mover.execute("BEGIN; UPDATE defects SET region = 2 WHERE region = 1")
+        depot.run(["UPDATE defects SET region = 3 WHERE id = 1", "UPDATE defects SET note = 'closed' WHERE id < 3"])
+        f.sync()
+        depot.stop()
+        with contextlib.suppress(psycopg.errors.SerializationFailure):
+            mover.execute("COMMIT")
+    f.expect({note for _, note in tablet.rows(query)} == {"closed"}, f"whole: the tablet shows {tablet.rows(query)}")
+    f.expect(not (state := tablet.state("UPDATE defects SET region = 2")), f"retried: {state}")

@@ -188,7 +188,7 @@ fn write_together(
     for request in group {
         let Request { changes, terms, .. } = request;
         let allowed = terms.check(&lock, now.holdings(), now.hidden_scopes());
-        if let Err(refusal) = allowed.and_then(|()| terms.check_moves(&now)) {
+        if let Err(refusal) = allowed.and_then(|()| terms.check_moves(&now, None)) {
             outcomes.push(Err(refusal));
             continue;
         }
