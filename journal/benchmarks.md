@@ -85,3 +85,62 @@ C code has since been given a single `malloc` arena, which the SQL parser might 
 the tablet 9.3, 5.5 and 4.8 s against 5.4, 5.4 and 5.3 s at `f01b2e4`. Over the tablet's whole life, which includes writing the week and checking the
 answers, RocksDB's compaction threads took 28, 14 and 18 s against 8 s each time. So the tablet compacts about twice as much as it did, and the
 runs that look dear are probably those in which that falls before the clock stops. Why it compacts more is not known.
+
+## What the fixes of 0.3.0 cost
+
+`siding-lab return --scale 0.25 --seed 3 --stall` and `siding-lab local --scale 0.05 --seconds 1` ran three times on each commit, in turn, on an otherwise idle machine with 32 cores.
+
+| | `737ac3f`, before | `770d0df`, after |
+| --- | --- | --- |
+| Seconds until in sync | 8.35, 8.56, 8.24 | 8.17, 8.12, 8.66 |
+| The depot's CPU seconds | 14.2, 12.4, 10.2 | 22.6, 22.6, 23.4 |
+| The depot's peak memory, MB | 661, 652, 643 | 781, 790, 786 |
+| The tablet's CPU seconds | 7.8, 5.6, 5.5 | 5.1, 5.4, 6.0 |
+| Local SQL against PostgreSQL, geometric mean | 1.71, 1.95, 2.01 | 1.84, 1.81, 1.95 |
+
+The depot's CPU time nearly doubled there, for no known reason. The same `return` was run again after most of the later fixes, three times each in turn, and did not show that. Its time until in sync and its memory were not kept.
+
+| | `737ac3f`, before | `b3eb91b`, after |
+| --- | --- | --- |
+| The depot's CPU seconds | 6.8, 27.6, 18.8 | 15.8, 15.5, 12.2 |
+| The tablet's CPU seconds | 5.5, 6.1, 6.4 | 4.5, 7.3, 5.8 |
+| The depot's commits while idle: p99, ms | 8.2, 10.1, 13.3 | 15.6, 17.0, 9.1 |
+| The tablet's | 8.0, 7.8, 9.6 | 8.6, 13.7, 11.8 |
+| The depot's commits while it merges: p99, ms | 8.5, 10.2, 13.2 | 10.3, 11.3, 9.7 |
+| The tablet's | 6.9, 13.1, 16.7 | 10.7, 12.6, 10.3 |
+
+It was run once more at `ade5d20`, after the fixes that changed the heads and the notes of a salvage. Other work shared the host during the second run of each.
+
+| | `737ac3f`, before | `ade5d20`, after |
+| --- | --- | --- |
+| Seconds until in sync | 9.08, 8.04, 8.42 | 8.66, 8.04, 8.29 |
+| The depot's CPU seconds | 27.0, 20.6, 10.0 | 24.9, 7.2, 23.6 |
+| The depot's peak memory, MB | 788, 658, 715 | 778, 636, 785 |
+| The tablet's CPU seconds | 7.0, 5.8, 5.9 | 5.5, 6.0, 5.0 |
+| The depot's commits while idle: p50, ms | 1.8, 3.3, 2.5 | 2.7, 3.2, 2.9 |
+| The depot's commits while it merges: p99, ms | 11.2, 10.5, 8.8 | 12.4, 8.2, 19.1 |
+| The tablet's | 9.7, 9.9, 10.6 | 14.0, 10.4, 11.3 |
+
+And it was run at `83148f5`, after the last fixes. The host was busy during the first run of each, and the third of `83148f5`.
+
+| | `737ac3f`, before | `83148f5`, after |
+| --- | --- | --- |
+| Seconds until in sync | 8.70, 8.67, 7.22 | 8.20, 8.50, 9.31 |
+| The depot's CPU seconds | 28.5, 25.5, 14.9 | 26.1, 14.3, 24.6 |
+| The depot's peak memory, MB | 772, 789, 673 | 1,154, 688, 799 |
+| The tablet's CPU seconds | 6.1, 5.2, 4.8 | 12.7, 6.4, 7.7 |
+| The depot's commits while idle: p50, ms | 3.0, 2.0, 2.2 | 3.3, 2.2, 3.2 |
+| The depot's commits while it merges: p99, ms | 20.8, 12.3, 7.8 | 62.7, 10.5, 29.2 |
+| The tablet's | 15.3, 10.3, 7.8 | 104.6, 8.9, 13.6 |
+
+So a return takes about as long as before. The tablet used more CPU time in each of the last three runs. The depot's CPU and memory, and the slowest commits, vary too much to say. The return of 75 tablets was not measured again.
+
+Since `770d0df` each small commit takes a second fsync (STORE-21). One client's inserts of one row took 0.76 to 0.84 ms at the median, against 0.46 to 0.56 ms, on a busy machine. The figures for local SQL are from before that.
+The journal's entries name other costs, most of them unmeasured.
+
+## What the rules of 0.4.0 cost
+
+[The manual](../docs/benchmarks.md#what-the-fixes-cost) has the runs of `return` at `e53701a9`: a third more CPU than 0.3.0, where a run of a tenth of that size on a busy machine had shown 6 to 14%.
+Lost updates, the history, closed rows and the records of moves were all in it, and were not measured apart. Nothing was profiled, since wrong answers were still open.
+
+`week-end --scale 0.2 --table-scale 0.05 --stall` followed each of those runs. With its loading it had not ended on either commit when the run was stopped after four minutes, so it gave no figure.
