@@ -1,5 +1,8 @@
 """A tablet is in sync only once all of its scopes have been served."""
-from rig import Link, case, errors, until
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from rig import Link, Profile, case, errors, until
 from fleet import free_port
 from link import LAN
 
@@ -47,3 +50,20 @@ def two_regional_depots_serve_a_tablet_together(f):
     tablet = calls_only(f, f.add("tablet", [office], (1, 2)), east, west).start()
     f.expect(tablet.sync() and east.sync(), f"wait_for_sync: {errors(tablet)}")
     f.expect(until(lambda: tablet.rows(IN_SYNC) == [("east", True), ("west", True)], 30), f"in_sync: {errors(tablet)}")
+
+
+@case("stuck", "SYNC-330")
+def question_behind_another_on_a_resting_link_is_never_asked(f):
+    """A tablet follows one of its two depots. A second wait begins at various moments of a first, and nothing else happens."""
+    def wait_after(seconds):
+        time.sleep(seconds)
+        return tablet.sync(30)
+
+    north = f.add("north")
+    tablet = f.add("tablet", [north, f.add("south", [north])], (1,))
+    tablet.heal(Profile(100, 200, 0))
+    f.settle()
+    time.sleep(35)  # Until then the timers of its first audits would wake the session.
+    with ThreadPoolExecutor(2) as pool:
+        for delay in 0.2, 0.4, 0.6, 0.8, 1:
+            f.require(all(list(pool.map(wait_after, [0, delay]))), f"wait_for_sync: false if it begins {delay} s after another")
