@@ -7,13 +7,15 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
-from rig import answer, case, connect, fleet, listed, until
+from rig import answer, case, connect, fleet, listed, now, until
 from steps_promises import siding
 from steps_schema import arrives, ask, in_background, take_schema, two_depots
 
 NOTES = "CREATE TABLE notes (id int PRIMARY KEY, body text)"
 COLUMNS = "SELECT string_agg(attname, ' ' ORDER BY attname) FROM pg_attribute WHERE attrelid = 'notes'::regclass AND attnum > 2 AND NOT attisdropped"
 CLIENTS = Path(__file__).parent.parent / "clients"
+LOST_A_RACE, MET_A_DUPLICATE = 3, 4
+DJANGO_KEYS = {"auth_permission": "content_type_id, codename", "django_content_type": "app_label, model", "django_site": "id"}
 
 
 def refusal(node, sql, patience="300ms"):
@@ -279,27 +281,42 @@ def check_waits_for_a_clients_lock(f):
     f.expect(until(lambda: listed(north), 40), "listed: the default is not")
 
 
-def migrate_on_both(f, client, tables):
-    """A run that loses a race fails as a second one does in PostgreSQL, and is started again."""
-    def migrate(depot):
-        url = f"postgresql://siding:{fleet.PASSWORD}@127.0.0.1:{depot.port}/siding"
-        for _ in range(30):
-            done = subprocess.run(["/usr/bin/python3", CLIENTS / client, url], capture_output=True, text=True)
-            if done.returncode != 3:
-                break
-            f.note(depot.name, done.stdout.strip())
-        f.expect(done.returncode == 0, f"migrates: {depot.name}: {done.stdout} {done.stderr[-400:]}")
+def migrate(f, client, depot):
+    """A run that loses a race fails as a second one does in PostgreSQL, and is started again. Tells whether it has met a duplicate."""
+    url = f"postgresql://siding:{fleet.PASSWORD}@127.0.0.1:{depot.port}/siding"
+    end = now() + 120
+    while (done := subprocess.run(["/usr/bin/python3", CLIENTS / client, url], capture_output=True, text=True)).returncode == LOST_A_RACE and now() < end:
+        f.note(depot.name, done.stdout.strip())
+    f.expect(done.returncode in (0, MET_A_DUPLICATE), f"migrates: {depot.name}: {done.stdout} {done.stderr[-400:]}")
+    return done.returncode == MET_A_DUPLICATE
 
+
+def expect_only_duplicates_listed(f, depots, keys):
+    """Each depot may have written a row with one of these keys. Both rows are then listed, and no other is. Gives their tables."""
+    wanted = []
+    for table, key in sorted(keys.items()):
+        if pairs := depots[0].rows(f"SELECT count(*) FROM {table} GROUP BY {key} HAVING count(*) > 1"):
+            f.expect(set(pairs) == {(2,)}, f"once-on-each: {table} has keys {pairs} times")
+            wanted += [("unique", table, depot.name, str(len(pairs))) for depot in depots]
+    for depot in depots:
+        arrives(f, depot, "SELECT kind, table_name, written_by, count(DISTINCT row_id) FROM siding.conflicts GROUP BY 1, 2, 3 ORDER BY 1, 2, 3", wanted)
+    f.note("duplicates:", wanted)
+    return {table for _, table, _, _ in wanted}
+
+
+def migrate_on_both(f, client, tables, keys):
+    """`keys` are those of the rows that the client writes in transactions without DDL."""
     depots = two_depots(f, NOTES)
     tablets = [f.add(f"tablet{n}", [depot], (n,)) for n, depot in enumerate(depots, 1)]
     f.settle()
     with writing_notes(f, tablets), ThreadPoolExecutor(2) as pool:
-        list(pool.map(migrate, depots))
+        met_duplicates = list(pool.map(lambda depot: migrate(f, client, depot), depots))
     f.sync()
     f.expect(not (dropped := answer(depots[0], "SELECT * FROM siding.conflicts WHERE kind = 'schema'")), f"nothing-dropped: {dropped}")
     expect_no_fork(f)
-    f.note("listed:", answer(depots[0], "SELECT kind, table_name, count(*) FROM siding.conflicts GROUP BY 1, 2"))
-    migrate(f.add("alone"))
+    doubled = expect_only_duplicates_listed(f, depots, keys)
+    f.expect("django_content_type" in doubled or not any(met_duplicates), "migrates: a run has met a duplicate that is not there")
+    f.expect(not migrate(f, client, f.add("alone")), "migrates: a run by itself has met a duplicate")
     f.agree(f.nodes, ["SELECT table_name, column_name, data_type, character_maximum_length, is_nullable, column_default FROM information_schema.columns "
                       "WHERE table_schema = 'public' AND table_name <> 'notes' ORDER BY 1, 2",
                       "SELECT indexdef FROM pg_indexes WHERE schemaname = 'public' AND tablename <> 'notes' ORDER BY 1",
@@ -309,10 +326,25 @@ def migrate_on_both(f, client, tables):
 @case("held")
 def django_migrates_on_two_depots_at_once(f):
     """Every node ends with the schema that one run gives."""
-    migrate_on_both(f, "migrate_with_django.py", ["SELECT DISTINCT app, name FROM django_migrations ORDER BY 1, 2"])
+    migrate_on_both(f, "migrate_with_django.py", ["SELECT DISTINCT app, name FROM django_migrations ORDER BY 1, 2"], DJANGO_KEYS)
+
+
+@case("held")
+def djangos_last_step_runs_on_both_depots(f):
+    """The rare outcome of that race, forced by a cut. The step only writes rows, and those that it writes twice are listed."""
+    depots = north, south = two_depots(f)
+    migrate(f, "migrate_with_django.py", north)
+    north.run(["DELETE FROM auth_permission", "DELETE FROM django_content_type", "DELETE FROM django_site"])
+    f.settle()
+    south.cut()
+    f.expect(not any(migrate(f, "migrate_with_django.py", depot) for depot in depots), "migrates: a depot that is apart has met a duplicate")
+    south.heal()
+    f.sync()
+    f.expect((got := expect_only_duplicates_listed(f, depots, DJANGO_KEYS)) == {"django_content_type", "django_site"}, f"on-both: {got}")
+    f.expect(migrate(f, "migrate_with_django.py", north), "kept: the next run meets no duplicate")
 
 
 @case("held")
 def alembic_migrates_on_two_depots_at_once(f):
     """The same, and each step's change of the rows is made once."""
-    migrate_on_both(f, "migrate_with_alembic.py", ["TABLE alembic_version", "SELECT * FROM limits ORDER BY id"])
+    migrate_on_both(f, "migrate_with_alembic.py", ["TABLE alembic_version", "SELECT * FROM limits ORDER BY id"], {})

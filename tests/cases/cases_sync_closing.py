@@ -377,5 +377,7 @@ def entry_of_a_deleted_row_stays_on_every_node_after_a_rule(f):
     depot.run(["DELETE FROM defects WHERE id = 2", FREEZE])
     away.heal()
     comes_to(f, "set-up", depot, WAIT, [])
-    got = listed(f.add("newcomer", [depot], (3,)))
+    newcomer = f.add("newcomer", [depot], (3,))
+    f.settle()
+    got = until(lambda: listed(newcomer), 10)
     f.expect(not got, f"stays-in-scope: {got}")

@@ -1,9 +1,12 @@
-"""Runs the migrations of Django's own applications. The argument is the database's URL. It ends with 3 if it has lost a race to another run."""
+"""Runs the migrations of Django's own applications. The argument is the database's URL.
+
+It ends with 3 if it has lost a race to another run, and with 4 if it finds a content type twice."""
 import sys
 from urllib.parse import urlparse
 
 import django
 from django.conf import settings
+from django.core.exceptions import MultipleObjectsReturned
 from django.core.management import call_command
 from django.db import DatabaseError
 
@@ -17,6 +20,9 @@ settings.configure(
 django.setup()
 try:
     call_command("migrate", verbosity=0)
+except MultipleObjectsReturned as error:
+    print(error)
+    sys.exit(4 if "more than one ContentType" in str(error) else 1)
 except DatabaseError as error:
     cause = error
     while not hasattr(cause, "pgcode"):
