@@ -6,8 +6,8 @@
 
 Two full depots run DDL, close rows, change modes and make private copies. All nodes race for a few rows, move them between scopes and update
 parents that have many children. Depots die while they have the right to change the schema, and in large merges. Unlike in record.py, no commit
-is lost and the schema never forks, so the checker can ask for every value. With --restores, nodes are also put back to a backup once all
-their commits are elsewhere, and both full depots are down at once. A run that fails keeps its folders, its logs and its record.
+is lost and the schema never forks, so the checker can ask for every value. The options add further faults, and each costs a part of that.
+A run that fails keeps its folders, its logs and its record.
 """
 import argparse
 import itertools
@@ -33,7 +33,7 @@ from record import REGIONS, Client, clock
 from rig import fleet
 
 FAULTS = {"kill": 4, "restart": 1, "pause": 3, "cut": 2, "cut_link": 3, "one_way": 1, "slow": 1, "die_with_the_right": 3, "die_in_a_merge": 2}
-FURTHER_FAULTS = {"restore": 8, "lose_head_office": 1}
+FURTHER_FAULTS = {"restores": {"restore": 8, "lose_head_office": 1}, "forks": {"fork": 6}, "roaming": {"new_scopes": 6, "skew": 3}}
 # name, role, peers, scopes
 FLEET = [
     ("depot2", "full", ["depot1"], None),
@@ -49,7 +49,9 @@ FLEET = [
 
 
 def can_suffer(node, fault):
-    return {"die_with_the_right": not node.scopes, "lose_head_office": not node.scopes, "die_in_a_merge": node.sync_port}.get(fault, True)
+    if fault in ("die_with_the_right", "lose_head_office", "fork"):
+        return not node.scopes
+    return {"die_in_a_merge": node.sync_port, "new_scopes": node.name == "roamer"}.get(fault, True)
 
 
 def receipts(node):
@@ -65,8 +67,9 @@ class Run(record.Faults):
         self.log_lock, self.link_lock, self.restoring = threading.Lock(), threading.Lock(), threading.Lock()
         rng = random.Random(opts.seed)
         self.faults, self.writes, self.ddl = ({kind: weight * rng.choice([0.2, 1, 1, 3]) for kind, weight in kinds.items()} for kinds in (FAULTS, load.WRITES, load.DDL))
-        if opts.restores:
-            self.faults |= FURTHER_FAULTS
+        for option, faults in FURTHER_FAULTS.items():
+            if getattr(opts, option):
+                self.faults |= faults
 
     def add(self, name, role, peers, scopes):
         flags = ["--collect-every-ms", 200 if self.opts.seed % 3 else 5000, "--log", "info,siding_sync=debug"] + ["--strict"] * (role == "strict")
@@ -76,8 +79,8 @@ class Run(record.Faults):
         if role == "regional":
             node.sync_port = fleet.free_port()
         if peers:
-            terms = f"ARRAY{[str(scope) for scope in scopes]}, may_invite => {role == 'regional'}" if scopes else ""
-            node.invite = self.nodes["depot1"].one(f"SELECT siding.create_invite({terms})")
+            terms = f"ARRAY{[str(scope) for scope in scopes]}, may_invite => {role == 'regional'}, " if scopes else ""
+            node.invite = self.nodes["depot1"].one(f"SELECT siding.create_invite({terms}valid_for => '1 year')")
         self.nodes[name] = node
         self.links.update({link: (name, peer) for peer, link in node.links.items()})
         self.log({"e": "node", "node": name, "role": role, "scopes": scopes})
@@ -90,6 +93,8 @@ class Run(record.Faults):
             load.fill(t)
         for member in FLEET:
             self.add(*member)
+        if self.opts.roaming:
+            self.add("roamer", "tablet", ["depot1", "west"], (2,))
         self.fleet.settle()
 
     def die_with_the_right(self, depot, rng):
@@ -134,6 +139,17 @@ class Run(record.Faults):
             finally:
                 node.may_commit = True
 
+    def fork(self, depot, rng):
+        """A depot that is cut off takes the schema, so that both may change rules and move closed rows."""
+        with self.severed(self.links_of(depot)):
+            depot.rows("SELECT siding.take_schema()")
+            self.away(rng.choice([2, 6]))
+
+    def skew(self, node, rng):
+        self.down(node)
+        node.env = rig.skewed(rng.choice([3, -3, 3600, -3600]))
+        self.up(node)
+
     def hurt(self, number):
         rng = random.Random(f"{self.opts.seed} faults {number}")
         while not self.is_over.wait(rng.uniform(0.5, 5)):
@@ -141,6 +157,8 @@ class Run(record.Faults):
             with self.link_lock:
                 fit = [node for node in self.nodes.values() if not node.is_hurt and can_suffer(node, fault)]
                 fit += [node for node in fit if fault == "restore" and not node.scopes] * 2
+                if not fit:
+                    continue
                 node = rng.choice(fit)
                 node.is_hurt = True
             event = {"e": "fault", "fault": fault, "node": node.name, "t0": clock()}
@@ -170,6 +188,9 @@ class Run(record.Faults):
 
     def disagreements(self):
         answers = defaultdict(dict)
+        if roamer := self.nodes.get("roamer"):
+            given = rig.answer(self.nodes["depot1"], "SELECT unnest(scopes) FROM siding.nodes WHERE name = 'roamer' ORDER BY 1")
+            roamer.scopes = roamer.scopes if isinstance(given, str) else tuple(int(scope) for scope, in given)
         for node in self.nodes.values():
             for query in [*map(load.scan, load.TABLES), load.LOST, load.CONFLICTS, "SELECT siding.fingerprint()"]:
                 answers[f"nodes with {node.scopes}: {query}"][node.name] = rig.answer(node, query)
@@ -270,6 +291,8 @@ def main():
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--seconds", type=float, default=60, help="of load and faults")
     parser.add_argument("--restores", action="store_true", help="also restore nodes, and take the head office away")
+    parser.add_argument("--forks", action="store_true", help="also fork the schema")
+    parser.add_argument("--roaming", action="store_true", help="also change a tablet's scopes, and set clocks wrong")
     parser.add_argument("--ports", default="16384-31999")
     parser.add_argument("--dir", help="where the scratch folders go")
     parser.add_argument("--keep", action="store_true", help="keep the folders and the record")

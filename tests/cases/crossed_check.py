@@ -39,11 +39,13 @@ class Checker:
         for node in self.nodes:
             self.snapshots(node)
         if "depot1" in self.finals:
-            self.turns()
+            if not any(fault["fault"] == "fork" for fault in self.of["fault"]):
+                self.turns()
             self.lost_values()
             for node in self.finals:
                 self.holdings(node)
-                self.history(node)
+                if node != "roamer":  # It removes the entries of each scope that it gives up.
+                    self.history(node)
 
     def broke(self, promises, what, key=None):
         self.problems.setdefault(key or what, (promises, what))
@@ -51,6 +53,9 @@ class Checker:
     def name(self, txn):
         t = self.txns.get(txn)
         return f"#{txn} ({t['kind']} on {t['node']}, {t['outcome']})" if t else f"#{txn} (unknown)"
+
+    def scopes(self, snapshot):
+        return snapshot.get("scopes", self.nodes[snapshot["node"]]["scopes"])
 
     def precedes(self, cell, earlier, later):
         """Whether `later` replaced `earlier`, directly or not."""
@@ -64,7 +69,8 @@ class Checker:
         return {
             "55P03": "the right to change the schema" in text and not node["scopes"] or "have moved here" in text and node["role"] == "regional",
             "55000": kind.endswith("_late") and "closed" in text or kind == "change_rule" and "freeze" not in e.get("sql", "freeze"),
-            "42501": kind == "copy_publicly" or node["scopes"] and (kind == "edit_guarded" or kind.endswith("_late")),
+            "23503": e["node"] == "roamer",
+            "42501": kind == "copy_publicly" or e["node"] == "roamer" or node["scopes"] and (kind == "edit_guarded" or kind.endswith("_late")),
             "42830": kind == "change_rule",
             "42703": kind == "take_turn",  # The other depot was first.
             "42P07": kind == "copy_privately",  # Both found nothing to drop.
@@ -95,20 +101,20 @@ class Checker:
                 self.broke("D60", f"{e['node']} has rows of a private copy")
 
     def snapshots(self, node):
-        receipts, rows, life = set(), {}, 0
+        receipts, rows, life, scopes = set(), {}, 0, None
         owed = sorted(((t["t1"], t["id"]) for t in self.committed.values() if t["node"] == node and t["outcome"] == "yes"), reverse=True)
         for s in (s for s in self.of["snapshot"] if s["node"] == node):
             self.figures[f"snapshots on {self.nodes[node]['role']} nodes"] += 1
             at, before, rows = f"{node} at {s['t0']:.2f}", rows, rows_of(s)
-            receipts = receipts - set(s["no_receipts"]) | set(s["receipts"])
+            receipts, scopes = receipts - set(s["no_receipts"]) | set(s["receipts"]), self.scopes(s)
             if s["life"] != life:
                 before, life = {}, s["life"]
                 self.figures["restores"] += 1
-            elif s["no_receipts"]:
+            elif any(holds(scopes, receipt % 4) for receipt in s["no_receipts"]):
                 self.broke("B8 D2", f"{at}: {self.name(s['no_receipts'][0] // 4)} had been shown, and is gone")
             while owed and owed[-1][0] < s["t0"]:
                 t = self.txns[owed.pop()[1]]
-                if t["life"] == life and t["id"] * 4 + t["receipt"] not in receipts:
+                if t["life"] == life and holds(scopes, t["receipt"]) and t["id"] * 4 + t["receipt"] not in receipts:
                     self.broke("B8", f"{at}: {self.name(t['id'])} was acknowledged, and is not shown")
             if len(rows) != sum(map(len, s["rows"].values())):
                 twice = [uid for uid, n in Counter(row[0] for found in s["rows"].values() for row in found).items() if n > 1]
@@ -121,7 +127,7 @@ class Checker:
 
     def changes(self, s, at, before, rows):
         """How a snapshot differs from the node's last."""
-        node, scopes = s["node"], self.nodes[s["node"]]["scopes"]
+        node, scopes = s["node"], self.scopes(s)
         for uid, row in rows.items():
             if row == before.get(uid):
                 continue
@@ -144,7 +150,7 @@ class Checker:
         """No parent is ever deleted. But a node with scopes can have a child that has no rule yet, or has yet to follow its parent."""
         orphans = {uid for uid, row in rows.items() if row["table"] in PARENTS and row["place"] not in rows}
         self.figures["orphans in snapshots"] += len(orphans)
-        if orphans and not self.nodes[s["node"]]["scopes"]:
+        if orphans and not self.scopes(s):
             self.broke("B10 D24 D58", f"{at}: {orphans} are shown without their parents", (s["node"], min(orphans)))
         if unlisted := orphans - set(s["orphans"]):
             self.broke("B13 D17", f"{at}: the orphans {unlisted} are not listed", (s["node"], min(unlisted)))
@@ -156,7 +162,7 @@ class Checker:
 
     def whole(self, s, at, txn, rows, receipts):
         """The snapshot shows something of `txn`."""
-        scopes, key = self.nodes[s["node"]]["scopes"], (s["node"], "torn", txn)
+        scopes, key = self.scopes(s), (s["node"], "torn", txn)
         if not (t := self.committed.get(txn)):
             self.broke("D1", f"{at}: {self.name(txn)} is visible", key)
             return
@@ -208,7 +214,7 @@ class Checker:
 
     def holdings(self, node):
         """In the end no row is closed, and a node has just what the rules give it."""
-        scopes, everything = self.nodes[node]["scopes"], rows_of(self.finals["depot1"])
+        scopes, everything = self.scopes(self.finals[node]), rows_of(self.finals["depot1"])
         rules = {(table, rule): value for table, rule, value in self.finals[node]["rules"]}
 
         def is_held(row):

@@ -215,6 +215,9 @@ def snapshot(run, sql, rng, is_final=False):
     event = {"e": "snapshot", **sql.who(), "t0": clock(), "final": is_final}
     sql("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY")
     event["rows"] = {table: sql(scan(table)) for table in rng.sample(TABLES, len(TABLES))}
+    if sql.node.name == "roamer":
+        event["scopes"] = sorted(region for uid, region, _, _ in event["rows"]["sites"] if uid < 0) or [-1]
+        sql.node.scopes = tuple(scope for scope in event["scopes"] if scope > 0) or sql.node.scopes
     receipts = set(map(int, (sql(RECEIPTS)[0][0] or "").split()))
     event["orphans"] = [uid for uid, in sql("SELECT (row_data ->> 'uid')::bigint FROM siding.conflicts WHERE kind = 'foreign_key'")]
     if is_final or rng.random() < 0.15:
