@@ -256,8 +256,10 @@ class Checker:
 
     def may_be_beaten(self, cell, t):
         """Whether another node's later write of the cell can have arrived while `t` was being committed."""
-        rivals = (self.txns[txn] for txn in self.replaced[cell])
-        return any(rival["node"] != t["node"] and t["t_commit"] < rival["t1"] and rival["t_commit"] < t["t1"] for rival in rivals)
+        rivals = [rival for rival in map(self.txns.get, self.replaced[cell]) if rival["node"] != t["node"] and rival["t_commit"] < t["t1"]]
+        if any(fault["fault"] == "skew" and fault["t0"] < t["t1"] for fault in self.of["fault"]):
+            return any(not self.precedes(cell, rival["id"], t["id"]) for rival in rivals)  # With a wrong clock, any unseen write may be later.
+        return any(t["t_commit"] < rival["t1"] for rival in rivals)
 
     def agreement(self):
         for e in self.of["agreed"]:
