@@ -206,6 +206,7 @@ class Run(record.Faults):
     def depots_without_ddl(self):
         refused = []
         for name in "depot1", "depot2":
+            self.nodes["depot2"].sync(10)  # Otherwise it would try the turn that the other has just taken.
             with Client(self.nodes[name]) as sql, load.Transaction(self, sql, random.Random(0), "take_turn").recorded() as t:
                 load.take_turn(t)
             if t.event["outcome"] != "yes":
