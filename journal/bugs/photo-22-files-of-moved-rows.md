@@ -22,3 +22,6 @@ answer that the value is lost, and the tablet would go on asking for it, and cou
 
 A third plan, to treat every ordinary value in a fragment that its row has left as an attachment, was read against the code and not built. A receiver decides from each item alone which bytes a batch waits for (`sync/src/staging/payload.rs`),
 and the move may be in another item or batch. And a tablet's late write in that fragment is a live value, which would then be delivered without its bytes. That would risk a loss to save disk.
+
+**With lost updates.** A value that has lost a race outlives its row, if the deleter never had it. If the row had moved, the old scope's tablets keep that file and list nothing. Seed 1100006 of the fault run
+failed `PhotosFreed` that way at 8331f529, on four tablets. The checker was left as it is.

@@ -4,8 +4,8 @@ import random
 import subprocess
 import time
 
-from rig import answer, by_hand, case, listed, skewed, until
-from steps_sync import back_up, comes_to, restore
+from rig import answer, by_hand, case, expected_failure, listed, skewed, until
+from steps_sync import back_up, comes_to, leave, restore
 
 DEFECTS = ["CREATE TABLE defects (id int PRIMARY KEY, region int NOT NULL, note text, safe bool)",
            "SELECT siding.set_scope_column('defects', 'region')",
@@ -201,6 +201,29 @@ def weeks_work(dice):
             statements += [f"UPDATE readings SET {changes} WHERE id = {rank * 2654435761 % 66000 + 1}",
                            f"INSERT INTO readings (region, a, b, c, d, note) VALUES (1, {values}, '{dice.getrandbits(48):x}')"]
     return ["; ".join(statements[at:at + 3]) for at in range(0, len(statements), 3)]
+
+
+@expected_failure
+@case("wrong", "PROM-302")
+def archived_entry_outlasts_the_write_that_replaced_it(f):
+    """A tablet whose clock is 60 days slow corrects its own value before it hears that the value has lost."""
+    depot, tablet = f.pair(*DEFECTS)
+    mate = f.add("mate", [depot], (1,))
+    f.settle()
+    days_later(-60, tablet)
+    leave(mate, depot)
+    tablet.rows("UPDATE defects SET note = 'typo'")
+    f.sync(tablet)
+    leave(tablet, depot)
+    tablet.rows("UPDATE defects SET note = 'rail cracked'")
+    mate.rows("UPDATE defects SET note = 'ok'")
+    mate.heal()
+    f.sync(mate)
+    until(lambda: depot.rows("UPDATE defects SET safe = NOT safe WHERE id = 3") and not mate.rows(LOST), 30, 0.5)
+    tablet.heal()
+    f.sync()
+    got = answer(depot, "SELECT row_data ->> 'note' FROM siding.lost_updates")
+    f.expect(got == [("rail cracked",)], f"exact: the depot lists {got}")
 
 
 @by_hand("it only measures, for a comparison with another --bin")
