@@ -16,8 +16,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use siding_store::{
-    Dependency, Dot, DotSet, Error as StoreError, Head, Item, Origin, PeerView, ScopeId, Seq,
-    Snapshot, Store, VersionVector, WriterId,
+    Crossing, Dependency, Dot, DotSet, Error as StoreError, Head, Item, Origin, PeerView, ScopeId,
+    Seq, Snapshot, Store, VersionVector, WriterId,
 };
 
 use crate::error::Result;
@@ -108,6 +108,33 @@ fn has_all_of(
     Ok(true)
 }
 
+/// The crossings that the transactions at `dots` may have named.
+///
+/// Their lanes' heads also have those of the transactions that stay behind, and a node that gets a crossing in its own scopes
+/// takes that move for seen. The peer has every cell of the rows that go ahead, so they made no crossing that it lacks.
+fn crossings_of(
+    snapshot: &Snapshot,
+    dots: &DotSet,
+    peer: &PeerView<'_>,
+) -> Result<BTreeSet<Crossing>> {
+    let lanes = BTreeSet::from_iter(dots.ranges().map(|(lane, _, _)| lane));
+    let written = BTreeSet::from_iter(lanes.iter().map(|(scope, _)| *scope));
+    let mut crossings = BTreeSet::new();
+    for (scope, writer) in lanes {
+        let head = snapshot.head(scope, writer)?;
+        for mut crossing in head.into_iter().flat_map(|head| head.moves.crossings) {
+            let exit = &mut crossing.exit;
+            if peer.lacks(exit.scope, Dot::new(exit.writer, exit.position)) {
+                exit.position = peer.behind[&(exit.scope, exit.writer)];
+            }
+            if exit.position > 0 && written.contains(&crossing.to) {
+                crossings.insert(crossing);
+            }
+        }
+    }
+    Ok(crossings)
+}
+
 impl Drop for Reissuer {
     fn drop(&mut self) {
         let mut idle = self.pool.idle.lock();
@@ -126,13 +153,10 @@ impl Reissuer {
         store: &Store,
         snapshot: &Snapshot,
         dots: &DotSet,
+        peer: &PeerView<'_>,
     ) -> Result<Reissue> {
         let mut originals = BTreeMap::<ScopeId, Vec<Dot>>::new();
-        let mut crossings = BTreeSet::new();
-        for (scope, writer) in BTreeSet::from_iter(dots.ranges().map(|(lane, _, _)| lane)) {
-            let head = snapshot.head(scope, writer)?;
-            crossings.extend(head.into_iter().flat_map(|head| head.moves.crossings));
-        }
+        let crossings = crossings_of(snapshot, dots, peer)?;
         for ((scope, writer), from, to) in dots.ranges() {
             let of_scope = originals.entry(scope).or_default();
             let range = Dot::new(writer, from + 1)..=Dot::new(writer, to);

@@ -556,7 +556,7 @@ impl Search {
                 Some(reissuer) => reissuer,
                 None => reissuers.take(store, snapshot, &peer)?,
             };
-            let reissue = reissuer.reissue(store, snapshot, &found.places);
+            let reissue = reissuer.reissue(store, snapshot, &found.places, &peer);
             state.reissuer = Some(reissuer);
             source.reissue = match reissue {
                 Ok(reissue) => Some(reissue),
