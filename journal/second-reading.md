@@ -60,3 +60,19 @@ No fault run now loses a depot's own write to a row that moves. `record.py` stil
 
 Not proved, and back among the known issues. STRESS-2 fits well: a tablet had been restarted just after a large commit, and 304 s is close to the 310 s of a sixth challenge.
 But the seed passed five times before the fix too, so one pass after it shows nothing.
+
+## From 0bba45e7 to a979ad43
+
+Another model read these, and had written none of them. Four checks of lost values were narrowed so that seeds would pass. No rule asks for any of the four.
+
+| check | verdict | now |
+| --- | --- | --- |
+| `find_unlike_list` skips a collected row that lies in several scopes. | It hides a wrong answer: a tablet lists for good what its depot knows to be ended. It would also excuse a tablet that lists less. | An expected failure, [SYNC-321](bugs/sync-321-a-collected-row-lists-ended-values.md). |
+| `assert_lost_values_are_listed` allows extra entries of a row with a death record's stand-in. | The same bug. A lost value must still be listed. Three usual seeds failed in that way without a stand-in. | Two of those are pinned, each for one transaction, and are expected failures. |
+| `find_replaced_and_listed` skips a value beside a settled transaction, if its author edited the row again. | It hides a passing wrong answer, whose cause is a guess. The check at the end of a run has no such excuse. | An expected failure, [SYNC-322](bugs/sync-322-a-settled-transaction-without-its-mark.md). |
+| `assert_no_value_outlives_its_row` skips a collected row's beaten values. | No answer is wrong, but a deleted value stays on disk. | Part of SYNC-321, with no test of its own. |
+| `strictness.rs` accepts a commit that fails with `RowHasLeft`. | It follows SYNC-312's rule, and the transaction counts as not committed. Nothing checks that the row had really left. | |
+| The new cases of KNOWN-2, PROM-300, SEC-310 and SYNC-310 to 312 | They only add checks. | |
+| `crossed_check.py`, which is new | It allows any extra entry of a deleted row, so it cannot see SYNC-321. | |
+
+The pins, and the switch that turns the excuses off, are that reader's own, and have had no second reading.

@@ -27,6 +27,10 @@ pub struct Edits {
     overlapping: BTreeSet<(RowKey, u64)>,
     /// Until repair, a node may then list values that were replaced.
     pub has_dropped_marks: bool,
+    /// Turns off the excuses for SYNC-321 and SYNC-322, so that their expected failures show them.
+    pub shows_open_bugs: bool,
+    /// In a seed that meets SYNC-321, the transaction whose values a collected row lists although they were ended.
+    pub wrongly_listed: Option<u64>,
 }
 
 fn is_same(edit: &Cell, other: Option<&Cell>) -> bool {
@@ -146,7 +150,9 @@ impl Ledger {
         // Nothing is forwarded between the scopes of a collected row, so each node judges by those that it holds.
         let is_in_one_piece = |given: &&Given| {
             let row = depot.document(given.0).unwrap();
-            row.location().is_some() || row.cells().iter().all(|it| Some(it.scope) == row.scope())
+            self.edits.shows_open_bugs
+                || row.location().is_some()
+                || row.cells().iter().all(|it| Some(it.scope) == row.scope())
         };
         let odd = own.symmetric_difference(&other).find(is_in_one_piece)?;
         let [own, other] = [node, depot].map(|it| it.document(odd.0).unwrap());
@@ -167,7 +173,8 @@ impl Ledger {
                 // A settled transaction's mark can give way to the loser's next edit, and may be sent without that.
                 let mut runs = self.edits.by_run.iter().filter(|(it, _)| it.0 == key);
                 let is_settled = |cell: &Cell| cell.place.writer != cell.version.author;
-                let may_lack_mark = !row.has_moved()
+                let may_lack_mark = !self.edits.shows_open_bugs
+                    && !row.has_moved()
                     && row.columns().any(is_settled)
                     && runs.any(|(_, it)| it.contains(&lost.2) && it.last() != Some(&lost.2));
                 if ended.any(|ended| ended.contains(&lost)) && !may_lack_mark {
@@ -205,8 +212,10 @@ impl Ledger {
             let is_lost = !is_shown && !ended.contains(given);
             // A node that has missed a dropped mark can take a replaced value to another scope.
             // So can one that has missed a collected row's marks, if the row had moved (PROM-70).
-            let may_lack_marks =
-                (self.edits.has_dropped_marks && row.has_moved()) || row.has_stand_in();
+            let is_pinned = self.edits.wrongly_listed == Some(*number)
+                && row.cell(ColumnId::ROOTLESS).is_some();
+            let may_lack_marks = (row.has_moved() && (self.edits.has_dropped_marks || is_pinned))
+                || (row.has_stand_in() && !self.edits.shows_open_bugs);
             if may_lack_marks && !is_lost {
                 continue;
             }

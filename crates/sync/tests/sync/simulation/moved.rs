@@ -9,14 +9,14 @@ use super::{EVENTS, NODES, Simulation, run_seeds_with};
 use crate::fleet::TABLE;
 
 impl Simulation {
-    fn moving(seed: u64, is_traced: bool) -> Self {
+    pub(super) fn moving(seed: u64, is_traced: bool) -> Self {
         let mut simulation = Self::collecting(seed, is_traced);
         simulation.troubles.moves = true;
         simulation.troubles.restores = true;
         simulation
     }
 
-    fn run_moving(&mut self) {
+    pub(super) fn run_moving(&mut self) {
         self.trace(|| format!("{:?}", self.troubles));
         for _ in 0..EVENTS / 2 {
             self.fleet.pass(std::time::Duration::from_millis(20));
@@ -49,10 +49,11 @@ impl Simulation {
             }
             // An old disk's copies of a collected row's beaten values are only hidden, by digests.
             let was_collected = row.cell(ColumnId::ROOTLESS).is_some();
+            let is_excused = was_collected && !self.ledger.edits.shows_open_bugs;
             let beaten = row
                 .rivals()
                 .iter()
-                .filter(|cell| cell.is_change() && !was_collected);
+                .filter(|cell| cell.is_change() && !is_excused);
             for cell in row
                 .cells()
                 .iter()
@@ -79,5 +80,8 @@ fn the_runs_that_once_failed_pass() {
 
 #[test]
 fn rows_that_have_moved_stay_deleted_whatever_old_disks_do_to_them() {
-    run_seeds_with(Simulation::moving, Simulation::run_moving);
+    let moving = |seed, is_traced| {
+        Simulation::moving(seed, is_traced).listing_wrongly(seed, &[(944, 8), (230367, 58)])
+    };
+    run_seeds_with(moving, Simulation::run_moving);
 }
