@@ -24,4 +24,5 @@ A third plan, to treat every ordinary value in a fragment that its row has left 
 and the move may be in another item or batch. And a tablet's late write in that fragment is a live value, which would then be delivered without its bytes. That would risk a loss to save disk.
 
 **With lost updates.** A value that has lost a race outlives its row, if the deleter never had it. If the row had moved, the old scope's tablets keep that file and list nothing. Seed 1100006 of the fault run
-failed `PhotosFreed` that way at 8331f529, on four tablets. The checker was left as it is.
+failed `PhotosFreed` that way at 8331f529, on four tablets. The checker's exemption for moved rows ended with the row's delete, which used to erase every value.
+It now also covers a value of a moved row while the depot lists that very value as lost. The row's other values must still be freed.

@@ -20,7 +20,7 @@ use std::fmt;
 use anyhow::{Context, Result};
 
 pub use ending::disagreement;
-pub use photos::{rows_with_old_values, unfreed, unsettled};
+pub use photos::{kept_old_values, unfreed, unsettled};
 
 use super::record::{Event, Failure, Id, Ids, Member, Micros, Read, Region, Write};
 

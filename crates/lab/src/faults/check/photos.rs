@@ -75,9 +75,10 @@ pub fn unsettled(read: &Read) -> Vec<Photo> {
     read.photos.iter().filter(is_unsettled).copied().collect()
 }
 
-/// The rows whose old values may keep their files. An update that lost to a delete is listed with its
+/// Tells which old values may keep their files. An update that lost to a delete is listed with its
 /// values, and a scope that a row has `moved` from keeps what was written there until the row is deleted.
-pub fn rows_with_old_values(depot: &Read, moved: &BTreeSet<Id>) -> BTreeSet<Id> {
+/// After that it keeps only the values that the depot lists as lost updates.
+pub fn kept_old_values(depot: &Read, moved: BTreeSet<Id>) -> impl Fn(&Photo) -> bool + use<> {
     let mut rows = BTreeSet::new();
     for photo in &depot.photos {
         rows.extend(moved.get(&photo.made));
@@ -87,15 +88,18 @@ pub fn rows_with_old_values(depot: &Read, moved: &BTreeSet<Id>) -> BTreeSet<Id> 
             rows.insert(entry.made);
         }
     }
-    rows
+    let lost = depot.overwritten_photos.clone();
+    move |photo| {
+        rows.contains(&photo.made) || (moved.contains(&photo.made) && lost.contains(&photo.content))
+    }
 }
 
-/// Those of the photographs that a node has `shown` which `read` neither shows nor lists as lost updates, are in no `exempt` row,
+/// Those of the photographs that a node has `shown` which `read` neither shows nor lists as lost updates, are not exempt,
 /// and still have a file with one of these `lengths`.
 pub fn unfreed(
     shown: &BTreeSet<Photo>,
     read: &Read,
-    exempt: &BTreeSet<Id>,
+    is_exempt: impl Fn(&Photo) -> bool,
     lengths: &[u32],
 ) -> Vec<Photo> {
     let is_unfreed = |photo: &&Photo| {
@@ -103,7 +107,7 @@ pub fn unfreed(
             && lengths.contains(&photo.length)
             && !read.photos.iter().any(|it| it.content == photo.content)
             && !read.overwritten_photos.contains(&photo.content)
-            && !exempt.contains(&photo.made)
+            && !is_exempt(photo)
     };
     shown.iter().filter(is_unfreed).copied().collect()
 }
@@ -440,8 +444,9 @@ impl<'a> Check<'a> {
             moved.extend(write.photo.and_then(PhotoChange::moved_row));
         }
         let depot = self.history.reads[0].last();
-        let exempt = depot.map_or_else(BTreeSet::new, |it| rows_with_old_values(it, &moved));
-        for photo in unfreed(&shown, last, &exempt, lengths) {
+        let kept = depot.map(|it| kept_old_values(it, moved));
+        let is_exempt = |photo: &Photo| kept.as_ref().is_some_and(|is_kept| is_kept(photo));
+        for photo in unfreed(&shown, last, is_exempt, lengths) {
             let how = format!("{photo:?} is gone, and its file is not");
             self.violate(Promise::PhotosFreed, last, how);
         }

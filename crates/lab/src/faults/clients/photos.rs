@@ -9,7 +9,7 @@ use postgres::Client;
 use rand::prelude::*;
 
 use super::{Clients, RETRY_PAUSE};
-use crate::faults::check::{rows_with_old_values, unfreed, unsettled};
+use crate::faults::check::{kept_old_values, unfreed, unsettled};
 use crate::faults::hardware::files;
 use crate::faults::machines::FOUNDER;
 use crate::faults::photos::{self, Photo, Viewing};
@@ -112,7 +112,7 @@ impl Clients {
         let Some(depot) = self.read(FOUNDER, &mut None, false) else {
             return self.record_unreadable(FOUNDER);
         };
-        let exempt = rows_with_old_values(&depot, &self.moved_photos.lock());
+        let is_exempt = kept_old_values(&depot, self.moved_photos.lock().clone());
         self.record_read(depot);
         let keys = self.on_every_node(|node| self.key_of(node, limit));
         let Some(keys) = keys.into_iter().collect::<Option<Vec<_>>>() else {
@@ -127,7 +127,7 @@ impl Clients {
                 node,
                 "SELECT siding.settle(id, false) FROM siding.interrupted_commits",
             );
-            self.await_freeing_on(node, &exempt, limit);
+            self.await_freeing_on(node, &is_exempt, limit);
         });
     }
 
@@ -162,7 +162,7 @@ impl Clients {
         self.run(node, "SELECT siding.set_sync_mode('all')");
     }
 
-    fn await_freeing_on(&self, node: usize, exempt: &BTreeSet<Id>, limit: Duration) {
+    fn await_freeing_on(&self, node: usize, is_exempt: impl Fn(&Photo) -> bool, limit: Duration) {
         let folder = &self.folders[node];
         let (started, mut connection) = (Instant::now(), None);
         loop {
@@ -171,7 +171,7 @@ impl Clients {
             let shown = self.shown_photos[node].lock().clone();
             let is_freed = read
                 .as_ref()
-                .is_some_and(|read| unfreed(&shown, read, exempt, &lengths).is_empty());
+                .is_some_and(|read| unfreed(&shown, read, &is_exempt, &lengths).is_empty());
             if is_freed || started.elapsed() > limit {
                 return match read {
                     Some(read) => self.recorder.add(&Event::Files { read, lengths }),
