@@ -203,7 +203,6 @@ def weeks_work(dice):
     return ["; ".join(statements[at:at + 3]) for at in range(0, len(statements), 3)]
 
 
-@expected_failure
 @case("wrong", "PROM-302")
 def archived_entry_outlasts_the_write_that_replaced_it(f):
     """A tablet whose clock is 60 days slow corrects its own value before it hears that the value has lost."""
@@ -221,6 +220,56 @@ def archived_entry_outlasts_the_write_that_replaced_it(f):
     f.sync(mate)
     until(lambda: depot.rows("UPDATE defects SET safe = NOT safe WHERE id = 3") and not mate.rows(LOST), 30, 0.5)
     tablet.heal()
+    f.sync()
+    got = answer(depot, "SELECT row_data ->> 'note' FROM siding.lost_updates")
+    f.expect(got == [("rail cracked",)], f"exact: the depot lists {got}")
+
+
+@case("wrong", "PROM-302")
+def wrong_clocks_archive_fresh_entries(f):
+    """Neither a loser that is 60 days slow nor a depot that is 60 days fast ages an entry. A month on both clocks does."""
+    depot, tablet = f.pair(*DEFECTS)
+
+    def still_listed(label):
+        for _ in range(6):
+            depot.rows("UPDATE defects SET safe = NOT safe WHERE id = 3")
+            time.sleep(0.5)
+        f.sync()
+        f.expect((ids := answer(tablet, LOST_IDS)) == [("1 1",)], f"{label}: the tablet lists {ids}")
+
+    days_later(-60, tablet)
+    write = "UPDATE defects SET note = '{}', safe = {} WHERE id = 1"
+    race(f, depot, tablet, write.format("rail cracked", False), write.format("ok", True))
+    still_listed("slow-loser")
+    days_later(0, tablet)
+    days_later(60, depot)
+    still_listed("fast-depot")
+    days_later(31, depot, tablet)
+    comes_to(f, "small", tablet, LOST, [])
+    comes_to(f, "kept", depot, LOST_IDS, [("1 1",)])
+
+
+@expected_failure
+@case("wrong", "PROM-302")
+def archived_entry_outlasts_a_replacement_that_comes_a_month_late(f):
+    """A tablet corrects its own value, which has lost meanwhile, and stays away until that is archived."""
+    depot, tablet = f.pair(*DEFECTS)
+    mate = f.add("mate", [depot], (1,))
+    f.settle()
+    leave(mate, depot)
+    tablet.rows("UPDATE defects SET note = 'typo'")
+    f.sync(tablet)
+    leave(tablet, depot)
+    tablet.rows("UPDATE defects SET note = 'rail cracked'")
+    tablet.stop()
+    mate.rows("UPDATE defects SET note = 'ok'")
+    mate.heal()
+    f.sync(mate)
+    days_later(31, depot, mate)
+    comes_to(f, "set-up", mate, LOST, [])
+    tablet.env = depot.env
+    tablet.heal()
+    tablet.start()
     f.sync()
     got = answer(depot, "SELECT row_data ->> 'note' FROM siding.lost_updates")
     f.expect(got == [("rail cracked",)], f"exact: the depot lists {got}")

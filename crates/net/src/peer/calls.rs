@@ -354,6 +354,7 @@ impl Node {
         if reply.your_last_run.is_some_and(is_old) {
             self.note_restored_run(peer, hello.run.id);
         }
+        self.store.hear_clock(hello.clock);
         let skew = (hello.clock as i64)
             .saturating_sub(now as i64)
             .saturating_add(delay.as_micros() as i64);

@@ -14,8 +14,8 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use siding_members::{Roster, Scopes};
 use siding_store::{
-    BlobRef, Cell, Derived, Document, NotePage, Role, RowKey, ScopeId, ScopeSet, Snapshot, Store,
-    WriteSet,
+    BlobRef, Cell, ColumnId, Derived, Document, NotePage, Role, RowKey, ScopeId, ScopeSet,
+    Snapshot, Store, WriteSet,
 };
 use siding_values::Result;
 
@@ -31,6 +31,8 @@ use crate::interrupt::Interrupt;
 const HOUR_MICROS: u64 = 3_600_000_000;
 /// How long entries, marks and repeats stay in their rows.
 const KEPT_MICROS: u64 = 30 * 24 * HOUR_MICROS;
+/// A clock that is slow by more than this says nothing of a write's age.
+const SLOWNESS_MAX_MICROS: u64 = 24 * HOUR_MICROS;
 /// Each depot waits this much longer than the one before it, so that only one does the work.
 const STAGGER_MICROS: u64 = 6 * HOUR_MICROS;
 
@@ -46,17 +48,33 @@ const REST_MIN: Duration = Duration::from_secs(5);
 
 /// The time from which a row with these `lost` values is kept as it is for 30 days. `None` if it always can be.
 pub(super) fn untidy_since(columns: Columns, document: &Document, lost: &[&Cell]) -> Option<u64> {
-    let of_entries = archivable(columns, lost).next().map(|(since, _)| since);
+    let of_entries = archivable(columns, document, lost).map(|(since, _)| since);
     let may_be_cluttered = document.rivals().len() >= lost.len() + CLUTTER_MIN;
     let of_clutter = may_be_cluttered.then(|| cluttered_since(columns, document));
-    of_entries.into_iter().chain(of_clutter.flatten()).min()
+    of_entries.chain(of_clutter.flatten()).min()
 }
 
-/// The entries that may leave their row, the oldest first, each with the time from which its 30 days count.
+/// The time from which a cell's 30 days count. That is its own, unless it lies well before something that its writer had
+/// seen: the row's insert, or the value that it replaced. Then it is that of the row's latest write.
+fn kept_since(document: &Document, cell: &Cell) -> u64 {
+    let (time, peak) = (cell.version.time, |cell: &Cell| cell.version.time.peak());
+    let inserted = document.cell(ColumnId::LOCATION).map_or(0, peak);
+    if inserted.max(time.peak()) - time.micros <= SLOWNESS_MAX_MICROS {
+        return time.peak();
+    }
+    document
+        .cells()
+        .iter()
+        .map(peak)
+        .fold(time.peak(), u64::max)
+}
+
+/// The entries that may leave their row, in their order, each with the time from which its 30 days count.
 ///
 /// Only a user's row can keep a large value.
 fn archivable<'a, 'c>(
     columns: Columns<'a>,
+    document: &'a Document,
     lost: &'a [&'c Cell],
 ) -> impl Iterator<Item = (u64, &'a [&'c Cell])> {
     let candidates = move || {
@@ -68,11 +86,13 @@ fn archivable<'a, 'c>(
         .filter(|it| *it > ENTRIES_MAX)
         .map_or(0, |it| it - ENTRIES_MAX / 2);
     candidates().enumerate().map(move |(number, entry)| {
-        let head_start = if number < early { KEPT_MICROS } else { 0 };
-        (
-            EntryId::of(entry[0]).micros.saturating_sub(head_start),
-            entry,
-        )
+        let since = if number < early {
+            EntryId::of(entry[0]).micros.saturating_sub(KEPT_MICROS)
+        } else {
+            let times = entry.iter().map(|cell| kept_since(document, cell));
+            times.fold(0, u64::max)
+        };
+        (since, entry)
     })
 }
 
@@ -82,7 +102,7 @@ fn cluttered_since(columns: Columns, document: &Document) -> Option<u64> {
     let mut times = Vec::new();
     for cell in document.rivals().iter().filter(|cell| cell.scope == home) {
         if cell.is_mark() || is_idle_repeat(columns, document, cell) {
-            times.push(cell.version.time.peak());
+            times.push(kept_since(document, cell));
         }
     }
     (times.len() >= CLUTTER_MIN).then(|| *times.select_nth_unstable(CLUTTER_MIN - 1).1)
@@ -178,7 +198,11 @@ impl Tidier {
         if *stored.holdings() != ScopeSet::Everything || pass.rests_until > Some(began) {
             return Ok(());
         }
-        let mut due = (store.options().clock)().saturating_sub(KEPT_MICROS);
+        // By its own clock alone, a depot that is a month fast would take every entry from every node.
+        let Some(now) = store.confirmed_time() else {
+            return Ok(());
+        };
+        let mut due = now.saturating_sub(KEPT_MICROS);
         let (mut rows, mut is_staggered) = (Vec::new(), false);
         for found in index::read(&stored, pass.next_row.take().map_or(Part::All, Part::From)) {
             interrupt.check()?;
@@ -240,7 +264,7 @@ fn tidy(store: &Store, stored: &Snapshot, rows: &[RowKey], due: u64) -> Result<(
             .entry(document.scope())
             .or_insert_with(|| new_draft(store, stored));
         let (lost, mut archived) = (columns.lost(&document), Vec::new());
-        for (_, entry) in archivable(columns, &lost).filter(|(since, _)| *since <= due) {
+        for (_, entry) in archivable(columns, &document, &lost).filter(|(since, _)| *since <= due) {
             archive::add(stored, (key, &document), entry, &mut copies)?;
             archived.extend(entry);
         }
@@ -249,7 +273,7 @@ fn tidy(store: &Store, stored: &Snapshot, rows: &[RowKey], due: u64) -> Result<(
             .map_err(from_store)?;
         if cluttered_since(columns, &document).is_some_and(|since| since <= due) {
             let is_old_repeat = |cell: &Cell| {
-                cell.version.time.peak() <= due && is_idle_repeat(columns, &document, cell)
+                kept_since(&document, cell) <= due && is_idle_repeat(columns, &document, cell)
             };
             draft
                 .end_edits(key, &document, is_old_repeat)
