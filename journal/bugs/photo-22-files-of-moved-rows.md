@@ -26,3 +26,6 @@ and the move may be in another item or batch. And a tablet's late write in that 
 **With lost updates.** A value that has lost a race outlives its row, if the deleter never had it. If the row had moved, the old scope's tablets keep that file and list nothing. Seed 1100006 of the fault run
 failed `PhotosFreed` that way at 8331f529, on four tablets. The checker's exemption for moved rows ended with the row's delete, which used to erase every value.
 It now also covers a value of a moved row while the depot lists that very value as lost. The row's other values must still be freed.
+
+That seed's record still fails, for three files on one depot whose rows never moved. The cause is not proven. The depot had 44 staged batches, most of them from the seconds before a tablet's folder was emptied, and a staged batch pins
+its values until it is given up. The checker does not excuse that.
