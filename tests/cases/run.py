@@ -92,7 +92,8 @@ def main():
         for name in names:
             kind, function = rig.CASES[name]
             state = "open" if function.is_expected_to_fail else ""
-            print(f"{function.bug or '':10} {state:4} {kind:8} {name:32} {function.__doc__.splitlines()[0]}")
+            summary = (function.__doc__ or "").partition("\n")[0]
+            print(f"{function.bug or '':10} {state:4} {kind:8} {name:32} {summary}")
         return 0
 
     together = [name for name in names if not rig.CASES[name][1].why_by_hand]
