@@ -45,6 +45,17 @@ An entry names its own transaction and node, and has room for inserts and for wr
 **When there is no room.** Refusing the commit would lose nothing, but a delete is how a full tablet is freed, and a table larger than the limit could never be dropped. So it commits, with a warning.
 The limit is a share of the disk's size and not of its free room. Otherwise another program that filled the disk for a minute would wipe the history, and free nothing until the next compaction.
 
+**Compaction's room.** That limit did not keep a tight disk from filling, and two cases of [STORE-2](bugs/store-2-compaction-on-a-tight-disk.md) failed. In one, a twentieth of the disk is half of what is free.
+In the other it is 6 MB, and the history cost four times that, presumably since trimmed pages stay until compaction gets to them. These are the least MB that were seen free, on busy cores:
+
+| | a disk of twice the folder | a disk that is outgrown |
+| --- | --- | --- |
+| Only that limit | 12 | 1, and updates failed |
+| `--history-days 0` | 36 | 16 |
+| **While under 1.5 times the database is free, all steps together get a 64th of the free room** | 29, 30 | 15, 15 |
+
+Trimming earns none of that share back. Keeping nothing there was not built: a large disk would have no history with hundreds of GB free. The options of RocksDB that had changed at the same time were a wrong guess.
+
 **Cost.** One node on three cores of a busy machine, in tmpfs, with an incremental build, so only the ratios mean anything. The table has 300,000 rows of four columns. These are seconds of the node's CPU, from alternate runs.
 
 | | `--history-days 0` | 30 |

@@ -19,3 +19,6 @@ one's statements on with the other.
 
 No fix has been tried for either, and neither has a test of its own. The first cannot be closed, for the reason that [SEC-5](sec-5-stored-and-never-sent.md) gives for heads. In the second, the depot gets the same batch from a
 stolen second tablet as from an honest mate that has not heard. Neither lets a tablet read or change a row.
+
+**Since a salvaged tablet may release its own writers,** it may add rows to the list of releases. They count against the same allowance (`a_tablet_cannot_release_its_own_writers_without_end`).
+For a while empty rows were taken there too. Their signer is refused again, and `a_tablet_cannot_add_rows_to_the_list_of_releases` is unchanged.

@@ -8,7 +8,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use siding_store::{Cell, Item, NodeId};
+use siding_store::{Cell, Document, Item, NodeId};
 
 use crate::certificate::{Certificate, Claim, InviteId};
 use crate::layout::{INVITES, Kind, NODES, RELEASES, decode};
@@ -57,7 +57,12 @@ pub(crate) fn check(roster: &Roster, sender: NodeId, items: &[&Item]) -> Result<
         .iter()
         .filter(|it| [NODES, INVITES, RELEASES].contains(&it.key.table))
     {
+        let is_hollow = item.key.table == RELEASES && states_nothing(&roster.document(item.key)?);
         for cell in &item.cells {
+            // An honest tablet adds such a row only together with its statement.
+            if is_hollow && device.has_signed(cell)? {
+                return Err(Error::Denied(REFUSAL));
+            }
             if !has_news && device.has_signed(cell)? {
                 has_news = roster.snapshot.document(item.key)?.lacks(cell);
             }
@@ -96,6 +101,10 @@ pub(crate) fn check(roster: &Roster, sender: NodeId, items: &[&Item]) -> Result<
         return Err(Error::Denied(REFUSAL));
     }
     Ok(())
+}
+
+fn states_nothing(row: &Document) -> bool {
+    row.cells().iter().all(|cell| cell.column.is_location())
 }
 
 /// The use of an invite that this statement records, if it is one that any node may write.

@@ -4,13 +4,14 @@
 //! allowance leaves out the rest of its entries, and the commit's receipt says so.
 
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use super::page::Page;
 use super::{HistoryEntry, HistoryValue, Operation, Step};
 use super::{blob_key, limit, page_key, window_key, window_of};
 use crate::rocks::health::{disk_size, is_nearly_full};
 use crate::rocks::keys::Sink;
+use crate::rocks::tuning::Room;
 use crate::store::Shared;
 use crate::{CellValue, ColumnId, Document, RowKey, Schema, ScopeId, Snapshot, TableId, Version};
 
@@ -20,6 +21,9 @@ const STEP_OVERHEAD: u64 = 128;
 const KEY_OVERHEAD: u64 = 64;
 /// One step takes no more than this share of the free room. A large one is on the disk twice while it is prepared.
 const SHARE_OF_FREE_ROOM: u64 = 8;
+/// While compaction may need all the free room, all steps together take no more than this share of it. Trimming earns
+/// none of it back, since a trimmed page stays on the disk until compaction gets to it.
+const SHARE_OF_NEEDED_ROOM: u64 = 64;
 
 /// A step that is being written, perhaps by several threads.
 pub(crate) struct Recording<'a> {
@@ -32,6 +36,8 @@ pub(crate) struct Recording<'a> {
     bytes: AtomicU64,
     /// Of those that did.
     kept_bytes: AtomicU64,
+    /// Whether its allowance is of room that compaction may need.
+    is_overdrawing: AtomicBool,
 }
 
 impl<'a> Recording<'a> {
@@ -44,6 +50,7 @@ impl<'a> Recording<'a> {
             allowance: OnceLock::new(),
             bytes: AtomicU64::new(0),
             kept_bytes: AtomicU64::new(0),
+            is_overdrawing: AtomicBool::new(false),
         })
     }
 
@@ -79,20 +86,37 @@ impl<'a> Recording<'a> {
             is_whole: self.is_whole(),
         };
         step.write(sink);
+        let overdraft = &self.shared.history_overdraft;
+        if self.is_overdrawing.load(Ordering::Relaxed) {
+            overdraft.fetch_add(step.bytes, Ordering::Relaxed);
+        }
+    }
+
+    /// The most that a step which begins now may take.
+    fn room(&self) -> u64 {
+        let (engine, overdraft) = (&self.shared.engine, &self.shared.history_overdraft);
+        if is_nearly_full(engine.folder.path()) {
+            return 0;
+        }
+        let (free, size) = disk_size(engine.folder.path()).unzip();
+        let disk = Room {
+            used: engine.lasting_bytes.load(Ordering::Relaxed),
+            free: free.unwrap_or(u64::MAX),
+        };
+        let room = if disk.has_none_to_spare() {
+            self.is_overdrawing.store(true, Ordering::Relaxed);
+            (disk.free / SHARE_OF_NEEDED_ROOM).saturating_sub(overdraft.load(Ordering::Relaxed))
+        } else {
+            overdraft.store(0, Ordering::Relaxed);
+            disk.free / SHARE_OF_FREE_ROOM
+        };
+        // With the whole limit, one step would push out all others, and then be pushed out by the next.
+        room.min(limit(&self.shared.options, size) / 2)
     }
 
     /// Tells whether there is room for this much more.
     fn reserve(&self, bytes: u64) -> bool {
-        let allowance = *self.allowance.get_or_init(|| {
-            let folder = self.shared.engine.folder.path();
-            if is_nearly_full(folder) {
-                return 0;
-            }
-            let (free, size) = disk_size(folder).unzip();
-            let room = free.map_or(u64::MAX, |it| it / SHARE_OF_FREE_ROOM);
-            // With the whole limit, one step would push out all others, and then be pushed out by the next.
-            room.min(limit(&self.shared.options, size) / 2)
-        });
+        let allowance = *self.allowance.get_or_init(|| self.room());
         let fits = self.bytes.fetch_add(bytes, Ordering::Relaxed) + bytes <= allowance;
         if fits {
             self.kept_bytes.fetch_add(bytes, Ordering::Relaxed);

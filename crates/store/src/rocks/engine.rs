@@ -98,6 +98,8 @@ pub(crate) struct Engine {
     logged_writes: AtomicU64,
     /// Whether the disk was tight at the start (see `Room::fit`).
     is_levelled: bool,
+    /// The size of the database at the last look, without the files that were about to go.
+    pub(crate) lasting_bytes: AtomicU64,
     /// How large compaction has been told to make its files.
     file_bytes: AtomicU64,
     /// How many files compaction is waiting for, while it is deferred.
@@ -185,6 +187,7 @@ impl Engine {
             wal_padding,
             logged_writes: AtomicU64::new(logged_writes),
             is_levelled: room.is_tight(),
+            lasting_bytes: AtomicU64::new(room.used),
             file_bytes: AtomicU64::new(room.file_bytes()),
             files_put_off,
             retry: Mutex::default(),
@@ -336,6 +339,8 @@ impl Engine {
                 "the disk is short of room, so compaction may be slow or stop, and a new copy may not fit if one is ever needed"
             );
         }
+        let lasting = self.lasting_room(room);
+        self.lasting_bytes.store(lasting.used, Ordering::Relaxed);
         if self.is_levelled || self.health.is_damaged() {
             return;
         }
@@ -345,7 +350,7 @@ impl Engine {
             let failures = self.db.property_int_value("rocksdb.background-errors");
             failures.ok().flatten() > Some(0) && check_room_to_flush(self.db.path()).is_ok()
         };
-        if self.lasting_room(room).calls_for_levels() || (room.is_tight() && is_stuck()) {
+        if lasting.calls_for_levels() || (room.is_tight() && is_stuck()) {
             self.health.note_outgrown_disk();
         }
     }
