@@ -337,7 +337,8 @@ def fork_keeps_both_the_mode_depots_and_the_scope_rule(f):
     south.run(f"SELECT siding.set_replication('{table}', 'both')" for table in steps)
     f.sync()
     expect_rows(f, tablet, everything, [(1,)] * len(steps))
-    expect_rows(f, north, everything, [(1,), (3,)] * len(steps))
+    for table in steps:
+        expect_rows(f, north, f"TABLE {table} ORDER BY 1", [(1,), (3,)])
 
 
 @case("hole", "SEC-301")
@@ -372,4 +373,4 @@ def table_whose_rule_has_lost_its_parent_does_not_leave_the_depots(f):
                            "INSERT INTO checks VALUES (1), (3)", "DROP TABLE defects CASCADE", "SELECT siding.set_replication('checks', 'depots')")
     expect_states(f, depot, (both, "55000"), ("SELECT siding.unset_scope('checks')", None), (both, None))
     f.sync()
-    expect_rows(f, tablet, "TABLE checks", [(1,), (3,)])
+    expect_rows(f, tablet, "TABLE checks ORDER BY 1", [(1,), (3,)])
