@@ -17,3 +17,28 @@ Its checker notices all 12 ways in which `--corrupt` spoils a record. The node i
 
 Its first runs also showed four mistakes of its own, where it asked for more than the documents promise. The loser of a race of DDL gets `42703` or `42P07`. A strict write that is beaten while it commits leaves no history.
 And a node with scopes can have a child without its parent, which the checker now allows only if that same snapshot lists it.
+A fifth came with wrong clocks, under which any unseen write can beat a commit. So `--roaming` asks less of the history. `--forks` gives up the count of renames, and `--restores` the history since the backup.
+
+## The runs
+
+Each seed was run once. The machine's load was 3 to 7 times its cores. No time limit was missed but by 9001, which was stuck. The other fleets agreed within 46 s in the fault run, 49 s in `record.py` and 14 s in `crossed.py`.
+
+| runs, and how many failed | ce54df2b | 1a49a503 | 8331f529 | 92f18315 | 9329c083 | 7b6d02cd |
+| --- | --- | --- | --- | --- | --- | --- |
+| The fault run, 20 nodes for 120 s, seeds from 1100001 | 3, 0 | 2, 0 | 1, 1 | 4, 0 | 3, 2 | |
+| `record.py`, 90 s, seeds from 9001 | 3, 1 | 1, 0 | 2, 0 | 5, 0 | 4, 0 | 1, 0 |
+| `crossed.py`, 25 to 90 s | 6, 6 | 5, 4 | 1, 1 | 18, 3 | 16, 1 | 3, 0 |
+
+The seeds of `crossed.py` from 101 had `--restores`, those from 201 `--forks`, those from 301 `--roaming`, and those from 401 and 601 itself all three. Those from 1, 501 and 602 had none.
+
+| seeds | what was wrong | outcome |
+| --- | --- | --- |
+| 8101 of `record.py`, earlier | [PROM-300](bugs/prom-300-late-twin-denies-permission.md) | Fixed |
+| 9001 | A restored depot had lost half of a transaction that deleted a moved row, so a tablet waited for `siding.release`. | What is left of PROM-101 |
+| 1, 2, 4 to 6, 102, 103, 105, 106 | The history lacked a row that had left the writer's scopes before the commit. Two of them were traced. | Fixed in 301d4610 |
+| 3, 101, 303, 305 | Only the checker's own mistakes, above | |
+| 206 | SYNC-312 on a regional depot, and [PROM-301](bugs/prom-301-ordinary-delete-listed-as-late.md) | The first was fixed in a2648c7a |
+| 408 | [PROM-303](bugs/prom-303-open-update-outlasts-a-collected-move.md) | Fixed |
+| 1100006 | A lost update kept its file in the scope that its row had left. | See PHOTO-22 |
+| 1100011 | [PROM-302](bugs/prom-302-archived-entry-outlasts-its-replacement.md) | See its page |
+| 1100013 | One depot and one tablet kept the files of three values that had never moved and were not listed. The load was about 200. | Not explained |

@@ -381,3 +381,20 @@ def entry_of_a_deleted_row_stays_on_every_node_after_a_rule(f):
     f.settle()
     got = until(lambda: listed(newcomer), 10)
     f.expect(not got, f"stays-in-scope: {got}")
+
+
+@case("wrong", "PROM-303")
+def open_update_outlasts_a_move_and_the_end_of_its_rule(f):
+    """While a transaction is open, its row is closed, moved and sent back to every node, and the old row is collected."""
+    depot, tablet = f.pair(DEFECTS[0], ROWS, "CREATE TABLE receipts (n int)", flags=["--collect-every-ms", "100"])
+    with connect(tablet.port) as conn:
+        conn.execute("BEGIN; UPDATE defects SET note = 'late' WHERE id = 1; INSERT INTO receipts VALUES (1)")
+        depot.run([DEFECTS[1], UNSET])
+        f.sync()
+        f.require(until(lambda: not any(node.rows("TABLE siding.collection") for node in f.nodes), 30), "set-up: nothing was collected")
+        try:
+            conn.execute("COMMIT")
+        except psycopg.errors.SerializationFailure:
+            pass
+    got = tablet.rows("SELECT note, (SELECT count(*) FROM receipts) FROM defects WHERE id = 1")
+    f.expect(got in ([("late", 1)], [("open", 0)]), f"whole: the tablet shows {got}, and lists {listed(tablet)}")

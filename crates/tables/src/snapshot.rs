@@ -360,6 +360,11 @@ impl Snapshot {
     /// Whether the row has been inserted anew under another id.
     pub(crate) fn has_successor(&self, table: &Table, row: RowId) -> Result<bool> {
         let document = self.stored.document(table.key(row)).map_err(from_store)?;
+        if !document.has_root() {
+            // The old row has been collected, and its pointer with it.
+            let successor = self.stored.visible_successor(table.key(row));
+            return Ok(successor.map_err(from_store)?.is_some());
+        }
         Ok(document.successor(table.key(row)).is_some())
     }
 
