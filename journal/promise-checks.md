@@ -29,7 +29,7 @@ Each seed was run once. The machine's load was 3 to 7 times its cores. No time l
 | `record.py`, 90 s, seeds from 9001 | 3, 1 | 1, 0 | 2, 0 | 5, 0 | 4, 0 | 1, 0 |
 | `crossed.py`, 25 to 90 s | 6, 6 | 5, 4 | 1, 1 | 18, 3 | 16, 1 | 3, 0 |
 
-The seeds of `crossed.py` from 101 had `--restores`, those from 201 `--forks`, those from 301 `--roaming`, and those from 401 and 601 itself all three. Those from 1, 501 and 602 had none.
+The seeds of `crossed.py` from 101 had `--restores`, those from 201 `--forks`, those from 301 `--roaming`, and those from 401 and 601 itself all three. Those from 1, 501 and 602 had none. Seed 701, with all three, passed at 9b15fbbd.
 
 | seeds | what was wrong | outcome |
 | --- | --- | --- |

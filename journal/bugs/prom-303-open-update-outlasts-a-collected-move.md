@@ -5,4 +5,4 @@ Every node showed its other row, and listed the four updates as `update_delete`.
 
 **Cause.** A commit refuses a row that is closed, or whose tombstone names a successor. Here the rule was gone, and the tombstone had been collected.
 
-**How it ended.** For a collected row, `has_successor` looks for the successor itself, so the commit fails with `40001`. The case is `open_update_outlasts_a_move_and_the_end_of_its_rule`. No run under load has followed the fix.
+**How it ended.** For a collected row, `has_successor` looks for the successor itself, so the commit fails with `40001`. The case is `open_update_outlasts_a_move_and_the_end_of_its_rule`. One run of `crossed.py` followed the fix, and passed.
