@@ -29,3 +29,4 @@ It now also covers a value of a moved row while the depot lists that very value 
 
 That seed's record still fails, for three files on one depot whose rows never moved. The cause is not proven. The depot had 44 staged batches, most of them from the seconds before a tablet's folder was emptied, and a staged batch pins
 its values until it is given up. The checker does not excuse that.
+Seed 1100013 failed likewise on two nodes, and they were the only two with staged batches left.
