@@ -27,6 +27,5 @@ and the move may be in another item or batch. And a tablet's late write in that 
 failed `PhotosFreed` that way at 8331f529, on four tablets. The checker's exemption for moved rows ended with the row's delete, which used to erase every value.
 It now also covers a value of a moved row while the depot lists that very value as lost. The row's other values must still be freed.
 
-That seed's record still fails, for three files on one depot whose rows never moved. The cause is not proven. The depot had 44 staged batches, most of them from the seconds before a tablet's folder was emptied, and a staged batch pins
-its values until it is given up. The checker does not excuse that.
-Seed 1100013 failed likewise on two nodes, and they were the only two with staged batches left.
+That seed's record still fails for three files whose rows never moved, and seed 1100013 fails likewise. The hash of each such file is in a batch that was still staged on its node, from the seconds before a tablet's folder was emptied.
+A staged batch pins its values, and an interrupted one is given up only after one or 14 days, by a clock that the fault run does not put on. The checker does not excuse that.
