@@ -76,3 +76,10 @@ Another model read these, and had written none of them. Four checks of lost valu
 | `crossed_check.py`, which is new | It allows any extra entry of a deleted row, so it cannot see SYNC-321. | |
 
 The pins, and the switch that turns the excuses off, are that reader's own, and have had no second reading.
+
+## Two later changes
+
+These verdicts are a model's too, and it wrote neither change.
+
+- `django_migrates_on_two_depots_at_once` lets a run end in Django's error for a duplicate. That is the limit in docs/schema.md, and the case now demands that the duplicate exists and that nothing else is listed. Accepted.
+- The fault run's `PhotosFreed` also exempts a moved row's value for as long as the depot lists that very value as lost. That is PHOTO-22, which was exempt until the row's delete, and a lost value now outlives that. Accepted, and it must go with that bug.
