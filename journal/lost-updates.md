@@ -74,3 +74,8 @@ Those begin with rows that have no marks. In the case `ten_weeks_of_seven_mates`
 - The status page counts from the index, and so includes archived entries that are hidden because their value is shown.
 - A collected row has no location, so nothing is forwarded between its scopes. A tablet that holds one of them then judges late writes by less than its depot. And an old disk's copies of its beaten values are hidden, but not erased.
 - In one seed a node listed a replaced value beside a settled transaction that lacked its mark. Probably the mark had given way to the loser's next edit, which that node had yet to get.
+
+## A chunk without its trailer
+
+The edits were at first an optional trailer with nothing to announce it, so a chunk that was cut exactly there decoded without them. `a_damaged_chunk_does_not_panic` cuts at random places, and met that in one run of seven.
+A bit that was always set in the first lane now says that there is no trailer. That costs no byte, and the chunks that earlier releases have staged read as before.

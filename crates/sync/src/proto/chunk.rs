@@ -13,6 +13,9 @@
 //! bytes    | lanes | series | authors | seals | binary strings | text | numbers | [edits] |
 //! ```
 //!
+//! A flag of each lane says that its scope is another than the last lane's. The first lane always has a scope, and its flag
+//! says that there are no edits. So a chunk that is cut short before them does not pass for whole.
+//!
 //! A chunk stands alone, so chunks can be made in parallel, cached, and kept when a transfer
 //! breaks.
 

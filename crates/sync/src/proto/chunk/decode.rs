@@ -28,7 +28,7 @@ const MAX_NUMBERS: usize = 9 * (MAX_SLOTS + MAX_ITEMS) + FULL_VALUE_BYTES;
 /// Hands each item to `accept`, in the order in which they were pushed.
 pub(crate) fn decode(bytes: &[u8], mut accept: impl FnMut(Item) -> Result<()>) -> Result<()> {
     let mut reader = ByteReader::new(bytes);
-    let lanes = read_lanes(&mut reader)?;
+    let (lanes, has_edits) = read_lanes(&mut reader)?;
     let series = reader.list(|reader| {
         Ok(u128::from(reader.u64()?) << 32 | u128::from(u32::from_be_bytes(reader.array()?)))
     })?;
@@ -47,7 +47,10 @@ pub(crate) fn decode(bytes: &[u8], mut accept: impl FnMut(Item) -> Result<()>) -
         .ok_or(Error::Malformed("it holds too many rows"))?;
     let mut gaps = numbers.get_symbols(count)?.into_iter();
     let group_count = numbers.get_up_to(count)?;
-    let mut edits = EditReader::new(&mut reader, group_count)?;
+    let mut edits = match has_edits {
+        true => EditReader::new(&mut reader, group_count)?,
+        false => EditReader::default(),
+    };
     reader.finish()?;
     let mut group_numbers = numbers.get_symbols(count)?.into_iter();
     let mut versions = Versions::read(&mut numbers, count)?;
@@ -99,15 +102,18 @@ pub(crate) fn decode(bytes: &[u8], mut accept: impl FnMut(Item) -> Result<()>) -
     Ok(())
 }
 
-fn read_lanes(reader: &mut ByteReader) -> Result<Vec<(Lane, usize)>> {
-    let mut scope = ScopeId::GLOBAL;
-    reader.list(|reader| {
+/// Also tells whether the chunk has edits.
+fn read_lanes(reader: &mut ByteReader) -> Result<(Vec<(Lane, usize)>, bool)> {
+    let (mut scope, mut first_flag) = (ScopeId::GLOBAL, None);
+    let lanes = reader.list(|reader| {
         let count: usize = reader.narrow()?;
-        if count & 1 == 1 {
+        if count & 1 == 1 || first_flag.is_none() {
             scope = ScopeId(reader.u64()?);
         }
+        first_flag.get_or_insert(count & 1);
         Ok(((scope, WriterId(reader.u64()?)), count >> 1))
-    })
+    })?;
+    Ok((lanes, first_flag == Some(0)))
 }
 
 #[inline]

@@ -99,8 +99,12 @@ impl EditWriter {
         while listed.pop_if(|count| *count == 0).is_some() {}
     }
 
+    pub(super) fn is_empty(&self) -> bool {
+        self.groups.iter().all(|(it, _)| it.notes[0].is_empty())
+    }
+
     pub(super) fn finish(self, bytes: &mut Vec<u8>) {
-        if self.groups.iter().all(|(it, _)| it.notes[0].is_empty()) {
+        if self.is_empty() {
             return;
         }
         let mut numbers = NumberWriter::new();
@@ -130,9 +134,6 @@ impl EditReader {
     /// `reader` has the rest of a chunk of so many groups.
     pub(super) fn new(reader: &mut ByteReader, groups: usize) -> Result<Self> {
         let mut edits = Self::default();
-        if reader.is_empty() {
-            return Ok(edits);
-        }
         let (mut numbers, mut counts) = (NumberReader::new(reader, MAX_NUMBERS)?, [0; 2]);
         for _ in 0..groups {
             let mut list = || {

@@ -160,8 +160,12 @@ impl Builder {
         bytes.put_varint(self.lanes.len() as u64);
         let mut last_scope = None;
         for ((scope, writer), count) in &self.lanes {
-            let is_new = last_scope.replace(scope) != Some(scope);
-            bytes.put_varint(count << 1 | u64::from(is_new));
+            let is_new = last_scope != Some(scope);
+            let flag = match last_scope.replace(scope) {
+                None => self.edits.is_empty(),
+                Some(_) => is_new,
+            };
+            bytes.put_varint(count << 1 | u64::from(flag));
             if is_new {
                 bytes.put_u64(scope.0);
             }
