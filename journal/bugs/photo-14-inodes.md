@@ -10,3 +10,5 @@ scratch file takes the last 64.
 **Tests.** `attachments_use_up_a_keepers_inodes`.
 
 **Cost, and what is left.** One more `statvfs` for each new file.
+
+**Second fix.** The disk was looked at only once in each round of tending, and a fast keeper made 500 files or more in between. The case failed so on an idle machine. It is now looked at as each value arrives.

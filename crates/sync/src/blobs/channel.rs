@@ -478,6 +478,8 @@ impl BlobChannel {
 
     /// Makes a blob whole and durable. That waits for the disk, so do several side by side.
     pub fn finish(&self, last: LastSlice, now: Instant) -> Result<()> {
+        // Thousands of small values can come between two rounds of tending.
+        self.exchange.look_at_disk();
         self.store(&last.read, &last.slice, now)
     }
 

@@ -152,7 +152,7 @@ impl Exchange {
         })
     }
 
-    fn look_at_disk(&self) {
+    pub(super) fn look_at_disk(&self) {
         let is_nearly_full = self.store.is_nearly_full();
         let mut state = self.state.lock();
         let was_nearly_full = std::mem::replace(&mut state.is_nearly_full, is_nearly_full);
