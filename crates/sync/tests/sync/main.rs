@@ -7,7 +7,6 @@ mod fleet;
 mod forwarding;
 mod hold_back;
 mod hostile;
-mod layers;
 mod ledger;
 mod link;
 mod membership;
