@@ -5,6 +5,7 @@ import contextlib
 import psycopg
 
 from rig import answer, case, connect, errors, until
+from steps_strict import commit_unconfirmed
 from steps_sync import CONTROL, DEFECTS, TWO_DEFECTS, back_up, comes_to, founder, leave, listening, restore
 
 
@@ -177,3 +178,57 @@ def large_open_move_pulls_back_a_row_that_has_left(f):
             mover.execute("COMMIT")
     f.expect({note for _, note in tablet.rows(query)} == {"closed"}, f"whole: the tablet shows {tablet.rows(query)}")
     f.expect(not (state := tablet.state("UPDATE defects SET region = 2")), f"retried: {state}")
+
+
+@case("wrong", "SYNC-312")
+def child_follows_its_parent_back_without_its_half_of_a_transaction(f):
+    """A mate takes a defect back from region 3, and does not know of its note. A crew there closes the note together with a defect of region 2."""
+    depot = founder(f, *DEFECTS, TWO_DEFECTS, "CREATE TABLE notes (id int PRIMARY KEY, defect int REFERENCES defects, note text)",
+                    "SELECT siding.set_scope_parent('notes', 'defect')")
+    mate = listening(f, "mate", [depot], (1, 3))
+    crew = listening(f, "crew", [depot, mate], (2, 3))
+    tablet = f.add("tablet", [depot, mate, crew], (1, 2))
+    f.settle()
+    leave(tablet, depot, mate, crew)
+    depot.rows("UPDATE defects SET region = 3 WHERE id = 1")
+    f.sync(mate, crew)
+    leave(crew, mate), leave(mate, depot)
+    tablet.rows("INSERT INTO notes VALUES (1, 1, 'open')")
+    tablet.links["depot"].heal()
+    f.require(until(lambda: crew.rows("TABLE notes") and not tablet.rows("TABLE notes"), 60), "set-up: the note did not follow")
+    leave(tablet, depot), leave(crew, depot)
+    mate.rows("UPDATE defects SET region = 1")
+    crew.links["mate"].heal()
+    f.require(until(lambda: not crew.rows("SELECT 1 FROM defects WHERE id = 1"), 60), "set-up: the defect did not leave")
+    leave(crew, mate)
+    crew.rows("UPDATE notes SET note = 'closed'; UPDATE defects SET note = 'closed'")
+    tablet.links["crew"].heal()
+    f.require(until(lambda: tablet.rows("SELECT 1 FROM defects WHERE note = 'closed'"), 60), "set-up: the tablet did not get its half")
+    tablet.links["mate"].heal()
+    until(lambda: tablet.rows("TABLE notes") or "moved from" in str(errors(tablet)), 60)
+    f.expect(("open",) not in tablet.rows("SELECT note FROM notes"), "whole: the tablet shows the note open")
+    for node in (crew, mate, tablet):
+        node.heal()
+    comes_to(f, "converges", tablet, "SELECT note FROM notes", [("closed",)])
+
+
+@case("wrong", "SYNC-312")
+def settled_move_takes_a_row_back_without_its_half_of_a_transaction(f):
+    """A strict tablet moves a defect and is lost. The depot had handed that to region 3, and closed it there with another. A mate settles the move."""
+    depot = founder(f, *DEFECTS, TWO_DEFECTS)
+    keeper = listening(f, "keeper", [depot], (1, 2))
+    writer = f.add("writer", [depot, keeper], (1, 2), flags=["--strict", "--strict-quorum", "1"])
+    f.settle()
+    leave(writer, depot), leave(keeper, depot)
+    depot.run(["UPDATE defects SET region = 3 WHERE id = 1", "UPDATE defects SET note = 'closed'"])
+    f.require(until(lambda: not writer.state("UPDATE defects SET region = region"), 60), "set-up: the writer does not reach its mate")
+    commit_unconfirmed(f, writer, keeper, "UPDATE defects SET region = 2 WHERE id = 1")
+    writer.kill()
+    query = "SELECT id, note FROM defects ORDER BY id"
+    keeper.heal()
+    f.require(until(lambda: keeper.rows(query) == [(2, "closed")], 60), "set-up: the defect did not leave")
+    leave(keeper, depot)
+    f.require(keeper.rows("SELECT siding.settle(id, true) FROM siding.in_doubt"), "set-up: there was no copy")
+    f.expect((state := keeper.state(query)) == "55P03", f"whole: the mate answers {state or keeper.rows(query)}")
+    keeper.heal()
+    comes_to(f, "converges", keeper, query, [("1", "closed"), ("2", "closed")])

@@ -2,7 +2,7 @@
 import os
 
 import psycopg
-from rig import answer, case, connect, errors, expected_failure, listed, until
+from rig import answer, case, connect, errors, listed, until
 from steps_schema import take_schema
 from steps_sync import DEFECTS, NOTES, TWO_DEFECTS, comes_to, founder, leave
 
@@ -260,16 +260,77 @@ def twin_that_arrives_under_a_transaction_is_no_matter_of_permission(f):
     comes_to(f, "unchanged", depot, "TABLE notes", [("1", "2")])
 
 
-@expected_failure
-@case("wrong", "SYNC-63")
-def child_that_was_given_a_new_parent_before_a_second_rule_stays_with_the_old_one(f):
-    """The notes had scopes of their own, so none is closed. One statement of the tablet inserts a defect and gives it the note."""
-    depot, tablet = f.pair(*DEFECTS, TWO_DEFECTS, "CREATE TABLE notes (id int PRIMARY KEY, defect int REFERENCES defects)",
+def change_parent_before_a_second_rule(f, late, *, notes="defect int REFERENCES defects DEFERRABLE", migration=(), twins=False):
+    """The notes have scopes, so none is closed. `late` gives note 1, of defect 2 in region 2, to defect 3 of region 1, on a tablet that has not heard of their new rule."""
+    depot, tablet = f.pair(*DEFECTS, TWO_DEFECTS, f"CREATE TABLE notes (id int PRIMARY KEY, {notes})",
                            "SELECT siding.set_scope_column('notes', 'id')", "INSERT INTO notes VALUES (1, 2)")
+    if twins:
+        leave(tablet, depot)
+        for node in (depot, tablet):
+            node.rows("INSERT INTO defects VALUES (3, 1, 'open')")
+        tablet.heal()
+        f.sync()
     leave(tablet, depot)
-    tablet.rows("WITH new AS (INSERT INTO defects VALUES (3, 1, 'open')) UPDATE notes SET defect = 3")
+    tablet.rows(late)
+    depot.run([*migration, "SELECT siding.set_scope_parent('notes', 'defect')"])
+    tablet.heal()
+    f.sync()
+    comes_to(f, "follows", tablet, "SELECT id FROM notes WHERE defect = 3", [("1",)], 20)
+    f.expect("foreign_key" not in str(listed(depot)), f"no-false-conflict: the depot lists {listed(depot)}")
+
+
+NEW_PARENT = "WITH new AS (INSERT INTO defects VALUES (3, 1, 'open')) UPDATE notes SET defect = 3"
+# After this, the old parent no longer shows that the note's key was never its own.
+RENUMBERING = ["SET CONSTRAINTS ALL DEFERRED; UPDATE defects SET id = 9 WHERE id = 2; INSERT INTO defects VALUES (2, 2)"]
+
+
+@case("wrong", "SYNC-63")
+def child_that_was_given_a_new_parent_before_a_second_rule_follows_it(f):
+    """One statement of the tablet inserts a defect and gives it the note."""
+    change_parent_before_a_second_rule(f, NEW_PARENT)
+
+
+@case("wrong", "SYNC-63")
+def child_that_was_given_a_new_parent_before_a_second_rule_leaves_a_renumbered_one(f):
+    change_parent_before_a_second_rule(f, NEW_PARENT, migration=RENUMBERING)
+
+
+@case("wrong", "SYNC-63")
+def child_whose_new_parent_moved_in_its_transaction_before_a_second_rule_follows_it(f):
+    """The defect's id changes at the commit."""
+    late = "INSERT INTO defects VALUES (3, 1); UPDATE notes SET defect = 3; UPDATE defects SET region = 3 WHERE id = 3"
+    depot, tablet = f.pair(*DEFECTS, TWO_DEFECTS, "CREATE TABLE notes (id int PRIMARY KEY, defect int REFERENCES defects)",
+                           "SELECT siding.set_scope_column('notes', 'id')", "INSERT INTO notes VALUES (1, 2)", scopes=(1, 3))
+    leave(tablet, depot)
+    tablet.rows(late)
     depot.rows("SELECT siding.set_scope_parent('notes', 'defect')")
     tablet.heal()
     f.sync()
     comes_to(f, "follows", tablet, "TABLE notes", [("1", "3")], 20)
+    f.expect(not listed(depot), f"no-false-conflict: the depot lists {listed(depot)}")
+
+
+@case("wrong", "SYNC-63")
+def child_that_was_given_a_repeated_key_before_a_second_rule_follows_it(f):
+    change_parent_before_a_second_rule(f, "UPDATE notes SET defect = 3", notes="defect int REFERENCES defects ON DELETE CASCADE DEFERRABLE", migration=RENUMBERING, twins=True)
+
+
+@case("wrong", "SYNC-63")
+def child_that_was_given_a_parent_before_its_foreign_key_and_a_second_rule_follows_it(f):
+    """The tablet takes the column for a plain one, and so names no row."""
+    change_parent_before_a_second_rule(f, NEW_PARENT, notes="defect int", migration=["ALTER TABLE notes ADD FOREIGN KEY (defect) REFERENCES defects"])
+
+
+@case("wrong", "SYNC-63")
+def child_that_was_inserted_before_the_rule_took_another_key_to_its_parents_table_follows_that(f):
+    """The note is written under defect 1 by the first rule, and belongs to defect 2 by the second."""
+    depot, tablet = f.pair(*DEFECTS, TWO_DEFECTS, "CREATE TABLE notes (id int PRIMARY KEY, defect int REFERENCES defects, seen_at int REFERENCES defects)",
+                           "SELECT siding.set_scope_parent('notes', 'seen_at')", scopes=(1, 2))
+    reader = f.add("reader", [depot], (2,))
+    leave(tablet, depot)
+    tablet.rows("INSERT INTO notes VALUES (1, 2, 1)")
+    depot.rows("SELECT siding.set_scope_parent('notes', 'defect')")
+    tablet.heal()
+    f.sync()
+    comes_to(f, "follows", reader, "TABLE notes", [("1", "2", "1")], 20)
     f.expect(not listed(depot), f"no-false-conflict: the depot lists {listed(depot)}")

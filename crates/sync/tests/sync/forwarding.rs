@@ -35,7 +35,7 @@ fn fleet_with_a_move() -> (Fleet, Vec<RowKey>) {
     (fleet, keys)
 }
 
-fn shows(fleet: &Fleet, node: usize, key: RowKey, value: &[u8]) -> bool {
+pub fn shows(fleet: &Fleet, node: usize, key: RowKey, value: &[u8]) -> bool {
     fleet
         .store(node)
         .snapshot()
@@ -137,7 +137,7 @@ fn forwarding_in_very_many_scopes_is_cheap_and_holds_no_bystander_back() {
 }
 
 /// Has `node` move each row to the scope of that name, in transactions that are not wide.
-fn scatter(fleet: &Fleet, node: usize, moves: &[(RowKey, char)]) {
+pub fn scatter(fleet: &Fleet, node: usize, moves: &[(RowKey, char)]) {
     let store = fleet.store(node);
     for some in moves.chunks(100) {
         let snapshot = store.snapshot();

@@ -14,6 +14,7 @@ mod overtaking;
 mod passing;
 mod relays;
 mod resuming;
+mod returning;
 mod settling;
 mod silence;
 mod simulation;

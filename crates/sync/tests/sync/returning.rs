@@ -1,0 +1,132 @@
+//! Rows that have left a node's scopes, and that the node itself would take back with the values which they left behind.
+
+use std::time::Duration;
+
+use siding_store::{Error, Location, RowKey};
+
+use crate::fleet::{Fleet, TABLE, Tuning, VALUE, scope};
+use crate::forwarding::{scatter, shows};
+use crate::settling::{prepare, settle_copies};
+
+const DEPOT: usize = 0;
+const TABLET: usize = 1;
+const MATE: usize = 2;
+const IN_Z: usize = 3;
+
+fn insert_child(fleet: &Fleet, node: usize, parent: RowKey, name: char) -> RowKey {
+    let store = fleet.store(node);
+    let key = RowKey::new(TABLE, store.new_row_id(TABLE, scope(name)));
+    let location = Location {
+        scope: scope(name),
+        parent: Some(parent),
+    };
+    let mut draft = store.draft(&store.snapshot());
+    draft.insert(key, location, [(VALUE, b"new")]).unwrap();
+    store.commit(draft).unwrap();
+    key
+}
+
+/// Whether the tablet could read `row` without the update that it shows in `other`.
+fn is_torn(fleet: &Fleet, row: RowKey, other: RowKey) -> bool {
+    let snapshot = fleet.store(TABLET).snapshot();
+    snapshot.tables_in_doubt().is_empty()
+        && snapshot.document(row).unwrap().is_visible()
+        && shows(fleet, TABLET, other, b"both")
+        && !shows(fleet, TABLET, row, b"both")
+}
+
+/// A parent has gone from a to z, and only the mate has it back in a. A late child has followed it to z, where a node that
+/// knew of the return, but could not send the child after it, has updated the child together with a row of b.
+fn fleet_with_a_child_left_in_z() -> (Fleet, [RowKey; 2]) {
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "ab", "az", "bz"]);
+    let [parent, other] = ["a", "b"].map(|name| fleet.insert(DEPOT, name, 1)[0]);
+    fleet.sync(TABLET, DEPOT);
+    scatter(&fleet, DEPOT, &[(parent, 'z')]);
+    fleet.sync(MATE, DEPOT);
+    let child = insert_child(&fleet, TABLET, parent, 'a');
+    fleet.sync(TABLET, DEPOT);
+    fleet.sync(IN_Z, DEPOT);
+    fleet.update(IN_Z, &[other], b"first");
+    fleet.sync(IN_Z, MATE);
+
+    fleet.pass(Duration::from_secs(5));
+    scatter(&fleet, MATE, &[(parent, 'a')]);
+    fleet.sync(IN_Z, MATE);
+    fleet.update(IN_Z, &[child, other], b"both");
+    fleet.sync(TABLET, IN_Z);
+    (fleet, [child, other])
+}
+
+#[test]
+fn a_child_follows_its_parent_back_to_a_tablet_only_with_its_part_of_a_transaction() {
+    for other_rows in [1, 3000] {
+        let (mut fleet, [child, other]) = fleet_with_a_child_left_in_z();
+        assert!(shows(&fleet, TABLET, other, b"both"));
+        fleet.insert(MATE, "a", other_rows);
+        fleet.connect(TABLET, MATE);
+        fleet.settle();
+        assert!(!is_torn(&fleet, child, other), "with {other_rows} rows");
+        assert!(fleet.store(TABLET).snapshot().tables_in_doubt().is_empty());
+        let wait = fleet.nodes[&TABLET].replica.doubt(&fleet.id(MATE));
+        assert!(wait.is_some(), "the wait is named");
+
+        for node in [IN_Z, MATE, TABLET] {
+            fleet.connect(node, DEPOT);
+        }
+        fleet.settle();
+        assert!(shows(&fleet, TABLET, child, b"both"));
+        assert!(fleet.agree(TABLET, DEPOT, "*ab"));
+    }
+}
+
+/// The depot hands a row to z, and updates it there together with another. A move to b that was drafted earlier wins.
+fn race_a_move(fleet: &mut Fleet, [row, other]: [RowKey; 2], depot: usize) {
+    scatter(fleet, depot, &[(row, 'z')]);
+    fleet.update(depot, &[row, other], b"both");
+    fleet.sync(TABLET, depot);
+    assert!(shows(fleet, TABLET, other, b"both"));
+}
+
+#[test]
+fn a_settled_move_takes_a_row_back_only_into_doubt() {
+    let (writer, depot) = (0, 2);
+    let mut fleet = Fleet::new(Tuning::REAL, &["ab", "ab", "all"]);
+    let keys @ [row, other] = ["a", "b"].map(|name| fleet.insert(depot, name, 1)[0]);
+    fleet.sync(writer, depot);
+    fleet.set_skew(writer, 60_000_000);
+    let _at_the_gate = prepare(&mut fleet, |store, draft| {
+        let (seen, in_b) = (store.snapshot().document(row), Location::of(scope('b')));
+        draft
+            .update::<&[u8]>(row, &seen.unwrap(), in_b, [])
+            .unwrap();
+    });
+    race_a_move(&mut fleet, keys, depot);
+
+    settle_copies(&fleet);
+    let settled = fleet.store(TABLET).snapshot().document(row).unwrap();
+    assert_eq!(settled.scope(), Some(scope('b')));
+    assert!(!is_torn(&fleet, row, other));
+    fleet.sync(TABLET, depot);
+    assert!(fleet.store(TABLET).snapshot().tables_in_doubt().is_empty());
+    assert!(shows(&fleet, TABLET, row, b"both"));
+}
+
+#[test]
+fn a_clients_commit_takes_no_row_back() {
+    for other_rows in [0, 3000] {
+        let mut fleet = Fleet::new(Tuning::REAL, &["all", "ab"]);
+        let keys @ [row, _] = ["a", "b"].map(|name| fleet.insert(DEPOT, name, 1)[0]);
+        let others = fleet.insert(DEPOT, "a", other_rows + 1);
+        fleet.sync(TABLET, DEPOT);
+        let snapshot = fleet.store(TABLET).snapshot();
+        let mut draft = fleet.store(TABLET).draft(&snapshot);
+        for key in others.into_iter().chain([row]) {
+            let (seen, in_b) = (snapshot.document(key).unwrap(), Location::of(scope('b')));
+            draft.update::<&[u8]>(key, &seen, in_b, []).unwrap();
+        }
+        race_a_move(&mut fleet, keys, DEPOT);
+        fleet.pass(Duration::from_secs(5));
+        let outcome = fleet.store(TABLET).commit(draft);
+        assert!(matches!(outcome, Err(Error::RowHasLeft)), "{other_rows}");
+    }
+}
