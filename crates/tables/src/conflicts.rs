@@ -4,36 +4,35 @@
 //! nodes with the same data, and an entry goes as soon as its rows are repaired. What is stored only says where to look,
 //! so that reading costs in proportion to the conflicts:
 //!
-//! - A row that is wrong by itself has a derived entry (`flaws.rs`).
-//! - Duplicates and orphans involve other rows. A merge leaves notes of the keys that it touched (`note.rs`), and a
-//!   background thread boils them down to suspects (`checker.rs`). Checks that call users' functions go the same way.
+//! - A row that is wrong by itself has a derived entry (`derive/flaws.rs`).
+//! - Duplicates and orphans involve other rows. A merge leaves notes of the keys that it touched (`derive/note.rs`), and a
+//!   background thread boils them down to suspects (`database/checker.rs`). Checks that call users' functions go the same way.
 //!
 //! A reader verifies all three against its own snapshot (`verify.rs`), so its list is exact however far that thread is.
 
-pub(crate) mod checker;
-pub(crate) mod checks;
 mod counting;
 mod describe;
-pub(crate) mod flaws;
+pub(crate) mod hearing;
 pub(crate) mod listed;
-pub(crate) mod note;
-pub(crate) mod upkeep;
-mod verify;
+pub(crate) mod lost_updates;
+pub(crate) mod suspects;
+pub(crate) mod verify;
 
 use std::cmp::Ordering;
 use std::collections::BTreeSet;
 
 use siding_members::Roster;
 use siding_store::{BlobId, Direction, Loss, RowId, RowKey, TableId};
-use siding_values::{Error, Json, Result, Value, timestamp_from_unix_micros};
+use siding_values::{Error, Json, Result, Value};
 
 pub(crate) use self::describe::Describer;
 pub use self::describe::history::{HistoryRow, HistoryRows};
-use crate::catalog::Oid;
 use crate::errors::{from_members, from_store};
-use crate::keys::{self, FLAWS, Span};
 use crate::ownership::casualties;
-use crate::snapshot::Snapshot;
+use crate::read::snapshot::Snapshot;
+use crate::schema::catalog::Oid;
+use crate::schema::keys::{self, FLAWS, Span};
+use crate::time::timestamp;
 
 /// The store's table of `incomplete` entries that were dismissed, by their row ids, or for lost values by the ids of
 /// their losses.
@@ -62,14 +61,13 @@ pub struct Conflict {
 impl Snapshot {
     /// `siding.conflicts`, in an order that is the same on every node.
     pub fn conflicts(&self) -> Result<Vec<Conflict>> {
-        let stored = checker::suspects(&self.stored).collect::<Result<Vec<_>>>()?;
+        let stored = suspects::stored(&self.stored).collect::<Result<Vec<_>>>()?;
         let mut suspects = BTreeSet::from_iter(stored.iter().cloned());
         let mut pages = self.stored.notes();
         while let Some(batch) = verify::next_batch(&mut pages)? {
-            self.reader
-                .database
-                .iter()
-                .for_each(|database| database.checker.hurry());
+            if let Some(database) = &self.reader.database {
+                database.hurry_checker();
+            }
             suspects.extend(verify::suspects(self, &batch)?);
         }
 
@@ -82,7 +80,7 @@ impl Snapshot {
                 .try_for_each(|row| describer.add_suspect(suspect, row))?;
         }
         if let Some(database) = self.reader.database.as_ref().filter(|_| has_innocents) {
-            database.checker.review_suspects();
+            database.review_suspects();
         }
         for key in flawed_rows(&self.stored, None) {
             self.reader.interrupt.check()?;
@@ -257,10 +255,4 @@ pub(crate) fn lost_values(stored: &siding_store::Snapshot) -> Result<Vec<(BlobId
         }
     }
     Ok(listed)
-}
-
-pub(crate) fn timestamp(unix_micros: u64) -> i64 {
-    // A clock can be wrong by any amount, and a timestamp has its limits.
-    const YEAR_9999: u64 = 253_402_000_000_000_000;
-    timestamp_from_unix_micros(unix_micros.min(YEAR_9999) as i64)
 }

@@ -1,5 +1,13 @@
 //! What all connections of a node share.
 
+pub(crate) mod checker;
+pub(crate) mod connection;
+pub(crate) mod locks;
+pub(crate) mod moving;
+pub(crate) mod touches;
+pub(crate) mod transaction;
+pub(crate) mod upkeep;
+
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
@@ -9,21 +17,22 @@ use siding_members::Roster;
 use siding_store::{NodeId, Store};
 use siding_values::{Result, bail, error};
 
-use crate::catalog::{Catalog, Oid, identity};
-use crate::closing::{self, Mover, RollCall};
-use crate::conflicts::checker::Checker;
-use crate::connection::{Connection, Shared};
-use crate::derive::StoredSchema;
+use self::checker::Checker;
+use self::connection::{Connection, Shared};
+use self::locks::{ListedLock, Locks, Owner};
+use self::moving::{Mover, RollCall};
+use self::touches::Touches;
+use self::transaction::{CopiedVectors, LocalCommits};
+use crate::derive::{StoredSchema, closing};
 use crate::errors::from_members;
 use crate::interpreter::Interpreter;
 use crate::interrupt::Interrupt;
-use crate::locks::{Locks, Owner};
 use crate::ownership::Ownership;
-use crate::sample::Samples;
+use crate::read::sample::Samples;
+use crate::read::serializable::History;
+use crate::read::snapshot::Host;
+use crate::schema::catalog::{Catalog, Oid, identity};
 use crate::sequences::Sequences;
-use crate::serializable::History;
-use crate::touches::Touches;
-use crate::transaction::{CopiedVectors, LocalCommits};
 
 /// A node's tables.
 pub struct Database {
@@ -33,7 +42,7 @@ pub struct Database {
     pub(crate) touches: Arc<Touches>,
     pub(crate) local_commits: LocalCommits,
     pub(crate) copied_vectors: CopiedVectors,
-    pub(crate) samples: Samples,
+    samples: Samples,
     pub(crate) sequences: Arc<Sequences>,
     pub(crate) checker: Checker,
     pub(crate) roll_call: RollCall,
@@ -60,7 +69,7 @@ impl Database {
     }
 
     pub fn new(store: Arc<Store>) -> Result<Arc<Self>> {
-        crate::unreadable::load(&store.snapshot())?;
+        crate::derive::unreadable::load(&store.snapshot())?;
         closing::Signs::load(&store.snapshot())?;
         let sequences = Arc::new(Sequences::new(&store));
         let ownership = Arc::new(Ownership::new(&store));
@@ -111,7 +120,7 @@ impl Database {
     }
 
     /// The locks on this catalog's relations, the advisory locks, and all waits.
-    pub fn list_locks(&self, catalog: &Catalog) -> Vec<crate::ListedLock> {
+    pub fn list_locks(&self, catalog: &Catalog) -> Vec<ListedLock> {
         self.locks.list(catalog)
     }
 
@@ -204,6 +213,24 @@ impl Database {
             );
         }
         Ok(())
+    }
+}
+
+impl Host for Database {
+    fn store(&self) -> &Store {
+        &self.store
+    }
+
+    fn samples(&self) -> &Samples {
+        &self.samples
+    }
+
+    fn hurry_checker(&self) {
+        self.checker.hurry();
+    }
+
+    fn review_suspects(&self) {
+        self.checker.review_suspects();
     }
 }
 

@@ -4,64 +4,52 @@
 //! peer's writes go straight into the store, which takes no lock and refuses nothing. Both end in `derive.rs`, and
 //! whatever a merge has broken is listed by `conflicts.rs`.
 //!
-//! To read the crate, start with `catalog.rs`, `layout.rs` and `derive.rs`, then `transaction.rs`.
+//! Each layer uses only those above it in this table:
+//!
+//! | | |
+//! | --- | --- |
+//! | `errors`, `interrupt`, `interpreter`, `portions`, `time` | What any layer may need |
+//! | `schema` | The catalog, and how a row lies in cells and keys |
+//! | `derive` | What follows from a document: index entries, flaws, notes and lost updates |
+//! | `read` | Snapshots and scans |
+//! | `sequences`, `ownership` | What a node settles with its peers: its values, and the right to change the schema |
+//! | `conflicts` | The listings of what merges have broken or overwritten |
+//! | `database` | Connections, transactions, locks and the background thread |
+//!
+//! To read the crate, start with `schema/catalog.rs`, `schema/layout.rs` and `derive.rs`, then `database/transaction.rs`.
 
-// What follows from the documents.
-pub mod catalog;
-mod choices;
 mod conflicts;
-mod derive;
-mod keys;
-mod large;
-mod layout;
-mod lost_updates;
-mod portions;
-mod read_marks;
-mod refreshes;
-mod renumbering;
-mod scopes;
-mod type_history;
-mod unreadable;
-mod witness;
-
-// Reading and writing.
-mod closing;
-mod connection;
 mod database;
+mod derive;
 mod errors;
-mod heirs;
 mod interpreter;
 mod interrupt;
-mod locks;
 mod ownership;
-mod sample;
-mod scan;
+mod portions;
+mod read;
+mod schema;
 mod sequences;
-mod serializable;
-mod snapshot;
-mod touches;
-mod transaction;
-mod writes;
+mod time;
 
-pub use catalog::{Catalog, Oid, Table};
-pub use closing::ClosedTable;
+pub use conflicts::lost_updates::{LostUpdateQuery, count_lost_updates};
 pub use conflicts::{Conflict, HistoryRow, HistoryRows};
-pub use connection::Connection;
 pub use database::Database;
-pub use errors::{from_coded, from_members, from_store};
-pub use interpreter::{Interpreter, Judge};
-pub use interrupt::Interrupt;
-pub use keys::KeyRange;
-pub use large::{ATTACHMENT_BYTES, LARGE_VALUE_BYTES, is_stand_in};
-pub use locks::{AdvisoryKey, ListedLock, LockedThing, RowLock, TableLock, Wait};
-pub use lost_updates::listing::{LostUpdateQuery, count_lost_updates};
-pub use ownership::casualties::Casualty;
-pub use sample::{ColumnSample, Sample};
-pub use scan::Scan;
-pub use scopes::deciding_columns;
-pub use siding_store::{Portion, Reader, RowId, Store, count_stored_keys};
-pub use snapshot::{Disagreement, Snapshot};
-pub use transaction::{
+pub use database::connection::Connection;
+pub use database::locks::{AdvisoryKey, ListedLock, LockedThing, RowLock, TableLock, Wait};
+pub use database::moving::ClosedTable;
+pub use database::transaction::{
     Attachment, Copying, Flow, Isolation, Locked, LockedRow, PendingChecks, Savepoint, SetColumns,
     Showing, Transaction, Using,
 };
+pub use errors::{from_coded, from_members, from_store};
+pub use interpreter::{Interpreter, Judge};
+pub use interrupt::Interrupt;
+pub use ownership::casualties::Casualty;
+pub use read::sample::{ColumnSample, Sample};
+pub use read::scan::Scan;
+pub use read::snapshot::{Disagreement, Snapshot};
+pub use schema::catalog::{self, Catalog, Oid, Table};
+pub use schema::keys::KeyRange;
+pub use schema::large::{ATTACHMENT_BYTES, LARGE_VALUE_BYTES, is_stand_in};
+pub use schema::scopes::deciding_columns;
+pub use siding_store::{Portion, Reader, RowId, Store, count_stored_keys};

@@ -36,12 +36,12 @@ use siding_values::{Error, Result, SqlState, error};
 use self::chain::{Chain, Run, Write};
 pub(crate) use self::steward::Ticket;
 use self::steward::{Obstacle, Steward, View};
-use crate::catalog::stored::DEFINITIONS;
-use crate::catalog::{Catalog, Digest};
-use crate::database::Database;
+use crate::derive::catalog_of;
 use crate::errors::{from_members, from_store, schema_moved};
 use crate::interpreter::Interpreter;
 use crate::interrupt::Interrupt;
+use crate::schema::catalog::stored::DEFINITIONS;
+use crate::schema::catalog::{Catalog, Digest};
 
 /// How long a statement waits for the right.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -162,7 +162,7 @@ impl Ownership {
     ) -> Result<Committing<'_>> {
         let mut state = self.between_commits(interrupt)?;
         let snapshot = self.store.snapshot();
-        let schema = schema_after(Database::catalog_of(&snapshot));
+        let schema = schema_after(catalog_of(&snapshot));
         let link = self.consult(&mut state, &snapshot, |steward, view| {
             steward.begin_commit(view, ticket, schema)
         })?;
@@ -210,10 +210,10 @@ impl Ownership {
     fn check_fork(&self, interpreter: &dyn Interpreter) -> Result<()> {
         let _checking = self.checking.lock();
         while self.owes_check()? {
-            let checked = Database::catalog_of(&self.store.snapshot()).digest();
+            let checked = catalog_of(&self.store.snapshot()).digest();
             match interpreter.check_schema() {
                 // More has been merged meanwhile.
-                Err(_) if Database::catalog_of(&self.store.snapshot()).digest() != checked => {}
+                Err(_) if catalog_of(&self.store.snapshot()).digest() != checked => {}
                 // It stays owed, and the background thread comes back to it.
                 Err(error) if is_passing(&error) => break,
                 outcome => return outcome.inspect(|()| tracing::info!("checked the schema")),
@@ -230,7 +230,7 @@ impl Ownership {
             !merged.any(|table| table == SCHEMA_LINKS || table == DEFINITIONS)
         };
         let is_at_rest = state.rested_at.is_some_and(is_unchanged) || {
-            let schema = Database::catalog_of(&snapshot).digest();
+            let schema = catalog_of(&snapshot).digest();
             state.steward.is_at_rest(&records::read(&snapshot)?, schema)
         };
         state.rested_at = is_at_rest.then_some(snapshot.sequence());
@@ -319,7 +319,7 @@ impl Ownership {
         let chain: Chain = records::read(snapshot)?;
         let view = View {
             chain: &chain,
-            schema: Database::catalog_of(snapshot).digest(),
+            schema: catalog_of(snapshot).digest(),
             heirs,
             may_be_behind: has_other_depot && !state.is_current,
             now: self.began.elapsed(),

@@ -1,7 +1,7 @@
 //! Sequences that count 1, 2, 3 on a lone node, and do not collide among thousands that are offline.
 //!
-//! `layout.rs` divides the values among the nodes, `count.rs` walks through one node's share, and
-//! `loans.rs` tops that up. `setval.rs` and `floors.rs` keep all nodes above the keys that an
+//! `schema/shares/layout.rs` divides the values among the nodes, `count.rs` walks through one node's share, and
+//! `schema/shares/loans.rs` tops that up. `setval.rs` and `floors.rs` keep all nodes above the keys that an
 //! application chose itself. `running.rs` keeps a node from walking over the same values twice:
 //!
 //! - **After a crash.** The count is saved in a local key, some values ahead.
@@ -13,16 +13,12 @@
 //!
 //! `nextval` waits for a peer only when the node has no value left.
 
-mod address_set;
 mod columns;
 mod count;
 mod floors;
 mod held;
 mod inheritance;
-mod layout;
-mod loans;
 mod marks;
-mod records;
 mod running;
 mod setval;
 #[cfg(test)]
@@ -45,16 +41,16 @@ pub(crate) use self::count::Position;
 use self::held::Rows;
 pub(crate) use self::held::index_on;
 use self::inheritance::Inheritance;
-use self::layout::Layout;
-use self::loans::Request;
-pub(crate) use self::loans::has_open_request;
-pub(crate) use self::records::LOANS;
 use self::running::{News, Next, Running};
 pub(crate) use self::setval::Keys;
 use self::setval::Setting;
-use crate::catalog::{Catalog, Oid, Sequence};
 use crate::derive::StoredSchema;
 use crate::errors::{from_members, from_store};
+use crate::schema::catalog::{Catalog, Oid, Sequence};
+use crate::schema::shares::layout::Layout;
+use crate::schema::shares::loans::{self, Request};
+use crate::schema::shares::records;
+pub(crate) use crate::schema::shares::records::LOANS;
 
 /// How often a statement that waits for a loan looks for it.
 const LOAN_POLL: Duration = Duration::from_millis(5);

@@ -9,7 +9,7 @@ use siding_values::Result;
 
 use super::verify::index_of;
 use crate::errors::from_store;
-use crate::keys::{self, Span};
+use crate::schema::keys::{self, Span};
 
 const STEPS_MAX: usize = 16;
 const PENALTY_MAX: u32 = 8;

@@ -13,16 +13,17 @@ use siding_store::{
 };
 use siding_values::{BlobSource, Context, Json, LargeValue, NoSession, Result, Type, Value, cell};
 
-use super::checks::Hearing;
-use super::flaws::{self, Flaw, Loss};
-use super::upkeep::FILLED_AT;
+use super::Conflict;
+use super::hearing::Hearing;
 use super::verify::{Suspect, index_of};
-use super::{Conflict, timestamp};
-use crate::catalog::{Catalog, Column, Definition, Oid, PUBLIC_SCHEMA, Table};
-use crate::choices::Choice;
+use crate::derive::flaws::{self, Flaw, Loss};
 use crate::errors::{from_members, from_store, vanished};
-use crate::layout::{LazyRow, RowBuffers};
-use crate::snapshot::Snapshot;
+use crate::read::snapshot::Snapshot;
+use crate::schema::catalog::{Catalog, Column, Definition, Oid, PUBLIC_SCHEMA, Table};
+use crate::schema::choices::Choice;
+use crate::schema::late_defaults::FILLED_AT;
+use crate::schema::layout::{LazyRow, RowBuffers};
+use crate::time::timestamp;
 
 /// A longer value of a row that queries return is only outlined, since it can be read in its table.
 const SHOWN_BYTES_MAX: u32 = 1 << 20;

@@ -3,12 +3,12 @@
 use siding_store::RowId;
 use siding_values::Result;
 
-use super::checks::Hearing;
+use super::hearing::Hearing;
 use super::verify::{Suspect, guilty_rows};
-use crate::catalog::Oid;
 use crate::errors::from_store;
-use crate::keys::Membership;
-use crate::snapshot::Snapshot;
+use crate::read::snapshot::Snapshot;
+use crate::schema::catalog::Oid;
+use crate::schema::keys::Membership;
 
 /// What a row can break, by the OID of a column, an index or a constraint.
 #[derive(Clone, Copy)]

@@ -7,16 +7,16 @@ use serde::{Deserialize, Serialize};
 use siding_store::{NotePage, RowId, RowKey, TableId};
 use siding_values::{Result, Value};
 
-use super::checks::Hearing;
 use super::counting::{Count, EntryCounter};
-use super::note::{Note, digest};
-use crate::catalog::{Catalog, Oid};
+use super::hearing::Hearing;
+use crate::derive::note::{Note, digest};
 use crate::errors::from_store;
-use crate::heirs::Succession;
-use crate::keys::{Link, Membership, Reference};
-use crate::renumbering::{self, Parentage};
-use crate::scan::Scan;
-use crate::snapshot::Snapshot;
+use crate::read::heirs::Succession;
+use crate::read::scan::Scan;
+use crate::read::snapshot::Snapshot;
+use crate::schema::catalog::{Catalog, Oid};
+use crate::schema::keys::{Link, Membership, Reference};
+use crate::schema::renumbering::{self, Parentage};
 
 /// Where a conflict was when somebody last looked.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -46,7 +46,7 @@ pub(super) fn index_of(key: &[u8]) -> Oid {
 }
 
 /// As many pages as are sorted together. More make fewer look-ups, since children share parents, but take more memory.
-pub(super) fn next_batch(
+pub(crate) fn next_batch(
     pages: &mut impl Iterator<Item = siding_store::Result<NotePage>>,
 ) -> Result<Option<Vec<NotePage>>> {
     const BATCH_NOTES: usize = 400_000;
@@ -61,7 +61,7 @@ pub(super) fn next_batch(
 }
 
 /// The suspects that these notes lead to. Nearly all lead to none.
-pub(super) fn suspects(snapshot: &Snapshot, pages: &[NotePage]) -> Result<BTreeSet<Suspect>> {
+pub(crate) fn suspects(snapshot: &Snapshot, pages: &[NotePage]) -> Result<BTreeSet<Suspect>> {
     let mut notes: Vec<&[u8]> = pages.iter().flat_map(NotePage::notes).collect();
     notes.sort_unstable_by_key(|note| (Note::probe(note), *note));
     notes.dedup();
@@ -171,7 +171,7 @@ fn children_of(snapshot: &Snapshot, link: Link, parents: &[Vec<Value>]) -> Resul
 }
 
 /// Empty if the suspect is innocent, or its constraint is gone.
-pub(super) fn guilty_rows(snapshot: &Snapshot, suspect: &Suspect) -> Result<Vec<RowId>> {
+pub(crate) fn guilty_rows(snapshot: &Snapshot, suspect: &Suspect) -> Result<Vec<RowId>> {
     let (catalog, mut found_key) = (snapshot.catalog(), Vec::new());
     match suspect {
         Suspect::Duplicate { key } => {
@@ -184,7 +184,7 @@ pub(super) fn guilty_rows(snapshot: &Snapshot, suspect: &Suspect) -> Result<Vec<
             // The index may have been defined differently when the key was noted, so each row's key is made afresh.
             let (all, span) = (
                 Vec::from_iter(0..table.columns.len()),
-                crate::keys::Span::prefixed(key),
+                crate::schema::keys::Span::prefixed(key),
             );
             let (mut scan, mut row) = (Scan::new(snapshot, table, &all), table.empty_row());
             scan.start_span(index.oid, false, false, |_, _, place| *place = span)?;
@@ -228,7 +228,7 @@ pub(super) fn guilty_rows(snapshot: &Snapshot, suspect: &Suspect) -> Result<Vec<
 
 /// Whether the suspect is a child that is innocent only while its would-be parents stay where they
 /// are. No note would tell of their leaving.
-pub(super) fn is_waiting(snapshot: &Snapshot, suspect: &Suspect) -> Result<bool> {
+pub(crate) fn is_waiting(snapshot: &Snapshot, suspect: &Suspect) -> Result<bool> {
     let Suspect::Orphan { constraint, row } = suspect else {
         return Ok(false);
     };

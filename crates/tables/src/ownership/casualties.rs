@@ -7,10 +7,10 @@ use siding_members::SCHEMA_LINKS;
 use siding_store::{Cell, ColumnId, Location, RowId, RowKey, Snapshot, WriteSet};
 use siding_values::Result;
 
-use crate::catalog::identity::stable_hash;
-use crate::catalog::stored::to_bytes;
-use crate::database::Database;
+use crate::derive::catalog_of;
 use crate::errors::from_store;
+use crate::schema::catalog::identity::stable_hash;
+use crate::schema::catalog::stored::to_bytes;
 
 const CASUALTY: ColumnId = ColumnId(18);
 
@@ -35,7 +35,7 @@ pub(crate) fn write(
     checked: &Snapshot,
     draft: &mut WriteSet,
 ) -> Result<()> {
-    let schema = Database::catalog_of(checked).digest();
+    let schema = catalog_of(checked).digest();
     for (number, casualty) in casualties.iter().enumerate() {
         let key = RowKey::new(
             SCHEMA_LINKS,

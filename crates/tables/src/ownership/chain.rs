@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use siding_members::Heirs;
 use siding_store::NodeId;
 
-use crate::catalog::Digest;
+use crate::schema::catalog::Digest;
 
 /// Random, and new at each start of a node.
 pub(super) type RunId = u64;

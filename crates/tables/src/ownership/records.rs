@@ -13,8 +13,8 @@ use siding_store::{ColumnId, Location, RowId, RowKey, Snapshot, WriteSet};
 use siding_values::Result;
 
 use super::chain::{Chain, RunId, Write};
-use crate::catalog::stored::{Cells, to_bytes};
 use crate::errors::from_store;
+use crate::schema::catalog::stored::{Cells, to_bytes};
 
 const LINK: ColumnId = ColumnId(16);
 const REQUEST: ColumnId = ColumnId(17);

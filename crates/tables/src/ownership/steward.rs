@@ -9,7 +9,7 @@ use siding_members::Heirs;
 use siding_store::NodeId;
 
 use super::chain::{Chain, Link, Request, Run, RunId, Write};
-use crate::catalog::Digest;
+use crate::schema::catalog::Digest;
 
 /// How often a run that waits says so again.
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(2);

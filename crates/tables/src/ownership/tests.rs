@@ -14,8 +14,8 @@ use siding_store::NodeId;
 use super::PATIENCE;
 use super::chain::{Chain, Run, RunId, Write};
 use super::steward::{Steward, Ticket, View};
-use crate::catalog::Digest;
-use crate::catalog::identity::stable_hash;
+use crate::schema::catalog::Digest;
+use crate::schema::catalog::identity::stable_hash;
 
 const DEPOTS: usize = 4;
 const TICK: Duration = Duration::from_millis(20);

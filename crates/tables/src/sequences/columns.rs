@@ -5,7 +5,7 @@ use std::sync::Arc;
 use foldhash::{HashMap, HashSet};
 use siding_values::Type;
 
-use crate::catalog::{Catalog, Column, Oid, Table};
+use crate::schema::catalog::{Catalog, Column, Oid, Table};
 
 /// The columns that each sequence is known to fill, each given by its table and its position.
 pub(crate) struct Columns<'a> {

@@ -12,11 +12,11 @@ use serde::{Deserialize, Serialize};
 use siding_members::SLOTS;
 use siding_values::{Result, bail};
 
-use super::address_set::{self, AddressSet};
-use super::layout::{Address, Lane, Layout, RANK_LIMIT, Rank, steps_within};
-use super::loans::Need;
 use super::unindexed::Upcoming;
-use crate::catalog::Sequence;
+use crate::schema::catalog::Sequence;
+use crate::schema::shares::address_set::{self, AddressSet};
+use crate::schema::shares::layout::{Address, Lane, Layout, RANK_LIMIT, Rank, steps_within};
+use crate::schema::shares::loans::Need;
 
 /// Two clones that each take `n` wide values collide with a chance of `n` in half of this.
 const LEAP_MAX: u64 = 1 << 31;

@@ -13,11 +13,11 @@ use siding_members::{Member, SIGNED_FLOORS};
 use siding_store::{ColumnId, Document, Location, RowKey, ScopeId, Snapshot, TableId, WriteSet};
 use siding_values::Result;
 
-use super::layout::{Layout, RANK_LIMIT, Rank};
-use super::records::{self, TABLET_FLOORS};
-use crate::catalog::stored::to_bytes;
-use crate::catalog::{Oid, Sequence};
 use crate::errors::from_store;
+use crate::schema::catalog::stored::to_bytes;
+use crate::schema::catalog::{Oid, Sequence};
+use crate::schema::shares::layout::{Layout, RANK_LIMIT, Rank};
+use crate::schema::shares::records::{self, TABLET_FLOORS};
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Floor {

@@ -19,9 +19,9 @@ use siding_store::TableId;
 use siding_values::{Result, Value};
 
 use super::{Columns, Subject};
-use crate::catalog::{Index, Table};
-use crate::keys::KeyRange;
-use crate::snapshot::Snapshot;
+use crate::read::snapshot::Snapshot;
+use crate::schema::catalog::{Index, Table};
+use crate::schema::keys::KeyRange;
 
 /// How many values are looked up at a time.
 pub(super) const LOOKED_AHEAD: u64 = 1024;

@@ -10,12 +10,12 @@ use serde::{Deserialize, Serialize};
 use siding_store::{Location, NodeId, NodeKey, ScopeId, Snapshot, WriteSet};
 use siding_values::Result;
 
-use super::address_set::AddressSet;
 use super::count::Plain;
-use super::records::{self, MARKS};
-use crate::catalog::Oid;
-use crate::catalog::stored::to_bytes;
 use crate::errors::from_store;
+use crate::schema::catalog::Oid;
+use crate::schema::catalog::stored::to_bytes;
+use crate::schema::shares::address_set::AddressSet;
+use crate::schema::shares::records::{self, MARKS};
 
 /// How many cells the runs of one directory share. With a single one, a directory that was restored
 /// unawares would always overwrite the mark that it has yet to hear of.

@@ -16,15 +16,15 @@ use super::count::{Count, Position, Stretch, Terms};
 use super::floors::{Change, Floor, Floors, Viewpoint};
 use super::held::{ColumnKeys, HeldKeys, LOOKED_AHEAD, Rows};
 use super::inheritance::Inheritance;
-use super::layout::{Lane, Layout};
-use super::loans::{self, Need, Request};
 use super::marks::{Mark, MarkKey, Run};
-use super::records::{self, LOANS, TABLET_FLOORS};
 use super::unindexed::UnindexedKeys;
-use crate::catalog::stored::to_bytes;
-use crate::catalog::{Oid, Sequence};
 use crate::derive::StoredSchema;
 use crate::errors::{from_members, from_store};
+use crate::schema::catalog::stored::to_bytes;
+use crate::schema::catalog::{Oid, Sequence};
+use crate::schema::shares::layout::{Lane, Layout};
+use crate::schema::shares::loans::{self, Need, Request};
+use crate::schema::shares::records::{self, LOANS, TABLET_FLOORS};
 
 /// What the local keys of saved counts start with.
 const COUNTS: &[u8] = b"sequence/";

@@ -21,14 +21,14 @@ use siding_store::{ScopeSet, Snapshot};
 use siding_values::Result;
 
 use super::Subject;
-use super::address_set::AddressSet;
 use super::count::{Plain, Position, Terms};
 use super::floors::{Change, Floor, tablet_floor_max};
-use super::layout::{Lane, Layout, RANK_LIMIT, Rank, steps_within};
 use super::marks::Mark;
 use super::running::Running;
-use crate::catalog::Sequence;
 use crate::errors::from_members;
+use crate::schema::catalog::Sequence;
+use crate::schema::shares::address_set::AddressSet;
+use crate::schema::shares::layout::{Lane, Layout, RANK_LIMIT, Rank, steps_within};
 
 /// The most values by which the plain count is extended at a time.
 const EXTENSION_MAX: i128 = 1 << 23;

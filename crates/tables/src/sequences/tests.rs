@@ -8,10 +8,10 @@ use rand::prelude::*;
 use siding_members::{SLOTS, TERRITORY};
 use siding_values::Type;
 
-use super::address_set::AddressSet;
 use super::count::{Count, Position, Terms};
-use super::layout::{Lane, Layout, RANK_LIMIT};
-use crate::catalog::Sequence;
+use crate::schema::catalog::Sequence;
+use crate::schema::shares::address_set::AddressSet;
+use crate::schema::shares::layout::{Lane, Layout, RANK_LIMIT};
 
 const SERIAL_MAX: i64 = i32::MAX as i64;
 const FIRST_DEPOT: u16 = SLOTS - TERRITORY;

@@ -12,12 +12,12 @@ use foldhash::HashMap;
 use siding_store::{Dot, ScopeId, Seq, Store, TableId, WriterId};
 use siding_values::Result;
 
-use super::address_set::AddressSet;
-use super::layout::{Layout, Rank};
-use crate::catalog::Table;
 use crate::errors::from_store;
-use crate::scan::Scan;
-use crate::snapshot::Snapshot;
+use crate::read::scan::Scan;
+use crate::read::snapshot::Snapshot;
+use crate::schema::catalog::Table;
+use crate::schema::shares::address_set::AddressSet;
+use crate::schema::shares::layout::{Layout, Rank};
 
 /// Values that a node has yet to hand out.
 #[derive(Clone)]

@@ -10,10 +10,11 @@ use siding_store::{
 };
 use siding_values::{Json, Result, Value};
 
-use super::{Describer, timestamp, to_json};
-use crate::catalog::{Column, Oid};
+use super::{Describer, to_json};
 use crate::errors::{from_members, from_store};
-use crate::snapshot::Snapshot;
+use crate::read::snapshot::Snapshot;
+use crate::schema::catalog::{Column, Oid};
+use crate::time::timestamp;
 
 /// One row of `siding.history`.
 pub struct HistoryRow {

@@ -4,10 +4,11 @@ use siding_store::{Document, RowKey};
 use siding_values::{Json, Result, Type, Value};
 
 use super::{Describer, Subject, to_json};
-use crate::conflicts::{Conflict, timestamp};
-use crate::lost_updates::Columns;
-use crate::lost_updates::listing::Entry;
-use crate::lost_updates::repeats::Digest;
+use crate::conflicts::Conflict;
+use crate::conflicts::lost_updates::Entry;
+use crate::derive::lost_updates::Columns;
+use crate::derive::lost_updates::repeats::Digest;
+use crate::time::timestamp;
 
 impl Describer<'_> {
     pub fn add_lost_update(

@@ -10,12 +10,12 @@ use siding_store::{NodeId, NodeKey, Options, Publication, ScopeId, Store, Uninde
 use siding_store::{VersionVector, WriterId};
 use tempfile::TempDir;
 
-use super::super::address_set::AddressSet;
-use super::super::count::{Count, Terms};
-use super::super::layout::{Lane, RANK_LIMIT};
-use super::super::loans::Need;
 use super::{SERIAL_MAX, next, sequence, terms};
-use crate::catalog::Sequence;
+use crate::schema::catalog::Sequence;
+use crate::schema::shares::address_set::AddressSet;
+use crate::schema::shares::layout::{Lane, RANK_LIMIT};
+use crate::schema::shares::loans::Need;
+use crate::sequences::count::{Count, Terms};
 
 const DEPOTS: usize = 40;
 const REPLACEMENTS: usize = 2;

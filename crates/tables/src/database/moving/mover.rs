@@ -1,0 +1,179 @@
+//! Deciding when this node moves closed rows. The move itself is a commit (`database/transaction/rescoping.rs`).
+//!
+//! Nothing is stored: what is left to do follows from the store, so a crash or a new owner costs only time.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use siding_members::Roster;
+use siding_store::{NodeId, ScopeSet};
+use siding_values::Result;
+
+use super::roll_call;
+use crate::database::Database;
+use crate::database::transaction::Isolation;
+use crate::derive::closing::{closed_rows, tables_with_closed_rows};
+use crate::errors::from_members;
+use crate::ownership::is_passing;
+use crate::read::locator::Locator;
+use crate::read::snapshot::Snapshot;
+use crate::schema::catalog::Table;
+
+/// A merge's acknowledgement does not wait for a larger move than this.
+const ROWS_AFTER_MERGE_MAX: usize = 10_000;
+
+/// How long the move waits for a table's lock, and so how long it may keep the writers behind it waiting in vain.
+const LOCK_PATIENCE_AFTER_MERGE: Duration = Duration::from_millis(200);
+const LOCK_PATIENCE: Duration = Duration::from_secs(1);
+
+/// Rows can stay closed for weeks. After an attempt that was not brief and has left some, the next waits in proportion.
+const BRIEF_ATTEMPT: Duration = Duration::from_millis(100);
+const REST_PER_ATTEMPT: u32 = 4;
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Occasion {
+    /// A merge is waiting to be acknowledged, so `siding.wait_for_sync` covers what is done now.
+    AfterMerge,
+    AtLeisure,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Progress {
+    /// All has moved that can without a repair.
+    Done,
+    /// It is up to other nodes.
+    Waiting,
+    /// It should be tried again soon, even if the store does not change.
+    PutOff,
+}
+
+#[derive(Default)]
+pub(crate) struct Mover {
+    /// Held throughout an attempt.
+    resting_until: Mutex<Option<Instant>>,
+    /// Whether that is a large move, whose end no merge should wait for at all.
+    is_large: AtomicBool,
+    /// A member that was awaited at the last attempt. While it still is, a merge need not look at the 3,000 others.
+    awaited: Mutex<Option<NodeId>>,
+}
+
+impl Mover {
+    pub(crate) fn move_rows(
+        &self,
+        database: &Arc<Database>,
+        occasion: Occasion,
+    ) -> Result<Progress> {
+        let stored = database.store().snapshot();
+        if tables_with_closed_rows(&stored)?.is_empty() {
+            return Ok(Progress::Done);
+        } else if *stored.holdings() != ScopeSet::Everything
+            || database.schema_owner()? != Some(database.store().node())
+        {
+            return Ok(Progress::Waiting);
+        }
+        if occasion == Occasion::AfterMerge && self.is_large.load(Ordering::Relaxed) {
+            return Ok(Progress::PutOff);
+        } else if occasion == Occasion::AfterMerge && self.is_still_waiting(&stored)? {
+            return Ok(Progress::Waiting);
+        }
+        let began = Instant::now();
+        let turn = self.resting_until.try_lock_for(BRIEF_ATTEMPT);
+        let Some(mut resting_until) = turn.filter(|until| until.is_none_or(|it| it <= began))
+        else {
+            return Ok(Progress::PutOff);
+        };
+        let outcome = match self.attempt(database, occasion) {
+            Err(error) if is_passing(&error) => Ok(Progress::PutOff),
+            outcome => outcome,
+        };
+        self.is_large.store(false, Ordering::Relaxed);
+        let has_left_some = !tables_with_closed_rows(&database.store().snapshot())?.is_empty();
+        if has_left_some && began.elapsed() > BRIEF_ATTEMPT {
+            *resting_until = Some(Instant::now() + began.elapsed() * REST_PER_ATTEMPT);
+        }
+        outcome
+    }
+
+    fn is_still_waiting(&self, stored: &siding_store::Snapshot) -> Result<bool> {
+        let Some(node) = *self.awaited.lock() else {
+            return Ok(false);
+        };
+        for table in tables_with_closed_rows(stored)? {
+            if roll_call::awaited(stored, &table, vec![node])?.is_empty() {
+                return Ok(false);
+            }
+        }
+        let member = Roster::new(stored).member(node).map_err(from_members)?;
+        Ok(member.is_some_and(|it| it.shut_out.is_none()))
+    }
+
+    fn attempt(&self, database: &Arc<Database>, occasion: Occasion) -> Result<Progress> {
+        let interrupt = database.checker.interrupt();
+        let stored = database.store().snapshot();
+        let tables = self.answered_tables(database, &stored)?;
+        if tables.is_empty() {
+            return Ok(Progress::Waiting);
+        }
+        let mut rows = tables.iter().flat_map(|it| closed_rows(&stored, it.oid));
+        let is_large = rows.nth(ROWS_AFTER_MERGE_MAX).is_some();
+        self.is_large.store(is_large, Ordering::Relaxed);
+        let patience = match occasion {
+            Occasion::AfterMerge if is_large => return Ok(Progress::PutOff),
+            Occasion::AfterMerge => LOCK_PATIENCE_AFTER_MERGE,
+            Occasion::AtLeisure => LOCK_PATIENCE,
+        };
+        // Rows that cannot move must not cost the writers a lock at every attempt.
+        if !can_any_move(
+            &Snapshot::committed(stored.clone(), interrupt, None),
+            &tables,
+        )? {
+            return Ok(Progress::Done);
+        }
+
+        let connection = database.connect();
+        connection.interrupt().set_lock_timeout(Some(patience));
+        let transaction = connection.begin(Isolation::ReadCommitted);
+        if !transaction.try_hold_schema()? {
+            return Ok(Progress::PutOff);
+        }
+        transaction.lock_for_move(&tables)?;
+        // A rule may have been taken back meanwhile, and been given again.
+        let mut answered = self.answered_tables(database, &database.store().snapshot())?;
+        answered.retain(|table| tables.iter().any(|locked| locked.oid == table.oid));
+        transaction.commit_move(&answered)?;
+        Ok(Progress::Done)
+    }
+
+    /// The tables whose closed rows no other member writes any more.
+    fn answered_tables(
+        &self,
+        database: &Database,
+        stored: &siding_store::Snapshot,
+    ) -> Result<Vec<Arc<Table>>> {
+        // They are read after the answers, so each newcomer is among them that a node let in before it answered.
+        let (members, mut answered) = (database.other_members()?, Vec::new());
+        for table in tables_with_closed_rows(stored)? {
+            match roll_call::awaited(stored, &table, members.clone())?.pop() {
+                Some(member) => *self.awaited.lock() = Some(member),
+                None => answered.push(table),
+            }
+        }
+        Ok(answered)
+    }
+}
+
+fn can_any_move(snapshot: &Snapshot, tables: &[Arc<Table>]) -> Result<bool> {
+    let mut locator = Locator::new(snapshot.catalog(), snapshot, Default::default());
+    locator.leaving = tables.iter().map(|table| table.oid).collect();
+    for table in tables {
+        for key in closed_rows(&snapshot.stored, table.oid) {
+            snapshot.check_interrupt()?;
+            if locator.can_leave(table, key?.row)? {
+                return Ok(true);
+            }
+        }
+    }
+    Ok(false)
+}

@@ -1,0 +1,185 @@
+//! Keeping closed rows if a depot gets only the half of their move that deletes them.
+//!
+//! The depot that moved them may be lost when only a tablet has heard. That tablet has the deletes of all rows, and
+//! the inserts of its own scopes. Another depot holds its batch back, until an operator releases it. What that depot had
+//! is then all that is left of the other scopes' rows, so it inserts their successors itself. If the lost half turns up
+//! after all, it has the same ids and versions.
+//!
+//! The tablet has usually collected those deletes by then. Nothing tells them from a client's any more, or says where the
+//! rows went. So the depot puts each where the rule says, if that scope's part of the move is one that was given up.
+//!
+//! The merge that takes a row away leaves its cells in a note, so no crash comes between the two.
+//!
+//! ```text
+//! | 's' if it was replaced, 'g' if collected | table: 4 | row id: 16 | the document before the merge |
+//! ```
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use siding_members::Roster;
+use siding_store::{
+    ColumnId, Document, Location, RowKey, ScopeId, ScopeSet, Snapshot, Store, Successor, WriteSet,
+};
+use siding_values::Result;
+
+use crate::database::Database;
+use crate::derive::closing::{COLLECTED, REPLACED, Signs, rule_chain, rule_times};
+use crate::errors::{from_members, from_store};
+use crate::read::locator::Locator;
+use crate::read::snapshot;
+use crate::schema::catalog::Table;
+
+/// For a full depot: inserts the successor of the row in `note`, if that is such a note and the successor has not come.
+pub(crate) fn settle(stored: &Snapshot, note: &[u8], draft: &mut WriteSet) -> Result<()> {
+    let Some((key, former)) = decode(REPLACED, note) else {
+        return Ok(());
+    };
+    let Some(successor) = stored.missing_successor(key).map_err(from_store)? else {
+        return Ok(());
+    };
+    if !was_deleted_by_depot(stored, key)? {
+        return Ok(());
+    }
+    let former = Document::decode(former).map_err(from_store)?;
+    draft
+        .insert_successor(key, &former, successor, |_| true)
+        .map_err(from_store)
+}
+
+/// On a full depot, does the same for all rows that are noted as collected. Doing so twice does no harm.
+pub(crate) fn settle_collected(
+    store: &Store,
+    latest: impl Fn() -> snapshot::Snapshot,
+) -> Result<()> {
+    let stored = store.snapshot();
+    let may_have_notes = &Signs::of(&stored).has_earlier_releases;
+    if !may_have_notes.load(Ordering::Relaxed) || *stored.holdings() != ScopeSet::Everything {
+        return Ok(());
+    }
+    let (catalog, mut noted) = (Database::catalog_of(&stored), BTreeSet::new());
+    for_each_collected(&stored, |key, _| {
+        noted.insert(key.table.0);
+        Ok(())
+    })?;
+    // A child is placed by looking its parent up, so the parents are committed first.
+    let mut tables = Vec::from_iter(noted.into_iter().filter_map(|oid| catalog.table(oid)));
+    tables.sort_by_key(|table| rule_chain(catalog, table).count());
+    for table in tables {
+        let snapshot = latest();
+        let mut draft = store.draft(&snapshot.stored);
+        draft.skip_gate();
+        // Their keys may have been given to other rows since.
+        draft.keep_notes();
+        insert_collected(&snapshot, table, &mut draft)?;
+        store.commit(draft).map_err(from_store)?;
+    }
+    Ok(())
+}
+
+fn insert_collected(
+    snapshot: &snapshot::Snapshot,
+    table: &Arc<Table>,
+    draft: &mut WriteSet,
+) -> Result<()> {
+    let stored = &snapshot.stored;
+    let mut lost = scopes_given_up(stored, table)?;
+    // The release may have been of a later transaction. One successor shows that its scope has had the move.
+    for_each_destination(snapshot, table, |key, _, Location { scope, .. }| {
+        let successor = stored.visible_successor(key).map_err(from_store)?;
+        if successor.is_some_and(|it| it.row.is_born_in(scope)) {
+            lost.remove(&scope);
+        }
+        Ok(())
+    })?;
+    for_each_destination(snapshot, table, |key, former, location| {
+        let mut insert = || {
+            if !lost.contains(&location.scope) || stored.visible_successor(key)?.is_some() {
+                return Ok(());
+            }
+            let successor = Successor {
+                key: stored.successors_key(key, location.scope)?,
+                location,
+            };
+            draft.insert_successor(key, former, successor, |_| true)
+        };
+        insert().map_err(from_store)
+    })
+}
+
+/// The scopes in which something was released after the table got its rule, and has not come since.
+fn scopes_given_up(stored: &Snapshot, table: &Table) -> Result<BTreeSet<ScopeId>> {
+    let times = rule_times(stored, table)?.into_iter();
+    let ruled_at = times.filter_map(|(_, time)| time).max();
+    let mut scopes = BTreeSet::new();
+    for release in Roster::new(stored).releases().map_err(from_members)? {
+        let need = release.need;
+        let head = stored.head(need.scope, need.writer).map_err(from_store)?;
+        if Some(release.released_at) > ruled_at && head.is_none_or(|it| it.position < need.position)
+        {
+            scopes.insert(need.scope);
+        }
+    }
+    scopes.remove(&ScopeId::GLOBAL);
+    Ok(scopes)
+}
+
+/// Calls `visit` with each collected row of `table` as it was, and where the rule puts that.
+fn for_each_destination(
+    snapshot: &snapshot::Snapshot,
+    table: &Arc<Table>,
+    mut visit: impl FnMut(RowKey, &Document, Location) -> Result<()>,
+) -> Result<()> {
+    let mut locator = Locator::new(snapshot.catalog(), snapshot, Default::default());
+    for_each_collected(&snapshot.stored, |key, former| {
+        if key.table.0 != table.oid {
+            return Ok(());
+        }
+        snapshot.check_interrupt()?;
+        let former = Document::decode(former).map_err(from_store)?;
+        match locator.by_rule(table, key.row, &former, &former)? {
+            Some(location) => visit(key, &former, location),
+            None => Ok(()),
+        }
+    })
+}
+
+fn for_each_collected(
+    stored: &Snapshot,
+    mut visit: impl FnMut(RowKey, &[u8]) -> Result<()>,
+) -> Result<()> {
+    for page in stored.notes() {
+        for note in page.map_err(from_store)?.notes() {
+            let Some((key, former)) = decode(COLLECTED, note) else {
+                continue;
+            };
+            // Deriving a row's entries anew also passes through an empty document.
+            let row = stored.document(key).map_err(from_store)?;
+            if !row.is_visible() && row.cell(ColumnId::DELETED).is_none() {
+                visit(key, former)?;
+            }
+        }
+    }
+    Ok(())
+}
+
+fn decode(tag: u8, note: &[u8]) -> Option<(RowKey, &[u8])> {
+    let (key, document) = note.strip_prefix(&[tag])?.split_at_checked(RowKey::LEN)?;
+    Some((RowKey::from_bytes(key)?, document))
+}
+
+/// A tablet must not be able to have rows inserted in scopes of its choosing.
+fn was_deleted_by_depot(stored: &Snapshot, key: RowKey) -> Result<bool> {
+    let row = stored.document(key).map_err(from_store)?;
+    let Some(sign) = row.cell(ColumnId::SUCCESSOR) else {
+        return Ok(false);
+    };
+    let head = stored.head(ScopeId::GLOBAL, sign.place.writer);
+    let Some(head) = head.map_err(from_store)? else {
+        return Ok(false);
+    };
+    let member = Roster::new(stored).member(head.origin.node);
+    let member = member.map_err(from_members)?;
+    Ok(member.is_some_and(|it| it.ever_held == ScopeSet::Everything))
+}

@@ -1,0 +1,313 @@
+//! `ALTER TYPE`: choosing how the column is converted, and converting what must be converted now.
+//!
+//! `schema/type_history.rs` tells what is stored. Every row is read and converted here whichever method is
+//! chosen, since a value that does not convert must fail the statement. But a row is written only if
+//! reading it afterwards would not give that result anyway.
+
+use std::sync::Arc;
+
+use siding_store::{ColumnId, RowId};
+use siding_values::{
+    Context, Expr, ExprKind, NoSession, Result, Type, Value, Volatility, builtins, cell, error,
+};
+
+use super::commit::SweepKind;
+use super::{Copying, Flow, Transaction};
+use crate::read::snapshot::Snapshot;
+use crate::schema::catalog::identity::stable_hash;
+use crate::schema::catalog::{Column, Definition, Table};
+use crate::schema::large::{ByteUse, Owner};
+use crate::schema::layout::{CellSource, Decoder};
+use crate::schema::row_version::{RowChanges, RowVersion};
+use crate::schema::type_history::{Environment, Formula, Method};
+use crate::schema::witness::Witness;
+use crate::schema::{conversions, scopes};
+
+/// How a column's new values are made from the rows as they were.
+pub struct Using {
+    /// It can be assigned to the new type.
+    pub expression: Expr,
+    /// Its SQL, with a fixed name for the column itself. `None` if it only casts to the new type.
+    pub sql: Option<String>,
+}
+
+/// Why a migration relies on the values of a column that it does not change.
+enum Reliance<'a> {
+    /// It computes this cell of another column from them, as they are in this snapshot.
+    Input(ColumnId, &'a Snapshot),
+    /// They point to a key that it converts by this formula.
+    ForeignKey(Formula),
+}
+
+impl Transaction {
+    /// Changes a column's type to `column.data_type`. Expressions that use the column must be defined
+    /// anew afterwards.
+    pub fn change_column_type(
+        &self,
+        mut column: Column,
+        using: Using,
+        context: &dyn Context,
+    ) -> Result<()> {
+        let (table, position) = self.lock_column(&column)?;
+        let old = &table.columns[position];
+        let is_bytea = old.data_type.base().is(&Type::BYTEA);
+        if old.is_attachment && is_bytea && old.generated.is_none() {
+            let error = error!(
+                FEATURE_NOT_SUPPORTED,
+                "cannot change the type of column \"{}\", which is an attachment", old.name
+            );
+            return Err(error.with_hint("Add a column of the new type, and copy the values to it."));
+        }
+        let before = self.latest();
+        let assign = |to: &Type| using.expression.clone().assign_to(&old.name, to, context);
+        // A late value that breaks a domain's constraint is kept and listed, like any other that does.
+        let unchecked = assign(column.data_type.base())?;
+        let checked = assign(&column.data_type)?;
+
+        let is_stored = column.generated.is_none();
+        let method = if is_stored {
+            choose_method(&table, position, &unchecked, context)
+        } else {
+            Method::Relabel
+        };
+        let is_rewrite = matches!(method, Method::Rewrite { .. });
+        if is_rewrite {
+            self.sweep_at_commit(&table, &before, SweepKind::EraseConverted(position), None);
+        }
+        let formula = using.sql.map(|sql| stable_hash(&sql) as Formula);
+        column.number = old.number;
+        column.storage = old.storage.clone();
+        column.storage.history = old.storage.history.then(
+            (&old.data_type, &column.data_type),
+            formula,
+            method,
+            None,
+            context.transaction_time(),
+        );
+        let new_cell = column.storage.history.cell(column.oid);
+        self.write_definition(Definition::Column(column))?;
+
+        if is_stored {
+            self.convert_rows(&before, &table, position, &checked, context)?;
+        }
+        self.convert_first_keys(&before, &table, old)?;
+        if is_rewrite {
+            for input in other_inputs(&table, position, &unchecked) {
+                let source = [(table.columns[input].oid, table.oid)];
+                self.note_copying(&Copying {
+                    copied: Flow::all(source, old.oid).collect(),
+                    ..Copying::default()
+                });
+                self.fence(
+                    &table.columns[input],
+                    Reliance::Input(new_cell, &before),
+                    context,
+                )?;
+            }
+        }
+        if let Some(formula) = formula {
+            self.fence_children(old, formula, context)?;
+        }
+        self.validate_column(old, position, &NoSession)
+    }
+
+    /// Writes what `convert` makes of each row of `before`, where the column would not read that anyway.
+    fn convert_rows(
+        &self,
+        before: &Snapshot,
+        old: &Arc<Table>,
+        position: usize,
+        convert: &Expr,
+        context: &dyn Context,
+    ) -> Result<()> {
+        let old_column = &old.columns[position];
+        let (new, new_position) = self.lock_column(old_column)?;
+        let new_column = &new.columns[new_position];
+        let decides_scope = scopes::deciding_columns(&new) == [new_position];
+        let mut decoder = Decoder::new(&new, &[new_position]);
+        let mut new_row = new.empty_row();
+        let (from, to) = (old_column.storage.cell, new_column.storage.cell);
+        let mut witnessed = other_inputs(old, position, convert);
+        if !self.is_shared(old.oid) {
+            witnessed.clear();
+        }
+        let all = Vec::from_iter(0..old.columns.len());
+        self.rewrite_rows(before, old, &all, |id, version, old_row, changes| {
+            let owner = version.owner(old, id);
+            // Converting the NULL that stands in for a value would overwrite the value.
+            if old_row[position].is_null() && !has_value(old_column, &owner, version)? {
+                return Ok(());
+            }
+            let value = convert.eval(old_row, context)?;
+            decoder.decode(id, version, &mut new_row)?;
+            let reads_the_same = value.is_identical(&new_row[new_position])
+                && (!value.is_null() || has_value(new_column, &owner, version)?);
+            // Even so, it must beat what another node makes of an older write of the cell.
+            let has_moved = from != to && version.cell_value(from)?.is_some();
+            if !reads_the_same || has_moved {
+                conversions::push(changes, version, from, (&new, new_column), &value)?;
+                new_row[new_position] = value;
+            }
+            if !witnessed.is_empty() {
+                let read = witnessed.iter().map(|input| old_row[*input].load(context));
+                let read = read.collect::<Result<Vec<_>>>()?;
+                for (cell, bytes) in Witness::of(to).cells(read.iter()) {
+                    conversions::push_cell(&mut changes.cells, version, (cell, cell), &bytes);
+                }
+            }
+            if decides_scope {
+                self.locate(&new, &new_row, &mut changes.cells)?;
+            }
+            Ok(())
+        })
+    }
+
+    /// When a key is converted by a formula, a late child's value may be the new key of another row.
+    fn fence_children(&self, key: &Column, formula: Formula, context: &dyn Context) -> Result<()> {
+        let uses = key.storage.history.uses_of(formula) + 1;
+        for child in self.catalog().columns_ever_pointing_to(key) {
+            let was_converted_first = child.storage.history.uses_of(formula) >= uses;
+            if !was_converted_first && child.generated.is_none() && child.oid != key.oid {
+                self.fence(child, Reliance::ForeignKey(formula), context)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Has the writes of a column that this node has not seen listed. See [`Method::Fence`].
+    fn fence(&self, column: &Column, reliance: Reliance, context: &dyn Context) -> Result<()> {
+        if !self.is_shared(column.table) {
+            return Ok(());
+        }
+        let (table, position) = self.lock_column(column)?;
+        let old = &table.columns[position];
+        let (lifted_by, reader, before) = match reliance {
+            Reliance::Input(reader, read) => {
+                (None, Some(reader), self.overlay(read.stored.clone()))
+            }
+            Reliance::ForeignKey(formula) => (Some(formula), None, self.latest()),
+        };
+        let mut new = old.clone();
+        new.storage.history = old.storage.history.then(
+            (&old.data_type, &old.data_type),
+            lifted_by,
+            Method::Fence,
+            reader,
+            context.transaction_time(),
+        );
+        self.write_definition(Definition::Column(new.clone()))?;
+        let fence = new.storage.history.last_step();
+        let fence = fence.filter(|fence| fence.is_input_fence());
+        let mark_cell = fence.map(|fence| new.read_mark_cell(fence));
+        let cell = old.storage.cell;
+        self.rewrite_rows(&before, &table, &[position], |id, version, row, changes| {
+            if let Some(bytes) = version.cell_value(cell)? {
+                let value = old.read(&version.owner(&table, id), &bytes, ByteUse::Always)?;
+                if value.is_none() || old.is_behind_fence_in(version)? {
+                    return Ok(());
+                }
+                conversions::push(changes, version, cell, (&table, &new), &row[position])?;
+            }
+            if let Some(mark_cell) = mark_cell
+                && let Some(mark) = old.read_mark(version)?
+            {
+                conversions::push_cell(&mut changes.cells, version, (cell, mark_cell), &mark);
+            }
+            Ok(())
+        })
+    }
+
+    /// Lets `change` add to the changes of each row of `before`, given these of its columns.
+    pub(super) fn rewrite_rows(
+        &self,
+        before: &Snapshot,
+        table: &Arc<Table>,
+        columns: &[usize],
+        mut change: impl FnMut(RowId, &RowVersion, &[Value], &mut RowChanges) -> Result<()>,
+    ) -> Result<()> {
+        let mut scan = before.scan(table, columns)?;
+        let mut values = table.empty_row();
+        while let Some(row) = scan.next(&mut values)? {
+            let version = before
+                .version(table, row)?
+                .expect("the same snapshot has just shown the row");
+            let mut changes = RowChanges::default();
+            change(row, &version, &values, &mut changes)?;
+            if !changes.cells.is_empty() {
+                self.log(table, row, version.changed_with_blobs(changes), false)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// False if a row reads NULL only because its value does not fit, or has yet to be filled in.
+fn has_value(column: &Column, owner: &Owner, row: &RowVersion) -> Result<bool> {
+    if column.generated.is_some() {
+        return Ok(true);
+    }
+    Ok(match row.cell_value(column.storage.cell)? {
+        Some(bytes) => column.read(owner, &bytes, ByteUse::Always)?.is_some(),
+        None => column.storage.fill().is_none() && column.read_missing().is_some(),
+    })
+}
+
+fn choose_method(table: &Table, position: usize, convert: &Expr, context: &dyn Context) -> Method {
+    let old = &table.columns[position];
+    let reads_only_itself =
+        old.generated.is_none() && convert.columns().iter().all(|it| *it == position);
+    if reads_only_itself && keeps_values(convert) {
+        return Method::Relabel;
+    }
+    if reads_only_itself && needs_no_session(convert) {
+        let mut expression = convert.clone();
+        expression.map_columns(|_| 0);
+        return Method::Replay(expression, Environment::of(context));
+    }
+    let is_same_for_all = reads_only_itself
+        && convert.volatility() != Volatility::Volatile
+        && old.storage.fill().is_none()
+        && old.read_missing().is_some();
+    let mut missing = None;
+    if is_same_for_all && let Ok(value) = convert.eval(&table.layout.missing, context) {
+        missing = Some(cell::to_vec(&value));
+    }
+    Method::Rewrite { missing }
+}
+
+/// Whether an expression gives each value of its column as it is, or else fails.
+fn keeps_values(expression: &Expr) -> bool {
+    match &expression.kind {
+        ExprKind::Column(_) => true,
+        ExprKind::Relabel(operand) | ExprKind::Cast { operand, .. } => {
+            operand.ty.keeps_values_as(&expression.ty) && keeps_values(operand)
+        }
+        _ => false,
+    }
+}
+
+/// Whether an [`Environment`] is all that an expression needs to give the same result again.
+fn needs_no_session(expression: &Expr) -> bool {
+    let needs_session = &mut |node: &Expr| {
+        let is_foreign = |function| builtins().find(function).is_none();
+        node.ty.is_object_name()
+            || matches!(&node.kind, ExprKind::Call { function, .. } if is_foreign(function))
+    };
+    expression.volatility() != Volatility::Volatile && !expression.any(needs_session)
+}
+
+/// The columns with cells that an expression reads, directly or through generated columns, other than
+/// the one at `own`.
+fn other_inputs(table: &Table, own: usize, expression: &Expr) -> Vec<usize> {
+    let mut inputs = Vec::new();
+    for position in expression.columns() {
+        match &table.columns[position].generated {
+            Some(generated) => inputs.extend(generated.bound.columns()),
+            None => inputs.push(position),
+        }
+    }
+    inputs.retain(|position| *position != own);
+    inputs.sort_unstable();
+    inputs.dedup();
+    inputs
+}

@@ -1,0 +1,823 @@
+//! Turning all that a transaction did into one draft for the store.
+//!
+//! TRUNCATE and DROP are ordinary deletes of the rows that the statement saw, so a row that another node wrote
+//! meanwhile survives them. They are only written out here, straight into the draft, which spills to disk.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use siding_members::Roster;
+use siding_store::{
+    Assignment, Attempt, BlobRef, Cell, CellValue, ColumnId, Document, Location, Receipt, RowId,
+    RowKey, ScopeSet, Successor, TableId, WriteSet,
+};
+use siding_values::Result;
+
+use super::copy_records::{CopyRecord, EarlierCopies};
+use super::merges::{LateWrites, LockedRows};
+use super::rescoping::{ClosedRows, is_alone, move_table};
+use super::{Transaction, copies};
+use crate::conflicts;
+use crate::derive::flaws::{self, Flaw};
+use crate::derive::lost_updates::{Columns, repeats};
+use crate::derive::{catalog_of, refreshes};
+use crate::errors::from_store;
+use crate::read::heirs;
+use crate::read::locator::Locator;
+use crate::read::snapshot::Snapshot;
+use crate::read::writes::{Tick, Write};
+use crate::schema::catalog::stored::{self, Cells};
+use crate::schema::catalog::{Catalog, Oid, Table, identity};
+use crate::schema::conversions;
+use crate::schema::keys::Link;
+use crate::schema::large::HeldBlob;
+use crate::schema::layout::{CellSource, LazyRow, RowBuffers};
+use crate::sequences::Uses;
+
+/// Something to be done to every row of a table.
+#[derive(Clone)]
+pub(super) struct Sweep {
+    pub table: Arc<Table>,
+    pub seen: siding_store::Snapshot,
+    /// What `seen` has that arrived after the transaction first read the table.
+    pub late: Option<LateWrites>,
+    /// The earlier transactions' copies that it goes by. The commit adds what those lack to `late`.
+    pub copies: Option<EarlierCopies>,
+    /// Whether the transaction had read or written the table before.
+    pub was_used: bool,
+    pub kind: SweepKind,
+}
+
+#[derive(Clone, PartialEq)]
+pub(super) enum SweepKind {
+    Delete,
+    /// Erases every cell of the column at this position. A value behind a fence stays listed, since
+    /// what was computed without it lives on.
+    EraseDropped(usize),
+    /// Erases the cell of the column at this position, which was rewritten. A value that is listed stays.
+    EraseConverted(usize),
+}
+
+impl Sweep {
+    /// The cells that it erases.
+    pub fn cells(&self) -> Vec<ColumnId> {
+        match self.kind {
+            SweepKind::Delete => Vec::new(),
+            SweepKind::EraseDropped(position) => {
+                let column = &self.table.columns[position];
+                let cells = column.storage.history.cells(column.oid);
+                let cells = cells.map(|(cell, _)| cell);
+                cells.chain(column.read_mark_cells()).collect()
+            }
+            SweepKind::EraseConverted(position) => vec![self.table.columns[position].storage.cell],
+        }
+    }
+}
+
+/// The cells of `table` that any of `sweeps` erases.
+fn erased_cells(sweeps: &[(Tick, Sweep)], table: &Table) -> Vec<ColumnId> {
+    let of_table = sweeps.iter().filter(|(_, it)| it.table.oid == table.oid);
+    of_table.flat_map(|(_, it)| it.cells()).collect()
+}
+
+struct Drafted {
+    draft: WriteSet,
+    /// The rows that were updated to the values that they had.
+    touched: Vec<RowId>,
+}
+
+impl Transaction {
+    /// Checks deferred constraints, and returns once the transaction is on disk. On an error it is rolled back.
+    /// Either way it is over, and must not be used before [`Self::begin_again`].
+    pub fn commit(&self) -> Result<()> {
+        let mut is_committed = false;
+        let outcome = self
+            .run_deferred_checks()
+            .and_then(|()| self.write_out(&mut is_committed));
+        let warnings = self.take_warnings();
+        let rescoping = std::mem::take(&mut self.state.lock().rescoping);
+        self.end(is_committed);
+        self.state.lock().warnings = warnings;
+        if is_committed {
+            self.wait_for_move(&rescoping);
+        }
+        outcome
+    }
+
+    /// The same, and stores a value in the node's own key space in the same step.
+    pub fn commit_with(&self, key: &[u8], value: Vec<u8>) -> Result<()> {
+        self.put_local(key, value);
+        self.commit()
+    }
+
+    /// Takes in that a statement is to write to `table`. On a strict node the commit then vouches for what the table
+    /// shows, even if the statement finds nothing to change.
+    pub fn note_write_attempt(&self, table: Oid) {
+        if !identity::is_temporary(table) {
+            self.note_attempt(Attempt::Rows);
+        }
+    }
+
+    /// The same for a statement of DDL, which may find that it has been run before.
+    pub fn note_schema_attempt(&self) {
+        self.note_attempt(Attempt::Schema);
+    }
+
+    /// Runs a statement of DDL, and notes an attempt unless it defines a temporary object, which leaves the peers
+    /// nothing to show. Any other that defines nothing has found its work done, even if it fails.
+    pub fn attempt_definition<T>(&self, define: impl FnOnce() -> T) -> T {
+        let earlier = self.state.lock().definitions.len();
+        let outcome = define();
+        let state = self.state.lock();
+        let mut defined = state.definitions.iter().skip(earlier);
+        let is_temporary = defined.any(|(_, oid, _)| identity::is_temporary(*oid));
+        drop(state);
+        if !is_temporary {
+            self.note_schema_attempt();
+        }
+        outcome
+    }
+
+    pub(crate) fn note_attempt(&self, attempt: Attempt) {
+        if self.database().store().has_gate() {
+            let known = &mut self.state.lock().attempt;
+            *known = Some(attempt).max(*known);
+        }
+    }
+
+    /// Takes in that the transaction has waited for others outside this crate's locks.
+    pub fn note_wait(&self, waited: Duration) {
+        *self.connection.interrupt().waited.lock() += waited;
+    }
+
+    /// Stores a value in the node's own key space at the commit. A savepoint does not undo it.
+    pub fn put_local(&self, key: &[u8], value: Vec<u8>) {
+        self.state.lock().local.push((key.to_vec(), value));
+    }
+
+    /// A value in the node's own key space, with this transaction's changes.
+    pub fn local(&self, key: &[u8]) -> Result<Option<Vec<u8>>> {
+        let state = self.state.lock();
+        match state.local.iter().rfind(|(other, _)| other == key) {
+            Some((_, value)) => Ok(Some(value.clone())),
+            None => self
+                .database()
+                .store()
+                .snapshot()
+                .local(key)
+                .map_err(from_store),
+        }
+    }
+
+    /// `is_committed` can be true after an error: in strict mode, peers may fail to confirm.
+    fn write_out(&self, is_committed: &mut bool) -> Result<()> {
+        // First, since the copy of an empty table has nothing else to write.
+        let copies = self.store_copies()?;
+        let state = self.state.lock();
+        let has_written = self.connection.0.state.lock().tick != state.start
+            || !state.sequences.is_empty()
+            || !state.local.is_empty()
+            || !state.rescoping.answered.is_empty()
+            || state.schema_right.is_for_check()
+            || state.attempt.is_some();
+        let restarts = state.restarts.iter();
+        let uses = Uses {
+            used: state.sequences.clone(),
+            restarts: restarts.map(|(_, oid, it)| (*oid, it.clone())).collect(),
+            changes_schema: !state.definitions.is_empty(),
+        };
+        let participant = state.participant.clone();
+        drop(state);
+        if !has_written {
+            *is_committed = true;
+            self.publish_copies(copies);
+            return participant.map_or(Ok(()), |participant| participant.commit(|| Ok(())));
+        }
+
+        let _before_any_answer = self.database().roll_call.begin_commit();
+        // The rows go into the newest schema, as late writes if need be.
+        self.state.lock().sight.schema = None;
+        self.catch_up_with_merges();
+        let (database, catalog) = (self.database(), self.catalog());
+        let (rescoped, created) = (self.rescoped_tables(&catalog), self.created());
+        let new_links = self.new_links_to_scoped_parents(&catalog, &rescoped);
+        for link in &new_links {
+            self.note_parents_of_written_rows(link)?;
+        }
+        let Drafted { mut draft, touched } = self.draft(&catalog, &rescoped)?;
+        copies.forget_expired(&mut draft);
+        for link in &new_links {
+            self.note_parents_of_stored_rows(&self.latest(), link, &mut draft)?;
+        }
+        let end_of_archived = self.draft_end_of_archived_updates(&catalog)?;
+        let committing = self.link_commit(&mut draft)?;
+        let write = || {
+            let mut outcome = Ok(());
+            database
+                .sequences
+                .commit(database.store(), &catalog, uses, draft, |draft| {
+                    let receipt = database.store().commit(draft);
+                    outcome = receipt.map(|it| self.warn_if_history_lacks(&it));
+                    *is_committed =
+                        matches!(outcome, Ok(()) | Err(siding_store::Error::Unconfirmed(_)));
+                    *is_committed
+                })?;
+            outcome.map_err(from_store)
+        };
+        let outcome = database.local_commits.count(|| match participant {
+            Some(participant) => participant.commit(write),
+            None => write(),
+        });
+        drop(committing);
+        if *is_committed {
+            database.touches.record(touched);
+            if let Some(Err(error)) = end_of_archived.map(|it| database.store().commit(it)) {
+                tracing::warn!("some old lost updates that were ended are still listed: {error}");
+            }
+            self.publish_copies(copies);
+            self.move_archived_updates(&rescoped);
+            self.collect_old_ids(&rescoped);
+            if !created.is_empty() {
+                self.connection.0.state.lock().last_created = created;
+            }
+        }
+        let state = self.state.lock();
+        if *is_committed && !state.definitions.is_empty() {
+            self.connection.0.keep_temporary(
+                &catalog,
+                state
+                    .definitions
+                    .iter()
+                    .map(|(_, oid, cells)| (*oid, cells)),
+            );
+        }
+        outcome
+    }
+
+    fn warn_if_history_lacks(&self, receipt: &Receipt) {
+        const WARNING: &str =
+            "siding.history has no room for all that this transaction has overwritten or deleted";
+        if receipt.lacks_history {
+            self.state.lock().warnings.push(WARNING.to_owned());
+        }
+    }
+
+    /// Has each sweep leave the writes that are missing from an earlier transaction's copy.
+    fn go_by_earlier_copies(&self, sweeps: &mut [(Tick, Sweep)]) {
+        let mut of_tables = BTreeMap::<Oid, Vec<CopyRecord>>::new();
+        for (_, sweep) in sweeps {
+            let mut copies = sweep.copies.take();
+            let of_table = of_tables.entry(sweep.table.oid).or_default();
+            of_table.extend(copies.as_deref().unwrap_or_default().iter().cloned());
+            // One that deletes all rows does the work of those before it, such as a column's drop.
+            if sweep.kind == SweepKind::Delete && !of_table.is_empty() {
+                copies = Some(of_table.iter().cloned().collect());
+            }
+            if copies.is_some() {
+                sweep.was_used = true;
+                sweep.late = self.writes_after_copy(sweep.table.oid, copies, &sweep.seen);
+            }
+        }
+    }
+
+    fn draft(&self, catalog: &Catalog, rescoped: &[Oid]) -> Result<Drafted> {
+        let latest = self.latest();
+        let mut state = self.state.lock();
+        let parents = std::mem::take(&mut state.parents);
+        let mut draft = self
+            .database()
+            .store()
+            .draft(state.first_checked.as_ref().unwrap_or(&latest.stored));
+        state
+            .local
+            .iter()
+            .for_each(|(key, value)| draft.put_local(key, value));
+        for parent in &state.referred_to {
+            draft.refer_to(*parent);
+        }
+        draft.depend_on(&state.locked_cells);
+        draft.waited = *self.connection.interrupt().waited.lock();
+        draft.attempt = state.attempt;
+        if state.keeps_notes {
+            draft.keep_notes();
+        }
+        let mut definitions = BTreeMap::<Oid, Vec<(Option<usize>, Cells)>>::new();
+        for (tick, oid, cells) in state
+            .definitions
+            .iter()
+            .filter(|(_, oid, _)| !identity::is_temporary(*oid))
+        {
+            let next = state.ddl_statements.partition_point(|it| it.end <= *tick);
+            let ticks = state.ddl_statements.get(next);
+            let statement = ticks.is_some_and(|it| it.contains(tick)).then_some(next);
+            let change = (statement, cells.clone());
+            definitions.entry(*oid).or_default().push(change);
+        }
+        let (mut sweeps, dismissed) = (state.sweeps.clone(), state.dismissed.clone());
+        let may_leave_orphans = state.keeps_notes;
+        let answered = state.rescoping.answered.clone();
+        if !answered.is_empty() {
+            draft.skip_gate();
+        }
+        drop(state);
+        self.go_by_earlier_copies(&mut sweeps);
+
+        for (oid, changes) in definitions {
+            let seen = latest
+                .stored
+                .document(stored::key(oid))
+                .map_err(from_store)?;
+            let cells = stored::cells_to_write(&seen, &changes);
+            draft
+                .update(stored::key(oid), &seen, Location::GLOBAL, cells)
+                .map_err(from_store)?;
+        }
+        let mut locator = Locator::new(
+            catalog,
+            &latest,
+            if rescoped.is_empty() {
+                parents
+            } else {
+                Default::default()
+            },
+        );
+        locator.rescoped = rescoped.to_vec();
+        locator.is_alone = !rescoped.is_empty() && is_alone(self.database().store())?;
+        locator.leaving = self.tables_that_need_no_answers(catalog, rescoped)?;
+        locator.leaving.extend(&answered);
+        let closed_rows = ClosedRows {
+            catalog,
+            latest: &latest,
+            holds_schema: self.holds_schema(),
+        };
+        let mut writer = RowWriter {
+            catalog,
+            draft,
+            locator,
+            closed_rows,
+            sweeps: &sweeps,
+            locked_rows: self.take_locked_rows(&latest.stored),
+            late: None,
+            is_refilled: false,
+            written_back: None,
+            touched: Vec::new(),
+            parent_key_cells: Vec::new(),
+            own_keys_left: own_keys_to_record(&latest, may_leave_orphans),
+        };
+        for oid in latest
+            .writes
+            .keys()
+            .filter(|oid| !identity::is_temporary(**oid))
+        {
+            // A table that another node has dropped meanwhile takes late writes like any other.
+            let table = catalog
+                .table(*oid)
+                .cloned()
+                .unwrap_or_else(|| Arc::clone(&latest.writes[oid].lock().table));
+            // Other nodes will judge these rows without this session's settings, so this one must too.
+            if table.layout.calls_functions() {
+                writer.draft.keep_notes();
+            }
+            writer.parent_key_cells = parent_key_cells(catalog, &table);
+            let copy = self.copy_before_delete(table.oid);
+            writer.late = self.writes_unseen_by_delete(table.oid, copy, &latest.stored);
+            writer.is_refilled = self.is_refilled(&latest, &table)?;
+            let cells = self.cells_written_back(&table);
+            writer.written_back = None;
+            if !cells.is_empty() {
+                let late = self.late_writes(table.oid, &latest.stored);
+                writer.written_back = late.map(|late| (cells, late));
+            }
+            writer.write_table(&latest, &table)?;
+        }
+        let RowWriter {
+            mut draft,
+            mut locator,
+            touched,
+            ..
+        } = writer;
+        let moving = rescoped.iter().chain(&answered);
+        for table in moving.filter_map(|oid| catalog.table(*oid)) {
+            let erased = erased_cells(&sweeps, table);
+            move_table(&latest, table, &erased, &mut locator, &mut draft)?;
+        }
+        for (place, (_, sweep)) in sweeps
+            .iter()
+            .enumerate()
+            .filter(|(_, (_, sweep))| !sweep.table.is_temporary())
+        {
+            let deletes_all = |(_, later): &(Tick, Sweep)| {
+                later.table.oid == sweep.table.oid && later.kind == SweepKind::Delete
+            };
+            if !sweeps[place + 1..].iter().any(deletes_all) {
+                self.sweep(sweep, catalog, closed_rows, &mut draft)?;
+                self.record_empty_refresh(sweep, catalog, &latest, &mut draft)?;
+            }
+        }
+        for (_, dismissal) in dismissed {
+            if dismissal.seen.is_visible() {
+                closed_rows.allow_write(dismissal.key, &dismissal.seen)?;
+            }
+            dismissal.write(&mut draft).map_err(from_store)?;
+        }
+        self.end_dismissed_updates(&latest, closed_rows, &mut draft)?;
+        Ok(Drafted { draft, touched })
+    }
+
+    /// If `sweep` is that of a REFRESH which found no rows, leaves a trace of it.
+    fn record_empty_refresh(
+        &self,
+        sweep: &Sweep,
+        catalog: &Catalog,
+        latest: &Snapshot,
+        draft: &mut WriteSet,
+    ) -> Result<()> {
+        let Some(view) = catalog.table(sweep.table.oid) else {
+            return Ok(());
+        };
+        let is_populated = view
+            .materialized
+            .as_ref()
+            .is_some_and(|view| view.populated);
+        if sweep.kind == SweepKind::Delete
+            && is_populated
+            && latest
+                .scan(view, &[])?
+                .next(&mut view.empty_row())?
+                .is_none()
+        {
+            refreshes::insert_placeholder(self.database().store(), view, draft)?;
+        }
+        Ok(())
+    }
+
+    /// Whether the rows that `sweep` deletes may live on in a copy, where another node's delete would miss them.
+    /// That is so if their table is dropped, or if it is read, emptied and filled again.
+    fn may_be_copied(&self, sweep: &Sweep, catalog: &Catalog) -> Result<bool> {
+        if sweep.kind != SweepKind::Delete
+            || sweep.table.materialized.is_some()
+            || is_alone(self.database().store())?
+        {
+            return Ok(false);
+        }
+        let Some(table) = catalog.table(sweep.table.oid) else {
+            return Ok(true);
+        };
+        Ok(sweep.was_used && self.latest().scan(table, &[])?.next(&mut [])?.is_some())
+    }
+
+    /// The same for DELETE: whether the transaction may have copied a table, and has both deleted and inserted rows.
+    fn is_refilled(&self, latest: &Snapshot, table: &Table) -> Result<bool> {
+        if !self.may_have_copied(table.oid) {
+            return Ok(false);
+        }
+        let (mut has_deleted, mut has_inserted) = (false, false);
+        for write in latest.writes[&table.oid].lock().rows(None, latest.tick) {
+            has_deleted |= write.deleted && write.version.base.is_some();
+            has_inserted |= !write.deleted && write.version.base.is_none();
+        }
+        Ok(has_deleted && has_inserted && !is_alone(self.database().store())?)
+    }
+
+    fn sweep(
+        &self,
+        sweep: &Sweep,
+        catalog: &Catalog,
+        closed_rows: ClosedRows,
+        draft: &mut WriteSet,
+    ) -> Result<()> {
+        let Sweep {
+            table,
+            seen,
+            late,
+            kind,
+            ..
+        } = sweep;
+        let cells = sweep.cells();
+        let keep = table.key_cells();
+        let may_be_copied = self.may_be_copied(sweep, catalog)?;
+        // A migration that has read the table cannot have copied the values that are only listed, so they stay listed.
+        let mut flawed = BTreeSet::new();
+        if sweep.was_used {
+            flawed = conflicts::flawed_rows(seen, Some(table.oid)).collect::<Result<_>>()?;
+        }
+        let is_dropped = catalog.table(table.oid).is_none();
+        if is_dropped {
+            copies::forget(seen, table.oid, draft)?;
+        }
+        for row in seen.rows(TableId(table.oid)).documents() {
+            self.reader.interrupt.check()?;
+            let (key, mut document) = row.map_err(from_store)?;
+            closed_rows.allow_write(key, &document)?;
+            if let Some(late) = late {
+                // A late insert stays in a table that lives on, unless it came before the TRUNCATE began. Otherwise it is
+                // deleted, and listed: a second copy may have it, so its author's delete must be listed too.
+                let must_go =
+                    *kind == SweepKind::Delete && (is_dropped || late.follows_earlier_copy());
+                if !must_go && late.has_any(key, &document, &[ColumnId::LOCATION])? {
+                    continue;
+                }
+                document = late.seen_part(key, document)?;
+            }
+            if flawed.contains(&key) && !matches!(kind, SweepKind::EraseConverted(_)) {
+                document = without_listed_values(catalog_of(seen), key, document);
+            }
+            match kind {
+                SweepKind::Delete if may_be_copied => draft.delete_yielding(key, &document, &keep),
+                SweepKind::Delete => draft.delete(key, &document, &keep),
+                SweepKind::EraseConverted(at)
+                    if table.columns[*at]
+                        .is_listed(&document.owner(table, key.row), &document)? =>
+                {
+                    Ok(())
+                }
+                SweepKind::EraseDropped(at) if table.columns[*at].is_behind_fence(&document) => {
+                    Ok(())
+                }
+                _ => erase(draft, key, &document, &cells)
+                    .and_then(|()| sweep.end_edits((key, &document), &cells, draft)),
+            }
+            .map_err(from_store)?;
+        }
+        if is_dropped || matches!(kind, SweepKind::EraseDropped(_)) {
+            sweep.end_edits_of_deleted_rows(draft)?;
+        }
+        if may_be_copied && let Some(late) = late {
+            late.for_each_delete(table.oid, |key, document| {
+                draft
+                    .delete_yielding(key, document, &keep)
+                    .map_err(from_store)
+            })?;
+        }
+        // The updates that lost to a delete were listed under the table, and go with it, unless it may live on as a copy.
+        if *kind == SweepKind::Delete && is_dropped && !sweep.was_used {
+            for key in conflicts::flawed_rows(seen, Some(table.oid)) {
+                let key = key?;
+                let mut document = seen.document(key).map_err(from_store)?;
+                if let Some(late) = late {
+                    document = late.seen_part(key, document)?;
+                }
+                if document.is_deleted() {
+                    draft.delete(key, &document, &keep).map_err(from_store)?;
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// A row without the cells that no query shows as they were written.
+fn without_listed_values(catalog: &Catalog, key: RowKey, document: Document) -> Document {
+    let Some(table) = catalog.table(key.table.0) else {
+        return document;
+    };
+    let (mut buffers, mut listed) = (RowBuffers::default(), Vec::new());
+    for flaw in flaws::in_row(&mut LazyRow::new(table, key.row, &document, &mut buffers)) {
+        match flaw {
+            Flaw::Retired(cell) => listed.push(cell),
+            Flaw::Unfit(position) | Flaw::BehindFence(position) => {
+                listed.push(table.columns[position].storage.cell)
+            }
+            _ => {}
+        }
+    }
+    let mut cells = document.into_cells();
+    cells.retain(|cell| !listed.contains(&cell.column));
+    Document::from_cells(cells)
+}
+
+/// Erases these cells of a row that lives on. They keep their times, so that only a later write shows.
+pub(crate) fn erase(
+    draft: &mut WriteSet,
+    key: RowKey,
+    seen: &Document,
+    cells: &[ColumnId],
+) -> siding_store::Result<()> {
+    let Some(Location { scope, .. }) = seen.location() else {
+        return Ok(());
+    };
+    let found = cells
+        .iter()
+        .filter_map(|cell| seen.cell(*cell))
+        .filter(|cell| !cell.erased);
+    let erased = found.map(|cell| Cell {
+        scope,
+        version: cell.version.beyond_conversions(),
+        erased: true,
+        value: CellValue::new(),
+        ..cell.clone()
+    });
+    draft.adopt(key, Document::from_cells(erased.collect()))
+}
+
+/// For how many parents a commit records that it has given them their keys. A bulk load is not
+/// there to repair orphans, and any that it does not draw stay listed.
+fn own_keys_to_record(latest: &Snapshot, may_leave_orphans: bool) -> usize {
+    const USUAL_MAX: usize = 2_000;
+    if *latest.stored.holdings() != ScopeSet::Everything {
+        0
+    } else if may_leave_orphans {
+        usize::MAX
+    } else if Roster::new(&latest.stored).is_larger_than(1) {
+        USUAL_MAX
+    } else {
+        0
+    }
+}
+
+/// The cells of the keys by which other tables' rows take their scope from this table's.
+fn parent_key_cells(catalog: &Catalog, table: &Table) -> Vec<ColumnId> {
+    let mut cells = Vec::new();
+    for constraint in catalog.references_to(table.oid) {
+        if let Some(link) = catalog.link(constraint).filter(Link::decides_scope) {
+            cells.extend(link.key_cells());
+        }
+    }
+    cells.sort_unstable();
+    cells.dedup();
+    cells
+}
+
+struct RowWriter<'a> {
+    catalog: &'a Catalog,
+    draft: WriteSet,
+    locator: Locator<'a>,
+    closed_rows: ClosedRows<'a>,
+    sweeps: &'a [(Tick, Sweep)],
+    touched: Vec<RowId>,
+    locked_rows: LockedRows,
+    /// What was merged into the table that is being written, after the transaction had copied or locked it.
+    late: Option<LateWrites>,
+    /// Whether the rows that are deleted from that table may have been inserted again from a copy.
+    is_refilled: bool,
+    /// The cells of that table that are written back from a copy, and what has arrived too late for it.
+    written_back: Option<(Vec<ColumnId>, LateWrites)>,
+    /// Of the table that is being written.
+    parent_key_cells: Vec<ColumnId>,
+    own_keys_left: usize,
+}
+
+impl RowWriter<'_> {
+    fn write_table(&mut self, latest: &Snapshot, table: &Arc<Table>) -> Result<()> {
+        // The log is not held while a row is written, since finding its scope may read it.
+        const CHUNK_ROWS: usize = 256;
+        let (log, keep) = (&latest.writes[&table.oid], table.key_cells());
+        let erased = erased_cells(self.sweeps, table);
+        if self.is_refilled
+            && let Some(late) = &self.late
+        {
+            late.for_each_delete(table.oid, |key, document| {
+                if latest.own_write(table, key.row).is_some() {
+                    return Ok(());
+                }
+                self.draft
+                    .delete_yielding(key, document, &keep)
+                    .map_err(from_store)
+            })?;
+        }
+        let mut last = None;
+        loop {
+            let chunk: Vec<Write> = log
+                .lock()
+                .rows(last, latest.tick)
+                .take(CHUNK_ROWS)
+                .cloned()
+                .collect();
+            for write in &chunk {
+                self.write_row(table, write, &keep, &erased)?;
+            }
+            if chunk.len() < CHUNK_ROWS {
+                return Ok(());
+            }
+            last = chunk.last().map(|write| write.row);
+            latest.reader.interrupt.check()?;
+        }
+    }
+
+    /// A child of an ambiguous key must become a suspect, so that it is seen to after the repair.
+    fn watch_if_parentless(&mut self, location: Location) {
+        if heirs::is_under_nobody(location) {
+            self.draft.keep_notes();
+        }
+    }
+
+    /// If the write gives a parent a key, records that this depot did so.
+    fn record_own_key(&mut self, key: RowKey, write: &Write, seen: &Document) {
+        let is_written = |cell: &ColumnId| write.version.change(*cell).is_some();
+        if self.own_keys_left == 0 || !self.parent_key_cells.iter().any(is_written) {
+            return;
+        }
+        self.own_keys_left -= 1;
+        for &cell in &self.parent_key_cells {
+            let value = write.version.change(cell).or(seen.value(cell));
+            heirs::record_own_key(&mut self.draft, key, cell, value.unwrap_or_default());
+        }
+    }
+
+    /// Gives the row `key` the blobs that the changes of `write` refer to.
+    fn put_blobs(&mut self, table: &Table, write: &Write, key: RowKey) -> Result<()> {
+        if write.version.blobs.is_none() {
+            return Ok(());
+        }
+        let owner = write.version.owner(table, write.row);
+        for (_, bytes) in write.version.changes().filter(|(cell, _)| cell.is_user()) {
+            let Some(reference) = BlobRef::decode(bytes) else {
+                continue;
+            };
+            match &*owner.blob(&reference) {
+                HeldBlob::Staged(staged) => self.draft.put_blob(key, staged),
+                HeldBlob::Stored(pin) if pin.id().row != key => self.draft.copy_blob(pin.id(), key),
+                HeldBlob::Stored(_) => Ok(()),
+            }
+            .map_err(from_store)?;
+        }
+        Ok(())
+    }
+
+    fn write_row(
+        &mut self,
+        table: &Arc<Table>,
+        write: &Write,
+        keep: &[ColumnId],
+        erased: &[ColumnId],
+    ) -> Result<()> {
+        let (mut key, mut seen) = (table.key(write.row), write.version.seen()?);
+        self.closed_rows.allow_write(key, &seen)?;
+        if write.deleted {
+            // What got past a lock or a copy is not erased, so it is listed.
+            seen = self.locked_rows.seen_part(write.row, seen)?;
+            if let Some(late) = &self.late {
+                seen = late.seen_part(key, seen)?;
+            }
+            let outcome = if self.is_refilled {
+                self.draft.delete_yielding(key, &seen, keep)
+            } else {
+                self.draft.delete(key, &seen, keep)
+            };
+            return outcome.map_err(from_store);
+        }
+        if write.version.changes.is_none() {
+            self.touched.push(write.row);
+            self.draft.touched_scopes.extend(seen.scope());
+            return Ok(());
+        }
+        let location = self
+            .locator
+            .locate(table, write.row, &write.version, &seen)?;
+        self.watch_if_parentless(location);
+        let mut converted = conversions::cells(&write.version, &seen, location.scope);
+        converted.retain(|cell| !erased.contains(&cell.column));
+        let is_copied = |cell| !erased.contains(&cell) && write.version.change(cell).is_none();
+        let overwritten = match &self.written_back {
+            Some((cells, late)) => late.keep_overwritten(key, &write.version, cells)?,
+            None => Vec::new(),
+        };
+        let overwritten = overwritten.iter().map(|(cell, value)| (*cell, &value[..]));
+        let new_key = self.locator.key(key, &seen, location.scope)?;
+        if new_key != key && !seen.is_empty() {
+            let successor = Successor {
+                key: new_key,
+                location,
+            };
+            self.draft
+                .insert_anew(key, &seen, successor, is_copied)
+                .map_err(from_store)?;
+            seen = Document::default();
+        }
+        key = new_key;
+        self.record_own_key(key, write, &seen);
+        self.put_blobs(table, write, key)?;
+        let is_written = |(cell, _): &(ColumnId, &[u8])| {
+            cell.is_user()
+                && !erased.contains(cell)
+                && converted.iter().all(|other| other.column != *cell)
+        };
+        let columns = Columns::new(self.catalog, table.oid);
+        let mut repeats = repeats::cells(table, &write.version, &seen);
+        repeats.retain(|(cell, _)| columns.assignment(*cell) == Assignment::Change);
+        let repeats = repeats
+            .iter()
+            .map(|(cell, value)| (*cell, &value[..], Assignment::Repeat));
+        let changes = write
+            .version
+            .changes()
+            .filter(is_written)
+            .chain(overwritten);
+        let outcome = if seen.is_empty() {
+            self.draft.insert(key, location, changes)
+        } else {
+            let changes = changes.map(|(cell, value)| (cell, value, columns.assignment(cell)));
+            let is_same = |edit: &Cell, other: Option<&Cell>| columns.is_same(edit, other);
+            self.draft
+                .assign(key, &seen, location, changes.chain(repeats), &is_same)
+        };
+        outcome.map_err(from_store)?;
+        if !converted.is_empty() {
+            self.draft
+                .adopt(key, Document::from_cells(converted))
+                .map_err(from_store)?;
+        }
+        Ok(())
+    }
+}

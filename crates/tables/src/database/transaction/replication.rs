@@ -1,0 +1,226 @@
+//! A table's mode and its scope rule, which together decide where its rows are.
+//!
+//! Under the mode `depots` the rule in force is [`ScopeRule::Depots`], and the table's own rule waits beside it. So
+//! going back to `both` returns the rows to their scopes, and not to every node. A rule from a dump waits in the same
+//! way for its foreign key, which a dump adds last.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use siding_members::Roster;
+use siding_values::{Error, Result, error};
+
+use super::Transaction;
+use crate::errors::{from_members, vanished};
+use crate::schema::catalog::{
+    Catalog, Constraint, Definition, Mode, NamedScope, Oid, Replication, ScopeRule, Table,
+    TableDefinition,
+};
+
+impl Transaction {
+    /// Gives a table a scope rule, or takes it away. While the table has been given the mode `depots`, no row moves.
+    pub fn set_scope_rule(&self, table: Oid, rule: ScopeRule, freeze: bool) -> Result<()> {
+        let table = self.table_to_place(table)?;
+        if table.mode() == Some(Mode::Depots) && table.replication.mode.is_some() {
+            return self.place_by_name(&table, table.mode(), table.name_scope(rule), freeze);
+        }
+        self.place(&table, rule, (table.replication.mode, None), freeze)
+    }
+
+    /// The same for a rule whose foreign key may be yet to come. Until then the table is kept on depots.
+    pub fn set_named_scope(&self, table: Oid, scope: NamedScope) -> Result<()> {
+        let table = self.table_to_place(table)?;
+        self.place_by_name(&table, table.replication.mode, Some(scope), false)
+    }
+
+    /// `siding.set_replication`.
+    pub fn set_mode(&self, table: Oid, mode: Mode, freeze: bool) -> Result<()> {
+        let table = self.table_to_place(table)?;
+        if mode != Mode::Depots && table.scope != ScopeRule::Depots {
+            return self.place(&table, table.scope, (Some(mode), None), freeze);
+        }
+        let scope = table.named_scope();
+        let has_rule = match table.scope {
+            ScopeRule::Depots => table.replication.rule.is_some(),
+            rule => rule != ScopeRule::Global,
+        };
+        let lost_rule = (has_rule && scope.is_none()).then_some(NamedScope::LOST);
+        if lost_rule.is_some() && mode != Mode::Depots {
+            let error = error!(
+                OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "the scope rule of table \"{}\" has lost its column or its parent", table.name
+            );
+            return Err(error.with_hint("Give it another rule first, or call siding.unset_scope if every tablet is to have all of its rows."));
+        }
+        self.place_by_name(&table, Some(mode), scope.or(lost_rule), freeze)
+    }
+
+    /// Keeps a table that this transaction has created on depots, until it is given a mode or a scope rule. It is a
+    /// copy of a table with this [epoch](TableDefinition::epoch).
+    pub fn keep_copy_private(&self, table: Oid, epoch: i32) -> Result<()> {
+        self.place(
+            &*self.table_to_place(table)?,
+            ScopeRule::Depots,
+            (None, None),
+            false,
+        )?;
+        self.set_epoch(table, epoch)
+    }
+
+    pub fn set_epoch(&self, table: Oid, epoch: i32) -> Result<()> {
+        let replication = Replication {
+            epoch: Some(epoch),
+            ..self.table_to_place(table)?.replication.clone()
+        };
+        self.set_replication(table, replication)
+    }
+
+    /// To be called when a foreign key has been added. A scope rule may have been waiting for it.
+    pub fn admit_foreign_key(&self, table: Oid, key: Oid) -> Result<()> {
+        let child = self.table_to_place(table)?;
+        if child.scope == ScopeRule::Depots
+            && let Some(scope) = child.named_scope()
+            && scope.rule_in(&child) == Some(ScopeRule::Parent(key))
+        {
+            self.set_named_scope(table, scope)?;
+        }
+        let (catalog, child) = (self.catalog(), self.table_to_place(table)?);
+        match child.constraint(key) {
+            Some(key) if lacks_parents(&catalog, key) => Err(parents_out_of_reach(&catalog, key)),
+            _ => Ok(()),
+        }
+    }
+
+    /// To be called when a constraint has been renamed, since a waiting rule knows its key by name.
+    pub(super) fn follow_renamed_key(&self, old: &Constraint, name: &str) -> Result<()> {
+        let mut replication = self.table_to_place(old.table)?.replication.clone();
+        if let Some(NamedScope { key: Some(key), .. }) = &mut replication.rule
+            && *key == old.name
+        {
+            name.clone_into(key);
+        }
+        self.set_replication(old.table, replication)
+    }
+
+    /// Fails if the table's mode keeps this node's statements from writing it.
+    pub fn require_writable(&self, catalog: &Catalog, table: &Table) -> Result<()> {
+        let writers =
+            if catalog.scope_root(table).scope == ScopeRule::Depots && !self.holds_everything() {
+                "depots that hold everything have its rows"
+            } else if table.replication.mode == Some(Mode::Down) && self.is_on_tablet()? {
+                "depots may write it"
+            } else {
+                return Ok(());
+            };
+        let error = error!(
+            INSUFFICIENT_PRIVILEGE,
+            "permission denied for table {}: only {writers}", table.name
+        );
+        Err(error.with_hint("Run the statement there. siding.rules shows the table's mode."))
+    }
+
+    /// Whether this node is neither a full depot nor a regional one.
+    pub fn is_on_tablet(&self) -> Result<bool> {
+        let local = Roster::new(&self.database().store().snapshot()).local();
+        Ok(local
+            .map_err(from_members)?
+            .is_some_and(|it| !it.rights.members))
+    }
+
+    fn table_to_place(&self, table: Oid) -> Result<Arc<Table>> {
+        self.catalog()
+            .table(table)
+            .cloned()
+            .ok_or_else(|| vanished(table))
+    }
+
+    fn place_by_name(
+        &self,
+        table: &Table,
+        mode: Option<Mode>,
+        scope: Option<NamedScope>,
+        freeze: bool,
+    ) -> Result<()> {
+        let rule = match &scope {
+            Some(scope) => scope.rule_in(table),
+            None => Some(ScopeRule::Global),
+        };
+        match rule {
+            Some(rule) if mode != Some(Mode::Depots) => {
+                self.place(table, rule, (mode, None), freeze)
+            }
+            _ => self.place(table, ScopeRule::Depots, (mode, scope), freeze),
+        }
+    }
+
+    fn place(
+        &self,
+        table: &Table,
+        rule: ScopeRule,
+        (mode, waiting): (Option<Mode>, Option<NamedScope>),
+        freeze: bool,
+    ) -> Result<()> {
+        let before = self.catalog();
+        let is_first_rule = table.scope == ScopeRule::Global && rule != ScopeRule::Global;
+        let epoch = if is_first_rule {
+            before.epoch().saturating_add(1)
+        } else {
+            table.epoch()
+        };
+        self.set_scope(table.oid, rule, freeze)?;
+        self.set_replication(
+            table.oid,
+            Replication {
+                mode,
+                rule: waiting.or_else(|| table.name_scope(rule)),
+                epoch: Some(epoch),
+            },
+        )?;
+
+        // One that a fork has left is no reason to refuse this change.
+        let known = BTreeSet::from_iter(keys_that_lack_parents(&before).map(|key| key.oid));
+        let catalog = self.catalog();
+        match keys_that_lack_parents(&catalog).find(|key| !known.contains(&key.oid)) {
+            Some(key) => Err(parents_out_of_reach(&catalog, key)),
+            None => Ok(()),
+        }
+    }
+
+    fn set_replication(&self, table: Oid, replication: Replication) -> Result<()> {
+        let table = self.table_to_place(table)?;
+        if table.replication == replication {
+            return Ok(());
+        }
+        self.write_definition(Definition::Table(TableDefinition {
+            replication,
+            ..table.definition.clone()
+        }))
+    }
+}
+
+fn keys_that_lack_parents(catalog: &Catalog) -> impl Iterator<Item = &Arc<Constraint>> {
+    let constraints = catalog.tables().flat_map(|table| &table.constraints);
+    constraints.filter(|key| lacks_parents(catalog, key))
+}
+
+/// Whether it is a foreign key whose parents a mode keeps off some node that has its children.
+fn lacks_parents(catalog: &Catalog, key: &Constraint) -> bool {
+    let root = |table| Some(catalog.scope_root(catalog.table(table)?));
+    let parent = key.foreign_key().and_then(|key| root(key.parent));
+    parent.is_some_and(|it| it.mode() == Some(Mode::Depots))
+        && root(key.table).is_some_and(|it| it.scope != ScopeRule::Depots)
+}
+
+fn parents_out_of_reach(catalog: &Catalog, key: &Constraint) -> Error {
+    let name = |table| catalog.table(table).map_or("", |it| &it.name);
+    let (child, parent) = (
+        name(key.table),
+        key.foreign_key().map_or("", |it| name(it.parent)),
+    );
+    let error = error!(
+        INVALID_FOREIGN_KEY,
+        "foreign key \"{}\" cannot be checked on tablets, which would have rows of \"{child}\" and none of \"{parent}\"",
+        key.name
+    );
+    error.with_hint(format!("Do without the key, or have \"{child}\" in the mode 'depots' for as long as \"{parent}\" is."))
+}

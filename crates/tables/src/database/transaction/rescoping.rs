@@ -1,0 +1,478 @@
+//! Changing a table's scope rule, and what that means for the rows that it has.
+//!
+//! The statement only changes the rule. The commit moves the rows of the table and of all that take their scope from it,
+//! straight into its draft. Rows that other nodes have yet to deliver are moved by the depot that they reach.
+//!
+//! Rows of the global scope are the exception, unless the node has no other member. They are [closed](crate::closing),
+//! and a later commit moves them.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use siding_members::{Lineage, Roster};
+use siding_store::{
+    Document, RowId, RowKey, ScopeId, ScopeSet, Store, Successor, TableId, WriteSet,
+};
+use siding_values::{Result, error};
+
+use super::Transaction;
+use super::rows::Change;
+use crate::database::Database;
+use crate::database::locks::{TableLock, Wait};
+use crate::database::moving::{Occasion, Progress};
+use crate::derive::closing;
+use crate::derive::lost_updates::archive;
+use crate::derive::refreshes::Refresh;
+use crate::errors::{concurrent, from_members, from_store, vanished};
+use crate::read::heirs::is_under_nobody;
+use crate::read::locator::Locator;
+use crate::read::snapshot::Snapshot;
+use crate::schema::catalog::{Catalog, Definition, Oid, ScopeRule, Table, TableDefinition, stored};
+use crate::schema::row_version::RowVersion;
+use crate::schema::scopes::{self, lineage};
+use crate::schema::violations::Violation;
+
+/// How long a COMMIT waits for the rows that it has closed to move, if no member was away.
+const MOVE_PATIENCE: Duration = Duration::from_secs(10);
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+/// An error names no more members than this.
+const NAMES_MAX: usize = 10;
+
+#[derive(Default)]
+pub(super) struct Rescoping {
+    /// The tables whose rule the transaction has changed, even if it has rolled that back.
+    changed: Vec<Oid>,
+    /// The tables whose rows the transaction has closed while no member was away.
+    awaited: Vec<Oid>,
+    /// Whether it has changed a closed row that could not move.
+    has_repaired: bool,
+    /// If the transaction is the move of closed rows: their tables.
+    pub answered: Vec<Oid>,
+}
+
+impl Transaction {
+    /// Gives a table a rule, or with [`ScopeRule::Global`] takes it away. Unless it may `freeze` them, it closes no rows
+    /// while a member is away.
+    pub fn set_scope(&self, table: Oid, scope: ScopeRule, freeze: bool) -> Result<()> {
+        let current = || {
+            self.catalog()
+                .table(table)
+                .cloned()
+                .ok_or_else(|| vanished(table))
+        };
+        if current()?.scope == scope {
+            return Ok(());
+        }
+        let before = self.catalog();
+        let definition = Definition::Table(TableDefinition {
+            scope,
+            ..current()?.definition.clone()
+        });
+        self.require_schema_right()?;
+        let cells = stored::encode(&before.to_stored(definition.clone())?);
+        let planned = before.with([(table, &cells)]);
+        let ruled = planned.table(table).ok_or_else(|| vanished(table))?;
+        scopes::validate(&planned, ruled)?;
+        if !freeze {
+            self.require_nobody_away(&before, &planned, ruled)?;
+        }
+        self.write_definition(definition)?;
+        self.state.lock().rescoping.changed.push(table);
+        let (catalog, table) = (self.catalog(), current()?);
+        for follower in catalog
+            .tables()
+            .filter(|it| lineage(&catalog, it).any(|ancestor| ancestor.oid == table.oid))
+        {
+            self.lock_table(follower.oid, TableLock::AccessExclusive, Wait::Block)?;
+        }
+        for view in views_leaving_tablets(&before, &catalog) {
+            self.lock_table(view.oid, TableLock::AccessExclusive, Wait::Block)?;
+        }
+        self.require_scope_in_each_row(&catalog, &table)
+    }
+
+    /// Fails if the `planned` schema closes stored rows, and a member could not answer soon.
+    fn require_nobody_away(
+        &self,
+        before: &Catalog,
+        planned: &Catalog,
+        ruled: &Arc<Table>,
+    ) -> Result<()> {
+        let (database, latest) = (self.database(), self.latest());
+        let closes = |table: &&Arc<Table>| {
+            let was_open = |catalog: &Catalog| {
+                catalog
+                    .table(table.oid)
+                    .is_some_and(|it| !closing::is_confined(catalog, it))
+            };
+            table.materialized.is_none()
+                && closing::is_confined(planned, table)
+                && was_open(before)
+                && latest.has_stored_rows(table)
+                && (was_open(latest.catalog()) || closing::may_have_closed_rows(&latest.stored))
+        };
+        let closed = Vec::from_iter(planned.tables().filter(closes));
+        let Some(first) = closed.first() else {
+            return Ok(());
+        };
+        let members = database.other_members()?;
+        if members.is_empty() {
+            return Ok(());
+        }
+        // Nobody is troubled for a rule that is refused anyway.
+        self.require_scope_in_each_row(planned, ruled)?;
+        let interrupt = self.connection.interrupt();
+        let absent = database
+            .roll_call
+            .find_absent(database.store(), members, interrupt)?;
+        if absent.is_empty() {
+            let awaited = &mut self.state.lock().rescoping.awaited;
+            awaited.extend(closed.iter().map(|table| table.oid));
+            return Ok(());
+        }
+        let mut names = Vec::from_iter(absent.iter().take(NAMES_MAX).map(|it| format!("\"{it}\"")));
+        if absent.len() > NAMES_MAX {
+            names.push(format!("and {} more", absent.len() - NAMES_MAX));
+        }
+        let error = error!(
+            OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "the rows of table \"{}\" cannot move while these nodes are away: {}",
+            first.name,
+            names.join(", ")
+        );
+        Err(error.with_hint(
+            "Call it again when they are back, or add freeze => true. The present rows are then read-only until each of those nodes has synced or been revoked.",
+        ))
+    }
+
+    /// After the commit, gives the rows that it has closed time to move, so that the client's next statement can
+    /// change them. The commit stands whatever comes of this.
+    pub(super) fn wait_for_move(&self, rescoping: &Rescoping) {
+        let (database, tables) = (&self.connection.0.database, &rescoping.awaited);
+        if rescoping.has_repaired {
+            _ = database.tend_closed_rows(Occasion::AtLeisure);
+        }
+        if tables.is_empty() {
+            return;
+        }
+        let began = Instant::now();
+        let is_left = |table: &Oid| {
+            closing::has_closed_rows(&database.store().snapshot(), *table).unwrap_or(false)
+        };
+        while tables.iter().any(is_left)
+            && began.elapsed() < MOVE_PATIENCE
+            && self.connection.interrupt().check().is_ok()
+            && let Ok(Progress::Waiting | Progress::PutOff) =
+                database.tend_closed_rows(Occasion::AtLeisure)
+        {
+            std::thread::sleep(POLL_INTERVAL);
+        }
+    }
+
+    /// Keeps out those who write or lock the rows of `tables`, since a row's lock goes by its id. Readers go on.
+    pub(crate) fn lock_for_move(&self, tables: &[Arc<Table>]) -> Result<()> {
+        for table in tables {
+            self.lock_table(table.oid, TableLock::Exclusive, Wait::Block)?;
+        }
+        Ok(())
+    }
+
+    /// Inserts the closed rows of `tables` anew in their scopes.
+    pub(crate) fn commit_move(&self, tables: &[Arc<Table>]) -> Result<()> {
+        assert!(self.holds_schema(), "only one depot moves closed rows");
+        self.state.lock().rescoping.answered = tables.iter().map(|table| table.oid).collect();
+        self.commit()
+    }
+
+    /// Fails if a statement's `change` is of a closed row, or gives one a child that takes its scope from it.
+    pub(super) fn require_open(&self, change: Change, version: &RowVersion) -> Result<()> {
+        let table = change.table;
+        if table.scope == ScopeRule::Global || !self.is_closed_to_statements(table.oid) {
+            return Ok(());
+        }
+        if version.seen()?.scope() == Some(ScopeId::GLOBAL) {
+            return self.allow_repair(change);
+        }
+        if let Some(parent) = scopes::parent_table(table)
+            && let Some(new) = change.new
+            && change.touches(scopes::deciding_columns(table))
+            && closing::has_closed_rows(&self.stored(), parent)?
+            && self.likely_scope(table, new)? == ScopeId::GLOBAL
+            && let Some(parent) = self.catalog().table(parent)
+        {
+            return Err(closing::refusal(parent, "give a child to"));
+        }
+        Ok(())
+    }
+
+    /// The same for TRUNCATE.
+    pub(super) fn require_no_closed_rows(&self, table: Oid) -> Result<()> {
+        if self.is_closed_to_statements(table)
+            && closing::has_closed_rows(&self.stored(), table)?
+            && let Some(table) = self.catalog().table(table)
+        {
+            return Err(closing::refusal(table, "delete"));
+        }
+        Ok(())
+    }
+
+    /// The same for the dismissal of an entry in a row, which a move could otherwise miss. A full depot may do that, with
+    /// the right to change the schema.
+    pub(super) fn allow_dismissal(&self, key: RowKey) -> Result<()> {
+        if !self.is_closed_to_statements(key.table.0) {
+            return Ok(());
+        }
+        let committed = self.committed();
+        let row = committed.stored.document(key).map_err(from_store)?;
+        let Some(table) = closing::table_if_closed(committed.catalog(), key, &row) else {
+            return Ok(());
+        };
+        if !self.holds_everything() {
+            return Err(closing::refusal(table, "dismiss an entry of"));
+        }
+        self.hold_schema()?;
+        self.lock_table(table.oid, TableLock::RowExclusive, Wait::Block)?;
+        self.require_unmoved(table, key.row)
+    }
+
+    fn require_unmoved(&self, table: &Arc<Table>, row: RowId) -> Result<()> {
+        match self.committed().version(table, row)? {
+            Some(_) => Ok(()),
+            None => Err(concurrent("move of a row to its scope")),
+        }
+    }
+
+    /// A rule closes rows from its commit on, so the transaction that makes it may still fill the scope column.
+    fn is_closed_to_statements(&self, table: Oid) -> bool {
+        let committed = self.database().store().snapshot();
+        let is_confined = |catalog: &Catalog| {
+            let table = catalog.table(table);
+            table.is_some_and(|it| it.materialized.is_none() && closing::is_confined(catalog, it))
+        };
+        closing::may_have_closed_rows(&committed)
+            && is_confined(Database::catalog_of(&committed))
+            && is_confined(&self.catalog())
+    }
+
+    /// A full depot may change a closed row that would never move as it is. It takes the right to change the schema
+    /// for that, so the move comes before or after it.
+    fn allow_repair(&self, change: Change) -> Result<()> {
+        let Change { table, row, .. } = change;
+        if self.holds_everything() && !self.could_leave(change)? {
+            self.hold_schema()?;
+            self.state.lock().rescoping.has_repaired = true;
+            return self.require_unmoved(table, row);
+        }
+        let what = change.new.map_or("delete", |_| "update");
+        Err(closing::refusal(table, what))
+    }
+
+    /// Whether the row, as it is committed, would move once all members have answered.
+    fn could_leave(&self, change: Change) -> Result<bool> {
+        let committed = self.committed();
+        let catalog = committed.catalog();
+        let table = catalog.table(change.table.oid);
+        let mut locator = Locator::new(catalog, &committed, Default::default());
+        locator.leaving = catalog.tables().map(|it| it.oid).collect();
+        locator.can_leave(table.ok_or_else(|| vanished(change.table.oid))?, change.row)
+    }
+
+    fn committed(&self) -> Snapshot {
+        let stored = self.database().store().snapshot();
+        Snapshot::committed(stored, &self.reader.interrupt, None)
+    }
+
+    /// Whether this node holds every scope, as a depot does.
+    pub fn holds_everything(&self) -> bool {
+        *self.database().store().snapshot().holdings() == ScopeSet::Everything
+    }
+
+    fn require_scope_in_each_row(&self, catalog: &Catalog, table: &Arc<Table>) -> Result<()> {
+        let (latest, columns) = (self.latest(), scopes::deciding_columns(table));
+        let (mut scan, mut row) = (latest.scan(table, columns)?, table.empty_row());
+        while !columns.is_empty() && scan.next(&mut row)?.is_some() {
+            if let Some(position) = columns.iter().find(|position| row[**position].is_null()) {
+                return Err(Violation { catalog, table }.null_scope(*position));
+            }
+        }
+        Ok(())
+    }
+
+    /// The tables whose rows the commit must put where they belong now.
+    pub(super) fn rescoped_tables(&self, catalog: &Catalog) -> Vec<Oid> {
+        let state = self.state.lock();
+        let written = state
+            .definitions
+            .iter()
+            .filter(|(.., cells)| cells.contains_key(&stored::SCOPE));
+        let mut roots = Vec::from_iter(written.map(|(_, oid, _)| *oid));
+        let has_rule = |oid| {
+            catalog
+                .table(oid)
+                .is_some_and(|it| it.scope != ScopeRule::Global)
+        };
+        roots.retain(|oid| has_rule(*oid) || state.rescoping.changed.contains(oid));
+        drop(state);
+        if roots.is_empty() {
+            return Vec::new();
+        }
+        let committed = self.connection.0.catalog();
+        let follows = |table: &&Arc<Table>| {
+            lineage(catalog, table).any(|ancestor| roots.contains(&ancestor.oid))
+        };
+        let views = views_leaving_tablets(&committed, catalog);
+        let views = views.filter(|view| !follows(view));
+        let moved = catalog.tables().filter(follows).chain(views);
+        moved.map(|table| table.oid).collect()
+    }
+
+    /// Those of the `rescoped` tables whose rows leave the global scope with the commit itself.
+    pub(super) fn tables_that_need_no_answers(
+        &self,
+        catalog: &Catalog,
+        rescoped: &[Oid],
+    ) -> Result<Vec<Oid>> {
+        let mut tables = rescoped.to_vec();
+        if !tables.is_empty() && !self.database().other_members()?.is_empty() {
+            tables.retain(|oid| {
+                catalog
+                    .table(*oid)
+                    .is_some_and(|it| it.materialized.is_some())
+            });
+        }
+        Ok(tables)
+    }
+
+    /// After the commit, has archived lost updates follow the rows that it has given new ids. As a part of it, they would
+    /// make the rows depend on the depots' scope, which no tablet could give back to a restored depot.
+    pub(super) fn move_archived_updates(&self, rescoped: &[Oid]) {
+        let answered = self.state.lock().rescoping.answered.clone();
+        for &table in rescoped.iter().chain(&answered) {
+            if let Err(error) = archive::follow_successors(self.database().store(), table) {
+                tracing::warn!(
+                    "some old lost updates are listed under their rows' former ids: {error}"
+                );
+            }
+        }
+    }
+
+    /// After the commit, removes the tombstones that a lone node's rows have left under their old
+    /// ids, so that a node which joins at once is not sent them. If this fails, they are collected
+    /// later like any others.
+    pub(super) fn collect_old_ids(&self, tables: &[Oid]) {
+        let store = self.database().store();
+        let now = store.snapshot();
+        if !tables.is_empty()
+            && is_alone(store).unwrap_or(false)
+            && let Err(error) = now.cutoffs().and_then(|cutoffs| store.collect(&cutoffs))
+        {
+            tracing::warn!("the rows that were given scopes have left tombstones: {error}");
+        }
+    }
+}
+
+/// Keeps a commit from writing rows that were closed, or have moved, after its statements.
+#[derive(Clone, Copy)]
+pub(super) struct ClosedRows<'a> {
+    pub catalog: &'a Catalog,
+    pub latest: &'a Snapshot,
+    /// Whether the transaction has the right to change the schema, and so comes before any move that is still to be.
+    pub holds_schema: bool,
+}
+
+impl ClosedRows<'_> {
+    pub fn allow_write(self, key: RowKey, seen: &Document) -> Result<()> {
+        if !closing::may_have_closed_rows(&self.latest.stored)
+            || seen.scope() != Some(ScopeId::GLOBAL)
+        {
+            return Ok(());
+        }
+        let table = self.catalog.table(key.table.0);
+        let Some(table) = table.filter(|it| it.materialized.is_none()) else {
+            return Ok(());
+        };
+        if !self.holds_schema && closing::is_confined(self.catalog, table) {
+            Err(closing::refusal(table, "change"))
+        } else if self.latest.has_successor(table, key.row)? {
+            Err(concurrent("move of a row to its scope"))
+        } else {
+            Ok(())
+        }
+    }
+}
+
+/// Puts the rows that the transaction has not written where their table's rule says: all of them if the commit changes
+/// that rule, and otherwise the closed ones. The cells in `erased` are being dropped.
+pub(super) fn move_table(
+    latest: &Snapshot,
+    table: &Arc<Table>,
+    erased: &[siding_store::ColumnId],
+    locator: &mut Locator,
+    draft: &mut WriteSet,
+) -> Result<()> {
+    if !latest.has_stored_rows(table) {
+        return Ok(());
+    }
+    let stored = &latest.stored;
+    let rows: Box<dyn Iterator<Item = Result<(RowKey, Document)>>> =
+        if locator.rescoped.contains(&table.oid) {
+            let rows = stored.rows(TableId(table.oid)).documents();
+            Box::new(rows.map(|row| row.map_err(from_store)))
+        } else {
+            let read = |key| Ok((key, stored.document(key).map_err(from_store)?));
+            Box::new(closing::closed_rows(stored, table.oid).map(move |key| key.and_then(read)))
+        };
+    let refresh = Refresh::latest(stored, table.oid)?;
+    for row in rows {
+        latest.reader.interrupt.check()?;
+        let (key, seen) = row?;
+        let own = latest.own_write(table, key.row);
+        if own.is_some_and(|write| write.deleted || write.version.changes.is_some()) {
+            continue;
+        }
+        // The rows of a refresh that has lost would count as a part of the latest if they were inserted anew.
+        if refresh.is_some_and(|latest| !latest.has_inserted(key.row)) {
+            draft.delete(key, &seen, &[]).map_err(from_store)?;
+            continue;
+        }
+        let location = locator.locate_afresh(table, key.row, &seen, &seen, false)?;
+        // A child of an ambiguous key must become a suspect, so that it is seen to after the repair.
+        if is_under_nobody(location) {
+            draft.keep_notes();
+        }
+        let successor = Successor {
+            key: locator.key(key, &seen, location.scope)?,
+            location,
+        };
+        let outcome = if successor.key == key {
+            draft.update::<&[u8]>(key, &seen, location, [])
+        } else {
+            draft.insert_anew(key, &seen, successor, |cell| !erased.contains(&cell))
+        };
+        outcome.map_err(from_store)?;
+    }
+    Ok(())
+}
+
+/// The materialized views that every node stored `before`, and that only depots store `now`.
+fn views_leaving_tablets<'a>(
+    before: &'a Catalog,
+    now: &'a Catalog,
+) -> impl Iterator<Item = &'a Arc<Table>> {
+    now.tables().filter(|table| {
+        let was_everywhere = before
+            .table(table.oid)
+            .is_none_or(|old| old.scope == ScopeRule::Global);
+        was_everywhere && table.scope == ScopeRule::Depots
+    })
+}
+
+/// Whether the node has never had a peer. A copy of a data directory cannot know, since its original
+/// may have founded a fleet after the copy was made.
+pub(super) fn is_alone(store: &Store) -> Result<bool> {
+    if Roster::new(&store.snapshot()).is_larger_than(1) {
+        return Ok(false);
+    }
+    Ok(Lineage::of(store).map_err(from_members)?.generation == 0)
+}

@@ -1,0 +1,74 @@
+//! Telling the other depots of a copy, since one of them may run the DROP.
+//!
+//! ```text
+//! row id    | the table's OID: 32 | the target's OID: 32 | a hash of the copying node: 64 |     in bits
+//! RECORD    that node and its `CopyRecord`, or nothing once that has expired
+//! ```
+//!
+//! The rows are in the depots' scope, which no tablet has. So they are written by a commit of their own: were they part
+//! of the copy's, other depots would hold the copy back for ever if this one were lost after only a tablet had got it.
+
+use siding_members::{Roster, Scopes};
+use siding_store::{
+    ColumnId, Document, Location, NodeId, RowId, RowKey, ScopeId, Snapshot, Store, TableId,
+};
+use siding_values::Result;
+
+use super::copy_records::CopyRecord;
+use crate::errors::{from_members, from_store};
+use crate::schema::catalog::Oid;
+use crate::schema::catalog::identity::stable_hash;
+use crate::schema::catalog::stored::to_bytes;
+
+const COPIES: TableId = TableId(21);
+const RECORD: ColumnId = ColumnId::FIRST_USER;
+
+fn row_id(table: Oid, target: Oid, node: u64) -> RowId {
+    RowId(u128::from(table) << 96 | u128::from(target) << 64 | u128::from(node))
+}
+
+/// A tablet may have written anything in its own scopes, so only the depots' cell counts.
+fn decode(document: &Document) -> Option<(NodeId, CopyRecord)> {
+    let mut cells = document.cells().iter();
+    let cell = cells.find(|it| it.scope == ScopeId::DEPOTS && it.column == RECORD)?;
+    postcard::from_bytes(&cell.value).ok()
+}
+
+/// The copies of a table that depots have told of, expired ones included.
+pub(super) fn shared_records(store: &Store, table: Oid) -> Result<Vec<CopyRecord>> {
+    let ids = row_id(table, Oid::MIN, u64::MIN)..=row_id(table, Oid::MAX, u64::MAX);
+    let mut records = Vec::new();
+    for row in store.snapshot().rows_in(COPIES, ids).documents() {
+        if let Some((node, mut record)) = decode(&row.map_err(from_store)?.1) {
+            record.other_depot = Some(node).filter(|node| *node != store.node());
+            records.push(record);
+        }
+    }
+    Ok(records)
+}
+
+/// Tells the other depots of `records` that this node has stored, and empties the rows of those that have `expired`.
+pub(super) fn share(store: &Store, records: &[CopyRecord], expired: &[CopyRecord]) -> Result<()> {
+    let (now, node) = (store.snapshot(), store.node());
+    if !now.holdings().contains(ScopeId::DEPOTS) || !has_other_depot(&now, node)? {
+        return Ok(());
+    }
+    let mut draft = store.draft(&now);
+    draft.skip_gate();
+    let values = records.iter().map(|it| (it, to_bytes(&(node, it))));
+    for (record, value) in values.chain(expired.iter().map(|it| (it, Vec::new()))) {
+        let id = row_id(record.table, record.target, stable_hash(&node) as u64);
+        let key = RowKey::new(COPIES, id);
+        let seen = now.document(key).map_err(from_store)?;
+        draft
+            .update(key, &seen, Location::of(ScopeId::DEPOTS), [(RECORD, value)])
+            .map_err(from_store)?;
+    }
+    store.commit(draft).map(drop).map_err(from_store)
+}
+
+fn has_other_depot(now: &Snapshot, this_node: NodeId) -> Result<bool> {
+    let members = Roster::new(now).members().map_err(from_members)?;
+    let mut others = members.iter().filter(|it| it.node != this_node);
+    Ok(others.any(|it| it.scopes == Scopes::Everything))
+}

@@ -1,0 +1,168 @@
+//! Keeping local writes from duplicating a unique key.
+//!
+//! Uncommitted rows are invisible, so a writer *claims* the key in the lock table, and then looks for it among the
+//! newest committed rows. A second writer of the key waits for the claim, as it would for the row in PostgreSQL.
+
+use std::sync::Arc;
+
+use siding_store::RowId;
+use siding_values::{Context, Result, Value};
+
+use super::Transaction;
+use super::rows::Change;
+use crate::database::locks::{Mode, Subject, Wait};
+use crate::errors::{concurrent, vanished};
+use crate::read::serializable;
+use crate::read::snapshot::Snapshot;
+use crate::schema::catalog::{Deferral, Index, Oid, Table};
+use crate::schema::keys::Membership;
+use crate::schema::violations::Violation;
+
+impl Table {
+    /// The deferrable constraint that owns this index, if there is one.
+    pub(super) fn deferrable(&self, index: &Index) -> Option<Oid> {
+        let constraint = self.constraint_of(index.oid)?;
+        (constraint.deferral != Deferral::NotDeferrable).then_some(constraint.oid)
+    }
+}
+
+impl Change<'_> {
+    /// Calls `visit` for each unique key that the row has now and did not have before.
+    pub fn new_keys(&self, mut visit: impl FnMut(&Index, &[u8]) -> Result<()>) -> Result<()> {
+        let Some(new) = self.new else { return Ok(()) };
+        let (mut key, mut old_key) = (Vec::new(), Vec::new());
+        for (index, layout) in self.table.indexes.iter().zip(&self.table.layout.indexes) {
+            if index.unique
+                && self.touches(&layout.inputs)
+                && index.key(new, &mut key) == Membership::Exclusive
+                && !self.old.is_some_and(|old| {
+                    index.key(old, &mut old_key) == Membership::Exclusive && old_key == key
+                })
+            {
+                visit(index, &key)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Transaction {
+    /// For ON CONFLICT: the row that has the same key as `values` in one of these unique indexes, after waiting for
+    /// transactions that write that key. With none, the keys stay reserved, so an insert cannot fail on them.
+    /// Checks NOT NULL and CHECK first, and fills in generated columns.
+    ///
+    /// Of several rows that a merge has left with the key, this is the one with the lowest id.
+    pub fn find_conflict(
+        &self,
+        table: &Arc<Table>,
+        indexes: &[Oid],
+        values: &mut [Value],
+        context: &dyn Context,
+    ) -> Result<Option<RowId>> {
+        self.complete(table, None, values, context)?;
+        let (held, mut key) = (self.locks_held(), Vec::new());
+        for oid in indexes {
+            let index = table.index(*oid).ok_or_else(|| vanished(*oid))?;
+            if index.key(values, &mut key) == Membership::Exclusive
+                && let Some(row) = self.claim(table, index, &key, None)?
+            {
+                self.release_locks_from(held);
+                let is_hidden = match self.pinned() {
+                    Some(pinned) => !pinned.has_key(table, index, &key, row)?,
+                    None => false,
+                };
+                return if is_hidden {
+                    Err(concurrent("update"))
+                } else {
+                    Ok(Some(row))
+                };
+            }
+        }
+        Ok(None)
+    }
+
+    /// Checks the new keys of a write, except those of deferrable constraints.
+    pub(super) fn claim_keys(&self, change: Change, context: &dyn Context) -> Result<()> {
+        change.new_keys(|index, key| match change.table.deferrable(index) {
+            Some(_) => Ok(()),
+            None => self.require_unique(change, index, key, context),
+        })
+    }
+
+    pub(super) fn require_unique(
+        &self,
+        change: Change,
+        index: &Index,
+        key: &[u8],
+        context: &dyn Context,
+    ) -> Result<()> {
+        let table = change.table;
+        let Some(other) = self.claim(table, index, key, Some(change.row))? else {
+            return Ok(());
+        };
+        // In no serial order could a transaction find a key free and then taken.
+        let has_looked = self
+            .state
+            .lock()
+            .participant
+            .as_ref()
+            .is_some_and(|it| it.footprint.lock().has_read(table.oid, key));
+        if has_looked
+            && self
+                .pinned()
+                .is_some_and(|pinned| pinned.has_key(table, index, key, other) == Ok(false))
+        {
+            return Err(serializable::failure());
+        }
+        Err(Violation {
+            catalog: &self.catalog(),
+            table,
+        }
+        .duplicate(
+            index,
+            change.new.expect("a key is of a new version"),
+            context,
+        ))
+    }
+
+    /// Claims a key, or else gives a row that has it.
+    fn claim(
+        &self,
+        table: &Arc<Table>,
+        index: &Index,
+        key: &[u8],
+        except: Option<RowId>,
+    ) -> Result<Option<RowId>> {
+        let is_private = self.is_private(table);
+        loop {
+            let held = self.locks_held();
+            if !is_private {
+                self.acquire(Subject::Key(index.oid, key), Mode::CLAIM, Wait::Block)?;
+            }
+            let latest = self.latest();
+            let mut rows = latest.rows_with_key(table, index.oid, key)?;
+            let Some(other) = rows
+                .find(|row| row.as_ref().ok() != except.as_ref() || row.is_err())
+                .transpose()?
+            else {
+                return Ok(None);
+            };
+            // The row's writer may want the key again, so it is not held while waiting.
+            self.release_locks_from(held);
+            if self.has_other_writer(other, Wait::Skip)? {
+                self.has_other_writer(other, Wait::Block)?;
+            } else if !self.is_outdated(&latest)
+                || self.latest().has_key(table, index, key, other)?
+            {
+                return Ok(Some(other));
+            }
+        }
+    }
+}
+
+impl Snapshot {
+    fn has_key(&self, table: &Arc<Table>, index: &Index, key: &[u8], row: RowId) -> Result<bool> {
+        let mut rows = self.rows_with_key(table, index.oid, key)?;
+        rows.try_fold(false, |found, other| Ok(found || other? == row))
+    }
+}

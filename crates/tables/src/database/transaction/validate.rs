@@ -1,0 +1,303 @@
+//! Checking the rows that exist against a rule that is new. Rows that other nodes have yet to deliver cannot be
+//! checked, and are listed as conflicts if they turn out to break it. So are those that were merged past the
+//! transaction's lock after it had read the table, or a migration might never finish on a busy depot.
+//!
+//! A rule is also checked when it is only defined anew, after a rename or a change of type. The rows that it lists
+//! already do not fail that, or one conflict would hold up every migration.
+
+use std::sync::Arc;
+
+use foldhash::HashSet;
+use siding_store::ColumnId;
+use siding_values::{Context, Error, Expr, Result, Value, bail};
+
+use super::Transaction;
+use crate::conflicts::listed::{Listed, Rule};
+use crate::errors::vanished;
+use crate::read::snapshot::Snapshot;
+use crate::schema::catalog::*;
+use crate::schema::keys::{Link, Membership, Reference};
+use crate::schema::layout::depends_on_row_alone;
+use crate::schema::violations::Violation;
+
+impl Transaction {
+    /// To be called once `definition` has taken the place of `old` in the transaction's catalog.
+    pub(super) fn validate(
+        &self,
+        definition: &Definition,
+        old: Option<&Definition>,
+        context: &dyn Context,
+    ) -> Result<()> {
+        let catalog = self.catalog();
+        let Some(table) = catalog.table(definition.heading().parent) else {
+            return Ok(());
+        };
+        match (definition, old) {
+            (Definition::Column(new), Some(Definition::Column(old)))
+                if new.not_null <= old.not_null && new.generated == old.generated =>
+            {
+                Ok(())
+            }
+            (Definition::Column(column), _) => {
+                column
+                    .generated
+                    .iter()
+                    .try_for_each(|it| require_portable(&it.bound, "a generation expression"))?;
+                let position = table
+                    .position_of(column.oid)
+                    .ok_or_else(|| vanished(column.oid))?;
+                let has_value = old.is_none() && !table.layout.missing[position].is_null();
+                if has_value {
+                    Ok(())
+                } else {
+                    self.validate_values(&catalog, table, position)
+                }
+            }
+            (Definition::Index(new), Some(Definition::Index(old)))
+                if (&new.keys, &new.predicate, new.unique)
+                    == (&old.keys, &old.predicate, old.unique) =>
+            {
+                Ok(())
+            }
+            (Definition::Index(index), _) => self.validate_index(&catalog, table, index.oid),
+            (Definition::Constraint(new), Some(Definition::Constraint(old)))
+                if new.kind == old.kind && new.validated <= old.validated =>
+            {
+                Ok(())
+            }
+            (Definition::Constraint(constraint), _) => {
+                self.validate_constraint(&catalog, table, constraint.oid, context)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Checks all that depends on a column whose values have changed. If its type differs from `old` in more than a
+    /// modifier, CHECK constraints and expressions are left until they are defined anew.
+    pub(super) fn validate_column(
+        &self,
+        old: &Column,
+        position: usize,
+        context: &dyn Context,
+    ) -> Result<()> {
+        let catalog = self.catalog();
+        let table = catalog
+            .table(old.table)
+            .ok_or_else(|| vanished(old.table))?;
+        self.validate_values(&catalog, table, position)?;
+        let reads = |inputs: &[usize]| {
+            inputs.contains(&position) && table.columns[position].data_type.is(&old.data_type)
+        };
+        for (index, layout) in table.indexes.iter().zip(&table.layout.indexes) {
+            if reads(&layout.inputs)
+                || index
+                    .keys
+                    .iter()
+                    .any(|part| part.position() == Some(position))
+            {
+                self.validate_index(&catalog, table, index.oid)?;
+            }
+        }
+        for constraint in &table.constraints {
+            if matches!(&constraint.kind, ConstraintKind::Check(condition) if reads(&condition.bound.columns()))
+            {
+                self.validate_constraint(&catalog, table, constraint.oid, context)?;
+            }
+        }
+        let own = table
+            .foreign_keys()
+            .filter(|(_, key)| key.columns.contains(&position))
+            .map(|(constraint, _)| constraint);
+        let others = catalog.references_to(table.oid).iter();
+        let others = others.filter(|it| {
+            it.foreign_key()
+                .is_some_and(|key| key.parent_columns.contains(&position))
+        });
+        for link in own
+            .chain(others)
+            .filter_map(|constraint| catalog.link(constraint))
+        {
+            self.validate_constraint(&catalog, link.child, link.constraint.oid, context)?;
+        }
+        Ok(())
+    }
+
+    fn for_each_row(
+        &self,
+        table: &Arc<Table>,
+        (rule, columns): (Rule, &[usize]),
+        mut visit: impl FnMut(&[Value]) -> Result<()>,
+    ) -> Result<()> {
+        let latest = self.latest();
+        let late = self.writes_past_lock(table.oid, &latest.stored);
+        let cells = Vec::from_iter(columns.iter().map(|it| table.columns[*it].storage.cell));
+        let (mut scan, mut row, listed) = (
+            latest.scan(table, columns)?,
+            table.empty_row(),
+            Listed::before(&latest),
+        );
+        while let Some(id) = scan.next(&mut row)? {
+            if let Some(late) = &late
+                && late.has_decided(&latest, table, id, &cells)?
+            {
+                self.state.lock().keeps_notes = true;
+            } else if let Err(error) = visit(&row) {
+                if !listed.has(table.oid, id, rule)? {
+                    return Err(error);
+                }
+                self.state.lock().keeps_notes = true;
+            }
+        }
+        Ok(())
+    }
+
+    fn validate_values(
+        &self,
+        catalog: &Catalog,
+        table: &Arc<Table>,
+        position: usize,
+    ) -> Result<()> {
+        let column = &table.columns[position];
+        let null = || Violation { catalog, table }.existing_null(position);
+        let rule = Rule::NotNull(column.oid);
+        match &column.generated {
+            Some(generated) => {
+                self.for_each_row(table, (rule, &generated.bound.columns()), |row| {
+                    let value = generated.bound.eval(row, &siding_values::NoSession)?;
+                    if column.not_null && value.is_null() {
+                        Err(null())
+                    } else {
+                        Ok(())
+                    }
+                })
+            }
+            None if column.not_null => self.for_each_row(table, (rule, &[position]), |row| {
+                if row[position].is_null() {
+                    Err(null())
+                } else {
+                    Ok(())
+                }
+            }),
+            None => Ok(()),
+        }
+    }
+
+    fn validate_index(&self, catalog: &Catalog, table: &Arc<Table>, oid: Oid) -> Result<()> {
+        let place = table
+            .indexes
+            .iter()
+            .position(|index| index.oid == oid)
+            .ok_or_else(|| vanished(oid))?;
+        let index = &table.indexes[place];
+        let keys = index.keys.iter().filter_map(|part| match &part.source {
+            KeySource::Expression(expression, _) => Some(expression),
+            KeySource::Column(_) => None,
+        });
+        let expressions: Vec<_> = keys.chain(&index.predicate).collect();
+        expressions
+            .iter()
+            .try_for_each(|expression| require_portable(&expression.bound, "an index"))?;
+        if !index.unique && expressions.is_empty() {
+            return Ok(());
+        }
+        // Hashes take a third of the memory of keys, and at 128 bits they do not collide.
+        let (mut seen, mut key) = (HashSet::default(), Vec::new());
+        self.for_each_row(
+            table,
+            (Rule::Unique(oid), &table.layout.indexes[place].inputs),
+            |row| {
+                index.evaluate(row)?;
+                let hash = |key: &[u8]| {
+                    *blake3::hash(key)
+                        .as_bytes()
+                        .first_chunk::<16>()
+                        .expect("a hash has 32 bytes")
+                };
+                if index.key(row, &mut key) == Membership::Exclusive && !seen.insert(hash(&key)) {
+                    return Err(Violation { catalog, table }.existing_duplicate(index, row));
+                }
+                Ok(())
+            },
+        )
+    }
+
+    fn validate_constraint(
+        &self,
+        catalog: &Catalog,
+        table: &Arc<Table>,
+        oid: Oid,
+        context: &dyn Context,
+    ) -> Result<()> {
+        let constraint = table.constraint(oid).ok_or_else(|| vanished(oid))?;
+        // It may have taken over the table's scope rule from a key to another parent.
+        self.state.lock().keeps_notes |= table.scope_key.as_ref().is_some_and(|key| key.oid == oid);
+        if !constraint.validated {
+            return Ok(());
+        }
+        if let ConstraintKind::Check(condition) = &constraint.kind {
+            return self.for_each_row(
+                table,
+                (Rule::Constraint(oid), &condition.bound.columns()),
+                |row| match condition.bound.eval(row, context)? {
+                    Value::Bool(false) => {
+                        Err(Violation { catalog, table }.existing_check(constraint))
+                    }
+                    _ => Ok(()),
+                },
+            );
+        }
+        let Some(link) = catalog.link(constraint) else {
+            return Ok(());
+        };
+        let (latest, mut found, mut key) = (self.latest(), HashSet::default(), Vec::new());
+        self.for_each_row(
+            table,
+            (Rule::Constraint(oid), &link.key.columns),
+            |row| match link.parent_key(row, &mut key) {
+                Reference::None => Ok(()),
+                Reference::Key if found.contains(&key) => Ok(()),
+                Reference::Key if latest.parent(&link, &key)?.is_some() => {
+                    found.insert(key.clone());
+                    Ok(())
+                }
+                Reference::Key if self.has_lost_parent_late(&latest, &link, &key)? => {
+                    self.state.lock().keeps_notes = true;
+                    Ok(())
+                }
+                Reference::Key | Reference::Impossible => Err(link.missing_parent(catalog, row)),
+            },
+        )?;
+        self.adopt_all_children(link)
+    }
+
+    /// Whether a parent had this key, until a peer's delete or update got past the transaction's lock.
+    fn has_lost_parent_late(&self, latest: &Snapshot, link: &Link, key: &[u8]) -> Result<bool> {
+        let Some(late) = self.writes_past_lock(link.parent.oid, &latest.stored) else {
+            return Ok(false);
+        };
+        let Some(parent) = self.overlay(late.first.clone()).parent(link, key)? else {
+            return Ok(false);
+        };
+        let columns = link.key.parent_columns.iter();
+        let mut cells = Vec::from_iter(columns.map(|it| link.parent.columns[*it].storage.cell));
+        cells.push(ColumnId::DELETED);
+        late.has_decided(latest, link.parent, parent, &cells)
+    }
+}
+
+/// Every node computes these for every row that it merges, and must get the same.
+pub(super) fn require_portable(expression: &Expr, place: &str) -> Result<()> {
+    if expression.volatility() != siding_values::Volatility::Immutable {
+        bail!(
+            INVALID_OBJECT_DEFINITION,
+            "functions in {place} must be marked IMMUTABLE"
+        );
+    }
+    if !depends_on_row_alone(expression) {
+        let error = Error::unsupported(format_args!("a user-defined function in {place}"));
+        return Err(
+            error.with_hint("Only a function that is one immutable expression in SQL can be used.")
+        );
+    }
+    Ok(())
+}

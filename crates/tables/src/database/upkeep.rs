@@ -1,0 +1,242 @@
+//! Bringing a merged row up to date, where reading it cannot.
+//!
+//! If it was written under an earlier schema, it may be in the wrong scope, or lack a column whose default differs for
+//! each row. And a child may follow a row that is no longer its parent, because that row was deleted and another has
+//! its key (see `read/heirs.rs`), or it may not name its parent (`transaction/twins.rs`).
+//! Only nodes that hold everything do this, so that a crew's tablets do not
+//! all write the same. Several depots may, and their writes merge.
+
+use siding_store::{
+    Cell, ColumnId, Document, Dot, Location, RowId, RowKey, ScopeId, Version, WriteSet, WriterId,
+    system_clock,
+};
+use siding_values::{Result, SqlState, Value, cell, error};
+
+use super::transaction::authorship::check_author_of_default;
+use crate::derive::closing;
+use crate::errors::from_store;
+use crate::read::heirs::Succession;
+use crate::read::locator::Locator;
+use crate::read::snapshot::Snapshot;
+use crate::schema::catalog::{ScopeRule, Table, stored};
+use crate::schema::keys::{Link, Reference};
+use crate::schema::late_defaults::{FILLED_AT, unfilled};
+use crate::schema::layout::{LazyRow, RowBuffers};
+use crate::schema::renumbering::Parentage;
+use crate::schema::scopes;
+use crate::schema::type_history::ConversionId;
+
+/// The version of a default that is filled in now. Two depots may both fill one in, and the first has
+/// been visible for longer. So in the place of an author it has a number that falls as time passes, with
+/// room for conversions between one millisecond and the next.
+fn version_of_default() -> Version {
+    let milliseconds = system_clock() / 1000;
+    Version {
+        time: FILLED_AT,
+        author: WriterId(!milliseconds << 16),
+    }
+}
+
+/// What a row is given if its default fails. It names no conversion that there is, so it reads as
+/// NULL and is listed.
+fn failed_default() -> Vec<u8> {
+    let mut bytes = Vec::new();
+    cell::write_conversion(Some(ConversionId::MAX), &mut bytes);
+    cell::encode(&Value::Null, &mut bytes);
+    bytes
+}
+
+/// False if a child's key was written after its location, which then says nothing of its parent.
+fn was_located_by_its_key(link: &Link, child: &Document) -> bool {
+    let written_at = |cell| child.cell(cell).map(|it| it.version.time.micros);
+    let located_at = written_at(ColumnId::RELOCATION).or(written_at(ColumnId::LOCATION));
+    let columns = link.key.columns.iter().map(|it| &link.child.columns[*it]);
+    columns.map(|it| written_at(it.storage.cell)).max() <= Some(located_at)
+}
+
+/// Whether a child leaves its parent for `location` because a node that did not know the scope rule has changed its key.
+fn follows_late_key(link: &Link, child: &Document, location: Location) -> Result<bool> {
+    let has_parent = child.location().is_some_and(|it| it.parent.is_some());
+    let named = link.parent_named_with_key(child)?;
+    Ok(has_parent && named.is_some_and(|row| location.parent == Some(link.parent.key(row))))
+}
+
+pub(crate) struct Upkeep<'a> {
+    pub snapshot: &'a Snapshot,
+}
+
+impl Upkeep<'_> {
+    pub fn settle(&self, key: RowKey, draft: &mut WriteSet) -> Result<()> {
+        let document = self.snapshot.stored.document(key).map_err(from_store)?;
+        let Some(table) = self
+            .snapshot
+            .catalog()
+            .table(key.table.0)
+            .filter(|_| document.is_visible())
+        else {
+            return Ok(());
+        };
+        self.fill(table, key, &document, draft)?;
+        self.note_parents(table, key, &document, draft)?;
+        if let Some(location) = self.rightful_location(table, key.row, &document)?
+            && closing::may_move(self.snapshot.catalog(), table, &document, location)
+        {
+            // If a move races with this and loses, the row is noted again.
+            draft.keep_notes();
+            let scope_key = table.scope_key.as_ref();
+            let link = scope_key.and_then(|it| self.snapshot.catalog().link(it));
+            if let Some(link) = &link
+                && follows_late_key(link, &document, location)?
+            {
+                return draft
+                    .correct_location(key, &document, location)
+                    .map_err(from_store);
+            }
+            let mut former_parent = None;
+            if let Some(link) = link
+                && was_located_by_its_key(&link, &document)
+            {
+                former_parent = self.snapshot.note_of_former_parent(&link, key.row)?;
+            }
+            draft
+                .update(key, &document, location, former_parent)
+                .map_err(from_store)?;
+        }
+        Ok(())
+    }
+
+    fn note_parents(
+        &self,
+        table: &Table,
+        key: RowKey,
+        document: &Document,
+        draft: &mut WriteSet,
+    ) -> Result<()> {
+        let (snapshot, mut buffers) = (self.snapshot, RowBuffers::default());
+        let mut row = LazyRow::new(table, key.row, document, &mut buffers);
+        let (catalog, mut parent_key) = (snapshot.catalog(), Vec::new());
+        for link in table.constraints.iter().filter_map(|it| catalog.link(it)) {
+            if link.lacks_note(&mut row, &mut parent_key)
+                && let Some(note) =
+                    snapshot.note_for_merged_child(&link, &parent_key, (key.row, document))?
+            {
+                draft.adopt(key, note).map_err(from_store)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn fill(
+        &self,
+        table: &Table,
+        key: RowKey,
+        document: &Document,
+        draft: &mut WriteSet,
+    ) -> Result<()> {
+        let interpreter = self.snapshot.reader.interpreter.as_ref();
+        let Some((interpreter, Location { scope, .. })) = interpreter.zip(document.location())
+        else {
+            return Ok(());
+        };
+        let version = version_of_default();
+        let mut cells = Vec::new();
+        for (column, fill) in unfilled(table, document) {
+            let functions = self
+                .snapshot
+                .catalog()
+                .digest_of_functions(&fill.expression);
+            let outcome = if functions == fill.functions {
+                let interrupt = &self.snapshot.reader.interrupt;
+                check_author_of_default(&self.snapshot.stored, column.oid, &fill.expression)
+                    .and_then(|()| {
+                        interpreter.default_value(&fill.expression, &fill.settings, interrupt)
+                    })
+            } else {
+                Err(error!(
+                    INVALID_FUNCTION_DEFINITION,
+                    "a function that it calls has changed since"
+                ))
+            };
+            let value = match outcome {
+                // It is of the column's first type, and is converted as any late write is.
+                Ok(value) => cell::to_vec(&value),
+                Err(error)
+                    if [SqlState::ADMIN_SHUTDOWN, SqlState::LOCK_NOT_AVAILABLE]
+                        .contains(&error.state) =>
+                {
+                    return Err(error);
+                }
+                Err(error) => {
+                    tracing::warn!(
+                        hint =
+                            "find the row in siding.conflicts, and set the column with an UPDATE",
+                        "a late row of table {} is left without the default of column {}: {error}",
+                        table.name,
+                        column.name
+                    );
+                    failed_default()
+                }
+            };
+            cells.push(Cell {
+                scope,
+                column: column.storage.cell,
+                version,
+                place: Dot::MIN,
+                erased: false,
+                value: value.into(),
+                seal: None,
+                edit: None,
+            });
+        }
+        draft
+            .adopt(key, Document::from_cells(cells))
+            .map_err(from_store)
+    }
+
+    /// `None` if the row is there already, or there is no telling.
+    fn rightful_location(
+        &self,
+        table: &Table,
+        id: RowId,
+        document: &Document,
+    ) -> Result<Option<Location>> {
+        let mut buffers = RowBuffers::default();
+        let mut row = LazyRow::new(table, id, document, &mut buffers);
+        if table.scope == ScopeRule::Global && scopes::is_misplaced(&mut row) {
+            // A rule that was only lost, as in a salvage, must not give every node the rows.
+            let definition = self.snapshot.stored.document(stored::key(table.oid));
+            let was_unset = definition
+                .map_err(from_store)?
+                .cell(stored::SCOPE)
+                .is_some();
+            return Ok(was_unset.then_some(Location::GLOBAL));
+        }
+        if table.scope == ScopeRule::Depots && scopes::is_misplaced(&mut row) {
+            return Ok(Some(Location::of(ScopeId::DEPOTS)));
+        }
+        if let ScopeRule::Column(position) = table.scope
+            && scopes::is_misplaced(&mut row)
+        {
+            let (value, data_type) = (
+                &row.with(&[position])[position],
+                &table.columns[position].data_type,
+            );
+            return Ok(Some(Location::of(scopes::scope_of(value, data_type))));
+        }
+        let (catalog, mut key) = (self.snapshot.catalog(), Vec::new());
+        let link = table.scope_key.as_ref().and_then(|it| catalog.link(it));
+        let Some(link) = link.filter(|link| {
+            link.parent_key(row.with(&link.key.columns), &mut key) == Reference::Key
+        }) else {
+            return Ok(None);
+        };
+        let Succession::Heir(parent) = self.snapshot.succession(&link, id, &key)? else {
+            return Ok(None);
+        };
+        if self.snapshot.parentage(&link, id, &key)? == Parentage::Wrong {
+            return Ok(None);
+        }
+        let mut locator = Locator::new(catalog, self.snapshot, Default::default());
+        locator.under_chosen(&link, parent).map(Some)
+    }
+}

@@ -1,0 +1,236 @@
+//! How rows leave the global scope: they are closed, every member answers a roll call, and they are inserted anew.
+//!
+//! Every node has a row of the global scope, and may write it for as long as it keeps its id. To give it another id
+//! while somebody still writes the old one would tear that transaction. So:
+//!
+//! 1. A row is *closed* if it is in the global scope, and its table's rule puts rows elsewhere. A node that knows the
+//!    rule refuses to change it (`database/transaction/rescoping.rs`).
+//! 2. Each node that has a closed row says so, in a write that follows all of its earlier ones (`database/moving/roll_call.rs`).
+//! 3. Whoever has all answers therefore has every write to those rows. One depot then replaces them (`database/moving/mover.rs`).
+//!
+//! That depot holds the right to change the schema. So whatever else holds it may still write closed rows: DDL, and the
+//! repair of a row that cannot move. `database/moving/rescue.rs` is for a move of which only a part survives.
+//!
+//! ```text
+//! a closed row's entry:   | 7: 4 | table's OID: 4 | row id: 16 |
+//! ```
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use siding_members::RELEASES;
+use siding_store::{
+    ColumnId, Derived, Direction, Document, Location, RowKey, ScopeId, Snapshot, TableId,
+};
+use siding_values::{Error, Result, error};
+
+use super::{StoredSchema, catalog_of};
+use crate::errors::from_store;
+use crate::schema::catalog::{Catalog, Definition, Oid, ScopeRule, Table, stored};
+use crate::schema::keys::{self, Span};
+use crate::schema::scopes;
+
+/// What the entries of closed rows start with. No index has this OID.
+const PREFIX: [u8; 4] = 7_u32.to_be_bytes();
+
+/// The tags of the notes that `database/moving/rescue.rs` reads.
+pub(crate) const REPLACED: u8 = b's';
+pub(crate) const COLLECTED: u8 = b'g';
+
+/// What has happened to this store since it was opened, or before. Most never see either, and are spared all look-ups.
+#[derive(Default)]
+pub(crate) struct Signs {
+    has_had_closed_rows: AtomicBool,
+    has_releases: AtomicBool,
+    /// Whether one of those is sure to have been here before any merge that is running.
+    pub has_earlier_releases: AtomicBool,
+}
+
+impl Signs {
+    pub fn of(stored: &Snapshot) -> &Self {
+        StoredSchema::closing_signs(&**stored.schema())
+    }
+
+    pub fn load(stored: &Snapshot) -> Result<()> {
+        let mut entries = stored.entry_reader(PREFIX);
+        entries.seek(&[], None, Direction::Forward);
+        if entries.advance().map_err(from_store)?.is_some() {
+            let signs = Self::of(stored);
+            signs.has_had_closed_rows.store(true, Ordering::Relaxed);
+        }
+        if stored.row_count(RELEASES) > 0 {
+            Self::of(stored).note_release(false);
+        }
+        Ok(())
+    }
+
+    pub fn note_release(&self, is_merged: bool) {
+        self.has_releases.store(true, Ordering::Relaxed);
+        if !is_merged {
+            self.has_earlier_releases.store(true, Ordering::Relaxed);
+        }
+    }
+
+    /// Notes a row that is, or may be, being replaced by its successor, and tells whether it did. Only a release lets
+    /// half of a transaction be merged.
+    pub fn note_replaced(
+        &self,
+        catalog: &Catalog,
+        key: RowKey,
+        old: &Document,
+        new: &Document,
+        out: &mut Derived,
+    ) -> bool {
+        if !self.has_releases.load(Ordering::Relaxed) || !old.is_visible() || new.is_visible() {
+            return false;
+        }
+        // A release that comes with the merge is from a depot that has seen to its rows, and may have deleted some since.
+        let is_collected = self.has_earlier_releases.load(Ordering::Relaxed)
+            && new.cell(ColumnId::DELETED).is_none()
+            && table_if_closed(catalog, key, old).is_some();
+        let tag = match new.successor(key) {
+            Some(_) => REPLACED,
+            None if is_collected => COLLECTED,
+            None => return false,
+        };
+        let mut note = [&[tag][..], &key.to_bytes()].concat();
+        old.encode(&mut note);
+        out.note(&note);
+        true
+    }
+
+    /// Says how a row's entry changes.
+    pub fn derive(&self, key: RowKey, was_closed: bool, is_closed: bool, out: &mut Derived) {
+        let entry = || [&PREFIX[..], &key.to_bytes()].concat();
+        if is_closed && !was_closed {
+            self.has_had_closed_rows.store(true, Ordering::Relaxed);
+            out.put(&entry(), &[]);
+        } else if was_closed && !is_closed {
+            out.delete(&entry());
+        }
+    }
+}
+
+pub(crate) fn may_have_closed_rows(stored: &Snapshot) -> bool {
+    let signs = Signs::of(stored);
+    signs.has_had_closed_rows.load(Ordering::Relaxed)
+}
+
+/// The table, the one that it takes its scope from, and so on. Unlike [`scopes::lineage`] it passes a key whose index
+/// a migration has dropped for a moment, which must neither close rows nor open them.
+pub(crate) fn rule_chain<'a>(
+    catalog: &'a Catalog,
+    table: &'a Table,
+) -> impl Iterator<Item = &'a Table> {
+    let parent = |table: &&Table| {
+        let ScopeRule::Parent(key) = table.scope else {
+            return None;
+        };
+        let former = || match catalog.objects.any(key)? {
+            Definition::Constraint(constraint) => Some(constraint.foreign_key()?.parent),
+            _ => None,
+        };
+        Some(&**catalog.table(scopes::parent_table(table).or_else(former)?)?)
+    };
+    std::iter::successors(Some(table), parent).take(scopes::DEPTH_MAX + 1)
+}
+
+/// Each table of the [`rule_chain`], with the time at which its rule was written.
+pub(crate) fn rule_times(stored: &Snapshot, table: &Table) -> Result<Vec<(Oid, Option<u64>)>> {
+    let mut times = Vec::new();
+    for ruled in rule_chain(catalog_of(stored), table) {
+        let definition = stored.document(stored::key(ruled.oid));
+        let definition = definition.map_err(from_store)?;
+        let rule = stored::cells_for(&definition, stored::SCOPE).next();
+        times.push((ruled.oid, rule.map(|cell| cell.version.time.micros)));
+    }
+    Ok(times)
+}
+
+/// Whether the table's rule keeps its rows out of the global scope.
+pub(crate) fn is_confined(catalog: &Catalog, table: &Table) -> bool {
+    rule_chain(catalog, table).any(|it| {
+        matches!(
+            it.scope,
+            ScopeRule::Column(_) | ScopeRule::Depots | ScopeRule::LOST_COLUMN
+        )
+    })
+}
+
+/// For a row that is visible, or empty.
+pub(crate) fn is_closed(catalog: &Catalog, table: &Table, row: &Document) -> bool {
+    // This runs for every merged row. The global scope's cells come first, so nearly all stop here.
+    let first_scope = row.cells().first().map(|cell| cell.scope);
+    first_scope == Some(ScopeId::GLOBAL)
+        && is_confined(catalog, table)
+        && row.scope() == Some(ScopeId::GLOBAL)
+}
+
+/// The table of a stored row, if that is visible and closed.
+pub(crate) fn table_if_closed<'a>(
+    catalog: &'a Catalog,
+    key: RowKey,
+    row: &Document,
+) -> Option<&'a Arc<Table>> {
+    let table = catalog.table(key.table.0)?;
+    (row.is_visible() && is_closed(catalog, table, row)).then_some(table)
+}
+
+/// Whether a stored row may be moved to `wanted` under its own id. None leaves the global scope so, and none follows a
+/// closed parent there.
+pub(crate) fn may_move(catalog: &Catalog, table: &Table, row: &Document, wanted: Location) -> bool {
+    match (row.scope(), wanted.scope) {
+        (None, _) | (Some(ScopeId::GLOBAL), ScopeId::GLOBAL) => true,
+        (Some(ScopeId::GLOBAL), _) => false,
+        (_, ScopeId::GLOBAL) => !is_confined(catalog, table),
+        _ => true,
+    }
+}
+
+pub(crate) fn closed_rows(
+    stored: &Snapshot,
+    table: Oid,
+) -> impl Iterator<Item = Result<RowKey>> + use<> {
+    let span = Span::prefixed(&table.to_be_bytes());
+    let mut entries = stored.entry_reader(PREFIX);
+    entries.seek(&span.start, Some(&span.end), Direction::Forward);
+    let mut next = move || match entries.advance().map_err(from_store)? {
+        Some((entry, _)) => Ok(Some(RowKey::new(TableId(table), keys::split(entry)?.1))),
+        None => Ok(None),
+    };
+    std::iter::from_fn(move || next().transpose())
+}
+
+pub(crate) fn has_closed_rows(stored: &Snapshot, table: Oid) -> Result<bool> {
+    Ok(may_have_closed_rows(stored) && closed_rows(stored, table).next().transpose()?.is_some())
+}
+
+pub(crate) fn tables_with_closed_rows(stored: &Snapshot) -> Result<Vec<Arc<Table>>> {
+    let mut tables = Vec::new();
+    let mut entries = stored.entry_reader(PREFIX);
+    let mut next = may_have_closed_rows(stored).then_some(0 as Oid);
+    while let Some(first) = next {
+        entries.seek(&first.to_be_bytes(), None, Direction::Forward);
+        let Some((entry, _)) = entries.advance().map_err(from_store)? else {
+            break;
+        };
+        let oid = keys::split(entry)?.0.last_chunk().copied();
+        let oid = oid.ok_or_else(|| Error::corrupt("the entry of a closed row is too short"))?;
+        let oid = Oid::from_be_bytes(oid);
+        tables.extend(catalog_of(stored).table(oid).cloned());
+        next = oid.checked_add(1);
+    }
+    Ok(tables)
+}
+
+/// For a statement that would do `what` to a closed row of `table`.
+pub(crate) fn refusal(table: &Table, what: &str) -> Error {
+    let error = error!(
+        OBJECT_NOT_IN_PREREQUISITE_STATE,
+        "cannot {what} a row of table \"{}\" that is closed until it has moved to its scope",
+        table.name
+    );
+    error.with_hint(
+        "It moves once every node has heard of the table's rule. siding.rules shows which are awaited.",
+    )
+}

@@ -1,0 +1,255 @@
+//! Conflicts that show in one document, with no look at any other.
+
+use siding_store::{BlobRef, Cell, ColumnId, Document};
+use siding_values::{NoSession, Value, cell};
+use smallvec::SmallVec;
+
+use crate::schema::catalog::identity::{COLUMN_CELLS, WITNESS_CELLS};
+use crate::schema::catalog::{Catalog, Expression, Oid};
+use crate::schema::large::ByteUse;
+use crate::schema::late_defaults::FILLED_AT;
+use crate::schema::layout::{LazyRow, cell_for_overwritten, evaluate};
+use crate::schema::renumbering::{is_same_write, write_number};
+use crate::schema::scopes::refuses_null;
+use crate::schema::witness::Witness;
+
+/// What is wrong with a row that queries return.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Flaw {
+    /// In the NOT NULL column at this position.
+    Null(usize),
+    /// The check at this place in the table's layout is false, or cannot be evaluated.
+    Check(usize),
+    /// The expression of the generated column at this position fails.
+    Generation(usize),
+    /// The value of the column at this position, or the default that stands in for it, cannot be
+    /// converted to the present type.
+    Unfit(usize),
+    /// The column at this position has a late value, where a migration relied on an earlier one.
+    BehindFence(usize),
+    /// The cell has a value, but its column was dropped or rewritten by a node that had not seen it.
+    /// Or it keeps a value that a migration has overwritten from an older copy.
+    Retired(ColumnId),
+    /// Two nodes have rewritten a column from different values of others.
+    Disputed(Witness),
+    /// This read mark shows that a `USING` missed a write of a column that was dropped meanwhile.
+    OutdatedMark(ColumnId),
+    /// A referential action has overwritten an update of the column at this position, which it had not seen.
+    Overruled(usize),
+}
+
+/// What is wrong with a row that no query returns.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Loss {
+    UpdateOfDeletedRow,
+    WriteToDroppedTable,
+    /// The row was deleted while another node emptied its table, and may have copied it.
+    UnseenDelete,
+}
+
+/// An erased cell has no bytes at all.
+fn is_null(bytes: &[u8]) -> bool {
+    bytes.is_empty() || cell::is_null(cell::split_conversion(bytes).1)
+}
+
+fn is_attachment(bytes: &[u8]) -> bool {
+    BlobRef::decode(bytes).is_some_and(|reference| reference.is_attachment)
+}
+
+pub(crate) fn in_row(row: &mut LazyRow) -> SmallVec<[Flaw; 2]> {
+    in_row_except(row, &|_| false)
+}
+
+/// The same without the flaws that depend on nothing but columns which `is_skipped` accepts.
+pub(crate) fn in_row_except(
+    row: &mut LazyRow,
+    is_skipped: &dyn Fn(&[usize]) -> bool,
+) -> SmallVec<[Flaw; 2]> {
+    let (table, document) = (row.table, row.document);
+    let mut flaws = SmallVec::new();
+    let has_attachments = document
+        .cells()
+        .iter()
+        .any(|cell| is_attachment(&cell.value));
+    for (position, column) in table.columns.iter().enumerate() {
+        if let Some(generated) = &column.generated {
+            if !is_skipped(&generated.bound.columns()) {
+                flaws.extend(in_computed_column(row, position));
+            }
+        } else if column.storage.retyped
+            || column.storage.fill.is_some()
+            || has_attachments
+                && document
+                    .value(column.storage.cell)
+                    .is_some_and(is_attachment)
+        {
+            if !is_skipped(&[position]) {
+                flaws.extend(in_computed_column(row, position));
+            }
+        } else if refuses_null(table, position) {
+            let has_null = match document.value(column.storage.cell) {
+                Some(bytes) => is_null(bytes),
+                None => table.layout.missing[position].is_null(),
+            };
+            flaws.extend(has_null.then_some(Flaw::Null(position)));
+        }
+    }
+    for (place, check) in table.layout.checks.iter().enumerate() {
+        let is_timeless = check.since.is_none() && check.created_at.is_none();
+        if is_timeless && is_skipped(&check.inputs) {
+            continue;
+        }
+        if check.is_broken_by(row.with(&check.inputs), document) {
+            flaws.push(Flaw::Check(place));
+        }
+    }
+    for retired in &table.layout.retired {
+        if let Some(cell) = document.cell(retired.cell)
+            && is_someones_write(document, cell)
+            && (retired.null_matters || !is_null(&cell.value) || is_update(document, cell))
+        {
+            flaws.push(Flaw::Retired(retired.cell));
+        }
+    }
+    for cell in document.cells() {
+        if WITNESS_CELLS.contains(&cell.column.0)
+            && table
+                .layout
+                .overwritten
+                .iter()
+                .any(|it| it.0 == cell.column)
+            && document.cell(cell.column) == Some(cell)
+            && !cell.erased
+        {
+            flaws.push(Flaw::Retired(cell.column));
+        }
+    }
+    for choice in &table.layout.choices {
+        if choice.is_overruled(document) {
+            flaws.push(Flaw::Overruled(choice.position));
+        }
+    }
+    for witness in &table.layout.witnesses {
+        if witness.disagrees(document) {
+            flaws.push(Flaw::Disputed(*witness));
+        }
+    }
+    for input in &table.layout.dropped_inputs {
+        for mark in input.outdated_marks(document) {
+            flaws.push(Flaw::OutdatedMark(mark));
+        }
+    }
+    flaws
+}
+
+/// For a column whose value is computed, converted or filled in, any of which can fail.
+fn in_computed_column(row: &mut LazyRow, position: usize) -> SmallVec<[Flaw; 2]> {
+    let (table, document) = (row.table, row.document);
+    let column = &table.columns[position];
+    let mut flaws = SmallVec::new();
+    let value = match (&column.generated, document.value(column.storage.cell)) {
+        (Some(Expression { bound, .. }), _) => {
+            evaluate(bound, row.with(&bound.columns()), &NoSession)
+                .map_err(|_| Flaw::Generation(position))
+        }
+        (None, Some(bytes)) => {
+            if column.is_behind_fence(document) {
+                flaws.push(Flaw::BehindFence(position));
+            }
+            row.read(column, bytes, ByteUse::Always)
+                .filter(|_| !column.is_cut_short(bytes))
+                .ok_or(Flaw::Unfit(position))
+        }
+        (None, None) if table.layout.needs_cell[position] => Err(Flaw::Unfit(position)),
+        (None, None) => Ok(table.layout.missing[position].clone()),
+    };
+    match value {
+        Ok(Value::Null) if refuses_null(table, position) => flaws.push(Flaw::Null(position)),
+        Ok(_) => {}
+        Err(flaw) => flaws.push(flaw),
+    }
+    flaws
+}
+
+/// Whether a cell was written after its row's insert. If it is NULL it has then cleared a value, which may live on in a copy.
+fn is_update(document: &Document, cell: &Cell) -> bool {
+    let insert = document.cell(ColumnId::LOCATION);
+    insert.is_none_or(|it| !is_same_write(write_number(it.version), write_number(cell.version)))
+}
+
+/// False for a cell that a delete has seen, that only stands in for a default, or that is no column's.
+fn is_someones_write(document: &Document, cell: &Cell) -> bool {
+    COLUMN_CELLS.contains(&cell.column.0)
+        && !cell.erased
+        && cell.version.time != FILLED_AT
+        && !document.was_seen_by_delete(cell)
+}
+
+/// The writes that a row which is deleted, or whose table is dropped, has lost.
+pub(crate) fn lost_writes<'a>(
+    catalog: &'a Catalog,
+    table: Oid,
+    document: &'a Document,
+) -> impl Iterator<Item = &'a Cell> {
+    document.columns().filter(move |cell| {
+        if overwritten_cell(catalog, table, cell.column).is_some() {
+            return !cell.erased && !document.was_seen_by_delete(cell);
+        }
+        is_someones_write(document, cell) && !is_superseded(catalog, table, document, cell)
+    })
+}
+
+/// If `keeper` keeps a late value that a migration has overwritten, the cell that had it. The table may have been dropped.
+pub(crate) fn overwritten_cell(
+    catalog: &Catalog,
+    table: Oid,
+    keeper: ColumnId,
+) -> Option<ColumnId> {
+    if !WITNESS_CELLS.contains(&keeper.0) {
+        return None;
+    }
+    catalog.columns_ever(table).find_map(|(column, _)| {
+        let mut cells = column.storage.history.cells(column.oid).map(|it| it.0);
+        cells.find(|cell| cell_for_overwritten(*cell) == keeper)
+    })
+}
+
+/// Whether the delete saw a later write of the same column in another cell. If the column had not been
+/// rewritten meanwhile, that write would have overwritten this one.
+fn is_superseded(catalog: &Catalog, table: Oid, document: &Document, cell: &Cell) -> bool {
+    catalog.columns_ever(table).any(|(column, _)| {
+        let cells = || {
+            column
+                .storage
+                .history
+                .cells(column.oid)
+                .map(|(cell, _)| cell)
+        };
+        let is_later = |other: &Cell| other.erased && other.version.time > cell.version.time;
+        column.storage.retyped
+            && cells().any(|own| own == cell.column)
+            && cells()
+                .filter_map(|other| document.cell(other))
+                .any(is_later)
+    })
+}
+
+/// For a document that is not a visible row of a table that exists.
+pub(crate) fn outside_tables(catalog: &Catalog, table: Oid, document: &Document) -> Option<Loss> {
+    if document.has_unseen_delete() && document.is_here() {
+        return Some(Loss::UnseenDelete);
+    }
+    if !document.is_here()
+        || document.is_deleted() && lost_writes(catalog, table, document).next().is_none()
+    {
+        return None;
+    }
+    if catalog
+        .objects
+        .get(table)
+        .is_some_and(|table| table.is_dropped())
+    {
+        return Some(Loss::WriteToDroppedTable);
+    }
+    document.is_deleted().then_some(Loss::UpdateOfDeletedRow)
+}

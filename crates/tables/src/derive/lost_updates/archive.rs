@@ -1,0 +1,176 @@
+//! The *archive*: entries that have left their rows, and that only full depots hold.
+//!
+//! Each is a row in the depots' scope. Its id is a hash of its user's row and its [`EntryId`], so two depots that archive
+//! one entry write one row, and an entry that has been ended stays ended.
+//!
+//! ```text
+//! each lost value's own cell    its bytes, or none once it has been ended
+//! HEADER                        a `Header`, in postcard's format
+//! ```
+
+use serde::{Deserialize, Serialize};
+use siding_store::{
+    Cell, ColumnId, Document, Edit, HybridTimestamp, Location, NodeId, Role, RowId, RowKey,
+    ScopeId, Store, TableId, Version, WriteSet, WriterId,
+};
+use siding_values::Result;
+
+use super::index::{self, Part, Pointer};
+use super::{Columns, EntryId, Kind};
+use crate::derive::catalog_of;
+use crate::errors::from_store;
+use crate::schema::catalog::Oid;
+use crate::schema::catalog::stored::to_bytes;
+
+pub(crate) const TABLE: TableId = TableId(28);
+
+/// No column is stored in this cell.
+const HEADER: ColumnId = ColumnId(1 << 28);
+const LOCATION: Location = Location::of(ScopeId::DEPOTS);
+
+#[derive(Serialize, Deserialize)]
+struct Header {
+    row: RowKey,
+    micros: u64,
+    author: WriterId,
+    is_repeat: bool,
+    node: Option<NodeId>,
+    /// The row's key at the time, for when the row has been deleted and collected.
+    key: Vec<(ColumnId, Vec<u8>)>,
+}
+
+impl Header {
+    fn of(document: &Document) -> Option<Self> {
+        let bytes = document.value(HEADER).filter(|_| document.is_visible())?;
+        postcard::from_bytes(bytes).ok()
+    }
+}
+
+/// The user's row that a row of the archive is about, unless its entry has been ended.
+pub(crate) fn subject(document: &Document) -> Option<RowKey> {
+    Some(Header::of(document)?.row)
+}
+
+/// Adds one of the entries of `row`, unless the archive has had it.
+pub(crate) fn add(
+    stored: &siding_store::Snapshot,
+    (row, document): (RowKey, &Document),
+    entry: &[&Cell],
+    draft: &mut WriteSet,
+) -> Result<()> {
+    let EntryId {
+        micros,
+        author,
+        kind,
+    } = EntryId::of(entry[0]);
+    let is_repeat = kind == Kind::Repeated;
+    let name = to_bytes(&(row, micros, author, is_repeat));
+    let key = RowKey::new(TABLE, RowId::named(&[&name]));
+    if !stored.document(key).map_err(from_store)?.is_empty() {
+        return Ok(());
+    }
+    let key_cells = Columns::new(catalog_of(stored), row.table.0).key(document);
+    let header = to_bytes(&Header {
+        row,
+        micros,
+        author,
+        is_repeat,
+        node: stored.written_by(document, entry[0]).map_err(from_store)?,
+        key: Vec::from_iter(key_cells.iter().map(|it| (it.column, it.value.to_vec()))),
+    });
+    let values = entry.iter().map(|cell| (cell.column, &cell.value[..]));
+    let values = values.chain([(HEADER, &header[..])]);
+    draft.insert(key, LOCATION, values).map_err(from_store)
+}
+
+/// Gives the entries of `table` the new ids of their rows, once those have been inserted anew.
+pub(crate) fn follow_successors(store: &Store, table: Oid) -> Result<()> {
+    let stored = store.snapshot();
+    let mut draft = store.draft(&stored);
+    draft.skip_gate();
+    for archived in Archived::all(&stored, Part::Table(table)) {
+        let mut entry = archived?;
+        let successor = stored.visible_successor(entry.header.row);
+        if let Some(row) = successor.map_err(from_store)? {
+            entry.header.row = row;
+            let header = [(HEADER, to_bytes(&entry.header))];
+            draft
+                .update(entry.key, &entry.document, LOCATION, header)
+                .map_err(from_store)?;
+        }
+    }
+    store.commit(draft).map(drop).map_err(from_store)
+}
+
+/// An entry in the archive.
+pub(crate) struct Archived {
+    key: RowKey,
+    document: Document,
+    header: Header,
+}
+
+impl Archived {
+    /// `None` if it has been ended.
+    pub fn read(stored: &siding_store::Snapshot, key: RowKey) -> Result<Option<Self>> {
+        let document = stored.document(key).map_err(from_store)?;
+        Ok(Header::of(&document).map(|header| Self {
+            key,
+            document,
+            header,
+        }))
+    }
+
+    /// Those that a part of the index leads to.
+    pub fn all(stored: &siding_store::Snapshot, part: Part) -> impl Iterator<Item = Result<Self>> {
+        index::read(stored, part).filter_map(|pointer| match pointer {
+            Ok((_, Pointer::Archived(key))) => Self::read(stored, key).transpose(),
+            Ok((_, Pointer::InRow(_))) => None,
+            Err(error) => Some(Err(error)),
+        })
+    }
+
+    pub fn node(&self) -> Option<NodeId> {
+        self.header.node
+    }
+
+    pub fn key_of_row(&self) -> &[(ColumnId, Vec<u8>)] {
+        &self.header.key
+    }
+
+    /// The lost values, as edits with the entry's [id](EntryId::of).
+    pub fn cells(&self) -> impl Iterator<Item = Cell> {
+        let Header { micros, author, .. } = self.header;
+        let version = Version {
+            time: HybridTimestamp::at(micros),
+            author,
+        };
+        let edit = Some(Edit {
+            author,
+            first: 0,
+            last: 0,
+            role: match self.header.is_repeat {
+                true => Role::LostRepeat,
+                false => Role::Change,
+            },
+        });
+        let values = self.document.columns();
+        let values = values.filter(|cell| cell.column != HEADER && !cell.value.is_empty());
+        values.map(move |cell| Cell {
+            version,
+            edit,
+            ..cell.clone()
+        })
+    }
+
+    /// Ends the values that `is_ended` picks.
+    pub fn end(&self, is_ended: impl Fn(&Cell) -> bool, draft: &mut WriteSet) -> Result<()> {
+        let (ended, kept): (Vec<_>, Vec<_>) = self.cells().partition(is_ended);
+        let outcome = if kept.is_empty() {
+            draft.delete(self.key, &self.document, &[])
+        } else {
+            let values = ended.iter().map(|cell| (cell.column, []));
+            draft.update(self.key, &self.document, LOCATION, values)
+        };
+        outcome.map_err(from_store)
+    }
+}

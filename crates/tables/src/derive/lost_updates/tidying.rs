@@ -1,0 +1,287 @@
+//! Keeping rows small, which full depots do in the background.
+//!
+//! An entry that is 30 days old is copied to the [archive](super::archive), and then ended in its row on every node. A row
+//! that has gathered many marks and repeats loses the old ones.
+//!
+//! The copy and the end are two commits, or rows would depend on the depots' scope. So a depot can hear of the end and never
+//! get the copy, as when it has been restored. Each node therefore notes the values that leave its rows for the archive,
+//! and a full depot archives those that are missing there.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use siding_members::{Roster, Scopes};
+use siding_store::{
+    BlobRef, Cell, ColumnId, Derived, Document, NotePage, Role, RowKey, ScopeId, ScopeSet,
+    Snapshot, Store, WriteSet,
+};
+use siding_values::Result;
+
+use super::index::{self, Part, Pointer};
+use super::{Columns, EntryId, archive, entries};
+use crate::derive::{catalog_of, closing};
+use crate::errors::{from_members, from_store};
+use crate::interrupt::Interrupt;
+use crate::schema::catalog::Catalog;
+use crate::schema::catalog::stored::to_bytes;
+
+const HOUR_MICROS: u64 = 3_600_000_000;
+/// How long entries, marks and repeats stay in their rows.
+const KEPT_MICROS: u64 = 30 * 24 * HOUR_MICROS;
+/// A clock that is slow by more than this says nothing of a write's age.
+const SLOWNESS_MAX_MICROS: u64 = 24 * HOUR_MICROS;
+/// Each depot waits this much longer than the one before it, so that only one does the work.
+const STAGGER_MICROS: u64 = 6 * HOUR_MICROS;
+
+/// Every write of a row copies all that it holds. If it has more entries than this, all but half as many go early.
+const ENTRIES_MAX: usize = 1000;
+/// Dropping marks costs every node a write of the row, so it waits for this many marks and repeats.
+const CLUTTER_MIN: usize = 16;
+
+const ROWS_AT_ONCE: usize = 2000;
+/// A pass reads the whole index, and that must take only a small part of a core.
+const REST_PER_PASS: u32 = 100;
+const REST_MIN: Duration = Duration::from_secs(5);
+
+/// The time from which a row with these `lost` values is kept as it is for 30 days. `None` if it always can be.
+pub(super) fn untidy_since(columns: Columns, document: &Document, lost: &[&Cell]) -> Option<u64> {
+    let of_entries = archivable(columns, document, lost).map(|(since, _)| since);
+    let may_be_cluttered = document.rivals().len() >= lost.len() + CLUTTER_MIN;
+    let of_clutter = may_be_cluttered.then(|| cluttered_since(columns, document));
+    of_entries.chain(of_clutter.flatten()).min()
+}
+
+/// The time from which a cell's 30 days count. That is its own, unless it lies well before something that its writer had
+/// seen: the row's insert, or the value that it replaced. Then it is that of the row's latest write.
+fn kept_since(document: &Document, cell: &Cell) -> u64 {
+    let (time, peak) = (cell.version.time, |cell: &Cell| cell.version.time.peak());
+    let inserted = document.cell(ColumnId::LOCATION).map_or(0, peak);
+    if inserted.max(time.peak()) - time.micros <= SLOWNESS_MAX_MICROS {
+        return time.peak();
+    }
+    document
+        .cells()
+        .iter()
+        .map(peak)
+        .fold(time.peak(), u64::max)
+}
+
+/// The entries that may leave their row, in their order, each with the time from which its 30 days count.
+///
+/// Only a user's row can keep a large value.
+fn archivable<'a, 'c>(
+    columns: Columns<'a>,
+    document: &'a Document,
+    lost: &'a [&'c Cell],
+) -> impl Iterator<Item = (u64, &'a [&'c Cell])> {
+    let candidates = move || {
+        let is_small = |cell: &&Cell| BlobRef::decode(&cell.value).is_none();
+        entries(lost).filter(move |it| it.iter().all(is_small) && !columns.needs_review(it))
+    };
+    let count = (lost.len() > ENTRIES_MAX).then(|| candidates().count());
+    let early = count
+        .filter(|it| *it > ENTRIES_MAX)
+        .map_or(0, |it| it - ENTRIES_MAX / 2);
+    candidates().enumerate().map(move |(number, entry)| {
+        let since = if number < early {
+            EntryId::of(entry[0]).micros.saturating_sub(KEPT_MICROS)
+        } else {
+            let times = entry.iter().map(|cell| kept_since(document, cell));
+            times.fold(0, u64::max)
+        };
+        (since, entry)
+    })
+}
+
+/// The time by which a row had [`CLUTTER_MIN`] marks and idle repeats.
+fn cluttered_since(columns: Columns, document: &Document) -> Option<u64> {
+    let home = document.scope().filter(|_| document.is_visible())?;
+    let mut times = Vec::new();
+    for cell in document.rivals().iter().filter(|cell| cell.scope == home) {
+        if cell.is_mark() || is_idle_repeat(columns, document, cell) {
+            times.push(kept_since(document, cell));
+        }
+    }
+    (times.len() >= CLUTTER_MIN).then(|| *times.select_nth_unstable(CLUTTER_MIN - 1).1)
+}
+
+fn is_idle_repeat(columns: Columns, document: &Document, cell: &Cell) -> bool {
+    cell.role() == Some(Role::Repeat) && !cell.erased && !columns.differs(cell, document)
+}
+
+const NOTE_TAG: &[u8] = b"a";
+
+/// Says that some values have left a row for the archive. It follows [`NOTE_TAG`], in postcard's format.
+#[derive(Serialize, Deserialize)]
+struct Note {
+    row: RowKey,
+    /// A record of the row's key and location.
+    outline: Vec<u8>,
+    /// A record of the values.
+    values: Vec<u8>,
+}
+
+/// Notes the values that leave a row for the archive as it goes from `old` to `new`.
+#[inline]
+pub(crate) fn note_archived(
+    catalog: &Catalog,
+    key: RowKey,
+    old: &Document,
+    new: &Document,
+    out: &mut Derived,
+) {
+    let values = new.edits_archived_since(old);
+    if values.is_empty() {
+        return;
+    }
+    let encode = |cells: Vec<&Cell>| {
+        let mut bytes = Vec::new();
+        Document::from_cells(cells.into_iter().cloned().collect()).encode(&mut bytes);
+        bytes
+    };
+    let mut outline = Columns::new(catalog, key.table.0).key(old);
+    outline.extend(old.location_cell());
+    let note = Note {
+        row: key,
+        outline: encode(outline),
+        values: encode(values),
+    };
+    out.note(&[NOTE_TAG, &to_bytes(&note)].concat());
+}
+
+/// On a full depot, archives the values that `pages` note, unless that has been done.
+pub(crate) fn archive_noted(store: &Store, pages: &[NotePage]) -> Result<()> {
+    let stored = store.snapshot();
+    if *stored.holdings() != ScopeSet::Everything {
+        return Ok(());
+    }
+    let mut draft = new_draft(store, &stored);
+    let decode = |note: &[u8]| postcard::from_bytes::<Note>(note.strip_prefix(NOTE_TAG)?).ok();
+    for note in pages.iter().flat_map(NotePage::notes).filter_map(decode) {
+        let outline = Document::decode(&note.outline).map_err(from_store)?;
+        let values = Document::decode(&note.values).map_err(from_store)?;
+        let mut lost = Vec::from_iter(values.all_cells());
+        lost.sort_unstable_by_key(|cell| EntryId::of(cell));
+        for entry in entries(&lost) {
+            archive::add(&stored, (note.row, &outline), entry, &mut draft)?;
+        }
+    }
+    store.commit(draft).map(drop).map_err(from_store)
+}
+
+fn new_draft(store: &Store, stored: &Snapshot) -> WriteSet {
+    let mut draft = store.draft(stored);
+    draft.skip_gate();
+    draft
+}
+
+/// Goes through the index again and again, a step at a time.
+#[derive(Default)]
+pub(crate) struct Tidier(Mutex<Pass>);
+
+#[derive(Default)]
+struct Pass {
+    /// Where to go on, in the midst of a pass.
+    next_row: Option<RowKey>,
+    /// How long it has read the index.
+    reading: Duration,
+    rests_until: Option<Instant>,
+}
+
+impl Tidier {
+    /// Tidies some rows, if it is time. Its commits call for the next step.
+    pub fn step(&self, store: &Store, interrupt: &Interrupt) -> Result<()> {
+        let (mut pass, began, stored) = (self.0.lock(), Instant::now(), store.snapshot());
+        if *stored.holdings() != ScopeSet::Everything || pass.rests_until > Some(began) {
+            return Ok(());
+        }
+        // By its own clock alone, a depot that is a month fast would take every entry from every node.
+        let Some(now) = store.confirmed_time() else {
+            return Ok(());
+        };
+        let mut due = now.saturating_sub(KEPT_MICROS);
+        let (mut rows, mut is_staggered) = (Vec::new(), false);
+        for found in index::read(&stored, pass.next_row.take().map_or(Part::All, Part::From)) {
+            interrupt.check()?;
+            let (key, Pointer::InRow(summary)) = found? else {
+                continue;
+            };
+            let since = summary.untidy_since.unwrap_or(u64::MAX);
+            // The membership is read only once there is something to do.
+            if since <= due && !std::mem::replace(&mut is_staggered, true) {
+                due = due.saturating_sub(count_earlier_depots(store, &stored)? * STAGGER_MICROS);
+            }
+            if since > due {
+                continue;
+            }
+            if rows.len() == ROWS_AT_ONCE {
+                pass.next_row = Some(key);
+                break;
+            }
+            rows.push(key);
+        }
+        pass.reading += began.elapsed();
+        if pass.next_row.is_none() {
+            let rest = std::mem::take(&mut pass.reading) * REST_PER_PASS;
+            pass.rests_until = Some(
+                began
+                    + if rows.is_empty() {
+                        rest
+                    } else {
+                        rest.max(REST_MIN)
+                    },
+            );
+        }
+        tidy(store, &stored, &rows, due)
+    }
+}
+
+/// How many full depots come before this one.
+fn count_earlier_depots(store: &Store, stored: &Snapshot) -> Result<u64> {
+    let members = Roster::new(stored).members().map_err(from_members)?;
+    let depots = members
+        .iter()
+        .filter(|it| it.scopes == Scopes::Everything && it.shut_out.is_none());
+    Ok(depots.filter(|it| it.node < store.node()).count() as u64)
+}
+
+/// Takes from `rows` what has been in them since the time `due`.
+fn tidy(store: &Store, stored: &Snapshot, rows: &[RowKey], due: u64) -> Result<()> {
+    let mut copies = new_draft(store, stored);
+    // One commit for each scope, so that none depends on another.
+    let mut ends = BTreeMap::<Option<ScopeId>, WriteSet>::new();
+    for (&key, document) in rows.iter().zip(stored.documents(rows).map_err(from_store)?) {
+        let document = document.map_err(from_store)?;
+        // Another depot may be moving it with all of its entries.
+        if closing::table_if_closed(catalog_of(stored), key, &document).is_some() {
+            continue;
+        }
+        let columns = Columns::new(catalog_of(stored), key.table.0);
+        let draft = ends
+            .entry(document.scope())
+            .or_insert_with(|| new_draft(store, stored));
+        let (lost, mut archived) = (columns.lost(&document), Vec::new());
+        for (_, entry) in archivable(columns, &document, &lost).filter(|(since, _)| *since <= due) {
+            archive::add(stored, (key, &document), entry, &mut copies)?;
+            archived.extend(entry);
+        }
+        draft
+            .archive_edits(key, &document, &archived)
+            .map_err(from_store)?;
+        if cluttered_since(columns, &document).is_some_and(|since| since <= due) {
+            let is_old_repeat = |cell: &Cell| {
+                kept_since(&document, cell) <= due && is_idle_repeat(columns, &document, cell)
+            };
+            draft
+                .end_edits(key, &document, is_old_repeat)
+                .map_err(from_store)?;
+            draft.drop_marks(key, &document, due).map_err(from_store)?;
+        }
+    }
+    for draft in std::iter::once(copies).chain(ends.into_values()) {
+        store.commit(draft).map_err(from_store)?;
+    }
+    Ok(())
+}

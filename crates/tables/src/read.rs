@@ -1,0 +1,12 @@
+//! What a statement sees: a snapshot of the store under its transaction's own writes, and the questions that it answers.
+
+pub(crate) mod blobs;
+pub(crate) mod doubts;
+pub(crate) mod heirs;
+pub(crate) mod locator;
+pub(crate) mod parentage;
+pub(crate) mod sample;
+pub(crate) mod scan;
+pub(crate) mod serializable;
+pub(crate) mod snapshot;
+pub(crate) mod writes;

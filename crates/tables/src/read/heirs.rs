@@ -1,0 +1,274 @@
+//! Which row a child takes its scope from, when a merge has left several with its parent's key, or
+//! has replaced the parent by another.
+//!
+//! A tablet can write any key, since it cannot know those of other scopes. If children followed
+//! whichever row has the key, it could draw another scope's rows to itself:
+//!
+//! ```text
+//! Defect 7 of scope B is deleted, and an offline crew's reading of it is left as an orphan. A tablet
+//! of scope A inserts a defect 7. If the reading followed that row, it would leave B for A.
+//! ```
+//!
+//! A cell's writer and time are not signed, so they cannot tell the real parent from the impostor.
+//! The rules here rest only on where rows have lived, which is proven, and on what this node has
+//! done itself:
+//!
+//! - A child never leaves its scope for a row that it was not written under. If all rows with the
+//!   key are elsewhere it is *stranded*: it stays, and is listed as `foreign_key`.
+//! - A key that rows of several scopes have gets no new children. Earlier releases *parked* those on the depots.
+//! - A row that has lived in another scope can be fetched back there. So it gets the children of
+//!   its present scope only if they are written while it alone has the key.
+//! - A depot that gives a row a key itself gives it the children that it has, wherever they are.
+
+use siding_store::{
+    Cell, ColumnId, Document, Location, RowId, RowKey, ScopeId, ScopeSet, Store, WriteSet,
+};
+use siding_values::Result;
+
+use super::snapshot::Snapshot;
+use crate::errors::from_store;
+use crate::portions::Portions;
+use crate::schema::keys::Link;
+
+/// What the local keys start with that record the parents' keys which this depot has lately
+/// written. The rest is a row and a column, and the value is that of the cell.
+const OWN_KEYS: &[u8] = b"own key/";
+
+/// The row that a child is put under.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Parent {
+    Row(RowId),
+    /// There is no telling which of several rows is meant, so it follows none and lives in this scope.
+    Ambiguous(ScopeId),
+    /// The same for rows of several scopes, so there is nowhere to put it.
+    Scattered,
+}
+
+/// What becomes of a child, given the rows that have the key which it points to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Succession {
+    /// It follows one of them already, or there is none.
+    Unchanged,
+    /// It is to be put under this one.
+    Heir(Parent),
+    /// It may follow none of them, but is in the right scope for as long as they stay as they are.
+    Waiting,
+    /// None of them may take it out of its scope.
+    Stranded,
+}
+
+impl Link<'_> {
+    /// The cells that hold a parent's key.
+    pub(crate) fn key_cells(&self) -> impl Iterator<Item = ColumnId> {
+        let positions = self.key.parent_columns.iter();
+        positions.map(|position| self.parent.columns[*position].storage.cell)
+    }
+
+    /// The location of a child of [`Parent::Ambiguous`].
+    pub(crate) fn under_nobody(&self, scope: ScopeId) -> Location {
+        Location {
+            scope,
+            parent: Some(self.parent.key(nobody())),
+        }
+    }
+}
+
+/// Whether the cell records that its row has moved between scopes.
+fn is_move(cell: &Cell) -> bool {
+    siding_store::Link::of(cell).is_some()
+}
+
+/// An id that no row has, and that no tablet can give to one.
+fn nobody() -> RowId {
+    RowId(0).born_in(ScopeId::DEPOTS)
+}
+
+/// Whether this is the location of a child of [`Parent::Ambiguous`].
+pub(crate) fn is_under_nobody(location: Location) -> bool {
+    location.parent.is_some_and(|parent| parent.row == nobody())
+}
+
+/// Records with a depot's commit that it has written this cell of a parent's key. The checker of
+/// conflicts then moves the orphans that have the key, and forgets the record.
+pub(crate) fn record_own_key(
+    write_set: &mut WriteSet,
+    row: RowKey,
+    column: ColumnId,
+    value: &[u8],
+) {
+    write_set.put_local(&own_key(row, column), value);
+}
+
+fn own_key(row: RowKey, column: ColumnId) -> Vec<u8> {
+    [OWN_KEYS, &row.to_bytes(), &column.0.to_be_bytes()].concat()
+}
+
+/// What [`record_own_key`] has recorded: local keys and their values.
+pub(crate) struct OwnKeys(Vec<(Vec<u8>, Vec<u8>)>);
+
+/// The records that there are now.
+pub(crate) fn own_keys(stored: &siding_store::Snapshot) -> Result<OwnKeys> {
+    let records = stored.locals(OWN_KEYS);
+    let records = records.decoded(|key, value| Ok((key.to_vec(), value.to_vec())));
+    let records = records.collect::<siding_store::Result<_>>();
+    Ok(OwnKeys(records.map_err(from_store)?))
+}
+
+/// Deletes the records that have not been written again since they were read.
+pub(crate) fn forget_own_keys(store: &Store, records: OwnKeys) -> Result<()> {
+    let now = store.snapshot();
+    let mut portions = Portions::new(store, &now);
+    for (key, value) in records.0 {
+        if now.local(&key).map_err(from_store)?.as_deref() == Some(&value) {
+            portions.draft()?.delete_local(&key);
+        }
+    }
+    portions.finish()
+}
+
+impl Snapshot {
+    /// For a child that takes its scope through `link`, and points to `key`.
+    pub(crate) fn succession(&self, link: &Link, child: RowId, key: &[u8]) -> Result<Succession> {
+        let own_write = self.own_write(link.child, child);
+        if own_write.is_some_and(|write| write.version.change(ColumnId::LOCATION).is_some()) {
+            // The commit finds its parent.
+            return Ok(Succession::Unchanged);
+        }
+        let document = self.stored.document(link.child.key(child));
+        let document = document.map_err(from_store)?;
+        let Some(location) = document.location() else {
+            return Ok(Succession::Unchanged);
+        };
+        // Its move will go by the key.
+        if crate::derive::closing::is_closed(self.catalog(), link.child, &document) {
+            return Ok(Succession::Unchanged);
+        }
+        let parents = self.parents(link, key)?;
+        let is_followed = |parent: &RowId| location.parent == Some(link.parent.key(*parent));
+        if parents.is_empty() || parents.iter().any(is_followed) {
+            return Ok(Succession::Unchanged);
+        }
+
+        // Such a row is moved by the change of its table's rule, and not by anybody's key.
+        let is_from_earlier_rule = location.parent.map(|row| row.table.0) != Some(link.parent.oid);
+        if is_from_earlier_rule {
+            return Ok(match self.choose_parent(link, &parents)? {
+                Parent::Scattered => Succession::Waiting,
+                parent => Succession::Heir(parent),
+            });
+        }
+
+        // Its key was changed on a node that did not know the rule yet, and so wrote no location.
+        if let Some(named) = link.parent_named_with_key(&document)?
+            && parents.contains(&named)
+        {
+            return Ok(Succession::Heir(Parent::Row(named)));
+        }
+
+        if let [only] = parents[..]
+            && self.has_given_key(link, only)?
+        {
+            return Ok(Succession::Heir(Parent::Row(only)));
+        }
+
+        let mut neighbours = Vec::new();
+        for &parent in &parents {
+            if self.scope_of_parent(link, parent)? == Some(location.scope) {
+                neighbours.push(parent);
+            }
+        }
+        if let Some(heir) = self.first_native(link, &neighbours)? {
+            return Ok(Succession::Heir(Parent::Row(heir)));
+        }
+        if !neighbours.is_empty() || (location.scope == ScopeId::DEPOTS && parents.len() > 1) {
+            return Ok(Succession::Waiting);
+        }
+        Ok(Succession::Stranded)
+    }
+
+    /// All the rows that have the key which a child points to.
+    pub(crate) fn parents(&self, link: &Link, key: &[u8]) -> Result<Vec<RowId>> {
+        self.rows_with_key(link.parent, link.index.oid, key)?
+            .collect()
+    }
+
+    /// Where a new child goes, of one or more rows that have its key.
+    pub(crate) fn choose_parent(&self, link: &Link, rows: &[RowId]) -> Result<Parent> {
+        assert!(!rows.is_empty(), "an orphan has no parent to choose");
+        if let [only] = rows {
+            return Ok(Parent::Row(*only));
+        }
+        let mut scopes = Vec::new();
+        for &row in rows {
+            scopes.push(self.scope_of_parent(link, row)?);
+        }
+        scopes.dedup();
+        let [Some(scope)] = scopes[..] else {
+            return Ok(Parent::Scattered);
+        };
+        let native = self.first_native(link, rows)?;
+        Ok(native.map_or(Parent::Ambiguous(scope), Parent::Row))
+    }
+
+    /// Of these rows of one scope, the one that had the key first among those that have never
+    /// lived in another. Only that scope's own nodes can have put a time on them.
+    fn first_native(&self, link: &Link, rows: &[RowId]) -> Result<Option<RowId>> {
+        let mut natives = Vec::new();
+        for &row in rows {
+            let document = self.parent_document(link, row)?;
+            // A row that this transaction inserts has no document yet, and comes last.
+            let is_born_here = document.scope().is_none_or(|scope| row.is_born_in(scope));
+            let has_moved = document.cells().iter().any(is_move);
+            if is_born_here && !has_moved {
+                let columns = link.key_cells().chain([ColumnId::LOCATION]);
+                let cells = columns.filter_map(|column| document.cell(column));
+                let keyed_at = cells.map(|cell| cell.version.time.micros).max();
+                natives.push((keyed_at.unwrap_or(u64::MAX), row));
+            }
+        }
+        Ok(natives.into_iter().min().map(|(_, row)| row))
+    }
+
+    /// Whether this transaction has written a part of a parent's key.
+    pub(crate) fn has_written_key(&self, link: &Link, parent: RowId) -> bool {
+        let Some(write) = self.own_write(link.parent, parent) else {
+            return false;
+        };
+        link.key_cells()
+            .any(|it| write.version.change(it).is_some())
+    }
+
+    /// Whether this node is a depot that gives the parent its key now, or has just done so.
+    fn has_given_key(&self, link: &Link, parent: RowId) -> Result<bool> {
+        if *self.stored.holdings() != ScopeSet::Everything {
+            return Ok(false);
+        }
+        if self.has_written_key(link, parent) {
+            return Ok(true);
+        }
+        let document = self.parent_document(link, parent)?;
+        for column in link.key_cells() {
+            let recorded = self.stored.local(&own_key(link.parent.key(parent), column));
+            let value = document.value(column).unwrap_or_default();
+            if recorded.map_err(from_store)?.as_deref() != Some(value) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// `None` if it is left to this transaction's commit.
+    fn scope_of_parent(&self, link: &Link, parent: RowId) -> Result<Option<ScopeId>> {
+        if let Some(write) = self.own_write(link.parent, parent)
+            && let Some(change) = write.version.change(ColumnId::LOCATION)
+        {
+            return Ok(Location::decode(change).map(|location| location.scope));
+        }
+        Ok(self.parent_document(link, parent)?.scope())
+    }
+
+    fn parent_document(&self, link: &Link, parent: RowId) -> Result<Document> {
+        let document = self.stored.document(link.parent.key(parent));
+        document.map_err(from_store)
+    }
+}

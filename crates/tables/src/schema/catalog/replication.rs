@@ -1,0 +1,191 @@
+//! Which nodes have and write a table's rows, beyond what its scope rule says.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Catalog, Definition, Oid, ScopeRule, Table, TableDefinition};
+
+/// Concurrent changes of rules can make a cycle of scope parents.
+const PARENTS_MAX: usize = 32;
+
+/// Part of a table's definition. Each field has its own cell, so in a fork no change of one undoes that of another.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Replication {
+    /// The mode that the table has been given. A private copy is on depots without one.
+    pub mode: Option<Mode>,
+    /// The scope rule that it has been given. This counts only while it is kept on depots: by its mode, or because the
+    /// rule's key is missing.
+    pub rule: Option<NamedScope>,
+    /// See [`TableDefinition::epoch`].
+    pub epoch: Option<i32>,
+}
+
+/// The second argument of `siding.set_replication`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Mode {
+    /// Tablets read and write.
+    Both,
+    /// Tablets only read.
+    Down,
+    /// Only full depots have the rows.
+    Depots,
+}
+
+impl Mode {
+    pub fn named(name: &str) -> Option<Self> {
+        [Self::Both, Self::Down, Self::Depots]
+            .into_iter()
+            .find(|mode| mode.name() == name)
+    }
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Both => "both",
+            Self::Down => "down",
+            Self::Depots => "depots",
+        }
+    }
+}
+
+/// A scope rule in a form that can be stated before its foreign key exists.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NamedScope {
+    pub column: Oid,
+    /// The name of the foreign key that leads to the scope parent. With none, the column is the scope.
+    pub key: Option<String>,
+}
+
+impl NamedScope {
+    /// Stands for a rule whose column or parent has been dropped.
+    pub(crate) const LOST: Self = Self {
+        column: 0,
+        key: None,
+    };
+
+    /// `None` while the key is missing.
+    pub fn rule_in(&self, table: &Table) -> Option<ScopeRule> {
+        let position = table.position_of(self.column)?;
+        let Some(name) = &self.key else {
+            return Some(ScopeRule::Column(position));
+        };
+        let mut keys = table.foreign_keys();
+        let (constraint, _) =
+            keys.find(|(it, key)| it.name == *name && key.columns.contains(&position))?;
+        Some(ScopeRule::Parent(constraint.oid))
+    }
+}
+
+impl Table {
+    /// The mode that is in force, unless that is only the default.
+    pub fn mode(&self) -> Option<Mode> {
+        let awaits_key = || {
+            self.named_scope()
+                .is_some_and(|it| it.rule_in(self).is_none())
+        };
+        if self.scope != ScopeRule::Depots || self.materialized.is_some() || awaits_key() {
+            self.replication.mode
+        } else {
+            Some(Mode::Depots)
+        }
+    }
+
+    /// Its scope rule, whether that is in force or waiting.
+    pub fn named_scope(&self) -> Option<NamedScope> {
+        if self.scope != ScopeRule::Depots {
+            return self.name_scope(self.scope);
+        }
+        let waiting = self.replication.rule.clone();
+        waiting.filter(|it| self.position_of(it.column).is_some())
+    }
+
+    pub(crate) fn name_scope(&self, rule: ScopeRule) -> Option<NamedScope> {
+        let (position, key) = match rule {
+            ScopeRule::Global | ScopeRule::Depots => return None,
+            ScopeRule::Column(position) => (position, None),
+            ScopeRule::Parent(oid) => {
+                let constraint = self.constraint(oid).or(self.scope_key.as_ref())?;
+                let key = constraint.foreign_key()?;
+                // `set_scope_parent` chooses the shortest key that has the column, so name one that leads here.
+                let is_in_rival = |position: &&usize| {
+                    self.foreign_keys().any(|(_, other)| {
+                        other.columns != key.columns
+                            && other.columns.len() <= key.columns.len()
+                            && other.columns.contains(position)
+                    })
+                };
+                (
+                    *key.columns.iter().min_by_key(is_in_rival)?,
+                    Some(constraint.name.clone()),
+                )
+            }
+        };
+        let column = self.columns[position].oid;
+        Some(NamedScope { column, key })
+    }
+}
+
+impl TableDefinition {
+    /// Tells whether a table is newer than a rule, with no clock and also within one transaction.
+    ///
+    /// Each table that is given a rule begins a new epoch, and has that. Any other table has the one that it was created
+    /// in. Earlier releases did not count, so all their rules count as later than all their other tables.
+    pub fn epoch(&self) -> i32 {
+        self.replication
+            .epoch
+            .unwrap_or((self.scope != ScopeRule::Global).into())
+    }
+}
+
+impl Catalog {
+    /// The [epoch](TableDefinition::epoch) of a table that is created now. Dropped tables count, since their values can outlast them.
+    pub fn epoch(&self) -> i32 {
+        self.objects
+            .tables()
+            .map(|table| table.epoch())
+            .fold(0, i32::max)
+    }
+
+    /// The epoch of the rule that keeps a table's values from some tablet, if one does. The table may have been dropped.
+    pub fn private_since(&self, table: Oid) -> Option<i32> {
+        let by_own_rule = |table: &TableDefinition| {
+            let root = self
+                .table(table.oid)
+                .map_or(table, |it| &self.scope_root(it).definition);
+            (root.scope != ScopeRule::Global).then(|| table.epoch())
+        };
+        let Definition::Table(table) = self.objects.any(table)? else {
+            return None;
+        };
+        let Some(view) = &table.materialized else {
+            return by_own_rule(table);
+        };
+        let is_source = |it: &&TableDefinition| {
+            it.materialized.is_none()
+                && (view.sources.any_table || view.sources.tables.contains(&it.oid))
+        };
+        self.objects
+            .tables()
+            .filter(is_source)
+            .filter_map(by_own_rule)
+            .min()
+    }
+
+    /// The epochs that the present rules have begun.
+    pub fn epochs_of_rules(&self) -> BTreeSet<i32> {
+        let ruled = self.tables().filter(|it| it.scope != ScopeRule::Global);
+        ruled.map(|table| table.epoch()).collect()
+    }
+
+    /// The table that `table` takes its scope from, that one's, and so on.
+    pub fn scope_ancestors<'a>(&'a self, table: &'a Table) -> impl Iterator<Item = &'a Table> {
+        let parent =
+            |child: &&Table| Some(&**self.table(crate::schema::scopes::parent_table(child)?)?);
+        std::iter::successors(parent(&table), parent).take(PARENTS_MAX)
+    }
+
+    /// The last of those, or else the table itself. Its rule says which nodes have the rows.
+    pub fn scope_root<'a>(&'a self, table: &'a Table) -> &'a Table {
+        self.scope_ancestors(table).last().unwrap_or(table)
+    }
+}

@@ -1,0 +1,169 @@
+//! CHECK constraints as merged rows are held to them, which must give the same verdict on every node at any time.
+//!
+//! So the time zone is UTC, and the time is that of the row's last write. A check that was written under other settings
+//! must be broken under those too, and under those of the session that wrote the row, which the row keeps in a cell
+//! if they made the difference. Each part of an AND is judged by itself, and
+//! one whose answer depends on more than the row and the time, as with `random()`, counts as met.
+//!
+//! A merge cannot run users' functions. The parts that call them are left for a [`Judge`], by way of a note.
+
+use siding_store::{ColumnId, Document};
+use siding_values::{
+    Body, Context, Expr, ExprKind, NoSession, Result, Settings, SqlState, Value, Volatility,
+};
+
+use super::catalog::{Column, identity};
+use super::layout::{self};
+use crate::time::timestamp;
+
+/// A statement's `now()` is earlier than its commit, and its `current_date` is in its own time zone. So a part that
+/// reads the clock is broken only if it is also broken this long before and after the write.
+const DAY_MICROS: u64 = 86_400_000_000;
+
+/// A condition that merged rows are held to.
+#[derive(Clone, Debug)]
+pub(crate) struct RowCheck {
+    /// As `siding.conflicts` lists a row that breaks it.
+    pub kind: &'static str,
+    pub name: String,
+    pub parts: Vec<Expr>,
+    /// The other parts, which call users' functions.
+    pub calling_parts: Vec<Expr>,
+    pub inputs: Vec<usize>,
+    pub cells: Vec<ColumnId>,
+    /// For a constraint that is `NOT VALID`, the time of its creation.
+    pub since: Option<u64>,
+    /// The same for one that may read the clock. A domain's has none, and must be broken at all times to be listed.
+    pub created_at: Option<u64>,
+    /// Those of the session that wrote it, if they are unusual and can matter.
+    pub settings: Option<Settings>,
+    /// The cell in which a row can have its writer's settings, if settings can matter.
+    pub settings_cell: Option<ColumnId>,
+}
+
+impl RowCheck {
+    pub fn new(kind: &'static str, name: &str, condition: Expr, columns: &[Column]) -> Self {
+        let inputs = condition.columns();
+        let cells: Vec<_> = inputs
+            .iter()
+            .map(|position| columns[*position].storage.cell)
+            .collect();
+        let content = ("settings", Vec::from_iter(cells.iter().map(|cell| cell.0)));
+        let (start, end) = (identity::WITNESS_CELLS.start, identity::WITNESS_CELLS.end);
+        let settings_cell = (!layout::depends_on_row_alone(&condition))
+            .then(|| ColumnId(identity::hash_within(&content, start, end)));
+        let judged = condition
+            .conjuncts()
+            .into_iter()
+            .filter(|part| !part.any(&mut calls_beyond_the_row));
+        let (calling_parts, parts) = judged.partition(|part| part.any(&mut calls_users_function));
+        Self {
+            kind,
+            name: name.to_owned(),
+            parts,
+            calling_parts,
+            inputs,
+            cells,
+            since: None,
+            created_at: None,
+            settings: None,
+            settings_cell,
+        }
+    }
+
+    /// The cell that is to keep a writer's unusual settings, unless these values meet the check without them.
+    pub fn cell_for_settings(&self, row: &[Value], context: &dyn Context) -> Option<ColumnId> {
+        let cell = self.settings_cell?;
+        if self.settings.as_ref() == Some(context.settings()) {
+            return None;
+        }
+        let usual = At(context.transaction_time(), None);
+        let is_met = |part| {
+            layout::evaluate(part, row, &usual).is_ok_and(|result| result.as_bool() != Some(false))
+        };
+        (!self.calling_parts.is_empty() || !self.parts.iter().all(is_met)).then_some(cell)
+    }
+
+    /// Whether a part that calls no user's function is false for these values, or fails for them.
+    pub fn is_broken_by(&self, row: &[Value], document: &Document) -> bool {
+        self.has_broken(&self.parts, document, |part, now, settings| {
+            layout::evaluate(part, row, &At(now, settings))
+        })
+    }
+
+    pub fn has_broken(
+        &self,
+        parts: &[Expr],
+        document: &Document,
+        evaluate: impl Fn(&Expr, i64, Option<&Settings>) -> Result<Value>,
+    ) -> bool {
+        let is_broken_under = |part, now, settings| match evaluate(part, now, settings) {
+            Ok(result) => result.as_bool() == Some(false),
+            Err(error) => error.state != SqlState::FEATURE_NOT_SUPPORTED,
+        };
+        let writers_settings = self.settings_cell.and_then(|cell| document.value(cell));
+        let writers_settings: Option<Settings> =
+            writers_settings.and_then(|bytes| postcard::from_bytes(bytes).ok());
+        let is_broken = |part, now| {
+            let mut unusual = self.settings.iter().chain(&writers_settings);
+            is_broken_under(part, now, None)
+                && unusual.all(|settings| is_broken_under(part, now, Some(settings)))
+        };
+        let moments = self.moments(document);
+        parts
+            .iter()
+            .any(|part| moments.iter().all(|now| is_broken(part, *now)))
+            && self.binds(document)
+    }
+
+    fn moments(&self, document: &Document) -> [i64; 3] {
+        let moments = self.created_at.map_or([0, 0, u64::MAX], |created_at| {
+            let writes = self.cells.iter().filter_map(|cell| document.cell(*cell));
+            let last = writes
+                .map(|cell| cell.version.time.micros)
+                .fold(created_at, u64::max);
+            [
+                last,
+                last.saturating_sub(DAY_MICROS),
+                last.saturating_add(DAY_MICROS),
+            ]
+        });
+        moments.map(timestamp)
+    }
+
+    /// Whether the row must obey the condition. As in PostgreSQL, a write to any column ends its exemption.
+    fn binds(&self, document: &Document) -> bool {
+        self.since.is_none_or(|since| {
+            document
+                .columns()
+                .filter(|cell| identity::COLUMN_CELLS.contains(&cell.column.0))
+                .any(|cell| cell.version.time.micros > since)
+        })
+    }
+}
+
+fn calls_users_function(node: &Expr) -> bool {
+    matches!(&node.kind, ExprKind::Call { function, .. } if identity::is_users(function.oid))
+}
+
+/// A user's function is volatile unless it says otherwise, so what counts for it is what it does when it is run.
+fn calls_beyond_the_row(node: &Expr) -> bool {
+    let ExprKind::Call { function, .. } = &node.kind else {
+        return false;
+    };
+    !calls_users_function(node)
+        && (function.volatility == Volatility::Volatile || matches!(function.body, Body::Host))
+}
+
+/// No session, at a given time, and under the usual settings unless others are given.
+struct At<'a>(i64, Option<&'a Settings>);
+
+impl Context for At<'_> {
+    fn settings(&self) -> &Settings {
+        self.1.unwrap_or_else(|| NoSession.settings())
+    }
+
+    fn transaction_time(&self) -> i64 {
+        self.0
+    }
+}

@@ -1,0 +1,478 @@
+//! The keys of the entries that are derived from rows, which have no values. `read/sample.rs`, `derive/closing.rs`,
+//! `derive/refreshes.rs`, `renumbering.rs`, `derive/unreadable.rs` and `derive/lost_updates/index.rs` have more kinds.
+//!
+//! ```text
+//! in an index:   | index's OID: 4 | each part, in its order | row id: 16 |
+//! a flawed row:  | 0: 4 | table's OID: 4 | row id: 16 |
+//! ```
+//!
+//! Entries of unique indexes end in the row's id as well, because a merge can bring two rows with one key.
+
+use std::ops::Bound;
+use std::sync::Arc;
+
+use siding_store::{RowId, RowKey};
+use siding_values::key::{self, Order};
+use siding_values::{Category, Coercion, NoSession, Result, Type, Value};
+use smallvec::SmallVec;
+
+use super::catalog::{Catalog, Constraint, ForeignKey, Index, IndexKey, KeySource, Oid, Table};
+use super::layout::evaluate;
+
+pub(crate) const OID_LEN: usize = 4;
+pub(crate) const ROW_ID_LEN: usize = 16;
+
+/// What the entries of flawed rows start with. No index has this OID.
+pub(crate) const FLAWS: [u8; 4] = [0; 4];
+
+pub(crate) fn flaw(key: RowKey) -> [u8; 4 + RowKey::LEN] {
+    let mut entry = [0; 4 + RowKey::LEN];
+    entry[FLAWS.len()..].copy_from_slice(&key.to_bytes());
+    entry
+}
+
+/// An entry's key and its row.
+#[inline]
+pub(crate) fn split(entry: &[u8]) -> Result<(&[u8], RowId)> {
+    let parts = entry.split_last_chunk::<ROW_ID_LEN>();
+    let (key, row) =
+        parts.ok_or_else(|| siding_values::Error::corrupt("an index entry is too short"))?;
+    Ok((key, RowId(u128::from_be_bytes(*row))))
+}
+
+pub(crate) fn push_row_id(key: &mut Vec<u8>, row: RowId) {
+    key.extend_from_slice(&row.0.to_be_bytes());
+}
+
+/// How a row stands in an index.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Membership {
+    /// The index is partial, and the row is not in it.
+    Absent,
+    /// Other rows may have the same key.
+    Shared,
+    /// No other row should have the same key.
+    Exclusive,
+}
+
+impl IndexKey {
+    pub fn order(&self) -> Order {
+        Order {
+            descending: self.descending,
+            nulls_first: self.nulls_first,
+        }
+    }
+
+    pub fn data_type<'a>(&'a self, table: &'a Table) -> &'a Type {
+        match &self.source {
+            KeySource::Column(position) => &table.columns[*position].data_type,
+            KeySource::Expression(_, data_type) => data_type,
+        }
+    }
+
+    pub(crate) fn value(&self, row: &[Value]) -> Result<Value> {
+        match &self.source {
+            KeySource::Column(position) => Ok(row[*position].clone()),
+            KeySource::Expression(expression, _) => evaluate(&expression.bound, row, &NoSession),
+        }
+    }
+}
+
+impl Index {
+    /// Replaces `out` with a row's key, which lacks only the row id. A merge cannot fail, so an expression that does
+    /// counts as NULL.
+    pub(crate) fn key(&self, row: &[Value], out: &mut Vec<u8>) -> Membership {
+        if self.predicate.as_ref().is_some_and(|predicate| {
+            !evaluate(&predicate.bound, row, &NoSession).is_ok_and(|it| it.is_true())
+        }) {
+            return Membership::Absent;
+        }
+        out.clear();
+        out.extend_from_slice(&self.oid.to_be_bytes());
+        let mut has_null = false;
+        let mut encode = |value: &Value, order| {
+            has_null |= value.is_null();
+            key::encode(value, order, out);
+        };
+        for part in &self.keys {
+            match part.source {
+                KeySource::Column(position) => encode(&row[position], part.order()),
+                KeySource::Expression(..) => {
+                    encode(&part.value(row).unwrap_or_default(), part.order())
+                }
+            }
+        }
+        if self.unique && (!has_null || self.nulls_not_distinct) {
+            Membership::Exclusive
+        } else {
+            Membership::Shared
+        }
+    }
+
+    /// Fails where [`Self::key`] would have to overlook an error, as a local write must.
+    pub(crate) fn evaluate(&self, row: &[Value]) -> Result<()> {
+        if self
+            .predicate
+            .as_ref()
+            .map_or(Ok(true), |predicate| predicate.bound.test(row, &NoSession))?
+        {
+            self.keys
+                .iter()
+                .filter(|part| part.position().is_none())
+                .try_for_each(|part| part.value(row).map(drop))?;
+        }
+        Ok(())
+    }
+
+    /// What the entries start with whose first parts are `values`.
+    pub(crate) fn prefix<'a>(&self, values: impl IntoIterator<Item = &'a Value>) -> Vec<u8> {
+        let mut prefix = Vec::with_capacity(48);
+        prefix.extend_from_slice(&self.oid.to_be_bytes());
+        values
+            .into_iter()
+            .zip(&self.keys)
+            .for_each(|(value, part)| key::encode(value, part.order(), &mut prefix));
+        prefix
+    }
+}
+
+/// Part of an index: keys that start with `equal`, and whose next part is between the bounds.
+///
+/// A NULL in `equal` matches NULL. The bounds are in the order of values, whichever way the index runs, and if there is
+/// one, NULL is outside it. Values have the key's type, or one with the same key encoding.
+#[derive(Clone, Debug)]
+pub struct KeyRange {
+    pub equal: Vec<Value>,
+    pub lower: Bound<Value>,
+    pub upper: Bound<Value>,
+    /// Leaves NULL out even if there is no bound.
+    pub not_null: bool,
+}
+
+/// Entries from `start` up to, but not including, `end`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Span {
+    pub start: Vec<u8>,
+    pub end: Vec<u8>,
+    /// Whether these are the entries with one whole key, which is `start`.
+    pub is_one_key: bool,
+}
+
+impl Span {
+    pub fn prefixed(prefix: &[u8]) -> Self {
+        let mut span = Self {
+            start: prefix.to_vec(),
+            end: prefix.to_vec(),
+            is_one_key: false,
+        };
+        pass(&mut span.end);
+        span
+    }
+
+    /// Makes it the entries with one whole key.
+    pub fn set_key(&mut self, key: &[u8]) {
+        key.clone_into(&mut self.start);
+        key.clone_into(&mut self.end);
+        pass(&mut self.end);
+        self.is_one_key = true;
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.start >= self.end
+    }
+}
+
+/// Turns a prefix into the first key after all that start with it.
+fn pass(prefix: &mut Vec<u8>) {
+    while prefix.pop_if(|byte| *byte == u8::MAX).is_some() {}
+    *prefix
+        .last_mut()
+        .expect("keys start with an OID, which is below 2^31") += 1;
+}
+
+impl KeyRange {
+    pub fn equal(equal: Vec<Value>) -> Self {
+        Self {
+            equal,
+            lower: Bound::Unbounded,
+            upper: Bound::Unbounded,
+            not_null: false,
+        }
+    }
+
+    /// Replaces a span with this range's, in the memory that it has.
+    pub(crate) fn write_span(
+        &self,
+        index: &Index,
+        Span {
+            start,
+            end,
+            is_one_key,
+        }: &mut Span,
+    ) {
+        start.clear();
+        start.reserve(32);
+        start.extend_from_slice(&index.oid.to_be_bytes());
+        self.equal
+            .iter()
+            .zip(&index.keys)
+            .for_each(|(value, part)| key::encode(value, part.order(), start));
+        end.clone_from(start);
+        *is_one_key = self.equal.len() == index.keys.len();
+        let is_bounded = self.not_null
+            || !matches!(
+                (&self.lower, &self.upper),
+                (Bound::Unbounded, Bound::Unbounded)
+            );
+        let Some(order) = index
+            .keys
+            .get(self.equal.len())
+            .filter(|_| is_bounded)
+            .map(IndexKey::order)
+        else {
+            return pass(end);
+        };
+        let (first, last) = if order.descending {
+            (&self.upper, &self.lower)
+        } else {
+            (&self.lower, &self.upper)
+        };
+        if [first, last].iter().any(|bound| {
+            matches!(
+                bound,
+                Bound::Included(Value::Null) | Bound::Excluded(Value::Null)
+            )
+        }) {
+            return end.clear();
+        }
+        // A NULL's first byte is the lowest or the highest.
+        for (bound, key, open, is_start) in [(first, start, 1, true), (last, end, u8::MAX, false)] {
+            match bound {
+                Bound::Included(value) | Bound::Excluded(value) => key::encode(value, order, key),
+                Bound::Unbounded => key.push(open),
+            }
+            if matches!(
+                (bound, is_start),
+                (Bound::Excluded(_), true) | (Bound::Included(_), false)
+            ) {
+                pass(key);
+            }
+        }
+    }
+}
+
+/// Reads columns out of an index's keys, which saves fetching the rows.
+pub(crate) struct KeyDecoder {
+    /// The leading parts of the key, each with its column's position if that is wanted.
+    parts: SmallVec<[(key::Readable, Order, Option<usize>); 2]>,
+}
+
+impl KeyDecoder {
+    /// `None` unless the index at `place` has all of the `wanted` columns, in a form that can be read back.
+    pub fn new(
+        table: &Table,
+        place: usize,
+        wanted: impl Iterator<Item = usize> + Clone,
+    ) -> Option<Self> {
+        let keys = &table.indexes[place].keys;
+        let part_of = |position| {
+            keys.iter()
+                .position(|part| part.position() == Some(position))
+        };
+        let count = wanted
+            .clone()
+            .try_fold(0, |count, position| Some(count.max(part_of(position)? + 1)))?;
+        let part = |part: &IndexKey| {
+            let position = part
+                .position()
+                .filter(|position| wanted.clone().any(|wanted| wanted == *position));
+            Some((
+                key::Readable::of(part.data_type(table))?,
+                part.order(),
+                position,
+            ))
+        };
+        Some(Self {
+            parts: keys[..count].iter().map(part).collect::<Option<_>>()?,
+        })
+    }
+
+    /// `key` is without the index's OID. False if it cannot be read after all.
+    #[inline]
+    pub fn decode(&self, mut key: &[u8], row: &mut [Value]) -> bool {
+        self.parts.iter().all(|(readable, order, position)| {
+            let value = readable.decode(&mut key, *order);
+            value
+                .map(|value| position.map(|position| row[position] = value))
+                .is_some()
+        })
+    }
+}
+
+/// Whether equal values of the two types have equal keys.
+pub(crate) fn share_keys(left: &Type, right: &Type) -> bool {
+    let (left, right) = (left.base(), right.base());
+    let is_text = |ty: &Type| {
+        ty.category() == Category::String && !ty.is(&Type::BPCHAR) && !ty.is(&Type::CITEXT)
+    };
+    left.is(right) || left.is_integer() && right.is_integer() || is_text(left) && is_text(right)
+}
+
+/// A foreign key with the tables at both ends.
+#[derive(Clone, Copy)]
+pub(crate) struct Link<'a> {
+    pub constraint: &'a Constraint,
+    pub key: &'a ForeignKey,
+    pub child: &'a Arc<Table>,
+    pub parent: &'a Arc<Table>,
+    pub index: &'a Index,
+}
+
+/// What a child row asks of the parent table.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Reference {
+    /// Nothing, because of NULLs.
+    None,
+    /// A row with the key.
+    Key,
+    /// What no row can give: NULLs mixed with values under MATCH FULL, or a value outside the parent's type.
+    Impossible,
+}
+
+impl Link<'_> {
+    /// Replaces `out` with the key in the parent's index that a child row points to.
+    pub fn parent_key(&self, child: &[Value], out: &mut Vec<u8>) -> Reference {
+        out.clear();
+        let nulls = self
+            .key
+            .columns
+            .iter()
+            .filter(|position| child[**position].is_null())
+            .count();
+        if nulls > 0 {
+            return if self.key.match_full && nulls < self.key.columns.len() {
+                Reference::Impossible
+            } else {
+                Reference::None
+            };
+        }
+        out.extend_from_slice(&self.index.oid.to_be_bytes());
+        for part in &self.index.keys {
+            let position = self.key.columns[self.pair_of(part)];
+            let (value, from, to) = (
+                &child[position],
+                &self.child.columns[position].data_type,
+                part.data_type(self.parent),
+            );
+            if share_keys(from, to) {
+                key::encode(value, part.order(), out);
+            } else if let Ok(value) = value.clone().cast(
+                from,
+                &to.base().without_typmod(),
+                Coercion::Assignment,
+                &NoSession,
+            ) {
+                key::encode(&value, part.order(), out);
+            } else {
+                out.clear();
+                return Reference::Impossible;
+            }
+        }
+        Reference::Key
+    }
+
+    /// Whether a row of an earlier version of the parent table has the referenced values in their places.
+    pub fn has_parent_like(&self, earlier: &Table) -> bool {
+        let mut positions = self.key.parent_columns.iter();
+        self.parent.extends(earlier) && positions.all(|position| *position < earlier.columns.len())
+    }
+
+    /// Whether the child takes its scope from the parent.
+    pub fn decides_scope(&self) -> bool {
+        let deciding = self
+            .child
+            .scope_key
+            .as_ref()
+            .and_then(|constraint| constraint.foreign_key());
+        deciding
+            .is_some_and(|key| (key.parent, &key.columns) == (self.key.parent, &self.key.columns))
+    }
+
+    /// The values of a parent row that children point to, pairwise with the foreign key's columns.
+    pub fn referenced(&self, parent: &[Value]) -> Vec<Value> {
+        self.key
+            .parent_columns
+            .iter()
+            .map(|position| parent[*position].clone())
+            .collect()
+    }
+
+    /// The key in the parent's index of a row with these [referenced](Self::referenced) values.
+    pub fn key_of(&self, referenced: &[Value]) -> Vec<u8> {
+        self.index.prefix(
+            self.index
+                .keys
+                .iter()
+                .map(|part| &referenced[self.pair_of(part)]),
+        )
+    }
+
+    fn pair_of(&self, part: &IndexKey) -> usize {
+        let pair = self
+            .key
+            .parent_columns
+            .iter()
+            .position(|column| Some(*column) == part.position());
+        pair.expect("the catalog keeps only foreign keys that fit their index")
+    }
+
+    /// The range of one of the child's indexes that holds all the children of a parent, if an index helps.
+    pub fn child_range(&self, referenced: &[Value]) -> Option<(Oid, KeyRange)> {
+        let value = |part: &IndexKey| {
+            let pair = self
+                .key
+                .columns
+                .iter()
+                .position(|column| Some(*column) == part.position())?;
+            let parent_type = &self.parent.columns[self.key.parent_columns[pair]].data_type;
+            share_keys(part.data_type(self.child), parent_type).then(|| referenced[pair].clone())
+        };
+        let whole = self
+            .child
+            .indexes
+            .iter()
+            .filter(|index| index.predicate.is_none());
+        let ranges = whole.map(|index| {
+            (
+                index.oid,
+                KeyRange::equal(index.keys.iter().map_while(value).collect()),
+            )
+        });
+        ranges
+            .filter(|(_, range)| !range.equal.is_empty())
+            .max_by_key(|(_, range)| range.equal.len())
+    }
+}
+
+impl Catalog {
+    /// The foreign key with this OID, if it still exists.
+    pub(crate) fn link_by_oid(&self, constraint: Oid) -> Option<Link<'_>> {
+        self.link(
+            self.table(self.objects.any(constraint)?.heading().parent)?
+                .constraint(constraint)?,
+        )
+    }
+
+    /// `None` if the constraint is not a foreign key.
+    pub(crate) fn link<'a>(&'a self, constraint: &'a Constraint) -> Option<Link<'a>> {
+        let key = constraint.foreign_key()?;
+        let parent = self.table(key.parent)?;
+        Some(Link {
+            constraint,
+            key,
+            child: self.table(constraint.table)?,
+            parent,
+            index: parent.index(key.parent_index)?,
+        })
+    }
+}

@@ -1,0 +1,148 @@
+//! Recording which write of a column a `USING` has read.
+//!
+//! A fence makes the cells that it saw name it, so one that does not is late. That is not enough if
+//! two depots migrate at once. One converts `amount` by `factor`, while the other rewrites `factor`,
+//! or converts `weight` by it. The cell that wins then names only one of the two migrations, whether
+//! or not the other saw the write that it was made from.
+//!
+//! So the fence also leaves a *read mark* in each row: the number of the write that it read. A cell
+//! that does not name the fence is late only if it comes from another write than that.
+
+use siding_store::{Cell, ColumnId, Document};
+use siding_values::{Result, cell};
+
+use super::catalog::Column;
+use super::catalog::identity::{WITNESS_CELLS, hash_within};
+use super::conversions::source_of as source_of_conversion;
+use super::large::{ByteUse, Owner};
+use super::late_defaults::FILLED_AT;
+use super::layout::CellSource;
+use super::renumbering::{is_same_write, write_number};
+use super::row_version::RowVersion;
+use super::type_history::Conversion;
+
+/// What the read marks of a dropped column are compared with.
+#[derive(Clone, Debug)]
+pub(crate) struct DroppedInput {
+    marks: Vec<ColumnId>,
+    /// Every cell that the column has been in.
+    cells: Vec<ColumnId>,
+    is_filled: bool,
+}
+
+impl DroppedInput {
+    /// `None` unless a `USING` has read the column.
+    pub(crate) fn of(column: &Column) -> Option<Self> {
+        let marks = column.read_mark_cells();
+        if marks.is_empty() {
+            return None;
+        }
+        let cells = column.storage.history.cells(column.oid);
+        Some(Self {
+            marks,
+            cells: cells.map(|(cell, _)| cell).collect(),
+            is_filled: column.storage.fill.is_some(),
+        })
+    }
+
+    /// The marks of a row that show another write than the last. A drop erases the marks that it
+    /// knows of, so these are of a `USING` that ran at the same time.
+    pub(crate) fn outdated_marks(&self, document: &Document) -> Vec<ColumnId> {
+        let cells = self.cells.iter().filter_map(|cell| document.cell(*cell));
+        let last_write = number_of(cells.max_by_key(|cell| cell.version), self.is_filled);
+        let mut outdated = Vec::new();
+        for &mark in &self.marks {
+            if read_write(document, mark).is_some_and(|read| !is_same_write(read, last_write)) {
+                outdated.push(mark);
+            }
+        }
+        outdated
+    }
+}
+
+/// The number of the write that a mark shows, unless the row lacks the mark.
+fn read_write(document: &Document, mark: ColumnId) -> Option<u128> {
+    let bytes = document.value(mark)?.try_into().ok()?;
+    Some(u128::from_be_bytes(bytes))
+}
+
+/// The number of the write that a cell comes from. It is 0 for a constant default, which has no
+/// cell until a rewrite gives it one. In a column that `is_filled`, each default is a write.
+fn number_of(cell: Option<&Cell>, is_filled: bool) -> u128 {
+    match cell {
+        Some(cell) if is_filled || cell.version.time != FILLED_AT => write_number(cell.version),
+        _ => 0,
+    }
+}
+
+impl Column {
+    /// The cell in which a fence of this column marks each row.
+    pub(crate) fn read_mark_cell(&self, fence: &Conversion) -> ColumnId {
+        let content = ("read", self.oid, fence.id);
+        ColumnId(hash_within(
+            &content,
+            WITNESS_CELLS.start,
+            WITNESS_CELLS.end,
+        ))
+    }
+
+    /// Those of all the fences that leave marks.
+    pub(crate) fn read_mark_cells(&self) -> Vec<ColumnId> {
+        let fences = self.storage.history.all().filter(|it| it.is_input_fence());
+        fences.map(|fence| self.read_mark_cell(fence)).collect()
+    }
+
+    /// The mark of a migration that reads this column of `row`. `None` if it reads its own
+    /// transaction's write, which no node can see without knowing of the fence.
+    pub(crate) fn read_mark(&self, row: &RowVersion) -> Result<Option<[u8; 16]>> {
+        let cell = self.storage.cell;
+        let source = match row.change(cell) {
+            Some(_) => source_of_conversion(row, cell),
+            None => Some(cell),
+        };
+        let Some(source) = source.filter(|_| row.base.is_some()) else {
+            return Ok(None);
+        };
+        let number = number_of(row.seen()?.cell(source), self.storage.fill.is_some());
+        Ok(Some(number.to_be_bytes()))
+    }
+
+    /// The fences that still stand, and that a cell was written without knowing of.
+    fn missed_fences(&self, bytes: &[u8]) -> Vec<&Conversion> {
+        let history = &self.storage.history;
+        let (named, _) = cell::split_conversion(bytes);
+        if bytes.is_empty() || named == history.current() {
+            return Vec::new();
+        }
+        history.missed_fences(named)
+    }
+
+    /// Whether a migration relied on this column of a row without seeing its last write.
+    fn has_unread_write(&self, missed: &[&Conversion], document: &Document) -> bool {
+        let cell = document.cell(self.storage.cell);
+        let last_write = number_of(cell, self.storage.fill.is_some());
+        missed.iter().any(|fence| {
+            let read = read_write(document, self.read_mark_cell(fence));
+            !read.is_some_and(|read| is_same_write(read, last_write))
+        })
+    }
+
+    /// Whether a stored row has a late write of this column, where a migration relied on its value.
+    pub(crate) fn is_behind_fence(&self, document: &Document) -> bool {
+        let missed = self.missed_fences(document.value(self.storage.cell).unwrap_or_default());
+        !missed.is_empty() && self.has_unread_write(&missed, document)
+    }
+
+    /// The same for a row as a transaction has it.
+    pub(crate) fn is_behind_fence_in(&self, row: &RowVersion) -> Result<bool> {
+        let bytes = row.cell_value(self.storage.cell)?.unwrap_or_default();
+        let missed = self.missed_fences(&bytes);
+        Ok(!missed.is_empty() && self.has_unread_write(&missed, &row.seen()?))
+    }
+
+    /// Whether this column of a stored row is listed as a `schema` conflict.
+    pub(crate) fn is_listed(&self, owner: &Owner, document: &Document) -> Result<bool> {
+        let bytes = document.value(self.storage.cell).unwrap_or_default();
+        Ok(self.read(owner, bytes, ByteUse::Always)?.is_none() || self.is_behind_fence(document))
+    }
+}

@@ -1,0 +1,545 @@
+//! A column's changes of type, and how a cell that was written before some of them is read.
+//!
+//! `ALTER TYPE` cannot convert the writes that have yet to arrive, and converting the others would
+//! send every row to every node again. So the change itself is stored, as a [`Conversion`] that
+//! holds all that its result depends on: the expression, the types and enum labels of its day, the
+//! session's settings and the time. A cell names the last conversion that its writer knew of, and
+//! reading applies the ones after that. Old rows and late writes thus take the very same steps, on
+//! every node, whatever DDL has run since.
+//!
+//! ```text
+//! day text                                         a cell:  '01/02/2027'
+//! ALTER day TYPE date USING day::date   7, in DMY  a cell:  7, 2027-02-01
+//! ALTER day TYPE timestamp              9          a cell:  9, 2027-02-01 00:00
+//! ```
+//!
+//! A conversion that cannot be run again, such as one that calls PL/pgSQL, moves the column to a new
+//! cell instead. See [`Method::Rewrite`].
+//!
+//! Each conversion is a cell of the column's definition and names the one before it, so conversions
+//! that two nodes make at once form a tree. The same statement gets the same id on both. Where they
+//! differ, one branch is the column's history and the others are *abandoned*.
+//!
+//! A fence must stand even if its branch is abandoned. No conversion comes after both branches, so a
+//! cell that is written in the knowledge of both names a mix of the two ids. See [`mixed_name`].
+
+use std::num::NonZeroU32;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use siding_store::ColumnId;
+use siding_values::{
+    Category, Coercion, Context, Error, Expr, Result, Settings, Type, Value, can_coerce, cell,
+    error,
+};
+
+use super::catalog::Oid;
+use super::catalog::identity::{cell_id, stable_hash};
+use super::layout::evaluate;
+
+/// Identifies a conversion among those of its column.
+pub(crate) type ConversionId = NonZeroU32;
+
+/// All ids are below this.
+pub(crate) const CONVERSION_IDS: u32 = 1 << 27;
+
+/// Stands for the text of a `USING`, whatever the column is called.
+pub(crate) type Formula = u64;
+
+/// One change of a column's type.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Conversion {
+    pub id: ConversionId,
+    pub previous: Option<ConversionId>,
+    /// The time at which it was made, or more if that is needed to exceed all that its node knew.
+    pub rank: i64,
+    pub from: Type,
+    pub to: Type,
+    /// `None` for a plain cast. For [`Method::Fence`], that of the conversion which lifts it.
+    pub formula: Option<Formula>,
+    pub method: Method,
+}
+
+/// What a conversion does to the values.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Method {
+    /// Values stay as they are, as from `integer` to `bigint`, so cells need not name it.
+    Relabel,
+    /// Reading evaluates this expression, in which column 0 is the old value.
+    Replay(Expr, Environment),
+    /// The migration wrote each row's value to a new cell and erased the old one. A write to the old
+    /// cell is late, and is listed. `missing` is the cell that stands in for a row that has none; if
+    /// there is no telling, such a row is listed too.
+    Rewrite { missing: Option<Vec<u8>> },
+    /// Values stay as they are, but the migration relied on them: it converted another column by
+    /// them, or renumbered the key that they point to. It made the cells that it saw name the fence,
+    /// so one that does not is late, and is listed. `read_marks.rs` has an exception.
+    Fence,
+}
+
+/// What an expression could ask of the session in which a migration ran.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Environment {
+    /// `DateStyle`, `TimeZone` and the like.
+    pub settings: Settings,
+    /// `now()`.
+    pub time: i64,
+}
+
+impl Environment {
+    pub fn of(context: &dyn Context) -> Self {
+        Self {
+            settings: context.settings().clone(),
+            time: context.transaction_time(),
+        }
+    }
+}
+
+impl Context for Environment {
+    fn settings(&self) -> &Settings {
+        &self.settings
+    }
+
+    fn transaction_time(&self) -> i64 {
+        self.time
+    }
+}
+
+impl Conversion {
+    /// Whether cells that are written after it must say so.
+    fn is_named_by_cells(&self) -> bool {
+        matches!(self.method, Method::Replay(..) | Method::Fence)
+    }
+
+    /// Whether it is the fence of a column that a `USING` has read. Nothing lifts such a fence.
+    pub fn is_input_fence(&self) -> bool {
+        self.method == Method::Fence && self.formula.is_none()
+    }
+
+    fn is_rewrite(&self) -> bool {
+        matches!(self.method, Method::Rewrite { .. })
+    }
+
+    fn is_cast(&self) -> bool {
+        self.formula.is_none() && matches!(self.method, Method::Relabel | Method::Replay(..))
+    }
+
+    /// Whether it may round, cut or refuse a value, as from `numeric` or `bigint` to `integer`.
+    fn may_lose_values(&self) -> bool {
+        self.method != Method::Fence && !holds_all_values(&self.from, &self.to)
+    }
+
+    /// A definition may be a peer's, and must not make reading panic.
+    pub fn is_well_formed(&self) -> bool {
+        let reads_one_column = match &self.method {
+            Method::Replay(expression, _) => expression.columns().iter().all(|it| *it == 0),
+            _ => true,
+        };
+        reads_one_column && self.id.get() < CONVERSION_IDS
+    }
+}
+
+/// Whether each value of the type `from` has a counterpart of its own in `to`.
+fn holds_all_values(from: &Type, to: &Type) -> bool {
+    if to.as_domain().is_some() {
+        return from.is(to);
+    }
+    let from = from.base();
+    if from.is(to) {
+        let scale = |ty: &Type| ty.precision_and_scale().map(|(_, scale)| scale);
+        let is_wider = (0..=to.typmod()).contains(&from.typmod()) && scale(from) == scale(to);
+        return to.typmod() < 0 || is_wider;
+    }
+    to.typmod() < 0 && (to.is(&Type::TEXT) || can_coerce(from, to, Coercion::Implicit))
+}
+
+/// All of a column's conversions. It depends on the set of them alone.
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+pub(crate) struct TypeHistory {
+    /// The branch that counts, oldest first.
+    steps: Vec<Arc<Conversion>>,
+    abandoned: Vec<Arc<Conversion>>,
+    /// The first step after the last rewrite. No earlier one applies to the column's present cell.
+    first_in_cell: usize,
+    /// What a cell that is written now names.
+    current: Option<ConversionId>,
+}
+
+/// How a cell relates to the steps.
+struct Origin<'a> {
+    /// The first step that its writer did not know.
+    next: usize,
+    /// The abandoned conversions that the value has been through, newest first.
+    detour: Vec<&'a Conversion>,
+    /// The newest fence on another branch that its writer knew.
+    side_fence: Option<&'a Conversion>,
+}
+
+impl TypeHistory {
+    /// Chooses among the branches. One that was rewritten more often wins, since it has erased the
+    /// cells that the others would read. Otherwise the latest change of type does.
+    pub fn new(mut all: Vec<Arc<Conversion>>) -> Self {
+        all.sort_by_key(|conversion| conversion.id);
+        let is_leaf = |it: &&Arc<Conversion>| all.iter().all(|other| other.previous != Some(it.id));
+        let standing = |branch: &Vec<Arc<Conversion>>| {
+            let rewrites = branch.iter().filter(|it| it.is_rewrite()).count();
+            let last_change = branch.iter().rfind(|it| it.method != Method::Fence);
+            (rewrites, last_change.map(|it| it.rank), branch.len())
+        };
+        let branches = all.iter().filter(is_leaf);
+        let branches = branches.filter_map(|leaf| branch_to(leaf, &all));
+        let steps = branches.max_by_key(standing).unwrap_or_default();
+        all.retain(|it| steps.iter().all(|step| step.id != it.id));
+
+        let last_rewrite = steps.iter().rposition(|step| step.is_rewrite());
+        let first_in_cell = last_rewrite.map_or(0, |place| place + 1);
+        let last_named = steps[first_in_cell..]
+            .iter()
+            .rfind(|step| step.is_named_by_cells());
+        let mut history = Self {
+            current: last_named.map(|step| step.id),
+            first_in_cell,
+            steps,
+            abandoned: all,
+        };
+        if let Some(newest) = history.side_fences().last() {
+            history.current = Some(mixed_name(history.current, newest));
+        }
+        history
+    }
+
+    /// The abandoned fences that still stand, oldest first. That of a foreign key does not if its
+    /// own branch has lifted it, or if a fence or a rewrite among the steps has taken its place.
+    fn side_fences(&self) -> Vec<&Conversion> {
+        let mut fences = Vec::new();
+        for fence in self
+            .abandoned
+            .iter()
+            .filter(|it| it.method == Method::Fence)
+        {
+            if fence.is_input_fence() {
+                fences.push(&**fence);
+                continue;
+            }
+            let lifts = |it: &Arc<Conversion>| {
+                it.previous == Some(fence.id)
+                    && it.method != Method::Fence
+                    && it.formula == fence.formula
+            };
+            let is_lifted = self.abandoned.iter().any(lifts);
+            let Some(origin) = self.origin(Some(fence.id)) else {
+                continue;
+            };
+            let since = &self.steps[origin.next..];
+            let is_replaced = since.iter().any(|step| step.method == Method::Fence);
+            if !is_lifted && !is_replaced {
+                fences.push(&**fence);
+            }
+        }
+        fences.sort_by_key(|fence| fence.rank);
+        fences
+    }
+
+    /// The conversion that a cell's name stands for, and the fence that is mixed into it, if any.
+    fn unmix(&self, named: Option<ConversionId>) -> (Option<ConversionId>, Option<&Conversion>) {
+        if named.is_none() || self.all().any(|it| Some(it.id) == named) {
+            return (named, None);
+        }
+        for fence in self.all().filter(|it| it.method == Method::Fence) {
+            for last in self.all().map(|it| Some(it.id)).chain([None]) {
+                if Some(mixed_name(last, fence)) == named {
+                    return (last, Some(fence));
+                }
+            }
+        }
+        (named, None)
+    }
+
+    /// This history with one more step. For the fence of a column that a `USING` has read, `reader`
+    /// is the cell that it computed, so that different migrations make different fences.
+    pub fn then(
+        &self,
+        (from, to): (&Type, &Type),
+        formula: Option<Formula>,
+        method: Method,
+        reader: Option<ColumnId>,
+        now: i64,
+    ) -> Self {
+        let previous = self.steps.last().map(|step| step.id);
+        // Neither settings nor labels go into the id: they may differ between two nodes that run
+        // one migration, and what each writes afterwards must still count.
+        let kind = match method {
+            Method::Relabel => 0,
+            Method::Replay(..) => 1,
+            Method::Rewrite { .. } => 2,
+            Method::Fence => 3,
+        };
+        let reader = reader.map(|cell| cell.0);
+        let hash = stable_hash(&(previous, to.oid(), to.typmod(), formula, kind, reader));
+        let id = ConversionId::MIN.saturating_add((hash % u128::from(CONVERSION_IDS - 1)) as u32);
+        let ranks = self.all().map(|it| it.rank.saturating_add(1));
+        let step = Arc::new(Conversion {
+            id,
+            previous,
+            rank: ranks.fold(now, i64::max),
+            from: from.clone(),
+            to: to.clone(),
+            formula,
+            method,
+        });
+        Self::new(self.all().cloned().chain([step]).collect())
+    }
+
+    /// With the abandoned ones.
+    pub fn all(&self) -> impl Iterator<Item = &Arc<Conversion>> {
+        self.steps.iter().chain(&self.abandoned)
+    }
+
+    /// Whether it has every conversion that `other` has, and so can read what was written under that.
+    pub fn includes(&self, other: &Self) -> bool {
+        other
+            .all()
+            .all(|theirs| self.all().any(|ours| ours.id == theirs.id))
+    }
+
+    /// The newest conversion of the branch that counts.
+    pub fn last_step(&self) -> Option<&Conversion> {
+        self.steps.last().map(Arc::as_ref)
+    }
+
+    /// The type that the last step gave the column.
+    pub fn last_type(&self) -> Option<&Type> {
+        self.steps.last().map(|step| &step.to)
+    }
+
+    /// What a cell that is written now names.
+    #[inline]
+    pub fn current(&self) -> Option<ConversionId> {
+        self.current
+    }
+
+    /// What a cell names whose value is of the present type, but is behind any fences that have come since.
+    pub fn current_before_fences(&self) -> Option<ConversionId> {
+        let mut steps = self.steps[self.first_in_cell..].iter();
+        let last_replay = steps.rfind(|step| matches!(step.method, Method::Replay(..)));
+        last_replay.map(|step| step.id)
+    }
+
+    /// The rewrite that made the column's present cell.
+    pub fn last_rewrite(&self) -> Option<&Conversion> {
+        Some(&self.steps[self.first_in_cell.checked_sub(1)?])
+    }
+
+    /// The cell that the column is in now.
+    pub fn cell(&self, column: Oid) -> ColumnId {
+        cell_id(column, self.last_rewrite().map_or(0, |it| it.id.get()))
+    }
+
+    /// Every cell that the column has been in on any node, each with the rewrite that made it.
+    pub fn cells(&self, column: Oid) -> impl Iterator<Item = (ColumnId, Option<&Conversion>)> {
+        let rewrites = self.all().filter(|it| it.is_rewrite());
+        let later = rewrites.map(move |it| (cell_id(column, it.id.get()), Some(&**it)));
+        [(cell_id(column, 0), None)].into_iter().chain(later)
+    }
+
+    pub fn has_fence(&self) -> bool {
+        self.all().any(|it| it.method == Method::Fence)
+    }
+
+    /// The formula of each step that has converted the values by more than a cast.
+    pub fn formulas(&self) -> impl Iterator<Item = Formula> {
+        let converting = self.steps.iter().filter(|it| it.method != Method::Fence);
+        converting.filter_map(|it| it.formula)
+    }
+
+    /// Whether a step that `earlier` lacks may round, cut or refuse a value.
+    pub fn narrows_since(&self, earlier: &Self) -> bool {
+        let is_new = |step: &Conversion| earlier.steps.iter().all(|it| it.id != step.id);
+        let mut steps = self.steps.iter();
+        steps.any(|step| is_new(step) && step.may_lose_values())
+    }
+
+    /// How many steps have converted the values by this formula.
+    pub fn uses_of(&self, formula: Formula) -> usize {
+        self.formulas().filter(|it| *it == formula).count()
+    }
+
+    /// The type of a value as it was written, unless that is the column's only type. `rewrite` made
+    /// the cell that it is in.
+    pub fn written_type<'a>(
+        &'a self,
+        rewrite: Option<&'a Conversion>,
+        named: Option<ConversionId>,
+    ) -> Option<&'a Type> {
+        match (self.unmix(named).0, rewrite) {
+            (Some(id), _) => self.all().find(|it| it.id == id).map(|it| &it.to),
+            (None, Some(rewrite)) => Some(&rewrite.to),
+            (None, None) => self.steps.first().map(|step| &step.from),
+        }
+    }
+
+    /// Takes a cell that names `named` through the steps that its writer did not know, and gives the
+    /// result as a value of `data_type`, which is the column's type as the catalog has it now.
+    pub fn replay(
+        &self,
+        named: Option<ConversionId>,
+        written: &[u8],
+        data_type: &Type,
+    ) -> Result<Value> {
+        let Origin {
+            mut next, detour, ..
+        } = self.origin(named).ok_or_else(unknown_conversion)?;
+        // Values pass from step to step as cells, in which an enum is its label's OID. So each step
+        // sees the labels under the names that they had in its day.
+        let mut converted = self.rejoin(&detour, next, written)?;
+        if converted.is_some() {
+            next += 1;
+        }
+        for (place, step) in self.steps.iter().enumerate().skip(next) {
+            if let Method::Replay(expression, environment) = &step.method {
+                let old = cell::decode(converted.as_deref().unwrap_or(written), &step.from)?;
+                let new = evaluate(expression, &[old], environment)?;
+                if place + 1 == self.steps.len() && data_type.definition().is_none() {
+                    return Ok(new);
+                }
+                converted = Some(cell::to_vec(&new));
+            }
+        }
+        cell::decode(converted.as_deref().unwrap_or(written), data_type)
+    }
+
+    /// Whether [`Self::replay`] would leave the value of a cell that names `named` as it is.
+    pub fn keeps_value(&self, named: Option<ConversionId>) -> bool {
+        let is_replay = |it: &Conversion| matches!(it.method, Method::Replay(..));
+        named == self.current
+            || self.origin(named).is_some_and(|origin| {
+                !origin.detour.iter().any(|it| is_replay(it))
+                    && !self.steps[origin.next..].iter().any(|it| is_replay(it))
+            })
+    }
+
+    /// The fences that still stand, and that a cell which names `named` was written without knowing.
+    pub fn missed_fences(&self, named: Option<ConversionId>) -> Vec<&Conversion> {
+        let Some(origin) = self.origin(named) else {
+            return Vec::new();
+        };
+        let mut missed: Vec<&Conversion> = Vec::new();
+        for step in &self.steps[origin.next..] {
+            let is_lifting = |fence: &&Conversion| fence.formula == step.formula;
+            if step.method == Method::Fence {
+                missed.push(step);
+            } else if step.formula.is_some() && missed.last().is_some_and(is_lifting) {
+                // A foreign key that is converted as its parent's key was points to the same row again.
+                missed.pop();
+            }
+        }
+        // A fence that the writer knew on another branch may have come to be among the steps since.
+        missed.retain(|fence| origin.side_fence.is_none_or(|known| known.id != fence.id));
+        for fence in self.side_fences() {
+            let is_known = origin.detour.iter().any(|it| it.id == fence.id)
+                || origin.side_fence.is_some_and(|it| it.rank >= fence.rank);
+            if !is_known {
+                missed.push(fence);
+            }
+        }
+        missed
+    }
+
+    fn origin(&self, named: Option<ConversionId>) -> Option<Origin<'_>> {
+        let (named, side_fence) = self.unmix(named);
+        let mut detour = Vec::new();
+        if named.is_none() {
+            let next = self.first_in_cell;
+            return Some(Origin {
+                next,
+                detour,
+                side_fence,
+            });
+        }
+        let mut last_known = named;
+        while let Some(found) = self.abandoned.iter().find(|it| Some(it.id) == last_known) {
+            // Only a hostile peer makes a cycle.
+            if detour.len() == self.abandoned.len() {
+                return None;
+            }
+            detour.push(&**found);
+            last_known = found.previous;
+        }
+        let next = match last_known {
+            Some(id) => self.steps.iter().position(|step| step.id == id)? + 1,
+            None => 0,
+        };
+        (next >= self.first_in_cell).then_some(Origin {
+            next,
+            detour,
+            side_fence,
+        })
+    }
+
+    /// Brings a value back from an abandoned branch, as if that had run before the step at `next`,
+    /// and gives it as it is after that step. `None` if the branch left the value as it was.
+    ///
+    /// This takes casts on both sides. After any other `USING`, the two may mean different things.
+    fn rejoin(
+        &self,
+        detour: &[&Conversion],
+        next: usize,
+        written: &[u8],
+    ) -> Result<Option<Vec<u8>>> {
+        let changed = detour.iter().find_map(|it| match &it.method {
+            Method::Replay(_, environment) => Some((&it.to, environment)),
+            _ => None,
+        });
+        let Some((written_type, environment)) = changed else {
+            return Ok(None);
+        };
+        let is_plain = detour
+            .iter()
+            .all(|it| it.is_cast() || it.method == Method::Fence);
+        let Some(step) = self.steps.get(next).filter(|it| is_plain && it.is_cast()) else {
+            return Err(unknown_conversion());
+        };
+        let value = cell::decode(written, written_type)?;
+        // Text is read as another type only on request.
+        let coercion = match [written_type, &step.to].map(|it| it.base().category()) {
+            [Category::String, to] if to != Category::String => Coercion::Explicit,
+            _ => Coercion::Assignment,
+        };
+        // Such a cast would cut a value short to fit `varchar(3)[]` or `bit(3)`, where an assignment fails.
+        let (to, unbounded) = (step.to.base(), step.to.base().without_typmod());
+        let value = value.cast(written_type, &unbounded, coercion, environment)?;
+        let value = value.cast(&unbounded, to, Coercion::Assignment, environment)?;
+        Ok(Some(cell::to_vec(&value)))
+    }
+}
+
+/// What a cell names whose writer knew of the conversion `last`, and of a fence on another branch.
+fn mixed_name(last: Option<ConversionId>, fence: &Conversion) -> ConversionId {
+    // Reading an old cell may try many pairs, so this is a multiplication rather than a digest.
+    const ODD_FACTOR: u32 = 0x9e37_79b1;
+    let mix = fence.id.get().wrapping_mul(ODD_FACTOR) ^ last.map_or(0, NonZeroU32::get);
+    ConversionId::MIN.saturating_add(mix % (CONVERSION_IDS - 1))
+}
+
+/// The conversions that lead to `leaf`, oldest first. `None` if one is lacking, or they form a cycle.
+fn branch_to(leaf: &Arc<Conversion>, all: &[Arc<Conversion>]) -> Option<Vec<Arc<Conversion>>> {
+    let mut branch = vec![Arc::clone(leaf)];
+    let mut wanted = leaf.previous;
+    while let Some(id) = wanted {
+        let found = all.iter().find(|it| it.id == id)?;
+        if branch.len() == all.len() {
+            return None;
+        }
+        branch.push(Arc::clone(found));
+        wanted = found.previous;
+    }
+    branch.reverse();
+    Some(branch)
+}
+
+fn unknown_conversion() -> Error {
+    error!(
+        DATATYPE_MISMATCH,
+        "a stored value was written under another change of its column's type"
+    )
+}
