@@ -87,7 +87,7 @@ since a node that had missed it could show the row without the value.
 
 Index entries are derived inside the write, which cannot fail. We first meant a damaged blob to count as a damaged database. But then salvage meets the
 same blob and can never finish, and the row cannot even be deleted. Taking it for NULL and going on leaves wrong entries. So the write also leaves a mark,
-and scans build a marked index in memory until the entries have been derived again (`tables/src/unreadable.rs`).
+and scans build a marked index in memory until the entries have been derived again (`tables/src/derive/unreadable.rs`).
 
 ## An index that races with `set_attachment`
 

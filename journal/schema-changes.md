@@ -39,7 +39,7 @@ except a NULL, which vanished.
 | --- | --- |
 | Convert once: the migration writes every row, and a depot converts each late write | Every row crosses every poor link again. A node with some scopes cannot do it. Of two depots that convert differently, the loser has destroyed the values that the winner needs. |
 | A new cell for each change of type, where the newest cell that a row has wins | It gives "as if written before the migration" exactly, even for a `USING` of several columns. But a write from Monday would beat one from Friday, against the merge rule, and scans do not have versions at hand to mend that. |
-| **The change is stored, a cell names the last change that its writer knew, and reads replay the rest** | Built: `tables/src/type_history.rs`. One cell for each column, so the latest write wins as ever. |
+| **The change is stored, a cell names the last change that its writer knew, and reads replay the rest** | Built: `tables/src/schema/type_history.rs`. One cell for each column, so the latest write wins as ever. |
 
 What is stored is the bound expression with the types, labels and inlined SQL functions of its day, the session's settings and its `now()`. So
 reading is still a function of the documents alone. It does rest on the built-in functions and the time zone rules of the release, as generated
@@ -70,7 +70,7 @@ that would alter a row's value is refused.
 
 A child that is written offline names its parent by a key, and the key may be another row's by the time that it arrives. Storing the parent's row
 id in each child would show that, at a cost to every row of the main job. Comparing times does not work, since a tablet goes on writing after the
-renumbering without knowing of it. So only a parent whose key has changed is marked, and only its children name it (`tables/src/renumbering.rs`).
+renumbering without knowing of it. So only a parent whose key has changed is marked, and only its children name it (`tables/src/schema/renumbering.rs`).
 Repointing the child would be right under `ON UPDATE CASCADE` alone, and needs a node that holds both parents, so it is listed instead.
 
 The first version gave each former key a cell of its own. A chunk has a column for each cell id, so that would have made a column for each row.
@@ -128,7 +128,7 @@ Both fences had one id, or the rewrite replaced the fence, so the write looked a
 | --- | --- |
 | Give each fence its own id, and let it stand beside any branch | Needed, but alone it lists every row: the cell that wins names only one of the two fences. |
 | A pair of witness cells for each column that is read or rewritten | It misses what the second depot writes after its own migration. Only reasoned about. |
-| **That id, and a mark in each row with the write that the fence read** | Built: `tables/src/read_marks.rs`. It costs a cell of 16 bytes for each row and each other column that a `USING` reads, in a migration that rewrites every row anyway. |
+| **That id, and a mark in each row with the write that the fence read** | Built: `tables/src/schema/read_marks.rs`. It costs a cell of 16 bytes for each row and each other column that a `USING` reads, in a migration that rewrites every row anyway. |
 
 A drop erases the marks that it knows of, so a mark that is left also shows a `USING` that raced with the drop of its input.
 

@@ -5,7 +5,7 @@ It was erased, and not listed. PostgreSQL keeps that update wherever it falls am
 
 **Cause.** A trigger fires only where a statement runs, and the tablet had not heard of it. No statement named both columns, so the depot saw no copy.
 
-**Fix.** A new trigger counts as a copy of its whole table, with the trigger as its target (`copies_by_triggers` in `tables/src/transaction/copies.rs`). So it is stored, and other depots hear of it.
+**Fix.** A new trigger counts as a copy of its whole table, with the trigger as its target (`copies_by_triggers` in `tables/src/database/transaction/copies.rs`). So it is stored, and other depots hear of it.
 One that came with its table, or before any node joined, is left out: no node can write without it.
 
 **Found on the way.** With migrations by trigger, 4 of 24 random migrations lost a value. Each time the row had late values in two dropped columns that were both called `mm`, and its entry showed only

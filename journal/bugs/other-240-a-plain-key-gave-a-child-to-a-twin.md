@@ -7,7 +7,7 @@ Deleting the defect that had kept the key deleted the remarks of both, and nothi
 
 **Cause.** When a twin gave up its key, its children were made to acknowledge the remaining one, unless the foreign key had an action. A key that is given one later believes that acknowledgement.
 
-**Tried, and undone.** `adopt_children` in `tables/src/transaction/renumber.rs` handed no child to a twin, whether or not the key had an action. That kept the remark, and the cases of the schema passed.
+**Tried, and undone.** `adopt_children` in `tables/src/database/transaction/renumber.rs` handed no child to a twin, whether or not the key had an action. That kept the remark, and the cases of the schema passed.
 But such a child was then listed as soon as its parent was renumbered, under every plain key, which the model of the merge rule does not allow: `nodes_agree_with_a_model_of_the_merge_rule` failed with `SIDING_MODEL_SEEDS=410..411`.
 So it needs the rule and its model changed together, and there was no time to check that. Taking the fix of SCHEMA-290 out keeps the remark too, but then the cascade also spares the defect's own.
 The model also disagrees with the node on seed 301, without that change and at b263266c: the node lists one more child of a key with an action. That was not looked into.

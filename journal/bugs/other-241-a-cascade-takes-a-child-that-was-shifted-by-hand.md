@@ -5,7 +5,7 @@ is listed as under another parent. Deleting that parent deletes the order, and i
 
 b263266c has it too. Just before the fix of [SCHEMA-290](schema-290-a-cascade-spared-the-child-of-a-reused-key.md) the order was spared, but only if another row had once had its new key.
 
-**Cause.** The update of the order's key voids the cell that names its parent. What it carries instead may be meant for any row, so it counts for the one that has the key (`acknowledges` in `tables/src/transaction/twins.rs`).
+**Cause.** The update of the order's key voids the cell that names its parent. What it carries instead may be meant for any row, so it counts for the one that has the key (`acknowledges` in `tables/src/database/transaction/twins.rs`).
 
 **Tried.** Taking the fix of SCHEMA-290 out kept this order, but left behind those that were given another parent on purpose, and still lost this one where its new key had never been used.
 

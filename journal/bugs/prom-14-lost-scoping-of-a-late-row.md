@@ -4,7 +4,7 @@
 tablets had the global half of the move, which comes with every batch, so all depots held all of them back until `siding.release`. No client had written across scopes. Seed 1018
 of `record.py`, where 464 transactions were held. 737ac3f has it too.
 
-**Cause.** The depot's upkeep (`tables/src/conflicts/upkeep.rs`) moves such a row by an ordinary commit, whose two scopes are parts that need each other (`store/src/write/placer.rs`).
+**Cause.** The depot's upkeep (`tables/src/database/upkeep.rs`) moves such a row by an ordinary commit, whose two scopes are parts that need each other (`store/src/write/placer.rs`).
 
 **Why it is not fixed.** The global half has erased the row's values on every tablet, so the client's insert is really gone, and the release is what lists that. If that half did not need the other, the row
 would be lost unlisted. To list it without an operator would also list every row whose new half is merely late. And to erase only once another node has the new half would mean never, with one depot and no

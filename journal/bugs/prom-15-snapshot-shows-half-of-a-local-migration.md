@@ -3,7 +3,7 @@
 **How it showed.** A REPEATABLE READ transaction had its snapshot, and had not read a table yet. Another session converted the table's speeds with `USING` and rewrote their unit, in one
 transaction. The reader got 161 mph, which never was. PostgreSQL shows such a table as empty. Seeds 1019 and 1021 of `record.py`. 737ac3f has it too.
 
-**Cause.** The reader sees its own node's DDL, and `was_rewritten` (`tables/src/transaction/merges.rs`) looked only for values that were written to new cells. A conversion that is
+**Cause.** The reader sees its own node's DDL, and `was_rewritten` (`tables/src/database/transaction/merges.rs`) looked only for values that were written to new cells. A conversion that is
 replayed on reading writes none.
 
 **Fix.** Every new `USING` counts as a rewrite, so the reader goes back to its snapshot's schema.

@@ -3,7 +3,7 @@
 **How it showed.** A table had been given its scopes, and a late row arrived in the global scope. A depot moved it to region 3, while a tablet moved it to region 1. The tablet then showed the
 row with NULL in its key and its other columns, until a node that holds both regions had heard of both moves. Seed 1039 of `record.py`, and probably 1035. 737ac3f has it too.
 
-**Cause.** The depot's `withdrawal` (`tables/src/scopes.rs`) erases the values in the global scope, and keeps them as conversions in region 3. The erasures reach every node, and beat the tablet's
+**Cause.** The depot's `withdrawal` (`tables/src/read/locator.rs`) erases the values in the global scope, and keeps them as conversions in region 3. The erasures reach every node, and beat the tablet's
 copies in region 1. The tablet's move wins, so it shows the row, and it lacks region 3.
 
 **Fix.** A withdrawal's erasure is marked (`Cell::withdrawal`). While the row lives, it hides nothing in its other fragments and is not forwarded. The erasures of a delete or of a dropped column count as before.

@@ -9,7 +9,7 @@ In seed 8029 of `record.py`, a regional depot of regions 1 and 2 showed region 3
 
 **Since then** a scope rule needs [the right to change the schema](../schema-ownership.md), so these steps take a fork. `two_depots_give_a_table_its_scopes` shows that they are refused otherwise.
 
-**Cause.** By reading. The earlier depot's `withdrawal` (`tables/src/scopes.rs`) erases the update's value in the global scope, and keeps it in region 3, which the tablet lacks. The later move wins, and brings the old value in region 2.
+**Cause.** By reading. The earlier depot's `withdrawal` (`tables/src/read/locator.rs`) erases the update's value in the global scope, and keeps it in region 3, which the tablet lacks. The later move wins, and brings the old value in region 2.
 A withdrawal hides nothing in a row's other fragments (`counts_in_other_fragments` in `store/src/crdt/document.rs`), and the row is kept out of sight only while it lacks the insert's values. Why many attempts escape is not known.
 
 **Not tried.** It was found by the last check, and there was no time for a fix. PROM-18's page says why the row does not wait for its later writes too.

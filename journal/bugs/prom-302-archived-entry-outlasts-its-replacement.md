@@ -3,7 +3,7 @@
 **How it showed.** In seed 1100011 of the fault run at 9329c083, a tablet's clock was 50 years slow for six seconds. Of the values that it wrote then, 134 were listed as lost on the nodes that hold everything, and on no tablet.
 The tablet had itself replaced four of them. Nothing was lost.
 
-**Cause.** An entry's 30 days counted from its `written_at`, which is by the loser's clock (`archivable` in `tables/src/lost_updates/tidying.rs`). So a depot archived these within seconds. The archive keeps a value and not its
+**Cause.** An entry's 30 days counted from its `written_at`, which is by the loser's clock (`archivable` in `tables/src/derive/lost_updates/tidying.rs`). So a depot archived these within seconds. The archive keeps a value and not its
 edit, so a replacement that arrives later cannot end it. A tablet that is away for over 30 days meets the second half with a right clock.
 
 The fault run can also put a node that holds everything ten years ahead, which archived every entry at once.

@@ -5,7 +5,7 @@ the copy and the drop was erased on every node, and not listed. `LOCK TABLE` and
 
 **Cause.** A merge takes no lock, and DROP, TRUNCATE and a rewrite counted as seen all that the node had when they ran.
 
-**Fix.** `crates/tables/src/transaction/merges.rs` has two rules.
+**Fix.** `crates/tables/src/database/transaction/merges.rs` has two rules.
 
 - A transaction that holds a table lock of SHARE or more, as any DDL does, sees no more merges. They count as coming after its commit.
   So `ADD COLUMN; UPDATE; SET NOT NULL` is not failed by a row that arrives halfway. A commit of another local session, a change
@@ -22,7 +22,7 @@ arrived after a first read can be both copied and listed.
 SCHEMA-25 has since narrowed the first rule to the tables that are locked.
 
 **A copy and a drop in two transactions** still lost what came between them. The commit of a copy now stores the version vector of the snapshot that it read, for the table
-and each column that it copied (`tables/src/transaction/copies.rs`). A DROP on that node, in any session and after a restart too, counts as seen only what that covers. TRUNCATE and DELETE
+and each column that it copied (`tables/src/database/transaction/copies.rs`). A DROP on that node, in any session and after a restart too, counts as seen only what that covers. TRUNCATE and DELETE
 do so if the copy was their session's last write. The tests are `copy_and_drop_in_two_transactions_destroys_merged_rows`, `removal_in_a_later_transaction_lists_what_the_copy_missed`,
 `drop_remembers_a_copy_in_batches_across_a_restart` and the control `removal_lists_nothing_that_a_copy_had_or_never_wanted`.
 
@@ -41,7 +41,7 @@ what counts as a copy, and for how long.
 The tests are `drop_destroys_what_a_function_or_a_using_missed`, `drop_forgets_a_batch_of_another_session`, `drop_destroys_what_a_copy_in_small_batches_missed` and `removal_erases_what_a_clients_copy_to_an_older_table_missed`.
 A session's first small copy of a table now reads the node's heads too, unless nothing was merged into the table since the last one.
 
-**A copy on another depot.** A depot now passes each record on to the other depots, as a row in the scope that only they hold (`tables/src/transaction/shared_copies.rs`). Their DROP goes by it too, and then
+**A copy on another depot.** A depot now passes each record on to the other depots, as a row in the scope that only they hold (`tables/src/database/transaction/shared_copies.rs`). Their DROP goes by it too, and then
 also lists their own sessions' writes that the copy lacks. The tests are `drop_destroys_what_another_depots_copy_missed` and the case after it. In a fleet with several depots, each new record costs one more commit,
 and a version vector is sent to each of them. The rows are in a new system table, on disk, in backups and between depots. A crash between the two commits leaves the others untold.
 

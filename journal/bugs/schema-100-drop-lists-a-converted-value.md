@@ -5,7 +5,7 @@ a peer had ever written to it. Any copy did the same if its source was rewritten
 
 **Cause.** A copy knew what it had seen by the writes' places, and a conversion or a fence gives a value a new place.
 
-**Fix.** The record has each writer's latest time too, which a conversion keeps (`SeenWrites` in `tables/src/transaction/copy_records.rs`).
+**Fix.** The record has each writer's latest time too, which a conversion keeps (`SeenWrites` in `tables/src/database/transaction/copy_records.rs`).
 
 **Test.** `drop_lists_a_copied_value_that_was_converted_since`.
 

@@ -5,7 +5,7 @@ Under `LOCK TABLE` it had been listed until the last fix of [SCHEMA-28](schema-2
 
 **Cause.** A row counted as seen up to its first `FOR UPDATE`, whatever that read.
 
-**Fix.** It does so only if the lock reads every column that has changed, or all that the transaction's queries have shown (`keep_as_seen` in `tables/src/transaction/merges.rs`).
+**Fix.** It does so only if the lock reads every column that has changed, or all that the transaction's queries have shown (`keep_as_seen` in `tables/src/database/transaction/merges.rs`).
 
 **Test.** `lock_by_key_hides_what_an_export_missed`.
 

@@ -4,6 +4,6 @@
 
 **Cause.** Since [SCHEMA-92](schema-92-second-create-undoes-a-replacement.md) a creation loses to a change. A change wrote no endorsement if the creation's fitted, and the later creation replaced that one.
 
-**Fix.** A transaction that writes a function writes its endorsement too (`endorse` in `tables/src/transaction/define.rs`).
+**Fix.** A transaction that writes a function writes its endorsement too (`endorse` in `tables/src/database/transaction/define.rs`).
 
 **Test.** `second_creation_takes_a_changed_functions_rights`. It cost nothing.

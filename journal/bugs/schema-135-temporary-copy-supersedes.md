@@ -4,6 +4,6 @@
 
 **Cause.** The fix of [SCHEMA-91](schema-91-drop-goes-by-the-last-copy.md) brought it. Any whole copy with an index stood better than one without.
 
-**Fix.** A temporary one does not (`standing` in `tables/src/transaction/copy_records.rs`).
+**Fix.** A temporary one does not (`standing` in `tables/src/database/transaction/copy_records.rs`).
 
 **Test.** `temporary_copy_hides_what_a_migration_missed`. It cost nothing.

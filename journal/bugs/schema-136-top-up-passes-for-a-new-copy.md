@@ -5,7 +5,7 @@ So it was after an upsert that set only some columns, or `ON CONFLICT DO NOTHING
 
 **Cause.** A copy replaces the record of the same target if it fills that wholly again ([SCHEMA-91](schema-91-drop-goes-by-the-last-copy.md)). That went by how many rows the transaction had written there, with whatever values.
 
-**Fix.** Updated rows count for it only if each of the transaction's updates of that table sets the target without reading it (`has_renewed` in `tables/src/transaction/copies.rs`). An upsert or a MERGE must set all that it would insert.
+**Fix.** Updated rows count for it only if each of the transaction's updates of that table sets the target without reading it (`has_renewed` in `tables/src/database/transaction/copies.rs`). An upsert or a MERGE must set all that it would insert.
 
 **Test.** `top_up_hides_what_the_first_copy_missed`.
 

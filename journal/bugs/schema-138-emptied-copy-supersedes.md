@@ -4,7 +4,7 @@
 
 **Cause.** A whole copy with an index supersedes one without ([SCHEMA-91](schema-91-drop-goes-by-the-last-copy.md)), for as long as its table is there.
 
-**Fix.** It does not if that table has no committed rows at the DROP (`is_emptied` in `tables/src/transaction/copies.rs`).
+**Fix.** It does not if that table has no committed rows at the DROP (`is_emptied` in `tables/src/database/transaction/copies.rs`).
 [SCHEMA-160](schema-160-copy-that-goes-with-the-drop.md) added those that the dropping transaction removes.
 
 **Test.** `emptied_copy_hides_what_a_migration_missed`. It cost nothing.

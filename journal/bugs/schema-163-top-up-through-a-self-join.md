@@ -5,7 +5,7 @@ So it was if the first copy's values came through a subquery, a function, an ups
 
 **Cause.** What was left of [SCHEMA-136](schema-136-top-up-passes-for-a-new-copy.md). Only an UPDATE's reads of its own row were looked at.
 
-**Fix.** A copy that takes any values from the target of an earlier one supersedes and replaces none (`is_top_up` in `tables/src/transaction/copies.rs`). `TRUNCATE` and `DELETE` no longer have a rule of their own
+**Fix.** A copy that takes any values from the target of an earlier one supersedes and replaces none (`is_top_up` in `tables/src/database/transaction/copies.rs`). `TRUNCATE` and `DELETE` no longer have a rule of their own
 for what supersedes a copy, and use that of `DROP`.
 
 A new table may have a column and its earlier copy side by side, but not blended into one value.

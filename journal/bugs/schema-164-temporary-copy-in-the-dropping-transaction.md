@@ -5,7 +5,7 @@ So it was with a staging table that the transaction made and dropped, or emptied
 
 **Cause.** What was left of [SCHEMA-135](schema-135-temporary-copy-supersedes.md) and [SCHEMA-160](schema-160-copy-that-goes-with-the-drop.md). The `DROP` itself chose the copies to go by, when it could not know what would become of them.
 
-**Fix.** The commit chooses (`copies_at_commit` in `tables/src/transaction/copies.rs`). A copy supersedes no other if it is then temporary, emptied or gone, unless the transaction has copied all of its rows and columns on to a lasting table.
+**Fix.** The commit chooses (`copies_at_commit` in `tables/src/database/transaction/copies.rs`). A copy supersedes no other if it is then temporary, emptied or gone, unless the transaction has copied all of its rows and columns on to a lasting table.
 So a rebuild by way of a temporary table lists nothing, and a statement need no longer say which tables it drops together.
 
 **Tests.** `temporary_copy_in_the_dropping_transaction_hides_what_a_migration_missed`, and the case after it.

@@ -5,7 +5,7 @@ trigger off, then erased the update, which was in no copy and was not listed. A 
 
 **Cause.** The fix of [PROM-73](prom-73-update-listed-although-a-trigger-saw-it.md) brought it for triggers. What a delete had passed on was noted for the whole transaction, and only the trigger's own `EXCEPTION` blocks took it back.
 
-**Fix.** Such a note is now undone with its savepoint (`Sight::roll_back_to` in `tables/src/transaction/merges.rs`).
+**Fix.** Such a note is now undone with its savepoint (`Sight::roll_back_to` in `tables/src/database/transaction/merges.rs`).
 
 **Test.** `undone_delete_has_seen_nothing`, after a plain query and after `FOR UPDATE`.
 

@@ -4,7 +4,7 @@
 
 **Cause.** A commit skips a column's drop if it deletes all rows anyway. That delete went only by the copies of the columns that were left.
 
-**Fix.** It goes by those of the steps that it stands for too (`go_by_earlier_copies` in `tables/src/transaction/commit.rs`).
+**Fix.** It goes by those of the steps that it stands for too (`go_by_earlier_copies` in `tables/src/database/transaction/commit.rs`).
 
 **Test.** `later_removal_erases_what_an_earlier_one_would_have_listed`.
 

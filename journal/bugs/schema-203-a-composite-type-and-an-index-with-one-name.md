@@ -4,7 +4,7 @@
 
 **Cause.** [SCHEMA-172](schema-172-a-type-and-a-table-with-one-name.md) kept types apart only from tables and views. But a composite type is a relation too.
 
-**Fix.** One node refuses such a name with `42P07` (`name_clash` in `tables/src/transaction/define.rs`), and after a merge the type gets a suffix (`resolve_types` in `catalog/resolve.rs`).
+**Fix.** One node refuses such a name with `42P07` (`name_clash` in `tables/src/database/transaction/define.rs`), and after a merge the type gets a suffix (`resolve_types` in `catalog/resolve.rs`).
 
 **Test.** `composite_type_shares_its_name_with_an_index_or_a_sequence`.
 

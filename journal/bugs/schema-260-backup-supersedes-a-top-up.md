@@ -4,6 +4,6 @@
 
 **Cause.** The fix of [SCHEMA-163](schema-163-top-up-through-a-self-join.md) took such a copy for one that is not whole, so that it would supersede no other. It then no longer stood as the table's successor either, and any whole copy superseded it.
 
-**Fix.** It stays whole, but none of its columns counts as traced, which is what it takes to supersede (`own_copies` in `tables/src/transaction/copies.rs`).
+**Fix.** It stays whole, but none of its columns counts as traced, which is what it takes to supersede (`own_copies` in `tables/src/database/transaction/copies.rs`).
 
 **Test.** `backup_hides_what_a_migration_with_an_earlier_input_missed`.

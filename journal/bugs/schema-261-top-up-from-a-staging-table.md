@@ -5,6 +5,6 @@ together with the staging table. The update was in no table, and was not listed.
 
 **Cause.** Since [SCHEMA-164](schema-164-temporary-copy-in-the-dropping-transaction.md) a copy that goes still supersedes if it has been copied on. Any write to enough of the target's rows passed for that.
 
-**Fix.** It must have had rows, the target's rows must have been written anew, and no older copy may be among the target's inputs (`copies_at_commit` in `tables/src/transaction/copies.rs`).
+**Fix.** It must have had rows, the target's rows must have been written anew, and no older copy may be among the target's inputs (`copies_at_commit` in `tables/src/database/transaction/copies.rs`).
 
 **Test.** `top_up_from_a_staging_table_hides_what_a_migration_missed`.

@@ -4,7 +4,7 @@
 
 **Cause.** What was left of [SCHEMA-163](schema-163-top-up-through-a-self-join.md). Only the direct targets of earlier copies counted as having old values.
 
-**Fix.** So does all that those have been copied to, by earlier transactions or by this one (`older_values` in `tables/src/transaction/copies.rs`).
+**Fix.** So does all that those have been copied to, by earlier transactions or by this one (`older_values` in `tables/src/database/transaction/copies.rs`).
 
 **Test.** `top_up_through_a_third_table_hides_what_the_first_copy_missed`.
 

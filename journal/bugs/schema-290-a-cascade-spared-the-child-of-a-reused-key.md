@@ -7,7 +7,7 @@ This came with the fourth fix of [SCHEMA-7](schema-7-cascade-deletes-children-of
 
 **Cause.** The depot notes such a child as in doubt if any other row once had its key. That had done no harm, since a child that acknowledges its parent was taken all the same. The fix had the doubt count for more.
 
-**Fix.** A child that acknowledges the only row with its key is noted as that row's, unless it is in doubt already (`unnoted_parent` in `tables/src/transaction/twins.rs`).
+**Fix.** A child that acknowledges the only row with its key is noted as that row's, unless it is in doubt already (`unnoted_parent` in `tables/src/database/transaction/twins.rs`).
 
 **Test.** `cascade_spares_a_child_whose_key_was_only_used_again`.
 

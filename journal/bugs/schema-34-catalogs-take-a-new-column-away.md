@@ -14,5 +14,5 @@ or replaced table, and a statement with no table get the snapshot's, so the name
 **Cost.** Such a reader keeps no plans, and may bind a statement twice.
 
 **Both in one statement.** One that used a rewritten table and a column or table that is newer than the snapshot still got 42703 or 42P01. If neither schema fits a query, it is now bound under a mixture:
-the newest schema, with the snapshot's definitions of the tables that were rewritten or replaced (`mix` in `tables/src/transaction/merges.rs`). Those show the snapshot's rows, as in any other statement, where PostgreSQL shows them as empty.
+the newest schema, with the snapshot's definitions of the tables that were rewritten or replaced (`mix` in `tables/src/database/transaction/merges.rs`). Those show the snapshot's rows, as in any other statement, where PostgreSQL shows them as empty.
 The tests are `one_statement_cannot_use_a_rewritten_table_and_a_new_column` and the case after it. Such a statement builds a catalog of its own. A query of the catalogs still sees only the snapshot's schema, and a rewritten table only its old columns.

@@ -4,7 +4,7 @@
 
 **Cause.** The fix of [SCHEMA-60](schema-60-summaries-taken-for-copies.md) had a copy count for only a day, so that an old backup makes no needless entries. But crews are away for longer.
 
-**Fix.** A copy counts for 30 days (`COPY_MICROS` in `tables/src/transaction/copy_records.rs`).
+**Fix.** A copy counts for 30 days (`COPY_MICROS` in `tables/src/database/transaction/copy_records.rs`).
 
 **Tests.** `drop_weeks_after_a_copy_erases_what_it_missed`, and `copy_counts_for_ever` for the other side of the limit. Both move the depot's clock.
 

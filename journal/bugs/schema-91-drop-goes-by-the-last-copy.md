@@ -5,7 +5,7 @@ or by a report if the migration had left some rows out. It was then missing from
 
 **Cause.** A node kept one record for each table and column, and did not know where a copy went. A later copy replaced the record.
 
-**Fix.** There is a record for each place that the values went to (`tables/src/transaction/copy_records.rs`), and a DROP counts as seen only what all of them have. A copy replaces a record
+**Fix.** There is a record for each place that the values went to (`tables/src/database/transaction/copy_records.rs`), and a DROP counts as seen only what all of them have. A copy replaces a record
 only if it fills the same place wholly again. A whole copy supersedes another if it stands better: its target is still there and the other's is not, it has an index and the other has none or
 lacks rows, or they stand alike and the dropping transaction has made it. So a write that a known copy lacks is listed, or is in a whole copy that outlives the DROP.
 The rule of [SCHEMA-79](schema-79-report-replaces-a-copy-after-a-restart.md) is gone, since this one covers it.

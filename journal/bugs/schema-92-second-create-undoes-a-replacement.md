@@ -5,7 +5,7 @@ A trigger that had been replaced or disabled came back in the same way.
 
 **Cause.** The fix of [SCHEMA-6](schema-6-second-create-removes-scope.md) left these three kinds out, so their creation counted as a change, and the later change wins.
 
-**Fix.** The exception is gone (`creation_cell` in `tables/src/catalog/stored.rs`). A statement that finds no such object creates it, with or without `OR REPLACE`, and a creation loses to any change.
+**Fix.** The exception is gone (`creation_cell` in `tables/src/schema/catalog/stored.rs`). A statement that finds no such object creates it, with or without `OR REPLACE`, and a creation loses to any change.
 A function's endorsement has a cell for its creation too, and the author of code is whoever signed the cell that counts.
 
 **Tests.** `second_create_function_undoes_a_replacement`, and the two cases after it.

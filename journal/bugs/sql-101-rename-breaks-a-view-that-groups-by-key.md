@@ -4,7 +4,7 @@
 
 **Cause.** Such a view reads the table through a subquery that gives the columns their old names, and a subquery has no primary key.
 
-**Fix.** Such a view gives the table's columns their old names by aliases instead, as in `crews c(crew, name)` (`give_aliases` in `tables/src/catalog/spelling/views.rs`).
+**Fix.** Such a view gives the table's columns their old names by aliases instead, as in `crews c(crew, name)` (`give_aliases` in `tables/src/schema/catalog/spelling/views.rs`).
 Aliases go by position, so they now follow their columns when an earlier one is dropped.
 
 At first the view was made to group by the other columns too. That failed for a type that cannot be grouped, such as `json`.

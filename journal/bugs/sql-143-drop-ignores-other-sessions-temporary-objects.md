@@ -4,7 +4,7 @@
 
 **Cause.** A session's catalog has only its own temporary objects.
 
-**Fix.** Those statements look for dependents in a catalog that has every session's (`catalog_with_all_users_of` in `tables/src/transaction.rs`).
+**Fix.** Those statements look for dependents in a catalog that has every session's (`catalog_with_all_users_of` in `tables/src/database/transaction.rs`).
 
 **Test.** The script `ddl/temporary_objects_of_other_sessions`.
 

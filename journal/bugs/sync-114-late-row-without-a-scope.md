@@ -5,7 +5,7 @@ such a row, and `siding.conflicts` said nothing.
 
 **Cause.** The list knew only of columns that are declared `NOT NULL`.
 
-**Fix.** The columns that decide a row's scope count too (`refuses_null` in `tables/src/scopes.rs`). The row stays where it is, since nothing says where it belongs, and moves when it is given a value.
+**Fix.** The columns that decide a row's scope count too (`refuses_null` in `tables/src/schema/scopes.rs`). The row stays where it is, since nothing says where it belongs, and moves when it is given a value.
 
 **Test.** The case `late_row_without_a_scope_is_not_listed`. It cost nothing.
 

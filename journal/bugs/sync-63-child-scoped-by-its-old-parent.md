@@ -3,7 +3,7 @@
 **How it showed.** An offline tablet gave a note to a defect of region 1, while a depot gave both tables their scopes. The note stayed in its old defect's region. Its crew
 did not see it, and the depot listed it as `foreign_key` although its parent was there. Nothing is lost, and `siding.dismiss` moves it. Random migrations on five nodes found it.
 
-**Cause.** The tablet knew of no rule, so it wrote the key and no location. The child then looks like one that another scope's row is trying to draw away (`tables/src/heirs.rs`).
+**Cause.** The tablet knew of no rule, so it wrote the key and no location. The child then looks like one that another scope's row is trying to draw away (`tables/src/read/heirs.rs`).
 
 **A fix that was undone.** A key that is still in the global scope after the rule has withdrawn the row's values came too late for it, so upkeep moved such a child as it does a late row.
 That passed the case, and brought two bugs:
@@ -12,7 +12,7 @@ That passed the case, and brought two bugs:
 - If the parent that the tablet meant has been deleted, a stolen tablet can give its key to a row of its own, and is sent the child. The late key is in the global scope for all to read.
   Nothing signed tells the real parent from that one. This was only read in the code, and is worse than a listed row.
 
-**Fix.** The tablet says which *row* it meant. A key with an action already came with a cell that names its parent (`tables/src/transaction/twins.rs`), and now any update of a foreign key does.
+**Fix.** The tablet says which *row* it meant. A key with an action already came with a cell that names its parent (`tables/src/database/transaction/twins.rs`), and now any update of a foreign key does.
 Upkeep moves a child to the row that was named together with its winning key, and to no other, so a row that has only taken the key gets nothing. The move has a version just above the location
 that it replaces, so a client's concurrent change of parent beats it.
 

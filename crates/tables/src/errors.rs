@@ -2,8 +2,6 @@
 
 use siding_values::{Error, SqlState, error};
 
-use crate::schema::catalog::Oid;
-
 /// An error of the store as a client sees it.
 pub fn from_store(error: siding_store::Error) -> Error {
     from_coded(error.sqlstate(), error)
@@ -23,7 +21,7 @@ pub fn from_coded(code: &str, error: impl ToString) -> Error {
 }
 
 /// For an object that was dropped after the statement found it.
-pub(crate) fn vanished(oid: Oid) -> Error {
+pub(crate) fn vanished(oid: u32) -> Error {
     error!(UNDEFINED_OBJECT, "the object with OID {oid} does not exist")
 }
 

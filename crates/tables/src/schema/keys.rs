@@ -1,4 +1,4 @@
-//! The keys of the entries that are derived from rows, which have no values. `read/sample.rs`, `derive/closing.rs`,
+//! The keys of the entries that are derived from rows, which have no values. `derive/sample.rs`, `derive/closing.rs`,
 //! `derive/refreshes.rs`, `renumbering.rs`, `derive/unreadable.rs` and `derive/lost_updates/index.rs` have more kinds.
 //!
 //! ```text

@@ -1,6 +1,6 @@
 //! Runs in which a table that every node edits is given scopes: its rows are closed, all answer, and they are inserted anew.
 //!
-//! The rule and the answers stand in for those of `tables/src/closing.rs`. What is tested is what that relies on: an
+//! The rule and the answers stand in for those of `tables/src/derive/closing.rs`. What is tested is what that relies on: an
 //! answer never arrives before a write of its node, whatever is held back, relayed or overtaken.
 
 use std::collections::BTreeMap;

@@ -87,7 +87,7 @@ pub(crate) fn is_temporary(oid: Oid) -> bool {
 
 /// The cells of a row that hold its columns.
 pub(crate) const COLUMN_CELLS: Range<u32> = ColumnId::FIRST_USER.0..1 << 28;
-/// Those of `schema/witness.rs`, `schema/read_marks.rs`, `schema/choices.rs` and `copies.rs`.
+/// Those of `schema/witness.rs`, `schema/read_marks.rs`, `schema/choices.rs` and `layout.rs`.
 pub(crate) const WITNESS_CELLS: Range<u32> = COLUMN_CELLS.end..1 << 29;
 /// Those of a parent and of a child in `schema/renumbering.rs`.
 pub(crate) const FORMER_KEY_CELLS: Range<u32> = WITNESS_CELLS.end..1 << 30;
