@@ -19,7 +19,7 @@ TCP was only reasoned about: its congestion control belongs to the kernel, and a
 ## Our own congestion controller
 
 s2n-quic's BBRv2 still takes random loss as a hint to slow down. Ours (`congestion.rs`) keeps BBR's model of rate and round trip, ignores
-loss below 12%, and keeps a short standing queue. `cargo run -p siding-net --example goodput` gives these figures: payload of the busier
+loss below 12%, and keeps a short standing queue. `cargo run -p siding-transport --example goodput` gives these figures: payload of the busier
 direction over the rate, handshake included, range over 2-6 seeds. Headers and the link's own loss put the ceiling at 95% on `poor`.
 
 | link, MB up and down | BBRv2 | ours |

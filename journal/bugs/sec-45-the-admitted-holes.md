@@ -15,7 +15,7 @@ that go back (SEC-44). The status page no longer shows the founder's whole key.
 | have a revoked depot's signature count for 30 days | The depot signed before it was lost, and a tablet that was away a week brings it. `siding.distrust` is the operator's word that it is not so. |
 
 **A forged source address: fixed.** A listener moved a connection to wherever its newest authentic packet came from, so a member could aim a congestion window at a third party. It now sends
-that address a challenge of 15 bytes for each such packet, and moves when the nonce comes back (`net/src/transport/route.rs`). The case is `member_aims_a_depots_packets_at_a_third_party`.
+that address a challenge of 15 bytes for each such packet, and moves when the nonce comes back (`transport/src/route.rs`). The case is `member_aims_a_depots_packets_at_a_third_party`.
 Each change of a tablet's address costs one more round trip, and the protocol has two new datagrams.
 
 The enquiries of SEC-23 have been closed too. Two signed cells at one place are in the page of SEC-5.

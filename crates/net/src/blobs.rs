@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use siding_store::{BlobFetcher, BlobId, NodeId};
 use siding_sync::blobs::{BlobChannel, Failure, Fetch, MAX_BLOB_FRAME_BYTES, Patience};
+use siding_transport::{BlobLanes, FrameReader, FrameWriter};
 use tokio::sync::{Notify, Semaphore};
 
 use crate::SyncMode;
@@ -14,7 +15,6 @@ use crate::error::Trouble;
 use crate::node::{Node, briefly};
 use crate::peer::connection::{Connection, Ending};
 use crate::signal::Signal;
-use crate::transport::{BlobLanes, FrameReader, FrameWriter};
 
 /// How soon a waiting query notices that it was cancelled.
 const CANCEL_INTERVAL: Duration = Duration::from_millis(50);
@@ -169,7 +169,7 @@ async fn tend(node: Arc<Node>) {
         tokio::time::sleep(CHORE_PAUSE).await;
         match outcome.unwrap_or_else(|_| Some(Instant::now() + RETRY_INTERVAL)) {
             Some(due) => {
-                _ = crate::timer::timeout(
+                _ = siding_transport::timer::timeout(
                     due.saturating_duration_since(Instant::now()),
                     waker.notified(),
                 )

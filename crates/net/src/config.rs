@@ -5,7 +5,8 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use crate::transport::{PeerAddress, Proxy};
+use siding_transport::{PeerAddress, Proxy};
+
 use crate::{Error, Result, Strict};
 
 /// It has no `Debug`, so that the invite and the proxy's password stay out of logs.

@@ -4,9 +4,9 @@ use std::io;
 use std::net::SocketAddr;
 
 use siding_members::Refusal;
+use siding_transport::OtherFleet;
 
 use crate::greeting::Rejection;
-use crate::transport::OtherFleet;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 

@@ -9,18 +9,18 @@
 //! The first eight bytes will never change, so that any two versions can at least say why they cannot talk.
 //! A listener shows its own hello only to a caller that it has admitted.
 
+use std::time::SystemTime;
+
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use siding_members::{Credential, Expulsion, Refusal, Witness};
-use siding_store::NodeId;
+use siding_store::{NodeId, ScopeId, Seq, Signature, WriterId};
 use siding_sync::Progress;
 
-use crate::fleet::delivery::{Enquiry, Statement};
-use crate::{LastSeen, Outdated, Release};
+pub use crate::release::VERSION;
+use crate::{Outdated, Release};
 
-/// The version of all that peers say to each other, sync's frames included. `release.rs` names each one's release.
-pub const VERSION: u16 = 6;
 const MAGIC: &[u8] = b"siding";
 
 /// The limit on a frame of this lane, which is also all that a stranger can make a node read.
@@ -110,6 +110,39 @@ pub enum Notice {
     Statement(Statement),
     /// What [`Hello::expulsions`] is now.
     Expulsions(Vec<Expulsion>),
+}
+
+/// The last time that a node was heard from.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct LastSeen {
+    pub at: SystemTime,
+    pub by: NodeId,
+    /// `None` if an earlier release heard it.
+    pub release: Option<Release>,
+}
+
+/// Where are your heads in these lanes of mine?
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Enquiry {
+    pub(crate) nonce: u64,
+    pub(crate) asker: NodeId,
+    pub(crate) lanes: Vec<(ScopeId, WriterId)>,
+    /// Or any tablet could follow the work of another region.
+    pub(crate) signature: Signature,
+}
+
+/// A depot's answer to an [`Enquiry`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Statement {
+    pub(crate) enquiry: u64,
+    pub(crate) depot: NodeId,
+    /// The depot's run, and the sequence of its snapshot. Those of two runs cannot be put in order.
+    pub(crate) run: u64,
+    pub(crate) sequence: u64,
+    /// Whether that run began on an old folder, which may have the rows and lack their attachments.
+    pub(crate) is_restored: bool,
+    pub(crate) positions: Vec<Seq>,
+    pub(crate) signature: Signature,
 }
 
 /// What stands for a node in [`Notice::Neighbours`]. It sorts as the keys do.

@@ -6,7 +6,7 @@
 //!
 //! A connection's life, by module:
 //!
-//! 1. `dialling` dials each configured peer for ever, and `calls` accepts callers, over [`transport`].
+//! 1. `dialling` dials each configured peer for ever, and `calls` accepts callers, over the crate [`transport`].
 //!    `fallback` chooses between UDP and TCP, and `discovery` calls the nodes of the local network.
 //! 2. [`greeting`] exchanges credentials and versions.
 //! 3. `peers` lists the connection, unless there is already one to that peer.
@@ -25,18 +25,15 @@ mod local;
 mod network;
 mod node;
 mod peer;
-mod platform;
 mod release;
 mod signal;
 mod strict;
-mod timer;
-pub mod transport;
 
 pub use config::Config;
 pub use error::{Error, Result};
 pub use fleet::catching_up::{note_restored, note_salvaged};
 pub use fleet::collection::Collection;
-pub use fleet::last_seen::LastSeen;
+pub use greeting::LastSeen;
 pub use network::{CopyProgress, Network};
 pub use peer::pace::Transfer;
 pub use peer::report::PeerReport;
@@ -46,4 +43,5 @@ pub use siding_sync::blobs::{
     Exchange, Undelivered, excuse_missing, forget_backups, note_backed_up,
 };
 pub use siding_sync::strict::Strict;
+pub use siding_transport as transport;
 pub use strict::InDoubt;

@@ -11,18 +11,18 @@ use parking_lot::Mutex;
 use siding_members::{Membership, Refusal};
 use siding_store::{BlobId, NodeId, Reached, ScopeSet, Store, Unsynced};
 use siding_sync::blobs::Exchange;
+use siding_transport::{Dialler, Identity, Listener, TcpDialler, TcpListener};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::watch;
 
 use crate::error::Trouble;
-use crate::fleet::collection;
+use crate::fleet::{collection, mutual_mending};
 use crate::node::Node;
 use crate::peer::connection::Connection;
 use crate::peer::fallback::Paths;
 use crate::peer::udp::UdpPath;
 use crate::peer::{calls, dialling, discovery};
 use crate::strict::StrictGate;
-use crate::transport::{Dialler, Identity, Listener, TcpDialler, TcpListener};
 use crate::{
     Collection, Config, Error, InDoubt, LastSeen, PeerReport, Result, SyncMode, Undelivered,
     housekeeping,
@@ -442,6 +442,18 @@ impl Network {
         // If this fails, some commits count as unsynced until the next contact.
         _ = self.node.store.save_tally();
         self.node.peers.lock().met.clear();
+    }
+
+    /// Whether another mending depot waits for this one, and no sound peer is there to supply either.
+    pub fn should_offer_salvage(&self) -> bool {
+        mutual_mending::should_offer_salvage(&self.node)
+    }
+
+    /// Salvages on trial, and offers that until a peer has mended from it or none comes. Tells whether one has mended.
+    ///
+    /// Call it after `Store::begin_trial`, and restart the node afterwards.
+    pub fn offer_salvage(&self) -> Result<bool> {
+        mutual_mending::offer_salvage(&self.node)
     }
 }
 

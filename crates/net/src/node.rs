@@ -11,6 +11,7 @@ use siding_store::{NodeId, Store};
 use siding_sync::Replica;
 use siding_sync::blobs::BlobConfig;
 use siding_sync::strict::Coordinator;
+use siding_transport::{Line, Router, Transport};
 use tokio::sync::{Notify, Semaphore, watch};
 
 use crate::error::Trouble;
@@ -25,7 +26,6 @@ use crate::peer::connection::Connection;
 use crate::peer::schedule::Schedule;
 use crate::peer::table::Peers;
 use crate::signal::Signal;
-use crate::transport::{Line, Router, Transport};
 use crate::{Config, Error, Result, Strict, local};
 
 /// How many callers' hellos are judged at once. Those of members mostly wait for one fsync.

@@ -4,7 +4,8 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::greeting::VERSION;
+/// The version of all that peers say to each other, sync's frames included.
+pub const VERSION: u16 = 6;
 
 /// Each version of the greeting, with the first release that spoke it.
 const FIRST_RELEASES: [(u16, &str); 4] = [(1, "0.1.0"), (3, "0.2.0"), (5, "0.3.0"), (6, "0.4.0")];

@@ -7,13 +7,13 @@ use std::time::{Duration, SystemTime};
 
 use siding_store::{NodeId, ROW_BYTES_MAX, Version};
 use siding_sync::strict::{Channel, Coordinator, Participant, PreparedTransaction, Request};
+use siding_transport::{FrameReader, FrameWriter};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
 
 pub(crate) use gate::StrictGate;
 
 use crate::node::Node;
 use crate::peer::connection::{Connection, Ending};
-use crate::transport::{FrameReader, FrameWriter};
 use crate::{Error, Result};
 
 const LARGEST_FRAME: usize = 2 * ROW_BYTES_MAX;

@@ -6,9 +6,10 @@ use std::time::{Duration, Instant, SystemTime};
 
 use siding_members::{Member, Scopes};
 use siding_store::ScopeId;
+use siding_transport::timer;
 
+use crate::Result;
 use crate::node::Node;
-use crate::{Result, timer};
 
 /// A scope with tombstones, and one node that keeps them from being collected.
 pub struct Collection {

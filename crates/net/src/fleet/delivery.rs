@@ -19,15 +19,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use siding_store::{
-    FleetId, NodeId, Reached, ScopeId, ScopeSet, Seq, Signature, Snapshot, Unsynced, WriterId,
+    FleetId, NodeId, Reached, ScopeId, ScopeSet, Seq, Snapshot, Unsynced, WriterId,
 };
 use siding_sync::Authority;
 use tokio::sync::Notify;
 
 use crate::error::Trouble;
-use crate::greeting::{Notice, encode};
+use crate::greeting::{Enquiry, Notice, Statement, encode};
 use crate::node::Node;
 use crate::peer::connection::Connection;
 use crate::{Result, local};
@@ -46,30 +45,6 @@ const MOST_STATEMENTS: usize = 256;
 const MOST_STATEMENTS_OF_STRANGERS: usize = 16;
 /// The pause after each review, so that a busy depot signs one statement for many commits.
 const REVIEW_PAUSE: Duration = Duration::from_millis(100);
-
-/// Where are your heads in these lanes of mine?
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Enquiry {
-    nonce: u64,
-    asker: NodeId,
-    lanes: Vec<(ScopeId, WriterId)>,
-    /// Or any tablet could follow the work of another region.
-    signature: Signature,
-}
-
-/// A depot's answer to an [`Enquiry`].
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Statement {
-    enquiry: u64,
-    depot: NodeId,
-    /// The depot's run, and the sequence of its snapshot. Those of two runs cannot be put in order.
-    run: u64,
-    sequence: u64,
-    /// Whether that run began on an old folder, which may have the rows and lack their attachments.
-    is_restored: bool,
-    positions: Vec<Seq>,
-    signature: Signature,
-}
 
 impl Enquiry {
     fn message(fleet: FleetId, nonce: u64, lanes: &[(ScopeId, WriterId)]) -> [u8; 32] {

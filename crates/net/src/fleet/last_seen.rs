@@ -8,17 +8,17 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use serde::{Deserialize, Serialize};
 use siding_store::{NodeId, ScopeSet, Store};
+use siding_transport::Line;
+use siding_transport::timer;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
+use crate::Release;
 use crate::error::Trouble;
-use crate::greeting::{Rejection, VERSION, encode};
+use crate::greeting::{LastSeen, Rejection, VERSION, encode};
 use crate::node::Node;
 use crate::peer::connection::Connection;
-use crate::transport::Line;
-use crate::{Release, timer};
 
 const FILE: &str = "last-seen";
 /// The least time between two writes, or two notices to one depot, however many peers come and go.
@@ -31,15 +31,6 @@ const NEWS_AFTER: Duration = Duration::from_secs(30);
 const NOTICE_SIGHTINGS: usize = 2000;
 /// Bounds what other depots can make this one keep.
 const SIGHTINGS_MAX: usize = 1 << 16;
-
-/// The last time that a node was heard from.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct LastSeen {
-    pub at: SystemTime,
-    pub by: NodeId,
-    /// `None` if an earlier release heard it.
-    pub release: Option<Release>,
-}
 
 pub(crate) type LastSeenTable = BTreeMap<NodeId, LastSeen>;
 

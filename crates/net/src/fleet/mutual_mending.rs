@@ -16,13 +16,13 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use siding_store::{NodeId, ScopeSet};
 use siding_sync::Authority;
+use siding_transport::Line;
 
+use crate::Result;
 use crate::error::Trouble;
 use crate::greeting::{Hello, Rejection};
 use crate::node::Node;
 use crate::peer::connection::Connection;
-use crate::transport::Line;
-use crate::{Network, Result};
 
 /// How long after a start a sound peer has to answer, whose copy would be better.
 const SOUND_PEER_PATIENCE: Duration = Duration::from_secs(3);
@@ -170,40 +170,34 @@ impl Node {
     }
 }
 
-impl Network {
-    /// Whether another mending depot waits for this one, and no sound peer is there to supply either.
-    pub fn should_offer_salvage(&self) -> bool {
-        let node = &self.node;
-        node.mutual_mending.is_awaited.load(Ordering::Relaxed)
-            && node.store.needs_salvage()
-            && node.catch_up.started.elapsed() > SOUND_PEER_PATIENCE
-            && !node.has_sound_supplier()
-    }
+/// See [`Network::should_offer_salvage`](crate::Network::should_offer_salvage).
+pub(crate) fn should_offer_salvage(node: &Node) -> bool {
+    node.mutual_mending.is_awaited.load(Ordering::Relaxed)
+        && node.store.needs_salvage()
+        && node.catch_up.started.elapsed() > SOUND_PEER_PATIENCE
+        && !node.has_sound_supplier()
+}
 
-    /// Salvages on trial, and offers that until a peer has mended from it or none comes. Tells whether one has mended.
-    ///
-    /// Call it after `Store::begin_trial`, and restart the node afterwards.
-    pub fn offer_salvage(&self) -> Result<bool> {
-        let node = &self.node;
-        *node.mutual_mending.stage.lock() = Stage::Salvaging;
+/// See [`Network::offer_salvage`](crate::Network::offer_salvage).
+pub(crate) fn offer_salvage(node: &Node) -> Result<bool> {
+    *node.mutual_mending.stage.lock() = Stage::Salvaging;
+    for connection in node.connections() {
+        connection.end(Trouble::Rejecting(Rejection::MendingAnother));
+    }
+    node.replica.salvage_on_trial()?;
+    *node.mutual_mending.stage.lock() = Stage::Offering;
+    node.hurry();
+
+    // A peer that gets nowhere gives up by itself, which ends its connection.
+    let mut connected_at = Instant::now();
+    while connected_at.elapsed() < CALL_PATIENCE {
         for connection in node.connections() {
-            connection.end(Trouble::Rejecting(Rejection::MendingAnother));
-        }
-        node.replica.salvage_on_trial()?;
-        *node.mutual_mending.stage.lock() = Stage::Offering;
-        node.hurry();
-
-        // A peer that gets nowhere gives up by itself, which ends its connection.
-        let mut connected_at = Instant::now();
-        while connected_at.elapsed() < CALL_PATIENCE {
-            for connection in node.connections() {
-                if connection.peer_has_joined.load(Ordering::Relaxed) {
-                    return Ok(true);
-                }
-                connected_at = Instant::now();
+            if connection.peer_has_joined.load(Ordering::Relaxed) {
+                return Ok(true);
             }
-            std::thread::sleep(Duration::from_millis(100));
+            connected_at = Instant::now();
         }
-        Ok(false)
+        std::thread::sleep(Duration::from_millis(100));
     }
+    Ok(false)
 }

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use siding_members::{Caller, Refusal, Witness};
 use siding_store::NodeId;
 use siding_sync::{Role, Session};
+use siding_transport::{FrameWriter, Line, Link, Listener, TcpListener};
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
@@ -20,7 +21,6 @@ use crate::greeting::{
 };
 use crate::node::{HOW_TO_CHANGE_FLEETS, Node};
 use crate::peer::connection::{self, Connection, Opened};
-use crate::transport::{FrameWriter, Line, Link, Listener, TcpListener};
 use crate::{Release, Result, local};
 
 /// A greeting may take this long, and [`GREETING_ROUND_TRIPS`] besides.

@@ -15,6 +15,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use siding_store::NodeId;
+use siding_transport::NetworkChanges;
+use siding_transport::{Link, OtherFleet, Transport};
 use tokio::time::{sleep, timeout};
 
 use crate::error::Trouble;
@@ -24,8 +26,6 @@ use crate::peer::calls::greet;
 use crate::peer::connection::Connection;
 use crate::peer::fallback::{Answer, Paths};
 use crate::peer::udp::UdpPath;
-use crate::platform::NetworkChanges;
-use crate::transport::{Link, OtherFleet, Transport};
 
 const PAUSE_AFTER_CLOSE: Duration = Duration::from_millis(100);
 const PAUSE_AFTER_DUPLICATE: Duration = Duration::from_millis(400);

@@ -2,7 +2,7 @@
 //!
 //! Each network that the machine is on gets a [`beacon`], which speaks [DNS-SD](dns_sd). An
 //! announcement says that some Siding node is at an address, and no more. Whose it is shows only in
-//! a handshake, which tells a stranger nothing (see `transport/tls/key_exchange.rs`). So
+//! a handshake, which tells a stranger nothing (see `transport/src/tls/key_exchange.rs`). So
 //! [`neighbours`] calls each node that it hears of, once, and remembers what came of it.
 //!
 //! A node that was found is a peer like one that has called. It is no `--peer`: nothing waits for
@@ -17,11 +17,11 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use siding_transport::timer::timeout;
+use siding_transport::{Dialler, TcpDialler};
 use tokio::task::{AbortHandle, JoinSet};
 
 use crate::node::Node;
-use crate::timer::timeout;
-use crate::transport::{Dialler, TcpDialler};
 use beacon::Beacon;
 use interface::Interface;
 use neighbours::{Caller, Neighbours};

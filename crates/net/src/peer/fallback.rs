@@ -15,6 +15,11 @@ use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
+use siding_transport::timer::{sleep, sleep_until, timeout};
+use siding_transport::{
+    DialError, Line, Link, OtherFleet, PROBE_INTERVAL, PeerAddress, TcpDialler, Transport, Usage,
+    next_multiple,
+};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
@@ -22,11 +27,6 @@ use crate::error::Trouble;
 use crate::node::Node;
 use crate::peer::connection::Connection;
 use crate::peer::udp::UdpPath;
-use crate::timer::{sleep, sleep_until, timeout};
-use crate::transport::{
-    DialError, Line, Link, OtherFleet, PROBE_INTERVAL, PeerAddress, TcpDialler, Transport, Usage,
-    next_multiple,
-};
 
 /// Longer than most round trips, so that TCP is not touched where UDP works.
 const UDP_HEAD_START: Duration = Duration::from_millis(500);

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant, SystemTime};
 use siding_members::Member;
 use siding_store::{Doubt, NodeId, ScopeId};
 use siding_sync::Wait;
+use siding_transport::Transport;
 
 use crate::Outdated;
 use crate::error::Trouble;
@@ -19,7 +20,6 @@ use crate::peer::connection::Connection;
 use crate::peer::pace::Transfer;
 use crate::peer::schedule::PAUSED;
 use crate::peer::table::{Peer, Totals};
-use crate::transport::Transport;
 
 /// How sync with one peer stands. Counts are since this node started.
 #[derive(Clone, Debug)]

@@ -9,12 +9,13 @@ use std::time::{Instant, SystemTime};
 use serde::{Deserialize, Serialize};
 use siding_store::NodeId;
 use siding_sync::Status;
+use siding_transport::DiallingBytes;
 
 use crate::error::Trouble;
-use crate::fleet::last_seen::{LastSeen, LastSeenTable};
+use crate::fleet::last_seen::LastSeenTable;
+use crate::greeting::LastSeen;
 use crate::greeting::Rejection;
 use crate::peer::connection::Connection;
-use crate::transport::DiallingBytes;
 
 /// One `--peer`.
 pub(crate) struct Dial {

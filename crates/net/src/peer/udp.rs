@@ -1,6 +1,6 @@
 //! Dialling one configured peer by UDP.
 //!
-//! A peer that is away is looked for with [probes](crate::transport::Target), which are cheap enough
+//! A peer that is away is looked for with [probes](siding_transport::Target), which are cheap enough
 //! to send all day at a steady rate. So a working link is found as soon after a week as after a
 //! second. A handshake, which costs a hundred times as much, is begun only once a probe is answered,
 //! one at a time, and with time-outs that follow from that probe's round trip.
@@ -13,13 +13,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use siding_transport::timer;
+use siding_transport::{Dialler, Found, HANDSHAKE_LIMIT, Link, OtherFleet, Target};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::error::Trouble;
 use crate::node::Node;
 use crate::peer::fallback::Answer;
-use crate::timer;
-use crate::transport::{Dialler, Found, HANDSHAKE_LIMIT, Link, OtherFleet, Target};
 
 /// How long the handshake that goes without a probe is waited for. It is then still one packet.
 const BLIND_LIMIT: Duration = Duration::from_millis(2500);

@@ -1,11 +1,9 @@
 //! Whole nodes below SQL: real stores, real QUIC over loopback, and emulated links where a test cuts one.
 
 mod catching_up;
-mod handshakes;
 mod hostile;
 mod joining;
 mod node;
-mod probes;
 mod scopes;
 mod strict;
 mod syncing;

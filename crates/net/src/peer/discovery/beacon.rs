@@ -6,6 +6,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use siding_transport::timer::{sleep, sleep_until};
 use tokio::net::UdpSocket;
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -13,7 +14,6 @@ use tokio::time::Instant;
 use super::dns_sd::{self, Instance, Message};
 use super::interface::{self, Interface};
 use super::neighbours::{Neighbours, Sighting, has_udp};
-use crate::timer::{sleep, sleep_until};
 
 /// The pause between queries starts here, and doubles.
 const FIRST_QUERY_PAUSE: Duration = Duration::from_secs(1);

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use siding_store::NodeId;
+use siding_transport::{DialError, Dialler, Link, OtherFleet, TcpDialler};
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 
@@ -19,7 +20,6 @@ use crate::node::Node;
 use crate::peer::calls::greet_neighbour;
 use crate::peer::fallback::Answer;
 use crate::peer::udp::answer_within;
-use crate::transport::{DialError, Dialler, Link, OtherFleet, TcpDialler};
 
 /// These bound the memory and the calls that a flood of announcements can cause.
 const MOST_NEIGHBOURS: usize = 256;
