@@ -32,7 +32,7 @@ use siding_syntax::ast::{self, Position};
 use siding_tables::catalog::View;
 use siding_tables::{Catalog, Oid, TableLock};
 use siding_values::{
-    Coercion, Context, Error, Expr, ExprKind, Field, Result, Text, Type, Volatility, bail, error,
+    Coercion, Context, Error, Expr, ExprKind, Field, Result, Text, Type, bail, error,
 };
 
 pub use collation::check_collation;
@@ -42,7 +42,7 @@ pub use relation::row_type;
 use scope::{Column, Item, Level, Place};
 
 use crate::host::forward_to_host;
-use crate::plan::{CommonTable, Node, Plan, Slot, SlotInfo, Step, Subquery};
+use crate::plan::{CommonTable, Node, Plan, Slot, SlotInfo, Step, Subquery, is_volatile};
 use crate::{Host, OutputColumn, Parameters};
 
 /// How tall a plan may be. Every pass over it is recursive.
@@ -470,18 +470,6 @@ impl<'a> Binder<'a> {
         });
         volatile
     }
-}
-
-/// Whether an expression calls a volatile function, itself or in a subquery.
-pub fn is_volatile(expr: &Expr, subqueries: &[Option<Subquery>]) -> bool {
-    let volatile_subquery = |id: usize| {
-        subqueries[id]
-            .as_ref()
-            .is_some_and(|subquery| subquery.volatile)
-    };
-    expr.volatility() == Volatility::Volatile
-        || (!subqueries.is_empty()
-            && expr.any(&mut |part| matches!(part.kind, ExprKind::Subquery { id, .. } if volatile_subquery(id))))
 }
 
 fn check_height(node: &Node) -> Result<()> {

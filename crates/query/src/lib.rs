@@ -17,6 +17,7 @@ mod memory;
 mod plan;
 mod planner;
 mod row_log;
+mod signature;
 mod statement;
 
 pub use bind::{Calls, check_collation, column_name, record_offset, row_type};
@@ -27,10 +28,8 @@ use host::fires;
 pub use host::{Event, Firing, Host, Relation, VirtualCursor, VirtualRead, VirtualRelation};
 pub use memory::{Memory, MemoryPool, Reservation};
 pub use row_log::RowLog;
-pub use statement::{
-    Command, OnAmbiguity, OutputColumn, Parameters, Prepared, Rows, Variable, bind_expression,
-    bind_new_expression,
-};
+pub use signature::{Command, OnAmbiguity, OutputColumn, Parameters, Variable};
+pub use statement::{Prepared, Rows, bind_expression, bind_new_expression};
 
 /// The stack that must be left whenever a query or an expression is entered, for all that does not look again.
 const STACK_RESERVE: usize = 1 << 20;

@@ -16,7 +16,7 @@ use std::sync::Arc;
 
 use siding_tables::{RowLock, Table, Wait};
 use siding_values::key::Order;
-use siding_values::{Expr, Text, Type};
+use siding_values::{Expr, ExprKind, Text, Type, Volatility};
 
 pub use access::{Access, IndexRange, KeyBound, KeyValues};
 pub use grouping::{Aggregate, AggregateCall, Frame, FrameBound, Window, WindowCall};
@@ -438,4 +438,16 @@ impl Node {
         visit(self);
         self.inputs.iter().for_each(|input| input.walk(visit));
     }
+}
+
+/// Whether an expression calls a volatile function, itself or in a subquery.
+pub fn is_volatile(expr: &Expr, subqueries: &[Option<Subquery>]) -> bool {
+    let volatile_subquery = |id: usize| {
+        subqueries[id]
+            .as_ref()
+            .is_some_and(|subquery| subquery.volatile)
+    };
+    expr.volatility() == Volatility::Volatile
+        || (!subqueries.is_empty()
+            && expr.any(&mut |part| matches!(part.kind, ExprKind::Subquery { id, .. } if volatile_subquery(id))))
 }

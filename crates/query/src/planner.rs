@@ -36,7 +36,7 @@ pub use simplify::simplify;
 pub use statistics::Facts;
 use statistics::Question;
 
-use crate::bind::is_volatile;
+use crate::plan::is_volatile;
 use crate::plan::{
     CommonTable, Estimate, JoinKind, Limit, Node, Plan, Slot, Sort, SortKey, Step, Subquery,
     SubqueryKind, reads_any, substitute,

@@ -19,8 +19,8 @@ use siding_store::{BlobId, Store};
 use tempfile::NamedTempFile;
 
 use crate::control::{self, Answer, Destination, Request};
+use crate::opening::keep_files_private;
 use crate::progress::Progress;
-use crate::serve::keep_files_private;
 use crate::settings::Folder;
 
 #[derive(clap::Args)]

@@ -22,7 +22,7 @@ use siding_net::{CopyProgress, Network};
 use siding_store::{Error, Store, Writing};
 use signal_hook::iterator::Handle;
 
-use crate::serve::open_store;
+use crate::opening::open_store;
 
 const SALVAGE_CACHE_BYTES: usize = 256 << 20;
 /// A database up to this size is read through at every start, in under a second. A larger one waits for the daily scrub.

@@ -1,28 +1,8 @@
 //! The log: one line for each event, on standard error, with its facts as named fields.
 
-use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
 
 use crate::settings::{LogFormat, Settings};
-
-/// Reads `--log`. The library's own parser takes any word for a module's name and leaves all other
-/// modules silent, so a misspelt level would turn the log off.
-pub fn parse_filter(text: &str) -> Result<Targets, String> {
-    let level = |word: &str| match word.trim().parse::<LevelFilter>() {
-        Ok(level) if word.contains(char::is_alphabetic) => Ok(level),
-        _ => Err(format!(
-            "\"{word}\" is not one of the levels off, error, warn, info, debug and trace"
-        )),
-    };
-    let mut filter = Targets::new().with_default(LevelFilter::INFO);
-    for part in text.split(',').filter(|part| !part.trim().is_empty()) {
-        filter = match part.split_once('=') {
-            Some((module, word)) => filter.with_target(module.trim(), level(word)?),
-            None => filter.with_default(level(part)?),
-        };
-    }
-    Ok(filter)
-}
 
 pub fn start(settings: &Settings) {
     let lines = tracing_subscriber::fmt::layer()

@@ -9,6 +9,7 @@ mod history;
 mod import;
 mod logging;
 mod memory;
+mod opening;
 mod packing;
 mod page_cache;
 mod progress;

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, anyhow, bail};
 use clap::builder::{BoolishValueParser, NonEmptyStringValueParser};
 use clap::{ArgAction, Args, Command, ValueEnum, value_parser};
-use tracing_subscriber::filter::Targets;
+use tracing_subscriber::filter::{LevelFilter, Targets};
 
 const AFTER_HELP: &str = "\
 The first login's password comes from SIDING_PASSWORD. Without it, one is generated at the first start and shown once.
@@ -228,7 +228,7 @@ pub struct Settings {
         default_value = "info",
         help_heading = "Logging"
     )]
-    #[arg(value_parser = crate::logging::parse_filter)]
+    #[arg(value_parser = parse_filter)]
     pub log: Targets,
     /// How to write the log to standard error.
     #[arg(
@@ -360,4 +360,23 @@ fn set_default(command: Command, key: &str, value: &toml::Value) -> Result<Comma
             .hide_default_value(true)
     };
     Ok(command.mut_subcommand("serve", |serve| serve.mut_arg(&option, set)))
+}
+
+/// Reads `--log`. The library's own parser takes any word for a module's name and leaves all other
+/// modules silent, so a misspelt level would turn the log off.
+fn parse_filter(text: &str) -> Result<Targets, String> {
+    let level = |word: &str| match word.trim().parse::<LevelFilter>() {
+        Ok(level) if word.contains(char::is_alphabetic) => Ok(level),
+        _ => Err(format!(
+            "\"{word}\" is not one of the levels off, error, warn, info, debug and trace"
+        )),
+    };
+    let mut filter = Targets::new().with_default(LevelFilter::INFO);
+    for part in text.split(',').filter(|part| !part.trim().is_empty()) {
+        filter = match part.split_once('=') {
+            Some((module, word)) => filter.with_target(module.trim(), level(word)?),
+            None => filter.with_default(level(part)?),
+        };
+    }
+    Ok(filter)
 }

@@ -4,9 +4,9 @@ use serde::{Deserialize, Serialize};
 use siding_sql::Login;
 
 use crate::report::Report;
-use crate::{Watcher, lost_updates, sql};
+use crate::sql::{self, PAGE_ROWS};
+use crate::{Watcher, lost_updates};
 
-pub(crate) const PAGE_ROWS: u64 = 25;
 /// A row can hold many megabytes.
 const ROW_CHARACTERS: usize = 2000;
 

@@ -4,6 +4,7 @@
 //! and counts things. Addresses and rows are added only for a login, and rows are read by SQL under that login (`conflicts.rs`).
 
 // The facts.
+mod caller;
 mod collection;
 mod conflicts;
 mod lost_updates;

@@ -19,22 +19,14 @@ use tokio::task::JoinHandle;
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 
-use crate::{Watcher, routes};
+use crate::Watcher;
+use crate::caller::Caller;
+use crate::routes::{self, THREADS};
 
 /// Beyond this the oldest is closed, so a stranger who opens sockets and says nothing keeps nobody out.
 const CONNECTIONS_MAX: usize = 128;
 const REQUEST_TIME: Duration = Duration::from_secs(10);
-/// Bounds the share of the machine that reports can take.
-pub(crate) const THREADS: usize = 2;
 const TLS_HANDSHAKE: u8 = 0x16;
-
-/// The far end of a connection.
-#[derive(Clone, Copy)]
-pub(crate) struct Caller {
-    pub address: SocketAddr,
-    pub is_encrypted: bool,
-    pub may_log_in: bool,
-}
 
 /// Serves the status page, `/metrics` and `/healthz` for as long as the process runs.
 pub fn serve(

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::conflicts::PAGE_ROWS;
+use crate::sql::PAGE_ROWS;
 
 /// A value can hold many megabytes.
 const VALUE_CHARACTERS: usize = 500;

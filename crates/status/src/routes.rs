@@ -12,10 +12,14 @@ use serde::{Deserialize, Serialize};
 use siding_sql::Login;
 use tokio::sync::Semaphore;
 
-use crate::listener::{Caller, THREADS};
+use crate::caller::Caller;
 use crate::logins::Logins;
 use crate::report::Audience;
+use crate::sql::PAGE_ROWS;
 use crate::{Selection, Show, Watcher, conflicts, metrics, views};
+
+/// Bounds the share of the machine that reports can take.
+pub(crate) const THREADS: usize = 2;
 
 /// The page can load nothing from elsewhere, and run no script but its own, whatever a row or a name holds.
 const POLICY: &str = "default-src 'self'; img-src data:; base-uri 'none'; form-action 'self'; frame-ancestors 'none'";
@@ -209,8 +213,7 @@ impl Site {
 
     fn render(&self, mut visit: Visit, token: Option<u128>) -> Html<String> {
         let login = self.login(token);
-        (visit.conflicts_page, visit.page_rows) =
-            (visit.conflicts_page.max(1), conflicts::PAGE_ROWS);
+        (visit.conflicts_page, visit.page_rows) = (visit.conflicts_page.max(1), PAGE_ROWS);
         visit.lost_page = visit.lost_page.max(1);
         visit.login = login.as_ref().map(|login| login.name.clone());
         let selection = Selection {

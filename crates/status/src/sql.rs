@@ -6,6 +6,9 @@ use serde::de::DeserializeOwned;
 use siding_sql::{Client, Engine, Login, Reply, Startup};
 use siding_values::{Error, Result};
 
+/// How many rows of a list one page shows.
+pub(crate) const PAGE_ROWS: u64 = 25;
+
 /// The rows of `query`, each made into a `T` by the names of its columns.
 pub(crate) fn rows<T: DeserializeOwned>(
     engine: &Arc<Engine>,

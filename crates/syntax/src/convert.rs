@@ -16,8 +16,8 @@ use pg_raw_parse::list::NodeList;
 use pg_raw_parse::{ConstValue, Node, nodes};
 use siding_values::{Error, Result, bail, error};
 
-use crate::DEPTH_LIMIT;
 use crate::ast::{Expr, Name, NamedOption, OptionValue, Position, TypeName};
+use crate::depth::{DEPTH_LIMIT, too_deep};
 
 pub use statement::statement;
 
@@ -35,13 +35,6 @@ impl Depth {
             Err(too_deep())
         }
     }
-}
-
-/// The error for input that nests too deeply.
-pub fn too_deep() -> Error {
-    error!(STATEMENT_TOO_COMPLEX, "stack depth limit exceeded").with_hint(format!(
-        "Expressions and queries may nest at most {DEPTH_LIMIT} deep."
-    ))
 }
 
 fn expression(node: Node) -> Result<Expr> {

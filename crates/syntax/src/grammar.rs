@@ -90,7 +90,7 @@ fn syntax_error(raw: &CError) -> Error {
     // What follows is the user's text, which must not choose the state.
     let complaint = message.split(" at or near ").next().unwrap_or_default();
     if complaint.starts_with("memory exhausted") {
-        return crate::convert::too_deep();
+        return crate::depth::too_deep();
     }
     let state = STATES.iter().find(|(words, _)| complaint.contains(words));
     let error = Error::new(

@@ -10,6 +10,7 @@ extern crate lz4_sys as _;
 
 pub mod ast;
 mod convert;
+mod depth;
 mod grammar;
 mod print;
 pub mod shape;
@@ -21,13 +22,11 @@ use std::ops::Range;
 use pg_raw_parse::Node;
 use siding_values::{Error, Result, bail};
 
+pub use depth::DEPTH_LIMIT;
 pub use print::Brackets;
 
 use ast::{DataStatement, Expr, Position, Query, QueryBody, Select, Statement, Target, TypeName};
 pub use tokens::{memory_to_parse, split_unquoted};
-
-/// How deeply expressions and queries may nest. Chains of AND, OR and UNION are flat, so they do not count.
-pub const DEPTH_LIMIT: usize = 1000;
 
 /// One statement of a text that may hold several.
 #[derive(Clone, Debug)]

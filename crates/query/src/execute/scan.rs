@@ -11,7 +11,7 @@ use siding_values::{Comparison, Context, Error, Expr, ExprKind, Result, Value, b
 
 use super::buffer::{Memory, Reservation, size_of_row};
 use super::{Input, Operator, Run, all_hold};
-use crate::bind::is_volatile;
+use crate::plan::is_volatile;
 use crate::plan::{Access, IndexRange, KeyBound, KeyValues, Scan, VirtualScan, reads_any};
 use crate::{VirtualCursor, VirtualRead};
 

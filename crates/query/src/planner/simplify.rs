@@ -306,7 +306,7 @@ fn as_join(
     if !is_in_place
         || operands
             .iter()
-            .any(|operand| crate::bind::is_volatile(operand, subqueries))
+            .any(|operand| crate::plan::is_volatile(operand, subqueries))
     {
         return None;
     }
