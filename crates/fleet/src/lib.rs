@@ -31,6 +31,7 @@ mod postgresql;
 mod process;
 mod proxy;
 mod small_disk;
+mod throttle;
 mod virtual_machine;
 
 pub use link::{Direction, Link, Outages, Profile, ShapedCable, TcpRelay, Traffic};
@@ -41,4 +42,5 @@ pub use postgresql::Postgres;
 pub use process::{Usage, WakeUps, raise_open_file_limit, wait_until};
 pub use proxy::Proxy;
 pub use small_disk::SmallDisk;
+pub use throttle::Throttle;
 pub use virtual_machine::VirtualMachine;

@@ -68,12 +68,23 @@ impl Shared {
 impl Link {
     /// Opens a link to `target`. The seed fixes which packets are lost, and when a flapping link is down.
     pub fn start(target: SocketAddr, profile: Profile, seed: u64) -> io::Result<Self> {
+        Self::open(target, Instant::now(), Model::new(profile, seed))
+    }
+
+    /// Opens a link to `target` that shares this one's rate and queue, as one radio does for two
+    /// peers. It is cut and counted by itself, and should be given the same profiles.
+    pub fn beside(&self, target: SocketAddr, seed: u64) -> io::Result<Self> {
+        let model = self.shared.model.lock().beside(seed);
+        Self::open(target, self.shared.started, model)
+    }
+
+    fn open(target: SocketAddr, started: Instant, model: Model) -> io::Result<Self> {
         let _runtime = RUNTIME.enter();
         let front = open_socket(Ipv4Addr::LOCALHOST)?;
         let address = front.local_addr()?;
         let shared = Arc::new(Shared {
-            started: Instant::now(),
-            model: Mutex::new(Model::new(profile, seed)),
+            started,
+            model: Mutex::new(model),
         });
         let relay = RUNTIME
             .spawn(relay_up(shared.clone(), front, target))

@@ -39,7 +39,7 @@ pub use enrol::enrol;
 pub use fairness::{FairnessOptions, fairness};
 pub use fallback::{FallbackOptions, fallback};
 pub use fleet::{FleetOptions, fleet};
-pub use group::{FailoverOptions, GroupOptions, failover, shift_end, split_depots, week_end};
+pub use group::{FailoverOptions, GroupOptions, failover, shift_end, split_depots, week_end, yard};
 pub use hosts::HostOptions;
 pub use idle::idle;
 pub use kernel_path::PathFault;
@@ -78,7 +78,7 @@ pub struct Options {
     /// The size of the tables alone, if it is to differ from --scale.
     #[arg(long, value_name = "SCALE")]
     pub table_scale: Option<f64>,
-    /// Keep the loaded nodes in this folder, and start from copies of them whenever the seed and size are the same.
+    /// Keep the loaded nodes, and a group's offline work, in this folder, and start from copies of them whenever the seed and size are the same.
     #[arg(long, value_name = "DIR")]
     pub keep: Option<PathBuf>,
     /// Let nodes use every core, rather than 8 for the depot and 2 for a tablet.

@@ -69,6 +69,8 @@ enum Command {
     ShiftEnd(Scenario<GroupOptions>),
     /// A group of tablets brings a week each to one depot.
     WeekEnd(Scenario<GroupOptions>),
+    /// The same over one link that the whole group shares.
+    Yard(Scenario<GroupOptions>),
     /// The merges of `week-end` are replayed from a recording, on one machine.
     Replay(Scenario<bench::ReplayOptions>),
     /// Three depots are split from each other while their tablets bring a shift, and are healed.
@@ -197,6 +199,7 @@ fn main() -> Result<()> {
         Command::ShiftEnd(Scenario { options, own }) => {
             print!("{}", bench::shift_end(&options, &own)?)
         }
+        Command::Yard(Scenario { options, own }) => print!("{}", bench::yard(&options, &own)?),
         Command::WeekEnd(Scenario { options, own }) => {
             print!("{}", bench::week_end(&options, &own)?)
         }

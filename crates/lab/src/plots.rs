@@ -135,6 +135,7 @@ impl Plot {
                         link,
                         stall: false,
                         latecomer: false,
+                        stragglers: false,
                         hosts,
                     },
                 )

@@ -4,8 +4,10 @@
 //! its size over the rate, and arrives half a round trip later. A lost packet has still occupied the wire.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -52,7 +54,8 @@ impl Traffic {
 struct Lane {
     cut: bool,
     mtu: u16,
-    busy_until: Duration,
+    /// Links that share a wire share this.
+    busy_until: Arc<Mutex<Duration>>,
     losses: StdRng,
     traffic: Traffic,
 }
@@ -75,7 +78,7 @@ impl Model {
         let lanes = [(); 2].map(|()| Lane {
             cut: false,
             mtu: DEFAULT_MTU,
-            busy_until: Duration::ZERO,
+            busy_until: Arc::default(),
             losses: StdRng::from_rng(&mut seeds),
             traffic: Traffic::default(),
         });
@@ -88,6 +91,15 @@ impl Model {
             blocks_udp: false,
         };
         model.plan_outage(Duration::ZERO);
+        model
+    }
+
+    /// A link whose packets queue for the same wire. Its cuts, losses and counts are its own.
+    pub(super) fn beside(&self, seed: u64) -> Self {
+        let mut model = Self::new(self.profile, seed);
+        for (lane, own) in model.lanes.iter_mut().zip(&self.lanes) {
+            lane.busy_until = own.busy_until.clone();
+        }
         model
     }
 
@@ -158,7 +170,8 @@ impl Model {
     ) -> Option<Duration> {
         let up = self.is_up(now, direction) && !self.blocks_udp;
         let lane = &mut self.lanes[direction as usize];
-        let start = lane.busy_until.max(now);
+        let mut busy_until = lane.busy_until.lock();
+        let start = busy_until.max(now);
         let queue = self.profile.queue.unwrap_or(self.profile.round_trip);
         let queue_is_full = self.profile.bits_per_second.is_some() && start - now > queue;
         if !up || queue_is_full || size + HEADER_BYTES > usize::from(lane.mtu) {
@@ -168,9 +181,9 @@ impl Model {
         }
         lane.traffic.bytes += size as u64;
         lane.traffic.packets += 1;
-        lane.busy_until = start + self.profile.time_to_send(size as u64);
+        *busy_until = start + self.profile.time_to_send(size as u64);
         (!lane.losses.random_bool(self.profile.loss))
-            .then(|| lane.busy_until + self.profile.round_trip / 2)
+            .then(|| *busy_until + self.profile.round_trip / 2)
     }
 
     fn plan_outage(&mut self, up_since: Duration) {
@@ -211,6 +224,20 @@ mod tests {
         assert_eq!(delays.iter().min(), Some(&Duration::from_millis(102)));
         assert_eq!(delays.iter().max(), Some(&Duration::from_millis(302)));
         assert_eq!(model.traffic(Direction::Down), Traffic::default());
+    }
+
+    #[test]
+    fn links_on_one_wire_share_its_rate_and_not_their_cuts() {
+        let mut first = Model::new(Profile::DIRE, 1);
+        let mut second = first.beside(2);
+        for _ in 0..50 {
+            first.send(Duration::ZERO, Direction::Up, 1000);
+            second.send(Duration::ZERO, Direction::Up, 1000);
+        }
+        let packets = [&first, &second].map(|model| model.traffic(Direction::Up).packets);
+        assert_eq!(packets, [11, 10]);
+        first.cut(Direction::Down);
+        assert!(second.is_up(Duration::ZERO, Direction::Down));
     }
 
     #[test]

@@ -73,10 +73,12 @@ impl Profile {
     };
     /// A depot's wireless network.
     pub const YARD: Self = Self::new("yard", 50, 20, 0.001);
+    /// The same, where it is one access point for a whole group.
+    pub const SHARED_YARD: Self = Self::new("shared-yard", 100, 20, 0.001);
     /// Between depots.
     pub const BACKBONE: Self = Self::new("backbone", 200, 20, 0.0);
 
-    const ALL: [Self; 8] = [
+    const ALL: [Self; 9] = [
         Self::PERFECT,
         Self::POOR,
         Self::AWFUL,
@@ -84,6 +86,7 @@ impl Profile {
         Self::PATCHY,
         Self::DIRE,
         Self::YARD,
+        Self::SHARED_YARD,
         Self::BACKBONE,
     ];
 

@@ -24,6 +24,8 @@ pub(super) struct Watcher<'a> {
     regions: Vec<Region>,
     client: Client,
     queries: Vec<String>,
+    /// The queries of a part of the work that is timed by itself, and when they had all found their rows.
+    part: (Vec<String>, Option<Instant>),
 }
 
 impl<'a> Watcher<'a> {
@@ -33,6 +35,7 @@ impl<'a> Watcher<'a> {
             client: node.connect()?,
             queries: digest.arrival_queries(&regions),
             regions,
+            part: (Vec::new(), None),
         })
     }
 
@@ -40,7 +43,24 @@ impl<'a> Watcher<'a> {
         self.node
     }
 
+    /// Also notes when these queries have all found their rows.
+    pub(super) fn time_part(&mut self, queries: Vec<String>) {
+        self.part = (queries, None);
+    }
+
+    pub(super) fn part_shown_at(&self) -> Instant {
+        self.part.1.expect("the watcher has waited")
+    }
+
+    pub(super) fn regions(&self) -> &[Region] {
+        &self.regions
+    }
+
     pub(super) fn wait(&mut self, interval: Duration) -> Result<Instant> {
+        for query in &self.part.0 {
+            wait_for_row(&mut self.client, query, interval)?;
+        }
+        self.part.1 = Some(Instant::now());
         for query in &self.queries {
             wait_for_row(&mut self.client, query, interval)?;
         }

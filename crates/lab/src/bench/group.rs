@@ -1,8 +1,9 @@
-//! A group of tablets comes back at once, and each is owed its mates' work: `shift-end` and `week-end` at one depot,
+//! A group of tablets comes back at once, and each is owed its mates' work: `shift-end`, `week-end` and `yard` at one depot,
 //! and `split-depots` and `failover` at several, which have trouble meanwhile.
 
 mod latecomer;
 mod outcome;
+mod stragglers;
 mod trouble;
 
 use std::time::{Duration, Instant};
@@ -12,12 +13,13 @@ use siding_fleet::{Node, Profile};
 
 use super::arrival::{self, Watcher};
 use super::hosts::{HostOptions, Hosts};
-use super::site::{self, CREWS, Plan, Share, Tablet};
+use super::site::{self, CREWS, Plan, Share, Sharing, Tablet};
 use super::{Options, Report, WEEK, steady_writer};
 use crate::harrowgate::{Crew, Dataset, Digest, Lane, Record, UNSCOPED};
 use crate::parallel;
 use outcome::Outcome;
-use trouble::{Arrivals, Trouble};
+use stragglers::Pace;
+use trouble::{Arrival, Trouble};
 
 const SHIFT: u64 = WEEK / 7;
 
@@ -36,6 +38,9 @@ pub struct GroupOptions {
     /// Have one more tablet come back with one new row, again and again, and report how long the row waits.
     #[arg(long)]
     pub latecomer: bool,
+    /// Give a tenth of the tablets a quarter of a core, and have a tenth link up 60 s late, or as much less as --scale says.
+    #[arg(long)]
+    pub stragglers: bool,
     /// The first host has the first depot, the last hosts any others, and each of the rest the tablets of some regions.
     #[command(flatten)]
     pub hosts: HostOptions,
@@ -49,6 +54,9 @@ pub struct FailoverOptions {
     /// Leave both depots running.
     #[arg(long)]
     pub no_kill: bool,
+    /// Have each tablet bring a week rather than a shift, over one link for both depots.
+    #[arg(long)]
+    pub week: bool,
 }
 
 /// Runs `shift-end`: each tablet brings a seventh of a week.
@@ -61,6 +69,17 @@ pub fn week_end(options: &Options, group: &GroupOptions) -> Result<Report> {
     Run::new("week-end", options, group, WEEK).go()
 }
 
+/// Runs `yard`: `week-end` with one link for the whole group, in place of `--link`.
+pub fn yard(options: &Options, group: &GroupOptions) -> Result<Report> {
+    ensure!(
+        group.hosts.hosts.len() <= 2,
+        "tablets that share a link must be on one host"
+    );
+    let mut run = Run::new("yard", options, group, WEEK);
+    (run.plan.link, run.plan.sharing) = (Profile::SHARED_YARD, Sharing::ByGroup);
+    run.go()
+}
+
 /// Runs `split-depots`. Mates are at different depots.
 pub fn split_depots(options: &Options, group: &GroupOptions) -> Result<Report> {
     let mut run = Run::new("split-depots", options, group, SHIFT);
@@ -68,12 +87,22 @@ pub fn split_depots(options: &Options, group: &GroupOptions) -> Result<Report> {
     run.go()
 }
 
-/// Runs `failover`. Every tablet is given both depots, with a link to each.
+/// Runs `failover`. Every tablet is given both depots.
 pub fn failover(
     options: &Options,
-    FailoverOptions { group, no_kill }: &FailoverOptions,
+    FailoverOptions {
+        group,
+        no_kill,
+        week,
+    }: &FailoverOptions,
 ) -> Result<Report> {
-    let mut run = Run::new("failover", options, group, SHIFT);
+    let (rows, sharing) = if *week {
+        (WEEK, Sharing::ByTablet)
+    } else {
+        (SHIFT, Sharing::None)
+    };
+    let mut run = Run::new("failover", options, group, rows);
+    run.plan.sharing = sharing;
     (run.plan.depots, run.plan.has_spare) = (2, true);
     run.trouble = if *no_kill {
         Trouble::None
@@ -120,9 +149,13 @@ impl<'a> Run<'a> {
             "--stall and --latecomer are for scenarios with one depot"
         );
         let hosts = &Hosts::meet(&self.group.hosts)?;
-        let mut share = Share::start(hosts, self.options, self.plan)?;
-        share.go_offline()?;
-        let (digest, arrivals) = self.work_offline(hosts, &share)?;
+        let (mut share, (digest, arrivals)) = Share::start_after(
+            hosts,
+            self.options,
+            self.plan,
+            &self.stage_name(),
+            |share| self.work_offline(hosts, share),
+        )?;
         let mut victim = self.trouble.prepare(&mut share);
         let Share {
             dataset,
@@ -144,6 +177,13 @@ impl<'a> Run<'a> {
         let mut watchers = parallel::map(held, 1, |(node, regions)| {
             Watcher::new(node, regions, &digest)
         })?;
+        for watcher in watchers.iter_mut().filter(|_| self.group.stragglers) {
+            let on_time = arrivals.iter().filter(|arrival| {
+                self.pace_of(arrival.tablet) != Pace::Late
+                    && watcher.regions().contains(&arrival.region)
+            });
+            watcher.time_part(on_time.flat_map(|it| it.queries.clone()).collect());
+        }
         // Unscoped rows, because those reach every tablet.
         let crew = |number| {
             Crew::new(
@@ -169,11 +209,16 @@ impl<'a> Run<'a> {
         let cpu_at_start = cpu_when_quiet(&nodes)?;
         let (((outcomes, moment), visits), mut meanwhile) =
             steady_writer::during(writers, &mut report, || {
-                latecomer::during(visitor, || resync(hosts, tablets, &mut watchers, trouble))
+                latecomer::during(visitor, || {
+                    self.resync(hosts, tablets, &mut watchers, trouble)
+                })
             })?;
         meanwhile.add(visits.report(&mut report));
         report_cpu_until_quiet(hosts, &nodes, &cpu_at_start, &mut report)?;
-        outcome::report(&outcomes, self.plan.link, &mut report);
+        outcome::report(&outcomes, self.plan, &mut report);
+        if self.group.stragglers {
+            stragglers::report(&outcomes, self.plan.link, self.lateness(), &mut report);
+        }
         self.trouble.report(moment, &outcomes, &mut report);
         eprintln!("{}", report.unchecked());
 
@@ -206,6 +251,35 @@ impl<'a> Run<'a> {
         Ok(report)
     }
 
+    /// Runs that start from the same folders have the same name.
+    fn stage_name(&self) -> String {
+        let Plan {
+            depots,
+            tablets,
+            has_spare,
+            has_latecomer,
+            ..
+        } = self.plan;
+        let spare = if has_spare { "-spare" } else { "" };
+        let latecomer = if has_latecomer { "-latecomer" } else { "" };
+        format!(
+            "depots-{depots}{spare}-tablets-{tablets}{latecomer}-changed-{}",
+            self.rows_each
+        )
+    }
+
+    fn pace_of(&self, tablet: usize) -> Pace {
+        if self.group.stragglers {
+            Pace::of(tablet)
+        } else {
+            Pace::Prompt
+        }
+    }
+
+    fn lateness(&self) -> Duration {
+        stragglers::LATENESS.mul_f64(self.options.scale)
+    }
+
     fn describe(&self, hosts: &Hosts, dataset: &Dataset) -> Report {
         let mut report = Report::new(format!(
             "{} on {}, seed {}",
@@ -226,7 +300,7 @@ impl<'a> Run<'a> {
         Share {
             dataset, tablets, ..
         }: &Share,
-    ) -> Result<(Digest, Arrivals)> {
+    ) -> Result<(Digest, Vec<Arrival>)> {
         let regions = parallel::map(dataset.regions(), parallel::connections() / 2, |region| {
             let (mut all, mut arrivals) = (Record::default(), Vec::new());
             for tablet in tablets.iter().filter(|tablet| tablet.region == region) {
@@ -237,14 +311,72 @@ impl<'a> Run<'a> {
                     region,
                     self.rows_each,
                 )?;
-                arrivals.push((self.plan.depot_of(tablet.number), record.arrival_queries()));
+                arrivals.push(Arrival {
+                    tablet: tablet.number,
+                    region,
+                    depot: self.plan.depot_of(tablet.number),
+                    queries: record.arrival_queries(),
+                });
                 all.add(record);
             }
             Ok((dataset.digest(&all), arrivals))
         })?;
         parallel::map(tablets, tablets.len(), |tablet| site::settle(&tablet.node))?;
         let (digests, arrivals): (Vec<_>, Vec<_>) = hosts.gather(regions)?.into_iter().unzip();
-        Ok((digests.into_iter().collect(), arrivals.concat()))
+        Ok((
+            digests.into_iter().collect(),
+            arrivals.into_iter().flatten().collect(),
+        ))
+    }
+
+    /// Heals the tablets' links, and makes trouble meanwhile. Returns the outcomes on all hosts, and when the
+    /// trouble was over.
+    fn resync(
+        &self,
+        hosts: &Hosts,
+        tablets: &[Tablet],
+        watchers: &mut [Watcher],
+        make_trouble: impl FnOnce() -> Result<()>,
+    ) -> Result<(Vec<Outcome>, Duration)> {
+        let at = |pace| {
+            tablets
+                .iter()
+                .filter(move |it| self.pace_of(it.number) == pace)
+        };
+        let link_up = |pace| {
+            for link in at(pace).flat_map(Tablet::links) {
+                link.reset_traffic();
+                link.heal();
+            }
+        };
+        let before = parallel::map(watchers.iter().map(Watcher::node), 1, Node::usage)?;
+        let _throttles = parallel::map(at(Pace::Slow), 1, stragglers::throttle)?;
+        hosts.keep_step()?;
+        let start = Instant::now();
+        link_up(Pace::Prompt);
+        link_up(Pace::Slow);
+        let (times, moment) = std::thread::scope(|scope| {
+            let waiting = scope.spawn(|| arrival::wait_for_all(watchers, start));
+            if self.group.stragglers {
+                scope.spawn(|| {
+                    std::thread::sleep(self.lateness());
+                    link_up(Pace::Late);
+                });
+            }
+            let moment = make_trouble().map(|()| start.elapsed());
+            (waiting.join().expect("watchers do not panic"), moment)
+        });
+        let (times, moment) = (times?, moment?);
+        hosts.keep_step()?;
+        let mut outcomes = Vec::new();
+        for ((watcher, before), time) in watchers.iter().zip(before).zip(times) {
+            let node = watcher.node();
+            let tablet = tablets.iter().find(|it| it.node.name() == node.name());
+            let tablet = tablet.map(|it| (it, self.pace_of(it.number)));
+            let times = [watcher.part_shown_at() - start, time];
+            outcomes.push(Outcome::new(node, tablet, before, times)?);
+        }
+        Ok((hosts.gather(outcomes)?, moment))
     }
 }
 
@@ -276,44 +408,4 @@ fn report_cpu_until_quiet(
     report.seconds("depot cpu until quiet", most(true));
     report.seconds("most tablet cpu until quiet", most(false));
     Ok(())
-}
-
-/// Heals every tablet's links at once, and makes trouble meanwhile. Returns the outcomes on all hosts, and when the
-/// trouble was over.
-fn resync(
-    hosts: &Hosts,
-    tablets: &[Tablet],
-    watchers: &mut [Watcher],
-    make_trouble: impl FnOnce() -> Result<()>,
-) -> Result<(Vec<Outcome>, Duration)> {
-    let nodes = Vec::from_iter(watchers.iter().map(Watcher::node));
-    let before = parallel::map(&nodes, 1, |node| node.usage())?;
-    hosts.keep_step()?;
-    let start = Instant::now();
-    for link in tablets.iter().flat_map(Tablet::links) {
-        link.reset_traffic();
-        link.heal();
-    }
-    let (times, moment) = std::thread::scope(|scope| {
-        let waiting = scope.spawn(|| arrival::wait_for_all(watchers, start));
-        let moment = make_trouble().map(|()| start.elapsed());
-        (waiting.join().expect("watchers do not panic"), moment)
-    });
-    let (times, moment) = (times?, moment?);
-    hosts.keep_step()?;
-    let outcomes = nodes
-        .iter()
-        .zip(before)
-        .zip(times)
-        .map(|((node, before), time)| {
-            Outcome::new(
-                node,
-                tablets
-                    .iter()
-                    .find(|tablet| tablet.node.name() == node.name()),
-                before,
-                time,
-            )
-        });
-    Ok((hosts.gather(outcomes.collect::<Result<Vec<_>>>()?)?, moment))
 }

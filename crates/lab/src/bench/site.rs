@@ -7,6 +7,8 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use siding_fleet::{Fleet, Link, Node, NodeBuilder, Profile, wait_until};
 
 use super::hosts::Hosts;
@@ -45,6 +47,16 @@ impl Tablet {
     }
 }
 
+/// Which links queue for the same wire.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Sharing {
+    None,
+    /// A tablet has one radio for all its depots.
+    ByTablet,
+    /// All tablets have one access point.
+    ByGroup,
+}
+
 /// What a site has.
 #[derive(Clone, Copy)]
 pub(super) struct Plan {
@@ -52,6 +64,7 @@ pub(super) struct Plan {
     pub(super) tablets: usize,
     /// Each tablet's.
     pub(super) link: Profile,
+    pub(super) sharing: Sharing,
     /// Whether each tablet is given the first two depots. If not, the tablets of a region are dealt out over all.
     pub(super) has_spare: bool,
     pub(super) has_latecomer: bool,
@@ -63,6 +76,7 @@ impl Plan {
             depots: 1,
             tablets,
             link,
+            sharing: Sharing::None,
             has_spare: false,
             has_latecomer: false,
         }
@@ -106,6 +120,13 @@ impl Plan {
     }
 }
 
+/// Whether tablets start with their links up.
+#[derive(Clone, Copy, PartialEq)]
+enum Reach {
+    Online,
+    Offline,
+}
+
 /// One host's part of a site.
 pub(super) struct Share {
     pub(super) dataset: Dataset,
@@ -123,6 +144,48 @@ impl Share {
         let dataset = options.dataset();
         let (own_depots, own_tablets) = plan.own(hosts, &dataset);
         let fleet = folders::provide(hosts, options, &dataset, &own_depots, &own_tablets)?;
+        Self::launch(hosts, options, plan, fleet, Reach::Online)
+    }
+
+    /// Starts a site whose tablets are offline, and have done `work`. With `--keep`, the nodes and
+    /// the result of the work are kept under `name`, and later runs start from copies.
+    pub(super) fn start_after<T: Serialize + DeserializeOwned>(
+        hosts: &Hosts,
+        options: &Options,
+        plan: Plan,
+        name: &str,
+        work: impl FnOnce(&Self) -> Result<T>,
+    ) -> Result<(Self, T)> {
+        let stage = folders::Stage::named(hosts, options, name);
+        let is_kept = stage.as_ref().is_some_and(folders::Stage::is_complete);
+        if hosts.gather([is_kept])?.contains(&false) {
+            let mut share = Self::start(hosts, options, plan)?;
+            share.go_offline()?;
+            let result = work(&share)?;
+            let Some(stage) = &stage else {
+                return Ok((share, result));
+            };
+            // Depots too, or the tablets would know of writes that their depot had never made.
+            let tablets = share.tablets.iter_mut().chain(&mut share.latecomer);
+            let depots = share.depots.iter_mut().map(|(_, depot)| depot);
+            stage.keep(tablets.map(|it| &mut it.node).chain(depots), &result)?;
+        }
+        let (fleet, result) = stage.expect("it was kept").copy(options)?;
+        Ok((
+            Self::launch(hosts, options, plan, fleet, Reach::Offline)?,
+            result,
+        ))
+    }
+
+    fn launch(
+        hosts: &Hosts,
+        options: &Options,
+        plan: Plan,
+        fleet: Fleet,
+        reach: Reach,
+    ) -> Result<Self> {
+        let dataset = options.dataset();
+        let (own_depots, own_tablets) = plan.own(hosts, &dataset);
         let (mut depots, mut backbone, mut addresses) = (Vec::new(), Vec::new(), Vec::new());
         for number in 0..plan.depots {
             let mut address = None;
@@ -148,19 +211,24 @@ impl Share {
             }
             addresses.extend(hosts.gather(address)?);
         }
+        let access_point = (plan.sharing == Sharing::ByGroup)
+            .then(|| link(options, addresses[0], 0, Profile::PERFECT))
+            .transpose()?;
         let start_tablet = |(position, number)| {
-            let link_to = |depot| {
-                link(
-                    options,
-                    addresses[depot],
-                    number + (depot << 16),
-                    Profile::PERFECT,
-                )
+            let link_to = |depot: usize, wire: Option<&Link>| -> Result<Link> {
+                let (target, number) = (addresses[depot], number + (depot << 16));
+                let link = match wire {
+                    Some(wire) => wire.beside(target, link_seed(options, number))?,
+                    None => link(options, target, number, Profile::PERFECT)?,
+                };
+                if reach == Reach::Offline {
+                    link.cut();
+                }
+                Ok(link)
             };
-            let (link, spare_link) = (
-                link_to(plan.depot_of(number))?,
-                plan.has_spare.then(|| link_to(1)).transpose()?,
-            );
+            let link = link_to(plan.depot_of(number), access_point.as_ref())?;
+            let radio = (plan.sharing != Sharing::None).then_some(&link);
+            let spare_link = plan.has_spare.then(|| link_to(1, radio)).transpose()?;
             let node = pin_tablet(
                 options,
                 tablet_settings(&fleet, number),
@@ -173,7 +241,9 @@ impl Share {
                 .map(Link::address)
                 .fold(node, NodeBuilder::peer)
                 .start()?;
-            node.wait_for_sync()?;
+            if reach == Reach::Online {
+                node.wait_for_sync()?;
+            }
             let tablet = Tablet {
                 number,
                 node,
@@ -258,11 +328,11 @@ pub(super) fn link(
     number: usize,
     profile: Profile,
 ) -> Result<Link> {
-    Ok(Link::start(
-        target,
-        profile,
-        (options.seed << 20) + number as u64,
-    )?)
+    Ok(Link::start(target, profile, link_seed(options, number))?)
+}
+
+fn link_seed(options: &Options, number: usize) -> u64 {
+    (options.seed << 20) + number as u64
 }
 
 fn go_offline<'a>(
@@ -391,8 +461,10 @@ fn region_of(dataset: &Dataset, tablet: usize) -> Region {
     regions[tablet % regions.len()]
 }
 
-fn cores() -> usize {
-    std::thread::available_parallelism().map_or(1, usize::from)
+/// The cores that this process may use.
+fn cores() -> Vec<usize> {
+    let allowed = rustix::thread::sched_getaffinity(None).expect("a process has cores");
+    Vec::from_iter((0..rustix::thread::CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)))
 }
 
 pub(super) fn pin_depot(options: &Options, node: NodeBuilder, position: usize) -> NodeBuilder {
@@ -408,8 +480,8 @@ pub(super) fn pin_tablet(
     position: usize,
 ) -> NodeBuilder {
     let first = depots * DEPOT_CORES;
-    let own =
-        (0..TABLET_CORES).map(|core| first + (position * TABLET_CORES + core) % (cores() - first));
+    let own = (0..TABLET_CORES)
+        .map(|core| first + (position * TABLET_CORES + core) % (cores().len() - first));
     pin(options, node, first + TABLET_CORES, own)
 }
 
@@ -419,9 +491,10 @@ fn pin(
     needed: usize,
     own: impl IntoIterator<Item = usize>,
 ) -> NodeBuilder {
-    if options.no_pinning || cores() < needed {
+    let cores = cores();
+    if options.no_pinning || cores.len() < needed {
         node
     } else {
-        node.cores(own)
+        node.cores(own.into_iter().map(|position| cores[position]))
     }
 }

@@ -228,6 +228,7 @@ fn every_tablet_of_a_group_gets_its_mates_work() {
                 link: Profile::YARD,
                 stall: true,
                 latecomer: true,
+                stragglers: false,
                 hosts,
             },
         )
@@ -252,6 +253,7 @@ fn small_group(hosts: HostOptions) -> GroupOptions {
         link: Profile::YARD,
         stall: false,
         latecomer: false,
+        stragglers: false,
         hosts,
     }
 }
@@ -267,9 +269,41 @@ fn tablets_whose_depot_is_killed_finish_at_their_second() {
         let failover = FailoverOptions {
             group: small_group(hosts),
             no_kill: false,
+            week: false,
         };
         bench::failover(&options(0.005, 0.0002), &failover)
     });
+}
+
+#[test]
+fn tablets_with_one_radio_and_a_week_each_finish_at_their_second_depot() {
+    let failover = FailoverOptions {
+        group: small_group(HostOptions::default()),
+        no_kill: false,
+        week: true,
+    };
+    bench::failover(&options(0.002, 0.0002), &failover).unwrap();
+}
+
+#[test]
+fn stragglers_on_a_shared_link_get_their_mates_work_from_kept_folders() {
+    let folder = tempfile::tempdir().unwrap();
+    let options = Options {
+        keep: Some(folder.path().into()),
+        ..options(0.002, 0.0002)
+    };
+    let group = GroupOptions {
+        tablets: 12,
+        stragglers: true,
+        ..small_group(HostOptions::default())
+    };
+    for _ in 0..2 {
+        let report = bench::yard(&options, &group).unwrap();
+        let rows = 12.0 * report.figure("changed rows on each tablet").unwrap();
+        assert!(report.figure("bytes up").unwrap() > 10.0 * rows, "{report}");
+        assert!(report.figure("slowest slow tablet").is_some());
+        assert!(report.figure("its link floor").unwrap() > 0.0);
+    }
 }
 
 #[test]

@@ -4,44 +4,67 @@ use std::time::Duration;
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
-use siding_fleet::{Direction, Node, Profile, Usage};
+use siding_fleet::{Direction, Link, Node, Usage};
 
+use super::stragglers::Pace;
 use crate::bench::Report;
-use crate::bench::site::Tablet;
+use crate::bench::site::{Plan, Sharing, Tablet};
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Outcome {
     /// From link-up until it showed everything.
-    time: Duration,
+    pub(super) time: Duration,
+    /// The same, but for the work of tablets that came late.
+    pub(super) time_without_stragglers: Duration,
+    /// A depot has none.
+    pub(super) pace: Option<Pace>,
     cpu: Duration,
     peak_resident: u64,
     /// Up and down each of a tablet's links. A depot has none.
     links: Vec<[u64; 2]>,
+    /// The bytes for which its links had no room.
+    overflow: u64,
 }
 
 impl Outcome {
     pub(super) fn new(
         node: &Node,
-        tablet: Option<&Tablet>,
+        tablet: Option<(&Tablet, Pace)>,
         before: Usage,
-        time: Duration,
+        [time_without_stragglers, time]: [Duration; 2],
     ) -> Result<Self> {
-        let links = tablet.into_iter().flat_map(Tablet::links);
-        let links = links
-            .map(|link| [Direction::Up, Direction::Down].map(|way| link.traffic(way).bytes))
-            .collect();
+        let both_ways = |link: &Link| [Direction::Up, Direction::Down].map(|way| link.traffic(way));
+        let links = tablet.iter().flat_map(|(tablet, _)| tablet.links());
+        let traffic = Vec::from_iter(links.map(both_ways));
         let after = node.usage()?;
         Ok(Self {
             time,
+            time_without_stragglers,
+            pace: tablet.map(|(_, pace)| pace),
             cpu: after.cpu - before.cpu,
             peak_resident: after.peak_resident,
-            links,
+            links: traffic
+                .iter()
+                .map(|ways| ways.map(|way| way.bytes))
+                .collect(),
+            overflow: traffic.iter().flatten().map(|way| way.refused_bytes).sum(),
         })
     }
 
     fn is_depot(&self) -> bool {
         self.links.is_empty()
     }
+
+    /// The bytes of all its links, in the direction that had more.
+    pub(super) fn busiest_way(&self) -> u64 {
+        busiest_way(&self.links)
+    }
+}
+
+fn busiest_way<'a>(links: impl IntoIterator<Item = &'a [u64; 2]>) -> u64 {
+    let add = |[up, down]: [u64; 2], link: &[u64; 2]| [up + link[0], down + link[1]];
+    let [up, down] = links.into_iter().fold([0; 2], add);
+    up.max(down)
 }
 
 /// When the last depot showed everything, and when the last tablet did.
@@ -56,7 +79,7 @@ pub(super) fn slowest(outcomes: &[Outcome]) -> [Duration; 2] {
 }
 
 /// Of several depots, each figure is the worst's.
-pub(super) fn report(outcomes: &[Outcome], link: Profile, report: &mut Report) {
+pub(super) fn report(outcomes: &[Outcome], plan: Plan, report: &mut Report) {
     let (depots, tablets): (Vec<_>, Vec<_>) =
         outcomes.iter().partition(|outcome| outcome.is_depot());
     let cpu = |nodes: &[&Outcome]| nodes.iter().map(|node| node.cpu).max().unwrap_or_default();
@@ -79,9 +102,18 @@ pub(super) fn report(outcomes: &[Outcome], link: Profile, report: &mut Report) {
         "most bytes down to one tablet",
         tablets.iter().map(down).max().unwrap_or(0),
     );
+    let busiest_wire = match plan.sharing {
+        Sharing::None => links().flatten().copied().max(),
+        Sharing::ByTablet => tablets.iter().map(|tablet| tablet.busiest_way()).max(),
+        Sharing::ByGroup => Some(busiest_way(links())),
+    };
+    let overflow: u64 = tablets.iter().map(|tablet| tablet.overflow).sum();
+    let offered = overflow + links().flatten().sum::<u64>();
+    let share = 100.0 * overflow as f64 / offered.max(1) as f64;
+    report.add("bytes that overflowed a queue", share, "%");
     report.seconds(
         "link floor",
-        link.time_to_send(links().flatten().copied().max().unwrap_or(0)),
+        plan.link.time_to_send(busiest_wire.unwrap_or(0)),
     );
     let [depot, tablet] = slowest(outcomes);
     report.seconds("depot shows all", depot);

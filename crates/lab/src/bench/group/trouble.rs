@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
+use serde::{Deserialize, Serialize};
 use siding_fleet::{Link, Node, wait_until};
 
 use super::outcome::{self, Outcome};
@@ -10,9 +11,17 @@ use crate::bench::arrival::{self, POLL_INTERVAL};
 use crate::bench::hosts::Hosts;
 use crate::bench::site::Share;
 use crate::bench::{PATIENCE, Report};
+use crate::harrowgate::Region;
 
-/// For each tablet of the group: the depot that it dials, and the queries that find its work.
-pub(super) type Arrivals = Vec<(usize, Vec<String>)>;
+/// How to tell that a tablet's work has arrived.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Arrival {
+    pub(super) tablet: usize,
+    pub(super) region: Region,
+    /// The one that the tablet dials.
+    pub(super) depot: usize,
+    pub(super) queries: Vec<String>,
+}
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Trouble {
@@ -44,7 +53,7 @@ impl Trouble {
         depots: &[(usize, Node)],
         victim: Option<&mut Node>,
         backbone: &[Link],
-        arrivals: &Arrivals,
+        arrivals: &[Arrival],
     ) -> Result<()> {
         if let Some(victim) = victim {
             wait_for_a_quarter(victim, arrivals)?;
@@ -54,8 +63,8 @@ impl Trouble {
             let mut client = depot.connect()?;
             let mut queries = arrivals
                 .iter()
-                .filter(|(dialled, _)| dialled == number)
-                .flat_map(|(_, queries)| queries);
+                .filter(|arrival| arrival.depot == *number)
+                .flat_map(|arrival| &arrival.queries);
             queries
                 .try_for_each(|query| arrival::wait_for_row(&mut client, query, POLL_INTERVAL))?;
         }
@@ -79,10 +88,10 @@ impl Trouble {
     }
 }
 
-fn wait_for_a_quarter(depot: &Node, arrivals: &Arrivals) -> Result<()> {
+fn wait_for_a_quarter(depot: &Node, arrivals: &[Arrival]) -> Result<()> {
     let mut client = depot.connect()?;
-    // A tablet's work is shown all at once, so one row stands for it.
-    let mut awaited = Vec::from_iter(arrivals.iter().filter_map(|(_, queries)| queries.first()));
+    // Each query finds one of a tablet's last rows, so one stands for all its work.
+    let mut awaited = Vec::from_iter(arrivals.iter().filter_map(|it| it.queries.first()));
     let left = awaited.len() - awaited.len().div_ceil(4);
     wait_until("the depot shows a quarter of the work", PATIENCE, || {
         for query in std::mem::take(&mut awaited) {

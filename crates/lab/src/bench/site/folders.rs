@@ -7,6 +7,8 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use siding_fleet::{Fleet, Node, NodeBuilder};
 
 use super::{depot_name, depot_settings, region_of, settle, tablet_name, tablet_settings};
@@ -27,13 +29,8 @@ pub(super) fn provide(
     let parent = options.keep.clone().unwrap_or_else(std::env::temp_dir);
     fs::create_dir_all(&parent)?;
     let fleet = Fleet::temporary_in(&options.binary, &parent)?;
-    let name = format!(
-        "seed-{}-rows-{}",
-        options.seed,
-        dataset.size(&dataset.regions())
-    );
     let kept = if options.keep.is_some() {
-        Fleet::at(&options.binary, parent.join(name))?
+        Fleet::at(&options.binary, parent.join(site_name(options)))?
     } else {
         fleet.clone()
     };
@@ -56,6 +53,65 @@ pub(super) fn provide(
         copy_folder(&kept.folder().join(name), &fleet.folder().join(name))?;
     }
     Ok(fleet)
+}
+
+fn site_name(options: &Options) -> String {
+    let dataset = options.dataset();
+    let rows = dataset.size(&dataset.regions());
+    format!("seed-{}-rows-{rows}", options.seed)
+}
+
+/// One host's nodes as they were at some point of a scenario, with a note of how they got there.
+pub(super) struct Stage {
+    folder: PathBuf,
+}
+
+impl Stage {
+    /// There are stages only with `--keep`.
+    pub(super) fn named(hosts: &Hosts, options: &Options, name: &str) -> Option<Self> {
+        let (site, own, count) = (site_name(options), hosts.own, hosts.count);
+        let name = format!("{site}-{name}-host-{own}-of-{count}");
+        let folder = options.keep.as_ref()?.join(name);
+        Some(Self { folder })
+    }
+
+    fn nodes(&self) -> PathBuf {
+        self.folder.join("nodes")
+    }
+
+    /// It is written last.
+    fn note(&self) -> PathBuf {
+        self.folder.join("note")
+    }
+
+    pub(super) fn is_complete(&self) -> bool {
+        self.note().exists()
+    }
+
+    /// Stops the nodes.
+    pub(super) fn keep<'a>(
+        &self,
+        nodes: impl Iterator<Item = &'a mut Node>,
+        note: &impl Serialize,
+    ) -> Result<()> {
+        remove_folder(&self.folder)?;
+        fs::create_dir_all(self.nodes())?;
+        parallel::map(nodes, parallel::connections(), |node| {
+            node.stop()?;
+            copy_folder(node.data(), &self.nodes().join(node.name()))
+        })?;
+        Ok(fs::write(self.note(), postcard::to_stdvec(note)?)?)
+    }
+
+    /// A temporary fleet that has copies of the folders, and the note.
+    pub(super) fn copy<T: DeserializeOwned>(&self, options: &Options) -> Result<(Fleet, T)> {
+        let fleet = Fleet::temporary_in(&options.binary, &self.folder)?;
+        for node in fs::read_dir(self.nodes())? {
+            let node = node?;
+            copy_folder(&node.path(), &fleet.folder().join(node.file_name()))?;
+        }
+        Ok((fleet, postcard::from_bytes(&fs::read(self.note())?)?))
+    }
 }
 
 /// A file beside a node's folder says that it is complete.
