@@ -180,36 +180,46 @@ def large_open_move_pulls_back_a_row_that_has_left(f):
     f.expect(not (state := tablet.state("UPDATE defects SET region = 2")), f"retried: {state}")
 
 
+def leave_a_note_in_region_9(f):
+    """A defect goes from region 1 by way of 2 to 9, and a late note follows it. There it is closed together with an unscoped job.
+    The tablet and its mate show the job closed, and the defect still in region 2."""
+    depot = founder(f, *DEFECTS, "INSERT INTO defects VALUES (1, 1)", "CREATE TABLE notes (id int PRIMARY KEY, defect int REFERENCES defects, note text)",
+                    "SELECT siding.set_scope_parent('notes', 'defect')", "CREATE TABLE jobs AS SELECT 'open' AS state")
+    crew, mate = listening(f, "crew", [depot], (1,)), listening(f, "mate", [depot], (2, 3))
+    tablet = f.add("tablet", [depot, crew, mate], (1, 2, 3))
+    f.settle()
+    leave(tablet, crew), leave(crew, depot), leave(mate, depot)
+    crew.rows("INSERT INTO notes VALUES (1, 1, 'open')")
+    depot.rows("UPDATE defects SET region = 2")
+    f.require(until(lambda: mate.rows("TABLE defects"), 60), "set-up: the defect did not move")
+    leave(tablet, depot)
+    depot.rows("UPDATE defects SET region = 9")
+    crew.heal()
+    f.require(until(lambda: depot.rows("TABLE notes"), 60), "set-up: the note did not arrive")
+    depot.rows("UPDATE notes SET note = 'closed'; UPDATE jobs SET state = 'closed'")
+    tablet.links["crew"].heal()
+    f.require(until(lambda: mate.one("TABLE jobs") == "closed", 60), "set-up: the job was not closed")
+    return tablet, mate
+
+
 @case("wrong", "SYNC-312")
 def child_follows_its_parent_back_without_its_half_of_a_transaction(f):
-    """A mate takes a defect back from region 3, and does not know of its note. A crew there closes the note together with a defect of region 2."""
-    depot = founder(f, *DEFECTS, TWO_DEFECTS, "CREATE TABLE notes (id int PRIMARY KEY, defect int REFERENCES defects, note text)",
-                    "SELECT siding.set_scope_parent('notes', 'defect')")
-    mate = listening(f, "mate", [depot], (1, 3))
-    crew = listening(f, "crew", [depot, mate], (2, 3))
-    tablet = f.add("tablet", [depot, mate, crew], (1, 2))
-    f.settle()
-    leave(tablet, depot, mate, crew)
-    depot.rows("UPDATE defects SET region = 3 WHERE id = 1")
-    f.sync(mate, crew)
-    leave(crew, mate), leave(mate, depot)
-    tablet.rows("INSERT INTO notes VALUES (1, 1, 'open')")
-    tablet.links["depot"].heal()
-    f.require(until(lambda: crew.rows("TABLE notes") and not tablet.rows("TABLE notes"), 60), "set-up: the note did not follow")
-    leave(tablet, depot), leave(crew, depot)
-    mate.rows("UPDATE defects SET region = 1")
-    crew.links["mate"].heal()
-    f.require(until(lambda: not crew.rows("SELECT 1 FROM defects WHERE id = 1"), 60), "set-up: the defect did not leave")
-    leave(crew, mate)
-    crew.rows("UPDATE notes SET note = 'closed'; UPDATE defects SET note = 'closed'")
-    tablet.links["crew"].heal()
-    f.require(until(lambda: tablet.rows("SELECT 1 FROM defects WHERE note = 'closed'"), 60), "set-up: the tablet did not get its half")
-    tablet.links["mate"].heal()
+    """The mate moves the defect to region 3, and does not know of its note."""
+    tablet, mate = leave_a_note_in_region_9(f)
+    mate.rows("UPDATE defects SET region = 3")
     until(lambda: tablet.rows("TABLE notes") or "moved from" in str(errors(tablet)), 60)
-    f.expect(("open",) not in tablet.rows("SELECT note FROM notes"), "whole: the tablet shows the note open")
-    for node in (crew, mate, tablet):
-        node.heal()
+    f.expect(not tablet.rows("TABLE notes"), "whole: the tablet shows the job closed and the note open")
+    f.expect("moved from scope 9 to scope 3" in str(errors(tablet)), f"named: the tablet says {errors(tablet)}")
+    tablet.heal()
     comes_to(f, "converges", tablet, "SELECT note FROM notes", [("closed",)])
+
+
+@case("wrong", "SYNC-312")
+def clients_move_takes_a_child_back_without_its_half_of_a_transaction(f):
+    """The same where the tablet moves the defect itself."""
+    tablet, _ = leave_a_note_in_region_9(f)
+    state = tablet.state("UPDATE defects SET region = 3")
+    f.expect(state == "40001", f"whole: the move gives {state}, and the tablet shows {tablet.rows('TABLE notes')}")
 
 
 @case("wrong", "SYNC-312")

@@ -10,8 +10,8 @@ use crate::settling::{prepare, settle_copies};
 
 const DEPOT: usize = 0;
 const TABLET: usize = 1;
-const MATE: usize = 2;
-const IN_Z: usize = 3;
+const IN_A: usize = 2;
+const MOVER: usize = 3;
 
 fn insert_child(fleet: &Fleet, node: usize, parent: RowKey, name: char) -> RowKey {
     let store = fleet.store(node);
@@ -35,48 +35,70 @@ fn is_torn(fleet: &Fleet, row: RowKey, other: RowKey) -> bool {
         && !shows(fleet, TABLET, row, b"both")
 }
 
-/// A parent has gone from a to z, and only the mate has it back in a. A late child has followed it to z, where a node that
-/// knew of the return, but could not send the child after it, has updated the child together with a row of b.
-fn fleet_with_a_child_left_in_z() -> (Fleet, [RowKey; 2]) {
-    let mut fleet = Fleet::new(Tuning::REAL, &["all", "ab", "az", "bz"]);
-    let [parent, other] = ["a", "b"].map(|name| fleet.insert(DEPOT, name, 1)[0]);
+/// A parent has gone from a by way of b to z, and a late child has followed it there. The depot has then updated the child together
+/// with an unscoped row. The tablet and the mover show that row's update, and the parent still in b.
+fn fleet_with_a_child_in_z() -> (Fleet, [RowKey; 3]) {
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "abc", "a", "bc"]);
+    let [parent, other] = ["a", "*"].map(|name| fleet.insert(DEPOT, name, 1)[0]);
+    fleet.sync(IN_A, DEPOT);
+    let child = insert_child(&fleet, IN_A, parent, 'a');
+    scatter(&fleet, DEPOT, &[(parent, 'b')]);
     fleet.sync(TABLET, DEPOT);
     scatter(&fleet, DEPOT, &[(parent, 'z')]);
-    fleet.sync(MATE, DEPOT);
-    let child = insert_child(&fleet, TABLET, parent, 'a');
-    fleet.sync(TABLET, DEPOT);
-    fleet.sync(IN_Z, DEPOT);
-    fleet.update(IN_Z, &[other], b"first");
-    fleet.sync(IN_Z, MATE);
-
+    fleet.sync(IN_A, DEPOT);
+    fleet.update(DEPOT, &[child, other], b"both");
+    for (node, peer) in [(IN_A, DEPOT), (TABLET, IN_A), (MOVER, TABLET)] {
+        fleet.sync(node, peer);
+        assert!(shows(&fleet, node, other, b"both"));
+    }
     fleet.pass(Duration::from_secs(5));
-    scatter(&fleet, MATE, &[(parent, 'a')]);
-    fleet.sync(IN_Z, MATE);
-    fleet.update(IN_Z, &[child, other], b"both");
-    fleet.sync(TABLET, IN_Z);
-    (fleet, [child, other])
+    (fleet, [parent, child, other])
 }
 
 #[test]
 fn a_child_follows_its_parent_back_to_a_tablet_only_with_its_part_of_a_transaction() {
     for other_rows in [1, 3000] {
-        let (mut fleet, [child, other]) = fleet_with_a_child_left_in_z();
-        assert!(shows(&fleet, TABLET, other, b"both"));
-        fleet.insert(MATE, "a", other_rows);
-        fleet.connect(TABLET, MATE);
+        let (mut fleet, [parent, child, other]) = fleet_with_a_child_in_z();
+        scatter(&fleet, MOVER, &[(parent, 'c')]);
+        fleet.insert(MOVER, "c", other_rows);
+        fleet.connect(TABLET, MOVER);
         fleet.settle();
         assert!(!is_torn(&fleet, child, other), "with {other_rows} rows");
         assert!(fleet.store(TABLET).snapshot().tables_in_doubt().is_empty());
-        let wait = fleet.nodes[&TABLET].replica.doubt(&fleet.id(MATE));
+        let wait = fleet.nodes[&TABLET].replica.doubt(&fleet.id(MOVER));
         assert!(wait.is_some(), "the wait is named");
 
-        for node in [IN_Z, MATE, TABLET] {
-            fleet.connect(node, DEPOT);
+        // The tablet is the mover's only way to the depot.
+        fleet.connect(TABLET, DEPOT);
+        for _ in 0..5 {
+            fleet.settle();
+            fleet.pass(Duration::from_secs(5));
         }
-        fleet.settle();
         assert!(shows(&fleet, TABLET, child, b"both"));
-        assert!(fleet.agree(TABLET, DEPOT, "*ab"));
+        assert!(fleet.agree(TABLET, DEPOT, "*abc"));
     }
+}
+
+#[test]
+fn a_regional_depot_is_in_doubt_of_a_child_that_it_takes_back() {
+    let (mut fleet, [parent, child, other]) = fleet_with_a_child_in_z();
+    fleet.make_regional_depot(TABLET);
+    scatter(&fleet, MOVER, &[(parent, 'c')]);
+    fleet.sync(TABLET, MOVER);
+    assert!(shows(&fleet, TABLET, child, b"new") && !is_torn(&fleet, child, other));
+    fleet.sync(TABLET, DEPOT);
+    assert!(fleet.store(TABLET).snapshot().tables_in_doubt().is_empty());
+    assert!(shows(&fleet, TABLET, child, b"both"));
+}
+
+#[test]
+fn a_clients_move_takes_no_child_back() {
+    let (fleet, [parent, ..]) = fleet_with_a_child_in_z();
+    let (store, snapshot) = (fleet.store(TABLET), fleet.store(TABLET).snapshot());
+    let (mut draft, seen) = (store.draft(&snapshot), snapshot.document(parent).unwrap());
+    let in_c = Location::of(scope('c'));
+    draft.update::<&[u8]>(parent, &seen, in_c, []).unwrap();
+    assert!(matches!(store.commit(draft), Err(Error::RowHasLeft)));
 }
 
 /// The depot hands a row to z, and updates it there together with another. A move to b that was drafted earlier wins.
