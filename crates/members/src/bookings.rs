@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use siding_store::{Document, RowKey};
 
 use crate::layout::{self, Booking, Kind, decode};
-use crate::slots::{SLOTS, Slot, Slots, Use};
+use crate::slot::{SLOTS, Slot};
+use crate::slots::{Slots, Use};
 use crate::{Result, Roster};
 
 /// The slots of all known invites, each invite given by its row.

@@ -4,7 +4,7 @@
 use serde::{Deserialize, Serialize};
 use siding_store::{FleetId, NodeId, NodeKey, Signature};
 
-use crate::slots::Slot;
+use crate::slot::Slot;
 use crate::{Rights, Scopes};
 
 /// The public half of an invite's secret. It names the invite, and the enrolment that comes of it.

@@ -30,7 +30,7 @@ use serde::{Deserialize, Serialize};
 use siding_store::{Cell, ColumnId, Dependency, Document, NodeId, RowId, RowKey, TableId};
 
 use crate::certificate::{InviteId, digest};
-use crate::slots::Slot;
+use crate::slot::Slot;
 
 pub(crate) const NODES: TableId = TableId(8);
 pub(crate) const INVITES: TableId = TableId(9);

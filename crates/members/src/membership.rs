@@ -18,7 +18,7 @@ use crate::lapse::Standing;
 use crate::latecomers::admission_column;
 use crate::layout::{self, Booking, Kind, invite_row, node_row, release_row};
 use crate::roster::most_namesakes;
-use crate::slots::Slot;
+use crate::slot::Slot;
 use crate::{
     Admitted, Credential, Error, Expulsion, Invite, Lineage, Member, Refusal, Result, Rights,
     Roster, Scopes, Terms,

@@ -24,12 +24,9 @@
 use std::ops::Range;
 
 use rand::seq::{IndexedRandom, IteratorRandom};
-use serde::{Deserialize, Serialize};
 
 use crate::Lineage;
-
-/// Slots are below this. The founder has slot 0.
-pub const SLOTS: u16 = 4096;
+use crate::slot::{SLOTS, Slot};
 
 /// Room for a depot and its 75 tablets, forty times over. The founder's depots have the slots that
 /// are a multiple of this below [`SLOTS`].
@@ -43,35 +40,6 @@ pub const ROOMY_SLOTS: u16 = 22;
 const DRAWN_FROM: usize = 8;
 /// With more, the founder would stray among the slots that other issuers wish for.
 const CANDIDATES_MAX: usize = 64;
-
-/// What an invite offers.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Slot {
-    Given(u16),
-    /// The slot `first`, and the right to hand out the others up to `end`.
-    Territory {
-        first: u16,
-        end: u16,
-    },
-    Wished(u16),
-    None,
-}
-
-impl Slot {
-    pub const FOUNDER: Self = Self::Territory {
-        first: 0,
-        end: SLOTS,
-    };
-
-    pub fn number(self) -> Option<u16> {
-        match self {
-            Self::Given(slot) | Self::Wished(slot) | Self::Territory { first: slot, .. } => {
-                Some(slot).filter(|slot| *slot < SLOTS)
-            }
-            Self::None => None,
-        }
-    }
-}
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Use {

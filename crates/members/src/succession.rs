@@ -18,7 +18,7 @@ use siding_store::{NodeId, ScopeSet};
 
 use crate::certificate::{Certificate, fleet_of};
 use crate::layout::{self, invite_row};
-use crate::slots::Slot;
+use crate::slot::Slot;
 use crate::{Member, Refusal, Result, Roster, Scopes};
 
 /// A node that may invite, or once might.

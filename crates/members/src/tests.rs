@@ -74,7 +74,7 @@ impl Node {
         let offer = Offer {
             fleet,
             issuer,
-            slot: crate::slots::Slot::Given(9),
+            slot: crate::slot::Slot::Given(9),
             scopes,
             rights: Rights::ALL,
             issued_at: 0,

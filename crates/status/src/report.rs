@@ -6,11 +6,13 @@ use std::time::SystemTime;
 use serde::Serialize;
 use siding_members::Member;
 use siding_net::{Outdated, PeerReport};
+use siding_sql::Login;
 use siding_store::{Reached, ScopeSet};
 
-use crate::conflicts::Conflict;
-use crate::lost_updates::LostUpdate;
+use crate::conflicts::{self, Conflict, Pages};
+use crate::lost_updates::{self, LostUpdate};
 use crate::nodes::{self, Listing, RunningTransfer, seconds};
+use crate::sql::{self, PAGE_ROWS};
 use crate::survey::Survey;
 use crate::{Selection, Sources, Watcher};
 
@@ -286,4 +288,40 @@ fn size(path: &Path) -> u64 {
             }
         })
         .sum()
+}
+
+impl Watcher {
+    /// Adds one page of the conflicts that `login` can read, and one of the lost updates.
+    pub(crate) fn add_rows(&self, report: &mut Report, login: Login, pages: Pages) {
+        let Some(survey) = &report.survey else {
+            return;
+        };
+        let engine = &self.sources.engine;
+        let offset = |page: u32| u64::from(page.saturating_sub(1)) * PAGE_ROWS;
+        let mut warn = |list: &str, error: siding_values::Error| {
+            report
+                .warnings
+                .push(format!("The {list} cannot be read: {}.", error.message));
+        };
+        if !survey.conflicts.is_empty() {
+            match sql::rows(
+                engine,
+                login.clone(),
+                &conflicts::query(offset(pages.conflicts)),
+            ) {
+                Ok(rows) => report.rows = rows,
+                Err(error) => warn("conflicts", error),
+            }
+        }
+        if survey.lost_updates > 0 {
+            match sql::rows(
+                engine,
+                login,
+                &lost_updates::query(offset(pages.lost_updates)),
+            ) {
+                Ok(rows) => report.lost_rows = rows,
+                Err(error) => warn("lost updates", error),
+            }
+        }
+    }
 }
