@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
 
-use crate::Usage;
+use crate::process::Usage;
 
 /// The kernel counts CPU time in ticks of this length.
 const TICK: Duration = Duration::from_millis(10);
