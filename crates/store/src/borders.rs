@@ -25,6 +25,10 @@
 //! A therefore needs a clearance too, like a position of A. Its maker has seen both moves, and has made the loser's scope one that R
 //! has lived in.
 //!
+//! A node that moves a row which it shows knows that row to be whole, and so writes a clearance for scopes that it lacks. To move one
+//! that it last saw leave for such a scope is to *fetch* it, with the values that it left behind. That gets no clearance, whatever
+//! caused it. A client's commit that would fetch a row is refused, and a tablet's merge is called off if it would be left in doubt.
+//!
 //! Each record is the head of a lane without items. It therefore travels, is signed and is saved as any head is, and a doubt depends on
 //! nothing but the heads that a node would have. [`Borders`] is an index of those, in memory.
 
@@ -149,11 +153,14 @@ impl Borders {
         for (&(from, to), arrived) in arrivals.0.iter().filter(|((from, to), _)| from != to) {
             let border = self.by_origin.get(&from);
             let destination = border.and_then(|it| it.destinations.get(&to));
+            let has_left_by_known_exit = !shown.contains(from) && !arrived.is_fetched(shown);
             for (&mover, &position) in &arrived.at {
                 let recorded = destination.filter(|it| it.arrivals.get(&mover) >= Some(&position));
                 let mut exits = match (recorded, border) {
                     (Some(it), _) => it.route_of((mover, position)).unwrap_or_default().to_vec(),
-                    (_, Some(it)) if mover == writer && !shown.contains(from) => it.exits_to(shown),
+                    (_, Some(it)) if mover == writer && has_left_by_known_exit => {
+                        it.exits_to(shown)
+                    }
                     _ => Vec::new(),
                 };
                 if exits.is_empty() {

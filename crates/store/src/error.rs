@@ -3,7 +3,7 @@
 use std::io;
 use std::path::PathBuf;
 
-use crate::ScopeId;
+use crate::{Doubt, ScopeId};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -59,6 +59,11 @@ pub enum Error {
     /// See [`Publication::must_bring_no_doubt`](crate::Publication::must_bring_no_doubt).
     #[error("a row was moved during the merge, and might lack its part of a transaction")]
     BringsDoubt,
+    /// The same for a doubt that no heads foretell, so the same merge would be called off again.
+    #[error(
+        "the merge would take a row back into this node's scopes, and it might lack its part of a transaction"
+    )]
+    FetchesRow(Box<Doubt>),
     #[error(
         "another node has moved a row that this transaction moves, and it has left this node's scopes; try again"
     )]
@@ -75,7 +80,9 @@ impl Error {
     /// PostgreSQL's code for this error.
     pub fn sqlstate(&self) -> &'static str {
         match self {
-            Self::InUse(_) | Self::ScopeChanged | Self::BringsDoubt => "55006",
+            Self::InUse(_) | Self::ScopeChanged | Self::BringsDoubt | Self::FetchesRow(_) => {
+                "55006"
+            }
             Self::NewerFormat { .. } | Self::OlderFormat { .. } | Self::OtherFleet => "55000",
             Self::DiskFull | Self::NoRoomToUpgrade { .. } => "53100",
             Self::RowTooBig | Self::ValueTooBig => "54000",

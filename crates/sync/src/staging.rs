@@ -5,6 +5,7 @@
 //! memory only: it lends a payload to whoever must do I/O, and gives a [`view`] of the transfers to
 //! whoever must compare them with the store. The sending side has [`retained`] frames.
 
+pub(crate) mod called_off;
 mod earlier_protocols;
 pub(crate) mod files;
 pub(crate) mod head_allowance;

@@ -6,8 +6,8 @@ use smallvec::SmallVec;
 
 use crate::borders::border::raise;
 use crate::{
-    Cell, CellValue, ColumnId, Document, Dot, HybridTimestamp, Location, RowKey, ScopeId, Seq,
-    TableId, Version, WriterId,
+    Cell, CellValue, ColumnId, Document, Dot, HybridTimestamp, Location, RowKey, ScopeId, ScopeSet,
+    Seq, TableId, Version, WriterId,
 };
 
 /// A row's list of past scopes stops growing here. Each costs a record at every move, and a thief can list any.
@@ -23,11 +23,26 @@ pub(crate) struct Arrivals(pub(crate) BTreeMap<(ScopeId, ScopeId), Arrived>);
 pub(crate) struct Arrived {
     pub(crate) at: BTreeMap<WriterId, Seq>,
     pub(crate) tables: BTreeSet<TableId>,
+    /// The scopes out of which this very change has taken some of the rows.
+    taken_from: BTreeSet<ScopeId>,
+}
+
+impl Arrived {
+    /// Whether a node that knows only these scopes has itself taken a row out of another.
+    pub(crate) fn is_fetched(&self, known: &ScopeSet) -> bool {
+        self.taken_from.iter().any(|scope| !known.contains(*scope))
+    }
 }
 
 impl Arrivals {
-    /// Takes in a row whose cells all have their places.
-    pub(crate) fn add(&mut self, key: RowKey, row: &Document, has_returned: bool) {
+    /// Takes in a row whose cells all have their places. If this node has just written its location, it was `taken_from` a scope.
+    pub(crate) fn add(
+        &mut self,
+        key: RowKey,
+        row: &Document,
+        has_returned: bool,
+        taken_from: Option<ScopeId>,
+    ) {
         let Some(home) = home_of_moved(key, row) else {
             return;
         };
@@ -35,12 +50,16 @@ impl Arrivals {
         // The list has these too, unless the row has not changed since an earlier release moved it.
         origins.extend(row.scopes_visited());
         origins.extend(birthplace(row));
+        // No query shows a deleted row, so it lacks nothing.
+        let taken_from = taken_from.filter(|_| !row.is_deleted());
+        origins.extend(taken_from);
         origins.retain(|scope| *scope != home);
         // Another move out of its home may have raced this, and lost.
         origins.extend(has_returned.then_some(home));
         for origin in origins {
             let arrived = self.0.entry((origin, home)).or_default();
             arrived.tables.insert(key.table);
+            arrived.taken_from.extend(taken_from);
             for column in [ColumnId::RELOCATION, ColumnId::PAST_SCOPES] {
                 if let Some(cell) = row.cell_in(home, column) {
                     raise(&mut arrived.at, cell.place.writer, cell.place.position);
@@ -53,6 +72,7 @@ impl Arrivals {
         for (edge, arrived) in other.0 {
             let known = self.0.entry(edge).or_default();
             known.tables.extend(arrived.tables);
+            known.taken_from.extend(arrived.taken_from);
             for (writer, position) in arrived.at {
                 raise(&mut known.at, writer, position);
             }

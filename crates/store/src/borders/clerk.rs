@@ -29,6 +29,8 @@ pub(crate) struct Findings {
     pub(crate) written_late: BTreeSet<ScopeId>,
     /// As in a [`Publication`](crate::Publication).
     pub(crate) must_bring_no_doubt: bool,
+    /// Whether it has a client's transaction.
+    pub(crate) is_clients: bool,
 }
 
 /// One change, just before it is written.
@@ -55,6 +57,11 @@ impl Change<'_> {
     pub(crate) fn records(&self, mut findings: Findings) -> Result<Records> {
         let shown_before = self.now.shown_scopes();
         let are_scopes_new = shown_before != *self.shown;
+        let known = shown_before.union(self.shown);
+        let mut arrivals = findings.arrivals.0.values();
+        if findings.is_clients && arrivals.any(|it| it.is_fetched(&known)) {
+            return Err(Error::RowHasLeft);
+        }
         let borders = &mut *self.shared.borders.lock();
         let end_review = borders.review.is_some();
         if let Some(unrecorded) = &borders.review {
@@ -89,7 +96,8 @@ impl Change<'_> {
         let mut clerk = Clerk {
             change: self,
             borders,
-            known: shown_before.union(self.shown),
+            known,
+            must_stay_whole,
             may_vouch: doubted.is_empty(),
             findings,
             records: VersionVector::new(),
@@ -189,6 +197,8 @@ struct Clerk<'a> {
     known: ScopeSet,
     /// Whether every row that the node shows is whole, so that it stays so in a new scope.
     may_vouch: bool,
+    /// Whether the change is to be called off rather than leave the node in doubt.
+    must_stay_whole: bool,
     records: VersionVector,
     /// The lanes of each scope that were written last, once that has been asked.
     recent: Option<BTreeMap<ScopeId, Vec<WriterId>>>,
@@ -236,6 +246,7 @@ impl Clerk<'_> {
         }
         let before = border.clone();
         for (pair @ (_, to), arrived) in arrivals {
+            let is_fetched = arrived.is_fetched(&self.known);
             let destination = border.destination_mut(to);
             let mut movers = Vec::new();
             for (writer, position) in arrived.at {
@@ -252,7 +263,9 @@ impl Clerk<'_> {
             destination.arrivals.extend(movers.iter().copied());
             destination.tables.extend(arrived.tables);
             entered.insert(to);
-            if !is_known {
+            if !is_known && is_fetched {
+                self.record_fetch(border, to)?;
+            } else if !is_known {
                 let own = self.change.origin.writer();
                 let by_client = movers.into_iter().find(|(writer, _)| *writer == own);
                 let by_client = by_client.filter(|_| !self.findings.merged.contains(&pair));
@@ -260,6 +273,19 @@ impl Clerk<'_> {
             }
         }
         Ok(entered)
+    }
+
+    /// Announces an arrival of which nothing is cleared, since this node has not shown its rows.
+    fn record_fetch(&mut self, border: &mut Border, to: ScopeId) -> Result<()> {
+        self.write_clearance(border, to, BTreeMap::new(), None)?;
+        if !self.must_stay_whole {
+            return Ok(());
+        }
+        let doubts = border.doubts(self.change.shown, Some(self.change.origin.node));
+        match doubts.into_iter().find(|doubt| doubt.to == to) {
+            Some(doubt) => Err(Error::FetchesRow(Box::new(doubt))),
+            None => Ok(()),
+        }
     }
 
     /// The rows that a client moves were shown here, so all that was cleared for the rows from that scope is cleared for them.

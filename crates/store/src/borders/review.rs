@@ -75,7 +75,7 @@ impl Store {
                 .take(ROWS_AT_ONCE)
                 .collect::<Result<_>>()?;
             for (key, row) in keys.iter().zip(snapshot.documents(&keys)?) {
-                arrivals.add(*key, &row?, false);
+                arrivals.add(*key, &row?, false, None);
             }
             if keys.len() < ROWS_AT_ONCE {
                 return Ok(arrivals);

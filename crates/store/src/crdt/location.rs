@@ -17,7 +17,7 @@
 //! move of the parent gives a greater one, and a real change of parent has a greater version and beats them all.
 //!
 //! A drag may be out of date when it arrives: it follows the parent to scope B, and the parent has since come back to A. A
-//! node that holds only A then drags the child back itself, with the values that it left there.
+//! node that holds only A then drags the child back itself, with the values that it left there. That is a fetch (`borders.rs`).
 
 use std::collections::BTreeSet;
 

@@ -187,8 +187,7 @@ fn write_together(
     let mut writes = Writes::on_top_of(&now);
     for request in group {
         let Request { changes, terms, .. } = request;
-        let allowed = terms.check(&lock, now.holdings(), now.hidden_scopes());
-        if let Err(refusal) = allowed.and_then(|()| terms.check_moves(&now, None)) {
+        if let Err(refusal) = terms.check(&lock, now.holdings(), now.hidden_scopes()) {
             outcomes.push(Err(refusal));
             continue;
         }

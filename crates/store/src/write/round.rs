@@ -161,11 +161,18 @@ impl<'a> Round<'a> {
         let hidden = self.hidden();
         let stored = &mut self.load(key)?.new;
         sift_shown(sieve, key, (stored, &mut change), hidden)?;
-        self.merge(key, change, placer)
+        let was_in = stored.scope();
+        self.merge(key, change, was_in, placer)
     }
 
-    /// Merges `change` into the row `key`.
-    fn merge(&mut self, key: RowKey, change: Document, placer: &mut Placer) -> Result<()> {
+    /// Merges `change` into the row `key`, which this node has so far known to be in the scope `was_in`.
+    fn merge(
+        &mut self,
+        key: RowKey,
+        change: Document,
+        was_in: Option<ScopeId>,
+        placer: &mut Placer,
+    ) -> Result<()> {
         let (now, hidden) = (self.now, self.hidden());
         let holdings = &*without_hidden(self.holdings(), hidden);
         self.note_interim_places(key, placer.writer())?;
@@ -187,7 +194,7 @@ impl<'a> Round<'a> {
             holdings,
             placer.scopes_to_redo(),
         )?);
-        placer.place(key, document, &sources)?;
+        placer.place(key, document, &sources, was_in)?;
         if location
             != document
                 .location_cell()
@@ -216,8 +223,10 @@ impl<'a> Round<'a> {
         let bytes = self.read(wave.iter().copied())?;
         self.give_way(wave)?;
         for &key in wave {
-            displace_overfull(key, &mut self.load(key)?.new);
-            self.merge(key, Document::default(), placer)?;
+            let row = self.load(key)?;
+            displace_overfull(key, &mut row.new);
+            let was_in = row.stored.scope();
+            self.merge(key, Document::default(), was_in, placer)?;
             self.look_into(key);
             // Its children were with it in the last round, and those that were written since look for it themselves.
             if self.to_follow.parents.contains(&key) && self.has_stayed_put(key)? {
@@ -311,7 +320,8 @@ impl<'a> Round<'a> {
             if let Some(change) = dragged {
                 let child = &mut self.load(key)?.new;
                 child.discard_premature_cells(&change, |_| Ok(true))?;
-                self.merge(key, change, placer)?;
+                let was_in = child.scope();
+                self.merge(key, change, was_in, placer)?;
                 // It is with its parent now, which looks for it again if it moves on.
                 self.to_follow.children.remove(&key);
             }

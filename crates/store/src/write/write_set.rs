@@ -66,8 +66,8 @@ pub struct WriteSet {
     pub(crate) scopes: BTreeSet<ScopeId>,
     /// Those of them in which it has written more than that rows have left.
     pub(crate) scopes_with_writes: BTreeSet<ScopeId>,
-    /// The rows that get another scope or parent. A full depot lists them only until there are too many for a medium commit.
-    pub(crate) moved: Vec<RowKey>,
+    /// The rows that get another scope or parent. They are listed only until there are too many for a medium commit.
+    moved: Vec<RowKey>,
     /// The wall clock when the draft began, which says what is in the future and needs a floor.
     began: u64,
     /// The author of its [edits](crate::Edit). Which writer commits them depends on how many there are.
@@ -308,9 +308,7 @@ impl WriteSet {
         }
         // Its children are read even if it only changes its parent within one scope.
         let is_relocated = previous.is_some_and(|previous| previous != location);
-        let may_have_left = *self.drafted_at.holdings() != ScopeSet::Everything;
-        if is_relocated && (may_have_left || self.moved.len() <= self.shared.options.medium_rows())
-        {
+        if is_relocated && self.moved.len() <= self.shared.options.medium_rows() {
             self.moved.push(key);
         }
         Ok(cells)

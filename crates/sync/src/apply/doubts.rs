@@ -39,6 +39,18 @@ impl<'a> Doubter<'a> {
         let (theirs, others): (Vec<&Transfer>, _) =
             (group.transfers.iter()).partition(|it| favoured.contains(&it.id));
         let mut blamed = BTreeMap::new();
+        if doubts.is_empty()
+            && let Some(doubt) = self.view.called_off.doubt_of(&group.transfers)
+        {
+            // Nothing says which of them has the rows.
+            for suspects in [&others, &theirs] {
+                let waiting = suspects.iter().filter(|it| !it.is_applying());
+                blamed.extend(waiting.map(|it| (it.id, Blocker::Move(doubt))));
+                if !blamed.is_empty() {
+                    return blamed;
+                }
+            }
+        }
         for suspects in [others, theirs] {
             for doubt in &doubts {
                 let culprits = suspects.iter().filter(|it| brings(it, doubt).is_some());
@@ -73,10 +85,9 @@ impl<'a> Doubter<'a> {
             let scope = transfers.iter().find_map(|it| brings(it, &doubt));
             (doubt, scope.unwrap_or(doubt.named_in))
         };
-        self.doubts(transfers, scopes)
-            .into_iter()
-            .map(blame)
-            .collect()
+        let foretold = self.doubts(transfers, scopes).into_iter().map(blame);
+        let met = self.view.called_off.doubt_of(transfers).into_iter();
+        foretold.chain(met.map(|doubt| (doubt, doubt.to))).collect()
     }
 
     /// Those that keep this node from applying `transfers`, and then showing `scopes`.

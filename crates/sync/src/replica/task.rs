@@ -113,6 +113,7 @@ fn apply(
         return Err(error);
     }
 
+    let last_merge = store.snapshot().last_merge();
     let clear_cache = || replica.chunks.clear(store.snapshot().sequence());
     let may_withdraw = transfers.iter().any(|it| it.requirements.may_withdraw);
     // Without an outcome, the batch would be tried again for ever, and `siding.peers` would not say why.
@@ -127,6 +128,13 @@ fn apply(
     if let Some(error) = merged.as_ref().err().and_then(Error::of_bad_disk) {
         let group = std::mem::take(claimed);
         replica.shortages.abandon_merge(inbox, store, group, error);
+        return Ok(());
+    }
+    if let Err(Error::Store(siding_store::Error::FetchesRow(doubt))) = &merged {
+        let group = claimed.iter().map(|(transfer, _)| transfer);
+        let mut inbox = inbox.lock();
+        inbox.called_off.add(group, last_merge, **doubt);
+        inbox.stop_applying(std::mem::take(claimed), |_| None);
         return Ok(());
     }
     if matches!(merged, Err(Error::Store(siding_store::Error::BringsDoubt))) {

@@ -15,6 +15,7 @@ use siding_store::{Batch, Dependency, DotSet, NodeId, Store};
 
 use crate::error::{Error, Result};
 use crate::proto::manifest::Manifest;
+use crate::staging::called_off::CalledOff;
 use crate::staging::files::{HOLDS_INBOX_LOCK, StagingFile, assert_unlocked};
 use crate::staging::payload::Payload;
 use crate::staging::transfer::{
@@ -205,6 +206,7 @@ impl Drop for PayloadLoan<'_> {
 #[derive(Default)]
 pub(crate) struct Inbox {
     pub transfers: Transfers,
+    pub called_off: CalledOff,
     /// One for each transfer that is neither lent nor applying.
     payloads: BTreeMap<TransferId, Payload>,
     /// The payloads that sessions have, with their peers. Their transfers may have ended.
@@ -233,7 +235,9 @@ impl Inbox {
         if self.positions.0 != snapshot.sequence() {
             self.positions = (snapshot.sequence(), PositionCache::default());
         }
+        self.called_off.forget_outdated(&snapshot);
         InboxView {
+            called_off: self.called_off.clone(),
             transfers: self.transfers.clone(),
             borders: store.borders(),
             shown_scopes: snapshot.shown_scopes(),

@@ -13,6 +13,7 @@ use crate::error::Result;
 use crate::proto::manifest::{Cursor, Lane};
 use crate::proto::message::Staged;
 use crate::reconcile::sets::position;
+use crate::staging::called_off::CalledOff;
 use crate::staging::transfer::{Transfer, Transfers};
 
 /// A first copy can name millions of lanes, which are not worth their memory afterwards.
@@ -26,6 +27,7 @@ pub(super) type PositionCache = Arc<Mutex<HashMap<Lane, Seq>>>;
 /// was not lost is in `transfers`.
 pub(crate) struct InboxView {
     pub transfers: Transfers,
+    pub called_off: CalledOff,
     pub snapshot: Snapshot,
     pub borders: BorderView,
     /// Those of `snapshot`.
@@ -40,6 +42,7 @@ impl InboxView {
     pub(crate) fn at(&self, earlier: &Snapshot) -> Self {
         Self {
             transfers: self.transfers.clone(),
+            called_off: self.called_off.clone(),
             snapshot: earlier.clone(),
             borders: self.borders.clone(),
             shown_scopes: earlier.shown_scopes(),
