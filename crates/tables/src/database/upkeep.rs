@@ -16,7 +16,7 @@ use super::transaction::authorship::check_author_of_default;
 use crate::derive::closing;
 use crate::errors::from_store;
 use crate::read::heirs::Succession;
-use crate::read::locator::Locator;
+use crate::read::locator::{Locator, key_in};
 use crate::read::snapshot::Snapshot;
 use crate::schema::catalog::{ScopeRule, Table, stored};
 use crate::schema::keys::{Link, Reference};
@@ -54,13 +54,6 @@ fn was_located_by_its_key(link: &Link, child: &Document) -> bool {
     columns.map(|it| written_at(it.storage.cell)).max() <= Some(located_at)
 }
 
-/// Whether a child leaves its parent for `location` because a node that did not know the scope rule has changed its key.
-fn follows_late_key(link: &Link, child: &Document, location: Location) -> Result<bool> {
-    let has_parent = child.location().is_some_and(|it| it.parent.is_some());
-    let named = link.parent_named_with_key(child)?;
-    Ok(has_parent && named.is_some_and(|row| location.parent == Some(link.parent.key(row))))
-}
-
 pub(crate) struct Upkeep<'a> {
     pub snapshot: &'a Snapshot,
 }
@@ -86,7 +79,7 @@ impl Upkeep<'_> {
             let scope_key = table.scope_key.as_ref();
             let link = scope_key.and_then(|it| self.snapshot.catalog().link(it));
             if let Some(link) = &link
-                && follows_late_key(link, &document, location)?
+                && self.follows_late_key(link, key.row, &document)?
             {
                 return draft
                     .correct_location(key, &document, location)
@@ -103,6 +96,18 @@ impl Upkeep<'_> {
                 .map_err(from_store)?;
         }
         Ok(())
+    }
+
+    /// Whether a child that is to move leaves its parent because a node that did not know the scope rule has written its key.
+    fn follows_late_key(&self, link: &Link, id: RowId, child: &Document) -> Result<bool> {
+        let Some(key) = key_in(link, id, child)? else {
+            return Ok(false);
+        };
+        let parents = self.snapshot.parents(link, &key)?;
+        let heir = self
+            .snapshot
+            .heir_by_late_key(link, child, &key, &parents)?;
+        Ok(heir.is_some())
     }
 
     fn note_parents(

@@ -19,6 +19,10 @@
 //! - A row that has lived in another scope can be fetched back there. So it gets the children of
 //!   its present scope only if they are written while it alone has the key.
 //! - A depot that gives a row a key itself gives it the children that it has, wherever they are.
+//!
+//! Those protect a child whose location came from its key. A node that has not heard of the scope rule writes a key and no such
+//! location. The child then goes to the row that was named with the key (`schema/parent_notes.rs`). If none was, and it follows
+//! no row that can have had the key, it goes by the key, as it would have if that write had come before the rule.
 
 use siding_store::{
     Cell, ColumnId, Document, Location, RowId, RowKey, ScopeId, ScopeSet, Store, WriteSet,
@@ -29,6 +33,7 @@ use super::snapshot::Snapshot;
 use crate::errors::from_store;
 use crate::portions::Portions;
 use crate::schema::keys::Link;
+use crate::schema::layout::Decoder;
 
 /// What the local keys start with that record the parents' keys which this depot has lately
 /// written. The rest is a row and a column, and the value is that of the cell.
@@ -158,11 +163,8 @@ impl Snapshot {
             });
         }
 
-        // Its key was changed on a node that did not know the rule yet, and so wrote no location.
-        if let Some(named) = link.parent_named_with_key(&document)?
-            && parents.contains(&named)
-        {
-            return Ok(Succession::Heir(Parent::Row(named)));
+        if let Some(heir) = self.heir_by_late_key(link, &document, key, &parents)? {
+            return Ok(Succession::Heir(heir));
         }
 
         if let [only] = parents[..]
@@ -184,6 +186,47 @@ impl Snapshot {
             return Ok(Succession::Waiting);
         }
         Ok(Succession::Stranded)
+    }
+
+    /// If a node that did not know the rule has written the child's `key`: the one of its `parents` that the child goes to.
+    pub(crate) fn heir_by_late_key(
+        &self,
+        link: &Link,
+        child: &Document,
+        key: &[u8],
+        parents: &[RowId],
+    ) -> Result<Option<Parent>> {
+        let followed = child.location().and_then(|it| it.parent);
+        let Some(followed) = followed.filter(|it| it.table.0 == link.parent.oid) else {
+            return Ok(None);
+        };
+        if let Some(named) = link.parent_named_with_key(child)? {
+            return Ok(parents.contains(&named).then_some(Parent::Row(named)));
+        }
+        if !self.has_never_had_key(link, followed.row, key)? {
+            return Ok(None);
+        }
+        let heir = self.choose_parent(link, parents)?;
+        Ok(Some(heir).filter(|it| *it != Parent::Scattered))
+    }
+
+    /// Whether a stored row, which may be deleted, is known to have had one key since its insert, and another than `key`.
+    fn has_never_had_key(&self, link: &Link, row: RowId, key: &[u8]) -> Result<bool> {
+        let document = self.parent_document(link, row)?;
+        let Some(insert) = document.cell(ColumnId::LOCATION) else {
+            return Ok(false);
+        };
+        let is_as_inserted = |column| {
+            let cell = document.cell(column).filter(|it| !it.value.is_empty());
+            cell.is_some_and(|it| it.version <= insert.version.beyond_conversions())
+        };
+        // A row that was inserted anew is younger than its cells, so its times alone could hide a renumbering.
+        let is_renumbered = document.cell(link.referenced_key().cell()).is_some();
+        if is_renumbered || !link.key_cells().all(is_as_inserted) {
+            return Ok(false);
+        }
+        let values = Decoder::new(link.parent, &link.key.parent_columns).row(row, &document)?;
+        Ok(link.key_of(&link.referenced(&values)) != key)
     }
 
     /// All the rows that have the key which a child points to.

@@ -29,7 +29,7 @@ fn ambiguous_parent(link: &Link) -> Error {
 }
 
 /// The key that a child points to.
-fn key_in(link: &Link, id: RowId, child: &impl CellSource) -> Result<Option<Vec<u8>>> {
+pub(crate) fn key_in(link: &Link, id: RowId, child: &impl CellSource) -> Result<Option<Vec<u8>>> {
     let values = Decoder::new(link.child, &link.key.columns).row(id, child)?;
     let mut key = Vec::new();
     Ok((link.parent_key(&values, &mut key) == Reference::Key).then_some(key))

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! | the parent's row id: 16 | a hash of the child's key, so that a later key is not taken for it: 4 |
+//! | if a scope rule through the key would choose another row than that: its id: 16 |
 //! ```
 
 use siding_store::{Cell, ColumnId, Document, RowId};
@@ -12,6 +13,9 @@ use super::catalog::{ReferentialAction, ScopeRule};
 use super::conversions::converted_cell;
 use super::keys::{Link, Reference};
 use super::layout::{CellSource, LazyRow};
+
+/// The length of a note without what its commit may append.
+pub(crate) const NOTE_LEN: usize = 16 + 4;
 
 /// Stands in a note for the parent, if several rows may be that. It tells a tablet that it may see only one of them.
 pub(crate) const IN_DOUBT: RowId = RowId(0);
@@ -98,14 +102,19 @@ impl Link<'_> {
         if !key_cells.any(|it| it.version.transaction() == note.version.transaction()) {
             return Ok(None);
         }
-        self.noted_parent(child)
+        match note.value.get(NOTE_LEN..).and_then(<[u8]>::first_chunk) {
+            Some(chosen) => Ok(self
+                .note_in(child)?
+                .and(Some(RowId(u128::from_be_bytes(*chosen))))),
+            None => self.noted_parent(child),
+        }
     }
 
     /// The same as [`Self::noted_parent`], or [`IN_DOUBT`] or [`YET_TO_COME`].
     pub(crate) fn note_in(&self, child: &impl CellSource) -> Result<Option<RowId>> {
         let bytes = child.cell_value(self.parent_cell())?.unwrap_or_default();
         match bytes.split_first_chunk() {
-            Some((row, hash)) if *hash == self.hash_of_key(child)? => {
+            Some((row, rest)) if rest.starts_with(&self.hash_of_key(child)?) => {
                 Ok(Some(RowId(u128::from_be_bytes(*row))))
             }
             _ => Ok(None),

@@ -17,7 +17,7 @@ use siding_values::Result;
 use super::copy_records::{CopyRecord, EarlierCopies};
 use super::merges::{LateWrites, LockedRows};
 use super::rescoping::{ClosedRows, is_alone, move_table};
-use super::{Transaction, copies};
+use super::{Transaction, copies, twins};
 use crate::conflicts;
 use crate::derive::flaws::{self, Flaw};
 use crate::derive::lost_updates::{Columns, repeats};
@@ -678,13 +678,14 @@ impl RowWriter<'_> {
         }
         let mut last = None;
         loop {
-            let chunk: Vec<Write> = log
+            let mut chunk: Vec<Write> = log
                 .lock()
                 .rows(last, latest.tick)
                 .take(CHUNK_ROWS)
                 .cloned()
                 .collect();
-            for write in &chunk {
+            for write in &mut chunk {
+                twins::complete_notes(latest, &mut self.locator, table, write)?;
                 self.write_row(table, write, &keep, &erased)?;
             }
             if chunk.len() < CHUNK_ROWS {

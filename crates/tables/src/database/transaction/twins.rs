@@ -12,7 +12,8 @@
 //! Its upkeep does so for those that come later, from nodes that did not know the key.
 //!
 //! An update of a key with no action writes the cell too. It counts only if a scope rule through that key is on its way,
-//! and then says where the child belongs.
+//! and then says where the child belongs. A statement cannot always tell that: the parent may be yet to come, have twins, or
+//! get another id. The commit then appends the 16 bytes of the row that such a rule would choose.
 //!
 //! Where nothing names the parent, times and authors may. If they leave it in doubt, a delete spares the
 //! child, which is then listed as an orphan. A new key takes it along, and it stays in doubt.
@@ -26,12 +27,15 @@ use siding_values::Result;
 use super::Transaction;
 use super::rows::Change;
 use crate::errors::{from_members, from_store};
+use crate::read::heirs::Parent;
+use crate::read::locator::{Locator, key_in};
 use crate::read::snapshot::Snapshot;
+use crate::read::writes::Write;
 use crate::schema::catalog::identity::WITNESS_CELLS;
 use crate::schema::catalog::{Catalog, Oid, ScopeRule, Table, stored};
 use crate::schema::keys::{Link, Reference};
 use crate::schema::layout::CellSource;
-use crate::schema::parent_notes::{IN_DOUBT, YET_TO_COME};
+use crate::schema::parent_notes::{IN_DOUBT, NOTE_LEN, YET_TO_COME};
 use crate::schema::renumbering::{self, Acknowledgement, FormerKeys, Parentage};
 use crate::schema::row_version::{RowVersion, push_change};
 
@@ -341,6 +345,45 @@ impl Snapshot {
         let has_had_other_scope = theirs.is_none_or(|theirs| theirs.union(&shown) != shown);
         Ok(!holders.is_empty() && (is_older || has_had_other_scope))
     }
+}
+
+/// Adds to each note of an update the row that a scope rule through its key would put the child under, unless it names that already.
+pub(super) fn complete_notes(
+    latest: &Snapshot,
+    locator: &mut Locator,
+    table: &Table,
+    write: &mut Write,
+) -> Result<()> {
+    let version = &write.version;
+    let is_note = |(cell, _): (ColumnId, &[u8])| WITNESS_CELLS.contains(&cell.0);
+    if write.deleted || version.base.is_none() || !version.changes().any(is_note) {
+        return Ok(());
+    }
+    let (catalog, mut changes) = (latest.catalog(), Vec::new());
+    for link in table.constraints.iter().filter_map(|it| catalog.link(it)) {
+        let note = version.change(link.parent_cell());
+        let Some((note, noted)) = note.zip(link.note_in(version)?) else {
+            continue;
+        };
+        let own = latest.own_write(link.parent, noted);
+        let is_outdated = own.is_some_and(|it| it.deleted || it.version.base.is_none());
+        if !link.decides_scope()
+            && (is_outdated || [IN_DOUBT, YET_TO_COME].contains(&noted))
+            && let Some(key) = key_in(&link, write.row, version)?
+            && let parents = latest.parents(&link, &key)?
+            && !parents.is_empty()
+            && let Parent::Row(row) = latest.choose_parent(&link, &parents)?
+            && let Some(chosen) = locator.under(link.parent, row)?.parent
+            && chosen.row != noted
+        {
+            let note = [&note[..NOTE_LEN], &chosen.row.0.to_be_bytes()].concat();
+            push_change(&mut changes, link.parent_cell(), |out| out.extend(note));
+        }
+    }
+    if !changes.is_empty() {
+        write.version = version.changed(&mut changes);
+    }
+    Ok(())
 }
 
 /// Whether nothing has happened to a row but that a new foreign key has
