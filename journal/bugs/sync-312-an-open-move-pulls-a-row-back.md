@@ -5,14 +5,32 @@ brings the row back, and the tablet shows half of that transaction.
 
 **Cause.** A mover clears its own arrivals, since it has shown those rows whole (`Clerk::vouch`). That was true when the statement ran, and no longer at the commit.
 
-**Fix.** The commit fails with `40001` (`Terms::check_moves`), as in PostgreSQL when a row has gone to another partition. To accept it would put the table in doubt for as long as the tablet is offline.
+**First fix.** The commit fails with `40001` (`Terms::check_moves`), as in PostgreSQL when a row has gone to another partition. To accept it would put the table in doubt for as long as the tablet is offline.
 A large commit looks at all of its rows before it takes the commit lock, and then only at those that were written since.
 
 **Test.** `open_move_pulls_back_a_row_that_has_left_and_shows_half_a_transaction`, `large_open_move_pulls_back_a_row_that_has_left`, and seed 12 of `any_mixture`.
 
-## What is left
+## The rest
 
-Two other changes can take a row back, and clear it as wrongly. The half lasts until a node with both scopes has had the move.
+Two other changes took a row back, and cleared it as wrongly: a child that followed its parent, and a settled strict copy. Both were reproduced, in the simulation's fleet and on real nodes.
 
-- A child that had left follows its parent back. Seed 1030 of `stay_deleted_whatever` ends that way at 5013c055. The seed no longer fails, but no change was aimed at it.
-- A strict copy is settled, which cannot be refused. This is from reading the code.
+**A wrong guess.** We first had a parent return from the scope that its child was left in. That passed unfixed, because the child's crossing was not cleared for the parent's arrival.
+The hole needs a parent that is shown in an old scope after its child has gone ahead, and a mover that lacks the child and vouches for that crossing. A client's own move of that parent does it too.
+
+| option | verdict |
+| --- | --- |
+| Never drag a child back | Reasoned. A parent then shows without children that one transaction wrote with it. |
+| Apply, and let the tablet's statements wait | Reasoned. A depot's move nearly always names a position in the new scope, so a tablet that then went offline would lose the table. Kept for a settled copy, which may be the only one. |
+| Refuse to settle | It would keep an acknowledged transaction from its only way into the fleet. |
+| **A node vouches for no row that it last saw leave for a scope which it lacks** | Chosen. |
+
+Every location that a node writes passes `Placer::place`, which is now told where the row was. So the rule covers moves, drags, forwarding and adoption alike, and `Terms::check_moves` is gone.
+A client's commit is refused, a tablet's merge is called off if it would be in doubt, and all else goes ahead in doubt.
+
+No heads foretell such a merge, so sync remembers it (`staging/called_off.rs`). We first knew it by its transfers' ids. But a small transfer is used up by the attempt and sent again, and the nodes never stopped talking.
+It is now known by the heads that it brings.
+
+**Cost.** A large commit is refused at its end, and no longer at its start. While a merge is held, each further batch that could join it, and each other merge, leads to one more attempt.
+A small batch is held, and so passed on, only once its sender has been quiet for a round trip.
+
+**Tests.** `sync/tests/sync/returning.rs`, and the cases of SYNC-312.

@@ -25,6 +25,22 @@ The cell then has the parent's id from before its scope was settled. An `INSERT`
 and `child_that_was_given_a_new_scoped_parent_before_the_rule_stays_with_the_old_one` are expected to fail.
 No fix was built. To compare ids without their scopes, as cascades do, looks as if it would let a stolen tablet make a row of its own scope that passes for the parent.
 
-**How it ended.** The child is [closed](../closing.md) until the tablet's write is in, and then goes by its key. Both open cases pass, with `freeze => true`. The fix above stays for a table that goes from one rule to another, where its remainder is a documented limit.
+**How it ended.** The child is [closed](../closing.md) until the tablet's write is in, and then goes by its key. Both open cases pass, with `freeze => true`. The fix above stays for a table that goes from one rule to another.
 
-**Still open** for a table that goes from one rule to another, since its rows are not closed. `child_that_was_given_a_new_parent_before_a_second_rule_stays_with_the_old_one` is expected to fail.
+## From one rule to another
+
+Such rows are not closed. Six forms were reproduced: a parent from the same statement, one that moved in its transaction, a repeated key, an old parent that was renumbered, a foreign key that the tablet
+did not know, and a late insert while the rule changed between two keys to one table. In each the location never came from the key, and the child was taken for one that an impostor is drawing away.
+
+| option | verdict |
+| --- | --- |
+| Close these rows too | Reasoned. It makes a table read-only for a week or two, for a change that needs nobody's answer today. |
+| Every location has a hash of the key that it came from | Reasoned. It is exact, but costs each child 4 bytes and each renumbering a move. A change of type alters the hash, and would then hand orphans to impostors. |
+| Go by the key unless the followed row is known to have had it | Reasoned. Every stranded orphan would go to its impostor once its parent was collected. |
+| **The commit names the row. Without a name, go by the key if the followed row is known never to have had it** | Chosen. |
+
+A statement cannot know its parent's final id, or which twin a rule would choose, so the commit appends that to the note (`complete_notes`). It looks only at updates whose note is not exact.
+A writer that names nothing gets what it would have got had its write come before the rule (`heir_by_late_key`). Both fail safe: without evidence the child stays and is listed.
+
+**What is left** was only reasoned. The writer names no row, and the old parent's keys are gone: it was deleted, and collected or renumbered before. The child is then a listed orphan already, and stays one,
+since it looks just like one that an impostor is drawing away. The same holds if the old parent was renumbered, and its key's type was changed with `USING` or the renumbering left no mark.

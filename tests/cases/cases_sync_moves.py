@@ -209,7 +209,7 @@ def child_follows_its_parent_back_without_its_half_of_a_transaction(f):
     mate.rows("UPDATE defects SET region = 3")
     until(lambda: tablet.rows("TABLE notes") or "moved from" in str(errors(tablet)), 60)
     f.expect(not tablet.rows("TABLE notes"), "whole: the tablet shows the job closed and the note open")
-    f.expect("moved from scope 9 to scope 3" in str(errors(tablet)), f"named: the tablet says {errors(tablet)}")
+    f.expect("to scope 3, from a node that holds both" in str(errors(tablet)), f"named: the tablet says {errors(tablet)}")
     tablet.heal()
     comes_to(f, "converges", tablet, "SELECT note FROM notes", [("closed",)])
 

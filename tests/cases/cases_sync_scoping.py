@@ -260,10 +260,10 @@ def twin_that_arrives_under_a_transaction_is_no_matter_of_permission(f):
     comes_to(f, "unchanged", depot, "TABLE notes", [("1", "2")])
 
 
-def change_parent_before_a_second_rule(f, late, *, notes="defect int REFERENCES defects DEFERRABLE", migration=(), twins=False):
+def change_parent_before_a_second_rule(f, late, *, notes="defect int REFERENCES defects DEFERRABLE", migration=(), twins=False, old_parent=2):
     """The notes have scopes, so none is closed. `late` gives note 1, of defect 2 in region 2, to defect 3 of region 1, on a tablet that has not heard of their new rule."""
     depot, tablet = f.pair(*DEFECTS, TWO_DEFECTS, f"CREATE TABLE notes (id int PRIMARY KEY, {notes})",
-                           "SELECT siding.set_scope_column('notes', 'id')", "INSERT INTO notes VALUES (1, 2)")
+                           "SELECT siding.set_scope_column('notes', 'id')", f"INSERT INTO notes VALUES (1, {old_parent})")
     if twins:
         leave(tablet, depot)
         for node in (depot, tablet):
@@ -280,7 +280,7 @@ def change_parent_before_a_second_rule(f, late, *, notes="defect int REFERENCES 
 
 
 NEW_PARENT = "WITH new AS (INSERT INTO defects VALUES (3, 1, 'open')) UPDATE notes SET defect = 3"
-# After this, the old parent no longer shows that the note's key was never its own.
+NEW_KEY = "ALTER TABLE notes ADD FOREIGN KEY (defect) REFERENCES defects DEFERRABLE"
 RENUMBERING = ["SET CONSTRAINTS ALL DEFERRED; UPDATE defects SET id = 9 WHERE id = 2; INSERT INTO defects VALUES (2, 2)"]
 
 
@@ -318,7 +318,18 @@ def child_that_was_given_a_repeated_key_before_a_second_rule_follows_it(f):
 @case("wrong", "SYNC-63")
 def child_that_was_given_a_parent_before_its_foreign_key_and_a_second_rule_follows_it(f):
     """The tablet takes the column for a plain one, and so names no row."""
-    change_parent_before_a_second_rule(f, NEW_PARENT, notes="defect int", migration=["ALTER TABLE notes ADD FOREIGN KEY (defect) REFERENCES defects"])
+    change_parent_before_a_second_rule(f, NEW_PARENT, notes="defect int", migration=[NEW_KEY])
+
+
+@case("wrong", "SYNC-63")
+def child_that_was_given_a_parent_before_its_foreign_key_leaves_a_renumbered_one(f):
+    change_parent_before_a_second_rule(f, NEW_PARENT, notes="defect int", migration=[NEW_KEY, *RENUMBERING])
+
+
+@case("wrong", "SYNC-63")
+def child_that_was_given_a_parent_before_its_foreign_key_leaves_a_deleted_one(f):
+    change_parent_before_a_second_rule(f, f"{NEW_PARENT}; DELETE FROM defects WHERE id = 1", notes="defect int",
+                                       migration=[NEW_KEY, "UPDATE defects SET region = 2"], old_parent=1)
 
 
 @case("wrong", "SYNC-63")

@@ -106,7 +106,7 @@ impl Upkeep<'_> {
         let parents = self.snapshot.parents(link, &key)?;
         let heir = self
             .snapshot
-            .heir_by_late_key(link, child, &key, &parents)?;
+            .heir_by_late_key(link, (id, child), &key, &parents)?;
         Ok(heir.is_some())
     }
 

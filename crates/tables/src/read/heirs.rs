@@ -34,6 +34,7 @@ use crate::errors::from_store;
 use crate::portions::Portions;
 use crate::schema::keys::Link;
 use crate::schema::layout::Decoder;
+use crate::schema::renumbering::{Acknowledgement, FormerKeys};
 
 /// What the local keys start with that record the parents' keys which this depot has lately
 /// written. The rest is a row and a column, and the value is that of the cell.
@@ -163,7 +164,7 @@ impl Snapshot {
             });
         }
 
-        if let Some(heir) = self.heir_by_late_key(link, &document, key, &parents)? {
+        if let Some(heir) = self.heir_by_late_key(link, (child, &document), key, &parents)? {
             return Ok(Succession::Heir(heir));
         }
 
@@ -192,7 +193,7 @@ impl Snapshot {
     pub(crate) fn heir_by_late_key(
         &self,
         link: &Link,
-        child: &Document,
+        (id, child): (RowId, &Document),
         key: &[u8],
         parents: &[RowId],
     ) -> Result<Option<Parent>> {
@@ -203,30 +204,54 @@ impl Snapshot {
         if let Some(named) = link.parent_named_with_key(child)? {
             return Ok(parents.contains(&named).then_some(Parent::Row(named)));
         }
-        if !self.has_never_had_key(link, followed.row, key)? {
+        if parents.is_empty()
+            || !self.has_never_had_key(link, followed.row, (id, key), parents[0])?
+        {
             return Ok(None);
         }
         let heir = self.choose_parent(link, parents)?;
         Ok(Some(heir).filter(|it| *it != Parent::Scattered))
     }
 
-    /// Whether a stored row, which may be deleted, is known to have had one key since its insert, and another than `key`.
-    fn has_never_had_key(&self, link: &Link, row: RowId, key: &[u8]) -> Result<bool> {
-        let document = self.parent_document(link, row)?;
-        let Some(insert) = document.cell(ColumnId::LOCATION) else {
+    /// Whether a stored `row`, which may be deleted, is known never to have had the `key` of a child. `holder` has it now.
+    fn has_never_had_key(
+        &self,
+        link: &Link,
+        row: RowId,
+        (child, key): (RowId, &[u8]),
+        holder: RowId,
+    ) -> Result<bool> {
+        let (document, referenced) = (self.parent_document(link, row)?, link.referenced_key());
+        // A delete erases every key but one, and collection takes that too.
+        let kept = |column| document.cell(column).filter(|it| !it.value.is_empty());
+        let Some(key_cells) = link.key_cells().map(kept).collect::<Option<Vec<_>>>() else {
             return Ok(false);
         };
-        let is_as_inserted = |column| {
-            let cell = document.cell(column).filter(|it| !it.value.is_empty());
-            cell.is_some_and(|it| it.version <= insert.version.beyond_conversions())
-        };
-        // A row that was inserted anew is younger than its cells, so its times alone could hide a renumbering.
-        let is_renumbered = document.cell(link.referenced_key().cell()).is_some();
-        if is_renumbered || !link.key_cells().all(is_as_inserted) {
+        let values = Decoder::new(link.parent, &link.key.parent_columns).row(row, &document)?;
+        if link.key_of(&link.referenced(&values)) == key {
             return Ok(false);
         }
-        let values = Decoder::new(link.parent, &link.key.parent_columns).row(row, &document)?;
-        Ok(link.key_of(&link.referenced(&values)) != key)
+        let Some(mark) = document.value(referenced.cell()) else {
+            let insert = document.cell(ColumnId::LOCATION);
+            let inserted_at = insert.map(|it| it.version.beyond_conversions());
+            return Ok(key_cells.iter().all(|it| Some(it.version) <= inserted_at));
+        };
+        // A conversion gives the same key another hash.
+        let Some(former) = FormerKeys::decode(mark).filter(|_| referenced.conversions() == 0)
+        else {
+            return Ok(false);
+        };
+        let held = self.row(link.parent, holder, &referenced.positions)?;
+        let hash = held.and_then(|values| referenced.hash(&values));
+        // A key that has lost to another renumbering is not listed, but its children name the row.
+        let child = self.version(link.child, child)?.unwrap_or_default();
+        let is_named = match link.child_key().acknowledged_parent(&child)? {
+            Some(Acknowledgement::Made(meant) | Acknowledgement::Carried(meant)) => {
+                former.answers_to(meant)
+            }
+            None => false,
+        };
+        Ok(!is_named && former.all().all(|it| Some(it) != hash))
     }
 
     /// All the rows that have the key which a child points to.
