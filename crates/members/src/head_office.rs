@@ -5,9 +5,9 @@
 
 use std::collections::BTreeSet;
 
-use siding_store::NodeId;
+use siding_store::{NodeId, NodeRole};
 
-use crate::{Error, Result, Roster, Scopes};
+use crate::{Error, Result, Roster};
 
 /// What a revocation or a change of scopes does if it would leave the fleet with no full depot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,7 +25,7 @@ impl LastFullDepot {
             return Ok(());
         }
         let mut full_depots = roster.members()?;
-        full_depots.retain(|it| it.shut_out.is_none() && it.scopes == Scopes::Everything);
+        full_depots.retain(|it| it.shut_out.is_none() && it.role() == NodeRole::FullDepot);
         match full_depots.first() {
             Some(last) if full_depots.iter().all(|it| leaving.contains(&it.node)) => {
                 Err(Error::LastFullDepot(last.name.clone()))

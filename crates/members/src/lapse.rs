@@ -159,7 +159,7 @@ impl Roster {
         member: impl Fn(NodeId) -> Option<M>,
         now: u64,
     ) -> Result<()> {
-        if receiver.holdings != ScopeSet::Everything || !receiver.present_rights().members {
+        if !receiver.role().does_chores() || !receiver.present_rights().members {
             return Ok(());
         }
         let mut statements = Vec::new();

@@ -434,8 +434,7 @@ impl Membership {
             return Ok(());
         };
         let mut unstated = roster.namesakes_of(&own)?;
-        let is_depot = own.holdings == ScopeSet::Everything || own.rights.members;
-        let may_be_silent = !is_depot && !roster.shared_names(&unstated)?.is_empty();
+        let may_be_silent = !own.role().is_depot() && !roster.shared_names(&unstated)?.is_empty();
         unstated.retain(|other| !own.namesakes.contains(&other.node));
         unstated.truncate(most_namesakes(own.rights) - own.namesakes.len());
         if !may_be_silent && !unstated.is_empty() {

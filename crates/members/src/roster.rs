@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use siding_store::{
-    ColumnId, Dependency, Document, NodeId, Origin, RowKey, ScopeId, ScopeSet, Snapshot,
+    ColumnId, Dependency, Document, NodeId, NodeRole, Origin, RowKey, ScopeId, ScopeSet, Snapshot,
 };
 
 use crate::admission::Enrolment;
@@ -61,9 +61,14 @@ pub struct Member {
 }
 
 impl Member {
+    /// It stays the same when the node is shut out.
+    pub fn role(&self) -> NodeRole {
+        NodeRole::new(&self.holdings, self.rights.members)
+    }
+
     /// Only a full depot may, since the schema says where the rows of every scope go.
     pub fn may_change_schema(&self) -> bool {
-        self.scopes == Scopes::Everything
+        self.role().does_chores()
     }
 }
 

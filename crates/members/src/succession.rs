@@ -161,10 +161,8 @@ impl Issuers {
         })
     }
 
-    fn is_depot(&self, member: &Member) -> bool {
-        member.shut_out.is_none()
-            && member.holdings == ScopeSet::Everything
-            && !self.is_replaced(member)
+    fn may_inherit(&self, member: &Member) -> bool {
+        member.shut_out.is_none() && member.role().does_chores() && !self.is_replaced(member)
     }
 
     fn first_depot(&self) -> Option<NodeId> {
@@ -173,7 +171,7 @@ impl Issuers {
 
     fn first_depot_that(&self, is_wanted: impl Fn(&Member) -> bool) -> Option<NodeId> {
         let members = self.0.values().map(|issuer| &issuer.member);
-        let depots = members.filter(|member| is_wanted(member) && self.is_depot(member));
+        let depots = members.filter(|member| is_wanted(member) && self.may_inherit(member));
         let first = depots.min_by_key(|member| member.joined_at);
         first.map(|member| member.node)
     }
@@ -181,7 +179,7 @@ impl Issuers {
     fn successor_of<'a>(&'a self, mut gone: &'a Issuer) -> Option<NodeId> {
         // Two depots may have revoked each other.
         for _ in 0..self.0.len() {
-            if self.is_depot(&gone.member) {
+            if self.may_inherit(&gone.member) {
                 return Some(gone.member.node);
             }
             if let Some(namesake) = self.first_depot_that(|it| it.name == gone.member.name) {

@@ -4,7 +4,9 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use siding_store::{Ceiling, Departure, Dependency, Item, NodeId, ScopeId, ScopeSet, SignedMove};
+use siding_store::{
+    Ceiling, Departure, Dependency, Item, NodeId, NodeRole, ScopeId, ScopeSet, SignedMove,
+};
 
 /// What a node may do with rows.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -22,22 +24,27 @@ pub trait Authority: Send + Sync {
     /// often.
     fn rights(&self, node: &NodeId) -> Option<Rights>;
 
+    /// What a node is, this one included. One without [rights](Self::rights) is a tablet.
+    fn role(&self, node: &NodeId) -> NodeRole {
+        let rights = self.rights(node);
+        rights.map_or(NodeRole::Tablet, |it| NodeRole::new(&it.read, false))
+    }
+
     /// Whether this node may give a scope up on this peer's word that it has it. A stolen tablet's
     /// word is worth nothing.
     fn may_take_over(&self, peer: &NodeId) -> bool {
-        self.rights(peer)
-            .is_some_and(|rights| rights.read == ScopeSet::Everything)
+        self.role(peer) == NodeRole::FullDepot
     }
 
     /// Whether that word is good enough for this node to delete its own copy. If not, it only hides
     /// the scope, until it meets a peer whose word is.
     fn is_trusted(&self, peer: &NodeId) -> bool {
-        self.may_take_over(peer)
+        self.role(peer).is_trusted()
     }
 
     /// Whether a node applies a batch that puts rows [in doubt](siding_store::Doubt), as a depot does, rather than hold it back.
     fn may_be_in_doubt(&self, node: &NodeId) -> bool {
-        self.is_trusted(node)
+        self.role(node).is_depot()
     }
 
     /// Whether this peer is mending, and may yet go back to its damaged database. It would then
@@ -150,16 +157,16 @@ pub trait Review: Send + Sync {
     fn is_released(&self, dependency: &Dependency) -> bool;
 }
 
-/// Whether the peer may write everywhere.
-pub(crate) fn is_depot(authority: &dyn Authority, peer: &NodeId) -> bool {
+/// Whether the peer could have written anything that it sends, so that there is no point in checking who did.
+pub(crate) fn may_write_everywhere(authority: &dyn Authority, peer: &NodeId) -> bool {
     authority
         .rights(peer)
         .is_some_and(|rights| rights.write == ScopeSet::Everything)
 }
 
 /// The limit on the times that a peer sends.
-pub(crate) fn ceiling_for(is_depot: bool) -> Ceiling {
-    if is_depot {
+pub(crate) fn ceiling_for(may_write_everywhere: bool) -> Ceiling {
+    if may_write_everywhere {
         Ceiling::High
     } else {
         Ceiling::Low

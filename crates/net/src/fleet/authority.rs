@@ -6,7 +6,7 @@ use std::sync::Arc;
 use parking_lot::{Mutex, MutexGuard};
 use siding_members::{Credential, Expulsion, Member, Refusal, Review, Roster};
 use siding_store::{
-    Departure, Dependency, Item, NodeId, ScopeId, ScopeSet, SignedMove, Snapshot, Store,
+    Departure, Dependency, Item, NodeId, NodeRole, ScopeId, ScopeSet, SignedMove, Snapshot, Store,
 };
 use siding_sync::Rights;
 use tokio::sync::watch;
@@ -233,13 +233,16 @@ impl siding_sync::Authority for Authority {
         Some(rights)
     }
 
+    fn role(&self, node: &NodeId) -> NodeRole {
+        let member = self.member(*node);
+        let member = member.filter(|it| it.shut_out.is_none() || *node == self.store.node());
+        member.map_or(NodeRole::Tablet, |member| member.role())
+    }
+
     /// A depot may. A node that was given no depot to call has to trust the peers that it was given,
     /// but only once a depot has signed for its commits there. Such a peer may be lost before it has delivered them.
     fn may_take_over(&self, peer: &NodeId) -> bool {
-        let is_depot = |node: &NodeId| {
-            self.rights(node)
-                .is_some_and(|rights| rights.read == ScopeSet::Everything)
-        };
+        let is_depot = |node: &NodeId| self.role(node) == NodeRole::FullDepot;
         let dialled = self.dialled.lock().clone();
         if self.is_expelled(peer) {
             return false;
@@ -253,13 +256,6 @@ impl siding_sync::Authority for Authority {
         let is_safe = |node| is_depot(&node) && !self.has_left(&node);
         self.rights(&self.store.node())
             .is_some_and(|own| !self.store.has_unsynced_outside(&own.read, &is_safe))
-    }
-
-    /// A depot's statement is of heads, which a stolen mate can relay without their rows. A node that may
-    /// invite is trusted as a depot is, since altered software could make it one.
-    fn is_trusted(&self, peer: &NodeId) -> bool {
-        self.member(*peer)
-            .is_some_and(|member| member.holdings == ScopeSet::Everything || member.rights.members)
     }
 
     fn may_go_back(&self, peer: &NodeId) -> bool {

@@ -176,12 +176,10 @@ impl Node {
         }
     }
 
-    /// Nothing marks a node as a depot. A regional one differs from a crew mate's tablet only in that it may invite.
+    /// Whether `node` is a depot of either kind, and in good standing.
     pub fn is_depot(&self, node: NodeId) -> bool {
-        self.authority.member(node).is_some_and(|member| {
-            member.shut_out.is_none()
-                && (member.holdings == ScopeSet::Everything || member.rights.members)
-        })
+        let member = self.authority.member(node);
+        member.is_some_and(|member| member.shut_out.is_none() && member.role().is_depot())
     }
 
     pub fn holds_everything(&self, node: NodeId) -> bool {

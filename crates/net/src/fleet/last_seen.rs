@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use siding_store::{NodeId, ScopeSet, Store};
+use siding_store::{NodeId, Store};
 use siding_transport::Line;
 use siding_transport::timer;
 use tokio::sync::watch;
@@ -122,12 +122,7 @@ impl Gossip {
 impl Node {
     /// Whether this node and `peer` tell each other whom they have seen.
     pub fn gossips_with(&self, peer: NodeId) -> bool {
-        let holds_everything = |node| {
-            self.authority
-                .member(node)
-                .is_some_and(|it| it.holdings == ScopeSet::Everything)
-        };
-        holds_everything(self.id) && holds_everything(peer)
+        self.holds_everything(self.id) && self.holds_everything(peer)
     }
 
     pub fn sightings(&self) -> LastSeenTable {

@@ -99,11 +99,11 @@ impl WriteSet {
         let drafted_at = shared.snapshot();
         let is_thinned = drafted_at.facts().last_collection > checked_at;
         let (changes, checked_at) = (Changes::new(&shared), Some(checked_at));
-        let is_depot = *drafted_at.holdings() == ScopeSet::Everything;
+        let has_every_row = *drafted_at.holdings() == ScopeSet::Everything;
         let editor = shared.writers.read().ids[0];
         Self {
             editor,
-            footprint: (!is_depot).then(Footprint::default),
+            footprint: (!has_every_row).then(Footprint::default),
             began: Clock::round((shared.options.clock)()),
             shared,
             changes,

@@ -31,7 +31,7 @@ use siding_store::{Error as StoreError, NodeId, ScopeSet, Snapshot};
 
 use crate::apply::merge::check_rights;
 use crate::apply::readiness::Judge;
-use crate::authority::{Authority, is_depot};
+use crate::authority::Authority;
 use crate::error::Result;
 use crate::proto::frame::Frame;
 use crate::proto::manifest::Manifest;
@@ -122,7 +122,7 @@ impl Relays {
         if backlog.is_empty() {
             self.crowd.clear();
         }
-        backlog.retain(|transfer| !is_depot(authority, &transfer.peer));
+        backlog.retain(|transfer| !authority.role(&transfer.peer).is_depot());
         self.crowd
             .extend(backlog.iter().map(|transfer| transfer.peer));
 

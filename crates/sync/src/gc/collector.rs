@@ -130,7 +130,7 @@ impl Collector {
     /// The scopes that have tombstones here, or whose GC epoch others wait for.
     pub(crate) fn collections(&self) -> Result<Vec<Collection>> {
         let (snapshot, mut collections) = (self.store.snapshot(), Vec::new());
-        let members = if self.is_depot(&self.store.node()) {
+        let members = if self.leads_epochs(&self.store.node()) {
             self.authority.members()
         } else {
             Vec::new()
@@ -155,10 +155,8 @@ impl Collector {
         Ok(collections)
     }
 
-    fn is_depot(&self, node: &NodeId) -> bool {
-        self.authority
-            .rights(node)
-            .is_some_and(|rights| rights.read == ScopeSet::Everything)
+    fn leads_epochs(&self, node: &NodeId) -> bool {
+        self.authority.role(node).does_chores()
     }
 
     fn clock(&self) -> u64 {
@@ -293,7 +291,7 @@ impl Collector {
     ) -> Result<()> {
         // A tablet can know of an epoch before this depot does, but is not believed that all
         // answered the last.
-        let may_lead = self.is_depot(peer) || !self.is_depot(&self.store.node());
+        let may_lead = self.leads_epochs(peer) || !self.leads_epochs(&self.store.node());
         let (clock, snapshot, mut known) = (self.clock(), self.store.snapshot(), Vec::new());
         for news in news.into_iter().filter(|news| scopes.contains(news.scope)) {
             known.extend(
@@ -360,7 +358,8 @@ impl EpochAnnouncer {
         }
         // Answers flow towards the depots. A tablet has no use for those of 3,000 others.
         let own = collector.store.node();
-        let own = (collector.is_depot(peer) || !collector.is_depot(&own)).then(|| initials(&own));
+        let own =
+            (collector.leads_epochs(peer) || !collector.leads_epochs(&own)).then(|| initials(&own));
         let epochs = collector.epochs.lock();
         let (told, snapshot) = (
             std::mem::replace(&mut self.told, epochs.edition),

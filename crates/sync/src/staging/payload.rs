@@ -9,7 +9,7 @@ use siding_store::{
     VersionVector,
 };
 
-use crate::authority::{Authority, IMPOSSIBLE_TIME, ceiling_for, is_depot};
+use crate::authority::{Authority, IMPOSSIBLE_TIME, ceiling_for, may_write_everywhere};
 use crate::error::{Error, Result};
 use crate::proto::chunk;
 use crate::proto::frame::Frame;
@@ -58,11 +58,12 @@ impl<'a> Checker<'a> {
         authority: &'a dyn Authority,
         transfer: &'a TransferHandle,
     ) -> Self {
-        let trust = if !transfer.manifest.is_relayed && is_depot(authority, &transfer.peer) {
-            Trust::Depot
-        } else {
-            Trust::None
-        };
+        let trust =
+            if !transfer.manifest.is_relayed && may_write_everywhere(authority, &transfer.peer) {
+                Trust::Depot
+            } else {
+                Trust::None
+            };
         let scopes = authority
             .rights(&transfer.peer)
             .map_or(ScopeSet::only([]), |it| it.write);

@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use siding_store::Store;
 
-use crate::authority::{Authority, is_depot};
+use crate::authority::Authority;
 use crate::blobs::Exchange;
 use crate::config::Config;
 use crate::error::Result;
@@ -36,7 +36,7 @@ pub(crate) fn recover_inbox(
             continue;
         };
         transfer.is_large = config.is_large(&transfer.manifest);
-        transfer.is_from_depot = is_depot(authority, &transfer.peer);
+        transfer.is_from_depot = authority.role(&transfer.peer).is_depot();
         payload.set_file(file);
         inbox.lock().restore(transfer, payload);
     }

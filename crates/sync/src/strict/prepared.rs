@@ -18,7 +18,7 @@ use siding_store::{
 use siding_store::{HybridTimestamp, Version, WriterId};
 
 use super::{Coordinator, Rows, blobs_in, interrupted, malformed};
-use crate::authority::{IMPOSSIBLE_TIME, ceiling_for, is_depot};
+use crate::authority::{IMPOSSIBLE_TIME, ceiling_for, may_write_everywhere};
 use crate::blobs::release_holds;
 use crate::error::{Error, Result};
 use crate::replica::Replica;
@@ -201,7 +201,7 @@ pub(super) fn check_rows(replica: &Replica, writer: NodeId, rows: &Rows) -> Resu
     let rights = authority
         .rights(&writer)
         .ok_or_else(|| malformed("its writer is unknown"))?;
-    let ceiling = ceiling_for(is_depot(&**authority, &writer));
+    let ceiling = ceiling_for(may_write_everywhere(&**authority, &writer));
     for (key, encoded) in rows {
         let change = Document::decode(encoded).map_err(|_| malformed("a row cannot be read"))?;
         blobs.extend(blobs_in(*key, &change));

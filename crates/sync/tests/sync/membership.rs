@@ -6,8 +6,8 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use siding_store::{
-    Cell, ColumnId, Dependency, Item, Location, NodeId, Origin, RowKey, ScopeId, ScopeSet, Store,
-    TableId, WriterId,
+    Cell, ColumnId, Dependency, Item, Location, NodeId, NodeRole, Origin, RowKey, ScopeId,
+    ScopeSet, Store, TableId, WriterId,
 };
 use siding_sync::{Authority, Review, Rights};
 
@@ -63,16 +63,14 @@ impl Authority for Membership {
         let is_way_to_depot = |(hub, depot): &(NodeId, Weak<Store>)| {
             hub == peer && depot.upgrade().is_some_and(|it| self.has_delivered(&it))
         };
-        self.is_trusted(peer) || self.regional_depot.lock().iter().any(is_way_to_depot)
+        self.role(peer) == NodeRole::FullDepot
+            || self.regional_depot.lock().iter().any(is_way_to_depot)
     }
 
-    fn is_trusted(&self, peer: &NodeId) -> bool {
-        self.rights(peer)
-            .is_some_and(|rights| rights.read == ScopeSet::Everything)
-    }
-
-    fn may_be_in_doubt(&self, node: &NodeId) -> bool {
-        self.is_trusted(node) || self.regional_depots.lock().contains(node)
+    fn role(&self, node: &NodeId) -> NodeRole {
+        let may_invite = self.regional_depots.lock().contains(node);
+        let rights = self.rights(node);
+        rights.map_or(NodeRole::Tablet, |it| NodeRole::new(&it.read, may_invite))
     }
 
     fn members(&self) -> Vec<(NodeId, ScopeSet)> {

@@ -287,9 +287,9 @@ impl Running {
     }
 
     /// Whether this node both may hold every scope and does.
-    pub fn is_depot(&self, snapshot: &Snapshot) -> bool {
+    pub fn is_full_depot(&self, snapshot: &Snapshot) -> bool {
         let member = self.member.as_ref();
-        let is_granted = member.is_none_or(|member| member.holdings == ScopeSet::Everything);
+        let is_granted = member.is_none_or(|member| member.role().does_chores());
         is_granted && *snapshot.holdings() == ScopeSet::Everything
     }
 

@@ -106,7 +106,7 @@ impl HandedOut {
         if let Some(share) = running.count.share(terms) {
             found.marked.insert_all(&share.used);
         }
-        let has_all_marks = running.is_depot(snapshot) && !terms.layout.is_wide();
+        let has_all_marks = running.is_full_depot(snapshot) && !terms.layout.is_wide();
         if has_all_marks {
             found
                 .marked
@@ -171,7 +171,7 @@ impl Setting {
             furthest.is_some_and(|key| (key..=key + layout.step).contains(&value));
         setting.is_greatest_key = is_greatest_key;
         setting.is_below_keys = furthest.is_some_and(|key| key >= position.next_rank(&layout));
-        let is_partial = !running.is_depot(&snapshot);
+        let is_partial = !running.is_full_depot(&snapshot);
         let is_key = furthest.map_or(is_partial, |key| value <= key + layout.step);
         setting.is_handed_out = is_handed_out(value, is_key)
             || is_handed_out(value - layout.step, is_key)
@@ -237,7 +237,7 @@ impl Running {
         let (sequence, snapshot) = (subject.sequence, subject.store.snapshot());
         let position = setting.position;
         let next = position.next_rank(&self.terms.layout);
-        let is_depot = self.is_depot(&snapshot);
+        let is_depot = self.is_full_depot(&snapshot);
         let is_trusted = is_depot || (self.terms.is_founder() && self.viewpoint(sequence).may_sign);
         let may_bind_others =
             is_trusted || sequence.cycle || next <= tablet_floor_max(sequence, &self.terms.layout);

@@ -124,7 +124,7 @@ impl Transaction {
         let local = Roster::new(&self.database().store().snapshot()).local();
         Ok(local
             .map_err(from_members)?
-            .is_some_and(|it| !it.rights.members))
+            .is_some_and(|it| !it.role().is_depot()))
     }
 
     fn table_to_place(&self, table: Oid) -> Result<Arc<Table>> {
