@@ -27,6 +27,12 @@ pub enum Error {
     Store(#[from] siding_store::Error),
 }
 
+impl From<siding_store::Unreadable> for Error {
+    fn from(error: siding_store::Unreadable) -> Self {
+        Self::Store(error.into())
+    }
+}
+
 impl Error {
     /// PostgreSQL's code for this error.
     pub fn sqlstate(&self) -> &'static str {

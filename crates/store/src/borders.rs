@@ -11,17 +11,17 @@
 //! Z. A node's heads *name* the positions of A that their transactions wrote at. **For each arrival and each named position, one of
 //! two records must say that the rows lack nothing from there:**
 //!
-//! - a [`Clearance`], by a node that had both, and so has forwarded whatever was late; or
-//! - an [`Awareness`], by which the writer says that it knew by then that the rows had left.
+//! - a `Clearance`, by a node that had both, and so has forwarded whatever was late; or
+//! - an `Awareness`, by which the writer says that it knew by then that the rows had left.
 //!
-//! A pair with neither is a [`Doubt`]. Sync holds a batch back on a tablet if it would bring one. A depot applies the batch, since
+//! A pair with neither is a [`Doubt`](crate::Doubt). Sync holds a batch back on a tablet if it would bring one. A depot applies the batch, since
 //! depots that waited for each other would wait for ever, and its statements that read such rows wait instead. Any node that holds
 //! both scopes writes the missing clearance in the very step in which it gets the pair (`borders/clerk.rs`). So a node that holds
 //! everything is never in doubt, and neither is one that hears only from such a node.
 //!
 //! The other way round, a node may still show R where it was, and S with an update that R got where it went. So a transaction that
 //! writes a row which has moved names the [`Crossing`]s that took it there, and a node of the old scope waits for their
-//! [`Departure`]. If two moves of R raced, the reader may not even know that R has been in the writer's scope. A named crossing out of
+//! [`Departure`](crate::Departure). If two moves of R raced, the reader may not even know that R has been in the writer's scope. A named crossing out of
 //! A therefore needs a clearance too, like a position of A. Its maker has seen both moves, and has made the loser's scope one that R
 //! has lived in.
 //!
@@ -29,52 +29,36 @@
 //! nothing but the heads that a node would have. [`Borders`] is an index of those, in memory.
 
 pub(crate) mod arrivals;
-mod border;
+pub(crate) mod border;
 pub(crate) mod clerk;
-pub(crate) mod record;
-mod review;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use self::arrivals::Arrivals;
-pub use self::border::Doubt;
-use self::border::{Border, entries};
-use self::record::Crossing;
-#[cfg(doc)]
-use self::record::{Awareness, Clearance, Departure};
-use crate::read::snapshot::Facts;
-use crate::store::Shared;
-use crate::write::placer::MovedHeads;
-use crate::{
-    Dependency, Head, NodeId, ScopeId, ScopeSet, Seq, Snapshot, Store, TableId, WriterId,
-    without_hidden,
-};
+use siding_crdt::{Crossing, Dependency, Head, ScopeId, ScopeSet, Seq, WriterId};
+
+use crate::borders::arrivals::Arrivals;
+use crate::borders::border::{Border, entries};
+use crate::gc::forget::without_hidden;
+use crate::read::snapshot::{Facts, Snapshot, TableInDoubt};
+use crate::rocks::own_heads::NotedHead;
 
 pub(crate) type Lane = (ScopeId, WriterId);
 
 /// What the stored heads say of moves, by the scope that rows have left.
 #[derive(Default)]
 pub(crate) struct Borders {
-    by_origin: BTreeMap<ScopeId, Border>,
+    pub(crate) by_origin: BTreeMap<ScopeId, Border>,
     /// Whether any head names a move.
-    has_moves: bool,
+    pub(crate) has_moves: bool,
     /// Whether a merge of this run was called off because two moves of a row had raced.
-    has_met_race: bool,
-    /// The sets of several scopes that members hold, once [`Store::set_scope_groups`] has told them.
-    groups: Option<BTreeSet<BTreeSet<ScopeId>>>,
+    pub(crate) has_met_race: bool,
+    /// The sets of several scopes that members hold, once [`Store::set_scope_groups`](crate::Store::set_scope_groups) has told them.
+    pub(crate) groups: Option<BTreeSet<BTreeSet<ScopeId>>>,
     /// What no change has looked at yet. While there is one, even if it is empty, the next change looks at every border.
-    review: Option<Arrivals>,
+    pub(crate) review: Option<Arrivals>,
     /// For each lane that this run writes in: each departure from its scope, with the lane's position when that came.
     learned: BTreeMap<Lane, BTreeMap<Lane, (Seq, Seq)>>,
-}
-
-/// A table whose rows from the scope `from` may lack part of a transaction that a snapshot shows.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct TableInDoubt {
-    pub table: TableId,
-    pub from: ScopeId,
-    pub to: ScopeId,
 }
 
 impl Borders {
@@ -171,7 +155,7 @@ impl Borders {
     }
 
     /// Copies of the borders that `heads` would change, with those changes, or of `all`. None while no row has moved.
-    fn preview(&self, heads: &[(Lane, &Head)], all: bool) -> BTreeMap<ScopeId, Preview> {
+    pub(crate) fn preview(&self, heads: &[(Lane, &Head)], all: bool) -> BTreeMap<ScopeId, Preview> {
         let mut previews = BTreeMap::new();
         if !self.has_moves && !heads.iter().any(|(_, head)| head.moves.names_a_move()) {
             return previews;
@@ -218,8 +202,8 @@ impl Borders {
 }
 
 /// One border as it would be after a change.
-struct Preview {
-    border: Border,
+pub(crate) struct Preview {
+    pub(crate) border: Border,
     /// Only a node that holds one of these scopes would notice the change.
     changed_in: BTreeSet<ScopeId>,
 }
@@ -231,71 +215,12 @@ impl Snapshot {
     }
 }
 
-impl Store {
-    pub fn borders(&self) -> BorderView {
-        BorderView {
-            shared: self.shared.clone(),
-        }
-    }
-}
-
-/// Answers questions about moves, by the store's newest heads.
-#[derive(Clone)]
-pub struct BorderView {
-    shared: Arc<Shared>,
-}
-
-impl BorderView {
-    pub fn node(&self) -> NodeId {
-        self.shared.key.id()
-    }
-
-    /// Whether [`Store::set_scope_groups`] could have anything to do.
-    pub fn needs_scope_groups(&self) -> bool {
-        let borders = self.shared.borders.lock();
-        borders.has_moves || borders.groups.is_none()
-    }
-
-    /// The doubts that this node has.
-    pub fn doubts(&self) -> Vec<Doubt> {
-        let shown = self.shared.snapshot().shown_scopes();
-        let borders = self.shared.borders.lock();
-        let all = borders.by_origin.values();
-        all.flat_map(|border| border.doubts(&shown, None)).collect()
-    }
-
-    /// The doubts that this node does not have now, and would have if it merged `heads` and then showed the scopes `shown`.
-    pub fn new_doubts(&self, heads: &[(Lane, &Head)], shown: &ScopeSet) -> Vec<Doubt> {
-        let (shown_now, node) = (self.shared.snapshot().shown_scopes(), Some(self.node()));
-        let borders = self.shared.borders.lock();
-        let mut doubts = Vec::new();
-        for (origin, preview) in borders.preview(heads, *shown != shown_now) {
-            let mut found = preview.border.doubts(shown, node);
-            // A node that shows both scopes clears these itself, unless the merge finds that the moves were of one row.
-            if shown.contains(origin) && !borders.has_met_race {
-                found.retain(|doubt| doubt.arrival.is_none() || doubt.is_handed_over);
-            }
-            if let Some(stored) = borders.by_origin.get(&origin)
-                && !found.is_empty()
-            {
-                let present = BTreeSet::from_iter(stored.doubts(&shown_now, node));
-                found.retain(|doubt| !present.contains(doubt));
-                for doubt in &mut found {
-                    stored.excuse_stored(doubt);
-                }
-            }
-            doubts.append(&mut found);
-            if shown.contains(origin) && !shown_now.contains(origin) {
-                doubts.extend(preview.border.doubts_of_gain(shown));
-            }
-        }
-        doubts
-    }
-
-    /// What `node` has written in scopes that it then gave up, if rows have left those. It waits for a clearance of these.
-    pub fn writes_handed_over_by(&self, node: NodeId) -> Vec<Dependency> {
-        let borders = self.shared.borders.lock();
-        let all = borders.by_origin.values();
-        all.flat_map(|border| border.handed_over_by(node)).collect()
-    }
+/// The heads that a change has written.
+#[derive(Default)]
+pub(crate) struct MovedHeads {
+    pub(crate) noted: Vec<NotedHead>,
+    /// Those that say anything of other scopes.
+    pub(crate) across_scopes: Vec<((ScopeId, WriterId), Head)>,
+    /// See [`Records::end_review`](crate::borders::clerk::Records::end_review).
+    pub(crate) end_review: bool,
 }

@@ -5,34 +5,31 @@
 //! is a [`Space`] of pages.
 //!
 //! A page shows one *version*, which counts the writes. Writers never touch its contents: they only note beside it which
-//! keys they changed, so a commit pays for no copy. A [`Reader`] whose snapshot is older or newer than the page fetches
+//! keys they changed, so a commit pays for no copy. A [`Reader`](crate::Reader) whose snapshot is older or newer than the page fetches
 //! the keys that changed in between. So all snapshots share the pages, and none can tell that there is a cache.
 
-mod page;
-mod reader;
-mod space;
-mod stream;
+pub(crate) mod page;
+pub(crate) mod space;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
 use parking_lot::{Mutex, RwLock};
+use siding_crdt::bytes::{self, put_sized};
 
-use crate::bytes::{self, put_sized};
+use crate::cache::page::{Key, Page};
+use crate::cache::space::Space;
+use crate::keys;
 use crate::packs::Window;
-use crate::rocks::keys;
-use page::{Key, Page};
-pub use reader::{Portion, Reader};
-use space::Space;
 
 pub(crate) type Version = u64;
 
 /// What the keys of one space start with: `d` and a table, or `e` and four bytes that name an index.
-type Prefix = [u8; 5];
+pub(crate) type Prefix = [u8; 5];
 
 /// The size that pages are loaded at.
-const PAGE_BYTES: usize = 8 << 10;
+pub(crate) const PAGE_BYTES: usize = 8 << 10;
 /// Loading a page costs several look-ups, which is wasted if pages do not last. So for each page that is dropped, this
 /// many misses load nothing, up to a limit.
 const MISSES_FOR_EACH_DROP: usize = 16;
@@ -47,7 +44,7 @@ pub(crate) struct Pages {
     spaces: RwLock<BTreeMap<Prefix, Arc<RwLock<Space>>>>,
     version: AtomicU64,
     memory_size: AtomicUsize,
-    capacity: usize,
+    pub(crate) capacity: usize,
     misses_owed: AtomicUsize,
     keeper: Mutex<Keeper>,
     reported_size: AtomicUsize,
@@ -166,7 +163,7 @@ impl Pages {
         self.keep_within_capacity();
     }
 
-    fn space(&self, prefix: Prefix) -> Arc<RwLock<Space>> {
+    pub(crate) fn space(&self, prefix: Prefix) -> Arc<RwLock<Space>> {
         if let Some(space) = self.spaces.read().get(&prefix) {
             return space.clone();
         }
@@ -185,7 +182,11 @@ impl Pages {
         space
     }
 
-    fn change<T>(&self, space: &RwLock<Space>, change: impl FnOnce(&mut Space) -> T) -> T {
+    pub(crate) fn change<T>(
+        &self,
+        space: &RwLock<Space>,
+        change: impl FnOnce(&mut Space) -> T,
+    ) -> T {
         let mut space = space.write();
         let before = space.memory_size;
         let outcome = change(&mut space);
@@ -201,7 +202,7 @@ impl Pages {
     }
 
     /// Whether this miss is to load a page.
-    fn is_welcoming(&self) -> bool {
+    pub(crate) fn is_welcoming(&self) -> bool {
         self.misses_owed
             .fetch_update(Ordering::Relaxed, Ordering::Relaxed, |owed| {
                 owed.checked_sub(1)
@@ -210,7 +211,7 @@ impl Pages {
     }
 
     /// Evicts by a clock, whose hand goes round all the spaces.
-    fn keep_within_capacity(&self) {
+    pub(crate) fn keep_within_capacity(&self) {
         let size = || self.memory_size.load(Ordering::Relaxed);
         if size() <= self.capacity
             && size().abs_diff(self.reported_size.load(Ordering::Relaxed)) < RESIZE_BYTES
@@ -272,7 +273,7 @@ impl Pages {
         }
     }
 
-    fn admit(&self, space: &RwLock<Space>, page: &Arc<Page>, version: Version) {
+    pub(crate) fn admit(&self, space: &RwLock<Space>, page: &Arc<Page>, version: Version) {
         self.change(space, |space| space.admit(page.clone(), version));
         self.keep_within_capacity();
     }

@@ -1,11 +1,14 @@
 //! The formats that hold many entries in one value, apart from any database, for fuzzers.
 
+use siding_crdt::{ColumnId, Record, RowId, RowKey, TableId};
+use siding_disk::Result;
+
 use crate::history::page::{self, Page};
+use crate::keys;
+use crate::packs::Window;
 use crate::packs::format::{Pack, PackBuilder, count_rows, may_have};
-use crate::packs::{Window, cursor};
-use crate::rocks::keys;
+use crate::read::packed_rows::{unpack, unpack_each};
 use crate::rocks::packed::{Shape, Unpacker};
-use crate::{ColumnId, Record, Result, RowId, RowKey, TableId};
 
 /// The key of the row in this slot of the first window of a user's table.
 fn row_key(slot: u8) -> impl AsRef<[u8]> {
@@ -30,7 +33,7 @@ pub fn read_pack(bytes: &[u8]) -> Result<Vec<Vec<u8>>> {
     // A look-up or a scan of one column may meet what a read of whole rows would refuse.
     for key in (0..64).map(row_key) {
         if may_have(bytes, key.as_ref()) {
-            _ = cursor::unpack(window, bytes, key.as_ref());
+            _ = unpack(window, bytes, key.as_ref());
         }
     }
     for number in 0..count_rows(bytes) {
@@ -41,7 +44,7 @@ pub fn read_pack(bytes: &[u8]) -> Result<Vec<Vec<u8>>> {
             pack.row(number).value(column, &mut place).map(drop)
         });
     }
-    let rows = cursor::unpack_each(window, bytes)?;
+    let rows = unpack_each(window, bytes)?;
     Ok(Vec::from_iter(rows.into_iter().map(|(_, record)| record)))
 }
 

@@ -2,7 +2,5 @@
 
 pub(crate) mod deaths;
 pub(crate) mod forget;
-mod last_writes;
-pub(crate) mod live_set;
-pub(crate) mod marks;
+pub(crate) mod last_writes;
 pub(crate) mod tombstone;

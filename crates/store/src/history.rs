@@ -20,40 +20,39 @@
 pub(crate) mod copy;
 pub(crate) mod page;
 pub(crate) mod read;
-pub(crate) mod record;
-pub(crate) mod trim;
 
 use std::ops::Bound;
 
 use serde::{Deserialize, Serialize};
+use siding_crdt::{BlobId, RowId, RowKey, WriterId};
+use siding_disk::{Error, Result};
 
-use crate::rocks::keys::{self, HISTORY, Sink};
-use crate::{BlobId, Direction, Error, Options, Result, RowId, RowKey, Snapshot, WriterId};
+use crate::keys::{self, Direction, HISTORY, Sink};
+use crate::options::Options;
+use crate::read::snapshot::Snapshot;
 
-pub use page::{HistoryEntry, HistoryValue, Operation};
-
-const PAGES: &[u8] = &[HISTORY, b'p'];
+pub(crate) const PAGES: &[u8] = &[HISTORY, b'p'];
 const LOG: &[u8] = &[HISTORY, b'l'];
 const WINDOWS: &[u8] = &[HISTORY, b'r'];
 const BLOBS: &[u8] = &[HISTORY, b'b'];
-const SCOPES: &[u8] = &[HISTORY, b's'];
+pub(crate) const SCOPES: &[u8] = &[HISTORY, b's'];
 
 /// Finding one row's history reads that of its whole window.
 const WINDOW_ROWS: u128 = 1024;
 
 /// What one atomic change has left.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-struct Step {
-    number: u64,
-    position: u64,
+pub(crate) struct Step {
+    pub(crate) number: u64,
+    pub(crate) position: u64,
     /// A writer of the run that applied it. A folder that is restored gives positions again, but never in the same run.
     run: WriterId,
     /// In microseconds since 1970, by this node's clock.
-    applied_at: u64,
+    pub(crate) applied_at: u64,
     /// The times of its earliest and its latest transaction, so that a search for one passes over most steps.
     written: (u64, u64),
     /// What it counts for against the limit: its keys and pages before compression, and its large values.
-    bytes: u64,
+    pub(crate) bytes: u64,
     /// False if it had no room for some of its entries.
     is_whole: bool,
 }
@@ -63,47 +62,47 @@ impl Step {
         postcard::from_bytes(bytes).map_err(|_| damaged())
     }
 
-    fn write(&self, sink: &mut impl Sink) {
+    pub(crate) fn write(&self, sink: &mut impl Sink) {
         let encoded = postcard::to_stdvec(self).expect("numbers serialise");
         sink.put(&step_key(self.number), &encoded);
         sink.put(&log_key(self.position), &encoded);
     }
 }
 
-fn step_key(number: u64) -> Vec<u8> {
+pub(crate) fn step_key(number: u64) -> Vec<u8> {
     [PAGES, &number.to_be_bytes()].concat()
 }
 
-fn page_key(number: u64, first: RowKey) -> Vec<u8> {
+pub(crate) fn page_key(number: u64, first: RowKey) -> Vec<u8> {
     [PAGES, &number.to_be_bytes(), &first.to_bytes()].concat()
 }
 
-fn log_key(position: u64) -> Vec<u8> {
+pub(crate) fn log_key(position: u64) -> Vec<u8> {
     [LOG, &position.to_be_bytes()].concat()
 }
 
-fn window_key(key: RowKey, number: u64) -> Vec<u8> {
+pub(crate) fn window_key(key: RowKey, number: u64) -> Vec<u8> {
     let (window, table) = (window_of(key.row).0.0, key.table.0);
     let (window, table) = (window.to_be_bytes(), table.to_be_bytes());
     [WINDOWS, &window, &table, &number.to_be_bytes()].concat()
 }
 
-fn blob_key(id: &BlobId, number: u64) -> Vec<u8> {
+pub(crate) fn blob_key(id: &BlobId, number: u64) -> Vec<u8> {
     [BLOBS, &id.to_bytes(), &number.to_be_bytes()].concat()
 }
 
 /// The first and the last id of a row's window.
-fn window_of(row: RowId) -> (RowId, RowId) {
+pub(crate) fn window_of(row: RowId) -> (RowId, RowId) {
     let mask = WINDOW_ROWS * RowId::STEP - 1;
     (RowId(row.0 & !mask), RowId(row.0 | mask))
 }
 
-fn damaged() -> Error {
+pub(crate) fn damaged() -> Error {
     Error::damaged("the history")
 }
 
 /// The most that the history may come to, on a disk of this size. Some file systems have none.
-fn limit(options: &Options, disk_bytes: Option<u64>) -> u64 {
+pub(crate) fn limit(options: &Options, disk_bytes: Option<u64>) -> u64 {
     const SHARE_OF_DISK: u64 = 20;
     const ON_UNSIZED_DISK: u64 = 1 << 30;
     let by_default = disk_bytes.map_or(ON_UNSIZED_DISK, |it| it / SHARE_OF_DISK);
@@ -112,7 +111,7 @@ fn limit(options: &Options, disk_bytes: Option<u64>) -> u64 {
 
 impl Snapshot {
     /// The steps from `position` on.
-    fn steps(
+    pub(crate) fn steps(
         &self,
         position: u64,
         direction: Direction,

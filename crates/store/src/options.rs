@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crate::system_clock;
+use siding_crdt::system_clock;
 
 #[derive(Clone)]
 pub struct Options {

@@ -18,19 +18,21 @@
 //! The rest of the store does not know. It reads and writes `d | table | row` as if each row had its
 //! own key, and gets back exactly the bytes that it wrote (`packs/cursor.rs`).
 
-pub(crate) mod cursor;
+#[cfg(test)]
+#[path = "../../crdt/src/document/arbitrary.rs"]
+mod arbitrary;
+pub(crate) mod backlog;
 pub(crate) mod format;
-pub(crate) mod packer;
-pub(crate) mod repack;
 
-use crate::rocks::keys;
-use crate::{RowId, RowKey, TableId};
+use siding_crdt::{RowId, RowKey, TableId};
+
+use crate::keys;
 
 /// How many consecutive counters a window has. A look-up reads a whole pack, so more would slow it.
-const WINDOW_ROWS: u8 = 64;
+pub(crate) const WINDOW_ROWS: u8 = 64;
 /// A row's key without the id's birthmark. It ends with the counter's lowest byte.
 const WINDOW_KEY_LEN: usize = 18;
-const ROW_KEY_LEN: usize = 1 + RowKey::LEN;
+pub(crate) const ROW_KEY_LEN: usize = 1 + RowKey::LEN;
 
 /// The value of a loose key that hides a packed row. No record is empty.
 pub(crate) const MARKER: &[u8] = &[];

@@ -1,6 +1,13 @@
 //! Snapshots, and the look-ups and range reads that go through them.
 
+pub(crate) mod blob_index;
+pub(crate) mod cached;
+pub(crate) mod departures;
 pub(crate) mod lookup;
+pub(crate) mod packed_rows;
 pub(crate) mod ranges;
 pub(crate) mod recent;
+pub(crate) mod schema;
 pub(crate) mod snapshot;
+mod stream;
+mod successors;

@@ -1,10 +1,10 @@
 //! Finding and repairing damage.
 
 pub(crate) mod check;
+mod damaged_database;
 mod holes;
 mod kept_heads;
 pub(crate) mod losses;
-pub(crate) mod missed_deletes;
+mod missed_deletes;
 pub(crate) mod reprieve;
 pub(crate) mod salvage;
-pub(crate) mod upkeep;

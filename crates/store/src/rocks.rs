@@ -1,17 +1,16 @@
-//! RocksDB: the layout of keys, its tuning, the WAL, compaction and the data directory.
+//! RocksDB: its tuning, the WAL, compaction and the data directory.
 
 pub(crate) mod collected_places;
-pub(crate) mod damaged_database;
 pub(crate) mod data_directory;
 pub(crate) mod deferred_compaction;
 pub(crate) mod engine;
+pub(crate) mod errors;
 pub(crate) mod file_list;
 pub(crate) mod health;
-pub(crate) mod keys;
 pub(crate) mod log_files;
 pub(crate) mod own_heads;
 pub(crate) mod packed;
 pub(crate) mod table_file;
 pub(crate) mod tuning;
-pub(crate) mod wal_padding;
+mod wal_padding;
 pub(crate) mod watermark;

@@ -1,24 +1,45 @@
-//! Reading, at every start, what the store keeps in memory. RocksDB has recovered by then, so there is nothing to repair.
+//! Opening the store, and reading what it keeps in memory. RocksDB has recovered by then, so there is nothing to repair.
+
+pub(crate) mod progress;
+mod upgrade;
 
 use std::ops::Bound;
-use std::sync::Arc;
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, OnceLock};
 
-use rand::Rng;
+use parking_lot::{Mutex, RwLock};
 use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use siding_crdt::bytes::Reader;
+use siding_crdt::{Fingerprint, FleetId, NodeKey, ScopeSet, TableId};
+use siding_disk::{Error, Result};
 
 use crate::borders::Borders;
-use crate::bytes::Reader;
+use crate::gc::forget::without_hidden;
+use crate::keys::{self, Direction, Sink};
+use crate::options::Options;
 use crate::read::ranges::{decode_head, head_key};
 use crate::read::recent::Recent;
-use crate::read::snapshot::Facts;
-use crate::rocks::data_directory::KEY_FILE;
+use crate::read::schema::Schema;
+use crate::read::snapshot::{Facts, Snapshot};
+use crate::repair::salvage;
+use crate::rocks::data_directory::{CONDEMNED, DAMAGED, Folder, KEY_FILE, LIMPING};
+use crate::rocks::deferred_compaction::DeferredCompaction;
 use crate::rocks::engine::{Engine, Writes};
-use crate::rocks::keys::{self, Sink};
 use crate::rocks::own_heads::{NotedHead, OwnHeads};
-use crate::{
-    Direction, Error, Fingerprint, FleetId, NodeKey, Options, Result, Schema, ScopeSet, Snapshot,
-    TableId,
-};
+use crate::start::upgrade::upgrade_folder;
+use crate::store::Store;
+use crate::store::peer_clocks::PeerClocks;
+use crate::store::upkeep::survey_after_crash;
+use crate::write::brake::Brake;
+use crate::write::evolution::BusyTables;
+use crate::write::merge::Written;
+use crate::write::outbox;
+use crate::write::row_ids::RowIds;
+use crate::write::shared::{CommitLock, Shared, Writers};
+use crate::write::undecided::Undecided;
+use crate::write::unsynced::UnsyncedCommits;
 
 pub(crate) struct Loaded {
     pub(crate) key: NodeKey,
@@ -102,7 +123,7 @@ pub(crate) fn load(
         borders.add(head_key(key)?, &head);
         facts.sequence = facts.sequence.max(sequence);
     }
-    let shown = crate::without_hidden(&facts.holdings, &facts.hidden);
+    let shown = without_hidden(&facts.holdings, &facts.hidden);
     borders.absorb(&[], (&shown, true), &mut facts.in_doubt);
 
     let mut notes = stored.scan(
@@ -172,4 +193,92 @@ fn setting<T: serde::de::DeserializeOwned>(snapshot: &Snapshot, key: &[u8]) -> R
             postcard::from_bytes(bytes).map_err(|_| Error::damaged("a setting"))
         })?
         .transpose()
+}
+
+impl Store {
+    /// Opens or creates the store in `folder`. `schema` is the schema of no documents, and evolves with the stored ones.
+    /// A new store holds everything, in a fleet of its own. An earlier release's folder is upgraded first.
+    pub fn open(folder: &Path, options: Options, schema: Arc<dyn Schema>) -> Result<Self> {
+        upgrade_folder(folder, &options, &schema)?;
+        for remedy in [LIMPING, CONDEMNED] {
+            match Self::open_as_it_is(folder, options.clone(), schema.clone()) {
+                Err(Error::Damaged(reason)) => {
+                    tracing::error!(%reason, remedy, "the database is damaged");
+                    Folder::open(folder)?.mark(remedy)?;
+                }
+                opened => return opened,
+            }
+        }
+        Self::open_as_it_is(folder, options, schema)
+    }
+
+    pub(crate) fn open_as_it_is(
+        folder: &Path,
+        options: Options,
+        schema: Arc<dyn Schema>,
+    ) -> Result<Self> {
+        let mut random = options
+            .seed
+            .map_or_else(StdRng::from_os_rng, StdRng::seed_from_u64);
+        let engine = Arc::new(salvage::open_or_replace(Folder::open(folder)?, &options)?);
+        let Loaded {
+            key,
+            facts,
+            recent,
+            borders,
+            epoch,
+            next_note,
+        } = load(&engine, schema, &mut random, &options)?;
+        engine.look_at_room();
+        let writers = Writers::new(key.id(), random.random());
+        let snapshot = Snapshot::new(&engine, facts);
+        let shared = Arc::new(Shared {
+            tally: Mutex::new(UnsyncedCommits::load(
+                &snapshot,
+                engine.folder.has(DAMAGED),
+            )?),
+            deferred_compaction: DeferredCompaction::default(),
+            history_numbers: AtomicU64::new(snapshot.next_history_number()?),
+            history_overdraft: AtomicU64::new(0),
+            current: RwLock::new(snapshot),
+            engine,
+            options,
+            key,
+            writers: RwLock::new(writers),
+            commit_lock: Mutex::new(CommitLock {
+                written: Written::default(),
+                writable: ScopeSet::Everything,
+            }),
+            large_turn: Mutex::default(),
+            medium_turn: Mutex::default(),
+            busy_tables: Mutex::new(BusyTables::NONE),
+            large_merges: RwLock::default(),
+            brake: Brake::default(),
+            note_numbers: AtomicU64::new(next_note),
+            outbox_bytes_added: AtomicU64::new(outbox::TRIM_EVERY_BYTES),
+            recent: Mutex::new(recent),
+            borders: Mutex::new(borders),
+            listeners: RwLock::default(),
+        });
+        let (queue, clock, gate, salvage_turn) = Default::default();
+        let store = Self {
+            shared,
+            queue,
+            clock,
+            peer_clocks: PeerClocks::default(),
+            undecided: Undecided::default(),
+            row_ids: Arc::new(Mutex::new(RowIds::new(epoch, random.random()))),
+            gate,
+            sequel: OnceLock::new(),
+            own_merges: AtomicU64::new(0),
+            survey_turn: Mutex::default(),
+            salvage_turn,
+            salvage_lacked_room: AtomicBool::new(false),
+        };
+        survey_after_crash(&store);
+        if let Err(error) = store.list_end_in_doubt() {
+            tracing::warn!(%error, hint = "test the disk", "the last commits may be lost, which the next start will list");
+        }
+        Ok(store)
+    }
 }

@@ -13,17 +13,18 @@
 //! Documents are never rewritten, since they are signed and fingerprinted, and a node cannot sign for others. Postcard has no
 //! names, so add a cell or an enum's last variant, and not a field.
 
-mod folder;
 mod format_4;
 mod format_7;
-mod progress;
 
 use std::collections::BTreeMap;
+use std::path::Path;
 
-pub(crate) use self::folder::{format_of_damaged, node_id, upgrade_folder};
-pub use self::progress::upgrade_progress;
+use siding_crdt::{Head, NodeId, NodeKey, VersionVector};
+use siding_disk::{Error, Result};
+
 use crate::read::ranges::encode_head;
-use crate::{Error, FORMAT, Head, NodeId, Result, Store, VersionVector};
+use crate::rocks::data_directory::{FORMAT, KEY_FILE, read_format};
+use crate::rocks::engine::Engine;
 
 /// A node's local records, by the keys that [`Snapshot::local`](crate::Snapshot::local) takes.
 pub type Locals = BTreeMap<Vec<u8>, Vec<u8>>;
@@ -79,7 +80,7 @@ impl Format {
         Ok(())
     }
 
-    fn has_other_derived_keys(self) -> bool {
+    pub(crate) fn has_other_derived_keys(self) -> bool {
         self == Self::Four || (self == Self::Seven && format_7::HAS_OTHER_DERIVED_KEYS)
     }
 
@@ -91,13 +92,15 @@ impl Format {
     }
 }
 
-impl Store {
-    /// Fails if an earlier release has stored a definition that this one cannot read. Its object would just be missing.
-    pub fn check_definitions(&self) -> Result<()> {
-        let snapshot = self.snapshot();
-        match snapshot.schema().unreadable_definitions(&snapshot)?.pop() {
-            Some(problem) => Err(Error::NotUpgradable(problem)),
-            None => Ok(()),
-        }
-    }
+/// `stored` is the database's copy of the node's key. A node with no key has no heads of its own, so any id will do.
+pub(crate) fn node_id(engine: &Engine, stored: Option<Vec<u8>>) -> Result<NodeId> {
+    let Some(seed) = stored.or(engine.folder.read(KEY_FILE)?) else {
+        return Ok(NodeId([0; 32]));
+    };
+    Ok(NodeKey::from_seed(seed.try_into().map_err(|_| Error::KeyLost)?)?.id())
+}
+
+/// The format of a database that has been set aside.
+pub(crate) fn format_of_damaged(database: &Path) -> Result<Format> {
+    Format::from_number(read_format(database)?.unwrap_or(FORMAT))
 }

@@ -52,6 +52,12 @@ pub enum Error {
     Store(#[from] siding_store::Error),
 }
 
+impl From<siding_store::Unreadable> for Error {
+    fn from(error: siding_store::Unreadable) -> Self {
+        Self::Store(error.into())
+    }
+}
+
 impl Error {
     /// The store's error, if this node's disk is full or failing. That ends no session: see
     /// `staging/shortage.rs`.

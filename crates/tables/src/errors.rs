@@ -6,7 +6,8 @@ use crate::catalog::{Catalog, Constraint, Index, KeySource, Oid, ScopeRule, Tabl
 use crate::keys::Link;
 
 /// An error of the store as a client sees it.
-pub fn from_store(error: siding_store::Error) -> Error {
+pub fn from_store(error: impl Into<siding_store::Error>) -> Error {
+    let error = error.into();
     from_coded(error.sqlstate(), error)
 }
 

@@ -413,7 +413,7 @@ impl CellSource for Record<'_> {
     fn visit_cells(&self, last: ColumnId, visit: &mut impl FnMut(ColumnId, &[u8])) -> Result<()> {
         let visited = self.visit(last, |column, bytes| {
             visit(column, bytes);
-            Ok(())
+            Ok::<_, siding_store::Unreadable>(())
         });
         visited.map_err(from_store)
     }

@@ -299,7 +299,7 @@ impl<'a> Locator<'a> {
         seen: &Document,
     ) -> Result<Option<Location>> {
         if !self.leaving.contains(&table.oid)
-            || seen.lacks_ordinary_value(table.key(id), table.blobs())
+            || seen.lacks_ordinary_value(table.key(id), |blob| table.blobs().has(blob))
         {
             return Ok(None);
         }

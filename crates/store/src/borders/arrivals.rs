@@ -2,13 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use smallvec::SmallVec;
-
-use crate::borders::border::raise;
-use crate::{
+use siding_crdt::{
     Cell, CellValue, ColumnId, Document, Dot, HybridTimestamp, Location, RowKey, ScopeId, Seq,
     TableId, Version, WriterId,
 };
+use smallvec::SmallVec;
+
+use crate::borders::border::raise;
 
 /// A row's list of past scopes stops growing here. Each costs a record at every move, and a thief can list any.
 const PAST_SCOPES_MAX: usize = 256;

@@ -3,10 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use crate::borders::record::{Awareness, Clearance, Crossing, Record};
-use crate::borders::{Lane, TableInDoubt};
-use crate::crdt::version_vector::require;
-use crate::{Dependency, Head, NodeId, Origin, ScopeId, ScopeSet, Seq, TableId, WriterId};
+use siding_crdt::version_vector::moves::{Awareness, Clearance, Record};
+use siding_crdt::version_vector::require;
+use siding_crdt::{
+    Crossing, Dependency, Head, NodeId, Origin, ScopeId, ScopeSet, Seq, TableId, WriterId,
+};
+
+use crate::borders::Lane;
+use crate::read::snapshot::TableInDoubt;
 
 /// That heads of one scope name a lane of the border's scope, or a lane of exits from it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -343,7 +347,7 @@ impl Border {
         elsewhere.chain(handed_over)
     }
 
-    pub(super) fn handed_over_by(&self, node: NodeId) -> Vec<Dependency> {
+    pub(crate) fn handed_over_by(&self, node: NodeId) -> Vec<Dependency> {
         let mut writes = Vec::new();
         for (&(by, naming), &position) in &self.handed_over {
             if by == node && !self.destinations.is_empty() {
@@ -354,7 +358,7 @@ impl Border {
     }
 
     /// Those of a node that shows the scopes `shown`. What `node` has handed over counts as named.
-    pub(super) fn doubts(&self, shown: &ScopeSet, node: Option<NodeId>) -> Vec<Doubt> {
+    pub(crate) fn doubts(&self, shown: &ScopeSet, node: Option<NodeId>) -> Vec<Doubt> {
         let mut named = self.named_in(shown, node);
         named.retain(|(naming, _)| !shown.contains(naming.written_in));
         let mut doubts = Vec::new();
@@ -392,7 +396,7 @@ impl Border {
 
     /// Those of a node that gains the border's scope before that has heard of the rows which the node shows elsewhere. It may have
     /// collected such a row, and nothing would then tell the node that the row is deleted.
-    pub(super) fn doubts_of_gain(&self, shown: &ScopeSet) -> Vec<Doubt> {
+    pub(crate) fn doubts_of_gain(&self, shown: &ScopeSet) -> Vec<Doubt> {
         let mut exits = self.exits_to(shown);
         exits.retain(|exit| self.departures.get(&exit.lane()) < Some(&exit.position));
         let doubt = |exit: Dependency| Doubt {
@@ -477,7 +481,7 @@ impl Border {
     }
 
     /// Takes the blame for `doubt` off the heads that bring no more than this border has.
-    pub(super) fn excuse_stored(&self, doubt: &mut Doubt) {
+    pub(crate) fn excuse_stored(&self, doubt: &mut Doubt) {
         for (naming, position) in &self.named {
             let is_alike = doubt.arrival.is_some() || naming.written_in == doubt.to;
             if (naming.by, naming.lane) == (doubt.named_in, doubt.named.lane()) && is_alike {

@@ -4,16 +4,21 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use parking_lot::Mutex;
+use siding_crdt::ids::digest;
+use siding_crdt::version_vector::moves::{
+    Awareness, Clearance, Departure, HandOver, Record, Route,
+};
+use siding_crdt::{
+    Dependency, Head, Moves, Origin, ScopeId, ScopeSet, Seq, VersionVector, WriterId,
+};
+use siding_disk::{Error, Result};
+
 use crate::borders::arrivals::Arrivals;
 use crate::borders::border::{Border, Naming, raise};
-use crate::borders::record::{Awareness, Clearance, Departure, HandOver, Moves, Record, Route};
 use crate::borders::{Borders, Lane, Preview};
-use crate::crdt::ids::digest;
-use crate::store::Shared;
-use crate::{
-    Dependency, Error, Head, Origin, Result, ScopeId, ScopeSet, Seq, Snapshot, VersionVector,
-    WriterId,
-};
+use crate::read::recent::Recent;
+use crate::read::snapshot::Snapshot;
 
 /// A clearance also lists so many of the lanes that were written last, although nothing names them yet. If one of them later writes
 /// across scopes, its [`Awareness`] is then enough.
@@ -33,7 +38,8 @@ pub(crate) struct Findings {
 
 /// One change, just before it is written.
 pub(crate) struct Change<'a> {
-    pub(crate) shared: &'a Shared,
+    pub(crate) borders: &'a Mutex<Borders>,
+    pub(crate) recent: &'a Mutex<Recent>,
     /// The snapshot that it follows.
     pub(crate) now: &'a Snapshot,
     pub(crate) origin: Origin,
@@ -55,7 +61,7 @@ impl Change<'_> {
     pub(crate) fn records(&self, mut findings: Findings) -> Result<Records> {
         let shown_before = self.now.shown_scopes();
         let are_scopes_new = shown_before != *self.shown;
-        let borders = &mut *self.shared.borders.lock();
+        let borders = &mut *self.borders.lock();
         let end_review = borders.review.is_some();
         if let Some(unrecorded) = &borders.review {
             findings.merged.extend(unrecorded.0.keys());
@@ -525,10 +531,10 @@ impl Clerk<'_> {
     }
 
     fn recent_writers(&mut self, scope: ScopeId) -> Vec<WriterId> {
-        let Change { shared, heads, .. } = self.change;
+        let Change { recent, heads, .. } = self.change;
         let by_scope = self.recent.get_or_insert_with(|| {
             let mut by_scope = BTreeMap::<_, Vec<_>>::new();
-            let recent = shared.recent.lock();
+            let recent = recent.lock();
             for (scope, writer) in heads.keys().copied().chain(recent.newest_first()) {
                 let writers = by_scope.entry(scope).or_default();
                 writers.extend((writers.len() < RECENT_LANES_MAX).then_some(writer));

@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 
 /// A place in a space: a key without the space's prefix, or the end.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(super) struct Key {
+pub(crate) struct Key {
     is_end: bool,
     /// The first 16 bytes, which settle nearly every comparison.
     head: (u64, u64),
@@ -82,7 +82,7 @@ struct Entry {
 
 /// The keys from `start` up to but not including `end`, with their values. It never changes once it is sealed.
 #[derive(Default)]
-pub(super) struct Page {
+pub(crate) struct Page {
     pub start: Key,
     pub end: Key,
     entries: Vec<Entry>,

@@ -5,9 +5,9 @@ use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use super::page::{Key, Page};
-use super::{PAGE_BYTES, Version};
-use crate::Direction;
+use crate::cache::page::{Key, Page};
+use crate::cache::{PAGE_BYTES, Version};
+use crate::keys::Direction;
 
 /// How many changes a page remembers. If more than that go by unread, it gives up the part that they are in.
 const CHANGES_MAX: usize = 64;
@@ -15,7 +15,7 @@ const CHANGES_MAX: usize = 64;
 const RECENT_MIN: usize = 32;
 const RECENT_MAX: usize = 8192;
 /// A page this large has a long value in it, which the block cache keeps as well as we could.
-pub(super) const CACHED_BYTES_MAX: usize = 8 * PAGE_BYTES;
+pub(crate) const CACHED_BYTES_MAX: usize = 8 * PAGE_BYTES;
 
 type Change = (Version, Key);
 
@@ -76,7 +76,7 @@ impl Slot {
 }
 
 /// What the cache has at a place.
-pub(super) enum Found {
+pub(crate) enum Found {
     /// A page, which is right but for these keys.
     Page(Arc<Page>, Vec<Key>),
     /// Nothing, as far as this other place.
@@ -85,7 +85,7 @@ pub(super) enum Found {
     Newer(Key),
 }
 
-pub(super) struct Space {
+pub(crate) struct Space {
     /// By their starts. They do not overlap.
     slots: BTreeMap<Key, Slot>,
     /// Every change after `forgotten`.

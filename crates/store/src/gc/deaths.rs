@@ -25,16 +25,17 @@
 //!
 //! One record of a table is of no row, and says that [its rows may have been copied](copied_rows).
 
+use siding_crdt::bytes::{Reader, put_varint};
+use siding_crdt::provenance::needs_no_link;
+use siding_crdt::{
+    Cell, CellValue, ColumnId, Document, Dot, Location, RowId, RowKey, ScopeId, ScopeSet, TableId,
+    Version,
+};
+use siding_disk::Result;
 use smallvec::SmallVec;
 
-use crate::bytes::{Reader, put_varint};
-use crate::crdt::provenance::needs_no_link;
-use crate::read::snapshot::row_key;
-use crate::rocks::keys;
-use crate::{
-    Cell, CellValue, ColumnId, Document, Dot, Location, Result, RowId, RowKey, ScopeId, ScopeSet,
-    Snapshot, TableId, Version,
-};
+use crate::keys;
+use crate::read::snapshot::{Snapshot, row_key};
 
 /// The most bytes that a key shares with the one before it in a list. It bounds the memory that a
 /// peer's list takes to four times its bytes.
@@ -232,7 +233,7 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::RowId;
+    use siding_crdt::RowId;
 
     const SCOPE: ScopeId = ScopeId(7);
 

@@ -10,21 +10,21 @@
 //! A record is in no fingerprint and no backup, and expires so that a table with steady deletes reaches a steady size.
 //! Without it a late write is listed as unseen, which is the safe side.
 
-use crate::crdt::document::find;
-use crate::rocks::keys::{self, Sink};
-use crate::{
-    Cell, ColumnId, Document, Dot, Result, RowKey, ScopeId, ScopeSet, Snapshot, Store, TableId,
-};
+use siding_crdt::document::find;
+use siding_crdt::{Cell, ColumnId, Document, Dot, RowKey, ScopeId, ScopeSet, TableId};
+use siding_disk::Result;
 
-const PERIOD_MICROS: u64 = 32 * 24 * 3600 * 1_000_000;
+use crate::keys::{self, Sink};
+use crate::read::snapshot::Snapshot;
+
+pub(crate) const PERIOD_MICROS: u64 = 32 * 24 * 3600 * 1_000_000;
 /// A record outlives its own period by this many, which is over a year.
-const PERIODS_KEPT: u32 = 12;
+pub(crate) const PERIODS_KEPT: u32 = 12;
 /// The erasure of a key keeps its value. A longer one than this may refer to a blob, which no record keeps alive.
 const KEY_BYTES_MAX: usize = 32;
-const REMOVED_AT_ONCE: usize = 4096;
 
 /// The local key with the period in which this node last collected.
-const PERIOD: &[u8] = b"store/period of collection";
+pub(crate) const PERIOD: &[u8] = b"store/period of collection";
 
 fn record_key(period: u32, scope: ScopeId, key: RowKey) -> [u8; 33] {
     let parts: [&[u8]; 3] = [
@@ -121,33 +121,4 @@ fn read(snapshot: &Snapshot, scope: ScopeId, key: RowKey) -> Result<Document> {
         }
     }
     Ok(seen)
-}
-
-impl Store {
-    /// Before a collection. If a new period has begun, removes the records that have expired.
-    pub(crate) fn begin_period(&self) -> Result<()> {
-        let (snapshot, now) = (
-            self.snapshot(),
-            ((self.options().clock)() / PERIOD_MICROS) as u32,
-        );
-        if *snapshot.holdings() != ScopeSet::Everything || period(&snapshot)? == Some(now) {
-            return Ok(());
-        }
-        let oldest = now.saturating_sub(PERIODS_KEPT).to_be_bytes();
-        let oldest = keys::prefixed(keys::LAST_WRITES, &oldest);
-        let expired = snapshot.scan_between(&[keys::LAST_WRITES], &oldest);
-        let mut expired = expired.decoded(|key, _| Ok(key.to_vec())).peekable();
-        loop {
-            let mut draft = self.draft(&snapshot);
-            draft.skip_gate();
-            for key in expired.by_ref().take(REMOVED_AT_ONCE) {
-                draft.local.set(key?, None);
-            }
-            if expired.peek().is_none() {
-                draft.put_local(PERIOD, &now.to_be_bytes());
-                return self.commit(draft).map(drop);
-            }
-            self.commit(draft)?;
-        }
-    }
 }

@@ -1,10 +1,13 @@
 //! Carrying the history over to a new database, from a backup or from one that is damaged.
 
-use super::{PAGES, Step, blob_key, damaged, page, window_key};
-use crate::bytes::Reader;
+use siding_crdt::RowKey;
+use siding_crdt::bytes::Reader;
+use siding_disk::Result;
+
+use crate::history::{PAGES, Step, blob_key, damaged, page, window_key};
+use crate::keys::Sink;
+use crate::read::snapshot::{Cursor, Snapshot};
 use crate::rocks::engine::{Engine, Writes};
-use crate::rocks::keys::Sink;
-use crate::{Cursor, Result, RowKey, Snapshot, Store};
 
 const WRITE_BYTES: usize = 4 << 20;
 
@@ -12,13 +15,6 @@ impl Snapshot {
     /// The keys and values that a [`HistoryLoader`] makes the history from.
     pub fn stored_history(&self) -> Cursor {
         self.scan_prefix(PAGES, 0)
-    }
-}
-
-impl Store {
-    /// For a new store, which must be opened again before a client uses it.
-    pub fn history_loader(&self) -> HistoryLoader<'_> {
-        HistoryLoader::new(&self.shared.engine)
     }
 }
 

@@ -9,11 +9,12 @@
 //! The flags have the operation, and say whether the write lost, whether the row moved, and whether the transaction is another
 //! than the last entry's. So a page can hold the work of many nodes, as a merge brings it.
 
-use crate::bytes::{Reader, put_varint};
-use crate::{
-    BlobId, BlobRef, CellValue, ColumnId, HybridTimestamp, NodeId, Result, RowId, RowKey, ScopeId,
+use siding_crdt::bytes::{Reader, put_varint};
+use siding_crdt::{
+    BlobId, BlobRef, CellValue, ColumnId, HybridTimestamp, NodeId, RowId, RowKey, ScopeId,
     ScopeSet, TableId, Version, WriterId,
 };
+use siding_disk::Result;
 
 const OPERATION: u8 = 3;
 const HAS_LOST: u8 = 4;
@@ -54,13 +55,13 @@ pub struct HistoryValue {
 
 impl HistoryEntry {
     /// The large values among its old ones.
-    pub(super) fn blobs(&self) -> impl Iterator<Item = BlobId> {
+    pub(crate) fn blobs(&self) -> impl Iterator<Item = BlobId> {
         let old = self.values.iter().filter_map(|it| it.old.as_deref());
         old.filter_map(|it| Some(BlobRef::decode(it)?.id(self.key)))
     }
 
     /// Whether a node with these scopes may have it.
-    pub(super) fn is_within(&self, scopes: &ScopeSet) -> bool {
+    pub(crate) fn is_within(&self, scopes: &ScopeSet) -> bool {
         scopes.contains(self.scopes.0) && scopes.contains(self.scopes.1)
     }
 }

@@ -1,11 +1,13 @@
 //! Reading the history, a page at a time.
 
-use super::{HistoryEntry, Step, WINDOWS, damaged, page, page_key, step_key, window_of};
-use crate::bytes::Reader;
-use crate::read::snapshot::row_key;
-use crate::{
-    Cursor, Direction, Result, RowId, RowKey, ScopeId, ScopeSet, Snapshot, TableId, Version,
-};
+use siding_crdt::bytes::Reader;
+use siding_crdt::{RowId, RowKey, ScopeId, ScopeSet, TableId, Version};
+use siding_disk::Result;
+
+use crate::history::page::{self, HistoryEntry};
+use crate::history::{Step, WINDOWS, damaged, page_key, step_key, window_of};
+use crate::keys::Direction;
+use crate::read::snapshot::{Cursor, Snapshot, row_key};
 
 /// Which entries are wanted. `None` is any.
 #[derive(Clone, Debug, Default)]

@@ -15,10 +15,12 @@
 //! The values of users' columns are left whole unless they are all the same, so that a scan reads
 //! them in place. Any one piece is found without reading the others.
 
-use super::{ROW_KEY_LEN, WINDOW_KEY_LEN, WINDOW_ROWS, Window};
-use crate::bytes::{Reader, put_sized, put_varint};
-use crate::crdt::record::{STAMP_PIECES, put_cell_head};
-use crate::{ColumnId, Error, Record, Result, RowId};
+use siding_crdt::bytes::{Reader, put_sized, put_varint};
+use siding_crdt::document::record::{STAMP_PIECES, put_cell_head};
+use siding_crdt::{ColumnId, Record, RowId};
+use siding_disk::{Error, Result};
+
+use crate::packs::{ROW_KEY_LEN, WINDOW_KEY_LEN, WINDOW_ROWS, Window};
 
 /// A longer record stays loose. It would gain little, and would make its neighbours slow to look up.
 const RECORD_BYTES_MAX: usize = 512;
@@ -450,9 +452,9 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::crdt::document::tests::documents;
-    use crate::rocks::keys;
-    use crate::{Document, RowKey, TableId};
+    use crate::keys;
+    use crate::packs::arbitrary::documents;
+    use siding_crdt::{Document, RowKey, TableId};
 
     type Rows = BTreeMap<[u8; ROW_KEY_LEN], Vec<u8>>;
 

@@ -3,9 +3,11 @@
 //! A look-up asks every tier of files, and for a row that is new it has to ask them all twice. But rows that were inserted together
 //! have ids that lie close, and one short scan finds all of those, or shows that none is here yet.
 
-use crate::read::snapshot::row_key;
-use crate::rocks::keys;
-use crate::{Document, Result, RowId, RowKey, Snapshot};
+use siding_crdt::{Document, RowId, RowKey};
+use siding_disk::Result;
+
+use crate::keys;
+use crate::read::snapshot::{Snapshot, row_key};
 
 /// How far apart two ids may be for stepping over the rows between them to be cheaper than a look-up.
 const NEAR: u128 = 8 * RowId::STEP;

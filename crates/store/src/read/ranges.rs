@@ -3,16 +3,17 @@
 use std::iter::Zip;
 use std::ops::RangeInclusive;
 
-use crate::bytes::Reader;
-use crate::crdt::fingerprint::Set;
-use crate::gc::tombstone;
-use crate::read::snapshot::row_key;
-use crate::rocks::keys;
-use crate::{
-    Cell, Document, Documents, Dot, Error, FleetId, Head, Item, NodeId, Result, RowKey, ScopeId,
-    Snapshot,
+use siding_crdt::bytes::Reader;
+use siding_crdt::fingerprint::Set;
+use siding_crdt::tombstone::is_tombstone_in;
+use siding_crdt::{
+    Cell, Document, Dot, Fingerprint, Head, Item, NodeId, RowKey, ScopeId, Version, WriterId,
 };
-use crate::{Fingerprint, Version, WriterId};
+use siding_disk::{Error, Result};
+
+use crate::keys;
+use crate::read::lookup::Documents;
+use crate::read::snapshot::{Snapshot, row_key};
 
 /// How many rows [`Items`] reads at once.
 const ITEMS_AT_ONCE: usize = 256;
@@ -176,33 +177,24 @@ impl Snapshot {
         let mut total = Fingerprint::EMPTY;
         for (level, points) in set.cover(places.start().to_number()..=places.end().to_number()) {
             let (low, high) = points.into_inner();
-            total += match level
-                .map(|level| (set.key(scope, level, low), set.key(scope, level, high)))
-            {
+            total += match level.map(|level| {
+                (
+                    keys::summary(set, scope, level, low),
+                    keys::summary(set, scope, level, high),
+                )
+            }) {
                 Some((first, last)) if first == last => self
                     .read(&first, Fingerprint::decode)?
                     .transpose()?
                     .unwrap_or_default(),
                 Some((first, last)) => self
                     .scan_between(&first, &last)
-                    .decoded(|_, value| Fingerprint::decode(value))
+                    .decoded(|_, value| Ok(Fingerprint::decode(value)?))
                     .sum::<Result<_>>()?,
                 None => of_edge(Dot::from_number(low)..=Dot::from_number(high))?,
             };
         }
         Ok(total)
-    }
-}
-
-impl Item {
-    /// What this item adds to the summary of a range that holds it.
-    pub fn summary(&self, fleet: FleetId) -> Fingerprint {
-        Fingerprint::of_item(
-            fleet,
-            (self.key, self.scope, self.place),
-            self.cells.iter(),
-            &mut Vec::new(),
-        )
     }
 }
 
@@ -243,7 +235,7 @@ impl Items {
         loop {
             for ((place, key), document) in self.listed.iter_mut().flatten() {
                 let document = document?;
-                if !self.has_tombstones && tombstone::is_tombstone_in(key, &document, self.scope) {
+                if !self.has_tombstones && is_tombstone_in(key, &document, self.scope) {
                     continue;
                 }
                 let mut cells = document.into_all_cells();

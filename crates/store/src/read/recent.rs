@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use crate::{ScopeId, WriterId};
+use siding_crdt::{ScopeId, WriterId};
 
 const REMEMBERED_MAX: usize = 16_384;
 

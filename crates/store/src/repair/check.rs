@@ -8,17 +8,21 @@ use std::cmp::Ordering;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
+use siding_crdt::{BlobId, Document, Fingerprint, RowKey};
+use siding_disk::{Result, share_out};
+
+use crate::keys::{self, Sink};
 use crate::read::ranges::{decode_head, head_key};
-use crate::read::snapshot::row_key;
-use crate::rocks::keys::{self, Sink};
-use crate::store::{Shared, Size, Terms};
+use crate::read::snapshot::{Snapshot, row_key};
+use crate::size::Size;
+use crate::store::Store;
 use crate::write::changes::Chunk;
 use crate::write::merge::{Publisher, spooled};
-use crate::write::parallel::share_out;
 use crate::write::rewrite::{Rewriter, Totals};
 use crate::write::run::Merge;
+use crate::write::shared::Shared;
 use crate::write::staged::{Plan, Spool, Staged, Stale};
-use crate::{BlobId, Document, Fingerprint, Result, RowKey, Snapshot, Store};
+use crate::write::terms::Terms;
 
 /// A key that is not as the documents say that it should be.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -14,17 +14,20 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::crdt::version_vector::require;
-use crate::read::ranges::{decode_head, head_key};
-use crate::read::snapshot::row_key;
-use crate::repair::salvage::{Coverage, Items};
-use crate::rocks::damaged_database::DamagedDatabase;
-use crate::rocks::keys;
-use crate::rocks::own_heads::NotedHead;
-use crate::{
-    Dependency, Dot, DotSet, Error, Head, Horizon, NodeId, Origin, Result, RowKey, ScopeId, Seq,
-    Snapshot, VersionVector, WriteSet, WriterId,
+use siding_crdt::version_vector::require;
+use siding_crdt::{
+    Dependency, Dot, DotSet, Head, Horizon, NodeId, Origin, RowKey, ScopeId, Seq, VersionVector,
+    WriterId,
 };
+use siding_disk::{Error, Result};
+
+use crate::keys;
+use crate::read::ranges::{decode_head, head_key};
+use crate::read::snapshot::{Snapshot, row_key};
+use crate::repair::damaged_database::DamagedDatabase;
+use crate::repair::salvage::{Coverage, Items};
+use crate::rocks::own_heads::NotedHead;
+use crate::write::write_set::WriteSet;
 
 type Lane = (ScopeId, WriterId);
 

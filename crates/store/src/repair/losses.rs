@@ -11,11 +11,13 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-
-use crate::{
-    ColumnId, Document, Dot, DotSet, Location, NodeId, Result, RowId, RowKey, ScopeId, Snapshot,
-    Store, TableId,
+use siding_crdt::{
+    ColumnId, Document, Dot, DotSet, Location, NodeId, RowId, RowKey, ScopeId, TableId,
 };
+use siding_disk::Result;
+
+use crate::read::snapshot::Snapshot;
+use crate::store::Store;
 
 pub(crate) const LOSSES: TableId = TableId(25);
 const LOSS: ColumnId = ColumnId::FIRST_USER;

@@ -15,28 +15,20 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use siding_crdt::{
+    ColumnId, Document, Dot, DotSet, RowId, RowKey, ScopeId, Seq, TableId, WriterId,
+};
+use siding_disk::Result;
+
 use crate::gc::deaths::DeathRecords;
+use crate::keys;
 use crate::read::ranges::{decode_head, head_key};
-use crate::read::snapshot::row_key;
+use crate::read::snapshot::{Snapshot, row_key};
+use crate::repair::damaged_database::DamagedDatabase;
 use crate::repair::losses::LOSSES;
 use crate::repair::salvage::Items;
-use crate::rocks::damaged_database::DamagedDatabase;
-use crate::rocks::keys;
-use crate::{
-    ColumnId, Document, Dot, DotSet, Horizon, LiveSet, Result, RowId, RowKey, ScopeId, Seq,
-    Snapshot, TableId, WriteSet, WriterId,
-};
-
-/// How far the damaged database had come in one lane.
-#[derive(Clone, Default)]
-pub(crate) struct Reach {
-    pub(crate) head: Seq,
-    pub(crate) horizon: Horizon,
-    pub(crate) latest: u64,
-    pub(crate) undecided: Vec<u64>,
-    /// Whether only the note tells that the lane was collected this far.
-    is_head_lost: bool,
-}
+use crate::write::live_set::{LiveSet, Reach};
+use crate::write::write_set::WriteSet;
 
 /// What is to be done about the scopes in which a copy has missed collected deletes.
 #[derive(Default)]

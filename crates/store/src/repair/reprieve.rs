@@ -17,11 +17,11 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use siding_disk::Result;
 
-use crate::repair::salvage::{CONDEMNED, DAMAGED, LIMPING};
-use crate::rocks::data_directory::Folder;
+use crate::rocks::data_directory::{CONDEMNED, DAMAGED, Folder, LIMPING};
 use crate::rocks::health::room_for;
-use crate::{Result, Store};
+use crate::store::Store;
 
 pub(crate) const MENDING: &str = "MENDING";
 const GAVE_UP: &str = "GAVE-UP";

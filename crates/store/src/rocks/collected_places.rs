@@ -26,11 +26,13 @@ use std::path::Path;
 use std::sync::Arc;
 
 use roaring::RoaringTreemap;
+use siding_crdt::bytes::{Reader, put_sized, put_varint};
+use siding_crdt::{Document, Dot, DotSet, ScopeId, ScopeSet, Seq, WriterId};
+use siding_disk::Result;
 
-use crate::bytes::{Reader, put_sized, put_varint};
+use crate::read::snapshot::Snapshot;
 use crate::rocks::data_directory::Folder;
 use crate::rocks::log_files::read_around_bad_sectors;
-use crate::{Document, Dot, DotSet, Result, ScopeId, ScopeSet, Seq, Snapshot, WriterId};
 
 const FILES: [&str; 2] = ["COLLECTED", "SPARE-COLLECTED"];
 const UNSURVEYED: &str = "UNSURVEYED";
@@ -301,16 +303,6 @@ impl CollectedPlaces {
     }
 }
 
-impl Snapshot {
-    /// The note as it is now, which may be ahead of this snapshot.
-    pub(crate) fn collected_places(&self) -> Arc<CollectedPlaces> {
-        let engine = self.engine();
-        let read = || Arc::new(CollectedPlaces::read(&engine.folder.rows()));
-        let mut note = engine.collection_note.lock();
-        note.cached.get_or_insert_with(read).clone()
-    }
-}
-
 fn put_bitmap(bytes: &mut Vec<u8>, mut bitmap: RoaringTreemap) {
     bitmap.optimize();
     bitmap
@@ -327,7 +319,7 @@ pub(crate) struct CollectionNote {
     /// The repairs that have begun and not ended. One whose survey has failed never ends, which leaves it to the next start.
     unsurveyed_repairs: usize,
     /// Only a fleet that has had losses reads the note while it runs.
-    cached: Option<Arc<CollectedPlaces>>,
+    pub(crate) cached: Option<Arc<CollectedPlaces>>,
 }
 
 impl CollectionNote {

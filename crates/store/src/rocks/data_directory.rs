@@ -16,7 +16,7 @@ use std::io::{ErrorKind, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
-use crate::{Error, Result};
+use siding_disk::{Error, Result};
 
 /// Changes, once for a release, whenever an older Siding could misread the folder. `upgrade.rs` reads the earlier ones.
 pub const FORMAT: u32 = 8;
@@ -24,6 +24,10 @@ pub(crate) const FORMAT_FILE: &str = "FORMAT";
 
 /// It is written once the first database has been made.
 pub(crate) const KEY_FILE: &str = "node.key";
+
+pub(crate) const LIMPING: &str = "LIMPING";
+pub(crate) const CONDEMNED: &str = "CONDEMNED";
+pub(crate) const DAMAGED: &str = "damaged";
 
 pub(crate) struct Folder {
     path: PathBuf,

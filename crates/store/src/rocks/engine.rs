@@ -10,20 +10,22 @@ use parking_lot::Mutex;
 use rocksdb::{
     DB, DBRecoveryMode, IngestExternalFileOptions, SstFileWriter, WriteBatch, WriteOptions,
 };
+use siding_blobs::Blobs;
+use siding_crdt::Fingerprint;
+use siding_disk::{Error, Result, check_scratch_room};
 use tempfile::TempPath;
 
-use crate::Fingerprint;
-use crate::blobs::Blobs;
 use crate::cache::{ChangedKeys, ChangedRanges, Pages};
-use crate::packs::repack::{Backlog, LooseWrites};
+use crate::keys::{self, Sink};
+use crate::options::Options;
+use crate::packs::backlog::{Backlog, LooseWrites};
 use crate::packs::{MARKER, Window};
-use crate::repair::salvage::LIMPING;
 use crate::rocks::collected_places::CollectionNote;
-use crate::rocks::data_directory::Folder;
+use crate::rocks::data_directory::{Folder, LIMPING};
+use crate::rocks::errors::{at_opening, from_rocksdb};
 use crate::rocks::health::{
-    Health, bytes_in, check_room, check_room_to_flush, check_scratch_room, room_for, scratch_bytes,
+    Health, bytes_in, check_room, check_room_to_flush, room_for, scratch_bytes,
 };
-use crate::rocks::keys::{self, Sink};
 use crate::rocks::log_files::logs;
 use crate::rocks::own_heads::OwnHeads;
 use crate::rocks::packed::Shape;
@@ -33,8 +35,7 @@ use crate::rocks::tuning::{
 };
 use crate::rocks::wal_padding::WalPadding;
 use crate::rocks::watermark::{Level, Watermark};
-use crate::store::Size;
-use crate::{Error, Options, Result, Snapshot};
+use crate::size::Size;
 
 /// With more files than this in level 0 every read is slow, so large publishes let compaction catch up first.
 const LEVEL_0_FILES_MAX: u64 = 40;
@@ -122,7 +123,7 @@ impl Engine {
         options.set_wal_recovery_mode(DBRecoveryMode::PointInTime);
         // Naming the one column family gives us the handle that batched reads need.
         let family = || [(rocksdb::DEFAULT_COLUMN_FAMILY_NAME, options.clone())];
-        let opened = DB::open_cf_with_opts(&options, &path, family()).map_err(Error::at_opening);
+        let opened = DB::open_cf_with_opts(&options, &path, family()).map_err(at_opening);
         let (db, read_only) = match opened.and_then(|db| folder.sync().map(|()| db)) {
             Ok(db) => (db, None),
             Err(error) if error.is_bad_disk() => {
@@ -197,7 +198,7 @@ impl Engine {
 
     /// Converts an error of the database, and takes notice if it means damage.
     pub(crate) fn failure(&self, error: rocksdb::Error) -> Error {
-        let error = Error::from(error);
+        let error = from_rocksdb(error);
         if !matches!(error, Error::Damaged(_)) {
             return error;
         }
@@ -220,7 +221,7 @@ impl Engine {
             read => read?,
         }
         // That may have read from the cache, and has passed over old values, which a compaction would not.
-        for file in self.db.live_files()? {
+        for file in self.db.live_files().map_err(from_rocksdb)? {
             let path = self.folder.rows().join(file.name.trim_start_matches('/'));
             if !TableFile::open(&path, &Gap::everything())?.gaps.is_empty() {
                 return Ok(false);
@@ -231,7 +232,8 @@ impl Engine {
             return Ok(false);
         }
         self.db
-            .set_options(&[("disable_auto_compactions", "false")])?;
+            .set_options(&[("disable_auto_compactions", "false")])
+            .map_err(from_rocksdb)?;
         self.folder.unmark(LIMPING)?;
         self.health.forget_damage();
         Ok(true)
@@ -417,10 +419,16 @@ impl Engine {
             files_max += MEDIUM_EXTRA_FILES;
             longest = MEDIUM_THROTTLE_MAX;
         }
-        while self.db.property_int_value("rocksdb.num-files-at-level0")? > Some(files_max) {
+        while self
+            .db
+            .property_int_value("rocksdb.num-files-at-level0")
+            .map_err(from_rocksdb)?
+            > Some(files_max)
+        {
             if self
                 .db
-                .property_int_value("rocksdb.num-running-compactions")?
+                .property_int_value("rocksdb.num-running-compactions")
+                .map_err(from_rocksdb)?
                 > Some(0)
             {
                 compacting_at = Instant::now();
@@ -441,10 +449,16 @@ impl Engine {
     /// twice over, until it next looks at the disk. Commits would meanwhile make the next compaction larger and take its room, for good.
     fn wait_for_retry(&self) -> Result<()> {
         let has_caught_up = || -> Result<bool> {
-            let files = self.db.property_int_value("rocksdb.num-files-at-level0")?;
+            let files = self
+                .db
+                .property_int_value("rocksdb.num-files-at-level0")
+                .map_err(from_rocksdb)?;
             Ok(files < Some(LEVEL_0_FILES_DUE))
         };
-        let failures = self.db.property_int_value("rocksdb.background-errors")?;
+        let failures = self
+            .db
+            .property_int_value("rocksdb.background-errors")
+            .map_err(from_rocksdb)?;
         let mut retry = self.retry.lock();
         if has_caught_up()? {
             (retry.past_failures, retry.deadline) = (failures, None);
@@ -463,7 +477,10 @@ impl Engine {
 
     /// Whether more files would be far from making [`Self::throttle`] wait, with no burst of merges on.
     pub(crate) fn has_room_for_files(&self) -> Result<bool> {
-        let files = self.db.property_int_value("rocksdb.num-files-at-level0")?;
+        let files = self
+            .db
+            .property_int_value("rocksdb.num-files-at-level0")
+            .map_err(from_rocksdb)?;
         let is_deferred = self.files_put_off.load(Ordering::Relaxed) > 0;
         Ok(!is_deferred && files <= Some(LEVEL_0_FILES_MAX / 2))
     }
@@ -481,7 +498,7 @@ impl Engine {
             Metadata::Partitioned => &self.file_options.partitioned,
             Metadata::Resident => &self.file_options.resident,
         });
-        writer.open(&path)?;
+        writer.open(&path).map_err(from_rocksdb)?;
         Ok(SortedFile {
             writer,
             added: 0,
@@ -496,23 +513,26 @@ impl Engine {
     }
 }
 
+/// Tells whether the pack of a window may have the row with this key.
+type MayHavePacked = Box<dyn Fn(Window, &[u8]) -> bool + Send + Sync>;
+
 /// Changes for [`Engine::write`].
 #[derive(Default)]
 pub(crate) struct Writes {
     batch: WriteBatch,
     changed: ChangedKeys,
     loose: LooseWrites,
-    /// What the batch will be applied to, if that is known.
-    basis: Option<Snapshot>,
+    /// Given if it is known what the batch will be applied to.
+    may_have_packed: Option<MayHavePacked>,
     /// The entries for each bucket of a packed space, in the order in which they were written.
     buckets: BTreeMap<Vec<u8>, Vec<u8>>,
 }
 
 impl Writes {
-    /// For the holder of the commit lock. Knowing what is stored `now` spares most markers.
-    pub(crate) fn on_top_of(now: &Snapshot) -> Self {
+    /// For the holder of the commit lock. Knowing what is packed now spares most markers.
+    pub(crate) fn knowing_packs(may_have_packed: MayHavePacked) -> Self {
         Self {
-            basis: Some(now.clone()),
+            may_have_packed: Some(may_have_packed),
             ..Self::default()
         }
     }
@@ -564,9 +584,9 @@ impl Writes {
 /// during a flush, and opens without a word if the older is gone. So each write adds one to a sum,
 /// and also states what the sum should then be.
 fn count_logged_writes(db: &DB) -> Result<u64> {
-    let read = |key: &[u8]| match db.get(key)? {
-        Some(bytes) => Fingerprint::decode(&bytes).map(|summary| summary.count),
-        None => Ok(0),
+    let read = |key: &[u8]| match db.get(key).map_err(from_rocksdb)? {
+        Some(bytes) => Ok(Fingerprint::decode(&bytes)?.count),
+        None => Ok::<_, Error>(0),
     };
     let stated = read(keys::WRITES_STATED)?;
     if read(keys::WRITES_ADDED_UP)? < stated {
@@ -589,8 +609,8 @@ impl Sink for Writes {
     }
 
     fn delete(&mut self, key: &[u8]) {
-        let needs_marker = match (Window::of_row(key), &self.basis) {
-            (Some(window), Some(basis)) => basis.may_have_packed(window, key),
+        let needs_marker = match (Window::of_row(key), &self.may_have_packed) {
+            (Some(window), Some(may_have_packed)) => may_have_packed(window, key),
             (window, _) => window.is_some(),
         };
         if needs_marker {
@@ -643,11 +663,14 @@ impl SortedFile<'_> {
             Some(value) if keys::is_additive(key) => self.writer.merge(key, value),
             Some(value) => self.writer.put(key, value),
             None => self.writer.delete(key),
-        }?)
+        }
+        .map_err(from_rocksdb)?)
     }
 
     fn close_bucket(&mut self) -> Result<()> {
-        self.writer.merge(&self.bucket, &self.operand)?;
+        self.writer
+            .merge(&self.bucket, &self.operand)
+            .map_err(from_rocksdb)?;
         self.operand.clear();
         Ok(())
     }
@@ -656,7 +679,7 @@ impl SortedFile<'_> {
         if !self.operand.is_empty() {
             self.close_bucket()?;
         }
-        self.writer.finish()?;
+        self.writer.finish().map_err(from_rocksdb)?;
         Ok(self.file)
     }
 }

@@ -7,8 +7,9 @@
 use std::fs;
 use std::path::Path;
 
-use crate::Result;
-use crate::bytes::Reader;
+use siding_crdt::bytes::Reader;
+use siding_disk::Result;
+
 use crate::rocks::log_files::{ends_of_writes, sound_writes};
 use crate::rocks::table_file::Gap;
 use crate::rocks::watermark::{Level, current_list};

@@ -18,9 +18,9 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use rustix::io::Errno;
+use siding_disk::{Error, Result};
 
 use crate::rocks::watermark::{Level, current_list, is_spoilt_with_a_record};
-use crate::{Error, Result};
 
 pub(crate) const BLOCK_BYTES: usize = 32 << 10;
 pub(crate) const HEADER_BYTES: usize = 7;

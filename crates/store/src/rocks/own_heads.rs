@@ -18,9 +18,10 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use crate::bytes::Reader;
+use siding_crdt::bytes::Reader;
+use siding_crdt::{ScopeId, ScopeSet, Seq, WriterId};
+
 use crate::rocks::watermark::{LEVEL_BYTES, Level};
-use crate::{ScopeId, ScopeSet, Seq, WriterId};
 
 pub(crate) const OWN_HEADS: &str = "OWN-HEADS";
 const HEADER_BYTES: usize = LEVEL_BYTES + 28;

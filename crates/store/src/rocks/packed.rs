@@ -12,8 +12,10 @@
 //! A bucket is never read in order to be changed. Each write is a merge operand in the same
 //! format, whose entries replace or remove those with their suffixes.
 
-use crate::rocks::keys;
-use crate::{Error, Result, RowKey};
+use siding_crdt::RowKey;
+use siding_disk::{Error, Result};
+
+use crate::keys;
 
 const REMOVED: u8 = 0;
 const PRESENT: u8 = 1;

@@ -18,11 +18,12 @@ use std::collections::HashSet;
 use std::fs::File;
 use std::path::Path;
 
+use siding_crdt::ROW_BYTES_MAX;
+use siding_crdt::bytes::Reader;
+use siding_disk::{Error, Result};
 use twox_hash::XxHash3_64;
 
-use crate::bytes::Reader;
 use crate::rocks::log_files::{SECTOR_BYTES, read_sectors};
-use crate::{Error, Result};
 
 const UNCOMPRESSED: u8 = 0;
 const LZ4: u8 = 4;
@@ -30,7 +31,7 @@ const TRAILER_BYTES: u64 = 5;
 /// The bits above these in a block's count of offsets are flags.
 const COUNT_MASK: u32 = (1 << 28) - 1;
 /// A block ends with the first entry that fills it, so it is at most a little larger than the largest row.
-const BLOCK_BYTES_MAX: u64 = 2 * crate::ROW_BYTES_MAX as u64;
+const BLOCK_BYTES_MAX: u64 = 2 * ROW_BYTES_MAX as u64;
 const WINDOW_BYTES: usize = 256 << 10;
 
 /// One change of one key, as RocksDB keeps it in a table or a log.

@@ -17,10 +17,12 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::FileExt;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use crate::bytes::Reader;
+use siding_crdt::bytes::Reader;
+
 use crate::rocks::log_files::{has_flaw, sound_end};
 use crate::rocks::own_heads::{Header, OwnHeads};
 

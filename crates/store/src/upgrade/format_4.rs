@@ -7,11 +7,12 @@ use std::collections::BTreeMap;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use siding_crdt::bytes::Reader;
+use siding_crdt::{Horizon, NodeId, Origin, ScopeId, Seq, Signature, WriterId};
+use siding_disk::{Error, Result};
 
-use super::format_7::{self, StoredDependency};
-use super::{Locals, Owner};
-use crate::bytes::Reader;
-use crate::{Error, Horizon, NodeId, Origin, Result, ScopeId, Seq, Signature, WriterId};
+use crate::upgrade::format_7::{self, StoredDependency};
+use crate::upgrade::{Locals, Owner};
 
 #[derive(Deserialize)]
 pub(super) struct StoredHead {

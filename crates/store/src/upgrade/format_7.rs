@@ -1,9 +1,10 @@
 //! From format 7, which 0.3.0 wrote, to format 8. The types here describe old bytes, so they never change.
 
 use serde::Deserialize;
+use siding_crdt::{Dependency, Head, Horizon, Origin, ScopeId, Seq, Signature, WriterId};
+use siding_disk::Result;
 
-use super::Locals;
-use crate::{Dependency, Head, Horizon, Origin, Result, ScopeId, Seq, Signature, WriterId};
+use crate::upgrade::Locals;
 
 /// Whether the upgrade must derive every key again, which takes as long as `siding.check()`.
 pub(super) const HAS_OTHER_DERIVED_KEYS: bool = true;

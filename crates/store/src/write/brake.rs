@@ -10,8 +10,7 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
-
-use crate::TableId;
+use siding_crdt::TableId;
 
 /// The pause for each row during the first round, before any has been timed.
 const FIRST_PAUSE: Duration = Duration::from_micros(20);

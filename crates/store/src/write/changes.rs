@@ -2,13 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::bytes::Reader;
-use crate::read::snapshot::row_key;
-use crate::rocks::keys::Sink;
-use crate::store::Shared;
+use siding_crdt::bytes::Reader;
+use siding_crdt::{Document, RowKey, TableId, Version};
+use siding_disk::Result;
+
+use crate::keys::Sink;
+use crate::read::snapshot::{Cursor, row_key};
 use crate::write::run::{Merge, Run, put_entry, read_entry};
+use crate::write::shared::Shared;
 use crate::write::sorter::Sorter;
-use crate::{Document, Result, RowKey, TableId, Version};
 
 /// Changes that are applied under the commit lock must be small in bytes as well as in rows.
 const LISTED_BYTES_MAX: usize = 1 << 20;
@@ -156,7 +158,7 @@ impl Chunk {
     }
 
     /// Cuts scans of stored documents into chunks.
-    pub(crate) fn scan(cursors: Vec<crate::Cursor>) -> impl Iterator<Item = Result<Self>> + Send {
+    pub(crate) fn scan(cursors: Vec<Cursor>) -> impl Iterator<Item = Result<Self>> + Send {
         cursors.into_iter().flat_map(|mut cursor| {
             let mut next = move || {
                 let mut bytes = Vec::new();

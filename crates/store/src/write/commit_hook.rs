@@ -6,10 +6,14 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use crate::store::{Size, Terms};
+use siding_blobs::References;
+use siding_crdt::{Dependency, Document, RowKey, ScopeId, Version};
+use siding_disk::Result;
+
+use crate::size::Size;
 use crate::write::changes::{ChangeList, Chunk, stamp};
 use crate::write::run::{Merge, Run};
-use crate::{Dependency, Document, References, Result, RowKey, ScopeId, Version};
+use crate::write::terms::Terms;
 
 pub trait CommitHook: Send + Sync {
     /// Called before a commit that writes rows. An error, which should be [`Error::Refused`](crate::Error::Refused),

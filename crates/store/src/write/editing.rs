@@ -1,8 +1,7 @@
 //! Giving a local update its [edits](Edit), and the marks that end what it has knowingly replaced.
 
+use siding_crdt::{Cell, Document, Edit, Role, WriterId};
 use smallvec::SmallVec;
-
-use crate::{Cell, Document, Edit, Role, WriterId};
 
 /// How an update gives a cell its value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -10,8 +10,12 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use siding_crdt::TableId;
+use siding_disk::Result;
+
+use crate::read::schema::Schema;
+use crate::read::snapshot::Snapshot;
 use crate::write::changes::ChangeList;
-use crate::{Result, Schema, Snapshot, TableId};
 
 /// The tables that a schema commit must not make stale while the current large change lasts.
 pub(crate) enum BusyTables {

@@ -13,17 +13,20 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
+use siding_disk::{Error, Result};
 
 use crate::gc::forget::without_hidden;
-use crate::gc::live_set::Sieve;
 use crate::rocks::engine::Writes;
-use crate::store::{Shared, Size, Terms};
+use crate::size::Size;
 use crate::write::changes::ChangeList;
+use crate::write::commit_hook::Receipt;
+use crate::write::live_set::Sieve;
 use crate::write::placer::Placer;
 use crate::write::rehearsal::Rehearsal;
 use crate::write::rewrite::Rewriter;
 use crate::write::round::Round;
-use crate::{Error, Receipt, Result};
+use crate::write::shared::Shared;
+use crate::write::terms::Terms;
 
 /// A group stops growing here, so that a crowd of merges does not keep a commit waiting long.
 const GROUP_ROWS_MAX: usize = 1000;
@@ -184,7 +187,10 @@ fn write_together(
     let (mut by_clients, mut by_others) = (BTreeSet::new(), None::<BTreeSet<_>>);
     let mut rehearsals = Vec::new();
     let shown = without_hidden(now.holdings(), now.hidden_scopes());
-    let mut writes = Writes::on_top_of(&now);
+    let basis = now.clone();
+    let mut writes = Writes::knowing_packs(Box::new(move |window, key| {
+        basis.may_have_packed(window, key)
+    }));
     for request in group {
         let Request { changes, terms, .. } = request;
         let allowed = terms.check(&lock, now.holdings(), now.hidden_scopes());

@@ -17,19 +17,20 @@
 //! ```
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::Ordering;
 
 use serde::{Deserialize, Serialize};
-
-use crate::rocks::keys;
-use crate::write::vacancies::{CollectedRows, Vacancies};
-use crate::{
-    Cell, CellValue, ColumnId, Document, Dot, DotSet, Error, Result, RowKey, ScopeId, ScopeSet,
-    Seq, Snapshot, Store, TableId, WriterId,
+use siding_crdt::{
+    Cell, CellValue, ColumnId, Document, Dot, DotSet, RowKey, ScopeId, ScopeSet, Seq, TableId,
+    WriterId,
 };
+use siding_disk::{Error, Result};
+
+use crate::keys;
+use crate::read::snapshot::Snapshot;
+use crate::write::vacancies::{CollectedRows, Vacancies};
 
 /// What the footprints may take before the oldest go.
-const OUTBOX_BYTES: u64 = 16 << 20;
+pub(crate) const OUTBOX_BYTES: u64 = 16 << 20;
 /// They are looked through once this much has been added.
 pub(crate) const TRIM_EVERY_BYTES: u64 = OUTBOX_BYTES / 4;
 /// About what a footprint's key and its transaction's own places take.
@@ -428,41 +429,5 @@ fn choose(pending: &[Pending], size: u64, found: &mut Separable) {
             }
             wanted.extend(&transaction.requires);
         }
-    }
-}
-
-impl Store {
-    /// Removes the oldest footprints if there are too many. It is cheap to call often.
-    pub fn trim_outbox(&self) -> Result<()> {
-        const KEYS_AT_ONCE: usize = 4096;
-
-        let added = &self.shared.outbox_bytes_added;
-        if added.load(Ordering::Relaxed) < TRIM_EVERY_BYTES {
-            return Ok(());
-        }
-        added.store(0, Ordering::Relaxed);
-        let snapshot = self.snapshot();
-        let sizes = || {
-            let cursor = snapshot.scan_prefix(&[keys::OUTBOX], 0);
-            cursor.decoded(|key, value| Ok((key.to_vec(), (key.len() + value.len()) as u64)))
-        };
-        let mut total = 0;
-        for entry in sizes() {
-            total += entry?.1;
-        }
-        let mut oldest_first = sizes();
-        while total > OUTBOX_BYTES {
-            let mut draft = self.draft(&snapshot);
-            for entry in oldest_first.by_ref().take(KEYS_AT_ONCE) {
-                let (key, bytes) = entry?;
-                draft.local.set(key, None);
-                total -= bytes;
-                if total <= OUTBOX_BYTES {
-                    break;
-                }
-            }
-            self.commit(draft)?;
-        }
-        Ok(())
     }
 }

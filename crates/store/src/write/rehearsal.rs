@@ -16,15 +16,21 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use crate::bytes::Reader;
-use crate::gc::live_set::Sieve;
-use crate::rocks::keys::Sink;
-use crate::store::{Shared, Size, Terms};
+use siding_crdt::bytes::Reader;
+use siding_crdt::{Document, RowKey};
+use siding_disk::Result;
+
+use crate::keys::Sink;
+use crate::read::schema::{Derived, Schema};
+use crate::read::snapshot::Snapshot;
+use crate::size::Size;
 use crate::write::changes::ChangeList;
+use crate::write::live_set::Sieve;
 use crate::write::placer::Placer;
 use crate::write::round::Round;
 use crate::write::run::{put_entry, read_entry};
-use crate::{Derived, Document, Result, RowKey, Schema, Snapshot};
+use crate::write::shared::Shared;
+use crate::write::terms::Terms;
 
 /// About the most that the rows of a merge in a group commit may take in memory.
 const BYTES_MAX: usize = 4 << 20;

@@ -17,13 +17,13 @@
 use std::collections::BTreeSet;
 
 use foldhash::HashMap;
+use siding_crdt::{Cell, Document, Dot, ROW_BYTES_MAX, RowKey, ScopeId, Seq, Version, WriterId};
+use siding_disk::Result;
 
-use crate::store::Shared;
+use crate::read::snapshot::Snapshot;
+use crate::write::batch::Batch;
 use crate::write::changes::Changes;
-use crate::write::write_set::ROW_BYTES_MAX;
-use crate::{
-    Batch, Cell, Document, Dot, Result, RowKey, ScopeId, Seq, Snapshot, Version, WriterId,
-};
+use crate::write::shared::Shared;
 
 /// Far more than a table has columns.
 pub(crate) const ITEM_CELLS_MAX: usize = 1 << 15;

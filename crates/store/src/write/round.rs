@@ -7,23 +7,26 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::crdt::location::{
+use siding_crdt::provenance::Mover;
+use siding_crdt::{
+    ColumnId, Document, Dot, NodeKey, RowId, RowKey, ScopeId, ScopeSet, TableId, WriterId,
+};
+use siding_disk::{Error, Result};
+
+use crate::gc::deaths::keep_dead;
+use crate::gc::forget::without_hidden;
+use crate::keys::{self, Sink};
+use crate::read::snapshot::Snapshot;
+use crate::write::changes::value_bytes;
+use crate::write::forwarding::{
     drag, followed_parent, forward, has_wandered, rescue, sources_of_delete,
 };
-use crate::crdt::provenance::Mover;
-use crate::gc::deaths::keep_dead;
-use crate::gc::forget::{sift_shown, without_hidden};
-use crate::gc::live_set::Sieve;
-use crate::rocks::keys::{self, Sink};
-use crate::write::changes::value_bytes;
+use crate::write::hidden::sift_shown;
+use crate::write::live_set::Sieve;
 use crate::write::placer::Placer;
 use crate::write::rewrite::Rewriter;
 use crate::write::room::{displace, displace_overfull};
 use crate::write::staged::{Prepared, Staged, child_of_any};
-use crate::{
-    ColumnId, Document, Dot, NodeKey, Result, RowId, RowKey, ScopeId, ScopeSet, Snapshot, TableId,
-    WriterId,
-};
 
 /// A wave starts small and doubles while its rows turn out to be.
 const WAVE_ROWS: std::ops::RangeInclusive<usize> = 4..=1024;
@@ -310,7 +313,7 @@ impl<'a> Round<'a> {
                 .and_then(|parent| drag(key, child, self.peek(parent), mover));
             if let Some(change) = dragged {
                 let child = &mut self.load(key)?.new;
-                child.discard_premature_cells(&change, |_| Ok(true))?;
+                child.discard_premature_cells(&change, |_| Ok::<_, Error>(true))?;
                 self.merge(key, change, placer)?;
                 // It is with its parent now, which looks for it again if it moves on.
                 self.to_follow.children.remove(&key);

@@ -5,8 +5,8 @@
 
 use std::collections::HashMap;
 
-use crate::crdt::ids::digest;
-use crate::{RowId, RowKey, ScopeId, TableId};
+use siding_crdt::ids::digest;
+use siding_crdt::{RowId, RowKey, ScopeId, TableId};
 
 /// Tables take a scope's counters in blocks of this many.
 const BLOCK: u64 = 1024;

@@ -17,9 +17,8 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use crate::bytes::{Reader, put_sized, put_varint};
-use crate::rocks::health::check_scratch_room;
-use crate::{Error, Result};
+use siding_crdt::bytes::{Reader, put_sized, put_varint};
+use siding_disk::{Error, Result, check_scratch_room};
 
 const BLOCK_BYTES: usize = 16 << 10;
 /// An index's key can be a whole large value, so only this much of one is kept in memory.

@@ -2,10 +2,11 @@
 
 use std::path::PathBuf;
 
-use crate::bytes::Reader;
-use crate::rocks::keys::Sink;
+use siding_crdt::bytes::Reader;
+use siding_disk::{Error, Result};
+
+use crate::keys::Sink;
 use crate::write::run::{Entry, Run, RunFile, abbreviate, put_entry, read_entry};
-use crate::{Error, Result};
 
 /// Fewer ties than this, or ties that go on for longer, are settled by comparing whole keys.
 const TIED_SLOTS_MIN: usize = 4;

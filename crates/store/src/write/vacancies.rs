@@ -16,9 +16,12 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use siding_crdt::{Cell, ColumnId, Document, Dot, RowKey, ScopeId, TableId};
+use siding_disk::Result;
 
+use crate::read::snapshot::Snapshot;
+use crate::write::live_set::LiveSet;
 use crate::write::outbox::PeerView;
-use crate::{Cell, ColumnId, Document, Dot, LiveSet, Result, RowKey, ScopeId, Snapshot, TableId};
 
 type Place = (ScopeId, Dot);
 type KeyValues = Vec<Vec<u8>>;

@@ -7,26 +7,27 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::blobs::{BlobId, NewBlobs, References, StagedBlob};
-use crate::crdt::location::tag_of_delete_in;
-use crate::crdt::provenance::Mover;
-use crate::crdt::stamp::Clock;
-use crate::gc::marks;
-use crate::rocks::keys::{self, Sink};
-use crate::store::{Shared, Size};
+use siding_blobs::{NewBlobs, References, StagedBlob};
+use siding_crdt::provenance::Mover;
+use siding_crdt::stamp::Clock;
+use siding_crdt::{
+    BlobId, Cell, CellValue, ColumnId, Dependency, Document, Dot, DotSet, Location, ROW_BYTES_MAX,
+    Role, RowKey, ScopeId, ScopeSet, TableId, Version, WriterId, marks,
+};
+use siding_disk::{Error, Result};
+
+use crate::keys::{self, Sink};
+use crate::read::snapshot::Snapshot;
+use crate::size::Size;
 use crate::write::changes::{Changes, join_rows, stamp, value_bytes};
+use crate::write::commit_hook::Attempt;
 use crate::write::editing::{Assignment, Editor, IsSame};
 use crate::write::evolution::evolve;
+use crate::write::forwarding::tag_of_delete_in;
 use crate::write::outbox::Footprint;
 use crate::write::placer::NARROW_SCOPES_MAX;
 use crate::write::round::stored_children;
-use crate::{
-    Attempt, Cell, CellValue, ColumnId, Dependency, Document, Dot, DotSet, Error, Location, Result,
-    Role, RowKey, ScopeId, ScopeSet, Snapshot, TableId, Version, WriterId,
-};
-
-/// The most that one write may put into a row, so that every item fits in a frame.
-pub const ROW_BYTES_MAX: usize = 64 << 20;
+use crate::write::shared::Shared;
 
 /// A commit with more than this in its values is large, however few rows it has.
 const MEDIUM_BYTES_MAX: usize = 64 << 20;

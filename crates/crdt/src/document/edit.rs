@@ -1,0 +1,171 @@
+//! What an update says of itself, so that every node can tell a value that was replaced from one that was lost.
+//!
+//! Each run of a node numbers its own *edits* of one column of one row: 1, 2, 3. An edit lives until it is *ended* by a
+//! cell whose range of numbers contains its own. That is a later edit of the same author, or anybody's *mark*.
+//!
+//! ```text
+//! Ann writes 'cracked'                   Ann 1..1 'cracked'
+//! Ann corrects it                        Ann 1..2 'cracked rail'
+//! Bob, who has that, writes 'mended'     Ann 1..2 mark      Bob 1..1 'mended'
+//! Eve, who has none of it, writes 'ok'   Ann 1..2 mark      Bob 1..1 'mended'      Eve 1..1 'ok'
+//! ```
+//!
+//! The column shows 'ok', as the latest write. 'mended' is alive and not shown, so it is lost. Containment is transitive,
+//! so keeping the cells that nothing ends is a join, and no node has to record what it saw meet.
+//!
+//! A cell with no edit, such as an insert's, is never lost: any greater write removes it.
+
+use std::cmp::Ordering;
+
+use crate::bytes::{Reader, put_varint};
+use crate::document::Cell;
+use crate::ids::WriterId;
+
+/// What a cell with an [`Edit`] is. The numbers are stored and sent, and there is room up to 63.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Role {
+    /// A new value.
+    Change = 0,
+    /// The value that the column had already, assigned again. It never wins, and is lost if the column shows another.
+    Repeat = 1,
+    /// A repeat that is known to be lost, though the value that it differs from has been erased.
+    LostRepeat = 2,
+    /// It has no value, and only ends the edits in its range.
+    Mark = 3,
+    /// A mark of lost values that the depots are to keep apart from their row.
+    Archived = 4,
+}
+
+impl Role {
+    #[inline]
+    pub fn from_number(number: u8) -> Option<Self> {
+        let roles = [
+            Self::Change,
+            Self::Repeat,
+            Self::LostRepeat,
+            Self::Mark,
+            Self::Archived,
+        ];
+        roles.get(usize::from(number)).copied()
+    }
+}
+
+/// Which of one author's edits a cell is or ends. It is packed so that a [`Cell`] takes two cache lines.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[repr(Rust, packed)]
+pub struct Edit {
+    /// The first writer of the run that made the edits.
+    pub author: WriterId,
+    pub first: u32,
+    /// Unless the cell is a mark, this is its own number.
+    pub last: u32,
+    pub role: Role,
+}
+
+const HAS_AUTHOR: u8 = 1;
+const HAS_RANGE: u8 = 2;
+
+impl Edit {
+    #[inline]
+    pub fn contains(self, other: Self) -> bool {
+        let authors = (self.author, other.author);
+        authors.0 == authors.1 && self.first <= other.first && other.last <= self.last
+    }
+
+    /// `| role << 2 | flags: 1 | [author: 8] | [first, last: varints] |`
+    ///
+    /// The author is left out if it is `writer`, that of the cell's version, and the range if it is 1..1.
+    pub fn encode(self, writer: WriterId, out: &mut impl Extend<u8>) {
+        let Self {
+            author,
+            first,
+            last,
+            role,
+        } = self;
+        let (has_author, has_range) = (author != writer, (first, last) != (1, 1));
+        let flags = (u8::from(has_author) * HAS_AUTHOR) | (u8::from(has_range) * HAS_RANGE);
+        out.extend([(role as u8) << 2 | flags]);
+        if has_author {
+            out.extend(author.0.to_be_bytes());
+        }
+        if has_range {
+            put_varint(out, first.into());
+            put_varint(out, last.into());
+        }
+    }
+
+    #[inline]
+    pub fn decode(reader: &mut Reader<'_>, writer: WriterId) -> Option<Self> {
+        let [flags] = reader.array()?;
+        let mut edit = Self {
+            author: writer,
+            first: 1,
+            last: 1,
+            role: Role::from_number(flags >> 2)?,
+        };
+        if flags & HAS_AUTHOR != 0 {
+            edit.author = WriterId(reader.u64()?);
+        }
+        if flags & HAS_RANGE != 0 {
+            edit.first = reader.varint()?.try_into().ok()?;
+            edit.last = reader.varint()?.try_into().ok()?;
+        }
+        Some(edit)
+    }
+}
+
+impl Cell {
+    #[inline]
+    pub fn role(&self) -> Option<Role> {
+        self.edit.map(|edit| edit.role)
+    }
+
+    /// Whether a column can show it.
+    #[inline]
+    pub fn may_win(&self) -> bool {
+        matches!(self.role(), None | Some(Role::Change))
+    }
+
+    /// Whether it only ends other edits.
+    #[inline]
+    pub fn is_mark(&self) -> bool {
+        matches!(self.role(), Some(Role::Mark | Role::Archived))
+    }
+
+    /// Whether it is an edit that still has its value.
+    #[inline]
+    pub fn is_edit_with_value(&self) -> bool {
+        !self.erased && self.edit.is_some() && !self.is_mark()
+    }
+
+    /// Whether it is a [change](Role::Change) that still has its value.
+    #[inline]
+    pub fn is_change(&self) -> bool {
+        !self.erased && self.role() == Some(Role::Change)
+    }
+
+    /// For two cells of one column: `Greater` if this one ends `other`, and `Equal` if they are one write, wherever placed.
+    #[inline]
+    pub(crate) fn compare_edits(&self, other: &Self) -> Option<Ordering> {
+        let (ours, theirs) = (self.edit?, other.edit?);
+        // A refused transaction's number is used again. If it is settled after all, its repeat must not end a change.
+        let rank = |cell: &Self, edit: Edit| (cell.is_mark(), cell.may_win(), edit.role);
+        match (ours.contains(theirs), theirs.contains(ours)) {
+            // Of the forms of one edit, a mark is the last, and a conversion or an erasure follows what it was made from.
+            (true, true) => {
+                let by_role = rank(self, ours).cmp(&rank(other, theirs));
+                Some(by_role.then_with(|| self.compare_writes(other)))
+            }
+            (true, false) => Some(Ordering::Greater),
+            (false, true) => Some(Ordering::Less),
+            (false, false) => None,
+        }
+    }
+
+    /// Whether a fragment that has this cell has no use for the edit `other`, of the same column.
+    #[inline]
+    pub fn ends(&self, other: &Self) -> bool {
+        self.compare_edits(other)
+            .is_some_and(|order| order.is_gt() || (order.is_eq() && !other.beats(self)))
+    }
+}

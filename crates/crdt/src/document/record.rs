@@ -1,0 +1,482 @@
+//! A document's bytes on disk.
+//!
+//! ```text
+//! | stamps: varint | bytes of stamps and edits: varint | stamp ... | [edits] | cell ... |
+//!
+//! stamp: | flags: 1 | scope: 8 | writer: 8 | position: varint | micros: 8 | [floors: 2 varints] | [author: 8] |
+//! cell:  | column: varint | stamp's index << 2 | sealed << 1 | erased: varint | length: varint | value | [seal: 96] |
+//! edits: | count: varint | (the number of a cell: varint | its edit) ... | (a rival: cell | its edit) ... |
+//! ```
+//!
+//! A stamp is a scope, place and version. A row that was inserted and never changed has one, and each later write that
+//! still owns a cell adds another. The flags say whether there are floors, whether the author is
+//! another than the writer, and whether the fragment is unproven. Cells are in the document's order,
+//! the unproven last. Queries need no stamps, edits or rivals, so a [`Record`] skips them and reads the values in place.
+
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use smallvec::SmallVec;
+
+use crate::bytes::{Reader, put_varint};
+use crate::document::edit::Edit;
+use crate::document::signature::{CellSignature, Signature};
+use crate::document::{Cell, CellValue, Document};
+use crate::error::Unreadable;
+use crate::ids::{ColumnId, NodeId, ScopeId, WriterId};
+use crate::stamp::{Dot, HybridTimestamp, Version};
+
+const HAS_FLOORS: u8 = 1;
+const HAS_AUTHOR: u8 = 2;
+/// On the first stamp only: the row has cells in more than one scope, or unproven ones.
+const HAS_FRAGMENTS: u8 = 4;
+const IS_UNPROVEN: u8 = 8;
+
+const ERASED: u64 = 1;
+const SEALED: u64 = 2;
+const SEAL_LEN: usize = 96;
+
+/// The header, the first stamp's flags, scope and writer, its position, its time, and all that follows.
+pub const STAMP_PIECES: usize = 5;
+
+type Stamp = (ScopeId, Dot, Version);
+
+impl Document {
+    /// Appends the document's bytes to `out`.
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        let mut stamps = SmallVec::<[Stamp; 4]>::new();
+        let mut indexes = SmallVec::<[u64; 32]>::new();
+        let mut table = SmallVec::<[u8; 128]>::new();
+        // Only the stamps of the cell's own fragment can match.
+        let mut fragment_start = 0;
+        let winners = self.all_cells().count() - self.rivals().len();
+        let winners = || self.all_cells().take(winners);
+        for (number, cell) in winners().enumerate() {
+            let stamp = (cell.scope, cell.place, cell.version);
+            let is_first_unproven = number == self.cells().len();
+            if is_first_unproven || stamps.last().is_some_and(|last| last.0 != cell.scope) {
+                fragment_start = stamps.len();
+            }
+            let known = stamps[fragment_start..].iter().position(|it| *it == stamp);
+            indexes.push(known.map_or(stamps.len(), |offset| fragment_start + offset) as u64);
+            if known.is_none() {
+                let flags_at = table.len();
+                encode_stamp(&stamp, &mut table);
+                if number >= self.cells().len() {
+                    table[flags_at] |= IS_UNPROVEN;
+                }
+                stamps.push(stamp);
+            }
+        }
+        if self.has_rivals() {
+            stamp_rivals(self.rivals(), &mut stamps, &mut table, &mut indexes);
+        }
+        if self.has_fragments() || self.has_unproven_cells() {
+            table[0] |= HAS_FRAGMENTS;
+        }
+        let edits = winners().filter(|cell| cell.edit.is_some()).count();
+        if edits > 0 || self.has_rivals() {
+            put_varint(&mut table, edits as u64);
+            let first_rival = indexes.len() - self.rivals().len();
+            for (number, cell) in self.all_cells().enumerate() {
+                let Some(edit) = cell.edit else { continue };
+                if number < first_rival {
+                    put_varint(&mut table, number as u64);
+                } else {
+                    encode_cell(cell, indexes[number], &mut table);
+                }
+                edit.encode(cell.version.author, &mut table);
+            }
+        }
+        put_varint(out, stamps.len() as u64);
+        put_varint(out, table.len() as u64);
+        out.extend_from_slice(&table);
+        for (cell, index) in winners().zip(indexes) {
+            encode_cell(cell, index, out);
+        }
+    }
+
+    #[inline]
+    pub fn decode(bytes: &[u8]) -> Result<Self, Unreadable> {
+        decode_document(bytes).ok_or_else(damaged)
+    }
+}
+
+/// Adds the stamps that only `rivals` have, and the index of each rival's stamp.
+fn stamp_rivals(
+    rivals: &[Cell],
+    stamps: &mut SmallVec<[Stamp; 4]>,
+    table: &mut SmallVec<[u8; 128]>,
+    indexes: &mut SmallVec<[u64; 32]>,
+) {
+    /// So many stamps are searched one by one. A row that many nodes fight over has hundreds.
+    const SEARCHED_MAX: usize = 16;
+    let searched = stamps.len().max(SEARCHED_MAX);
+    let mut later = HashMap::<Stamp, usize>::default();
+    for cell in rivals {
+        let stamp = (cell.scope, cell.place, cell.version);
+        let index = match stamps.iter().take(searched).position(|it| *it == stamp) {
+            Some(index) => index,
+            None if stamps.len() < searched => stamps.len(),
+            None => *later.entry(stamp).or_insert(stamps.len()),
+        };
+        if index == stamps.len() {
+            encode_stamp(&stamp, table);
+            stamps.push(stamp);
+        }
+        indexes.push(index as u64);
+    }
+}
+
+#[inline]
+fn encode_cell(cell: &Cell, stamp: u64, out: &mut impl Extend<u8>) {
+    let sealed = if cell.seal.is_some() { SEALED } else { 0 };
+    put_varint(out, cell.column.0.into());
+    put_varint(out, stamp << 2 | sealed | u64::from(cell.erased));
+    put_varint(out, cell.value.len() as u64);
+    out.extend(cell.value.iter().copied());
+    if let Some(seal) = &cell.seal {
+        out.extend(seal.signer.0);
+        out.extend(seal.signature.as_bytes().iter().copied());
+    }
+}
+
+/// A stored document that has not been decoded.
+#[derive(Clone, Copy, Debug)]
+pub struct Record<'a>(pub &'a [u8]);
+
+impl<'a> Record<'a> {
+    /// Two pieces that together are a shorter record with the same values, but no stamps and no location.
+    pub fn abridged(self) -> [&'a [u8]; 2] {
+        const NO_STAMPS: &[u8] = &[0, 1, 0];
+        let Some(mut cells) = self.plain_cells() else {
+            return [&[], self.0];
+        };
+        loop {
+            let rest = cells.0;
+            if RawCell::read(&mut cells).is_none_or(|cell| cell.column >= ColumnId::FIRST_USER) {
+                return [NO_STAMPS, rest];
+            }
+        }
+    }
+
+    /// Unless the row has moved between scopes, or is damaged.
+    #[inline]
+    fn plain_cells(self) -> Option<Reader<'a>> {
+        let (_, stamps, cells) = split(self.0)?;
+        (stamps.first()? & HAS_FRAGMENTS == 0).then_some(cells)
+    }
+
+    /// Each cell's column and value, in the order of their ids, and then `None` if the rest is damaged. A row that has
+    /// moved between scopes must be [visited](Self::visit) instead.
+    #[inline]
+    pub fn cells(self) -> Option<impl Iterator<Item = Option<(ColumnId, &'a [u8])>>> {
+        let mut cells = self.plain_cells()?;
+        Some(std::iter::from_fn(move || {
+            (!cells.is_empty())
+                .then(|| RawCell::read(&mut cells).map(|cell| (cell.column, cell.value)))
+        }))
+    }
+
+    /// The record cut up for a pack, unless it has moved between scopes, is signed or has very many stamps.
+    pub fn pieces(self) -> Option<Pieces<'a>> {
+        let (_, stamps, _) = split(self.0)?;
+        let mut rest = self.plain_cells()?;
+        let header = &self.0[..self.0.len() - rest.0.len() - stamps.len()];
+        let (origin, stamps) = stamps.split_at_checked(17)?;
+        let position_len = 1 + stamps.iter().position(|byte| *byte < 0x80)?;
+        let (position, stamps) = stamps.split_at(position_len);
+        let (time, others) = stamps.split_at_checked(8)?;
+        let mut cells = SmallVec::<[(ColumnId, u8, &[u8]); 16]>::new();
+        while !rest.is_empty() {
+            let length_before = rest.0.len();
+            let cell = RawCell::read(&mut rest)?;
+            // A number with needless bytes, which only damage makes, would come back shorter.
+            let head_len =
+                varint_len(cell.column.0.into()) + 1 + varint_len(cell.value.len() as u64);
+            if length_before - rest.0.len() != head_len + cell.value.len() {
+                return None;
+            }
+            let is_in_order = cells.last().is_none_or(|last| last.0 < cell.column);
+            if !is_in_order || cell.tag >= 0x80 || !cell.seal.is_empty() {
+                return None;
+            }
+            cells.push((cell.column, cell.tag as u8, cell.value));
+        }
+        Some(Pieces {
+            stamps: [header, origin, position, time, others],
+            cells,
+        })
+    }
+
+    #[inline]
+    pub fn document(self) -> Result<Document, Unreadable> {
+        Document::decode(self.0)
+    }
+
+    /// Calls `visit` with each user column up to `last` that was ever written and its value, in the order of their ids.
+    /// It allocates nothing unless the row has moved between scopes.
+    #[inline]
+    pub fn visit<E: From<Unreadable>>(
+        self,
+        last: ColumnId,
+        mut visit: impl FnMut(ColumnId, &[u8]) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let (_, stamps, mut cells) = split(self.0).ok_or_else(damaged)?;
+        if stamps
+            .first()
+            .is_some_and(|flags| flags & HAS_FRAGMENTS != 0)
+        {
+            let document = self.document()?;
+            return document
+                .columns()
+                .filter(|cell| cell.column <= last)
+                .try_for_each(|cell| visit(cell.column, &cell.value));
+        }
+        while !cells.is_empty() {
+            let cell = RawCell::read(&mut cells).ok_or_else(damaged)?;
+            if cell.column.is_user() && cell.column <= last {
+                visit(cell.column, cell.value)?;
+            }
+            if cell.column >= last {
+                break;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// A record is its stamps' pieces end to end, and then each cell's [head](put_cell_head) and value.
+pub struct Pieces<'a> {
+    pub stamps: [&'a [u8]; STAMP_PIECES],
+    /// Each cell's column, tag and value. The columns ascend.
+    pub cells: SmallVec<[(ColumnId, u8, &'a [u8]); 16]>,
+}
+
+/// Appends what comes before the value of a cell whose tag takes one byte.
+#[inline]
+pub fn put_cell_head(out: &mut Vec<u8>, column: ColumnId, tag: u8, length: usize) {
+    let ColumnId(id) = column;
+    // As in `RawCell::read`, the usual case is written at once.
+    if (1 << 21..1 << 28).contains(&id) && length < 0x80 {
+        let [a, b, c] = [id, id >> 7, id >> 14].map(|bits| bits as u8 | 0x80);
+        out.extend_from_slice(&[a, b, c, (id >> 21) as u8, tag, length as u8]);
+    } else {
+        put_varint(out, id.into());
+        out.push(tag);
+        put_varint(out, length as u64);
+    }
+}
+
+/// How many bytes [`put_varint`] writes.
+#[inline]
+fn varint_len(number: u64) -> usize {
+    (number | 1).ilog2() as usize / 7 + 1
+}
+
+struct RawCell<'a> {
+    column: ColumnId,
+    tag: u64,
+    value: &'a [u8],
+    seal: &'a [u8],
+}
+
+impl<'a> RawCell<'a> {
+    #[inline(always)]
+    fn read(reader: &mut Reader<'a>) -> Option<Self> {
+        // Nearly every cell of a user's column starts with four bytes for that, one for its stamp and one for its length.
+        if let Some((
+            &[
+                a @ 0x80..=0xff,
+                b @ 0x80..=0xff,
+                c @ 0x80..=0xff,
+                d @ ..0x80,
+                tag @ ..0x80,
+                length @ ..0x80,
+            ],
+            rest,
+        )) = reader.0.split_first_chunk()
+            && u64::from(tag) & SEALED == 0
+        {
+            let value;
+            (value, reader.0) = rest.split_at_checked(length.into())?;
+            let column = [d, c, b, a]
+                .into_iter()
+                .fold(0, |sum, byte| sum << 7 | u32::from(byte & 0x7f));
+            return Some(Self {
+                column: ColumnId(column),
+                tag: tag.into(),
+                value,
+                seal: &[],
+            });
+        }
+        let column = ColumnId(reader.varint()?.try_into().ok()?);
+        let tag = reader.varint()?;
+        let value = reader.sized()?;
+        let seal = reader.take(if tag & SEALED == 0 { 0 } else { SEAL_LEN })?;
+        Some(Self {
+            column,
+            tag,
+            value,
+            seal,
+        })
+    }
+}
+
+fn damaged() -> Unreadable {
+    Unreadable("a row")
+}
+
+/// The number of stamps, their bytes, and the cells.
+#[inline]
+fn split(bytes: &[u8]) -> Option<(u64, &[u8], Reader<'_>)> {
+    let mut reader = Reader(bytes);
+    Some((reader.varint()?, reader.sized()?, reader))
+}
+
+fn decode_document(bytes: &[u8]) -> Option<Document> {
+    let (count, table, mut reader) = split(bytes)?;
+    let mut table = Reader(table);
+    let stamps = (0..count)
+        .map(|_| {
+            let is_proven = table.0.first()? & IS_UNPROVEN == 0;
+            Some((decode_stamp(&mut table)?, is_proven))
+        })
+        .collect::<Option<SmallVec<[(Stamp, bool); 4]>>>()?;
+    let mut proven = Vec::with_capacity((reader.0.len() / 8).min(24));
+    let mut unproven = Vec::new();
+    let read_cell = |reader: &mut Reader<'_>| {
+        let raw = RawCell::read(reader)?;
+        let &((scope, place, version), is_proven) =
+            stamps.get(usize::try_from(raw.tag >> 2).ok()?)?;
+        let cell = Cell {
+            scope,
+            column: raw.column,
+            version,
+            place,
+            erased: raw.tag & ERASED != 0,
+            value: CellValue::from_slice(raw.value),
+            seal: decode_seal(raw.seal),
+            edit: None,
+        };
+        Some((cell, is_proven))
+    };
+    while !reader.is_empty() {
+        match read_cell(&mut reader)? {
+            (cell, true) => proven.push(cell),
+            (cell, false) => unproven.push(cell),
+        }
+    }
+    let mut rivals = Vec::new();
+    if !table.is_empty() {
+        for _ in 0..table.varint()? {
+            let number = usize::try_from(table.varint()?).ok()?;
+            let cell = proven.iter_mut().chain(&mut unproven).nth(number)?;
+            cell.edit = Some(Edit::decode(&mut table, cell.version.author)?);
+        }
+        rivals.reserve((table.0.len() / 12).min(2 * stamps.len()));
+        while !table.is_empty() {
+            let (mut cell, _) = read_cell(&mut table)?;
+            cell.edit = Some(Edit::decode(&mut table, cell.version.author)?);
+            rivals.push(cell);
+        }
+    }
+    Some(Document::from_parts(proven, unproven, rivals))
+}
+
+fn decode_seal(bytes: &[u8]) -> Option<Arc<CellSignature>> {
+    let mut reader = Reader(bytes);
+    Some(Arc::new(CellSignature {
+        signer: NodeId(reader.array()?),
+        signature: Signature::from_bytes(reader.array()?),
+    }))
+}
+
+fn encode_stamp(&(scope, place, Version { time, author }): &Stamp, out: &mut SmallVec<[u8; 128]>) {
+    let flags = if time.has_floors() { HAS_FLOORS } else { 0 }
+        | if author == place.writer {
+            0
+        } else {
+            HAS_AUTHOR
+        };
+    out.push(flags);
+    out.extend_from_slice(&scope.0.to_be_bytes());
+    out.extend_from_slice(&place.writer.0.to_be_bytes());
+    put_varint(out, place.position);
+    out.extend_from_slice(&time.micros.to_be_bytes());
+    if flags & HAS_FLOORS != 0 {
+        put_varint(out, time.floors[0]);
+        put_varint(out, time.floors[1]);
+    }
+    if flags & HAS_AUTHOR != 0 {
+        out.extend_from_slice(&author.0.to_be_bytes());
+    }
+}
+
+fn decode_stamp(reader: &mut Reader<'_>) -> Option<Stamp> {
+    let [flags] = reader.array()?;
+    let scope = ScopeId(reader.u64()?);
+    let place = Dot::new(WriterId(reader.u64()?), reader.varint()?);
+    let micros = reader.u64()?;
+    let floors = if flags & HAS_FLOORS == 0 {
+        [0, 0]
+    } else {
+        [reader.varint()?, reader.varint()?]
+    };
+    let author = if flags & HAS_AUTHOR == 0 {
+        place.writer
+    } else {
+        WriterId(reader.u64()?)
+    };
+    Some((
+        scope,
+        place,
+        Version {
+            time: HybridTimestamp { floors, micros },
+            author,
+        },
+    ))
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::document::arbitrary::documents;
+
+    fn visited(bytes: &[u8]) -> Result<Vec<(ColumnId, Vec<u8>)>, Unreadable> {
+        let mut seen = Vec::new();
+        Record(bytes).visit(ColumnId(u32::MAX), |column, value| {
+            seen.push((column, value.to_vec()));
+            Ok::<_, Unreadable>(())
+        })?;
+        Ok(seen)
+    }
+
+    proptest! {
+        #[test]
+        fn a_document_survives_its_encoding(mut document in documents(), unproven in 0..4u64) {
+            document.partition(|scope| scope.0 != unproven);
+            let mut bytes = Vec::new();
+            document.encode(&mut bytes);
+            prop_assert_eq!(&Document::decode(&bytes).unwrap(), &document);
+            let mut columns: Vec<_> = document.columns().map(|cell| (cell.column, cell.value.to_vec())).collect();
+            columns.sort();
+            prop_assert_eq!(visited(&bytes).unwrap(), columns);
+        }
+
+        #[test]
+        fn damaged_bytes_never_panic(document in documents(), at: prop::sample::Index, byte: u8, cut: bool) {
+            let mut bytes = Vec::new();
+            document.encode(&mut bytes);
+            let at = at.index(bytes.len());
+            bytes[at] = byte;
+            bytes.truncate(if cut { at } else { bytes.len() });
+            if let Ok(document) = Document::decode(&bytes) {
+                document.is_visible();
+                prop_assert!(visited(&bytes).is_ok());
+            }
+        }
+    }
+}

@@ -1,0 +1,182 @@
+//! A document's *rivals*: the [edits](crate::Edit) and marks that nothing has ended, and that are not their columns' winners.
+//!
+//! A fragment is the product of two joins. One keeps the greatest write of each column, whatever marks say. The other
+//! keeps every edit that no cell ends. So no mark, right or wrong, can change what a query shows.
+//!
+//! Rivals are stored, hashed and sent as any cells are. They count where their fragment's winners do.
+
+use std::borrow::Borrow;
+use std::ops::Range;
+
+use smallvec::SmallVec;
+
+use crate::document::edit::Role;
+use crate::document::{Cell, Document, find};
+use crate::ids::{ColumnId, ScopeId, WriterId};
+
+/// The edits that can end each other: those of one author in one column of one fragment.
+type Series = (ScopeId, ColumnId, WriterId);
+
+#[inline]
+fn series(cell: &Cell) -> Series {
+    let author = cell.edit.map_or(WriterId::MIN, |edit| edit.author);
+    (cell.scope, cell.column, author)
+}
+
+/// Rivals are in this order. No range of a series contains another, so their first numbers ascend too.
+#[inline]
+pub(crate) fn order(cell: &Cell) -> (Series, u32) {
+    (series(cell), cell.edit.map_or(0, |edit| edit.last))
+}
+
+/// Adds `cell` to the ordered `rivals`, unless it is no edit or one of them ends it. Tells whether it did.
+#[inline]
+pub(crate) fn join(rivals: &mut Vec<Cell>, cell: Cell) -> bool {
+    join_by(rivals, cell, series)
+}
+
+/// Removes those of the ordered `rivals` that `winner` ends.
+pub(crate) fn remove_ended(rivals: &mut Vec<Cell>, winner: &Cell) {
+    if let Some(ended) = ended_by(rivals, winner, series) {
+        rivals.drain(ended);
+    }
+}
+
+#[inline]
+fn join_by<T: Borrow<Cell>>(edits: &mut Vec<T>, cell: T, series: impl Fn(&Cell) -> Series) -> bool {
+    match ended_by(edits, cell.borrow(), series) {
+        None => return false,
+        Some(ended) if ended.is_empty() => edits.insert(ended.start, cell),
+        Some(ended) => _ = edits.splice(ended, [cell]),
+    }
+    true
+}
+
+/// Those of the ordered `edits` that `cell` ends, which is also where it belongs. `None` if it is no edit, or is ended itself.
+fn ended_by<T: Borrow<Cell>>(
+    edits: &[T],
+    cell: &Cell,
+    series: impl Fn(&Cell) -> Series,
+) -> Option<Range<usize>> {
+    let own = (series(cell), cell.edit?.last);
+    let at = edits.partition_point(|it| (series(it.borrow()), order(it.borrow()).1) < own);
+    let mut ended = at..at;
+    if let Some(next) = edits.get(at).map(T::borrow)
+        && series(next) == own.0
+    {
+        if next.ends(cell) {
+            return None;
+        }
+        ended.end += usize::from(cell.ends(next));
+    }
+    let earlier = edits[..at].iter().rev().map(T::borrow);
+    ended.start -= earlier
+        .take_while(|it| series(it) == own.0 && cell.ends(it))
+        .count();
+    Some(ended)
+}
+
+impl Document {
+    /// The edits and marks of all proven fragments that no cell of any of them ends, each once.
+    pub fn standing_edits(&self) -> SmallVec<[&Cell; 8]> {
+        let winners = self.cells().iter().filter(|cell| cell.edit.is_some());
+        let mut standing = SmallVec::new();
+        if self.has_fragments() {
+            let rivals = self.fragments().flat_map(|it| self.rivals_in(it[0].scope));
+            let mut joined = Vec::new();
+            for cell in rivals.chain(winners) {
+                if self.counts_in_other_fragments(cell) {
+                    join_by(&mut joined, cell, |it| {
+                        (ScopeId::GLOBAL, it.column, series(it).2)
+                    });
+                }
+            }
+            standing.extend(joined);
+        } else if let Some(first) = self.cells().first() {
+            let rivals = self.rivals_in(first.scope);
+            standing.extend(winners.filter(|cell| ended_by(rivals, cell, series).is_some()));
+            standing.extend(rivals);
+        }
+        standing
+    }
+
+    /// The values that somebody gave the row, that it does not show, and that nobody has replaced or dismissed. Each is
+    /// *lost* unless its column shows an equal one, which is for the layer above to judge.
+    pub fn unshown_edits(&self) -> SmallVec<[&Cell; 8]> {
+        if !self.has_rivals() && !self.has_fragments() {
+            return SmallVec::new();
+        }
+        let (mut edits, is_deleted) = (self.standing_edits(), self.is_deleted());
+        edits.retain(|cell| {
+            let is_shown = || {
+                let shown = self.cell(cell.column);
+                cell.may_win() && shown.is_some_and(|shown| shown.version == cell.version)
+            };
+            // A deleted row shows nothing that a repeat could differ from.
+            let went_with_row =
+                || is_deleted && (!cell.is_change() || self.was_seen_by_delete(cell));
+            cell.is_edit_with_value() && !is_shown() && !went_with_row()
+        });
+        edits
+    }
+
+    /// The edits and marks of other fragments that the one in `home` lacks, but for the row's winners.
+    pub fn rivals_missing_from(&self, home: ScopeId) -> SmallVec<[&Cell; 8]> {
+        let mut edits = self.standing_edits();
+        edits.retain(|cell| {
+            let is_winner = self
+                .cell(cell.column)
+                .is_some_and(|it| it.compare_writes(cell).is_eq());
+            cell.scope != home
+                && !is_winner
+                && !self.drops_mark(home, cell)
+                && self.is_news_in(home, cell)
+        });
+        edits
+    }
+
+    /// Whether the fragment in `scope`, proven or not, would gain a write by `cell`.
+    #[inline]
+    pub fn is_news_in(&self, scope: ScopeId, cell: &Cell) -> bool {
+        let winner = find(self.fragment(scope), cell.column);
+        let stands_for_it = |known: &Cell| {
+            known.column == cell.column && known.compare_edits(cell).is_some_and(|it| it.is_ge())
+        };
+        let mut known = self.rivals_in(scope).iter().chain(winner);
+        (cell.may_win() && winner.is_none_or(|winner| cell.compare_writes(winner).is_gt()))
+            || (cell.edit.is_some() && !known.any(stands_for_it))
+    }
+
+    /// The values of `old`, an earlier state of this row, that have since been ended as [archived](Role::Archived).
+    #[inline]
+    pub fn edits_archived_since<'a>(&self, old: &'a Self) -> Vec<&'a Cell> {
+        let is_archived = |cell: &&Cell| cell.role() == Some(Role::Archived);
+        let [ours, theirs] = [self, old].map(|row| row.rivals().iter().filter(is_archived));
+        if ours.map(order).eq(theirs.map(order)) {
+            return Vec::new();
+        }
+        let has_been_archived = |cell: &&Cell| {
+            let at = self.rivals().partition_point(|it| order(it) < order(cell));
+            let mark = self.rivals().get(at).filter(is_archived);
+            mark.is_some_and(|mark| series(mark) == series(cell) && mark.ends(cell))
+        };
+        let values = old.proven_cells().filter(|cell| cell.is_edit_with_value());
+        values.filter(has_been_archived).collect()
+    }
+
+    /// Whether some change that lost its column still has its value. That keeps a deleted row from being collected.
+    #[inline]
+    pub fn has_beaten_changes(&self) -> bool {
+        self.unshown_edits().iter().any(|cell| cell.is_change())
+    }
+
+    /// Whether a cell of any proven fragment ends `edit`, other than a copy of it.
+    #[inline]
+    pub fn has_ended(&self, edit: &Cell) -> bool {
+        self.proven_cells().any(|cell| {
+            cell.column == edit.column
+                && cell.compare_edits(edit).is_some_and(|it| it.is_gt())
+                && self.counts_in_other_fragments(cell)
+        })
+    }
+}

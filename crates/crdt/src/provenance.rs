@@ -1,0 +1,359 @@
+//! Which scopes a row has really lived in, judged from the row alone.
+//!
+//! Sync lets a tablet write only in its own scopes. But forwarding carries cells between a row's
+//! fragments, so a stolen tablet could try to reach a row elsewhere by inventing a fragment for it:
+//!
+//! ```text
+//! Row R is inserted in scope B. A thief who holds only A sends cells of R in A, before or after R
+//! arrives. If they counted, they would be forwarded to R as late edits, or their location would
+//! fetch R for the thief to read.
+//! ```
+//!
+//! A fragment therefore counts only if it is *proven*, in one of two ways:
+//!
+//! - the row's id says that it [was born](crate::RowId::is_born_in) in that scope; or
+//! - the row has a [`Link`] to that scope with a chain of signed moves, which starts where the row
+//!   was born or with a depot's word. Whoever signs a move must have the right to both its scopes.
+//!
+//! Nothing depends on who sent the cells, on the order of their arrival or on the scopes that this
+//! node holds. Unproven cells are not refused, because they may be an honest edit to a row that
+//! this node has lost. They are stored and synced like any others, but no query sees them, and
+//! nothing is copied from or to them. They count once repair brings their proof back. If instead the
+//! row enters their scope only now, they were written too early to be honest, and are discarded.
+//!
+//! Sync checks the signatures and the signers' rights as links arrive, so every stored link is good.
+
+use smallvec::SmallVec;
+
+use crate::bytes::Reader;
+use crate::departure::Departure;
+use crate::document::location::Location;
+use crate::document::signature::{NodeKey, Signature};
+use crate::document::{Cell, CellValue, Document};
+use crate::ids::{ColumnId, FleetId, NodeId, RowKey, ScopeId, ScopeSet, TableId, WriterId, digest};
+use crate::stamp::{Dot, HybridTimestamp, Version};
+
+const SCOPE_LEN: usize = 8;
+const MOVE_LEN: usize = 32 + 64 + SCOPE_LEN;
+
+/// The value of a [link cell](ColumnId::link): a scope that the row was moved to, and the proof.
+///
+/// ```text
+/// | scope: 8 | (signer: 32 | signature: 64 | scope: 8)* |
+/// ```
+///
+/// Each signer vouches for the step from the scope before it to the scope after it, and the last
+/// scope is the link's target. A link without signatures proves nothing, and only records that the
+/// row has moved.
+#[derive(Clone, Copy)]
+pub struct Link<'a>(&'a [u8]);
+
+/// One step of a [`Link`].
+#[derive(Clone, Copy)]
+pub struct SignedMove {
+    /// [`ScopeId::DEPOTS`] if the signer is a depot, which vouches for all that came before.
+    pub from: ScopeId,
+    /// The scope that the row entered.
+    pub to: ScopeId,
+    /// The move counts only if this node may write in both scopes.
+    pub signer: NodeId,
+    signature: Signature,
+}
+
+impl SignedMove {
+    /// Whether the signature is good for the row `key`.
+    pub fn is_authentic(&self, fleet: FleetId, key: RowKey) -> bool {
+        let message = signed_message(fleet, key, self.from, self.to);
+        self.signature.is_by(self.signer, &message)
+    }
+}
+
+fn signed_message(fleet: FleetId, key: RowKey, from: ScopeId, to: ScopeId) -> [u8; 32] {
+    let (from, to) = (from.0.to_be_bytes(), to.0.to_be_bytes());
+    digest("move", &[&fleet.0, &key.to_bytes(), &from, &to])
+}
+
+impl<'a> Link<'a> {
+    /// The link that `cell` holds, if it is one and has a link's length.
+    #[inline]
+    pub fn of(cell: &'a Cell) -> Option<Self> {
+        let is_link = cell.column.is_link() && cell.value.len() % MOVE_LEN == SCOPE_LEN;
+        is_link.then_some(Self(&cell.value))
+    }
+
+    /// The steps, from the first to the one that reaches the target.
+    pub fn moves(self) -> impl Iterator<Item = SignedMove> + use<'a> {
+        let mut from = self.start();
+        let mut reader = Reader(&self.0[SCOPE_LEN..]);
+        std::iter::from_fn(move || {
+            let step = SignedMove {
+                from,
+                signer: NodeId(reader.array()?),
+                signature: Signature::from_bytes(reader.array()?),
+                to: ScopeId(reader.u64()?),
+            };
+            from = step.to;
+            Some(step)
+        })
+    }
+
+    /// The node on whose word alone the chain begins: a depot, or one that says that it found the row
+    /// in the global scope. Each later signer needed the right to a scope that the row had reached.
+    pub fn sponsor(self) -> Option<NodeId> {
+        let is_opening =
+            |step: &SignedMove| [ScopeId::DEPOTS, ScopeId::GLOBAL].contains(&step.from);
+        self.moves()
+            .filter(is_opening)
+            .last()
+            .map(|step| step.signer)
+    }
+
+    /// The scope that the row was moved to.
+    #[inline]
+    pub fn target(self) -> ScopeId {
+        let bytes = self.0.last_chunk().expect("a link ends with a scope");
+        ScopeId(u64::from_be_bytes(*bytes))
+    }
+
+    fn start(self) -> ScopeId {
+        let bytes = self.0.first_chunk().expect("a link begins with a scope");
+        ScopeId(u64::from_be_bytes(*bytes))
+    }
+
+    #[inline]
+    fn is_signed(self) -> bool {
+        self.0.len() > SCOPE_LEN
+    }
+
+    /// Links have only two versions, so that nobody can overwrite a proof with anything but another.
+    fn version(self) -> Version {
+        Version {
+            time: HybridTimestamp::at(1 + u64::from(self.is_signed())),
+            author: WriterId::MIN,
+        }
+    }
+
+    /// This link as a new cell of the fragment `scope`.
+    pub fn to_cell(self, scope: ScopeId) -> Cell {
+        Cell {
+            scope,
+            column: ColumnId::link(self.target()),
+            version: self.version(),
+            place: Dot::PENDING,
+            erased: false,
+            value: CellValue::from_slice(self.0),
+            seal: None,
+            edit: None,
+        }
+    }
+}
+
+/// A cell of the fragment `scope` that records, without proof, that the row has lived in `target`.
+#[inline]
+pub fn unsigned_link(scope: ScopeId, target: ScopeId) -> Cell {
+    Link(&target.0.to_be_bytes()).to_cell(scope)
+}
+
+/// Whether no honest node can have written this cell of the row `key`, whatever else it had.
+pub fn is_forged(key: RowKey, cell: &Cell) -> bool {
+    if cell.edit.is_some() {
+        return key.table < TableId::FIRST_USER || !cell.column.is_user();
+    }
+    if key.table < TableId::FIRST_USER {
+        return false;
+    }
+    if cell.column == ColumnId::LOCATION {
+        return Location::decode(&cell.value).is_none_or(|root| !key.row.is_born_in(root.scope));
+    }
+    if !cell.column.is_link() {
+        return false;
+    }
+    let Some(link) = Link::of(cell) else {
+        return true;
+    };
+    let is_well_formed = cell.column == ColumnId::link(link.target())
+        && cell.version == link.version()
+        && !cell.erased;
+    let is_anchored = link.start() == ScopeId::DEPOTS || key.row.is_born_in(link.start());
+    !is_well_formed || (link.is_signed() && !is_anchored)
+}
+
+/// Whether the row's id alone proves a fragment in `scope`.
+///
+/// A row that was born in the global scope has been on every node of that time. Sync keeps later
+/// ones out (`sync/src/staging/late_edits.rs`).
+/// The node's own tables have ids that say nothing, and their rows are never forwarded.
+#[inline]
+pub fn needs_no_link(key: RowKey, scope: ScopeId) -> bool {
+    key.table < TableId::FIRST_USER
+        || key.row.is_born_in(scope)
+        || key.row.is_born_in(ScopeId::GLOBAL)
+}
+
+impl Document {
+    /// A signed link to `scope` from any fragment, which proves that the row was moved there.
+    #[inline]
+    pub fn proof_of(&self, scope: ScopeId) -> Option<Link<'_>> {
+        self.signed_links().find(|link| link.target() == scope)
+    }
+
+    /// How this row left the global scope, if it has since lived in none of
+    /// `scopes`, as far as is known here.
+    pub fn departure_from(&self, scopes: &ScopeSet) -> Option<Departure> {
+        let departure = Departure::of(self)?;
+        let is_theirs = |scope: ScopeId| scope != ScopeId::GLOBAL && scopes.contains(scope);
+        let has_been_theirs = self.scopes_visited().any(is_theirs);
+        (!has_been_theirs && self.scope() != Some(ScopeId::GLOBAL)).then_some(departure)
+    }
+
+    /// The scopes where this row is known to have lived, with repeats.
+    #[inline]
+    pub fn scopes_visited(&self) -> impl Iterator<Item = ScopeId> {
+        let links = self.cells().iter().filter_map(Link::of);
+        let fragments = self.fragments().map(|fragment| fragment[0].scope);
+        fragments.chain(links.map(Link::target))
+    }
+
+    /// Whether `cell` is a write that this row's fragment lacks.
+    #[inline]
+    pub fn lacks(&self, cell: &Cell) -> bool {
+        !self.has_fragment(cell.scope) || self.is_news_in(cell.scope, cell)
+    }
+
+    #[inline]
+    fn signed_links(&self) -> impl Iterator<Item = Link<'_>> {
+        self.all_cells()
+            .filter_map(Link::of)
+            .filter(|link| link.is_signed())
+    }
+
+    /// Sets the unproven fragments aside, and takes back those that have been proven since. It must
+    /// be called after the row's cells have changed, and before anything is concluded from them.
+    #[inline]
+    pub fn review_fragments(&mut self, key: RowKey) {
+        self.review_fragments_with(key, Self::EMPTY);
+    }
+
+    /// The same for a change that is to be merged into `stored`, whose links count too.
+    pub fn review_fragments_with(&mut self, key: RowKey, stored: &Self) {
+        let is_plain = !self.has_fragments()
+            && !self.has_unproven_cells()
+            && self
+                .cells()
+                .first()
+                .is_none_or(|cell| needs_no_link(key, cell.scope));
+        if is_plain {
+            return;
+        }
+        let links = self.signed_links().chain(stored.signed_links());
+        let mut linked = SmallVec::<[ScopeId; 8]>::from_iter(links.map(Link::target));
+        linked.sort_unstable();
+        self.partition(|scope| linked.binary_search(&scope).is_ok() || needs_no_link(key, scope));
+    }
+
+    /// Removes the unproven cells in each scope that `change` is the first to move the row to. They
+    /// would otherwise start to count, perhaps long after their thief was revoked. `is_new` tells
+    /// the change's cells that this node has never had from those that it has lost.
+    ///
+    /// If some node gets such cells only after the move, repair brings them back to all. They then
+    /// do no more than their thief could have done at that time.
+    pub fn discard_premature_cells<E>(
+        &mut self,
+        change: &Self,
+        mut is_new: impl FnMut(&Cell) -> Result<bool, E>,
+    ) -> Result<(), E> {
+        if !self.has_unproven_cells() && self.scopes().all(|scope| self.has_fragment(scope)) {
+            return Ok(());
+        }
+        for cell in change.cells() {
+            let Some(link) = Link::of(cell).filter(|link| link.is_signed()) else {
+                continue;
+            };
+            let scope = link.target();
+            if self.has_fragment(scope) || !is_new(cell)? {
+                continue;
+            }
+            // A row that was lost here may be coming back to a scope where it had honest edits. It
+            // then has no root, and only its first entry would bring a copy of that.
+            let is_first_entry = self.has_root()
+                || match change.cell_in(scope, ColumnId::LOCATION) {
+                    Some(root) => is_new(root)?,
+                    None => false,
+                };
+            if is_first_entry {
+                self.retain(|cell| cell.scope != scope);
+            }
+        }
+        Ok(())
+    }
+
+    /// Joins two versions of a row that have both come from `base`. A plain join would bring back
+    /// the premature cells that only one of them has discarded.
+    #[inline]
+    pub fn join_since(&mut self, mut other: Self, base: &Self) {
+        for old in base.unproven_part().all_cells() {
+            let is_kept = |row: &Self| row.all_cells().any(|cell| cell == old);
+            if !is_kept(self) || !is_kept(&other) {
+                self.retain(|cell| cell != old);
+                other.retain(|cell| cell != old);
+            }
+        }
+        self.join(other);
+    }
+
+    /// Whether the row's cells may be copied into `scope`. Otherwise a tablet could put its rows
+    /// into any scope by saying that they have gone there.
+    #[inline]
+    pub fn may_enter(&self, scope: ScopeId) -> bool {
+        // The location there may have been collected.
+        let has_died_there = self.cell_in(scope, ColumnId::DELETED).is_some();
+        self.location_cell_in(scope).is_some() || has_died_there || self.proof_of(scope).is_some()
+    }
+}
+
+/// This node, as the signer of the moves that it makes.
+#[derive(Clone, Copy)]
+pub struct Mover<'a> {
+    pub key: &'a NodeKey,
+    pub fleet: FleetId,
+    pub holdings: &'a ScopeSet,
+}
+
+impl Mover<'_> {
+    /// The link for the fragment `to` of a row that this node moves there from a scope that it holds.
+    pub fn link(self, key: RowKey, row: &Document, to: ScopeId) -> Cell {
+        if let Some(link) = row.proof_of(to) {
+            return link.to_cell(to);
+        }
+        // Only a move that is made outside this node's scopes has no chain, and that is refused.
+        let Some(mut chain) = self.shortest_chain(key, row, to) else {
+            return unsigned_link(to, to);
+        };
+        let message = signed_message(self.fleet, key, Link(&chain).target(), to);
+        chain.extend_from_slice(&self.key.id().0);
+        chain.extend_from_slice(self.key.sign(&message).as_bytes());
+        chain.extend_from_slice(&to.0.to_be_bytes());
+        Link(&chain).to_cell(to)
+    }
+
+    /// The shortest proof that the row has lived in some scope that this node holds. A chain
+    /// therefore grows only while the row is handed on by nodes that hold nothing earlier in it.
+    fn shortest_chain(self, key: RowKey, row: &Document, to: ScopeId) -> Option<Vec<u8>> {
+        if *self.holdings == ScopeSet::Everything {
+            return Some(ScopeId::DEPOTS.0.to_be_bytes().to_vec());
+        }
+        let root = row.value(ColumnId::LOCATION).and_then(Location::decode);
+        let birthplace = root.map_or(to, |root| root.scope);
+        let link = row
+            .signed_links()
+            .filter(|link| self.holdings.contains(link.target()))
+            .min_by_key(|link| link.0.len());
+        // Any tablet can say that it found a row in the global scope, so a latecomer is not believed.
+        let has_better_proof = birthplace == ScopeId::GLOBAL && link.is_some();
+        if self.holdings.contains(birthplace) && key.row.is_born_in(birthplace) && !has_better_proof
+        {
+            return Some(birthplace.0.to_be_bytes().to_vec());
+        }
+        link.map(|link| link.0.to_vec())
+    }
+}

@@ -1,0 +1,174 @@
+//! What is said of a row that was written after it had been collected: the [`ColumnId::ROOTLESS`] mark.
+//!
+//! Such a row [lacks its root](Document::has_root), and that alone makes it deleted. The mark adds two things. A move
+//! copies the root and every value to the new scope, so nodes that hold only that scope must be told that the real root
+//! is gone. And it has digests of the writes that the delete saw, so that only the late ones are listed.
+//!
+//! Nothing is erased, because the root may only have been lost on one node. Whoever has the row alive then takes the mark
+//! back for good, since a row that has moved is never taken for collected without a death record.
+
+use crate::document::location::Location;
+use crate::document::{Cell, CellValue, Document};
+use crate::ids::{ColumnId, ScopeId, WriterId};
+use crate::stamp::{Dot, HybridTimestamp, Version};
+
+/// Each beats those before it.
+#[derive(Clone, Copy, PartialEq)]
+enum Word {
+    /// From a node that has only the late writes and the copies.
+    Inferred = 1,
+    /// From a node that had the row.
+    Known,
+    TakenBack,
+}
+
+/// `scope` is that of the insert.
+fn mark(scope: ScopeId, word: Word, digests: CellValue) -> Cell {
+    // Of two nodes that had the row, the one that knows more writes wins. See `join_epitaphs`.
+    let rank = if word == Word::Known {
+        digests.len()
+    } else {
+        0
+    };
+    let version = Version {
+        time: HybridTimestamp::at(word as u64),
+        author: WriterId(rank as u64),
+    };
+    let (column, erased) = (ColumnId::ROOTLESS, word == Word::TakenBack);
+    Cell {
+        scope,
+        column,
+        version,
+        place: Dot::PENDING,
+        erased,
+        value: digests,
+        seal: None,
+        edit: None,
+    }
+}
+
+/// What to announce of a collected row that was `gone`, so that its `late` writes are listed rightly and with its key.
+pub fn epitaph(gone: &Document, late: &Document, key_columns: &[ColumnId]) -> Document {
+    let has_late_writes = late.has_fragments()
+        || late.columns().any(|cell| !cell.erased)
+        || late.has_beaten_changes();
+    let Some(root) = gone.cell(ColumnId::LOCATION).filter(|_| has_late_writes) else {
+        return Document::default();
+    };
+    let key = gone
+        .columns()
+        .filter(|cell| key_columns.contains(&cell.column));
+    let key = key.map(|cell| Cell {
+        place: Dot::PENDING,
+        ..cell.clone()
+    });
+    let mut cells = Vec::from_iter(key);
+    let said_before = known_digests(late).unwrap_or_default();
+    cells.push(mark(
+        root.scope,
+        Word::Known,
+        union(&gone.digests(), said_before),
+    ));
+    // A move's copy of a write is not overwritten if what overwrites it comes in one step with the live set.
+    for copy in late
+        .columns()
+        .filter(|cell| !cell.erased)
+        .chain(late.unshown_edits())
+    {
+        let is_beaten = |winner: &Cell| winner.version > copy.version;
+        let is_replaced = gone.cell(copy.column).is_some_and(is_beaten)
+            && (copy.edit.is_none() || gone.has_ended(copy));
+        if !key_columns.contains(&copy.column) && is_replaced {
+            cells.push(copy.erasure(copy.scope, &[]));
+        }
+    }
+    Document::from_cells(cells)
+}
+
+/// Nodes may have had the row at different times. If `change` and `stored` each have the word of one, this is a mark that
+/// says all that both do, unless one of them does already.
+pub fn join_epitaphs(stored: &Document, change: &Document) -> Option<Cell> {
+    let (theirs, ours) = (known_digests(change)?, known_digests(stored)?);
+    let both = union(ours, theirs);
+    let scope = change.cell(ColumnId::ROOTLESS)?.scope;
+    (both.len() > ours.len().max(theirs.len())).then(|| mark(scope, Word::Known, both))
+}
+
+fn known_digests(document: &Document) -> Option<&[u8]> {
+    let digests = document.value(ColumnId::ROOTLESS)?;
+    has_epitaph(document).then_some(digests)
+}
+
+fn union(digests: &[u8], others: &[u8]) -> CellValue {
+    /// More than a row has columns, so that only forged marks come to it.
+    const DIGESTS_MAX: usize = 1 << 14;
+    let mut all = [digests.as_chunks::<4>().0, others.as_chunks().0].concat();
+    all.sort_unstable();
+    all.dedup();
+    all.truncate(DIGESTS_MAX);
+    CellValue::from_slice(all.as_flattened())
+}
+
+/// Whether a node that had the row has said that it was collected, and nobody has taken that back.
+pub fn has_epitaph(document: &Document) -> bool {
+    let mark = document.cell(ColumnId::ROOTLESS);
+    mark.is_some_and(|mark| mark.version.time.micros == Word::Known as u64)
+}
+
+/// The mark that a row which has moved needs, if any. Only one in the scope of the insert is taken back, because that comes
+/// with any live set that would take the root away.
+pub fn word_on_root(document: &Document) -> Option<Cell> {
+    // The delete says all that a mark could, and knows better which writes it saw.
+    if document.cell(ColumnId::DELETED).is_some() {
+        return None;
+    }
+    let birthplace = Location::decode(document.value(ColumnId::LOCATION)?)?.scope;
+    match (
+        document.cell_in(birthplace, ColumnId::LOCATION),
+        document.cell_in(birthplace, ColumnId::ROOTLESS),
+    ) {
+        (None, None) if document.cells().iter().any(|cell| cell.scope == birthplace) => Some(mark(
+            birthplace,
+            Word::Inferred,
+            mere_copies(document).digests(),
+        )),
+        (Some(_), Some(word)) if !word.erased && !document.is_deleted() => {
+            Some(mark(birthplace, Word::TakenBack, CellValue::new()))
+        }
+        _ => None,
+    }
+}
+
+/// The writes that are here only as a move's copies, so that their originals were collected. If the row has been in a scope
+/// that this node lacks, an original could be there, and only the insert is certain.
+fn mere_copies(document: &Document) -> Document {
+    let cells = document.cells();
+    let has_scope = |link: &Cell| {
+        cells
+            .iter()
+            .any(|cell| ColumnId::link(cell.scope) == link.column)
+    };
+    let sees_all = cells
+        .iter()
+        .filter(|cell| cell.column.is_link())
+        .all(has_scope);
+    let is_copy = |cell: &Cell| {
+        let root = document.cell_in(cell.scope, ColumnId::LOCATION);
+        let is_beside = |root: &Cell| {
+            sees_all && root.place == cell.place && cell.version.author != cell.place.writer
+        };
+        root.is_some_and(|root| root.version == cell.version || is_beside(root))
+    };
+    let has_original = |copy: &Cell| {
+        cells
+            .iter()
+            .any(|it| it.column.is_user() && it.version == copy.version && !is_copy(it))
+    };
+    Document::from_cells(
+        document
+            .columns()
+            .filter(|cell| !has_original(cell))
+            .cloned()
+            .collect(),
+    )
+}

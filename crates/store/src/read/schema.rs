@@ -1,0 +1,159 @@
+//! The one thing that the store asks of the layer above: what else changes when a document does.
+//!
+//! Index entries are a function of a row's document and the schema, so they are the same wherever those are, and the
+//! store can write them in the same atomic step as the row, for commits and merges alike.
+
+use std::any::Any;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use siding_blobs::Blobs;
+use siding_crdt::bytes::put_sized;
+use siding_crdt::{ColumnId, Document, RowKey, TableId, Version};
+use siding_disk::Result;
+
+use crate::keys::{self, Sink};
+use crate::read::snapshot::Snapshot;
+
+/// One version of the schema. None of its methods can fail, because merging cannot.
+pub trait Schema: Any + Send + Sync {
+    /// Says how the derived entries change when the row `key` goes from `old` to `new`. Either may be empty or invisible.
+    ///
+    /// An entry's key must end with the row's id, and neither key nor value may depend on another row or on a cell's place.
+    /// Of two calls on `out` for one key, the later wins.
+    fn derive(&self, key: RowKey, old: &Document, new: &Document, out: &mut Derived<'_>);
+
+    /// The schema once these documents of schema tables replace those of the same keys, or `None` if it is this one.
+    fn evolve(&self, changed: &[(RowKey, Document)]) -> Option<Arc<dyn Schema>>;
+
+    /// The tables for which this schema derives other entries than `earlier` did, or whose rows need noting again.
+    fn stale_tables(&self, earlier: &dyn Schema) -> Vec<TableId>;
+
+    /// The schema of no documents for a store that has these blobs, or `None` if it never reads any.
+    fn with_blobs(&self, _blobs: &Arc<Blobs>) -> Option<Arc<dyn Schema>> {
+        None
+    }
+
+    /// The columns whose values a deleted row of `table` keeps.
+    fn key_columns(&self, _table: TableId) -> Vec<ColumnId> {
+        Vec::new()
+    }
+
+    /// The columns that a row of `table` has values for, if only by default. `None` if the table is to have no history.
+    fn history_columns(&self, _table: TableId) -> Option<Vec<ColumnId>> {
+        Some(Vec::new())
+    }
+
+    /// Whether some nodes are not to have all rows of `table`, or were not when it was dropped.
+    fn was_last_scoped(&self, _table: TableId) -> bool {
+        false
+    }
+
+    /// Whether `table` was dropped, so that its rows may live on in a copy.
+    fn is_dropped(&self, _table: TableId) -> bool {
+        false
+    }
+
+    /// Whether the rows of `table` belong in scopes.
+    fn is_scoped(&self, _table: TableId) -> bool {
+        false
+    }
+
+    /// The transactions that gave the scoped tables of `snapshot`, whose schema this is, their rules.
+    fn scopings(&self, _snapshot: &Snapshot) -> Result<Vec<Version>> {
+        Ok(Vec::new())
+    }
+
+    /// A sentence about each definition in `snapshot` that this schema has had to do without.
+    fn unreadable_definitions(&self, _snapshot: &Snapshot) -> Result<Vec<String>> {
+        Ok(Vec::new())
+    }
+
+    /// For each unique index of `table`, the columns that decide a row's entry in it.
+    fn unique_keys(&self, _table: TableId) -> Vec<Vec<ColumnId>> {
+        Vec::new()
+    }
+
+    /// A form of a cell's value that is the same for all values which an index takes to be equal, such
+    /// as `1.0` and `1.00`. `None` if there is no telling.
+    fn comparable(&self, _table: TableId, _column: ColumnId, value: &[u8]) -> Option<Vec<u8>> {
+        Some(value.to_vec())
+    }
+
+    /// The foreign keys that point to `table`.
+    fn referrers(&self, _table: TableId) -> Vec<Referrer> {
+        Vec::new()
+    }
+
+    /// Whether a node that lacks some of these documents of schema tables could misread the row, or not show all of it.
+    fn rests_on(&self, _key: RowKey, _row: &Document, definitions: &BTreeSet<RowKey>) -> bool {
+        !definitions.is_empty()
+    }
+
+    /// Says how an unchanged row of a stale table goes from the entries of `earlier` to those of this schema.
+    fn rederive(
+        &self,
+        earlier: &dyn Schema,
+        key: RowKey,
+        document: &Document,
+        out: &mut Derived<'_>,
+    ) {
+        earlier.derive(key, document, Document::EMPTY, out);
+        self.derive(key, Document::EMPTY, document, out);
+    }
+}
+
+/// A foreign key, as its parent table sees it.
+pub struct Referrer {
+    pub parent_columns: Vec<ColumnId>,
+    pub child: TableId,
+    pub child_columns: Vec<ColumnId>,
+}
+
+/// Receives what a [`Schema`] derives.
+pub struct Derived<'a> {
+    pub(crate) sink: &'a mut dyn Sink,
+    pub(crate) key: &'a mut Vec<u8>,
+    pub(crate) notes: Option<&'a mut Vec<u8>>,
+}
+
+impl Derived<'_> {
+    /// Writes an entry, which [`Snapshot::entries`](crate::Snapshot::entries) reads.
+    pub fn put(&mut self, key: &[u8], value: &[u8]) {
+        keys::set_entry(self.key, key);
+        self.sink.put(self.key, value);
+    }
+
+    pub fn delete(&mut self, key: &[u8]) {
+        keys::set_entry(self.key, key);
+        self.sink.delete(self.key);
+    }
+
+    /// Whether notes are kept. They are not for a local commit whose constraint checks no merge can have outdated.
+    pub fn wants_notes(&self) -> bool {
+        self.notes.is_some()
+    }
+
+    /// Records something to be looked into later, such as a key that may now be duplicated. Notes become durable and
+    /// visible with the change, and stay until they are cleared. A row can be noted more often than it changed.
+    pub fn note(&mut self, note: &[u8]) {
+        if let Some(notes) = &mut self.notes {
+            put_sized(notes, note);
+        }
+    }
+}
+
+/// The schema of a store that is used without tables: it derives nothing.
+pub struct Unindexed;
+
+impl Schema for Unindexed {
+    fn derive(&self, _: RowKey, _: &Document, _: &Document, _: &mut Derived<'_>) {}
+
+    fn evolve(&self, _: &[(RowKey, Document)]) -> Option<Arc<dyn Schema>> {
+        None
+    }
+
+    fn stale_tables(&self, _: &dyn Schema) -> Vec<TableId> {
+        Vec::new()
+    }
+}

@@ -1,0 +1,62 @@
+//! Telling how far an upgrade has come: in the log, and in a file for `siding status`, which no node answers yet.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use siding_disk::Result;
+
+use crate::repair::check::Step;
+use crate::start::upgrade::WORK;
+
+const FILE: &str = "PROGRESS";
+const INTERVAL: Duration = Duration::from_secs(2);
+
+/// What the upgrade of this folder is doing, if one is running.
+pub fn upgrade_progress(folder: &Path) -> Option<String> {
+    let path = folder.join(WORK).join(FILE);
+    // One that was killed has left the file, but not its lock.
+    File::open(&path).ok()?.try_lock_shared().err()?;
+    Some(fs::read_to_string(path).ok()?.trim_end().to_owned())
+}
+
+pub(crate) struct Progress {
+    file: File,
+    shown_at: Mutex<Instant>,
+}
+
+impl Progress {
+    pub(crate) fn start(work: &Path) -> Result<Self> {
+        let progress = Self {
+            file: File::create(work.join(FILE))?,
+            shown_at: Mutex::new(Instant::now()),
+        };
+        progress.write("reading the database");
+        progress.file.lock()?;
+        Ok(progress)
+    }
+
+    /// `rows` is about how many there are.
+    pub(crate) fn show(&self, step: Step, rows: u64) {
+        let mut shown_at = self.shown_at.lock();
+        if shown_at.elapsed() < INTERVAL {
+            return;
+        }
+        *shown_at = Instant::now();
+        let text = match step {
+            Step::Read { rows: done } => {
+                format!("step 1 of 2, {} of {rows} rows read", done.min(rows))
+            }
+            Step::Compared { keys } => format!("step 2 of 2, {keys} index entries compared"),
+        };
+        tracing::info!("upgrading the folder: {text}");
+        self.write(&text);
+    }
+
+    /// The text is padded to cover the last one.
+    fn write(&self, text: &str) {
+        _ = self.file.write_all_at(format!("{text:80}").as_bytes(), 0);
+    }
+}

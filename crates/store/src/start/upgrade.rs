@@ -1,0 +1,257 @@
+//! Upgrading a node's folder, at its first start.
+//!
+//! The work is done on a twin of the database, whose tables are hard links. So it takes little room, and until `FORMAT` changes
+//! the old release finds its own database untouched.
+//!
+//! ```text
+//! upgrade/         a folder of the present format, with the twin. It is thrown away at every start.
+//! rows.upgraded/   the finished twin. It takes the place of rows/ once FORMAT is the present one, and is thrown away until then.
+//! ```
+//!
+//! A database that is too damaged for that is set aside as it is, with a `FORMAT` of its own by which the salvage reads it.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Instant;
+
+use siding_crdt::VersionVector;
+use siding_disk::{Error, Result};
+
+use crate::keys::{self, Sink};
+use crate::options::Options;
+use crate::read::ranges::{decode_head, head_key};
+use crate::read::schema::Schema;
+use crate::repair::reprieve::{MENDING, put_back_if_given_up};
+use crate::repair::salvage;
+use crate::rocks::data_directory::{
+    CONDEMNED, DAMAGED, FORMAT, FORMAT_FILE, Folder, KEY_FILE, LIMPING, read_format,
+};
+use crate::rocks::engine::{Engine, Writes};
+use crate::rocks::errors::from_rocksdb;
+use crate::rocks::health::{bytes_in, room_for};
+use crate::start::progress::Progress;
+use crate::store::Store;
+use crate::upgrade::{Format, Locals, Owner, node_id};
+
+pub(crate) const WORK: &str = "upgrade";
+const FINISHED: &str = "rows.upgraded";
+/// For the WAL and the other small files of the twin.
+const SLACK_BYTES: u64 = 8 << 20;
+
+/// Does nothing to a folder of the present format, unless its upgrade has yet to be finished.
+pub(crate) fn upgrade_folder(
+    path: &Path,
+    options: &Options,
+    schema: &Arc<dyn Schema>,
+) -> Result<()> {
+    let folder = Folder::lock(path)?;
+    let number = read_format(path)?.unwrap_or(FORMAT);
+    let format = Format::from_number(number)?;
+    if format == Format::Present {
+        return put_in_place(&folder);
+    }
+    let began = Instant::now();
+    tracing::info!(from = number, to = FORMAT, "upgrading the folder");
+    discard_work(&folder)?;
+    put_back_if_given_up(&folder)?;
+    let room = room_for(&folder.rows());
+    let needed = bytes_needed(&folder, format);
+    let lacks_room = |needed: u64| Error::NoRoomToUpgrade {
+        needed_mb: needed.div_ceil(1 << 20),
+        free_mb: room.free >> 20,
+    };
+    if room.free < needed {
+        return Err(lacks_room(needed));
+    }
+    match make_twin(&folder, format, options, schema) {
+        // This is the step that decides, and it takes no room.
+        Ok(()) => fs::rename(path.join(WORK).join(FORMAT_FILE), path.join(FORMAT_FILE))?,
+        Err(error) => {
+            discard_work(&folder)?;
+            match error {
+                Error::Damaged(reason) => {
+                    tracing::error!(%reason, "the database is damaged, and will be salvaged as it is");
+                    leave_to_salvage(&folder, number)?;
+                }
+                // There is a quota, or another program has taken the room, or tables cannot be linked.
+                Error::DiskFull => return Err(lacks_room(needed + room.used)),
+                error => return Err(error),
+            }
+        }
+    }
+    put_in_place(&folder)?;
+    tracing::info!(seconds = began.elapsed().as_secs(), "upgraded the folder");
+    Ok(())
+}
+
+fn is_table(file: &Path) -> bool {
+    file.extension() == Some("sst".as_ref())
+}
+
+/// The package's `preinst` reckons the same way.
+fn bytes_needed(folder: &Folder, format: Format) -> u64 {
+    let files = fs::read_dir(folder.rows()).into_iter().flatten().flatten();
+    let copied = bytes_in(files.map(|it| it.path()).filter(|it| !is_table(it)));
+    let sorted = if format.has_other_derived_keys() {
+        room_for(&folder.rows()).used
+    } else {
+        0
+    };
+    // The copy of the WAL is turned into a table.
+    2 * copied + sorted + SLACK_BYTES
+}
+
+/// Leaves the upgraded database in [`FINISHED`], on disk.
+fn make_twin(
+    folder: &Folder,
+    format: Format,
+    options: &Options,
+    schema: &Arc<dyn Schema>,
+) -> Result<()> {
+    if folder.has(DAMAGED) || folder.has(CONDEMNED) {
+        return Err(Error::Damaged("it was being mended".to_owned()));
+    }
+    let path = folder.path().join(WORK);
+    let work = Folder::open(&path)?;
+    let progress = Progress::start(&path)?;
+    for name in [KEY_FILE, LIMPING] {
+        if let Some(bytes) = folder.read(name)? {
+            work.write(name, &bytes)?;
+        }
+    }
+    // Indexes may read large values.
+    std::os::unix::fs::symlink(std::path::absolute(folder.blobs())?, work.blobs())?;
+    if folder.rows().exists() {
+        mirror(&folder.rows(), &work.rows())?;
+    }
+    rewrite_records(&salvage::open_or_replace(work, options)?, format)?;
+
+    // Opening it also shows that this release can start on it, while there is still a way back.
+    let store = Store::open_as_it_is(&path, options.clone(), schema.clone())?;
+    store.shared.engine.read_only.clone().map_or(Ok(()), Err)?;
+    store.check_definitions()?;
+    if format.has_other_derived_keys() {
+        let rows = store.snapshot().user_rows();
+        store.derive_anew(&|step| progress.show(step, rows))?;
+    }
+    store.close();
+    drop(store);
+    fs::rename(path.join("rows"), folder.path().join(FINISHED))?;
+    File::open(path)?.sync_all()?;
+    folder.sync()
+}
+
+/// RocksDB never changes a table, so the two databases can share those.
+fn mirror(from: &Path, to: &Path) -> io::Result<()> {
+    fs::create_dir(to)?;
+    for entry in fs::read_dir(from)? {
+        let entry = entry?;
+        let (from, to) = (entry.path(), to.join(entry.file_name()));
+        // An upgrade that took the database for damaged may have been cut short.
+        if entry.file_name() == FORMAT_FILE || !from.is_file() {
+            continue;
+        }
+        if !is_table(&from) || fs::hard_link(&from, &to).is_err() {
+            fs::copy(&from, &to)?;
+            File::open(&to)?.sync_all()?;
+        }
+    }
+    File::open(to)?.sync_all()
+}
+
+/// Rewrites the heads and the local records that the present format has otherwise.
+fn rewrite_records(engine: &Engine, format: Format) -> Result<()> {
+    let scan = |space: u8| {
+        let mut options = rocksdb::ReadOptions::default();
+        options.set_total_order_seek(true);
+        options.set_iterate_range([space]..[space + 1]);
+        let start = rocksdb::IteratorMode::Start;
+        engine.db.iterator_opt(start, options)
+    };
+    let (mut writes, mut heads) = (Writes::default(), VersionVector::new());
+    for entry in scan(keys::HEAD) {
+        let (key, old) = entry.map_err(from_rocksdb)?;
+        let new = format.upgrade_stored_head(&old)?;
+        heads.insert(head_key(&key)?, decode_head(&new)?.1);
+        if *new != *old {
+            writes.put(&key, &new);
+        }
+    }
+    let mut old = Locals::new();
+    for entry in scan(keys::LOCAL) {
+        let (key, value) = entry.map_err(from_rocksdb)?;
+        old.insert(key[1..].to_vec(), value.into());
+    }
+    let replacement = engine.db.get(keys::REPLACEMENT).map_err(from_rocksdb)?;
+    let owner = Owner {
+        node: node_id(engine, engine.db.get(keys::KEY).map_err(from_rocksdb)?)?,
+        heads: &heads,
+        replacement: replacement
+            .as_deref()
+            .map_or(0, salvage::decode_replacement),
+    };
+    let mut new = old.clone();
+    format.upgrade_locals(&mut new, &owner)?;
+    for key in old.keys().filter(|key| !new.contains_key(*key)) {
+        writes.delete(&keys::prefixed(keys::LOCAL, key));
+    }
+    for (key, value) in &new {
+        if old.get(key) != Some(value) {
+            writes.put(&keys::prefixed(keys::LOCAL, key), value);
+        }
+    }
+    engine.write(writes)
+}
+
+/// Has the start that follows set the database aside, if it is not already. This release could not go back to it.
+fn leave_to_salvage(folder: &Folder, number: u32) -> Result<()> {
+    let database = if folder.has(DAMAGED) { DAMAGED } else { "rows" };
+    let path = folder.path().join(database);
+    fs::create_dir_all(&path)?;
+    folder.write(
+        &format!("{database}/{FORMAT_FILE}"),
+        format!("{number}\n").as_bytes(),
+    )?;
+    File::open(path)?.sync_all()?;
+    folder.unmark(MENDING)?;
+    folder.mark(CONDEMNED)?;
+    folder.write_format()
+}
+
+/// A crash on the way only starts this again.
+fn put_in_place(folder: &Folder) -> Result<()> {
+    if folder.has(FINISHED) {
+        // The old database may go only once no power cut can bring the old FORMAT back.
+        folder.sync()?;
+        remove(&folder.rows())?;
+        fs::rename(folder.path().join(FINISHED), folder.rows())?;
+        folder.sync()?;
+    }
+    Ok(remove(&folder.path().join(WORK))?)
+}
+
+fn discard_work(folder: &Folder) -> Result<()> {
+    remove(&folder.path().join(FINISHED))?;
+    remove(&folder.path().join(WORK))?;
+    folder.sync()
+}
+
+fn remove(directory: &Path) -> io::Result<()> {
+    match fs::remove_dir_all(directory) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        removed => removed,
+    }
+}
+
+impl Store {
+    /// Fails if an earlier release has stored a definition that this one cannot read. Its object would just be missing.
+    pub fn check_definitions(&self) -> Result<()> {
+        let snapshot = self.snapshot();
+        match snapshot.schema().unreadable_definitions(&snapshot)?.pop() {
+            Some(problem) => Err(Error::NotUpgradable(problem)),
+            None => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,163 @@
+//! Writing the records that no change calls for: for members' new scopes, and for rows that moved before there were records.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use siding_crdt::{Dependency, Head, NodeId, ScopeSet, VersionVector};
+use siding_disk::Result;
+
+use crate::borders::Lane;
+use crate::borders::arrivals::Arrivals;
+use crate::borders::border::Doubt;
+use crate::borders::clerk::{Change, Findings};
+use crate::keys;
+use crate::read::snapshot::row_key;
+use crate::size::Size;
+use crate::store::Store;
+use crate::write::batch::Publication;
+use crate::write::shared::Shared;
+
+/// A local key, which says that every row here that has moved has had its arrival recorded.
+const ARE_ARRIVALS_RECORDED: &[u8] = b"store/arrivals recorded";
+const ROWS_AT_ONCE: usize = 1024;
+
+impl Store {
+    /// Tells a depot which scopes each member holds, and has it write the clearances that those members lack. It clears what one
+    /// scope's heads name only for the scopes that somebody holds with that one, or each move would write in all that rows have gone to.
+    pub fn set_scope_groups(&self, holdings: impl IntoIterator<Item = ScopeSet>) -> Result<()> {
+        let mut groups = BTreeSet::new();
+        for scopes in holdings {
+            if let ScopeSet::Only(scopes) = scopes
+                && scopes.len() > 1
+            {
+                groups.insert(scopes);
+            }
+        }
+        let is_first = self.shared.borders.lock().groups.is_none();
+        let unrecorded = match is_first {
+            true => self.unrecorded_arrivals()?,
+            false => Arrivals::default(),
+        };
+        // No change may be between writing its records and ending an earlier review.
+        let lock = self.shared.commit_lock.lock();
+        let mut borders = self.shared.borders.lock();
+        if borders.groups.as_ref() == Some(&groups) {
+            return Ok(());
+        }
+        borders.groups = Some(groups);
+        let has_unrecorded = !unrecorded.0.is_empty();
+        if !borders.has_moves && !has_unrecorded {
+            return Ok(());
+        }
+        borders.review.get_or_insert_default().absorb(unrecorded);
+        drop(borders);
+        let now = self.snapshot();
+        let trial = Change {
+            borders: &self.shared.borders,
+            recent: &self.shared.recent,
+            now: &now,
+            origin: self.shared.writers.read().origin(Size::Small),
+            heads: &VersionVector::new(),
+            shown: &now.shown_scopes(),
+        };
+        if !has_unrecorded && trial.records(Findings::default())?.heads.is_empty() {
+            self.shared.borders.lock().end_review();
+            return Ok(());
+        }
+        drop(lock);
+        let mut nothing = Publication::new(Vec::new(), VersionVector::new());
+        nothing.put_local(ARE_ARRIVALS_RECORDED, &[]);
+        self.publish(nothing)
+    }
+
+    /// Those of the rows that have moved, unless they have been gone through before. Folders of format 7 have no records.
+    fn unrecorded_arrivals(&self) -> Result<Arrivals> {
+        let (snapshot, mut arrivals) = (self.snapshot(), Arrivals::default());
+        if snapshot.local(ARE_ARRIVALS_RECORDED)?.is_some() {
+            return Ok(arrivals);
+        }
+        let wanderers = snapshot.scan_prefix(&[keys::WANDERER], 0);
+        let mut wanderers = wanderers.decoded(|key, _| row_key(key));
+        loop {
+            let keys: Vec<_> = wanderers
+                .by_ref()
+                .take(ROWS_AT_ONCE)
+                .collect::<Result<_>>()?;
+            for (key, row) in keys.iter().zip(snapshot.documents(&keys)?) {
+                arrivals.add(*key, &row?, false);
+            }
+            if keys.len() < ROWS_AT_ONCE {
+                return Ok(arrivals);
+            }
+        }
+    }
+}
+
+impl Store {
+    pub fn borders(&self) -> BorderView {
+        BorderView {
+            shared: self.shared.clone(),
+        }
+    }
+}
+
+/// Answers questions about moves, by the store's newest heads.
+#[derive(Clone)]
+pub struct BorderView {
+    shared: Arc<Shared>,
+}
+
+impl BorderView {
+    pub fn node(&self) -> NodeId {
+        self.shared.key.id()
+    }
+
+    /// Whether [`Store::set_scope_groups`] could have anything to do.
+    pub fn needs_scope_groups(&self) -> bool {
+        let borders = self.shared.borders.lock();
+        borders.has_moves || borders.groups.is_none()
+    }
+
+    /// The doubts that this node has.
+    pub fn doubts(&self) -> Vec<Doubt> {
+        let shown = self.shared.snapshot().shown_scopes();
+        let borders = self.shared.borders.lock();
+        let all = borders.by_origin.values();
+        all.flat_map(|border| border.doubts(&shown, None)).collect()
+    }
+
+    /// The doubts that this node does not have now, and would have if it merged `heads` and then showed the scopes `shown`.
+    pub fn new_doubts(&self, heads: &[(Lane, &Head)], shown: &ScopeSet) -> Vec<Doubt> {
+        let (shown_now, node) = (self.shared.snapshot().shown_scopes(), Some(self.node()));
+        let borders = self.shared.borders.lock();
+        let mut doubts = Vec::new();
+        for (origin, preview) in borders.preview(heads, *shown != shown_now) {
+            let mut found = preview.border.doubts(shown, node);
+            // A node that shows both scopes clears these itself, unless the merge finds that the moves were of one row.
+            if shown.contains(origin) && !borders.has_met_race {
+                found.retain(|doubt| doubt.arrival.is_none() || doubt.is_handed_over);
+            }
+            if let Some(stored) = borders.by_origin.get(&origin)
+                && !found.is_empty()
+            {
+                let present = BTreeSet::from_iter(stored.doubts(&shown_now, node));
+                found.retain(|doubt| !present.contains(doubt));
+                for doubt in &mut found {
+                    stored.excuse_stored(doubt);
+                }
+            }
+            doubts.append(&mut found);
+            if shown.contains(origin) && !shown_now.contains(origin) {
+                doubts.extend(preview.border.doubts_of_gain(shown));
+            }
+        }
+        doubts
+    }
+
+    /// What `node` has written in scopes that it then gave up, if rows have left those. It waits for a clearance of these.
+    pub fn writes_handed_over_by(&self, node: NodeId) -> Vec<Dependency> {
+        let borders = self.shared.borders.lock();
+        let all = borders.by_origin.values();
+        all.flat_map(|border| border.handed_over_by(node)).collect()
+    }
+}

@@ -1,0 +1,158 @@
+//! Collecting tombstones (`gc/tombstone.rs`), and the records of last writes that have expired (`gc/last_writes.rs`).
+
+use std::collections::BTreeMap;
+
+use siding_crdt::tombstone::awaiting;
+use siding_crdt::{Cell, ColumnId, Document, Horizon, Location, RowKey, ScopeId, ScopeSet};
+use siding_disk::Result;
+
+use crate::gc::deaths;
+use crate::gc::last_writes::{self, PERIOD, PERIOD_MICROS, PERIODS_KEPT, period};
+use crate::gc::tombstone::Cutoff;
+use crate::keys::{self, Sink};
+use crate::rocks::collected_places::CollectedPlaces;
+use crate::rocks::engine::Writes;
+use crate::size::Size;
+use crate::store::Store;
+use crate::write::placer::Placer;
+use crate::write::rewrite::Rewriter;
+
+fn is_due(scope: ScopeId, cutoff: &Cutoff, key: RowKey, document: &Document) -> bool {
+    let mut cells = document.all_cells_in(scope);
+    awaiting(key, document).contains(&scope) && cells.all(|cell| cutoff.includes(cell.place))
+}
+
+/// What the horizon of its writer must come to before `cell` is removed.
+fn horizon_of(cell: &Cell) -> Horizon {
+    let is_insert = cell.column == ColumnId::LOCATION
+        && Location::decode(&cell.value).is_some_and(|birth| birth.scope == cell.scope);
+    Horizon {
+        position: cell.place.position,
+        inserted: if is_insert {
+            cell.version.time.micros
+        } else {
+            0
+        },
+    }
+}
+
+/// What one call of [`Store::collect`] did.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Sweep {
+    /// How many tombstones it removed.
+    pub collected: u64,
+    /// How many it read and had to leave, since they came after their scope's cutoff.
+    pub passed_over: u64,
+}
+
+impl Store {
+    /// Removes the tombstones that `cutoffs` mark off, while commits go on.
+    pub fn collect(&self, cutoffs: &BTreeMap<ScopeId, Cutoff>) -> Result<Sweep> {
+        let (snapshot, mut sweep) = (self.snapshot(), Sweep::default());
+        for (&scope, cutoff) in cutoffs {
+            snapshot.visit_tombstones(scope, |tombstones| {
+                let (mut due, mut places) = (Vec::new(), CollectedPlaces::default());
+                for (key, document) in tombstones {
+                    if is_due(scope, cutoff, key, &document) {
+                        due.push(key);
+                        places.add(&snapshot, scope, &document)?;
+                    } else {
+                        sweep.passed_over += 1;
+                    }
+                }
+                if !due.is_empty() {
+                    match self.begin_period() {
+                        // Collecting is what makes room.
+                        Err(error) if error.is_bad_disk() => {}
+                        begun => begun?,
+                    }
+                    self.close_holes(scope, &places)?;
+                    let engine = &self.shared.engine;
+                    engine.collection_note.lock().add(&engine.folder, places);
+                    sweep.collected += self.collect_rows(scope, cutoff, &due)?;
+                    self.shared.announce();
+                }
+                Ok(())
+            })?;
+        }
+        Ok(sweep)
+    }
+
+    /// A publish can only take in that a row has grown, so this waits until none is under way.
+    fn collect_rows(&self, scope: ScopeId, cutoff: &Cutoff, rows: &[RowKey]) -> Result<u64> {
+        let shared = &self.shared;
+        let (_turns, lock) = shared.lock_all();
+        let now = shared.snapshot();
+        let mut placer = Placer::new(shared.writers.read().origin(Size::Small), now.clone());
+        let (mut out, mut count) = (Rewriter::new(Writes::default(), now.fleet(), None), 0);
+        let period = last_writes::period(&now)?;
+        // They are read again, since a late update may have come.
+        for (key, document) in rows.iter().zip(now.documents(rows)?) {
+            let document = document?;
+            if !is_due(scope, cutoff, *key, &document) {
+                continue;
+            }
+            let mut rest = document.clone();
+            rest.retain(|cell| cell.scope != scope);
+            rest.review_fragments(*key);
+            rest.hide(now.hidden_scopes());
+            out.row(&**now.schema(), *key, &document, &rest);
+            for cell in document.all_cells_in(scope) {
+                placer.raise_horizon(scope, cell.place.writer, horizon_of(cell));
+            }
+            if let Some(period) = period {
+                last_writes::record(period, (scope, *key), &document, &mut out.sink);
+            }
+            if document.has_moved() || document.has_stand_in() {
+                out.sink.put(&keys::death_record(scope, *key), &[]);
+            }
+            if document.cell(ColumnId::YIELDED).is_some() {
+                for scope in document.fragments().map(|cells| cells[0].scope) {
+                    let copied = deaths::copied_rows(key.table, scope);
+                    out.sink.put(&keys::death_record(scope, copied), &[]);
+                }
+            }
+            count += 1;
+        }
+        let heads = placer.write(&now, &[], &mut out)?;
+        let (mut writes, totals) = out.finish();
+        totals.write(&mut writes);
+        shared.engine.write(writes)?;
+        let mut facts = now.facts().clone();
+        facts.sequence += 1;
+        facts.last_collection = facts.sequence;
+        shared.install(&lock, facts, heads);
+        Ok(count)
+    }
+}
+
+const REMOVED_AT_ONCE: usize = 4096;
+
+impl Store {
+    /// Before a collection. If a new period has begun, removes the records that have expired.
+    pub(crate) fn begin_period(&self) -> Result<()> {
+        let (snapshot, now) = (
+            self.snapshot(),
+            ((self.options().clock)() / PERIOD_MICROS) as u32,
+        );
+        if *snapshot.holdings() != ScopeSet::Everything || period(&snapshot)? == Some(now) {
+            return Ok(());
+        }
+        let oldest = now.saturating_sub(PERIODS_KEPT).to_be_bytes();
+        let oldest = keys::prefixed(keys::LAST_WRITES, &oldest);
+        let expired = snapshot.scan_between(&[keys::LAST_WRITES], &oldest);
+        let mut expired = expired.decoded(|key, _| Ok(key.to_vec())).peekable();
+        loop {
+            let mut draft = self.draft(&snapshot);
+            draft.skip_gate();
+            for key in expired.by_ref().take(REMOVED_AT_ONCE) {
+                draft.local.set(key?, None);
+            }
+            if expired.peek().is_none() {
+                draft.put_local(PERIOD, &now.to_be_bytes());
+                return self.commit(draft).map(drop);
+            }
+            self.commit(draft)?;
+        }
+    }
+}

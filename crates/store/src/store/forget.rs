@@ -1,0 +1,128 @@
+//! The ways in which a node comes to hold less: hiding scopes, giving them up, and losing rows on purpose to test repair.
+
+use std::collections::BTreeSet;
+
+use siding_crdt::{Document, Dot, RowKey, ScopeId, ScopeSet, Version, WriterId};
+use siding_disk::{Error, Result};
+
+use crate::gc::forget::{TO_HIDE, dropped_head_key, own_write_key};
+use crate::keys::{self, Sink};
+use crate::read::snapshot::Snapshot;
+use crate::rocks::collected_places::CollectedPlaces;
+use crate::size::Size;
+use crate::store::Store;
+use crate::write::changes::Changes;
+use crate::write::merge::Publisher;
+use crate::write::terms::Terms;
+
+impl Store {
+    /// Has queries see these scopes as given up, in one step. Their items, heads and large values stay, to be handed over.
+    ///
+    /// Their fragments are stored like unproven ones, which only storage and sync look at. They fall behind the other
+    /// scopes, so nothing is forwarded to or from them, and one is shown again only by a merge that [catches it up](crate::Publication::shown_again).
+    /// A node that holds everything hides nothing.
+    pub fn hide_scopes(&self, scopes: &BTreeSet<ScopeId>) -> Result<()> {
+        let mut publisher = Publisher::begin(&self.shared, Size::Large);
+        let basis = publisher.staged.basis.clone();
+        let ScopeSet::Only(shown) = basis.shown_scopes() else {
+            return Ok(());
+        };
+        let mut changes = Changes::new(&self.shared);
+        for &scope in scopes.intersection(&shown) {
+            publisher.staged.plan.hidden.insert(scope);
+            for item in basis.item_keys(scope, Dot::MIN..=Dot::MAX) {
+                changes.add(item?.1, Document::default())?;
+            }
+        }
+        publisher.merge(&changes.into_runs()?, Version::PENDING)?;
+        publisher.finish(Terms::default(), |_, _| Ok(())).map(drop)
+    }
+
+    /// Hides what was hidden when the backup was made that this store was restored from.
+    pub fn hide_restored_scopes(&self) -> Result<()> {
+        let snapshot = self.snapshot();
+        let Some(encoded) = snapshot.local(TO_HIDE)? else {
+            return Ok(());
+        };
+        let mut scopes: BTreeSet<ScopeId> = postcard::from_bytes(&encoded)
+            .map_err(|_| Error::damaged("the list of hidden scopes"))?;
+        let shown = snapshot.shown_scopes();
+        scopes.retain(|scope| shown.contains(*scope));
+        if scopes.is_empty() {
+            return Ok(());
+        }
+        self.hide_scopes(&scopes)
+    }
+
+    /// Gives up every scope outside `keep`, with its rows and heads, in one step.
+    ///
+    /// The caller has made sure that another node has all that `delivered` shows of those scopes. If they hold more by
+    /// now, nothing is dropped and the error is [`Error::ScopeChanged`].
+    pub fn drop_scopes(&self, keep: &ScopeSet, delivered: &Snapshot) -> Result<()> {
+        self.close_trails(keep)?;
+        let mut publisher = Publisher::begin(&self.shared, Size::Large);
+        let basis = publisher.staged.basis.clone();
+        let mut changes = Changes::new(&self.shared);
+        for scope in basis
+            .scopes()?
+            .into_iter()
+            .filter(|scope| !keep.contains(*scope))
+        {
+            for item in basis.item_keys(scope, Dot::MIN..=Dot::MAX) {
+                changes.add(item?.1, Document::default())?;
+            }
+        }
+        publisher.staged.plan.holdings = basis.holdings().intersection(keep);
+        publisher
+            .staged
+            .plan
+            .hidden
+            .retain(|scope| keep.contains(*scope));
+        publisher.merge(&changes.into_runs()?, Version::PENDING)?;
+        publisher.finish(Terms::default(), |now, out| {
+            let writers = WriterId::MIN..=WriterId::MAX;
+            for scope in now
+                .scopes()?
+                .into_iter()
+                .filter(|scope| !keep.contains(*scope))
+            {
+                let summary = |snapshot: &Snapshot| snapshot.head_summary(scope, writers.clone());
+                if summary(now)? != summary(delivered)? || summary(now)? != summary(&basis)? {
+                    return Err(Error::ScopeChanged);
+                }
+                for head in now.heads(scope, writers.clone()) {
+                    let (writer, head) = head?;
+                    out.head((scope, writer), Some(&head), None, 0);
+                    if head.origin.node == self.node() {
+                        let key = keys::prefixed(keys::LOCAL, &dropped_head_key(writer, scope));
+                        out.sink.put(&key, &head.position.to_be_bytes());
+                        // Only a transaction gives a head a time. Its tail counts too, since that may be a client's move.
+                        if head.latest > 0 {
+                            let key = keys::prefixed(keys::LOCAL, &own_write_key(scope, writer));
+                            out.sink.put(&key, &head.position.to_be_bytes());
+                        }
+                    }
+                }
+            }
+            // With their heads gone, our writers would count from 1 again if a scope ever came back.
+            self.shared.writers.write().renew();
+            Ok(())
+        })?;
+        let engine = &self.shared.engine;
+        engine.own_heads.lock().forget_scopes(keep);
+        let voided = CollectedPlaces::void_surveys(&engine.folder.rows(), keep);
+        engine.collection_note.lock().add(&engine.folder, voided);
+        Ok(())
+    }
+
+    /// Removes `rows` and leaves the heads as they are, as a bug or a damaged disk might. Only repair brings them back.
+    pub fn lose_rows(&self, rows: BTreeSet<RowKey>) -> Result<()> {
+        let mut changes = Changes::new(&self.shared);
+        rows.iter()
+            .try_for_each(|key| changes.add(*key, Document::default()))?;
+        let mut publisher = Publisher::begin(&self.shared, Size::Large);
+        publisher.staged.plan.lost = rows;
+        publisher.merge(&changes.into_runs()?, Version::PENDING)?;
+        publisher.finish(Terms::default(), |_, _| Ok(())).map(drop)
+    }
+}

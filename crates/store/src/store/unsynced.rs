@@ -1,0 +1,247 @@
+//! Noting how far peers have this node's commits, and asking what they lack (`write/unsynced.rs`).
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use siding_crdt::{Dependency, NodeId, ScopeId, ScopeSet, Seq};
+use siding_disk::Result;
+
+use crate::keys::Sink;
+use crate::rocks::engine::Writes;
+use crate::store::Store;
+use crate::write::unsynced::{Lane, Stretch, Trail, TrailName, Unsynced, key, record};
+
+/// Leave to move one peer's marks on, which lasts until that peer is next found to have lost something. A connection to
+/// a depot can outlive the depot's restore by some seconds, and must not undo what the new one has shown.
+#[derive(Clone, Copy, Debug)]
+pub struct Comparison {
+    peer: NodeId,
+    losses: u64,
+    /// Whether the peer lacks commits that it was seen to have.
+    pub has_found_loss: bool,
+}
+
+impl Store {
+    /// The number of the latest commit of a client's, or 0.
+    pub fn last_commit(&self) -> u64 {
+        self.shared.tally.lock().last_number
+    }
+
+    /// Changes whenever a merge brings writes of this node's back. A peer may have had them all along, so
+    /// its heads will not move to show that.
+    pub fn returns_of_own_writes(&self) -> u64 {
+        self.shared.tally.lock().returns
+    }
+
+    /// Whether some commit in a scope that this node holds, and that is not in `keep`, was last seen on no
+    /// peer which `counts`.
+    pub fn has_unsynced_outside(&self, keep: &ScopeSet, counts: &dyn Fn(NodeId) -> bool) -> bool {
+        // For each trail, the peers that have all of it outside `keep`. `counts` must not run under the lock.
+        let mut holders = Vec::new();
+        for (name, trail) in &self.shared.tally.lock().trails {
+            let is_outside = |it: &&Stretch| it.reach.iter().any(|need| !keep.contains(need.scope));
+            if !matches!(name, TrailName::Closed(_))
+                && let Some(last) = trail.stretches.iter().rfind(is_outside)
+            {
+                let marks = trail.marks.iter().filter(|(_, mark)| **mark >= last.end);
+                holders.push(Vec::from_iter(marks.map(|(peer, _)| *peer)));
+            }
+        }
+        !holders
+            .iter()
+            .all(|peers| peers.iter().any(|peer| counts(*peer)))
+    }
+
+    /// The clients' commits that no peer which `counts` was last seen to have, if there are any.
+    pub fn unsynced(&self, counts: &dyn Fn(NodeId) -> bool) -> Option<Unsynced> {
+        // `counts` may read the disk, and commits wait for this lock.
+        let mut peers = BTreeSet::new();
+        for trail in self.shared.tally.lock().trails.values() {
+            peers.extend(trail.marks.keys().copied());
+        }
+        peers.retain(|peer| counts(*peer));
+
+        let tally = self.shared.tally.lock();
+        let (mut commits, mut returned) = (None::<Unsynced>, None);
+        for (name, trail) in &tally.trails {
+            let marks = trail.marks.iter().filter(|(peer, _)| peers.contains(peer));
+            let mark = marks.map(|(_, mark)| *mark).max().unwrap_or(0);
+            let Some(oldest) = trail.after(mark).first() else {
+                continue;
+            };
+            let lacking = Unsynced {
+                commits: trail.end() - mark,
+                oldest_number: oldest.oldest_number,
+                oldest_time: oldest.oldest_time,
+            };
+            if let TrailName::Returned(_) = name {
+                returned = Some(Unsynced {
+                    commits: 1,
+                    ..lacking
+                });
+            } else {
+                commits = Some(commits.map_or(lacking, |others| others.and(lacking)));
+            }
+        }
+        commits.or(returned)
+    }
+
+    /// Takes in a comparison of heads with `peer`, which holds `scopes` and is `behind` in these lanes.
+    pub fn note_comparison(
+        &self,
+        peer: NodeId,
+        scopes: &ScopeSet,
+        behind: &BTreeMap<Lane, Seq>,
+    ) -> Comparison {
+        let mut has_found_loss = false;
+        let tally = &mut *self.shared.tally.lock();
+        for (name, trail) in &mut tally.trails {
+            let mark = trail.mark(peer);
+            // A scope that this node has given up is compared with nobody.
+            let is_closed = matches!(name, TrailName::Closed(_));
+            let is_met = |need: &Dependency| match behind.get(&(need.scope, need.writer)) {
+                Some(theirs) => *theirs >= need.position,
+                None => is_closed || scopes.contains(need.scope),
+            };
+            let kept = trail.follow(0, |it| it.end <= mark && it.reach.iter().all(is_met));
+            // A mark inside a stretch cannot be checked, and goes back to its start without being a loss.
+            has_found_loss |= trail.after(kept).first().is_some_and(|it| it.end <= mark);
+            trail.set_mark(peer, kept);
+        }
+        let losses = tally.losses.entry(peer).or_default();
+        *losses += u64::from(has_found_loss);
+        Comparison {
+            peer,
+            losses: *losses,
+            has_found_loss,
+        }
+    }
+
+    /// Takes note that a peer shows all that the snapshot `sequence` has in `scopes`. False if `since` is out of date,
+    /// which takes a new comparison.
+    pub fn note_synced(&self, since: &Comparison, sequence: u64, scopes: &ScopeSet) -> bool {
+        self.note_synced_where(since, sequence, |scope| scopes.contains(scope))
+    }
+
+    /// The same for the scopes that `is_synced` picks. Unlike a [`ScopeSet`], they need not include the global one.
+    pub fn note_synced_where(
+        &self,
+        since: &Comparison,
+        sequence: u64,
+        is_synced: impl Fn(ScopeId) -> bool,
+    ) -> bool {
+        let tally = &mut *self.shared.tally.lock();
+        if tally.losses.get(&since.peer) != Some(&since.losses) {
+            return false;
+        }
+        let is_shown = |stretch: &Stretch| {
+            stretch.sequence <= sequence && stretch.reach.iter().all(|it| is_synced(it.scope))
+        };
+        for (name, trail) in &mut tally.trails {
+            if !matches!(name, TrailName::Closed(_)) || sequence <= trail.closed_at {
+                let mark = trail.follow(trail.mark(since.peer), is_shown);
+                trail.set_mark(since.peer, mark);
+            }
+        }
+        true
+    }
+
+    /// The lanes whose heads tell whether a peer has this node's commits: all, or only those of which no comparison
+    /// tells, since a scope of theirs has been given up.
+    pub fn own_lanes(&self, only_given_up: bool) -> BTreeSet<Lane> {
+        let mut lanes = BTreeSet::new();
+        for (name, trail) in &self.shared.tally.lock().trails {
+            if !only_given_up || matches!(name, TrailName::Closed(_)) {
+                let needs = trail.stretches.iter().flat_map(|stretch| &stretch.reach);
+                lanes.extend(needs.map(|need| (need.scope, need.writer)));
+            }
+        }
+        lanes
+    }
+
+    /// Takes in where the heads of `peer` are in the lanes that [`Store::own_lanes`] gave for `only_given_up`. Tells
+    /// whether it lacks commits that it was seen to have.
+    pub fn note_heads(
+        &self,
+        peer: NodeId,
+        heads: &BTreeMap<Lane, Seq>,
+        only_given_up: bool,
+    ) -> bool {
+        let is_met = |need: &Dependency| {
+            heads.get(&(need.scope, need.writer)).copied().unwrap_or(0) >= need.position
+        };
+        let mut has_found_loss = false;
+        for (name, trail) in &mut self.shared.tally.lock().trails {
+            if !only_given_up || matches!(name, TrailName::Closed(_)) {
+                let shown = trail.follow(0, |stretch| stretch.reach.iter().all(is_met));
+                let next = trail.after(shown).first();
+                has_found_loss |= next.is_some_and(|stretch| stretch.end <= trail.mark(peer));
+                trail.set_mark(peer, shown);
+            }
+        }
+        has_found_loss
+    }
+
+    /// Closes the trails that reach outside `keep`, before those scopes are given up, and saves that.
+    pub(crate) fn close_trails(&self, keep: &ScopeSet) -> Result<()> {
+        let (_lock, mut tally) = (self.shared.commit_lock.lock(), self.shared.tally.lock());
+        let is_leaving = |name: &TrailName, trail: &mut Trail| {
+            let mut needs = trail.stretches.iter().flat_map(|stretch| &stretch.reach);
+            !matches!(name, TrailName::Closed(_)) && needs.any(|need| !keep.contains(need.scope))
+        };
+        let leaving = Vec::from_iter(tally.trails.extract_if(.., is_leaving));
+        // On disk first. If that fails, the trails go on under their old names.
+        let mut writes = Writes::default();
+        let names = tally.trails.keys();
+        let first = names
+            .filter(|it| matches!(it, TrailName::Closed(_)))
+            .count();
+        for ((name, trail), number) in leaving.iter().zip(first..) {
+            writes.delete(&key(name, false));
+            writes.delete(&key(name, true));
+            let closed = TrailName::Closed(number);
+            writes.put(&key(&closed, false), &record(tally.last_number, trail));
+        }
+        let written = if leaving.is_empty() {
+            Ok(())
+        } else {
+            self.shared.engine.write(writes)
+        };
+        for ((mut name, mut trail), number) in leaving.into_iter().zip(first..) {
+            if written.is_ok() {
+                name = TrailName::Closed(number);
+                trail.closed_at = self.snapshot().sequence();
+            }
+            tally.trails.insert(name, trail);
+        }
+        written
+    }
+
+    /// Writes down what has been learnt of the peers.
+    pub fn save_tally(&self) -> Result<()> {
+        let (_lock, mut tally) = (self.shared.commit_lock.lock(), self.shared.tally.lock());
+        let (last_number, mut writes) = (tally.last_number, Writes::default());
+        let mut saved = Vec::new();
+        for (name, trail) in &mut tally.trails {
+            if std::mem::take(&mut trail.is_unsaved) {
+                writes.put(&key(name, false), &record(last_number, trail));
+                writes.delete(&key(name, true));
+                saved.push(name.clone());
+            }
+        }
+        if saved.is_empty() {
+            return Ok(());
+        }
+        drop(tally);
+        let written = self.shared.engine.write(writes);
+        let mut tally = self.shared.tally.lock();
+        for name in saved {
+            let trail = tally.trails.get_mut(&name);
+            let trail = trail.expect("trails come and go only under the commit lock");
+            match written {
+                Ok(()) => trail.saved_end = trail.end(),
+                Err(_) => trail.is_unsaved = true,
+            }
+        }
+        written
+    }
+}

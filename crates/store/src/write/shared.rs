@@ -1,0 +1,142 @@
+//! The state that all changes share: the locks, the writers and the newest snapshot.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+
+use parking_lot::{Mutex, MutexGuard, RwLock};
+use siding_crdt::{Dependency, NodeId, NodeKey, Origin, ScopeSet, WriterId};
+
+use crate::borders::{Borders, MovedHeads};
+use crate::keys::Sink;
+use crate::options::Options;
+use crate::read::recent::Recent;
+use crate::read::snapshot::{Facts, Snapshot};
+use crate::rocks::deferred_compaction::DeferredCompaction;
+use crate::rocks::engine::Engine;
+use crate::size::Size;
+use crate::write::brake::Brake;
+use crate::write::evolution::BusyTables;
+use crate::write::merge::Written;
+use crate::write::terms::Terms;
+use crate::write::unsynced::{OwnWrites, Uncounted, UnsyncedCommits};
+
+type Listener = Box<dyn Fn(&Snapshot) + Send + Sync>;
+
+/// What only the holder of the commit lock may touch. Every change becomes visible under that lock.
+pub(crate) struct CommitLock {
+    pub(crate) written: Written,
+    pub(crate) writable: ScopeSet,
+}
+
+/// A writer for each [`Size`].
+#[derive(Clone, Copy)]
+pub(crate) struct Writers {
+    origins: [Origin; 3],
+    pub(crate) ids: [WriterId; 3],
+}
+
+impl Writers {
+    pub(crate) fn new(node: NodeId, nonces: [u64; 3]) -> Self {
+        let origins = nonces.map(|nonce| Origin { node, nonce });
+        Self {
+            origins,
+            ids: origins.map(|origin| origin.writer()),
+        }
+    }
+
+    pub(crate) fn origin(&self, size: Size) -> Origin {
+        self.origins[size as usize]
+    }
+
+    /// Replaces all writers with ones that have never written.
+    pub(crate) fn renew(&mut self) {
+        *self = Self::new(self.origins[0].node, self.ids.map(|id| id.0));
+    }
+}
+
+pub(crate) struct Shared {
+    pub(crate) engine: Arc<Engine>,
+    pub(crate) options: Options,
+    pub(crate) key: NodeKey,
+    pub(crate) writers: RwLock<Writers>,
+    pub(crate) commit_lock: Mutex<CommitLock>,
+    /// Held throughout a large change. Taken before the medium turn.
+    pub(crate) large_turn: Mutex<()>,
+    /// Held throughout a medium commit, and for the last steps of a large change. Taken before the commit lock.
+    pub(crate) medium_turn: Mutex<()>,
+    /// Held throughout a medium commit that changes the schema. Taken after the turns, and before the commit lock.
+    pub(crate) busy_tables: Mutex<BusyTables>,
+    /// Shared by the large merges that are running or waiting for their turn. It only tells whether there are any.
+    pub(crate) large_merges: RwLock<()>,
+    pub(crate) brake: Brake,
+    pub(crate) note_numbers: AtomicU64,
+    pub(crate) history_numbers: AtomicU64,
+    /// How much this run has added to the history since the disk last had room to spare.
+    pub(crate) history_overdraft: AtomicU64,
+    /// Since the footprints were last trimmed.
+    pub(crate) outbox_bytes_added: AtomicU64,
+    pub(crate) tally: Mutex<UnsyncedCommits>,
+    pub(crate) deferred_compaction: DeferredCompaction,
+    current: RwLock<Snapshot>,
+    pub(crate) recent: Mutex<Recent>,
+    /// Taken after the commit lock, and before `recent`.
+    pub(crate) borders: Mutex<Borders>,
+    pub(crate) listeners: RwLock<Vec<Listener>>,
+}
+
+impl Shared {
+    pub(crate) fn snapshot(&self) -> Snapshot {
+        self.current.read().clone()
+    }
+
+    /// Waits until no change of any size is under way, and keeps new ones from starting.
+    pub(crate) fn lock_all(&self) -> ([MutexGuard<'_, ()>; 2], MutexGuard<'_, CommitLock>) {
+        let turns = [self.large_turn.lock(), self.medium_turn.lock()];
+        (turns, self.commit_lock.lock())
+    }
+
+    /// Writes what stays on this node of the `changes` that are to follow the snapshot `now`, each with its reach. The
+    /// caller passes the result to [`UnsyncedCommits::count`] once it has tried to write `sink`.
+    pub(crate) fn write_local(
+        &self,
+        changes: &[(&Terms, Vec<Dependency>)],
+        now: &Snapshot,
+        sink: &mut impl Sink,
+    ) -> Uncounted {
+        let mut commits = Vec::new();
+        for (terms, reach) in changes {
+            terms.local.write(sink);
+            if terms.is_clients() && !terms.scopes.is_empty() {
+                commits.push(OwnWrites::Commit(&terms.scopes, reach));
+            }
+            commits.push(OwnWrites::Returned(&terms.returned));
+        }
+        let time = (self.options.clock)();
+        self.tally.lock().prepare(commits, now, time, sink)
+    }
+
+    /// Shows what was just written. `heads` are those that it moved.
+    pub(crate) fn install(&self, _: &CommitLock, mut facts: Facts, heads: MovedHeads) {
+        self.borders
+            .lock()
+            .install(&heads, self.snapshot().facts(), &mut facts);
+        let heads = heads.noted;
+        self.engine.own_heads.lock().note_heads(&heads);
+        // First, so that whoever has the snapshot also finds its heads among the recent ones.
+        let mut recent = self.recent.lock();
+        for head in heads {
+            recent.record(facts.sequence, head.lane);
+        }
+        drop(recent);
+        let snapshot = Snapshot::new(&self.engine, facts);
+        let _released_outside_the_lock = std::mem::replace(&mut *self.current.write(), snapshot);
+    }
+
+    pub(crate) fn announce(&self) {
+        let snapshot = self.snapshot();
+        self.listeners
+            .read_recursive()
+            .iter()
+            .for_each(|listener| listener(&snapshot));
+    }
+}

@@ -1,0 +1,55 @@
+//! Replacing a row by its [successor](crate::Successor).
+
+use siding_crdt::{Cell, CellValue, ColumnId, Document, Dot, RowKey, ScopeId, Successor, Version};
+use siding_disk::Result;
+
+use crate::write::write_set::WriteSet;
+
+impl WriteSet {
+    /// Deletes the row that the transaction saw as `seen`, and inserts its `successor` with the columns that
+    /// `is_copied`.
+    pub fn insert_anew(
+        &mut self,
+        key: RowKey,
+        seen: &Document,
+        successor: Successor,
+        is_copied: impl Fn(ColumnId) -> bool,
+    ) -> Result<()> {
+        let mut value = CellValue::from_slice(&key.row.steps_to(successor.key.row).to_be_bytes());
+        value.extend(successor.location.encode());
+        let sign = Cell {
+            scope: seen.scope().unwrap_or(ScopeId::GLOBAL),
+            column: ColumnId::SUCCESSOR,
+            version: Version::PENDING,
+            place: Dot::PENDING,
+            erased: true,
+            value,
+            seal: None,
+            edit: None,
+        };
+        // A restored node may still edit or delete the old row, and that is listed with its key.
+        let keep = self.drafted_at.schema().key_columns(key.table);
+        self.delete_yielding(key, seen, &keep)?;
+        self.adopt(key, Document::from_cells(vec![sign]))?;
+        self.insert_successor(key, seen, successor, is_copied)
+    }
+
+    /// The second half alone. The successor gets those of the row's large values that are here.
+    pub fn insert_successor(
+        &mut self,
+        key: RowKey,
+        seen: &Document,
+        successor: Successor,
+        is_copied: impl Fn(ColumnId) -> bool,
+    ) -> Result<()> {
+        let copy = seen.copy_for(successor.location.scope, is_copied);
+        for (blob, _) in copy.all_cells().filter_map(|cell| cell.blob(key)) {
+            let _pin = self.drafted_at.blob_store().pin(blob);
+            if self.drafted_at.blob_store().has(&blob) {
+                self.copy_blob(blob, successor.key)?;
+            }
+        }
+        self.adopt(successor.key, copy)?;
+        self.insert::<&[u8]>(successor.key, successor.location, [])
+    }
+}

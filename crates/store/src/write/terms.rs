@@ -1,0 +1,146 @@
+//! Where a change comes from, and what it must satisfy to be written.
+
+use std::collections::BTreeSet;
+
+use siding_blobs::BlobPin;
+use siding_crdt::{Dependency, RowKey, ScopeId, ScopeSet, Version, VersionVector};
+use siding_disk::{Error, Result};
+
+use crate::read::snapshot::Snapshot;
+use crate::write::placer::Placer;
+use crate::write::recording::Recording;
+use crate::write::shared::{CommitLock, Shared};
+use crate::write::undecided::Ticket;
+use crate::write::write_set::LocalWrites;
+
+/// All that there is to a change besides its rows.
+#[derive(Default)]
+pub(crate) struct Terms {
+    pub(crate) source: Source,
+    pub(crate) scopes: BTreeSet<ScopeId>,
+    /// As in a [`Publication`](crate::Publication).
+    pub(crate) mends: Option<u64>,
+    must_bring_no_doubt: bool,
+    /// For a local commit, the newest snapshot when its draft was begun.
+    pub(crate) drafted_at: Option<Snapshot>,
+    pub(crate) local: LocalWrites,
+    /// The heads of this very node that a merge moves on.
+    pub(crate) returned: Vec<Dependency>,
+}
+
+pub(crate) enum Source {
+    Local {
+        checked_at: Option<u64>,
+        is_clients: bool,
+        version: Version,
+        /// The scopes in which it says only that rows have left.
+        left_scopes: Vec<ScopeId>,
+        /// As in its [`WriteSet`](crate::WriteSet), but ascending.
+        moved: Vec<RowKey>,
+        inherited: Vec<Dependency>,
+        ticket: Ticket,
+        /// Encoded.
+        footprint: Option<Vec<u8>>,
+        /// They keep the commit's large values until a snapshot refers to them.
+        _blob_pins: Vec<BlobPin>,
+    },
+    Peer {
+        heads: VersionVector,
+    },
+}
+
+impl Default for Source {
+    fn default() -> Self {
+        Self::Peer {
+            heads: VersionVector::new(),
+        }
+    }
+}
+
+impl Terms {
+    pub(crate) fn is_merge(&self) -> bool {
+        matches!(self.source, Source::Peer { .. })
+    }
+
+    /// Whether this is the transaction of one of this node's clients, and not a merge or the node's own housekeeping.
+    pub(crate) fn is_clients(&self) -> bool {
+        matches!(
+            self.source,
+            Source::Local {
+                is_clients: true,
+                ..
+            }
+        )
+    }
+
+    /// Begins the history of this change, if it is to have one.
+    pub(crate) fn record<'a>(&self, shared: &'a Shared) -> Option<Recording<'a>> {
+        match self.source {
+            Source::Local { version, .. } if self.is_clients() => Recording::begin(shared, version),
+            _ => None,
+        }
+    }
+
+    /// A local commit has checked its constraints itself, so it needs notes only if a merge has landed since.
+    pub(crate) fn wants_notes(&self, last_merge: u64) -> bool {
+        !matches!(self.source, Source::Local { checked_at: Some(sequence), .. } if sequence >= last_merge)
+    }
+
+    pub(crate) fn check(
+        &self,
+        lock: &CommitLock,
+        holdings: &ScopeSet,
+        hidden: &BTreeSet<ScopeId>,
+    ) -> Result<()> {
+        let is_writable = |scope| lock.writable.contains(scope) && !hidden.contains(&scope);
+        let is_allowed =
+            |scope| holdings.contains(scope) && (self.is_merge() || is_writable(scope));
+        self.scopes
+            .iter()
+            .find(|scope| !is_allowed(**scope))
+            .map_or(Ok(()), |scope| Err(Error::OutOfScope(*scope)))
+    }
+
+    /// Refuses a client's move of a row that a merge has since taken out of the node's scopes. The move could bring the row back
+    /// without what has been written to it there. After one look at all rows, it is enough to look at those that were `written` since.
+    pub(crate) fn check_moves(&self, now: &Snapshot, written: Option<&[RowKey]>) -> Result<()> {
+        if let Source::Local { moved, .. } = &self.source
+            && !moved.is_empty()
+            && self.is_clients()
+            && self.wants_notes(now.facts().last_merge)
+            && let ScopeSet::Only(shown) = now.shown_scopes()
+        {
+            let keys = written.unwrap_or(moved).iter();
+            for key in keys.filter(|key| moved.binary_search(key).is_ok()) {
+                let home = now.document(*key)?.scope();
+                if home.is_some_and(|home| home != ScopeId::GLOBAL && !shown.contains(&home)) {
+                    return Err(Error::RowHasLeft);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn begin(&self, placer: &mut Placer) {
+        match &self.source {
+            Source::Local {
+                version,
+                ticket,
+                footprint,
+                left_scopes,
+                inherited,
+                ..
+            } => {
+                placer.date(*version);
+                placer.pass_over(ticket.commit());
+                placer.leave_footprint(footprint.clone());
+                for scope in &self.scopes {
+                    placer.touch(*scope);
+                }
+                placer.note_left_scopes(left_scopes);
+                placer.inherit(inherited);
+            }
+            Source::Peer { heads } => placer.merge(heads, self.must_bring_no_doubt),
+        }
+    }
+}
