@@ -2,12 +2,12 @@
 //!
 //! A document is a set of cells, with at most one *winner* for each scope and column. Merging keeps the greater of each pair, so
 //! it is commutative, associative and idempotent, and cannot fail. A change is just a document with fewer cells.
-//! An update that is beaten by a write which never saw it stays beside the winner, as a *rival* (`crdt/rivals.rs`).
+//! An update that is beaten by a write which never saw it stays beside the winner, as a *rival* (`document/rivals.rs`).
 //!
 //! A row that never moved has cells in one scope. One that moved has a *fragment* in each scope where it has lived.
 //! Each fragment merges by itself, so two nodes agree on a scope whatever else they hold. Queries see the greatest cell
-//! of each column over all fragments; `crdt/location.rs` carries those cells to the fragment where the row lives now.
-//! A fragment that nothing proves (`crdt/provenance.rs`) is stored and synced, and otherwise ignored.
+//! of each column over all fragments; `store/src/write/forwarding.rs` carries those cells to the fragment where the row lives now.
+//! A fragment that nothing proves (`provenance.rs`) is stored and synced, and otherwise ignored.
 //!
 //! A delete *erases* each cell that it saw: the value goes and the version stays. A cell of a deleted row that is not
 //! erased is therefore an update that the deleter never saw, or else another node's conversion of one that it did.
@@ -337,7 +337,7 @@ impl Document {
         has_changed
     }
 
-    /// See `gc/marks.rs`.
+    /// See `marks.rs`.
     fn drop_old_marks(&mut self) {
         let mut winners = self.cells.iter().chain(&self.unproven);
         if self.has_rivals() && winners.any(|cell| cell.column == ColumnId::MARKS_DROPPED) {

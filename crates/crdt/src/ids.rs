@@ -175,7 +175,7 @@ impl ColumnId {
     /// Says that the insert's own location was collected, and is erased if that turns out to be wrong. Its value can be
     /// digests, like that of [`ColumnId::DELETED`].
     pub const ROOTLESS: Self = Self(3);
-    /// Says that the fragment has dropped its old marks (`gc/marks.rs`).
+    /// Says that the fragment has dropped its old marks (`marks.rs`).
     pub const MARKS_DROPPED: Self = Self(8);
     /// The scopes where the row has lived, but for that of its insert and that of the cell, at 8 bytes each. It is written only where the row
     /// lives, and only if there are any.

@@ -46,15 +46,15 @@ pub(crate) struct Step {
     pub(crate) number: u64,
     pub(crate) position: u64,
     /// A writer of the run that applied it. A folder that is restored gives positions again, but never in the same run.
-    run: WriterId,
+    pub(crate) run: WriterId,
     /// In microseconds since 1970, by this node's clock.
     pub(crate) applied_at: u64,
     /// The times of its earliest and its latest transaction, so that a search for one passes over most steps.
-    written: (u64, u64),
+    pub(crate) written: (u64, u64),
     /// What it counts for against the limit: its keys and pages before compression, and its large values.
     pub(crate) bytes: u64,
     /// False if it had no room for some of its entries.
-    is_whole: bool,
+    pub(crate) is_whole: bool,
 }
 
 impl Step {

@@ -13,10 +13,10 @@
 //!
 //! **A loose key always beats the pack.** So a small commit never rewrites a pack. Large changes make
 //! packs as their sorted runs become files, and fold the loose keys of those windows into them
-//! (`packs/packer.rs`). Rows that came a few at a time are packed later (`packs/repack.rs`).
+//! (`write/packer.rs`). Rows that came a few at a time are packed later (`store/repack.rs`).
 //!
 //! The rest of the store does not know. It reads and writes `d | table | row` as if each row had its
-//! own key, and gets back exactly the bytes that it wrote (`packs/cursor.rs`).
+//! own key, and gets back exactly the bytes that it wrote (`read/packed_rows.rs`).
 
 #[cfg(test)]
 #[path = "../../crdt/src/document/arbitrary.rs"]

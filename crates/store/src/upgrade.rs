@@ -1,6 +1,6 @@
 //! Reading what earlier releases have stored.
 //!
-//! Each earlier format has a file here that says how it differs from the next. A folder (`upgrade/folder.rs`), a backup and a
+//! Each earlier format has a file here that says how it differs from the next. A folder (`start/upgrade.rs`), a backup and a
 //! damaged database all go through [`Format`], so a step is written once. To change something that is stored:
 //!
 //! | what changes | what to do |

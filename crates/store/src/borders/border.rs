@@ -191,7 +191,7 @@ impl Destination {
 }
 
 #[derive(Clone)]
-pub(super) struct Border {
+pub(crate) struct Border {
     pub(super) scope: ScopeId,
     pub(super) named: BTreeMap<Naming, Seq>,
     pub(super) named_elsewhere: BTreeMap<Naming, Seq>,

@@ -9,7 +9,7 @@
 //! scratch/   files that a publish is working on; emptied at every start
 //! ```
 //!
-//! The layers above keep files of their own beside these, and so do `repair/salvage.rs` and `upgrade/folder.rs`.
+//! The layers above keep files of their own beside these, and so do `repair/salvage.rs` and `start/upgrade.rs`.
 
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{ErrorKind, Write};

@@ -659,12 +659,12 @@ impl SortedFile<'_> {
         if value.is_some() {
             self.file.loose.add(key);
         }
-        Ok(match value {
+        match value {
             Some(value) if keys::is_additive(key) => self.writer.merge(key, value),
             Some(value) => self.writer.put(key, value),
             None => self.writer.delete(key),
         }
-        .map_err(from_rocksdb)?)
+        .map_err(from_rocksdb)
     }
 
     fn close_bucket(&mut self) -> Result<()> {

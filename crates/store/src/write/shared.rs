@@ -77,7 +77,7 @@ pub(crate) struct Shared {
     pub(crate) outbox_bytes_added: AtomicU64,
     pub(crate) tally: Mutex<UnsyncedCommits>,
     pub(crate) deferred_compaction: DeferredCompaction,
-    current: RwLock<Snapshot>,
+    pub(crate) current: RwLock<Snapshot>,
     pub(crate) recent: Mutex<Recent>,
     /// Taken after the commit lock, and before `recent`.
     pub(crate) borders: Mutex<Borders>,

@@ -20,7 +20,7 @@ pub(crate) struct Terms {
     pub(crate) scopes: BTreeSet<ScopeId>,
     /// As in a [`Publication`](crate::Publication).
     pub(crate) mends: Option<u64>,
-    must_bring_no_doubt: bool,
+    pub(crate) must_bring_no_doubt: bool,
     /// For a local commit, the newest snapshot when its draft was begun.
     pub(crate) drafted_at: Option<Snapshot>,
     pub(crate) local: LocalWrites,

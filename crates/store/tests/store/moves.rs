@@ -748,7 +748,7 @@ fn a_live_set_from_a_node_that_has_lost_a_moved_row_does_not_take_it_away() {
 
 #[test]
 fn an_unproven_cell_stays_so_beside_a_proven_one_of_its_write() {
-    // Two stamps that differ only in the flag for "unproven", and a cell with each. See `crdt/record.rs`.
+    // Two stamps that differ only in the flag for "unproven", and a cell with each. See `crdt/src/document/record.rs`.
     let stamp = |flags: u8| [&[flags][..], &[1; 25]].concat();
     let cells = [40, 0, 1, b'a', 41, 1 << 2, 1, b'b'];
     let bytes = [&[2, 52][..], &stamp(4), &stamp(8), &cells].concat();
