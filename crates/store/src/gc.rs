@@ -3,4 +3,5 @@
 pub(crate) mod deaths;
 pub(crate) mod forget;
 pub(crate) mod last_writes;
+mod surveys;
 pub(crate) mod tombstone;

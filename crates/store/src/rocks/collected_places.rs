@@ -30,7 +30,6 @@ use siding_crdt::bytes::{Reader, put_sized, put_varint};
 use siding_crdt::{Document, Dot, DotSet, ScopeId, ScopeSet, Seq, WriterId};
 use siding_disk::Result;
 
-use crate::read::snapshot::Snapshot;
 use crate::rocks::data_directory::Folder;
 use crate::rocks::log_files::read_around_bad_sectors;
 
@@ -42,24 +41,24 @@ const GROWTH_BYTES_MIN: u64 = 16 << 10;
 type Lane = (ScopeId, WriterId);
 
 #[derive(Default)]
-pub(crate) struct CollectedPlaces(BTreeMap<Lane, Entry>);
+pub(crate) struct CollectedPlaces(pub(crate) BTreeMap<Lane, Entry>);
 
 #[derive(Default)]
-struct Entry {
+pub(crate) struct Entry {
     /// The lane's horizon before `positions` were collected.
-    horizon_before: Seq,
+    pub(crate) horizon_before: Seq,
     /// Rows up to this position may have gone that `positions` does not name.
     unnamed_up_to: Seq,
-    positions: RoaringTreemap,
+    pub(crate) positions: RoaringTreemap,
     /// The latest.
-    survey: Option<Survey>,
+    pub(crate) survey: Option<Survey>,
 }
 
 /// Which places of a lane had items at some moment. The others up to its head were *vacant*: overwritten, or collected.
 #[derive(Default)]
-struct Survey {
-    head: Seq,
-    occupied: RoaringTreemap,
+pub(crate) struct Survey {
+    pub(crate) head: Seq,
+    pub(crate) occupied: RoaringTreemap,
 }
 
 impl Entry {
@@ -81,54 +80,6 @@ impl Entry {
 }
 
 impl CollectedPlaces {
-    /// Takes in a tombstone of `snapshot` that is about to be collected in `scope`.
-    pub(crate) fn add(
-        &mut self,
-        snapshot: &Snapshot,
-        scope: ScopeId,
-        tombstone: &Document,
-    ) -> Result<()> {
-        for cell in tombstone.all_cells_in(scope) {
-            let Dot { writer, position } = cell.place;
-            // It is the place of no one row.
-            if position == 0 {
-                continue;
-            }
-            let entry = self.0.entry((scope, writer)).or_default();
-            if entry.positions.is_empty() {
-                let head = snapshot.head(scope, writer)?;
-                entry.horizon_before = head.map_or(0, |head| head.horizon.position);
-            }
-            entry.positions.insert(position);
-        }
-        Ok(())
-    }
-
-    /// Takes in which places of `scope` are vacant in `snapshot`, if anything has been collected there.
-    pub(crate) fn survey(&mut self, snapshot: &Snapshot, scope: ScopeId) -> Result<()> {
-        let heads = snapshot.heads(scope, WriterId::MIN..=WriterId::MAX);
-        let heads = heads.collect::<Result<Vec<_>>>()?;
-        if heads.iter().all(|(_, head)| head.horizon.position == 0) {
-            return Ok(());
-        }
-        let holes = snapshot.holes(scope)?;
-        for (writer, head) in heads {
-            let mut occupied = RoaringTreemap::new();
-            let dots = Dot::new(writer, 1)..=Dot::new(writer, head.position);
-            for item in snapshot.item_keys(scope, dots) {
-                occupied.insert(item?.0.position);
-            }
-            for (from, to) in holes.ranges_of((scope, writer)) {
-                occupied.insert_range(from + 1..=to);
-            }
-            self.0.entry((scope, writer)).or_default().survey = Some(Survey {
-                head: head.position,
-                occupied,
-            });
-        }
-        Ok(())
-    }
-
     /// Takes back the surveys in `rows` of all scopes but those to `keep`. A scope can be regained in an older state.
     pub(crate) fn void_surveys(rows: &Path, keep: &ScopeSet) -> Self {
         let mut voided = Self::default();
