@@ -9,7 +9,7 @@
 //! Whether a node *has every row* is another question, which only its holdings answer: a full depot that is narrowed
 //! holds everything until it has handed over, and a node that is promoted has the role before it has the rows.
 
-use crate::ScopeSet;
+use siding_crdt::ScopeSet;
 
 /// It follows from a node's scopes and from whether it may invite, so all who know the member agree on it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -4,16 +4,21 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use parking_lot::Mutex;
+use siding_crdt::ids::digest;
+use siding_crdt::version_vector::moves::{
+    Awareness, Clearance, Departure, HandOver, Record, Route,
+};
+use siding_crdt::{
+    Dependency, Head, Moves, Origin, ScopeId, ScopeSet, Seq, VersionVector, WriterId,
+};
+use siding_disk::{Error, Fetch, Result};
+
 use crate::borders::arrivals::Arrivals;
 use crate::borders::border::{Border, Naming, raise};
-use crate::borders::record::{Awareness, Clearance, Departure, HandOver, Moves, Record, Route};
 use crate::borders::{Borders, Lane, Preview};
-use crate::crdt::ids::digest;
-use crate::store::Shared;
-use crate::{
-    Dependency, Error, Head, Origin, Result, ScopeId, ScopeSet, Seq, Snapshot, VersionVector,
-    WriterId,
-};
+use crate::read::recent::Recent;
+use crate::read::snapshot::Snapshot;
 
 /// A clearance also lists so many of the lanes that were written last, although nothing names them yet. If one of them later writes
 /// across scopes, its [`Awareness`] is then enough.
@@ -35,7 +40,8 @@ pub(crate) struct Findings {
 
 /// One change, just before it is written.
 pub(crate) struct Change<'a> {
-    pub(crate) shared: &'a Shared,
+    pub(crate) borders: &'a Mutex<Borders>,
+    pub(crate) recent: &'a Mutex<Recent>,
     /// The snapshot that it follows.
     pub(crate) now: &'a Snapshot,
     pub(crate) origin: Origin,
@@ -62,7 +68,7 @@ impl Change<'_> {
         if findings.is_clients && arrivals.any(|it| it.is_fetched(&known)) {
             return Err(Error::RowHasLeft);
         }
-        let borders = &mut *self.shared.borders.lock();
+        let borders = &mut *self.borders.lock();
         let end_review = borders.review.is_some();
         if let Some(unrecorded) = &borders.review {
             findings.merged.extend(unrecorded.0.keys());
@@ -282,10 +288,17 @@ impl Clerk<'_> {
             return Ok(());
         }
         let doubts = border.doubts(self.change.shown, Some(self.change.origin.node));
-        match doubts.into_iter().find(|doubt| doubt.to == to) {
-            Some(doubt) => Err(Error::FetchesRow(Box::new(doubt))),
-            None => Ok(()),
+        for doubt in doubts {
+            if let Some(arrival) = doubt.arrival.filter(|it| it.scope == to) {
+                return Err(Error::FetchesRow(Box::new(Fetch {
+                    from: doubt.from,
+                    arrival,
+                    named: doubt.named,
+                    named_in: doubt.named_in,
+                })));
+            }
         }
+        Ok(())
     }
 
     /// The rows that a client moves were shown here, so all that was cleared for the rows from that scope is cleared for them.
@@ -551,10 +564,10 @@ impl Clerk<'_> {
     }
 
     fn recent_writers(&mut self, scope: ScopeId) -> Vec<WriterId> {
-        let Change { shared, heads, .. } = self.change;
+        let Change { recent, heads, .. } = self.change;
         let by_scope = self.recent.get_or_insert_with(|| {
             let mut by_scope = BTreeMap::<_, Vec<_>>::new();
-            let recent = shared.recent.lock();
+            let recent = recent.lock();
             for (scope, writer) in heads.keys().copied().chain(recent.newest_first()) {
                 let writers = by_scope.entry(scope).or_default();
                 writers.extend((writers.len() < RECENT_LANES_MAX).then_some(writer));

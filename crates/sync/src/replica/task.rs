@@ -130,10 +130,10 @@ fn apply(
         replica.shortages.abandon_merge(inbox, store, group, error);
         return Ok(());
     }
-    if let Err(Error::Store(siding_store::Error::FetchesRow(doubt))) = &merged {
+    if let Err(Error::Store(siding_store::Error::FetchesRow(fetch))) = &merged {
         let group = claimed.iter().map(|(transfer, _)| transfer);
         let mut inbox = inbox.lock();
-        inbox.called_off.add(group, last_merge, **doubt);
+        inbox.called_off.add(group, last_merge, (**fetch).into());
         inbox.stop_applying(std::mem::take(claimed), |_| None);
         return Ok(());
     }
