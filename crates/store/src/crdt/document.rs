@@ -500,18 +500,40 @@ impl Document {
             || self.cell_in(home.scope, ColumnId::DELETED).is_some()
     }
 
-    /// Whether a withdrawal has overwritten what the insert wrote before another node's move could copy it. The row is
+    /// Whether a withdrawal has overwritten the row's values before another node's move could copy them. The row is
     /// then still on its way, until a node that has the values forwards them.
     ///
-    /// Later writes do not count. They may be lost with their depot, and the row is whole without them.
-    fn awaits_withdrawn_values(&self) -> bool {
-        let Some(root) = self.cell_in(ScopeId::GLOBAL, ColumnId::LOCATION) else {
-            return false;
-        };
-        cells_in(&self.cells, ScopeId::GLOBAL).iter().any(|cell| {
-            !self.counts_in_other_fragments(cell)
-                && self.cell(cell.column).is_none_or(|it| it == cell)
-                && cell.version.sources().any(|it| it == root.version)
+    /// A withdrawal takes all values at once, and a move copies all at once. So a row that has any copy is whole, as its
+    /// mover saw it.
+    pub(crate) fn awaits_withdrawn_values(&self) -> bool {
+        self.bare_withdrawals().next().is_some()
+            && (self.lacks_inserted_values() || !self.has_copy_of_withdrawn_value())
+    }
+
+    /// The withdrawals that still hold, of the columns that have no other cell.
+    pub(crate) fn bare_withdrawals(&self) -> impl Iterator<Item = &Cell> {
+        cells_in(&self.cells, ScopeId::GLOBAL)
+            .iter()
+            .filter(|cell| {
+                !self.counts_in_other_fragments(cell)
+                    && self.cell(cell.column).is_none_or(|it| it == *cell)
+            })
+    }
+
+    /// Whether one of those is of a value that the insert wrote.
+    pub(crate) fn lacks_inserted_values(&self) -> bool {
+        let root = self.cell_in(ScopeId::GLOBAL, ColumnId::LOCATION);
+        let is_of_insert = |version: Version| root.is_some_and(|root| root.version == version);
+        self.bare_withdrawals()
+            .any(|cell| cell.version.sources().any(is_of_insert))
+    }
+
+    /// Whether some fragment has a value that was withdrawn, or one that this had replaced.
+    fn has_copy_of_withdrawn_value(&self) -> bool {
+        self.cells.iter().any(|copy| {
+            let beside = self.cell_in(ScopeId::GLOBAL, copy.column);
+            let withdrawal = beside.filter(|it| !copy.erased && self.is_withdrawal(it));
+            withdrawal.is_some_and(|it| copy.version <= it.version.converted())
         })
     }
 

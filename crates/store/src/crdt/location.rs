@@ -261,21 +261,56 @@ fn values_replaced_by_move(document: &Document, home: ScopeId) -> Vec<&Cell> {
 
 /// Keeps a row, and its `withdrawn` values, if a depot hears only that it has left the global scope. It goes before [`forward`].
 ///
-/// That happens when the other half of the transaction is lost with its depot, and this half is released. What this depot had in
-/// the global scope is then all that is left of the row. Nothing proves where the row was going, so it is parked
-/// in the depots' scope, and its table's rule takes it on from there. Every depot writes the same cells.
+/// That happens when the other half of the transaction is lost with its depot, and this half is released. Every depot
+/// writes the same cells.
 pub(crate) fn rescue(
     key: RowKey,
     document: &mut Document,
     withdrawn: Option<Vec<Cell>>,
     holdings: &ScopeSet,
 ) {
-    let Some(withdrawn) = withdrawn else {
+    // The node's own rows never move, and a cell that is made here would lack their signature.
+    if key.table < TableId::FIRST_USER || *holdings != ScopeSet::Everything {
+        return;
+    }
+    if let Some(withdrawn) = withdrawn {
+        keep_withdrawn_values(key, document, withdrawn);
+    }
+    if document.has_moved() && document.awaits_withdrawn_values() {
+        give_up_withdrawn_values(document);
+    }
+}
+
+/// A depot holds every scope, so the values that it lacks are lost, and the release has listed that. NULLs in their
+/// place end the wait on every node. A row that lacks its insert's values, or has none at all, stays out of sight.
+fn give_up_withdrawn_values(document: &mut Document) {
+    let (Some(home), Some(root)) = (document.scope(), document.cell(ColumnId::LOCATION)) else {
         return;
     };
-    // The node's own rows never move, and a cell that is made here would lack their signature.
-    let is_users = key.table >= TableId::FIRST_USER;
-    if !is_users || *holdings != ScopeSet::Everything || document.is_deleted() {
+    let has_values = document.columns().any(|cell| !cell.erased);
+    if !has_values || document.lacks_inserted_values() || !document.may_enter(home) {
+        return;
+    }
+    let null = |withdrawal: &Cell| Cell {
+        scope: home,
+        // The least that shows there, so that the real value wins if it turns up after all.
+        version: match home {
+            ScopeId::GLOBAL => withdrawal.version.converted(),
+            _ => root.version,
+        },
+        place: Dot::PENDING,
+        erased: false,
+        edit: None,
+        ..withdrawal.clone()
+    };
+    let nulls = Vec::from_iter(document.bare_withdrawals().map(null));
+    document.join(Document::from_cells(nulls));
+}
+
+/// What this depot had in the global scope is all that is left of the row. Nothing proves where the row was going, so it
+/// is parked in the depots' scope, and its table's rule takes it on from there.
+fn keep_withdrawn_values(key: RowKey, document: &mut Document, withdrawn: Vec<Cell>) {
+    if document.is_deleted() {
         return;
     }
     let (Some(relocation), Some(mut home)) =

@@ -179,19 +179,59 @@ fn a_withdrawn_row_that_another_node_keeps_in_the_global_scope_is_never_shown_em
 }
 
 #[test]
-#[should_panic(expected = "the row is shown with no values")] // Open bug: PROM-18
 fn a_row_that_0_3_0_withdrew_after_overwriting_all_its_values_is_never_shown_empty() {
     let (depot, tablet, key) = withdrawn_after_edits_of(&[LEFT, RIGHT]);
     let parent = tablet.insert(Location::GLOBAL, 1)[0];
     tablet.relocate(key, child_of(parent, ScopeId::GLOBAL));
 
     tablet.pull(&depot);
-    let row = tablet.store.snapshot().document(key).unwrap();
-    let is_empty = row.columns().all(|cell| cell.erased);
-    assert!(
-        !(row.is_visible() && is_empty),
-        "the row is shown with no values"
-    );
+    assert_eq!(tablet.rows().get(&key), None, "it is shown with no values");
+    depot.pull(&tablet);
+    tablet.pull(&depot);
+    assert_eq!(tablet.rows()[&key], (ScopeId::GLOBAL, 2, 2));
+    [depot, tablet].iter().for_each(Node::assert_sound);
+}
+
+/// The tablet moves the row to A with a new value, in a transaction under which the withdrawal has come.
+fn moved_with_one_new_value_only() -> (Node, Node, RowKey) {
+    let (depot, tablet, key) = withdrawn_after_edits_of(&[LEFT, RIGHT]);
+    let seen = tablet.store.snapshot().document(key).unwrap();
+    tablet.pull(&depot);
+    tablet.commit(|draft, _| {
+        let values = [(LEFT, 7_u64.to_be_bytes())];
+        draft.update(key, &seen, Location::of(A), values).unwrap();
+    });
+    (depot, tablet, key)
+}
+
+#[test]
+fn a_row_is_not_shown_with_only_the_values_that_were_written_after_its_withdrawal() {
+    let (depot, tablet, key) = moved_with_one_new_value_only();
+    assert_eq!(tablet.rows().get(&key), None, "it is shown in part");
+    depot.pull(&tablet);
+    tablet.pull(&depot);
+    assert_eq!(tablet.rows(), [(key, (A, 7, 2))].into());
+    [depot, tablet].iter().for_each(Node::assert_sound);
+}
+
+#[test]
+fn a_row_does_not_wait_for_good_for_withdrawn_values_that_were_lost_with_their_depot() {
+    let (lost, tablet, key) = moved_with_one_new_value_only();
+    let successor = Node::depot();
+    successor.pull(&tablet);
+    tablet.pull(&successor);
+    for node in [&successor, &tablet] {
+        let row = node.store.snapshot().document(key).unwrap();
+        assert!(row.is_visible());
+        assert_eq!(row.value(LEFT), Some(&7_u64.to_be_bytes()[..]));
+        node.assert_sound();
+    }
+
+    // They count if they turn up after all.
+    successor.pull(&lost);
+    tablet.pull(&successor);
+    assert_eq!(tablet.rows(), [(key, (A, 7, 2))].into());
+    [successor, tablet].iter().for_each(Node::assert_sound);
 }
 
 #[test]
