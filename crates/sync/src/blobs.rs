@@ -53,6 +53,7 @@ use siding_store::{BlobId, BlobPin, Blobs, NodeId, References, Store};
 pub use channel::{BlobChannel, LastSlice};
 pub use custody::Undelivered;
 pub use excused::excuse_missing;
+pub(crate) use fetch::Write;
 pub use fetch::{Failure, Fetch, Patience, Stalled};
 pub use message::MAX_BLOB_FRAME_BYTES;
 pub(crate) use message::check_frame;

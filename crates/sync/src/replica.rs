@@ -231,6 +231,11 @@ impl Replica {
             return Ok(None);
         };
         self.finish_unsupplied(&view, schedule);
+        for transfer in view.transfers.iter() {
+            for fetch in &transfer.requirements.blobs {
+                fetch.release_applied(|lane| view.applied(lane))?;
+            }
+        }
         let some_finished = self.finish_needless(&mut view)?;
         let (authority, directory) = (&*self.authority, &self.config.staging_directory);
         let has_new_relays = self.relays.lock().review(&view, authority, directory)?;

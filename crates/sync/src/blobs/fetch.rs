@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use siding_store::{BlobId, BlobPin, NodeId};
+use siding_store::{BlobId, BlobPin, NodeId, Seq};
 
 use super::link::{Link, LinkId};
 use super::records::{self, ARRIVED, Arrival};
@@ -14,6 +14,7 @@ use super::reference::{Reference, may_read};
 use super::wants::{Answer, Waiter};
 use super::{Exchange, State, Wake};
 use crate::error::Result;
+use crate::proto::manifest::Lane;
 
 /// A query fails when none of its blob has come for this long.
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -54,7 +55,11 @@ pub enum Failure {
     BadDisk(siding_store::Error),
 }
 
-/// Some blobs that are waited for. They are fetched, and then kept, for as long as it lives.
+/// Where a batch has the cell that refers to a blob.
+pub(crate) type Write = (Lane, Seq);
+
+/// Some blobs that are waited for. They are fetched, and then kept, for as long as it lives or until their
+/// [writes are applied](Fetch::release_applied).
 pub struct Fetch {
     pub(super) purpose: Purpose,
     /// Whether what arrives for it counts towards the quota of the peer whose rows wait.
@@ -65,14 +70,31 @@ pub struct Fetch {
 
 #[derive(Default)]
 struct Progress {
-    pins: Vec<BlobPin>,
+    holds: Vec<Hold>,
+    /// For those that are pinned for a write: its position, and their places in `holds`. Each lane's are in order.
+    writes: BTreeMap<Lane, VecDeque<(Seq, usize)>>,
     /// Those that are being fetched, with the bytes that are still to come of each.
     missing: BTreeMap<BlobId, u64>,
-    /// Those that wait for their turns, as places in `pins`.
+    /// Those that wait for their turns, as places in `holds`.
     queued: VecDeque<usize>,
     /// Of both kinds.
     missing_bytes: u64,
     failure: Option<Failure>,
+}
+
+/// One of a fetch's blobs.
+enum Hold {
+    Pinned(BlobPin),
+    Released(BlobId),
+}
+
+impl Hold {
+    fn id(&self) -> BlobId {
+        match self {
+            Self::Pinned(pin) => pin.id(),
+            Self::Released(id) => *id,
+        }
+    }
 }
 
 impl Progress {
@@ -109,7 +131,36 @@ impl Fetch {
 
     /// All of its blobs, here or not.
     pub(crate) fn ids(&self) -> Vec<BlobId> {
-        self.progress.lock().pins.iter().map(BlobPin::id).collect()
+        self.progress.lock().holds.iter().map(Hold::id).collect()
+    }
+
+    /// Stops keeping the blobs whose writes are behind the `applied` heads. Either a row here refers to such a blob and
+    /// keeps it, or it has been overwritten, and merging that write again does not bring it back.
+    pub(crate) fn release_applied(&self, applied: impl Fn(Lane) -> Result<Seq>) -> Result<()> {
+        let lanes = Vec::from_iter(self.progress.lock().writes.keys().copied());
+        for lane in lanes {
+            let head = applied(lane)?;
+            let Progress { holds, writes, .. } = &mut *self.progress.lock();
+            let Some(waiting) = writes.get_mut(&lane) else {
+                continue;
+            };
+            let count = waiting.partition_point(|(position, _)| *position <= head);
+            for (_, index) in waiting.drain(..count) {
+                holds[index] = Hold::Released(holds[index].id());
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes in that the next blob to be added is needed only for `write`.
+    fn note_write(&self, (lane, position): Write) {
+        let progress = &mut *self.progress.lock();
+        let waiting = progress.writes.entry(lane).or_default();
+        assert!(
+            waiting.back().is_none_or(|(last, _)| *last <= position),
+            "a frame's items were checked to be in order"
+        );
+        waiting.push_back((position, progress.holds.len()));
     }
 
     fn missing(&self) -> Vec<BlobId> {
@@ -133,7 +184,7 @@ impl Fetch {
             progress.missing.insert(pin.id(), length);
             progress.missing_bytes += length;
         }
-        progress.pins.push(pin);
+        progress.holds.push(Hold::Pinned(pin));
         is_new
     }
 
@@ -141,8 +192,8 @@ impl Fetch {
     fn enqueue(&self, pin: BlobPin) {
         let progress = &mut *self.progress.lock();
         progress.missing_bytes += u64::from(pin.id().length);
-        progress.queued.push_back(progress.pins.len());
-        progress.pins.push(pin);
+        progress.queued.push_back(progress.holds.len());
+        progress.holds.push(Hold::Pinned(pin));
     }
 
     /// The next queued blob, if its turn has come. It then counts as being fetched.
@@ -152,7 +203,7 @@ impl Fetch {
         if !has_room || progress.failure.is_some() {
             return None;
         }
-        let id = progress.pins[progress.queued.pop_front()?].id();
+        let id = progress.holds[progress.queued.pop_front()?].id();
         progress.missing.insert(id, id.length.into());
         Some(id)
     }
@@ -273,8 +324,12 @@ impl Exchange {
         self.has_news_for_rows.swap(false, Ordering::SeqCst)
     }
 
-    /// Starts to fetch from `peer` the blobs that its rows refer to.
-    pub(crate) fn fetch_for_rows(&self, peer: NodeId, ids: &[BlobId]) -> Result<Arc<Fetch>> {
+    /// Starts to fetch from `peer` the blobs that its rows refer to. One without a write is kept to the end.
+    pub(crate) fn fetch_for_rows(
+        &self,
+        peer: NodeId,
+        blobs: impl ExactSizeIterator<Item = (BlobId, Option<Write>)>,
+    ) -> Result<Arc<Fetch>> {
         let (has_news, wake) = (self.has_news_for_rows.clone(), self.wake_rows.clone());
         let wake = Box::new(move || {
             has_news.store(true, Ordering::SeqCst);
@@ -284,9 +339,17 @@ impl Exchange {
         let rights = self.authority.rights(&peer);
         let snapshot = self.store.snapshot();
         let mut seen = BTreeSet::new();
-        fetch.progress.lock().pins.reserve_exact(ids.len());
-        for &id in ids.iter().filter(|id| seen.insert(**id)) {
+        fetch.progress.lock().holds.reserve_exact(blobs.len());
+        for (id, write) in blobs {
             let pin = self.store.blobs().pin(id);
+            if let Some(write) = write {
+                fetch.note_write(write);
+            }
+            // Each write has a pin of its own, and the blob is waited for once.
+            if !seen.insert(id) {
+                fetch.add(pin, false);
+                continue;
+            }
             // A row that has left a scope can still be written there. A tablet that had learnt the
             // hash of a later value could so put a reference in its own scope, and be sent the
             // bytes.
@@ -319,8 +382,10 @@ impl Exchange {
         let mut ids = Vec::new();
         for fetch in fetches {
             fetch.fail(Failure::BadDisk(error.clone()));
-            let pins = std::mem::take(&mut fetch.progress.lock().pins);
-            ids.extend(pins.iter().map(BlobPin::id));
+            for hold in &mut fetch.progress.lock().holds {
+                ids.push(hold.id());
+                *hold = Hold::Released(hold.id());
+            }
         }
         self.abandon(&ids);
         // If this fails, they go when they have waited for their rows for long enough.

@@ -99,6 +99,25 @@ impl<'a> Checker<'a> {
         copies
     }
 
+    /// Has `addition` wait for the ordinary large values of `item`. False if the item must be left out instead: it has come
+    /// from elsewhere, and they may have been overwritten and freed since. To merge it without them would let a tablet
+    /// refer to bytes that it never had.
+    fn note_blobs(&self, item: &Item, addition: &mut Addition) -> Result<bool> {
+        let (lane, at) = ((item.scope, item.place.writer), item.place.position);
+        // All of a repair is behind the heads.
+        let write = (!self.manifest.is_repair()).then_some((lane, at));
+        for cell in &item.cells {
+            if let Some((id, false)) = cell.blob(item.key) {
+                let awaited = addition.blobs.get_or_insert_default();
+                if write.is_some() && at <= position(&self.store.snapshot(), lane)? {
+                    return Ok(false);
+                }
+                awaited.push((id, write));
+            }
+        }
+        Ok(true)
+    }
+
     /// Fails if `item` has a move that the sender itself has signed too late. Another node's only
     /// keeps the transfer from being applied, since an honest tablet cannot leave it out.
     fn note_late_move(&self, item: &Item, addition: &mut Addition) -> Result<()> {
@@ -185,7 +204,7 @@ impl Payload {
             let has_signers = !added.signers.is_empty()
                 || !added.catalog.is_empty()
                 || !added.late_edits.is_empty();
-            let finding = if !has_signers && addition.blob_ids.is_empty() {
+            let finding = if !has_signers && addition.blobs.is_none() {
                 Finding::Plain
             } else {
                 Finding::HasRequirements
@@ -462,11 +481,7 @@ impl Payload {
         let bytes = 32 + cell_bytes;
         addition.items += 1;
         addition.bytes += bytes as u64;
-        for cell in &item.cells {
-            if let Some((id, false)) = cell.blob(item.key) {
-                addition.blob_ids.push(id);
-            }
-        }
+        let is_needed = checker.note_blobs(&item, addition)?;
         addition.requirements.may_withdraw |= crate::blobs::may_withdraw(&item);
         if item.key.table.is_catalog() {
             let is_signed =
@@ -490,7 +505,7 @@ impl Payload {
         let author = head.map(|head| head.origin.node);
         let late_edits = &mut addition.requirements.late_edits;
         late_edits.add(store, checker.tablet.as_deref(), author, &item)?;
-        if let Some(items) = &mut self.items {
+        if is_needed && let Some(items) = &mut self.items {
             items.add(item)?;
         }
         Ok(())

@@ -23,7 +23,7 @@ use siding_store::{
 };
 
 use crate::authority::Authority;
-use crate::blobs::{Exchange, Failure, Fetch};
+use crate::blobs::{Exchange, Failure, Fetch, Write};
 use crate::error::{Error, Result};
 use crate::proto::manifest::{Cursor, Lane, Manifest, Span};
 use crate::staging::late_edits::LateEdits;
@@ -128,7 +128,7 @@ pub(crate) struct Requirements {
     pub late_edits: LateEdits,
     /// For a tablet's, how much each signer's heads would add to those that are stored.
     pub head_growth: BTreeMap<NodeId, i64>,
-    /// The ordinary large values that its rows refer to. They are kept for as long as these live.
+    /// The ordinary large values that its rows refer to. Each is kept until its write is applied, whoever brings that.
     pub blobs: Vec<Arc<Fetch>>,
     /// Whether it may take values out of the global scope, which this node may have in custody.
     pub may_withdraw: bool,
@@ -150,8 +150,8 @@ pub(crate) struct Addition {
     pub items: u64,
     pub has_live_set: bool,
     pub requirements: Requirements,
-    /// The ordinary large values that the frame refers to, until they are asked for.
-    pub blob_ids: Vec<BlobId>,
+    /// If the frame refers to ordinary large values: those that it needs, until they are asked for.
+    pub blobs: Option<Vec<(BlobId, Option<Write>)>>,
     /// Where the frame ends in the transfer's file, if it was written there.
     pub file_length: u64,
     /// About the room that it takes, as a frame and as items.
@@ -171,16 +171,15 @@ impl Addition {
         exchange: &Exchange,
         transfer: &TransferHandle,
     ) -> Result<()> {
-        if !self.blob_ids.is_empty() {
-            let ids = std::mem::take(&mut self.blob_ids);
-            let fetch = exchange.fetch_for_rows(transfer.peer, &ids)?;
+        if let Some(blobs) = self.blobs.take() {
+            let fetch = exchange.fetch_for_rows(transfer.peer, blobs.iter().copied())?;
             // They are not staged, and a backlog has any amount of them. The quota is what stops a
             // tablet's batch from filling the disk.
             self.uncounted_bytes += fetch.missing_bytes();
             let is_first_copy = transfer.manifest.whole_in.is_some();
             if !is_first_copy && exchange.scopes_of(&transfer.peer) != ScopeSet::Everything {
                 fetch.is_charged.store(true, Ordering::Relaxed);
-                self.memory += ids.len() * WAITING_BLOB_BYTES;
+                self.memory += blobs.len() * WAITING_BLOB_BYTES;
             }
             self.requirements.blobs.push(fetch);
         }

@@ -268,7 +268,8 @@ impl Participant {
                     for blob in &blobs {
                         hold(write_set, *blob, &PreparedKey { writer, id }.header());
                     }
-                    let fetch = self.replica().blobs.fetch_for_rows(writer, &blobs)?;
+                    let kept = blobs.iter().map(|id| (*id, None));
+                    let fetch = self.replica().blobs.fetch_for_rows(writer, kept)?;
                     self.open.entry(id).or_default().blobs.push(fetch);
                 }
                 let encoded = encode(&rows);

@@ -255,6 +255,47 @@ fn a_batch_whose_value_was_overwritten_while_its_sender_was_away_is_replaced() {
     assert!(fleet.agree(0, 1, "a") && fleet.has(0, new));
 }
 
+/// The depot has a batch of tablet 1 with three values, and lacks some of the last. Only the first has reached tablet 2.
+fn cut_off_amid_values() -> (Fleet, [BlobId; 3]) {
+    let mut fleet = fleet(&["all", "a", "a"]);
+    let shared = fleet.photograph(1, 'a', &noise(0, 10_000), ORDINARY);
+    fleet.sync(1, 2);
+    fleet.insert(1, "a", 1000);
+    let unshared = fleet.photograph(1, 'a', &noise(1, 10_000), ORDINARY);
+    let long = fleet.photograph(1, 'a', &noise(2, 8 * MB), ORDINARY);
+    let link = fleet.connect(1, 0);
+    fleet.flights_until(|fleet| fleet.has(0, shared) && fleet.has(0, unshared));
+    fleet.links.remove(&link);
+    assert!(!fleet.has(0, long) && !fleet.staging_files(0).is_empty());
+    (fleet, [shared, unshared, long])
+}
+
+#[test]
+fn a_staged_batch_keeps_only_the_values_whose_writes_have_not_come_from_elsewhere() {
+    for restarts in [false, true] {
+        let (mut fleet, [shared, unshared, long]) = cut_off_amid_values();
+        fleet.sync(2, 0);
+        assert!(fleet.shows(0, shared));
+        let location = Location::of(scope('a'));
+        write_photo(fleet.store(0), shared.row, location, b"another", ORDINARY);
+        fleet.pass(Duration::from_secs(8 * 24 * 3600));
+        if restarts {
+            fleet.restart(0);
+        }
+        fleet.settle_slowly();
+        fleet.store(0).collect_blobs().unwrap();
+        assert!(!fleet.staging_files(0).is_empty());
+        assert!(!fleet.has(0, shared), "an overwritten value is kept");
+        assert!(fleet.has(0, unshared));
+
+        // The batch is still of use, and brings nothing back.
+        fleet.sync(1, 0);
+        assert!(fleet.agree(0, 1, "a") && fleet.staging_files(0).is_empty());
+        assert!(fleet.shows(0, unshared) && fleet.shows(0, long) && fleet.has(0, long));
+        assert!(!fleet.shows(0, shared) && !fleet.has(0, shared));
+    }
+}
+
 #[test]
 fn a_tablet_that_does_not_supply_its_value_blocks_only_itself() {
     let mut fleet = fleet(&["all", "a", "a"]);
