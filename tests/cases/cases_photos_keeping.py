@@ -235,6 +235,17 @@ def lost_tablets_unfinished_batch_keeps_a_deleted_value(f):
     f.expect(until(lambda: not any(path.name.endswith("-200000") for path in files(depot)), 60), "freed: the file is still there")
 
 
+@case("promise", "PHOTO-201")
+def absent_tablets_unfinished_batch_keeps_a_deleted_value(f):
+    """The tablet stays a member, and away. The mate delivers its row itself. When that is deleted, its file must go."""
+    depot, mate, _ = cut_off_amid_values(f)
+    mate.start()
+    f.require(until(lambda: read(depot, 0) == digest(0), 60), f"converges: {errors(mate)}")
+    depot.rows("DELETE FROM photos")
+    f.expect(until(lambda: not any(path.name.endswith("-200000") for path in files(depot)), 60), "freed: the file is still there")
+    f.require(staged_bytes(depot) > 0, "set-up: the batch is gone")
+
+
 def staged_bytes(node):
     try:
         return sum(path.stat().st_size for path in (node.dir / "staging").rglob("*"))

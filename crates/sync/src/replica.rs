@@ -141,6 +141,19 @@ impl Replica {
         &self.blobs
     }
 
+    /// Removes the files of the large values that neither the store nor a staged batch needs, and says how many.
+    pub fn collect_blobs(&self) -> Result<usize> {
+        let transfers = self.inbox.lock().transfers.clone();
+        let fetches = transfers.iter().flat_map(|it| &it.requirements.blobs);
+        let released = self
+            .blobs
+            .release_outdated(&Vec::from_iter(fetches.cloned()));
+        drop(transfers);
+        // A disk that is too full for the records needs this all the more.
+        let removed = self.store.collect_blobs()?;
+        released.map(|()| removed)
+    }
+
     pub(crate) fn config(&self) -> &Config {
         &self.config
     }
@@ -231,11 +244,6 @@ impl Replica {
             return Ok(None);
         };
         self.finish_unsupplied(&view, schedule);
-        for transfer in view.transfers.iter() {
-            for fetch in &transfer.requirements.blobs {
-                fetch.release_applied(|lane| view.applied(lane))?;
-            }
-        }
         let some_finished = self.finish_needless(&mut view)?;
         let (authority, directory) = (&*self.authority, &self.config.staging_directory);
         let has_new_relays = self.relays.lock().review(&view, authority, directory)?;

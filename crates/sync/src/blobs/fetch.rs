@@ -6,15 +6,15 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use siding_store::{BlobId, BlobPin, NodeId, Seq};
+use siding_store::{BlobId, BlobPin, NodeId};
 
 use super::link::{Link, LinkId};
+use super::outdated::StagedWrite;
 use super::records::{self, ARRIVED, Arrival};
 use super::reference::{Reference, may_read};
 use super::wants::{Answer, Waiter};
 use super::{Exchange, State, Wake};
 use crate::error::Result;
-use crate::proto::manifest::Lane;
 
 /// A query fails when none of its blob has come for this long.
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -55,11 +55,8 @@ pub enum Failure {
     BadDisk(siding_store::Error),
 }
 
-/// Where a batch has the cell that refers to a blob.
-pub(crate) type Write = (Lane, Seq);
-
-/// Some blobs that are waited for. They are fetched, and then kept, for as long as it lives or until their
-/// [writes are applied](Fetch::release_applied).
+/// Some blobs that are waited for. They are fetched, and then kept, for as long as it lives or until their writes are
+/// [outdated](super::outdated).
 pub struct Fetch {
     pub(super) purpose: Purpose,
     /// Whether what arrives for it counts towards the quota of the peer whose rows wait.
@@ -71,8 +68,6 @@ pub struct Fetch {
 #[derive(Default)]
 struct Progress {
     holds: Vec<Hold>,
-    /// For those that are pinned for a write: its position, and their places in `holds`. Each lane's are in order.
-    writes: BTreeMap<Lane, VecDeque<(Seq, usize)>>,
     /// Those that are being fetched, with the bytes that are still to come of each.
     missing: BTreeMap<BlobId, u64>,
     /// Those that wait for their turns, as places in `holds`.
@@ -83,17 +78,27 @@ struct Progress {
 }
 
 /// One of a fetch's blobs.
-enum Hold {
+struct Hold {
+    keeping: Keeping,
+    /// What needs it, if that is a write which can become outdated.
+    write: Option<StagedWrite>,
+}
+
+enum Keeping {
     Pinned(BlobPin),
     Released(BlobId),
 }
 
 impl Hold {
     fn id(&self) -> BlobId {
-        match self {
-            Self::Pinned(pin) => pin.id(),
-            Self::Released(id) => *id,
+        match &self.keeping {
+            Keeping::Pinned(pin) => pin.id(),
+            Keeping::Released(id) => *id,
         }
+    }
+
+    fn release(&mut self) {
+        self.keeping = Keeping::Released(self.id());
     }
 }
 
@@ -134,33 +139,27 @@ impl Fetch {
         self.progress.lock().holds.iter().map(Hold::id).collect()
     }
 
-    /// Stops keeping the blobs whose writes are behind the `applied` heads. Either a row here refers to such a blob and
-    /// keeps it, or it has been overwritten, and merging that write again does not bring it back.
-    pub(crate) fn release_applied(&self, applied: impl Fn(Lane) -> Result<Seq>) -> Result<()> {
-        let lanes = Vec::from_iter(self.progress.lock().writes.keys().copied());
-        for lane in lanes {
-            let head = applied(lane)?;
-            let Progress { holds, writes, .. } = &mut *self.progress.lock();
-            let Some(waiting) = writes.get_mut(&lane) else {
-                continue;
-            };
-            let count = waiting.partition_point(|(position, _)| *position <= head);
-            for (_, index) in waiting.drain(..count) {
-                holds[index] = Hold::Released(holds[index].id());
+    /// The writes whose blobs are not being fetched: each with its index, its blob, and whether that is still pinned.
+    pub(super) fn settled_writes(&self) -> Vec<(usize, BlobId, StagedWrite, bool)> {
+        let (progress, mut settled) = (self.progress.lock(), Vec::new());
+        // One that has failed keeps nothing, whatever has become of its writes.
+        if progress.failure.is_some() {
+            return settled;
+        }
+        for (index, hold) in progress.holds.iter().enumerate() {
+            if let Some(write) = hold.write
+                && !progress.missing.contains_key(&hold.id())
+            {
+                let is_pinned = matches!(hold.keeping, Keeping::Pinned(_));
+                settled.push((index, hold.id(), write, is_pinned));
             }
         }
-        Ok(())
+        settled
     }
 
-    /// Takes in that the next blob to be added is needed only for `write`.
-    fn note_write(&self, (lane, position): Write) {
-        let progress = &mut *self.progress.lock();
-        let waiting = progress.writes.entry(lane).or_default();
-        assert!(
-            waiting.back().is_none_or(|(last, _)| *last <= position),
-            "a frame's items were checked to be in order"
-        );
-        waiting.push_back((position, progress.holds.len()));
+    /// Stops keeping the blob of one of those.
+    pub(super) fn release(&self, index: usize) {
+        self.progress.lock().holds[index].release();
     }
 
     fn missing(&self) -> Vec<BlobId> {
@@ -177,6 +176,10 @@ impl Fetch {
 
     /// Keeps a blob, and waits for it if it is missing. False if it is waited for already.
     pub(super) fn add(&self, pin: BlobPin, is_missing: bool) -> bool {
+        self.add_for(pin, None, is_missing)
+    }
+
+    fn add_for(&self, pin: BlobPin, write: Option<StagedWrite>, is_missing: bool) -> bool {
         let mut progress = self.progress.lock();
         let is_new = is_missing && !progress.missing.contains_key(&pin.id());
         if is_new {
@@ -184,16 +187,18 @@ impl Fetch {
             progress.missing.insert(pin.id(), length);
             progress.missing_bytes += length;
         }
-        progress.holds.push(Hold::Pinned(pin));
+        let keeping = Keeping::Pinned(pin);
+        progress.holds.push(Hold { keeping, write });
         is_new
     }
 
     /// Keeps a missing blob that is not among its others, and has it wait for its turn.
-    fn enqueue(&self, pin: BlobPin) {
+    fn enqueue(&self, pin: BlobPin, write: Option<StagedWrite>) {
         let progress = &mut *self.progress.lock();
         progress.missing_bytes += u64::from(pin.id().length);
         progress.queued.push_back(progress.holds.len());
-        progress.holds.push(Hold::Pinned(pin));
+        let keeping = Keeping::Pinned(pin);
+        progress.holds.push(Hold { keeping, write });
     }
 
     /// The next queued blob, if its turn has come. It then counts as being fetched.
@@ -328,7 +333,7 @@ impl Exchange {
     pub(crate) fn fetch_for_rows(
         &self,
         peer: NodeId,
-        blobs: impl ExactSizeIterator<Item = (BlobId, Option<Write>)>,
+        blobs: impl ExactSizeIterator<Item = (BlobId, Option<StagedWrite>)>,
     ) -> Result<Arc<Fetch>> {
         let (has_news, wake) = (self.has_news_for_rows.clone(), self.wake_rows.clone());
         let wake = Box::new(move || {
@@ -342,12 +347,18 @@ impl Exchange {
         fetch.progress.lock().holds.reserve_exact(blobs.len());
         for (id, write) in blobs {
             let pin = self.store.blobs().pin(id);
-            if let Some(write) = write {
-                fetch.note_write(write);
+            let is_here = self.store.blobs().has(&id);
+            // A node that passes the batch on may have freed the value too.
+            if let Some(it) = write.filter(|_| !is_here)
+                && (it.is_recorded(&snapshot, id)? || it.is_in_row(&snapshot, id)?)
+            {
+                let keeping = Keeping::Released(id);
+                fetch.progress.lock().holds.push(Hold { keeping, write });
+                continue;
             }
             // Each write has a pin of its own, and the blob is waited for once.
             if !seen.insert(id) {
-                fetch.add(pin, false);
+                fetch.add_for(pin, write, false);
                 continue;
             }
             // A row that has left a scope can still be written there. A tablet that had learnt the
@@ -356,7 +367,7 @@ impl Exchange {
             let mut needs_proof = false;
             let arrival = records::read::<Arrival>(&snapshot, &records::key(ARRIVED, id))?;
             let is_its_own = arrival.is_some_and(|arrival| arrival.from == peer);
-            if !is_its_own && (snapshot.refers_to(&id)? || self.store.blobs().has(&id)) {
+            if !is_its_own && (is_here || snapshot.refers_to(&id)?) {
                 needs_proof = match &rights {
                     Some(rights) => !may_read(&snapshot, id, &rights.write)?,
                     None => true,
@@ -364,9 +375,9 @@ impl Exchange {
             }
             let mut state = self.state.lock();
             if !needs_proof && !state.blobs.has(&id) {
-                fetch.enqueue(pin);
+                fetch.enqueue(pin, write);
                 state.give_turns(&fetch);
-            } else if fetch.add(pin, needs_proof) {
+            } else if fetch.add_for(pin, write, needs_proof) {
                 let waiter = Waiter {
                     needs_proof,
                     ..Waiter::new(&fetch)
@@ -384,7 +395,7 @@ impl Exchange {
             fetch.fail(Failure::BadDisk(error.clone()));
             for hold in &mut fetch.progress.lock().holds {
                 ids.push(hold.id());
-                *hold = Hold::Released(hold.id());
+                hold.release();
             }
         }
         self.abandon(&ids);

@@ -10,6 +10,7 @@ use siding_store::{
 };
 
 use crate::authority::{Authority, IMPOSSIBLE_TIME, ceiling_for, is_depot};
+use crate::blobs::StagedWrite;
 use crate::error::{Error, Result};
 use crate::proto::chunk;
 use crate::proto::frame::Frame;
@@ -103,13 +104,14 @@ impl<'a> Checker<'a> {
     /// from elsewhere, and they may have been overwritten and freed since. To merge it without them would let a tablet
     /// refer to bytes that it never had.
     fn note_blobs(&self, item: &Item, addition: &mut Addition) -> Result<bool> {
-        let (lane, at) = ((item.scope, item.place.writer), item.place.position);
-        // All of a repair is behind the heads.
-        let write = (!self.manifest.is_repair()).then_some((lane, at));
         for cell in &item.cells {
             if let Some((id, false)) = cell.blob(item.key) {
+                // All of a repair is behind the heads.
+                let write = (!self.manifest.is_repair()).then(|| StagedWrite::of(cell));
                 let awaited = addition.blobs.get_or_insert_default();
-                if write.is_some() && at <= position(&self.store.snapshot(), lane)? {
+                if let Some(write) = write
+                    && write.is_behind_head(&self.store.snapshot())?
+                {
                     return Ok(false);
                 }
                 awaited.push((id, write));

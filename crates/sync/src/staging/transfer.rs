@@ -23,7 +23,7 @@ use siding_store::{
 };
 
 use crate::authority::Authority;
-use crate::blobs::{Exchange, Failure, Fetch, Write};
+use crate::blobs::{Exchange, Failure, Fetch, StagedWrite};
 use crate::error::{Error, Result};
 use crate::proto::manifest::{Cursor, Lane, Manifest, Span};
 use crate::staging::late_edits::LateEdits;
@@ -128,7 +128,7 @@ pub(crate) struct Requirements {
     pub late_edits: LateEdits,
     /// For a tablet's, how much each signer's heads would add to those that are stored.
     pub head_growth: BTreeMap<NodeId, i64>,
-    /// The ordinary large values that its rows refer to. Each is kept until its write is applied, whoever brings that.
+    /// The ordinary large values that its rows refer to. They are kept for as long as merging it could need them.
     pub blobs: Vec<Arc<Fetch>>,
     /// Whether it may take values out of the global scope, which this node may have in custody.
     pub may_withdraw: bool,
@@ -151,7 +151,7 @@ pub(crate) struct Addition {
     pub has_live_set: bool,
     pub requirements: Requirements,
     /// If the frame refers to ordinary large values: those that it needs, until they are asked for.
-    pub blobs: Option<Vec<(BlobId, Option<Write>)>>,
+    pub blobs: Option<Vec<(BlobId, Option<StagedWrite>)>>,
     /// Where the frame ends in the transfer's file, if it was written there.
     pub file_length: u64,
     /// About the room that it takes, as a frame and as items.

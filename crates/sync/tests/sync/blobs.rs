@@ -90,6 +90,10 @@ impl Fleet {
         store.commit(write_set).unwrap();
     }
 
+    pub fn collect_blobs(&self, node: usize) {
+        self.nodes[&node].replica.collect_blobs().unwrap();
+    }
+
     pub fn has(&self, node: usize, id: BlobId) -> bool {
         self.store(node).blobs().has(&id)
     }
@@ -283,7 +287,7 @@ fn a_staged_batch_keeps_only_the_values_whose_writes_have_not_come_from_elsewher
             fleet.restart(0);
         }
         fleet.settle_slowly();
-        fleet.store(0).collect_blobs().unwrap();
+        fleet.collect_blobs(0);
         assert!(!fleet.staging_files(0).is_empty());
         assert!(!fleet.has(0, shared), "an overwritten value is kept");
         assert!(fleet.has(0, unshared));

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use siding_store::{Location, RowKey, TableId};
 
+use crate::blobs::{noise, write_photo};
 use crate::collection::{collect_hastily, delete};
 use crate::fleet::{Fleet, TABLE, Tuning, VALUE, scope};
 use crate::membership::release;
@@ -267,6 +268,44 @@ fn rows_that_came_early_can_be_released_deleted_and_collected_like_any_other() {
     wait(&mut fleet);
     assert_arrived(&fleet, &early);
     assert!(fleet.agree(DEPOT, TABLET, "a") && fleet.agree(DEPOT, MATE, "a"));
+}
+
+#[test]
+fn a_held_batch_keeps_no_value_that_came_early_and_is_gone_and_loses_nothing_by_that() {
+    for is_collected in [false, true] {
+        let (mut fleet, old) = fleet_with_backup(Tuning::SMALL, "a");
+        let half = write_across_and_restore(&mut fleet, &[]);
+        fleet.insert(TABLET, "a", 1000);
+        let (location, bytes) = (Location::of(scope('a')), noise(0, 10_000));
+        let early = write_photo(fleet.store(TABLET), old[0], location, &bytes, false);
+        let held = write_photo(fleet.store(TABLET), half, location, b"waits", false);
+        fleet.connect(TABLET, DEPOT);
+        wait(&mut fleet);
+        fleet.links.clear();
+        assert!(fleet.store(DEPOT).snapshot().refers_to(&early).unwrap());
+        assert_eq!(value(&fleet, DEPOT, half), None);
+
+        // The tablet never comes back.
+        delete(&mut fleet, DEPOT, &[early.row]);
+        fleet.pass(Duration::from_secs(8 * 24 * 3600));
+        wait(&mut fleet);
+        fleet.collect_blobs(DEPOT);
+        assert!(!fleet.has(DEPOT, early), "a deleted value is kept");
+        if is_collected {
+            collect_hastily(&fleet, DEPOT);
+            let row = fleet.store(DEPOT).snapshot().document(early.row).unwrap();
+            assert!(row.is_empty());
+        }
+        fleet.restart(DEPOT);
+        wait(&mut fleet);
+        fleet.collect_blobs(DEPOT);
+        fleet.connect(ABSENT, DEPOT);
+        wait(&mut fleet);
+        assert!(value(&fleet, DEPOT, half).is_some() && fleet.has(DEPOT, held));
+        assert!(fleet.staging_files(DEPOT).is_empty());
+        let row = fleet.store(DEPOT).snapshot().document(early.row).unwrap();
+        assert!(!row.is_visible(), "the deleted row is back");
+    }
 }
 
 /// The depot hands on one half of what came early, and is restored again. Its tablets must not need

@@ -84,7 +84,7 @@ impl Simulation {
         match random.random_range(0..100) {
             0..12 => self.write_photo(node),
             12..18 => self.open_photo(node),
-            18..22 => _ = self.fleet.store(node).collect_blobs().unwrap(),
+            18..22 => self.fleet.collect_blobs(node),
             22 if self.troubles.corruption && node != 0 => self.damage_photo(node),
             23..60 => {
                 _ = self.fleet.nodes[&node]
@@ -259,7 +259,7 @@ impl Simulation {
         };
         // It may just have dropped a scope.
         if self.troubles.scope_changes {
-            self.fleet.store(node).collect_blobs().unwrap();
+            self.fleet.collect_blobs(node);
         }
         for blob in self.fleet.store(node).snapshot().blobs(None) {
             let (id, is_attachment) = blob.unwrap();
@@ -282,7 +282,7 @@ impl Simulation {
             self.fleet.pass(Duration::from_secs(5));
             self.settle();
             for node in 0..NODES.len() {
-                self.fleet.store(node).collect_blobs().unwrap();
+                self.fleet.collect_blobs(node);
             }
             self.check_custody();
         }
@@ -327,7 +327,7 @@ impl Simulation {
         let depot = self.fleet.store(0).snapshot();
         let has_one_keeper = !(1..NODES.len()).any(|node| self.is_keeper(node));
         for node in 0..NODES.len() {
-            self.fleet.store(node).collect_blobs().unwrap();
+            self.fleet.collect_blobs(node);
             let own = self.fleet.store(node).snapshot();
             for (id, photo) in &self.photographer.as_ref().unwrap().photos {
                 // Nobody can tell an author that a write is obsolete if the write itself was lost.
