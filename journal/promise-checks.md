@@ -41,4 +41,4 @@ The seeds of `crossed.py` from 101 had `--restores`, those from 201 `--forks`, t
 | 408 | [PROM-303](bugs/prom-303-open-update-outlasts-a-collected-move.md) | Fixed |
 | 1100006 | A lost update kept its file in the scope that its row had left. | See PHOTO-22 |
 | 1100011 | [PROM-302](bugs/prom-302-archived-entry-outlasts-its-replacement.md) | See its page |
-| 1100013 | One depot and one tablet kept the files of three values that had never moved and were not listed. The load was about 200. | Not explained |
+| 1100013 | One depot and one tablet kept the files of three values that had never moved and were not listed. The load was about 200. | [PHOTO-201](bugs/photo-201-a-staged-batch-kept-outdated-values.md) |

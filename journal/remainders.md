@@ -11,7 +11,7 @@ and looked for losses and wrong answers that the rules of 0.4.0 leave open. Thos
 | PHOTO-27 | An import changed what a function's backslashes mean. | The report names each such function. |
 | SCHEMA-7 | A cascade takes a child that was written in sight of twins, if it has its scope from them. | Fixed. |
 | DEFAULT-1 | An `INSERT` from `siding.history` gives every region's rows to every tablet. | Reproduced, and fixed as SEC-300. |
-| SYNC-63, PROM-18 | A child stays with its old parent after a second rule. Work of 0.3.0 can show a row empty. | Reproduced. Open, with tests. |
+| SYNC-63, PROM-18 | A child stays with its old parent after a second rule. Work of 0.3.0 can show a row empty. | Reproduced, with tests. PROM-18 has since been fixed. |
 | STRESS-3 | Three kinds of work grow under the commit lock. | One reproduced. Open, with a test of that one. |
 | SCHEMA-12, STORE-20, 21, 64, 70 | Each needs a repair, or two or three faults of a disk at once. | Not reproduced. Known issues with no test. |
 | SYNC-18, 52, PROM-78 | Needless waits for `siding.release`, and a checker that expects none. | Not reproduced. Known issues with no test. |

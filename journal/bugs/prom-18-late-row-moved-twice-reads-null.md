@@ -23,4 +23,13 @@ for good once such a write is lost with its depot.
 `a_withdrawn_row_whose_inserted_values_were_all_overwritten_is_never_shown_empty` shows that in the store, for a row that is kept in the global scope, and is expected to fail. On real nodes, such a row that was withdrawn
 under the transaction that moved it kept its values, in READ COMMITTED and in REPEATABLE READ. No other fix was tried.
 
-**How it ended.** No node moves a row out of the global scope any more, and none writes a withdrawal: see [closing.md](../closing.md). The case now asserts that the tablet's move is refused, and that it shows the whole row until that leaves. Unsent work of 0.3.0 can still meet as described, until a depot has heard of both. So the store's test stays an expected failure, as `a_row_that_0_3_0_withdrew_after_overwriting_all_its_values_is_never_shown_empty`.
+**How it ended.** No node moves a row out of the global scope any more, and none writes a withdrawal: see [closing.md](../closing.md). The case now asserts that the tablet's move is refused, and that it shows the whole row until that leaves. Unsent work of 0.3.0 can still meet as described, until a depot has heard of both. So the store's test stayed an expected failure, as `a_row_that_0_3_0_withdrew_after_overwriting_all_its_values_is_never_shown_empty`.
+
+**The rest of it.** The rule no longer asks whose values were withdrawn. A withdrawal takes all values at once, and a move copies all at once, so a row is whole if it has a copy of any. One that has none, and has a column with only a withdrawal, is out of sight.
+That test now passes, and so does `a_row_is_not_shown_with_only_the_values_that_were_written_after_its_withdrawal`, where the row had the mover's new value and NULL beside it. Both failed before.
+
+The objection was that such a row would wait for good if the values are lost with their depot. But a full depot knows when that is so, since it gets half of a withdrawal only by a release. It then writes NULLs with the least version that shows,
+so the real values still win (`a_row_does_not_wait_for_good_for_withdrawn_values_that_were_lost_with_their_depot`). A row with no value at all stays out of sight, and the release has listed its transaction.
+
+The simpler rule, to wait while any column has only a withdrawal, was dropped on paper. A row that 0.3.0 rescued has such a column wherever the lost depot had filled in a NULL, and would have vanished at the upgrade, which writes no cells.
+Under the chosen rule that takes a released row which has no copy left of any withdrawn value, not even of its key. It is then out of sight until a change of it reaches a depot.

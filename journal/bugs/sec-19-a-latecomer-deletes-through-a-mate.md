@@ -35,3 +35,27 @@ Three more fixes were worked through against the code, and none was built, since
 The way round in docs/security.md, which gives the rows new ids, closes both.
 
 **How it ended.** Rows now [get new ids](../closing.md) when they leave the global scope, so a latecomer has only dead ones, and the test passes. For rows that an earlier release has moved it stays open, with the guards above, until they are inserted anew.
+
+## Why no check of batches can close it
+
+This is by argument, and was not run. Let R be a row that 0.3.0 took from the global scope to scope 4. Let O be a tablet that had R before that, T a latecomer, and N any node that T syncs with.
+
+- In one history, O deletes R offline, in a transaction at position 9 of its lane, and gives that to T. T is honest, and passes it on.
+- In the other, O's transaction at position 9 does not touch R. T adds the delete to it, with O's version.
+
+A head signs its position, time and dependencies, and no rows. R's insert and O's transaction are both in the global scope, so O's head can be the same in both. N gets the same bytes in the same state.
+If O is then lost, nobody ever learns more. So any rule either drops a confirmed delete, and tears its transaction, or takes the thief's. Signing rows now does not help, since O still runs 0.3.0.
+The same two histories, with an edit of a late child's parent key, hold for [SEC-41](sec-41-a-late-row-is-open-to-latecomers.md).
+
+A fourth fix was considered, now that a late change holds a batch back and lets its sender's own work pass: treat a write in a latecomer's lane like that. It would turn the expected failure green, and protect nothing. T would put the delete
+in O's lane, or in a depot's lane of the first copy. It was not built.
+
+## What can close it
+
+The argument ends once every node that had R has said that it writes R in the global scope no more. So this is no limit, and it stays open. Two designs go on from there, and neither is built:
+
+- **New ids after a roll call,** when an operator asks. A row would count as [closed](../closing.md) if it has a global fragment and its table has been marked. Beyond today's roll call, nodes with no such row must answer too, and an answer must be
+  written in each of its node's scopes, or it could come by a mate before that node's edits. Children with ids of their own must be given their parents' new ones, and unsent attachments must be kept through a delete that is not in the global scope.
+- **A seal in the row's own scope,** after which its global fragment counts as unproven. That freezes nothing, and so could run unasked. But a link may start in the global scope, so the seal must become the anchor of links, and the stub must still be collected.
+
+Until then the steps in docs/security.md give the rows new ids. `a_latecomer_cannot_delete_rows_that_0_3_0_scoped_once_they_are_inserted_anew` shows that they end the attack.

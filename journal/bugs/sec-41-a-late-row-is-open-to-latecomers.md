@@ -26,3 +26,4 @@ No fix has been built for either, and neither is proved impossible. For the chil
 The way round in docs/security.md, which gives the rows new ids, closes both kinds.
 
 **How it ended.** A late row or child is [closed and inserted anew](../closing.md) like the others, and the test passes as `a_latecomer_cannot_fetch_a_late_child_of_a_row_that_was_unscoped`. A late child of a row that an earlier release has moved is still dragged.
+[SEC-19's page](sec-19-a-latecomer-deletes-through-a-mate.md#why-no-check-of-batches-can-close-it) shows why a better guard would not close it, and what would.

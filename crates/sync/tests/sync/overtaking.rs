@@ -305,6 +305,7 @@ fn a_held_batch_keeps_no_value_that_came_early_and_is_gone_and_loses_nothing_by_
         assert!(fleet.staging_files(DEPOT).is_empty());
         let row = fleet.store(DEPOT).snapshot().document(early.row).unwrap();
         assert!(!row.is_visible(), "the deleted row is back");
+        assert!(!fleet.store(DEPOT).snapshot().refers_to(&early).unwrap());
     }
 }
 
