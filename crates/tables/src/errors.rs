@@ -3,7 +3,8 @@
 use siding_values::{Error, SqlState, error};
 
 /// An error of the store as a client sees it.
-pub fn from_store(error: siding_store::Error) -> Error {
+pub fn from_store(error: impl Into<siding_store::Error>) -> Error {
+    let error = error.into();
     from_coded(error.sqlstate(), error)
 }
 
