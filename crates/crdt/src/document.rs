@@ -549,13 +549,13 @@ impl Document {
     ///
     /// A withdrawal takes all values at once, and a move copies all at once. So a row that has any copy is whole, as its
     /// mover saw it.
-    pub(crate) fn awaits_withdrawn_values(&self) -> bool {
+    pub fn awaits_withdrawn_values(&self) -> bool {
         self.bare_withdrawals().next().is_some()
             && (self.lacks_inserted_values() || !self.has_copy_of_withdrawn_value())
     }
 
     /// The withdrawals that still hold, of the columns that have no other cell.
-    pub(crate) fn bare_withdrawals(&self) -> impl Iterator<Item = &Cell> {
+    pub fn bare_withdrawals(&self) -> impl Iterator<Item = &Cell> {
         cells_in(&self.cells, ScopeId::GLOBAL)
             .iter()
             .filter(|cell| {
@@ -565,7 +565,7 @@ impl Document {
     }
 
     /// Whether one of those is of a value that the insert wrote.
-    pub(crate) fn lacks_inserted_values(&self) -> bool {
+    pub fn lacks_inserted_values(&self) -> bool {
         let root = self.cell_in(ScopeId::GLOBAL, ColumnId::LOCATION);
         let is_of_insert = |version: Version| root.is_some_and(|root| root.version == version);
         self.bare_withdrawals()
