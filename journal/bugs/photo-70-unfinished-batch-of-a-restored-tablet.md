@@ -16,3 +16,5 @@ only if its sender has left the fleet.
 
 **Second reading.** The old case would fail without this bug too, by a limit that 737ac3f documents, so it was wrong. The new one (d0a5197a) also makes sure that the batch is still staged.
 It waits 30 s where the old waited 10, against a bug of 14 days, and it fails on af501349.
+
+**With the history.** The case began to fail once a node's own delete kept the value in `siding.history`, unnoticed since it is run by hand. Its nodes now keep no history.

@@ -257,7 +257,7 @@ def staged_bytes(node):
 @case("promise", "PHOTO-70")
 def restored_tablets_unfinished_batch_keeps_a_deleted_value(f):
     """A tablet is restored while a depot has the start of its batch, which refers to a photograph that the depot has. When that is deleted, its file must go."""
-    depot, tablet = f.pair(TABLE, SCOPE, "ALTER TABLE photos ADD spare bytea", flags=PROMPT)
+    depot, tablet = f.pair(TABLE, SCOPE, "ALTER TABLE photos ADD spare bytea", flags=FORGETFUL)
     take(tablet, [0])
     f.settle()
     back_up(f, tablet)
