@@ -27,10 +27,6 @@ pub struct Edits {
     overlapping: BTreeSet<(RowKey, u64)>,
     /// Until repair, a node may then list values that were replaced.
     pub has_dropped_marks: bool,
-    /// Turns off the excuses for SYNC-321 and SYNC-322, so that their expected failures show them.
-    pub shows_open_bugs: bool,
-    /// In a seed that meets SYNC-321, the transaction whose values a collected row lists although they were ended.
-    pub wrongly_listed: Option<u64>,
 }
 
 fn is_same(edit: &Cell, other: Option<&Cell>) -> bool {
@@ -147,14 +143,7 @@ impl Ledger {
         scopes: &ScopeSet,
     ) -> Option<String> {
         let [own, other] = [node, depot].map(|it| self.listed_updates(it, scopes));
-        // Nothing is forwarded between the scopes of a collected row, so each node judges by those that it holds.
-        let is_in_one_piece = |given: &&Given| {
-            let row = depot.document(given.0).unwrap();
-            self.edits.shows_open_bugs
-                || row.location().is_some()
-                || row.cells().iter().all(|it| Some(it.scope) == row.scope())
-        };
-        let odd = own.symmetric_difference(&other).find(is_in_one_piece)?;
+        let odd = own.symmetric_difference(&other).next()?;
         let [own, other] = [node, depot].map(|it| it.document(odd.0).unwrap());
         Some(format!(
             "{odd:?}\nits row: {own:?}\nthe depot's row: {other:?}"
@@ -170,14 +159,7 @@ impl Ledger {
                 let others = row.columns().chain(row.unshown_edits());
                 let numbers = others.filter_map(|cell| Some(self.given(key, cell)?.2));
                 let mut ended = numbers.filter_map(|number| self.edits.ended.get(&Some(number)));
-                // A settled transaction's mark can give way to the loser's next edit, and may be sent without that.
-                let mut runs = self.edits.by_run.iter().filter(|(it, _)| it.0 == key);
-                let is_settled = |cell: &Cell| cell.place.writer != cell.version.author;
-                let may_lack_mark = !self.edits.shows_open_bugs
-                    && !row.has_moved()
-                    && row.columns().any(is_settled)
-                    && runs.any(|(_, it)| it.contains(&lost.2) && it.last() != Some(&lost.2));
-                if ended.any(|ended| ended.contains(&lost)) && !may_lack_mark {
+                if ended.any(|ended| ended.contains(&lost)) {
                     return Some(format!("{lost:?} is listed, but was replaced: {row:?}"));
                 }
             }
@@ -211,11 +193,7 @@ impl Ledger {
             };
             let is_lost = !is_shown && !ended.contains(given);
             // A node that has missed a dropped mark can take a replaced value to another scope.
-            // So can one that has missed a collected row's marks, if the row had moved (PROM-70).
-            let is_pinned = self.edits.wrongly_listed == Some(*number)
-                && row.cell(ColumnId::ROOTLESS).is_some();
-            let may_lack_marks = (row.has_moved() && (self.edits.has_dropped_marks || is_pinned))
-                || (row.has_stand_in() && !self.edits.shows_open_bugs);
+            let may_lack_marks = row.has_moved() && self.edits.has_dropped_marks;
             if may_lack_marks && !is_lost {
                 continue;
             }

@@ -47,13 +47,7 @@ impl Simulation {
             if row.cell(ColumnId::DELETED).is_none() || row.location().is_none() {
                 continue;
             }
-            // An old disk's copies of a collected row's beaten values are only hidden, by digests.
-            let was_collected = row.cell(ColumnId::ROOTLESS).is_some();
-            let is_excused = was_collected && !self.ledger.edits.shows_open_bugs;
-            let beaten = row
-                .rivals()
-                .iter()
-                .filter(|cell| cell.is_change() && !is_excused);
+            let beaten = row.rivals().iter().filter(|cell| cell.is_change());
             for cell in row
                 .cells()
                 .iter()
@@ -80,8 +74,5 @@ fn the_runs_that_once_failed_pass() {
 
 #[test]
 fn rows_that_have_moved_stay_deleted_whatever_old_disks_do_to_them() {
-    let moving = |seed, is_traced| {
-        Simulation::moving(seed, is_traced).listing_wrongly(seed, &[(944, 8), (230367, 58)])
-    };
-    run_seeds_with(moving, Simulation::run_moving);
+    run_seeds_with(Simulation::moving, Simulation::run_moving);
 }
