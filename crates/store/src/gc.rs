@@ -3,6 +3,7 @@
 pub(crate) mod deaths;
 pub(crate) mod forget;
 mod last_writes;
+pub(crate) mod leftovers;
 pub(crate) mod live_set;
 pub(crate) mod marks;
 pub(crate) mod tombstone;

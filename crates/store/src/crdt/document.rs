@@ -524,7 +524,7 @@ impl Document {
         let beaten = self
             .rivals
             .iter()
-            .filter(|cell| cell.is_change() && self.has_fragment(cell.scope));
+            .filter(|cell| (cell.is_change() || cell.is_stub()) && self.has_fragment(cell.scope));
         let mut digests: SmallVec<[_; 4]> = self
             .columns()
             .chain(beaten)
@@ -816,11 +816,12 @@ pub(crate) mod tests {
             (1..3u64, 1..3u64).prop_map(|(writer, position)| Dot::new(WriterId(writer), position));
         let value = prop::collection::vec(0..2u8, 0..3);
         let edit =
-            (1..3u64, 1..4u32, 1..4u32, 0..4u8).prop_map(|(author, first, last, role)| Edit {
+            (1..3u64, 1..4u32, 1..4u32, 0..5u8).prop_map(|(author, first, last, role)| Edit {
                 author: WriterId(author),
                 first,
                 last,
                 role: Role::from_number(role).unwrap(),
+                is_away: first == 3,
             });
         let edit = prop::option::weighted(0.8, edit);
         let cell = (

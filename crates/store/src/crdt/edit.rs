@@ -20,7 +20,7 @@ use std::cmp::Ordering;
 use crate::bytes::{Reader, put_varint};
 use crate::{Cell, WriterId};
 
-/// What a cell with an [`Edit`] is. The numbers are stored and sent, and there is room up to 63.
+/// What a cell with an [`Edit`] is. The numbers are stored and sent, and there is room up to 7.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Role {
     /// A new value.
@@ -31,7 +31,8 @@ pub enum Role {
     LostRepeat = 2,
     /// It has no value, and only ends the edits in its range.
     Mark = 3,
-    /// A mark of lost values that the depots are to keep apart from their row.
+    /// A *stub*: the mark of one lost value that the depots keep apart from its row. It has that edit's own range, and is
+    /// ended by whatever would have ended the edit.
     Archived = 4,
 }
 
@@ -58,18 +59,40 @@ pub struct Edit {
     /// Unless the cell is a mark, this is its own number.
     pub last: u32,
     pub role: Role,
+    /// Whether it was written in another scope than that of its row's insert. A copy does not otherwise say where its
+    /// original is. It is false in a mark.
+    pub is_away: bool,
 }
 
 const HAS_AUTHOR: u8 = 1;
 const HAS_RANGE: u8 = 2;
+/// Added to the number of a role.
+const IS_AWAY: u8 = 8;
 
 impl Edit {
+    /// Its role and whether it is away, as they are stored and sent.
+    pub fn kind(self) -> u8 {
+        self.role as u8 | (u8::from(self.is_away) * IS_AWAY)
+    }
+
+    /// The first edit of `author`, of that [kind](Self::kind).
+    #[inline]
+    pub fn of_kind(kind: u8, author: WriterId) -> Option<Self> {
+        Some(Self {
+            author,
+            first: 1,
+            last: 1,
+            role: Role::from_number(kind & !IS_AWAY)?,
+            is_away: kind & IS_AWAY != 0,
+        })
+    }
+
     pub(crate) fn contains(self, other: Self) -> bool {
         let authors = (self.author, other.author);
         authors.0 == authors.1 && self.first <= other.first && other.last <= self.last
     }
 
-    /// `| role << 2 | flags: 1 | [author: 8] | [first, last: varints] |`
+    /// `| kind << 2 | flags: 1 | [author: 8] | [first, last: varints] |`
     ///
     /// The author is left out if it is `writer`, that of the cell's version, and the range if it is 1..1.
     pub(crate) fn encode(self, writer: WriterId, out: &mut impl Extend<u8>) {
@@ -77,11 +100,11 @@ impl Edit {
             author,
             first,
             last,
-            role,
+            ..
         } = self;
         let (has_author, has_range) = (author != writer, (first, last) != (1, 1));
         let flags = (u8::from(has_author) * HAS_AUTHOR) | (u8::from(has_range) * HAS_RANGE);
-        out.extend([(role as u8) << 2 | flags]);
+        out.extend([self.kind() << 2 | flags]);
         if has_author {
             out.extend(author.0.to_be_bytes());
         }
@@ -94,12 +117,7 @@ impl Edit {
     #[inline]
     pub(crate) fn decode(reader: &mut Reader<'_>, writer: WriterId) -> Option<Self> {
         let [flags] = reader.array()?;
-        let mut edit = Self {
-            author: writer,
-            first: 1,
-            last: 1,
-            role: Role::from_number(flags >> 2)?,
-        };
+        let mut edit = Self::of_kind(flags >> 2, writer)?;
         if flags & HAS_AUTHOR != 0 {
             edit.author = WriterId(reader.u64()?);
         }
@@ -129,6 +147,12 @@ impl Cell {
         matches!(self.role(), Some(Role::Mark | Role::Archived))
     }
 
+    /// See [`Role::Archived`].
+    #[inline]
+    pub fn is_stub(&self) -> bool {
+        self.role() == Some(Role::Archived)
+    }
+
     /// Whether it is an edit that still has its value.
     #[inline]
     pub(crate) fn is_edit_with_value(&self) -> bool {
@@ -146,9 +170,12 @@ impl Cell {
     pub(crate) fn compare_edits(&self, other: &Self) -> Option<Ordering> {
         let (ours, theirs) = (self.edit?, other.edit?);
         // A refused transaction's number is used again. If it is settled after all, its repeat must not end a change.
-        let rank = |cell: &Self, edit: Edit| (cell.is_mark(), cell.may_win(), edit.role);
+        let rank = |cell: &Self, edit: Edit| {
+            let is_final = edit.role == Role::Mark;
+            (is_final, cell.is_mark(), cell.may_win(), edit.role)
+        };
         match (ours.contains(theirs), theirs.contains(ours)) {
-            // Of the forms of one edit, a mark is the last, and a conversion or an erasure follows what it was made from.
+            // Of the forms of one edit, a stub and then a mark are the last, and a conversion or an erasure follows what it was made from.
             (true, true) => {
                 let by_role = rank(self, ours).cmp(&rank(other, theirs));
                 Some(by_role.then_with(|| self.compare_writes(other)))

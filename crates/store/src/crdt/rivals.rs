@@ -11,7 +11,7 @@ use std::ops::Range;
 use smallvec::SmallVec;
 
 use crate::crdt::document::find;
-use crate::{Cell, ColumnId, Document, Role, ScopeId, WriterId};
+use crate::{Cell, ColumnId, Document, Edit, Role, ScopeId, Version, WriterId};
 
 /// The edits that can end each other: those of one author in one column of one fragment.
 type Series = (ScopeId, ColumnId, WriterId);
@@ -146,7 +146,7 @@ impl Document {
     /// The values of `old`, an earlier state of this row, that have since been ended as [archived](Role::Archived).
     #[inline]
     pub fn edits_archived_since<'a>(&self, old: &'a Self) -> Vec<&'a Cell> {
-        let is_archived = |cell: &&Cell| cell.role() == Some(Role::Archived);
+        let is_archived = |cell: &&Cell| cell.is_stub();
         let [ours, theirs] = [self, old].map(|row| row.rivals().iter().filter(is_archived));
         if ours.map(order).eq(theirs.map(order)) {
             return Vec::new();
@@ -158,6 +158,38 @@ impl Document {
         };
         let values = old.proven_cells().filter(|cell| cell.is_edit_with_value());
         values.filter(has_been_archived).collect()
+    }
+
+    /// Whether the last form of `edit` in any fragment is a [stub](Role::Archived).
+    pub(crate) fn has_stub_of(&self, edit: &Cell) -> bool {
+        self.stubs_of(edit).next().is_some() && !self.has_ended_archived(edit)
+    }
+
+    fn stubs_of(&self, edit: &Cell) -> impl Iterator<Item = &Cell> {
+        let range = |cell: &Cell| cell.edit.map(|it| (it.author, it.first, it.last));
+        let is_its = move |it: &&Cell| it.column == edit.column && range(it) == range(edit);
+        self.proven_cells().filter(|it| it.is_stub()).filter(is_its)
+    }
+
+    /// Whether somebody has ended the `archived` edit before hearing that it had left this row.
+    pub fn has_ended_archived(&self, archived: &Cell) -> bool {
+        let Some(edit) = archived.edit else {
+            return false;
+        };
+        let ends = |it: Edit| it.contains(edit) && (it.role == Role::Mark || !edit.contains(it));
+        let cells = self.proven_cells();
+        let mut edits = cells.filter_map(|it| it.edit.filter(|_| it.column == archived.column));
+        // A delete erases the value that it shows, and that erasure gives way to the stub.
+        let (seen, _) = self
+            .value(ColumnId::DELETED)
+            .unwrap_or_default()
+            .as_chunks();
+        let was_seen = |cell: &Cell| seen.contains(&cell.version.digest());
+        let is_a_clients = |delete: &Cell| delete.version > Version::YIELDING;
+        edits.any(ends)
+            || (self.cell(ColumnId::DELETED).is_some_and(is_a_clients)
+                && was_seen(archived)
+                && self.stubs_of(archived).any(|stub| !was_seen(stub)))
     }
 
     /// Whether some change that lost its column still has its value. That keeps a deleted row from being collected.

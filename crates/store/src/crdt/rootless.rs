@@ -93,6 +93,15 @@ pub(crate) fn join_epitaphs(stored: &Document, change: &Document) -> Option<Cell
     (both.len() > ours.len().max(theirs.len())).then(|| mark(scope, Word::Known, both))
 }
 
+/// A mark that adds the `ended` writes to the row's epitaph, unless it has them all.
+pub(crate) fn extend_epitaph(document: &Document, ended: &[Version]) -> Option<Cell> {
+    let known = known_digests(document)?;
+    let digests = Vec::from_iter(ended.iter().flat_map(|version| version.digest()));
+    let all = union(known, &digests);
+    let scope = document.cell(ColumnId::ROOTLESS)?.scope;
+    (all.len() > known.len()).then(|| mark(scope, Word::Known, all))
+}
+
 fn known_digests(document: &Document) -> Option<&[u8]> {
     let digests = document.value(ColumnId::ROOTLESS)?;
     has_epitaph(document).then_some(digests)

@@ -98,7 +98,11 @@ impl Document {
     /// The users' cells of all fragments, joined in one.
     fn copy_for(&self, scope: ScopeId, is_copied: impl Fn(ColumnId) -> bool) -> Self {
         let mut cells = self.clone().into_cells();
-        cells.retain(|it| it.column.is_user() && is_copied(it.column) && !self.is_withdrawal(it));
+        let is_kept = |it: &Cell| it.column.is_user() && is_copied(it.column);
+        // Without the record of dropped marks, their authors would use those numbers again.
+        cells.retain(|it| {
+            (is_kept(it) || it.column == ColumnId::MARKS_DROPPED) && !self.is_withdrawal(it)
+        });
         for cell in &mut cells {
             cell.scope = scope;
         }

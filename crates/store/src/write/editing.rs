@@ -22,6 +22,8 @@ pub type IsSame<'a> = &'a dyn Fn(&Cell, Option<&Cell>) -> bool;
 pub(crate) struct Editor<'a> {
     seen: &'a Document,
     author: WriterId,
+    /// See [`Edit::is_away`].
+    pub(crate) is_away: bool,
     standing: SmallVec<[&'a Cell; 8]>,
     ended: SmallVec<[&'a Cell; 4]>,
 }
@@ -32,6 +34,7 @@ impl<'a> Editor<'a> {
         Self {
             seen,
             author,
+            is_away: false,
             standing: seen.standing_edits(),
             ended: SmallVec::new(),
         }
@@ -68,15 +71,17 @@ impl<'a> Editor<'a> {
             Assignment::Overwrite => return,
         };
 
-        // The new range reaches back to the author's last value that is to live on.
-        let (mut last_used, mut last_kept) = (self.seen.last_dropped_number(), 0);
+        // The new range reaches back to the author's last value that is to live on. That may be an archived one, of
+        // which only a stub is left, or not even that.
+        let dropped = self.seen.last_dropped_number();
+        let (mut last_used, mut last_kept) = (dropped, dropped);
         for old in self.seen.all_cells().filter(|it| it.column == cell.column) {
             let Some(number) = self.own_number(old) else {
                 continue;
             };
             last_used = last_used.max(number);
             let mut ended = self.ended[already_ended..].iter();
-            if old.is_edit_with_value() && !ended.any(|it| it.edit == old.edit) {
+            if old.is_stub() || (old.is_edit_with_value() && !ended.any(|it| it.edit == old.edit)) {
                 last_kept = last_kept.max(number);
             }
         }
@@ -85,6 +90,7 @@ impl<'a> Editor<'a> {
             first: last_kept.saturating_add(1),
             last: last_used.saturating_add(1),
             role,
+            is_away: self.is_away,
         });
         self.ended
             .retain(|old| old.column != cell.column || !cell.ends(old));
@@ -110,7 +116,7 @@ impl<'a> Editor<'a> {
     }
 
     /// Adds the marks to `cells`, made from `blank`. Each takes in its like next to it, so an author leaves few however
-    /// often it has lost.
+    /// often it has lost. A stub stands for one edit.
     pub(crate) fn write_marks(mut self, blank: &Cell, role: Role, cells: &mut Vec<Cell>) {
         let edit = |cell: &Cell| cell.edit.expect("only edits are ended");
         let series = |cell: &Cell| (cell.column, edit(cell).author);
@@ -119,7 +125,9 @@ impl<'a> Editor<'a> {
         self.ended
             .sort_unstable_by_key(|cell| (series(cell), edit(cell).last));
         let are_adjacent = |one: &&Cell, next: &&Cell| {
-            series(one) == series(next) && edit(next).first <= edit(one).last.saturating_add(1)
+            role == Role::Mark
+                && series(one) == series(next)
+                && edit(next).first <= edit(one).last.saturating_add(1)
         };
         for run in self.ended.chunk_by(are_adjacent) {
             if run.iter().all(is_mark) {
@@ -130,6 +138,7 @@ impl<'a> Editor<'a> {
                 edit: Some(Edit {
                     last: edit(run[run.len() - 1]).last,
                     role,
+                    is_away: false,
                     ..edit(run[0])
                 }),
                 ..blank.clone()

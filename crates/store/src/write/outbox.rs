@@ -348,7 +348,8 @@ impl Snapshot {
             if !row.has_root() || (row.is_deleted() && row.has_moved()) {
                 return Ok(None);
             }
-            for cell in row.cells() {
+            // Rivals count too, since one may have taken the place of the transaction's mark.
+            for cell in row.proven_cells() {
                 require(cell);
             }
             let key_columns = self.schema().key_columns(key.table);

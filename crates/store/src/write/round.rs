@@ -13,6 +13,7 @@ use crate::crdt::location::{
 use crate::crdt::provenance::Mover;
 use crate::gc::deaths::keep_dead;
 use crate::gc::forget::{sift_shown, without_hidden};
+use crate::gc::leftovers::end_leftovers;
 use crate::gc::live_set::Sieve;
 use crate::rocks::keys::{self, Sink};
 use crate::write::changes::value_bytes;
@@ -179,6 +180,7 @@ impl<'a> Round<'a> {
         document.review_fragments(key);
         document.hide(hidden);
         keep_dead(now, holdings, key, document)?;
+        end_leftovers(now, (holdings, &[]), key, document)?;
         rescue(key, document, withdrawn, holdings);
         sources.extend(forward(
             now,

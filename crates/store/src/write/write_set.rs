@@ -54,6 +54,15 @@ impl LocalWrites {
     }
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Delete {
+    Plain,
+    /// See [`WriteSet::delete_yielding`].
+    Yielding,
+    /// It only says again what a collected delete said, so nobody may take it for a late one.
+    Restated,
+}
+
 /// Takes at most one write for each row. However many there are, it uses bounded memory.
 pub struct WriteSet {
     shared: Arc<Shared>,
@@ -176,7 +185,7 @@ impl WriteSet {
         self.add_marks(key, seen, &ended, Role::Mark)
     }
 
-    /// Ends these of the row's unshown edits as [archived](Role::Archived).
+    /// Replaces these of the row's unshown edits by [stubs](Role::Archived).
     pub fn archive_edits(&mut self, key: RowKey, seen: &Document, edits: &[&Cell]) -> Result<()> {
         self.add_marks(key, seen, edits, Role::Archived)
     }
@@ -191,8 +200,11 @@ impl WriteSet {
         // The scopes that the row has left keep their values for good, so those need their marks anew.
         let is_left_behind =
             |cell: &&Cell| cell.scope != home && cell.is_edit_with_value() && seen.has_ended(cell);
-        let left_behind = Vec::from_iter(seen.proven_cells().filter(is_left_behind));
-        self.add_marks(key, seen, &left_behind, Role::Mark)
+        let (ended, archived): (Vec<_>, Vec<_>) = (seen.proven_cells())
+            .filter(is_left_behind)
+            .partition(|cell| !seen.has_stub_of(cell));
+        self.add_marks(key, seen, &ended, Role::Mark)?;
+        self.add_marks(key, seen, &archived, Role::Archived)
     }
 
     fn add_marks(
@@ -267,6 +279,7 @@ impl WriteSet {
             }
         }
         let mut editor = Editor::new(seen, self.editor);
+        editor.is_away = !key.row.is_born_in(location.scope);
         for (column, value, assignment) in values {
             assert!(column.is_user(), "the other columns are the store's own");
             // A repeat replaces nothing, so it has no time to beat.
@@ -319,7 +332,7 @@ impl WriteSet {
     /// Deletes the row that the transaction saw as `seen`. The values of `keep` stay, so that a late update can be listed
     /// with the row's key. On a row that is deleted already, this erases the late updates.
     pub fn delete(&mut self, key: RowKey, seen: &Document, keep: &[ColumnId]) -> Result<()> {
-        self.write_delete(key, seen, keep, false)
+        self.write_delete(key, seen, keep, Delete::Plain)
     }
 
     /// The same for a row whose table is dropped, and which may live on in a copy. It loses to another node's
@@ -330,7 +343,7 @@ impl WriteSet {
         seen: &Document,
         keep: &[ColumnId],
     ) -> Result<()> {
-        self.write_delete(key, seen, keep, true)
+        self.write_delete(key, seen, keep, Delete::Yielding)
     }
 
     fn write_delete(
@@ -338,7 +351,7 @@ impl WriteSet {
         key: RowKey,
         seen: &Document,
         keep: &[ColumnId],
-        yields: bool,
+        kind: Delete,
     ) -> Result<()> {
         let Some(scope) = seen.scope() else {
             return Ok(());
@@ -350,7 +363,7 @@ impl WriteSet {
                 deleted.value.extend(tag_of_delete_in(scope));
             }
             // A row that was collected is dead already. The dismissal of its late updates must not pass for a late delete.
-            if yields || seen.is_deleted() {
+            if kind != Delete::Plain || seen.is_deleted() {
                 deleted.version = Version::YIELDING;
             }
             cells.push(deleted);
@@ -365,7 +378,7 @@ impl WriteSet {
             seal: None,
             edit: None,
         };
-        if yields {
+        if kind == Delete::Yielding {
             cells.push(mark(Version::YIELDING, &[1]));
         } else if seen.has_unseen_delete() {
             cells.push(mark(Version::YIELDING.converted(), &[]));
@@ -515,7 +528,7 @@ impl WriteSet {
         let mut gone = seen.clone();
         gone.remove_late_writes(&remains);
         let key_columns = self.drafted_at.schema().key_columns(key.table);
-        self.delete(key, &gone, &key_columns)
+        self.write_delete(key, &gone, &key_columns, Delete::Restated)
     }
 
     /// The link that proves a move of the row to the scope `to`.

@@ -66,7 +66,7 @@ impl Epochs {
             scopes.extend(
                 postcard::from_bytes(&key[PREFIX.len()..])
                     .ok()
-                    .zip(postcard::from_bytes(value).ok()),
+                    .zip(GcEpoch::decode(value)),
             );
         }
         let edition = scopes
@@ -220,7 +220,13 @@ impl Collector {
     }
 
     fn collect_due(&self, history_changed: impl Fn()) -> Result<u64> {
-        let due = self.take_due();
+        let mut due = BTreeMap::new();
+        for (scope, (cutoff, asked_at)) in self.take_due() {
+            due.insert(scope, cutoff);
+            if let Some(time) = asked_at {
+                self.store.note_acknowledged(scope, time)?;
+            }
+        }
         if due.is_empty() {
             return Ok(0);
         }
@@ -231,7 +237,7 @@ impl Collector {
         Ok(sweep.collected)
     }
 
-    fn take_due(&self) -> BTreeMap<ScopeId, Cutoff> {
+    fn take_due(&self) -> BTreeMap<ScopeId, (Cutoff, Option<u64>)> {
         let mut epochs = self.epochs.lock();
         let scopes = Vec::from_iter(epochs.scopes.keys().copied()).into_iter();
         scopes
@@ -248,13 +254,19 @@ impl Collector {
             let epochs = self.epochs.lock();
             let is_waiting = epochs.scopes.get(&scope).is_some_and(GcEpoch::is_waiting);
             drop(epochs);
-            if is_waiting || snapshot.tombstone_count(scope)? == 0 {
+            if is_waiting {
                 continue;
             }
-            if let Some(cutoff) = snapshot.cutoff(scope)? {
+            let cutoff = match snapshot.tombstone_count(scope)? {
+                0 => None,
+                _ => snapshot.cutoff(scope)?,
+            };
+            let asked_at = snapshot.asked_at(scope)?;
+            if cutoff.is_some() || asked_at.is_some() {
                 let clock = self.clock();
                 self.epochs.lock().change(scope, |epoch, edition| {
-                    epoch.wait_for(cutoff, edition, clock)
+                    epoch.asked_at = asked_at;
+                    epoch.wait_for(cutoff.unwrap_or_default(), edition, clock)
                 });
             }
         }
@@ -271,10 +283,7 @@ impl Collector {
             .filter(|(_, epoch)| epoch.changed_in > epochs.saved)
         {
             let key = postcard::to_extend(scope, PREFIX.to_vec()).expect("scopes serialise");
-            write_set.put_local(
-                &key,
-                &postcard::to_stdvec(epoch).expect("GC epochs serialise"),
-            );
+            write_set.put_local(&key, &epoch.encode());
         }
         let edition = epochs.edition;
         drop(epochs);

@@ -44,6 +44,9 @@ pub(crate) struct GcEpoch {
     early: BTreeSet<Initials>,
     /// The epoch at which this node collects these tombstones.
     due: Option<(u64, Cutoff)>,
+    /// The time of the store's [question](siding_store::Store::ask_for_acknowledgements) that the same wait answers.
+    #[serde(skip)]
+    pub asked_at: Option<u64>,
     /// The editions in which anything last changed, and in which a number did.
     pub changed_in: u64,
     numbered_in: u64,
@@ -53,6 +56,21 @@ pub(crate) struct GcEpoch {
 }
 
 impl GcEpoch {
+    /// The time of a question follows the rest, if there is one.
+    pub(crate) fn encode(&self) -> Vec<u8> {
+        match self.asked_at {
+            Some(time) => postcard::to_stdvec(&(self, time)),
+            None => postcard::to_stdvec(self),
+        }
+        .expect("GC epochs serialise")
+    }
+
+    pub(crate) fn decode(bytes: &[u8]) -> Option<Self> {
+        let (mut epoch, rest): (Self, _) = postcard::take_from_bytes(bytes).ok()?;
+        epoch.asked_at = postcard::from_bytes(rest).ok();
+        Some(epoch)
+    }
+
     pub(crate) fn is_wanted(&self) -> bool {
         self.number < self.wanted
     }
@@ -72,11 +90,11 @@ impl GcEpoch {
         self.want(due, edition, clock);
     }
 
-    /// The tombstones whose wait is over.
-    pub(crate) fn take_due(&mut self, edition: u64) -> Option<Cutoff> {
+    /// The tombstones whose wait is over, and the question that has been answered with it.
+    pub(crate) fn take_due(&mut self, edition: u64) -> Option<(Cutoff, Option<u64>)> {
         let (_, cutoff) = self.due.take_if(|(due, _)| *due <= self.number)?;
         self.changed_in = edition;
-        Some(cutoff)
+        Some((cutoff, self.asked_at.take()))
     }
 
     /// For a depot, once all have answered.

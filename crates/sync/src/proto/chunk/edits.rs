@@ -9,11 +9,11 @@
 //! for each kind:   the edits' authors; their first numbers; how far their last are from those
 //! ```
 //!
-//! A *note* is 0 for no edit or else 1 + the role, doubled, and 1 more if the column has another cell in the item.
+//! A *note* is 0 for no edit or else 1 + its [kind](Edit::kind), doubled, and 1 more if the column has another cell in the item.
 
 use std::vec::IntoIter;
 
-use siding_store::{Cell, Edit, Role, WriterId};
+use siding_store::{Cell, Edit, WriterId};
 
 use super::MAX_SLOTS;
 use super::numbers::{NONSENSE, NumberReader, NumberWriter};
@@ -64,7 +64,8 @@ impl EditWriter {
         }
         let kind = usize::from(std::mem::replace(&mut self.is_further, has_more));
         let (group, counts) = &mut self.groups[group];
-        let note = cell.role().map_or(0, |role| role as i64 + 1) << 1 | i64::from(has_more);
+        let note =
+            cell.edit.map_or(0, |edit| i64::from(edit.kind()) + 1) << 1 | i64::from(has_more);
         if note != 0 {
             group.notes[kind].resize(counts[kind], 0);
             group.notes[kind].push(note);
@@ -194,7 +195,7 @@ impl EditReader {
                 },
                 first,
                 last: first.wrapping_add(ranges.lengths.next()?.try_into().ok()?),
-                role: Role::from_number(u8::try_from(note / 2 - 1).ok()?)?,
+                ..Edit::of_kind(u8::try_from(note / 2 - 1).ok()?, writer)?
             })
         };
         read().map(Some).ok_or(NONSENSE)

@@ -126,9 +126,15 @@ impl Ledger {
     fn listed_updates(&self, snapshot: &Snapshot, scopes: &ScopeSet) -> BTreeSet<Given> {
         let mut listed = BTreeSet::new();
         for (key, row) in all_rows(snapshot) {
-            // What is left of a collected row has no location, and stays where it was written.
-            let is_held =
-                |it: &&Cell| scopes.contains(row.location().map_or(it.scope, |at| at.scope));
+            // What is left of a collected row has no location. Each value is then in every scope that has a copy of it.
+            let is_held = |cell: &&Cell| match row.location() {
+                Some(at) => scopes.contains(at.scope),
+                None => row.proven_cells().any(|it| {
+                    it.column == cell.column
+                        && it.compare_writes(cell).is_eq()
+                        && scopes.contains(it.scope)
+                }),
+            };
             let given = |cell| self.given(key, cell).expect("it was committed");
             listed.extend(listed_cells(&row).filter(is_held).map(given));
         }

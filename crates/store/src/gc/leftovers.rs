@@ -1,0 +1,121 @@
+//! Ending the edits that are left of a collected row in its other scopes.
+//!
+//! ```text
+//! Ann writes 'cracked' in R, which is in scope A. Bob replaces that. R is deleted and collected.
+//! An old disk still has 'cracked', and moves R to B. The copy there is new, and Bob's mark is gone.
+//! ```
+//!
+//! An edit that nothing has ended keeps its fragment from being collected, even after the row has moved on. So if a node's
+//! head covers an edit in the scope where it was written, and that scope lacks it, then it was ended. Only an edit that is
+//! [away](crate::Edit::is_away) does not say which scope that is.
+//!
+//! What a node finds out it writes into each fragment, for the nodes that hold only one.
+
+use crate::crdt::rootless::{extend_epitaph, has_epitaph};
+use crate::{
+    Cell, ColumnId, Document, Dot, LiveSet, Location, Result, RowKey, ScopeId, ScopeSet, Snapshot,
+    TableId, Version,
+};
+
+/// For a row that has just been merged. `live_sets` came in the same step, and `holdings` are the node's scopes after it.
+pub(crate) fn end_leftovers(
+    snapshot: &Snapshot,
+    (holdings, live_sets): (&ScopeSet, &[LiveSet]),
+    key: RowKey,
+    row: &mut Document,
+) -> Result<()> {
+    let is_deleted = row.cell(ColumnId::DELETED).is_some();
+    if !(is_deleted || has_epitaph(row)) || !row.has_moved() || key.table < TableId::FIRST_USER {
+        return Ok(());
+    }
+    let mut ended = Vec::new();
+    if let Some(birthplace) = collected_birthplace(snapshot, holdings, key, row)? {
+        let holes = snapshot.holes(birthplace)?;
+        for version in copies_without_original(row, birthplace) {
+            let head = snapshot.head(birthplace, version.author)?;
+            let is_arriving = |it: &LiveSet| it.scope() == birthplace && it.covers(version);
+            let has_come =
+                head.is_some_and(|it| it.covers(version)) || live_sets.iter().any(is_arriving);
+            let may_be_lost = holes
+                .ranges_of((birthplace, version.author))
+                .next()
+                .is_some();
+            if has_come && !may_be_lost {
+                ended.push(version);
+            }
+        }
+    }
+    if is_deleted {
+        let erasures = erasures(row, &ended, &snapshot.schema().key_columns(key.table));
+        row.join(Document::from_cells(erasures));
+    } else if let Some(mark) = extend_epitaph(row, &ended) {
+        // An epitaph can be taken back, so it only hides values.
+        row.join_cell(mark);
+    }
+    Ok(())
+}
+
+/// The scope of the row's insert, if this node holds it and the row has been collected there.
+fn collected_birthplace(
+    snapshot: &Snapshot,
+    holdings: &ScopeSet,
+    key: RowKey,
+    row: &Document,
+) -> Result<Option<ScopeId>> {
+    let root = row.value(ColumnId::LOCATION).and_then(Location::decode);
+    let mut scopes = root
+        .map(|it| it.scope)
+        .into_iter()
+        .chain(row.scopes_visited());
+    let Some(scope) = scopes.find(|it| key.row.is_born_in(*it) && holdings.contains(*it)) else {
+        return Ok(None);
+    };
+    // The lack of a root is not enough. This node may have lost the fragment, and repair would bring it back.
+    let is_collected = row.cell_in(scope, ColumnId::LOCATION).is_none()
+        && (has_epitaph(row) || row.has_stand_in() || snapshot.has_death_record(scope, key)?);
+    Ok(is_collected.then_some(scope))
+}
+
+/// The transactions that edited the row in `birthplace`, and of which only copies have a value.
+fn copies_without_original(row: &Document, birthplace: ScopeId) -> Vec<Version> {
+    // A cell with no place yet is this node's own, and a later transaction of its writer may have passed it at the gate.
+    let is_original = |it: &Cell| {
+        it.scope == birthplace && (it.place.writer == it.version.author || it.place == Dot::PENDING)
+    };
+    let mut versions = Vec::new();
+    for copy in row.proven_cells().filter(|it| it.is_change()) {
+        let is_of_it = |it: &&Cell| it.version.transaction() == copy.version.transaction();
+        let has_original =
+            (row.proven_cells().filter(is_of_it)).any(|it| it.is_change() && is_original(it));
+        if copy.edit.is_some_and(|edit| !edit.is_away) && !has_original {
+            versions.push(copy.version);
+        }
+    }
+    versions
+}
+
+/// Erasures of a deleted row's changes that are among the `ended`, or that any of its fragments knows to be.
+fn erasures(row: &Document, ended: &[Version], key_columns: &[ColumnId]) -> Vec<Cell> {
+    let is_forwarded = row.location().is_some();
+    let mut erasures = Vec::new();
+    for cell in row.proven_cells().filter(|it| it.is_change()) {
+        let is_shown = |it: &Cell| it.version == cell.version;
+        let is_winner = row.cell(cell.column).is_some_and(is_shown);
+        // A key is announced again on purpose, for the late writes to be listed with.
+        let keep = if is_winner { key_columns } else { &[] };
+        let was_seen = || {
+            let deletes = row
+                .cells()
+                .iter()
+                .filter(|it| it.column == ColumnId::DELETED);
+            let mut seen = deletes.flat_map(|it| it.value.as_chunks().0);
+            row.was_seen_by_delete(cell)
+                || (!row.has_root() && seen.any(|it| *it == cell.version.digest()))
+        };
+        // Nothing carries marks between the fragments of a row that has no location.
+        if ended.contains(&cell.version) || was_seen() || (!is_forwarded && row.has_ended(cell)) {
+            erasures.push(cell.erasure(cell.scope, keep));
+        }
+    }
+    erasures
+}
