@@ -34,6 +34,8 @@ Those are two commits, or a tablet's rows would depend on that scope. A restored
 - A moved row's old fragment keeps its values, so dropping the marks in its new scope revived them there, and a tablet listed more than its depot. A depot now marks those anew, and forwards an erasure where a mark would be dropped.
 - A strict transaction that is refused gives its number back. When `siding.settle` committed it after all, its repeat ended a later change with that number. A change now outranks a repeat.
 - A peer could not fetch a large value that only a losing cell referred to.
+- Values were listed although they had been ended: [of collected rows](bugs/sync-321-a-collected-row-lists-ended-values.md), [beside a transaction that went ahead](bugs/sync-322-a-settled-transaction-without-its-mark.md)
+  and [in the archive](bugs/prom-302-archived-entry-outlasts-its-replacement.md).
 - After a copy, a drop saw a row without its losing cells, and so left its entries.
 
 ## Checks
@@ -41,7 +43,7 @@ Those are two commits, or a tablet's rows would depend on that scope. A restored
 The store's test compares the list with vector clocks, through moves, conversions, deletes, clones, restores and wrong clocks. Every update of the simulation is an edit, and its ledger works out
 the list from what each writer was shown. The fault run does the same from its clients' record.
 
-They excuse transactions of one node that overlap in strict mode, extra entries of a moved row that has dropped marks, writes that went with a folder, and the last two points below.
+They excuse transactions of one node that overlap in strict mode, extra entries of a moved row that has dropped marks, and writes that went with a folder.
 
 ## Cost
 
@@ -72,8 +74,6 @@ Those begin with rows that have no marks. In the case `ten_weeks_of_seven_mates`
   The cure is to store them under keys of their own, which was not tried.
 - Archiving rewrites each row with an old entry on every node, and inserts a row for each entry on depots.
 - The status page counts from the index, and so includes archived entries that are hidden because their value is shown.
-- A collected row has no location, so nothing is forwarded between its scopes. A tablet that holds one of them then judges late writes by less than its depot. And an old disk's copies of its beaten values are hidden, but not erased.
-- In one seed a node listed a replaced value beside a settled transaction that lacked its mark. Probably the mark had given way to the loser's next edit, which that node had yet to get.
 
 ## A chunk without its trailer
 

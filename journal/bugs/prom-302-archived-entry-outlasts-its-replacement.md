@@ -1,4 +1,4 @@
-# PROM-302: an archived lost update outlasts the write that replaced it (open for a tablet that is a month away)
+# PROM-302: an archived lost update outlasts the write that replaced it
 
 **How it showed.** In seed 1100011 of the fault run at 9329c083, a tablet's clock was 50 years slow for six seconds. Of the values that it wrote then, 134 were listed as lost on the nodes that hold everything, and on no tablet.
 The tablet had itself replaced four of them. Nothing was lost.
@@ -13,6 +13,15 @@ And a depot goes by the time that both its own clock and some peer's have reache
 
 **Not chosen.** Counting every entry from the row's latest write would never archive those of a busy row, which cost the most. Counting from when the depot first listed an entry changes what is stored.
 
-**What is left.** A replacement that comes over 30 days late does not end an archived entry. Keeping the edit in the archive would mend that, and has not been tried.
+**Fix, for late ends.** Keeping the edit in the archive was not enough. The archiving's mark outranked and absorbed other marks, so a late replacement or dismissal vanished at the first node that had both.
 
-**Tests.** `archived_entry_outlasts_the_write_that_replaced_it` and `wrong_clocks_archive_fresh_entries`. `archived_entry_outlasts_a_replacement_that_comes_a_month_late` is expected to fail. The fault run's check of lost updates was left as it is.
+Each archived value now leaves a *stub* with its own range, which ranks below a mark. So whatever would have ended the value ends the stub, on every path. The list leaves such a value out at once, and a note has a depot end it for good.
+An author's later edits stop short of its stubs and of dropped numbers. A delete's erasure gives way to the stub, so its digests say whether it saw the value or the stub.
+
+Marks are dropped by age, and that would take stubs and late marks too. A row with stubs therefore drops only what is older than a time that all members have acknowledged, by the GC epochs that tombstones wait for.
+
+**Not chosen.** Keeping stubs for good would let tablets grow without end. Dropping them after another 30 days would only move the bug to day 60.
+
+**Cost.** Stubs do not fuse, and stay for 30 days or until an absent member is back. A row with over 1,000 sheds them as soon as they are acknowledged. `ten_weeks_of_seven_mates` has not been measured again.
+
+**Tests.** `archived_entry_outlasts_the_write_that_replaced_it`, `wrong_clocks_archive_fresh_entries`, `archived_entry_outlasts_a_replacement_that_comes_a_month_late` and `archived_entries_are_ended_by_a_node_that_is_months_late`.

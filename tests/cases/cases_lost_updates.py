@@ -4,7 +4,7 @@ import random
 import subprocess
 import time
 
-from rig import answer, by_hand, case, expected_failure, listed, skewed, until
+from rig import answer, by_hand, case, listed, skewed, until
 from steps_sync import back_up, comes_to, leave, restore
 
 DEFECTS = ["CREATE TABLE defects (id int PRIMARY KEY, region int NOT NULL, note text, safe bool)",
@@ -249,7 +249,6 @@ def wrong_clocks_archive_fresh_entries(f):
     comes_to(f, "kept", depot, LOST_IDS, [("1 1",)])
 
 
-@expected_failure
 @case("wrong", "PROM-302")
 def archived_entry_outlasts_a_replacement_that_comes_a_month_late(f):
     """A tablet corrects its own value, which has lost meanwhile, and stays away until that is archived."""
@@ -273,6 +272,47 @@ def archived_entry_outlasts_a_replacement_that_comes_a_month_late(f):
     f.sync()
     got = answer(depot, "SELECT row_data ->> 'note' FROM siding.lost_updates")
     f.expect(got == [("rail cracked",)], f"exact: the depot lists {got}")
+
+
+@case("wrong", "PROM-302")
+def archived_entries_are_ended_by_a_node_that_is_months_late(f):
+    """It replaces one value and deletes another's row. A busy row keeps its marks until that node is back, and then sheds them."""
+    depot, tablet = f.pair(*DEFECTS, "INSERT INTO defects SELECT generate_series(4, 5), 1", flags=["--collect-every-ms", "100"])
+    away, mate = f.add("away", [depot], (1,)), f.add("mate", [depot], (1,))
+    f.settle()
+    for run in range(20):
+        tablet.stop()
+        tablet.start().rows(f"UPDATE defects SET note = 'run {run}' WHERE id = 1")
+    f.sync()
+    leave(mate, depot)
+    tablet.rows("UPDATE defects SET note = 'typo'")
+    f.sync(tablet)
+    f.sync(away)
+    leave(away, depot)
+    away.run(["UPDATE defects SET note = 'rail cracked' WHERE id = 1", "DELETE FROM defects WHERE id = 4"])
+    away.stop()
+    mate.rows("UPDATE defects SET note = 'ok'")
+    mate.heal()
+    f.sync(mate)
+    for days in 31, 70:
+        days_later(days, depot, tablet, mate)
+        comes_to(f, "set-up", mate, LOST, [])
+        f.sync(mate)
+    comes_to(f, "set-up", depot, LOST_IDS, [("1 4 5",)])
+    items = "SELECT split_part(siding.fingerprint('1'), '-', 2)::int"
+    cluttered = depot.one(items)
+    away.env = depot.env
+    away.heal()
+    away.start()
+    f.sync()
+    notes = "SELECT row_data ->> 'id', row_data ->> 'note' FROM siding.lost_updates ORDER BY 1"
+    expected = [("1", "rail cracked"), ("5", "typo")]
+    comes_to(f, "exact", depot, notes, expected)
+    write = "UPDATE defects SET safe = NOT safe WHERE id = 3 RETURNING id"
+    f.expect(until(lambda: depot.rows(write) and depot.one(items) < cluttered - 15, 60, 0.5), f"small: {depot.one(items)} of {cluttered} items")
+    tablet.rows("UPDATE defects SET note = 'later' WHERE id = 5")
+    f.sync()
+    f.expect((got := answer(depot, notes)) == expected, f"kept: {got}")
 
 
 @by_hand("it only measures, for a comparison with another --bin")

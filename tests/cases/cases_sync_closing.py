@@ -3,7 +3,7 @@ import shutil
 import subprocess
 
 import psycopg
-from rig import answer, case, connect, errors, expected_failure, fleet, listed, until
+from rig import answer, case, connect, errors, fleet, listed, until
 from steps_sync import DEFECTS, back_up, comes_to, founder, leave, restore
 
 ROWS = "INSERT INTO defects VALUES (1, 1, 'open'), (2, 2, 'open')"
@@ -368,10 +368,9 @@ def late_edit_of_a_moved_row_is_listed_with_a_column_that_does_not_exist(f):
     comes_to(f, "listed", depot, "SELECT row_data FROM siding.conflicts", [('{"id": 2, "note": "late"}',)], 20)
 
 
-@expected_failure
 @case("hole", "SEC-310")
 def entry_of_a_deleted_row_stays_on_every_node_after_a_rule(f):
-    """Only rows that are there move. A tablet that joins afterwards reads the lost edit of another region's deleted defect."""
+    """A tablet that joins afterwards must not read the lost edit of another region's deleted defect. The depot still lists it."""
     depot, _, away = with_one_away(f)
     away.rows("UPDATE defects SET note = 'private' WHERE id = 2")
     depot.run(["DELETE FROM defects WHERE id = 2", FREEZE])
@@ -381,6 +380,30 @@ def entry_of_a_deleted_row_stays_on_every_node_after_a_rule(f):
     f.settle()
     got = until(lambda: listed(newcomer), 10)
     f.expect(not got, f"stays-in-scope: {got}")
+    got = answer(depot, "SELECT kind, row_data, written_by FROM siding.conflicts")
+    f.expect(got == [("update_delete", '{"id": 2, "note": "private"}', "away")], f"kept: {got}")
+
+
+@case("hole", "SEC-310")
+def entries_of_a_table_with_only_deleted_rows_go_to_the_depots(f):
+    """Two edits lose to a delete, and one of them to the other. Nothing else is left to move."""
+    depot, tablet, away = with_one_away(f)
+    away.rows("UPDATE defects SET note = 'first' WHERE id = 2")
+    tablet.cut()
+    tablet.rows("UPDATE defects SET note = 'second' WHERE id = 2")
+    depot.rows("DELETE FROM defects")
+    for node in tablet, away:
+        node.heal()
+    f.sync()
+    both = " UNION ALL ".join(f"SELECT kind, row_data, written_by, written_at FROM siding.{it}" for it in ("conflicts", "lost_updates"))
+    before = answer(depot, both)
+    f.require(len(before) == 2, f"set-up: {before}")
+    depot.rows(FREEZE)
+    for node in tablet, away:
+        comes_to(f, "stays-in-scope", node, both, [])
+    f.expect((got := answer(depot, both)) == before, f"kept: {got}")
+    depot.run(["SELECT siding.dismiss(row_id) FROM siding.conflicts", "SELECT siding.dismiss_update(row_id) FROM siding.lost_updates"])
+    f.expect(not (got := answer(depot, both)), f"ended: {got}")
 
 
 @case("wrong", "PROM-303")

@@ -10,6 +10,7 @@
 //! | what is added to the start in the id: 4 | the successor's location |
 //! ```
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use crate::{
@@ -95,10 +96,32 @@ impl Document {
             && (self.copy_for(ScopeId::GLOBAL, |_| true).all_cells()).any(is_lacking)
     }
 
+    /// What makes a successor in `scope` as deleted as this row is, by a delete that saw the same writes.
+    pub(crate) fn delete_for(&self, scope: ScopeId) -> Self {
+        let seen = self
+            .proven_cells()
+            .filter(|it| it.column.is_user() && self.was_seen_by_delete(it));
+        let digests = BTreeSet::from_iter(seen.map(|cell| cell.version.digest()));
+        let delete = self.cell(ColumnId::DELETED).map(|cell| cell.version);
+        let delete = Cell {
+            scope,
+            column: ColumnId::DELETED,
+            version: delete.unwrap_or(Version::YIELDING).max(Version::YIELDING),
+            place: Dot::PENDING,
+            erased: false,
+            value: digests.into_iter().flatten().collect(),
+            seal: None,
+            edit: None,
+        };
+        Self::from_cells(vec![delete])
+    }
+
     /// The users' cells of all fragments, joined in one.
     fn copy_for(&self, scope: ScopeId, is_copied: impl Fn(ColumnId) -> bool) -> Self {
         let mut cells = self.clone().into_cells();
-        let is_kept = |it: &Cell| it.column.is_user() && is_copied(it.column);
+        let is_kept = |it: &Cell| {
+            it.column.is_user() && is_copied(it.column) && it.column != ColumnId::SUCCESSOR
+        };
         // Without the record of dropped marks, their authors would use those numbers again.
         cells.retain(|it| {
             (is_kept(it) || it.column == ColumnId::MARKS_DROPPED) && !self.is_withdrawal(it)
@@ -194,7 +217,20 @@ impl WriteSet {
         self.insert_successor(key, seen, successor, is_copied)
     }
 
-    /// The second half alone. The successor gets those of the row's large values that are here.
+    /// Has only the depots list the late writes and lost values of the deleted row `seen`, under a new id. Its delete has
+    /// erased what would say where else it belongs.
+    pub fn move_grave_to_depots(&mut self, key: RowKey, seen: &Document) -> Result<()> {
+        let successor = Successor {
+            key: self.drafted_at.successors_key(key, ScopeId::DEPOTS)?,
+            location: Location::of(ScopeId::DEPOTS),
+        };
+        self.insert_successor(key, seen, successor, |_| true)?;
+        self.adopt(successor.key, seen.delete_for(ScopeId::DEPOTS))?;
+        let keep = self.drafted_at.schema().key_columns(key.table);
+        self.delete(key, seen, &keep)
+    }
+
+    /// The second half of [`Self::insert_anew`]. The successor gets those of the row's large values that are here.
     pub fn insert_successor(
         &mut self,
         key: RowKey,

@@ -46,8 +46,12 @@ pub(crate) fn end_leftovers(
         }
     }
     if is_deleted {
-        let erasures = erasures(row, &ended, &snapshot.schema().key_columns(key.table));
+        let key_columns = snapshot.schema().key_columns(key.table);
+        let erasures = erasures(row, &ended, &key_columns);
         row.join(Document::from_cells(erasures));
+        if row.location().is_none() {
+            row.join(Document::from_cells(shadows(row, &key_columns)));
+        }
     } else if let Some(mark) = extend_epitaph(row, &ended) {
         // An epitaph can be taken back, so it only hides values.
         row.join_cell(mark);
@@ -118,4 +122,24 @@ fn erasures(row: &Document, ended: &[Version], key_columns: &[ColumnId]) -> Vec<
         }
     }
     erasures
+}
+
+/// For each change that wins in its fragment and loses to another fragment's: an erased cell that beats it and ends nothing.
+/// A node with only that fragment then lists it as a lost value too, and learns nothing of the other scope's.
+fn shadows(row: &Document, key_columns: &[ColumnId]) -> Vec<Cell> {
+    let mut shadows = Vec::new();
+    for cell in row.cells().iter().filter(|it| it.is_change()) {
+        let version = cell.version.converted();
+        if row
+            .cell(cell.column)
+            .is_some_and(|winner| winner.version > version)
+        {
+            shadows.push(Cell {
+                version,
+                edit: None,
+                ..cell.erasure(cell.scope, key_columns)
+            });
+        }
+    }
+    shadows
 }

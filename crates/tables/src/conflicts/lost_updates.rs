@@ -179,6 +179,7 @@ impl Snapshot {
                 // A tablet cannot end it, but may have given the column that value.
                 let cells = archived.cells().filter(|cell| {
                     !columns.is_quiet(cell)
+                        && !document.has_ended_archived(cell)
                         && (!document.is_visible() || columns.differs(cell, &document))
                 });
                 add(cells.collect(), Some(archived), false);

@@ -20,11 +20,12 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use siding_members::RELEASES;
 use siding_store::{
-    ColumnId, Derived, Direction, Document, Location, RowKey, ScopeId, Snapshot, TableId,
+    Cell, ColumnId, Derived, Direction, Document, Location, RowKey, ScopeId, Snapshot, TableId,
 };
 use siding_values::{Error, Result, error};
 
-use super::{StoredSchema, catalog_of};
+use super::lost_updates::Columns;
+use super::{StoredSchema, catalog_of, flaws};
 use crate::errors::from_store;
 use crate::schema::catalog::{Catalog, Definition, Oid, ScopeRule, Table, stored};
 use crate::schema::keys::{self, Span};
@@ -166,14 +167,32 @@ pub(crate) fn is_closed(catalog: &Catalog, table: &Table, row: &Document) -> boo
         && row.scope() == Some(ScopeId::GLOBAL)
 }
 
-/// The table of a stored row, if that is visible and closed.
+/// Whether this is a deleted row that lists values to every node, although its table's rule keeps rows from them.
+pub(crate) fn is_closed_grave(catalog: &Catalog, key: RowKey, row: &Document) -> bool {
+    let is_global = |cell: &Cell| cell.scope == ScopeId::GLOBAL;
+    let has_entries = || {
+        flaws::lost_writes(catalog, key.table.0, row)
+            .next()
+            .is_some()
+            || !Columns::new(catalog, key.table.0).lost(row).is_empty()
+    };
+    row.cells().last().is_some_and(is_global)
+        && catalog
+            .table(key.table.0)
+            .is_some_and(|it| is_closed(catalog, it, row))
+        && row.is_deleted()
+        && has_entries()
+}
+
+/// The table of a stored row, if that is closed.
 pub(crate) fn table_if_closed<'a>(
     catalog: &'a Catalog,
     key: RowKey,
     row: &Document,
 ) -> Option<&'a Arc<Table>> {
     let table = catalog.table(key.table.0)?;
-    (row.is_visible() && is_closed(catalog, table, row)).then_some(table)
+    let is_closed = row.is_visible() && is_closed(catalog, table, row);
+    (is_closed || is_closed_grave(catalog, key, row)).then_some(table)
 }
 
 /// Whether a stored row may be moved to `wanted` under its own id. None leaves the global scope so, and none follows a

@@ -130,6 +130,9 @@ impl<'a> Locator<'a> {
     pub fn can_leave(&mut self, table: &Arc<Table>, id: RowId) -> Result<bool> {
         let seen = self.snapshot.stored.document(table.key(id));
         let seen = seen.map_err(from_store)?;
+        if seen.is_deleted() {
+            return Ok(!seen.lacks_ordinary_value(table.key(id), table.blobs()));
+        }
         Ok(self.destination(table, id, &seen, &seen)?.is_some())
     }
 

@@ -208,11 +208,16 @@ impl Transaction {
 
     /// The same for TRUNCATE.
     pub(super) fn require_no_closed_rows(&self, table: Oid) -> Result<()> {
-        if self.is_closed_to_statements(table)
-            && closing::has_closed_rows(&self.stored(), table)?
-            && let Some(table) = self.catalog().table(table)
-        {
-            return Err(closing::refusal(table, "delete"));
+        if !self.is_closed_to_statements(table) {
+            return Ok(());
+        }
+        let stored = self.stored();
+        for key in closing::closed_rows(&stored, table) {
+            if stored.document(key?).map_err(from_store)?.is_visible()
+                && let Some(table) = self.catalog().table(table)
+            {
+                return Err(closing::refusal(table, "delete"));
+            }
         }
         Ok(())
     }
@@ -233,7 +238,15 @@ impl Transaction {
         }
         self.hold_schema()?;
         self.lock_table(table.oid, TableLock::RowExclusive, Wait::Block)?;
-        self.require_unmoved(table, key.row)
+        if row.is_visible() {
+            return self.require_unmoved(table, key.row);
+        }
+        let committed = self.committed();
+        let row = committed.stored.document(key).map_err(from_store)?;
+        if !closing::is_closed_grave(committed.catalog(), key, &row) {
+            return Err(concurrent("move of a row to its scope"));
+        }
+        Ok(())
     }
 
     fn require_unmoved(&self, table: &Arc<Table>, row: RowId) -> Result<()> {
@@ -411,7 +424,7 @@ pub(super) fn move_table(
     locator: &mut Locator,
     draft: &mut WriteSet,
 ) -> Result<()> {
-    if !latest.has_stored_rows(table) {
+    if locator.rescoped.contains(&table.oid) && !latest.has_stored_rows(table) {
         return Ok(());
     }
     let stored = &latest.stored;
@@ -427,6 +440,12 @@ pub(super) fn move_table(
     for row in rows {
         latest.reader.interrupt.check()?;
         let (key, seen) = row?;
+        if seen.is_deleted() {
+            if locator.can_leave(table, key.row)? {
+                draft.move_grave_to_depots(key, &seen).map_err(from_store)?;
+            }
+            continue;
+        }
         let own = latest.own_write(table, key.row);
         if own.is_some_and(|write| write.deleted || write.version.changes.is_some()) {
             continue;

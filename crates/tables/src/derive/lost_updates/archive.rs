@@ -3,6 +3,9 @@
 //! Each is a row in the depots' scope. Its id is a hash of its user's row and its [`EntryId`], so two depots that archive
 //! one entry write one row, and an entry that has been ended stays ended.
 //!
+//! Each value leaves a [stub](Role::Archived) in its row. A node that has not heard of that may still replace or dismiss the
+//! value, and the row then [says so](Document::has_ended_archived).
+//!
 //! ```text
 //! each lost value's own cell    its bytes, or none once it has been ended
 //! HEADER                        a `Header`, in postcard's format
@@ -10,8 +13,8 @@
 
 use serde::{Deserialize, Serialize};
 use siding_store::{
-    Cell, ColumnId, Document, Edit, HybridTimestamp, Location, NodeId, Role, RowId, RowKey,
-    ScopeId, Store, TableId, Version, WriteSet, WriterId,
+    Cell, ColumnId, Document, Edit, Location, NodeId, Role, RowId, RowKey, ScopeId, Store, TableId,
+    Version, WriteSet, WriterId,
 };
 use siding_values::Result;
 
@@ -37,6 +40,16 @@ struct Header {
     node: Option<NodeId>,
     /// The row's key at the time, for when the row has been deleted and collected.
     key: Vec<(ColumnId, Vec<u8>)>,
+    edits: Vec<ArchivedEdit>,
+}
+
+/// What one of the values was in its row.
+#[derive(Serialize, Deserialize)]
+struct ArchivedEdit {
+    column: ColumnId,
+    version: Version,
+    first: u32,
+    last: u32,
 }
 
 impl Header {
@@ -70,7 +83,18 @@ pub(crate) fn add(
         return Ok(());
     }
     let key_cells = Columns::new(catalog_of(stored), row.table.0).key(document);
+    let edit_of = |cell: &&Cell| {
+        let Edit { first, last, .. } = cell.edit?;
+        let (column, version) = (cell.column, cell.version);
+        Some(ArchivedEdit {
+            column,
+            version,
+            first,
+            last,
+        })
+    };
     let header = to_bytes(&Header {
+        edits: entry.iter().filter_map(edit_of).collect(),
         row,
         micros,
         author,
@@ -81,6 +105,18 @@ pub(crate) fn add(
     let values = entry.iter().map(|cell| (cell.column, &cell.value[..]));
     let values = values.chain([(HEADER, &header[..])]);
     draft.insert(key, LOCATION, values).map_err(from_store)
+}
+
+/// Ends the values that the `document` of their `row` knows to have been ended.
+pub(crate) fn end_outdated(
+    stored: &siding_store::Snapshot,
+    (row, document): (RowKey, &Document),
+    draft: &mut WriteSet,
+) -> Result<()> {
+    for archived in Archived::all(stored, Part::Row(row)) {
+        archived?.end(|cell| document.has_ended_archived(cell), draft)?;
+    }
+    Ok(())
 }
 
 /// Gives the entries of `table` the new ids of their rows, once those have been inserted anew.
@@ -139,32 +175,33 @@ impl Archived {
 
     /// The lost values, as edits with the entry's [id](EntryId::of).
     pub fn cells(&self) -> impl Iterator<Item = Cell> {
-        let Header { micros, author, .. } = self.header;
-        let version = Version {
-            time: HybridTimestamp::at(micros),
-            author,
+        let role = match self.header.is_repeat {
+            true => Role::LostRepeat,
+            false => Role::Change,
         };
-        let edit = Some(Edit {
-            author,
-            first: 0,
-            last: 0,
-            role: match self.header.is_repeat {
-                true => Role::LostRepeat,
-                false => Role::Change,
-            },
-        });
-        let values = self.document.columns();
-        let values = values.filter(|cell| cell.column != HEADER && !cell.value.is_empty());
-        values.map(move |cell| Cell {
-            version,
-            edit,
-            ..cell.clone()
+        self.header.edits.iter().filter_map(move |it| {
+            let cell = self.document.cell(it.column)?;
+            let edit = Edit {
+                author: self.header.author,
+                first: it.first,
+                last: it.last,
+                role,
+                is_away: false,
+            };
+            (!cell.value.is_empty()).then(|| Cell {
+                version: it.version,
+                edit: Some(edit),
+                ..cell.clone()
+            })
         })
     }
 
     /// Ends the values that `is_ended` picks.
     pub fn end(&self, is_ended: impl Fn(&Cell) -> bool, draft: &mut WriteSet) -> Result<()> {
         let (ended, kept): (Vec<_>, Vec<_>) = self.cells().partition(is_ended);
+        if ended.is_empty() {
+            return Ok(());
+        }
         let outcome = if kept.is_empty() {
             draft.delete(self.key, &self.document, &[])
         } else {

@@ -6,16 +6,19 @@
 //! The copy and the end are two commits, or rows would depend on the depots' scope. So a depot can hear of the end and never
 //! get the copy, as when it has been restored. Each node therefore notes the values that leave its rows for the archive,
 //! and a full depot archives those that are missing there.
+//!
+//! A node that has not heard of the archiving can end such a value too, by what it writes in the row. So a row with stubs
+//! drops only marks from before a time that every member has acknowledged.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use siding_members::{Roster, Scopes};
 use siding_store::{
-    BlobRef, Cell, ColumnId, Derived, Document, NotePage, Role, RowKey, ScopeId, ScopeSet,
-    Snapshot, Store, WriteSet,
+    BlobRef, Cell, CellValue, ColumnId, Derived, Document, NotePage, Role, RowKey, ScopeId,
+    ScopeSet, Snapshot, Store, WriteSet,
 };
 use siding_values::Result;
 
@@ -36,6 +39,7 @@ const SLOWNESS_MAX_MICROS: u64 = 24 * HOUR_MICROS;
 const STAGGER_MICROS: u64 = 6 * HOUR_MICROS;
 
 /// Every write of a row copies all that it holds. If it has more entries than this, all but half as many go early.
+/// So do its stubs, if it has more of those.
 const ENTRIES_MAX: usize = 1000;
 /// Dropping marks costs every node a write of the row, so it waits for this many marks and repeats.
 const CLUTTER_MIN: usize = 16;
@@ -49,8 +53,19 @@ const REST_MIN: Duration = Duration::from_secs(5);
 pub(super) fn untidy_since(columns: Columns, document: &Document, lost: &[&Cell]) -> Option<u64> {
     let of_entries = archivable(columns, document, lost).map(|(since, _)| since);
     let may_be_cluttered = document.rivals().len() >= lost.len() + CLUTTER_MIN;
-    let of_clutter = may_be_cluttered.then(|| cluttered_since(columns, document));
-    of_entries.chain(of_clutter.flatten()).min()
+    let mut of_clutter = may_be_cluttered
+        .then(|| cluttered_since(columns, document))
+        .flatten();
+    if count_stubs(document) > ENTRIES_MAX {
+        of_clutter = of_clutter.map(|since| since.saturating_sub(KEPT_MICROS));
+    }
+    of_entries.chain(of_clutter).min()
+}
+
+fn count_stubs(document: &Document) -> usize {
+    let home = document.scope();
+    let is_stub = |cell: &&Cell| cell.is_stub() && Some(cell.scope) == home;
+    document.rivals().iter().filter(is_stub).count()
 }
 
 /// The time from which a cell's 30 days count. That is its own, unless it lies well before something that its writer had
@@ -151,7 +166,34 @@ pub(crate) fn note_archived(
     out.note(&[NOTE_TAG, &to_bytes(&note)].concat());
 }
 
-/// On a full depot, archives the values that `pages` note, unless that has been done.
+/// Is followed by a row's key, and a record of what it has that can end archived values.
+const ENDED_TAG: &[u8] = b"e";
+
+/// Notes a row in which archived values may have been ended. It may be collected before the note is read.
+#[inline]
+pub(crate) fn note_ended(key: RowKey, old: &Document, new: &Document, out: &mut Derived) {
+    let is_new_delete = || new.cell(ColumnId::DELETED) != old.cell(ColumnId::DELETED);
+    let [before, after] = [old, new].map(|row| row.rivals().iter().filter(|it| it.is_stub()));
+    if before.clone().next().is_none() {
+        return;
+    }
+    let is_ended = |stub| new.has_ended_archived(stub);
+    if !is_new_delete() && (before.clone().eq(after) || !before.clone().any(is_ended)) {
+        return;
+    }
+    let mut cells = Vec::from_iter(new.cell(ColumnId::DELETED).cloned());
+    for cell in new.proven_cells().filter(|cell| cell.edit.is_some()) {
+        cells.push(Cell {
+            value: CellValue::new(),
+            ..cell.clone()
+        });
+    }
+    let mut note = [ENDED_TAG, &key.to_bytes()].concat();
+    Document::from_cells(cells).encode(&mut note);
+    out.note(&note);
+}
+
+/// On a full depot, archives and ends the values that `pages` note, unless that has been done.
 pub(crate) fn archive_noted(store: &Store, pages: &[NotePage]) -> Result<()> {
     let stored = store.snapshot();
     if *stored.holdings() != ScopeSet::Everything {
@@ -167,6 +209,24 @@ pub(crate) fn archive_noted(store: &Store, pages: &[NotePage]) -> Result<()> {
         for entry in entries(&lost) {
             archive::add(&stored, (note.row, &outline), entry, &mut draft)?;
         }
+    }
+    store.commit(draft).map_err(from_store)?;
+
+    let mut rows = BTreeMap::<RowKey, Document>::new();
+    for note in pages.iter().flat_map(NotePage::notes) {
+        let parts = note.strip_prefix(ENDED_TAG);
+        if let Some((key, record)) = parts.and_then(|it| it.split_at_checked(RowKey::LEN))
+            && let Some(key) = RowKey::from_bytes(key)
+        {
+            rows.entry(key)
+                .or_default()
+                .join(Document::decode(record).map_err(from_store)?);
+        }
+    }
+    let stored = store.snapshot();
+    let mut draft = new_draft(store, &stored);
+    for (key, row) in &rows {
+        archive::end_outdated(&stored, (*key, row), &mut draft)?;
     }
     store.commit(draft).map(drop).map_err(from_store)
 }
@@ -234,7 +294,7 @@ impl Tidier {
                     },
             );
         }
-        tidy(store, &stored, &rows, due)
+        tidy(store, &stored, &rows, (due, now))
     }
 }
 
@@ -248,10 +308,11 @@ fn count_earlier_depots(store: &Store, stored: &Snapshot) -> Result<u64> {
 }
 
 /// Takes from `rows` what has been in them since the time `due`.
-fn tidy(store: &Store, stored: &Snapshot, rows: &[RowKey], due: u64) -> Result<()> {
+fn tidy(store: &Store, stored: &Snapshot, rows: &[RowKey], (due, now): (u64, u64)) -> Result<()> {
     let mut copies = new_draft(store, stored);
     // One commit for each scope, so that none depends on another.
     let mut ends = BTreeMap::<Option<ScopeId>, WriteSet>::new();
+    let mut scopes_to_ask = BTreeSet::new();
     for (&key, document) in rows.iter().zip(stored.documents(rows).map_err(from_store)?) {
         let document = document.map_err(from_store)?;
         // Another depot may be moving it with all of its entries.
@@ -270,18 +331,39 @@ fn tidy(store: &Store, stored: &Snapshot, rows: &[RowKey], due: u64) -> Result<(
         draft
             .archive_edits(key, &document, &archived)
             .map_err(from_store)?;
-        if cluttered_since(columns, &document).is_some_and(|since| since <= due) {
+
+        let (stubs, scope) = (
+            count_stubs(&document),
+            document.scope().unwrap_or(ScopeId::GLOBAL),
+        );
+        let wanted = if stubs > ENTRIES_MAX { now } else { due };
+        let mut until = wanted;
+        if stubs + archived.len() > 0 {
+            until = until.min(stored.acknowledged_until(scope).map_err(from_store)?);
+        }
+        if until < wanted {
+            scopes_to_ask.insert(scope);
+        }
+        if cluttered_since(columns, &document).is_some_and(|since| since <= until) {
+            archive::end_outdated(stored, (key, &document), &mut copies)?;
             let is_old_repeat = |cell: &Cell| {
                 kept_since(&document, cell) <= due && is_idle_repeat(columns, &document, cell)
             };
             draft
                 .end_edits(key, &document, is_old_repeat)
                 .map_err(from_store)?;
-            draft.drop_marks(key, &document, due).map_err(from_store)?;
+            draft
+                .drop_marks(key, &document, until)
+                .map_err(from_store)?;
         }
     }
     for draft in std::iter::once(copies).chain(ends.into_values()) {
         store.commit(draft).map_err(from_store)?;
+    }
+    for scope in scopes_to_ask {
+        store
+            .ask_for_acknowledgements(scope, now)
+            .map_err(from_store)?;
     }
     Ok(())
 }
