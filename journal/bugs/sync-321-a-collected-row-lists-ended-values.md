@@ -20,7 +20,7 @@ And a collected row may have no location, so later marks are not forwarded betwe
 | Take an edit for ended if it lies only at other writers' dots. | A settled or salvaged edit lies so too, and would vanish from the list. |
 | **Have each edit say whether it was written in its row's first scope.** | Chosen. It is one bit beside the role, and costs no byte. |
 
-**Fix** (`store/src/gc/leftovers.rs`). An edit that nothing has ended keeps its fragment from being collected. So if a head covers an edit in the scope where it was written, and the collected scope lacks it, it was ended.
+**Fix** (`store/src/write/leftovers.rs`). An edit that nothing has ended keeps its fragment from being collected. So if a head covers an edit in the scope where it was written, and the collected scope lacks it, it was ended.
 Its copies are erased, or added to the epitaph if the row has no delete, since an epitaph can be taken back. Each other scope of a row has a signed move and is never collected, so its marks stay.
 
 Between the fragments of a row without a location, whatever one of them knows to be ended is erased in all. A value that wins in its fragment and loses in another gets an erased cell above it, so a tablet lists it under the same kind as its depot.

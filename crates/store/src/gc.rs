@@ -2,8 +2,6 @@
 
 pub(crate) mod deaths;
 pub(crate) mod forget;
-mod last_writes;
-pub(crate) mod leftovers;
-pub(crate) mod live_set;
-pub(crate) mod marks;
+pub(crate) mod last_writes;
+mod surveys;
 pub(crate) mod tombstone;
