@@ -11,3 +11,6 @@ The first guess was `mark_unseen_delete`. A first attempt at a case failed, prob
 **Fix.** The restated delete has the version that yields, as that of a dismissal has.
 
 **Test.** `an_open_update_of_a_collected_row_is_no_late_delete`.
+
+**What no node can know.** By reading, a client's own delete that comes after its row was collected is still listed so in such a table, even if the row had been deleted and not copied. After the collection both histories leave the
+same state: one record for the table, and nothing of the row. Telling them apart would take a record for good of every row that a copy or a move has deleted.

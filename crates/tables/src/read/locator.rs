@@ -131,7 +131,7 @@ impl<'a> Locator<'a> {
         let seen = self.snapshot.stored.document(table.key(id));
         let seen = seen.map_err(from_store)?;
         if seen.is_deleted() {
-            return Ok(!seen.lacks_ordinary_value(table.key(id), table.blobs()));
+            return Ok(!seen.lacks_ordinary_value(table.key(id), |id| table.blobs().has(id)));
         }
         Ok(self.destination(table, id, &seen, &seen)?.is_some())
     }
