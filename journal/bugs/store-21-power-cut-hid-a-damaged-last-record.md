@@ -15,3 +15,8 @@ On a disk whose fsync is slow they take twice as long. The figures in docs/bench
 After a power cut that is followed by damage, a salvage may list a loss of unknown rows when there is none. The first record of `rows/OWN-HEADS` has a new meaning.
 
 **What is left.** If the power cut comes just when the watermark's fsync has failed, the record still passes for an interrupted one. For a watermark that is damaged, see [STORE-69](store-69-a-spoilt-watermark-hid-the-last-commit.md).
+
+**How it ended.** A write has failed unless its watermark is synced (`Engine::confirm`). It gets `58030`, and the store takes no other until the node has restarted itself, since the database then has a change that no snapshot knows.
+A watermark that finds the disk full, as an overwrite can on a copy-on-write file system, is tried again for 10 s first: `53100` would promise that nothing was written.
+Removing the watermark in place of failing was only reasoned about. It would have listed a loss that is none after each such fault.
+The cases are `commit_is_acknowledged_without_its_watermark` and `large_commit_is_acknowledged_without_its_watermark`.

@@ -1,9 +1,10 @@
 //! RocksDB. Only this file and `read/snapshot.rs` call it, and `rocks/tuning.rs` sets it up.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -47,6 +48,8 @@ const MEDIUM_THROTTLE_MAX: Duration = Duration::from_millis(200);
 const IDLE_COMPACTION_MAX: Duration = Duration::from_millis(100);
 /// After a compaction has found the disk full, RocksDB looks at it every five seconds, and tries again within one more.
 const RETRY_WAIT: Duration = Duration::from_millis(6500);
+/// How long a write that is on disk waits for room for its watermark, before it is answered as one that may or may not be there.
+const WATERMARK_PATIENCE: Duration = Duration::from_secs(10);
 /// The disk's room is looked at once in this many writes to the log.
 const ROOM_LOOK_INTERVAL: u64 = 64;
 
@@ -93,6 +96,8 @@ pub(crate) struct Engine {
     pub(crate) own_heads: Mutex<OwnHeads>,
     pub(crate) collection_note: Mutex<CollectionNote>,
     watermark: Mutex<Watermark>,
+    /// What every write fails with, once one is in the database and not in the watermark.
+    unconfirmed: OnceLock<Error>,
     wal_padding: Mutex<WalPadding>,
     /// How many writes the log has ever had. It changes only while `wal_padding` is locked.
     logged_writes: AtomicU64,
@@ -184,6 +189,7 @@ impl Engine {
             own_heads: Mutex::default(),
             collection_note: Mutex::default(),
             watermark,
+            unconfirmed: OnceLock::new(),
             wal_padding,
             logged_writes: AtomicU64::new(logged_writes),
             is_levelled: room.is_tight(),
@@ -239,10 +245,38 @@ impl Engine {
 
     /// Makes a call that changes the database's files.
     fn change(&self, call: impl FnOnce(&DB) -> Result<(), rocksdb::Error>) -> Result<()> {
-        self.read_only.clone().map_or(Ok(()), Err)?;
+        if let Some(error) = self.read_only.as_ref().or(self.unconfirmed.get()) {
+            return Err(error.clone());
+        }
         call(&self.db)
             .map_err(|error| self.failure(error))
             .inspect_err(|_| self.health.note_failed_write())
+    }
+
+    /// Has `raise` put the change that was just made into the watermark.
+    ///
+    /// If that fails, the change is in the database and no snapshot has it. Any later change would be built on the last
+    /// snapshot, and show this one by accident. So none is taken until the store is opened again, as after a failed fsync of the log.
+    fn confirm(
+        &self,
+        raise: impl Fn(&mut Watermark, &mut OwnHeads) -> io::Result<()>,
+    ) -> Result<()> {
+        let began = Instant::now();
+        loop {
+            let raised = raise(&mut self.watermark.lock(), &mut self.own_heads.lock());
+            let Err(error) = raised else {
+                return Ok(());
+            };
+            let reason = format!("rows/WATERMARK cannot be written: {error}");
+            // On some file systems even an overwrite needs room. It is too late for `DiskFull`, which says that nothing was written.
+            if matches!(error.into(), Error::DiskFull) && began.elapsed() < WATERMARK_PATIENCE {
+                std::thread::sleep(Duration::from_millis(20));
+                continue;
+            }
+            let error = self.unconfirmed.get_or_init(|| Error::Io(reason));
+            self.health.note_failed_write();
+            return Err(error.clone());
+        }
     }
 
     /// Applies `writes` atomically. They are on disk before any reader can see them.
@@ -262,8 +296,7 @@ impl Engine {
         written?;
         self.backlog.add(&writes.loose, Size::Small);
         self.logged_writes.store(number, Ordering::Relaxed);
-        self.raise_watermark();
-        self.watermark.lock().sync();
+        self.confirm(|watermark, note| watermark.confirm_write(number, note))?;
         if number.is_multiple_of(ROOM_LOOK_INTERVAL) {
             self.look_at_room();
         }
@@ -292,9 +325,7 @@ impl Engine {
         for file in files {
             self.backlog.add(&file.loose, size);
         }
-        self.watermark
-            .lock()
-            .note_ingestion(&mut self.own_heads.lock());
+        self.confirm(Watermark::confirm_ingestion)?;
         self.look_at_room();
         Ok(())
     }

@@ -7,7 +7,7 @@
 //! rows/WATERMARK   | writes to the log: 8 | the list's number: 8 | the list's length: 8 | is ingesting: 1 | checksum: 4 |
 //! ```
 //!
-//! The file is synced before a write is acknowledged, or a power cut could leave a damaged last record looking like an
+//! A write has failed unless this file has been synced after it, or a power cut could leave a damaged last record looking like an
 //! interrupted one. It only ever names what is on disk already, so an older form of it is just as true. If it cannot be
 //! read, the note of own heads has a copy. A power cut can leave that out of date, and then [nothing tells](is_end_in_doubt)
 //! whether the last commits are there.
@@ -130,21 +130,21 @@ impl Watermark {
         }
     }
 
-    /// The first `writes` to the log are on disk. A failure here costs only a later check, so it fails no write.
+    /// The first `writes` to the log are on disk. This is not synced, and nothing may rest on it.
     pub(crate) fn raise(&mut self, writes: u64, note: &mut OwnHeads) {
         self.level.writes = self.level.writes.max(writes);
         self.files = self.record(note).ok();
     }
 
-    pub(crate) fn level(&self) -> Level {
-        self.level
+    /// The same for a write that is to be acknowledged, and so outlasts a power cut if it succeeds.
+    pub(crate) fn confirm_write(&mut self, writes: u64, note: &mut OwnHeads) -> io::Result<()> {
+        self.level.writes = self.level.writes.max(writes);
+        let files = self.record(note)?;
+        self.files.insert(files).own.sync_data()
     }
 
-    /// Makes what has been raised outlast a power cut.
-    pub(crate) fn sync(&self) {
-        if let Some(files) = &self.files {
-            _ = files.own.sync_data();
-        }
+    pub(crate) fn level(&self) -> Level {
+        self.level
     }
 
     /// Files are about to be ingested.
@@ -158,14 +158,13 @@ impl Watermark {
     /// Files have been ingested. Their record may be the first in a new list.
     ///
     /// Nothing in the log tells of such a commit, so these two files are its only other witnesses, and must outlast a power cut.
-    pub(crate) fn note_ingestion(&mut self, note: &mut OwnHeads) {
+    pub(crate) fn confirm_ingestion(&mut self, note: &mut OwnHeads) -> io::Result<()> {
         self.level.is_ingesting = false;
         self.files = None;
-        self.raise(0, note);
-        if let Some(files) = &self.files {
-            _ = files.spare_list.sync_data();
-        }
-        self.sync();
+        let files = self.record(note)?;
+        // A salvage can tell that the copy is short of the watermark, and then does not trust it.
+        _ = files.spare_list.sync_data();
+        self.files.insert(files).own.sync_data()
     }
 
     fn record(&mut self, note: &mut OwnHeads) -> io::Result<Files> {
@@ -176,8 +175,7 @@ impl Watermark {
             files = self.open()?;
             metadata = files.list.metadata()?;
         }
-        // The watermark matters more than the copy, and needs no room.
-        _ = self.follow_list(&files, metadata.len());
+        self.follow_list(&files, metadata.len())?;
         // The note comes first, since it counts as out of date if it is behind.
         note.note_level(self.level);
         files.own.write_all_at(&self.level.encode(), 0)?;
@@ -195,10 +193,15 @@ impl Watermark {
         files.list.sync_data()?;
         let (known, end) = (self.level.list_length, sound_end(&list));
         self.level.list_length = known.max(end as u64);
-        let copied = known.min(files.spare_list.metadata()?.len());
-        files.spare_list.set_len(copied)?;
-        let news = list.get(copied as usize..end).unwrap_or_default();
-        files.spare_list.write_all_at(news, copied)
+        let copy = || {
+            let copied = known.min(files.spare_list.metadata()?.len());
+            files.spare_list.set_len(copied)?;
+            let news = list.get(copied as usize..end).unwrap_or_default();
+            files.spare_list.write_all_at(news, copied)
+        };
+        // The watermark matters more than the copy, and needs no room.
+        _ = copy();
+        Ok(())
     }
 
     fn open(&mut self) -> io::Result<Files> {
