@@ -16,3 +16,7 @@ The node then keeps the position of each head in memory, and the first `nextval`
 
 **What is left.** The founder's 1, 2, 3 are looked up only in a sequence that it may not have made itself or that was redefined: PostgreSQL would repeat its own too.
 Without an index, a row that a repair brings back behind its head is found only in the next run.
+
+**How it ended.** The store notes the last change that put an item behind its lane's head (`Snapshot::last_backfill`), and the table is read again after one, or when the shown scopes have changed.
+It goes by the items that were written and not by the kind of merge, since a batch that overlaps a hole fills it too. Raising the sequence's floor was not tried: the keys need not be near each other, and a floor is the whole fleet's.
+The case is `sequence_repeats_keys_that_a_repair_has_brought_back`.

@@ -2,14 +2,15 @@
 //!
 //! Such a column cannot be asked for each value. So its table is read once, and the keys that this
 //! node could come to are remembered. After a merge, only the rows that have changed are read. The
-//! heads say which: each has a position, and the items beyond the remembered one are new.
+//! heads say which: each has a position, and the items beyond the remembered one are new. If rows
+//! may have appeared behind the heads, the table is read again.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use siding_store::{Dot, ScopeId, Seq, Store, TableId, WriterId};
+use siding_store::{Dot, ScopeId, ScopeSet, Seq, Store, TableId, WriterId};
 use siding_values::Result;
 
 use crate::errors::from_store;
@@ -40,8 +41,9 @@ impl Upcoming {
 pub(super) struct UnindexedKeys {
     upcoming: Upcoming,
     keys: BTreeSet<i64>,
-    /// The sequence of the snapshot that was last read, and the positions of its heads.
+    /// The sequence of the snapshot that was last read, the scopes that it showed, and the positions of its heads.
     read_at: u64,
+    shown: ScopeSet,
     positions: HashMap<(ScopeId, WriterId), Seq>,
 }
 
@@ -56,6 +58,7 @@ impl UnindexedKeys {
             upcoming,
             keys: BTreeSet::new(),
             read_at: rows.stored.sequence(),
+            shown: rows.stored.shown_scopes(),
             positions: positions_of(&rows.stored).map_err(from_store)?,
         };
         found.add_keys(&mut rows.scan(table, &[position])?, table, position)?;
@@ -85,6 +88,11 @@ impl UnindexedKeys {
         (table, position): (&Arc<Table>, usize),
     ) -> Result<()> {
         let stored = &rows.stored;
+        // A repair brings rows behind the heads, and so does a scope that was hidden and is shown again.
+        if stored.last_backfill() > self.read_at || stored.shown_scopes() != self.shown {
+            *self = Self::read(rows, (table, position), self.upcoming.clone())?;
+            return Ok(());
+        }
         let mut moved = HashMap::default();
         match store.changed_heads(self.read_at) {
             Some(lanes) => {
