@@ -29,6 +29,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [Collecting tombstones](collection.md)
 - [A damaged file](damage.md)
 - [Which heads a salvage keeps, and what a collected row leaves](salvaged-heads.md)
+- [What a salvage lists, and when an entry goes](listed-losses.md)
 - [Syncing with a full disk](full-disk.md)
 
 ## Sync

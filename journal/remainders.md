@@ -13,7 +13,7 @@ and looked for losses and wrong answers that the rules of 0.4.0 leave open. Thos
 | DEFAULT-1 | An `INSERT` from `siding.history` gives every region's rows to every tablet. | Reproduced, and fixed as SEC-300. |
 | SYNC-63, PROM-18 | A child stays with its old parent after a second rule. Work of 0.3.0 can show a row empty. | Reproduced. Open, with tests. |
 | STRESS-3 | Three kinds of work grow under the commit lock. | One reproduced. Open, with a test of that one. |
-| SCHEMA-12, STORE-20, 21, 64, 70 | Each needs a repair, or two or three faults of a disk at once. | Not reproduced. Known issues with no test. |
+| SCHEMA-12, STORE-20, 21, 64, 70 | Each needs a repair, or two or three faults of a disk at once. | Reproduced and [fixed](listed-losses.md), but for one form of STORE-70. |
 | SYNC-18, 52, PROM-78 | Needless waits for `siding.release`, and a checker that expects none. | Not reproduced. Known issues with no test. |
 | SCHEMA-19 | A delete or a drop takes a row's listed values. | They are in the history. A new case shows it. |
 | SCHEMA-1, 28, 50, 76 | Copies that the node cannot know of. | Limits in the guarantees. The values are in the history. |

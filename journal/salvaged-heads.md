@@ -37,7 +37,7 @@ A damaged log makes every key doubtful, and an overwritten place looks like a ho
 
 Seeds 1000 to 1199 then passed, with 257 lost deletes between them.
 
-A trial between two damaged depots still keeps its heads. Under new places the other depot could not tell that the trial has what it has lost itself, and would list a false loss.
+A trial between two damaged depots at first kept its heads, since under new places the other depot could not tell that the trial has what it has lost itself. It now [follows the same rule](listed-losses.md).
 
 ## The updates of a collected row
 

@@ -1,4 +1,4 @@
-# STORE-163: a sync brought a salvaged depot rows whose deletes it had lost (partly open)
+# STORE-163: a sync brought a salvaged depot rows whose deletes it had lost
 
 **How it showed.** A tablet inserted 2,000 rows in one transaction and deleted 20 in small ones. The only depot had all that, lost the file with it, and was salvaged with no copy, which listed a loss.
 After the next sync it showed the 20 rows again, with no values.
@@ -29,4 +29,4 @@ On real nodes, lost rows with only a key or a default came with the first batch.
 An attack on this fix found [STORE-221](store-221-overwritten-places-counted-as-holes.md).
 
 **How it ended.** By [the rule](../salvaged-heads.md), a lane that may have lost a delete goes back to an earlier head, and the first batch brings the delete. The holding back of bare roots is gone. The open test passes unchanged, and `salvaged_tablet_shows_a_row_whose_delete_it_has_lost` shows it on real nodes.
-It stays open for a delete that two depots lose at once and that their trial covers: `a_sync_brings_a_delete_that_two_depots_have_lost_at_once`. A node that reaches no peer still shows the row.
+It stayed open for a delete that two depots lose at once, until their trial [followed the same rule](../listed-losses.md). `a_sync_brings_a_delete_that_two_depots_have_lost_at_once` passes unchanged. A node that reaches no peer still shows the row.

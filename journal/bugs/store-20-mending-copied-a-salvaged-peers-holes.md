@@ -19,3 +19,5 @@ The tests are `mending_copies_holes_after_a_missed_collection`, `rows_that_came_
 
 **What is left.** Both need the lost places, which are unknown if the items were lost with the rows, and are not kept beyond 20,000 runs. The entry then stays until it is dismissed.
 So it does if a lost write is overwritten or collected before the last has come back. In each case the loss stays listed, and the rows that were not let through are still in `salvaged-*`.
+
+**How it ended.** An entry goes once each write is [accounted for](../listed-losses.md), whether by its item, a head or another salvage. That page has what no node can account for.

@@ -23,3 +23,6 @@ The survey also keeps a lost file from uncovering a row that a live set had remo
 
 The tests are `rows_from_before_a_first_copy_that_were_lost_with_their_items_are_not_taken`, `a_row_that_was_collected_before_a_first_copy_does_not_pass_for_lost` and
 `a_lost_file_revives_no_row_that_a_peers_live_set_had_removed`. Each such merge reads the keys of the scope's items once more, and syncs the note, which grows by about the size of a live set.
+
+**How it ended.** With no note, the lanes go back and leave no holes, and the deletes that nothing names are [listed until a peer covers them](../listed-losses.md).
+The test is `a_depot_that_has_lost_its_notes_leaves_no_deleted_row_on_an_offline_node`.

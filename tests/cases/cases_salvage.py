@@ -170,6 +170,81 @@ def power_cut_takes_the_note_of_own_heads_back_too(f):
     power_cut_spoils_last_record(f, 50, lambda node: max((node.dir / "rows").glob("*.log")), ["OWN-HEADS"])
 
 
+# While the file $FAULT exists, the watermark cannot be synced.
+FAILING_WATERMARK = r"""
+#define _GNU_SOURCE
+#include <errno.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int fdatasync(int fd) {
+    char name[64], path[4096] = "";
+    snprintf(name, sizeof name, "/proc/self/fd/%d", fd);
+    if (!access(getenv("FAULT"), F_OK) && readlink(name, path, sizeof path - 1) > 0 && strstr(path, "WATERMARK")) return errno = EIO, -1;
+    return syscall(SYS_fdatasync, fd);
+}
+"""
+
+
+def commit_while_the_watermark_fails(f, rows):
+    depot, tablet = f.pair(*READINGS)
+    tablet.stop()
+    fault = f.dir / "fault"
+    tablet.env = {"LD_PRELOAD": preloaded(f, FAILING_WATERMARK), "FAULT": str(fault)}
+    tablet.cut()
+    tablet.start().rows(insert(-9, 0))
+    fault.touch()
+    state = tablet.state(insert(1, rows))
+    f.require(state in ("58030", "57P01"), f"answer: {state or 'success'}, although a power cut could hide the loss of that commit")
+    fault.unlink()
+    f.require(until(lambda: not tablet.state(insert(-10, -10)), 60, 0.5), f"recovers: {answer(tablet, 'SELECT 1')}")
+    tablet.heal()
+    f.sync()
+    found = [node.one("SELECT count(*) FROM readings") for node in (depot, tablet)]
+    f.expect(found in ([11] * 2, [11 + rows] * 2) and not listed(depot), f"whole: the nodes have {found} rows, and list {listed(depot)}")
+    f.expect(not tablet.rows("SELECT * FROM siding.check()"), "sound: the check finds flaws")
+
+
+@case("loss", "STORE-21")
+def commit_is_acknowledged_without_its_watermark(f):
+    """The fsync of the watermark fails, so nothing on disk would tell damage to this commit's record from a power cut."""
+    commit_while_the_watermark_fails(f, 50)
+
+
+@case("loss", "STORE-21")
+def large_commit_is_acknowledged_without_its_watermark(f):
+    """The same for a commit whose record is in the list of files."""
+    commit_while_the_watermark_fails(f, 5000)
+
+
+@case("promise", "SCHEMA-12")
+def sequence_repeats_keys_that_a_repair_has_brought_back(f):
+    """A tablet has begun to count through the keys of rows that its depot has lost, when repair brings those. No index begins with the column."""
+    depot, tablet = f.pair("CREATE TABLE notes (id serial, region int DEFAULT 1, note text, PRIMARY KEY (region, id))")
+    mate = f.add("mate", [depot], (1,))
+    first = tablet.one("INSERT INTO notes DEFAULT VALUES RETURNING id")
+    f.settle()
+    tablet.cut()
+    depot.rows(f"""INSERT INTO notes SELECT i, 1, (SELECT string_agg(md5(i || '.' || n), '') FROM generate_series(1, 30) n)
+                   FROM generate_series({first + 1}, {first + 900}) i""")
+    f.sync(mate)
+    mate.cut()
+    depot.stop()
+    depot.start().stop()
+    flip(tables(depot)[-1], tables(depot)[-1].stat().st_size // 3)
+    f.require("incomplete" in salvage(f, depot).stdout, "set-up: no row was lost")
+    depot.start().ready()
+    tablet.heal()
+    f.sync(tablet)
+    lost = tablet.one(f"SELECT min(i) FROM generate_series({first}, {first + 900}) i WHERE i NOT IN (SELECT id FROM notes)")
+    f.require((found := tablet.one("SELECT nextval('notes_id_seq')")) == lost, f"set-up: it counts from {found}, and not from {lost}")
+    mate.heal()
+    comes_to(f, "durable", tablet, "SELECT count(*) FROM notes", [("901",)])
+    f.expect(not (state := tablet.state("INSERT INTO notes DEFAULT VALUES")), f"no-collision: an insert gets {state}")
+
+
 @case("loss", "STORE-20")
 def mending_from_a_salvaged_peer_copies_its_holes(f):
     """Both depots have one bad block, in different rows, and one cannot start. That one mends from the other's salvage."""

@@ -287,7 +287,7 @@ pub fn salvage(options: &Options) -> Result<()> {
         salvaged.rows, salvaged.unreadable
     );
     if salvaged.has_losses {
-        println!("What was lost is listed in siding.conflicts as incomplete.");
+        println!("What is or may be lost is listed in siding.conflicts as incomplete.");
     }
     println!(
         "The damaged files are still in the folder, under salvaged-*. Delete them when you are content."

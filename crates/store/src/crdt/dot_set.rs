@@ -1,6 +1,6 @@
 //! A set of places, kept as ranges of positions.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -75,6 +75,37 @@ impl DotSet {
                 self.ranges.insert((lane, start), from);
             }
         }
+    }
+
+    pub(crate) fn remove_all(&mut self, other: &Self) {
+        for (lane, from, to) in other.ranges() {
+            self.remove_range(lane, from, to);
+        }
+    }
+
+    /// The scopes in which it has a place.
+    pub(crate) fn scopes(&self) -> BTreeSet<ScopeId> {
+        self.ranges.keys().map(|((scope, _), _)| *scope).collect()
+    }
+
+    /// The places in `scope`, as far as the first `range_count` of its ranges.
+    pub(crate) fn part_in(&self, scope: ScopeId, range_count: usize) -> Self {
+        let (first, last) = ((scope, WriterId::MIN), (scope, WriterId::MAX));
+        let ranges = self.ranges.range((first, 0)..=(last, Seq::MAX));
+        let ranges = ranges.take(range_count).map(|(start, end)| (*start, *end));
+        Self {
+            ranges: ranges.collect(),
+        }
+    }
+
+    /// All places from the first to the last of each lane.
+    pub(crate) fn spans(&self) -> Self {
+        let mut spans = Self::default();
+        for (lane, from, to) in self.ranges() {
+            let first = spans.ranges_of(lane).next().map_or(from, |(it, _)| it);
+            spans.insert_range(lane, first, to);
+        }
+        spans
     }
 
     /// Takes out the places that `other` has in `lane`.
@@ -153,8 +184,6 @@ impl From<Encoded> for DotSet {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
     use proptest::prelude::*;
 
     use super::*;
@@ -195,6 +224,9 @@ mod tests {
                 let place = Dot::new(WriterId(1), position);
                 prop_assert_eq!(places.contains(scope, place), expected.contains(&(scope, place)));
             }
+            let spans = places.spans();
+            prop_assert!(spans.range_count() <= 2);
+            prop_assert!(expected.iter().all(|(scope, place)| spans.contains(*scope, *place)));
             let bytes = postcard::to_stdvec(&places).unwrap();
             prop_assert_eq!(postcard::from_bytes::<DotSet>(&bytes).unwrap(), places);
         }

@@ -2,7 +2,7 @@
 //!
 //! A place inside a horizon that has no item passes for collected. So a salvaged node's live sets would take the lost rows from
 //! the very nodes that still have them, and so would those of any node that took its copy from it. Every live set therefore
-//! counts these *holes* as items, until their rows really are collected.
+//! counts these *holes* as items, until a node that has had their writes finds them overwritten or collected.
 //!
 //! ```text
 //! row: named after the scope, and living in it     a column for each salvage: the places that it lost there
@@ -16,15 +16,15 @@ use std::collections::BTreeSet;
 use crate::repair::losses::LOSSES;
 use crate::rocks::collected_places::CollectedPlaces;
 use crate::{
-    ColumnId, Document, DotSet, LiveSet, Location, Result, RowId, RowKey, ScopeId, Seq, Snapshot,
-    Store,
+    ColumnId, Document, Dot, DotSet, LiveSet, Location, Result, RowId, RowKey, ScopeId, Seq,
+    Snapshot, Store,
 };
 
 /// The columns before this are those of the list of losses, whose table the rows share.
 const FIRST_COLUMN: u32 = 1 << 16;
 const COLUMNS: u128 = 1 << 30;
 /// So many ranges and places of one scope count, since they come from peers and each live set has them.
-const RANGES_MAX: usize = 100_000;
+pub(super) const RANGES_MAX: usize = 100_000;
 const PLACES_MAX: u64 = 1 << 28;
 
 fn row_of(scope: ScopeId) -> RowKey {
@@ -35,6 +35,22 @@ fn row_of(scope: ScopeId) -> RowKey {
 fn columns_of(row: &Document) -> impl Iterator<Item = (ColumnId, DotSet)> {
     let cells = row.cells().iter().filter(|cell| cell.column.is_user());
     cells.filter_map(|cell| Some((cell.column, postcard::from_bytes(&cell.value).ok()?)))
+}
+
+/// All places of `scope` that any column of `row` has.
+pub(super) fn places_named_by(row: &Document, scope: ScopeId) -> DotSet {
+    let mut all = DotSet::default();
+    for (_, places) in columns_of(row) {
+        all.insert_all(&places.part_in(scope, usize::MAX));
+    }
+    all
+}
+
+/// The column of the salvage that is under way.
+pub(super) fn column_of_salvage(store: &Store) -> Result<ColumnId> {
+    let replacement = store.snapshot().replacement()?.to_be_bytes();
+    let name = RowId::named(&[&store.node().0, &replacement]);
+    Ok(ColumnId(FIRST_COLUMN + (name.0 % COLUMNS) as u32))
 }
 
 /// Takes out of `holes` the places that `collected` names.
@@ -71,29 +87,65 @@ impl Snapshot {
         Ok(holes)
     }
 
+    /// The same with no limit on their number, for when a hole that is left out would pass for filled.
+    pub(super) fn all_holes(&self, scope: ScopeId) -> Result<DotSet> {
+        Ok(places_named_by(&self.row_of_holes(scope)?, scope))
+    }
+
     fn row_of_holes(&self, scope: ScopeId) -> Result<Document> {
-        let row = self.document(row_of(scope))?;
+        self.row_in(row_of(scope), scope)
+    }
+
+    /// The cells that a row has in `scope`.
+    pub(super) fn row_in(&self, key: RowKey, scope: ScopeId) -> Result<Document> {
+        let row = self.document(key)?;
         Ok(Document::from_cells(row.fragment(scope).to_vec()))
+    }
+
+    /// Those of `places` whose writes this node has had, if its heads are to be believed: they are covered, and are no holes.
+    pub(super) fn vouched_for(&self, places: &DotSet) -> Result<DotSet> {
+        let mut vouched = self.covered_part(places)?;
+        for scope in vouched.scopes() {
+            vouched.remove_all(&self.all_holes(scope)?);
+        }
+        Ok(vouched)
+    }
+
+    /// Those of `places` that the heads cover.
+    pub(super) fn covered_part(&self, places: &DotSet) -> Result<DotSet> {
+        let mut covered = places.clone();
+        for (lane, ..) in places.spans().ranges() {
+            let head = self.head(lane.0, lane.1)?;
+            covered.remove_range(lane, head.map_or(0, |it| it.position), Seq::MAX);
+        }
+        Ok(covered)
+    }
+
+    /// Those of `places` that have no item.
+    pub(super) fn vacant_part(&self, places: &DotSet) -> Result<DotSet> {
+        let mut vacant = places.clone();
+        for (lane @ (scope, writer), from, to) in places.ranges() {
+            for item in self.item_keys(scope, Dot::new(writer, from + 1)..=Dot::new(writer, to)) {
+                let position = item?.0.position;
+                vacant.remove_range(lane, position - 1, position);
+            }
+        }
+        Ok(vacant)
     }
 }
 
 impl Store {
-    /// Tells the fleet of this salvage's `holes`. One that is cut short and begun again overwrites its own.
-    pub(crate) fn note_holes(&self, holes: &DotSet) -> Result<()> {
-        let snapshot = self.snapshot();
-        let replacement = snapshot.replacement()?.to_be_bytes();
-        let name = RowId::named(&[&self.node().0, &replacement]);
-        let column = ColumnId(FIRST_COLUMN + (name.0 % COLUMNS) as u32);
-        let ranges = Vec::from_iter(holes.ranges());
-        for ranges in ranges.chunk_by(|(one, ..), (next, ..)| one.0 == next.0) {
-            let ((scope, _), ..) = ranges[0];
-            let mut places = DotSet::default();
-            for &(lane, from, to) in ranges.iter().take(RANGES_MAX) {
-                places.insert_range(lane, from, to);
-            }
+    /// Tells the fleet of this salvage's `holes`, and the caller whether it could name them all. One that is cut short and
+    /// begun again overwrites its own.
+    pub(crate) fn note_holes(&self, holes: &DotSet) -> Result<bool> {
+        let (snapshot, column) = (self.snapshot(), column_of_salvage(self)?);
+        let mut untold = holes.clone();
+        for scope in holes.scopes() {
+            let places = holes.part_in(scope, RANGES_MAX);
             self.write_holes(scope, &snapshot, vec![(column, places)])?;
+            untold.remove_all(&self.snapshot().all_holes(scope)?);
         }
-        Ok(())
+        Ok(untold.is_empty())
     }
 
     /// Takes in that `places` are about to be collected in `scope`, and so are no holes any more.
@@ -109,7 +161,7 @@ impl Store {
         Ok(())
     }
 
-    /// A merge into `scopes` may have brought holes at places that this node took for collected `before` it: new ones, or
+    /// A merge into `scopes` may have brought holes at places that this node knew to be overwritten or collected `before` it: new ones, or
     /// the column of a node that closed other holes at the same time as this one, and whose write won.
     pub(crate) fn close_merged_holes(
         &self,
@@ -127,11 +179,10 @@ impl Store {
             .filter(|scope| shown.contains(*scope))
         {
             let mut new = now.written_holes(scope)?;
-            for (lane, from, to) in before.written_holes(scope)?.ranges() {
-                new.remove_range(lane, from, to);
-            }
-            if !new.is_empty() {
-                self.close_holes_by(&[before.live_set(scope)?])?;
+            new.remove_all(&before.all_holes(scope)?);
+            let vacant = before.vacant_part(&before.covered_part(&new)?)?;
+            if !vacant.is_empty() {
+                self.shrink_holes(scope, |holes| holes.remove_all(&vacant))?;
             }
         }
         Ok(())

@@ -9,7 +9,7 @@
 //! - a head that depends on a place which is given up, since it has only a part of some transaction;
 //! - a head that covers collected deletes of which this node could then tell nobody.
 //!
-//! A lane that goes back is sent again, and may have millions of rows. So if the damage has taken nothing but live rows, the
+//! A lane that goes back is sent again, and may have millions of rows. So if the damage is known to have taken nothing but live rows, the
 //! heads stay, and repair fills their holes (`holes.rs`).
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -126,8 +126,9 @@ impl<'a> KeptHeads<'a> {
     /// A lost head is reason enough too. Its lane is sent again, and a row would then come without its values in the holes.
     pub(super) fn go_back_before_holes(&mut self, items: &Items) -> Result<()> {
         let old_database = self.old_database;
-        let has_lost_more =
-            old_database.has_gap_in(keys::GRAVE) || old_database.has_gap_in(keys::HEAD);
+        let has_lost_more = old_database.has_gap_in(keys::GRAVE)
+            || old_database.has_gap_in(keys::HEAD)
+            || self.may_take_collected_for_lost(items)?;
         if !old_database.may_lack_rows() || !has_lost_more {
             return Ok(());
         }
@@ -159,6 +160,20 @@ impl<'a> KeptHeads<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Whether a place has lost its item that may have been collected, with no note left to say so. As a hole it would keep
+    /// its row alive on a node that has missed the delete, and that node would get heads which cover the delete.
+    fn may_take_collected_for_lost(&self, items: &Items) -> Result<bool> {
+        for &lane in self.readable.keys().filter(|it| self.coverage.holds(it.0)) {
+            let surveyed = self.old_database.collected.surveyed_up_to(lane);
+            let from = self.coverage.covered(lane.0, lane.1)?.max(surveyed);
+            let to = self.unnamed_up_to(lane);
+            if from < to && !items.silence(self.old_database, lane, from, to).is_empty() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Leaves the lanes that are `doubted` at the copy's heads, and takes back all that must go with those which have gone back.
@@ -231,6 +246,48 @@ impl<'a> KeptHeads<'a> {
         let lanes = self.candidates.iter();
         let newest = lanes.filter_map(|(lane, heads)| Some((*lane, heads.last()?.clone())));
         newest.collect()
+    }
+
+    /// The places beyond the kept heads, as far as the readable ones.
+    pub(super) fn uncovered_places(&self) -> Result<DotSet> {
+        self.places_beyond_heads(|lane| position_in(&self.readable, lane))
+    }
+
+    /// The places beyond the kept heads that may have had a collected delete which the note does not name. A horizon tells how
+    /// far those go, unless the newest one may be lost with its head.
+    pub(super) fn unnamed_deletes(&self) -> Result<DotSet> {
+        let mut places = self.places_beyond_heads(|lane| {
+            if self.was_dropped(lane) {
+                0
+            } else if self.old_database.is_in_gap(&keys::head(lane.0, lane.1)) {
+                self.last_position(lane)
+            } else if self.readable.contains_key(&lane) {
+                self.unnamed_up_to(lane)
+            } else {
+                0
+            }
+        })?;
+        for (&lane, head) in &self.readable {
+            let note = &self.old_database.collected;
+            note.remove_from(&mut places, lane, head.position);
+        }
+        Ok(places)
+    }
+
+    /// Whether the node had given the lane's scope up, so that only the damage has uncovered its head.
+    fn was_dropped(&self, lane: Lane) -> bool {
+        let noted = self.noted.as_ref();
+        noted.is_some_and(|noted| noted.get(&lane).is_none_or(|position| *position == 0))
+    }
+
+    fn places_beyond_heads(&self, last: impl Fn(Lane) -> Seq) -> Result<DotSet> {
+        let mut places = DotSet::default();
+        for lane in self.lanes() {
+            if !self.readable.get(&lane).is_some_and(Head::is_record) {
+                places.insert_range(lane, self.kept(lane)?, last(lane));
+            }
+        }
+        Ok(places)
     }
 
     /// What the heads that are given up depended on, unless that is given up too. Their cells need it under their new places.

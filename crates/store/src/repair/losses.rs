@@ -2,13 +2,16 @@
 //!
 //! ```text
 //! row: named after the node, the occasion and the table        LOSS        a `Loss`
-//!                                                              PLACES      those of its writes, unless they are too many or unknown
-//!                                                              RECOVERED   present once a node has had all of them again
+//!                                                              PLACES      those of its writes that are still missing, if known
+//!                                                              RECOVERED   present once none is
+//!                                                              HOLES_TOLD  present if the fleet knows all holes of that salvage
 //! ```
+//!
+//! A write is missing until its place has an item, or is covered and no hole, or another salvage has given it a new place.
 //!
 //! Any member can write an entry, so the list is only shown. Which rows to keep is told by the holes (`holes.rs`).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -21,12 +24,13 @@ pub(crate) const LOSSES: TableId = TableId(25);
 const LOSS: ColumnId = ColumnId::FIRST_USER;
 const PLACES: ColumnId = ColumnId(LOSS.0 + 1);
 const RECOVERED: ColumnId = ColumnId(LOSS.0 + 2);
+const HOLES_TOLD: ColumnId = ColumnId(LOSS.0 + 3);
 /// An entry names this many of its rows at most, since every node keeps it.
 const NAMED_ROWS_MAX: usize = 1000;
-/// The same for its ranges of places, which take a few bytes each.
+/// The same for its ranges of places, which take a few bytes each. Beyond that it has one range for each lane.
 const NAMED_RANGES_MAX: usize = 20_000;
 
-/// Writes that a node's damaged database had, that no peer could supply and that could not be read. The transactions
+/// Writes that a node's damaged database had or may have had, that no peer could supply and that could not be read. The transactions
 /// that they belonged to may be shown in part.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Loss {
@@ -42,7 +46,15 @@ pub struct Loss {
 
 /// What one salvage has missed so far.
 #[derive(Default)]
-pub(crate) struct Losses(BTreeMap<Option<TableId>, Missed>);
+pub(crate) struct Losses {
+    by_table: BTreeMap<Option<TableId>, Missed>,
+    /// What the copy has under new places. That is missed, and leaves holes, but is not listed.
+    reannounced: DotSet,
+    /// The places of all that is missed.
+    places: DotSet,
+    /// Those of them that have an item.
+    itemised: DotSet,
+}
 
 #[derive(Default)]
 struct Missed {
@@ -54,45 +66,68 @@ struct Missed {
 }
 
 impl Losses {
-    /// Takes in that a write to this row is lost.
-    pub(crate) fn add_row(&mut self, key: RowKey, scope: ScopeId, place: Dot) {
-        let missed = self.0.entry(Some(key.table)).or_default();
-        missed.count += 1;
+    /// For a salvage into `copy`.
+    pub(super) fn beside(copy: &Snapshot) -> Result<Self> {
+        let mut losses = Self::default();
+        if copy.has_had_losses() {
+            losses.reannounced = copy.reannounced(copy.scopes()?)?;
+        }
+        Ok(losses)
+    }
+
+    /// Takes in that the write of an item is lost, and to which row. With no `row` the item may be an outdated one.
+    pub(crate) fn add_item(&mut self, row: Option<RowKey>, scope: ScopeId, place: Dot) {
+        self.places.insert(scope, place);
+        self.itemised.insert(scope, place);
+        if self.reannounced.contains(scope, place) {
+            return;
+        }
+        let missed = self.by_table.entry(row.map(|it| it.table)).or_default();
         missed.places.insert(scope, place);
-        if missed.rows.len() < NAMED_ROWS_MAX && !missed.rows.contains(&key.row) {
-            missed.rows.push(key.row);
+        if let Some(key) = row {
+            missed.count += 1;
+            if missed.rows.len() < NAMED_ROWS_MAX && !missed.rows.contains(&key.row) {
+                missed.rows.push(key.row);
+            }
         }
     }
 
     /// Takes in that the writes at `places` may be lost, whose rows are not known.
-    pub(crate) fn add_places(&mut self, places: &DotSet) {
+    pub(crate) fn add_places(&mut self, mut places: DotSet) {
+        self.places.insert_all(&places);
+        for (lane, ..) in places.spans().ranges() {
+            places.remove_lane_of(&self.reannounced, lane);
+        }
         if !places.is_empty() {
-            self.0.entry(None).or_default().places.insert_all(places);
+            let missed = self.by_table.entry(None).or_default();
+            missed.places.insert_all(&places);
         }
     }
 
     /// Takes in that writes may be lost of which not even the places are known.
     pub(crate) fn add_unknown(&mut self) {
-        self.0.entry(None).or_default().is_open_ended = true;
+        self.by_table.entry(None).or_default().is_open_ended = true;
     }
 
     pub(crate) fn count(&self) -> u64 {
-        self.0.values().map(|missed| missed.count).sum()
+        self.by_table.values().map(|missed| missed.count).sum()
     }
 
-    /// The places of the writes whose rows are known.
-    pub(crate) fn places(&self) -> DotSet {
-        let mut places = DotSet::default();
-        for (table, missed) in &self.0 {
-            if table.is_some() {
-                places.insert_all(&missed.places);
-            }
-        }
-        places
+    pub(crate) fn places(&self) -> &DotSet {
+        &self.places
     }
 
+    pub(crate) fn itemised_places(&self) -> &DotSet {
+        &self.itemised
+    }
+
+    pub(crate) fn has_entries(&self) -> bool {
+        !self.by_table.is_empty()
+    }
+
+    /// Whether nothing is missed, listed or not.
     pub(crate) fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        !self.has_entries() && self.places.is_empty()
     }
 }
 
@@ -106,21 +141,6 @@ impl Snapshot {
     /// Whether any salvage has ever left a hole, which the node that made it may have still.
     pub(crate) fn has_had_losses(&self) -> bool {
         self.row_count(LOSSES) > 0
-    }
-
-    /// Whether there are any `places`, and each has an item.
-    fn has_items_at(&self, places: &DotSet) -> Result<bool> {
-        for ((scope, writer), from, to) in places.ranges() {
-            let mut count = 0;
-            for item in self.item_keys(scope, Dot::new(writer, from + 1)..=Dot::new(writer, to)) {
-                item?;
-                count += 1;
-            }
-            if count < to - from {
-                return Ok(false);
-            }
-        }
-        Ok(!places.is_empty())
     }
 
     fn loss_entries(&self) -> Result<Vec<(RowKey, Document, Loss)>> {
@@ -144,18 +164,40 @@ fn places_in(entry: &Document) -> DotSet {
     places.unwrap_or_default()
 }
 
+fn encode(places: &DotSet) -> Vec<u8> {
+    // The places in between are not missing, or are listed anyway, so this costs an entry nothing but their checking.
+    let spans = (places.range_count() > NAMED_RANGES_MAX).then(|| places.spans());
+    postcard::to_stdvec(spans.as_ref().unwrap_or(places)).expect("places serialise")
+}
+
 impl Store {
-    /// Takes off the list those of this node's losses that a merge has made good. Unless it `was_repair`, it can have brought
-    /// only places that the heads `before` it did not cover.
-    pub(crate) fn unlist_merged(&self, before: &Snapshot, was_repair: bool) -> Result<()> {
+    /// Takes off the list those of this node's losses that a merge has made good. It has brought heads of `scopes` to the
+    /// snapshot `before`. Unless it `may_have_mended` holes, only their moving matters.
+    pub(crate) fn unlist_merged(
+        &self,
+        before: &Snapshot,
+        scopes: &BTreeSet<ScopeId>,
+        may_have_mended: bool,
+    ) -> Result<()> {
         let now = self.snapshot();
+        let may_have_mended = may_have_mended
+            || now.last_backfill() > before.sequence()
+            || now.merged_since(before.sequence()).any(|it| it == LOSSES);
         self.unlist_recovered(|loss, places| {
-            let is_own = loss.node == self.node();
-            Ok(is_own && (was_repair || (now.covers(places)? && !before.covers(places)?)))
+            if loss.node != self.node() || may_have_mended {
+                return Ok(loss.node == self.node());
+            }
+            for scope in &places.scopes() & scopes {
+                let part = places.part_in(scope, usize::MAX);
+                if now.covered_part(&part)? != before.covered_part(&part)? {
+                    return Ok(true);
+                }
+            }
+            Ok(false)
         })
     }
 
-    /// Takes off the list those of the `chosen` losses of which every write is here.
+    /// Takes off the list those of the `chosen` losses of which no write is missing here.
     pub(crate) fn unlist_recovered(
         &self,
         chosen: impl Fn(&Loss, &DotSet) -> Result<bool>,
@@ -165,23 +207,42 @@ impl Store {
             return Ok(());
         }
         for (key, entry, loss) in snapshot.loss_entries()? {
-            let places = places_in(&entry);
-            if chosen(&loss, &places)? && snapshot.has_items_at(&places)? {
-                let mut write_set = self.draft(&snapshot);
-                write_set.skip_gate();
-                write_set.update(key, &entry, Location::GLOBAL, [(RECOVERED, [1])])?;
-                self.commit(write_set)?;
+            let mut places = places_in(&entry);
+            if places.is_empty() || !chosen(&loss, &places)? {
+                continue;
             }
+            places.remove_all(&snapshot.reannounced(places.scopes())?);
+            if entry.cell(HOLES_TOLD).is_some() {
+                places.remove_all(&snapshot.vouched_for(&places)?);
+            }
+            let missing = snapshot.vacant_part(&places)?;
+            let cell = if missing.is_empty() {
+                (RECOVERED, vec![1])
+            } else if missing != places && missing.range_count() <= NAMED_RANGES_MAX {
+                // An item that has filled a hole may be overwritten before the last has come.
+                (PLACES, encode(&missing))
+            } else {
+                continue;
+            };
+            let mut write_set = self.draft(&snapshot);
+            write_set.skip_gate();
+            write_set.update(key, &entry, Location::GLOBAL, [cell])?;
+            self.commit(write_set)?;
         }
         Ok(())
     }
 
     /// Nothing is listed twice for one `occasion`, so a salvage can be cut short and begun again.
-    pub(crate) fn list_losses(&self, losses: &Losses, occasion: u64) -> Result<()> {
+    pub(crate) fn list_losses(
+        &self,
+        losses: &Losses,
+        occasion: u64,
+        are_holes_told: bool,
+    ) -> Result<()> {
         let (snapshot, node) = (self.snapshot(), self.node());
         let mut write_set = self.draft(&snapshot);
         write_set.skip_gate();
-        for (table, missed) in &losses.0 {
+        for (table, missed) in &losses.by_table {
             let name = postcard::to_stdvec(&(node, occasion, table)).expect("ids serialise");
             let key = RowKey::new(LOSSES, RowId::named(&[b"loss", &name]));
             let loss = Loss {
@@ -193,11 +254,11 @@ impl Store {
             };
             if snapshot.document(key)?.is_empty() {
                 let mut cells = vec![(LOSS, postcard::to_stdvec(&loss).expect("losses serialise"))];
-                if !missed.is_open_ended && missed.places.range_count() <= NAMED_RANGES_MAX {
-                    cells.push((
-                        PLACES,
-                        postcard::to_stdvec(&missed.places).expect("places serialise"),
-                    ));
+                if !missed.is_open_ended {
+                    cells.push((PLACES, encode(&missed.places)));
+                }
+                if are_holes_told {
+                    cells.push((HOLES_TOLD, vec![1]));
                 }
                 write_set.insert(key, Location::GLOBAL, cells)?;
             }

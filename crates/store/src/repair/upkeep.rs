@@ -60,7 +60,9 @@ impl<'a> Upkeep<'a> {
             Err(error) => !error.is_bad_disk(),
             Ok(()) => {
                 warn_of_open_holes(store.close_merged_holes(&self.before, &self.merged));
-                if let Err(error) = store.unlist_merged(&self.before, self.is_repair) {
+                let may_have_mended = self.is_repair || !self.thinned.is_empty();
+                let unlisted = store.unlist_merged(&self.before, &self.merged, may_have_mended);
+                if let Err(error) = unlisted {
                     tracing::warn!(%error, hint = "dismiss them in siding.conflicts", "could not unlist lost writes that may be back");
                 }
                 self.survey().inspect_err(warn_of_old_surveys).is_ok()

@@ -250,6 +250,11 @@ impl CollectedPlaces {
         }
     }
 
+    /// Up to where a survey tells which places of `lane` were vacant.
+    pub(crate) fn surveyed_up_to(&self, lane: Lane) -> Seq {
+        self.survey_of(lane).map_or(0, |survey| survey.head)
+    }
+
     /// Whether this is a form of a row from before it was collected.
     pub(crate) fn names(&self, document: &Document) -> bool {
         let mut places = document.places().into_iter();

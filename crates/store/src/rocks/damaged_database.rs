@@ -39,8 +39,6 @@ pub(crate) struct DamagedDatabase {
     logged: Vec<Change>,
     /// With each, a sequence number that none of its changes can be later than.
     gaps: Vec<(Gap, u64)>,
-    /// Whether the list of files, or its copy, could say which tables there should be.
-    knows_its_tables: bool,
     /// Whether a table may be gone that no gap stands for.
     pub(crate) may_lack_tables: bool,
     /// The first sequence number of the oldest file that has lost both rows and items, and so perhaps all trace of a delete.
@@ -70,7 +68,6 @@ impl DamagedDatabase {
             tables: Vec::new(),
             logged: Vec::new(),
             gaps: Vec::new(),
-            knows_its_tables: false,
             may_lack_tables: false,
             traceless_from: None,
             intact_before: u64::MAX,
@@ -84,7 +81,7 @@ impl DamagedDatabase {
 
     fn read_tables(&mut self, rows: &Path) -> Result<()> {
         let list = FileList::read(rows)?;
-        self.knows_its_tables = list.is_whole || list.has_every_commit;
+        let knows_its_tables = list.is_whole || list.has_every_commit;
         let present = numbered_files(rows, "", ".sst")?;
         let mut has_unlisted_successor = false;
         let mut last_sequence = 0;
@@ -123,9 +120,13 @@ impl DamagedDatabase {
             });
         }
         let is_any_missing = list.files.keys().any(|number| !present.contains(number));
-        self.may_lack_tables = !self.knows_its_tables || (has_unlisted_successor && is_any_missing);
+        self.may_lack_tables = !knows_its_tables || (has_unlisted_successor && is_any_missing);
         if self.may_lack_tables {
             self.intact_before = 0;
+        }
+        // Only a list tells of an ingested file, and any key may have been in one that is gone.
+        if !knows_its_tables {
+            self.gaps.push((Gap::everything(), u64::MAX));
         }
         for file in list.files.values() {
             if present.contains(&file.number) {
@@ -236,7 +237,7 @@ impl DamagedDatabase {
 
     /// Whether the damage has taken no key at all, as when it is in a footer or in the list of files.
     pub(crate) fn is_whole(&self) -> bool {
-        self.knows_its_tables && !self.has_gaps()
+        !self.has_gaps()
     }
 
     pub(crate) fn has_gaps(&self) -> bool {
@@ -244,7 +245,11 @@ impl DamagedDatabase {
     }
 
     pub(crate) fn may_lack_rows(&self) -> bool {
-        self.may_lack_tables || self.has_gap_in(keys::DOCUMENT) || self.has_gap_in(keys::GRAVE)
+        self.may_lack_tables || self.has_gap_in_rows()
+    }
+
+    pub(crate) fn has_gap_in_rows(&self) -> bool {
+        self.has_gap_in(keys::DOCUMENT) || self.has_gap_in(keys::GRAVE)
     }
 
     pub(crate) fn has_gap_in(&self, space: u8) -> bool {
@@ -284,7 +289,7 @@ impl DamagedDatabase {
         places
     }
 
-    fn is_order_in_doubt(&self) -> bool {
+    pub(crate) fn is_order_in_doubt(&self) -> bool {
         self.tables.iter().any(|table| table.may_be_misplaced)
     }
 
