@@ -10,9 +10,14 @@
 //!
 //! It only decides what is listed as lost (`losses.rs`). No row is kept or removed on its word.
 
+use siding_crdt::{DotSet, Location, RowId, RowKey, ScopeId};
+use siding_disk::Result;
+
+use crate::read::snapshot::Snapshot;
 use crate::repair::holes::{RANGES_MAX, column_of_salvage, places_named_by};
 use crate::repair::losses::LOSSES;
-use crate::{DotSet, Location, Result, RowId, RowKey, ScopeId, Snapshot, Store, WriteSet};
+use crate::store::Store;
+use crate::write::write_set::WriteSet;
 
 fn row_of(scope: ScopeId) -> RowKey {
     let name = RowId::named(&[b"reannounced", &scope.0.to_be_bytes()]);
