@@ -90,6 +90,10 @@ impl Fleet {
         store.commit(write_set).unwrap();
     }
 
+    pub fn collect_blobs(&self, node: usize) {
+        self.nodes[&node].replica.collect_blobs().unwrap();
+    }
+
     pub fn has(&self, node: usize, id: BlobId) -> bool {
         self.store(node).blobs().has(&id)
     }
@@ -253,6 +257,47 @@ fn a_batch_whose_value_was_overwritten_while_its_sender_was_away_is_replaced() {
     assert_eq!(fleet.store(1).collect_blobs().unwrap(), 1);
     fleet.sync(1, 0);
     assert!(fleet.agree(0, 1, "a") && fleet.has(0, new));
+}
+
+/// The depot has a batch of tablet 1 with three values, and lacks some of the last. Only the first has reached tablet 2.
+fn cut_off_amid_values() -> (Fleet, [BlobId; 3]) {
+    let mut fleet = fleet(&["all", "a", "a"]);
+    let shared = fleet.photograph(1, 'a', &noise(0, 10_000), ORDINARY);
+    fleet.sync(1, 2);
+    fleet.insert(1, "a", 1000);
+    let unshared = fleet.photograph(1, 'a', &noise(1, 10_000), ORDINARY);
+    let long = fleet.photograph(1, 'a', &noise(2, 8 * MB), ORDINARY);
+    let link = fleet.connect(1, 0);
+    fleet.flights_until(|fleet| fleet.has(0, shared) && fleet.has(0, unshared));
+    fleet.links.remove(&link);
+    assert!(!fleet.has(0, long) && !fleet.staging_files(0).is_empty());
+    (fleet, [shared, unshared, long])
+}
+
+#[test]
+fn a_staged_batch_keeps_only_the_values_whose_writes_have_not_come_from_elsewhere() {
+    for restarts in [false, true] {
+        let (mut fleet, [shared, unshared, long]) = cut_off_amid_values();
+        fleet.sync(2, 0);
+        assert!(fleet.shows(0, shared));
+        let location = Location::of(scope('a'));
+        write_photo(fleet.store(0), shared.row, location, b"another", ORDINARY);
+        fleet.pass(Duration::from_secs(8 * 24 * 3600));
+        if restarts {
+            fleet.restart(0);
+        }
+        fleet.settle_slowly();
+        fleet.collect_blobs(0);
+        assert!(!fleet.staging_files(0).is_empty());
+        assert!(!fleet.has(0, shared), "an overwritten value is kept");
+        assert!(fleet.has(0, unshared));
+
+        // The batch is still of use, and brings nothing back.
+        fleet.sync(1, 0);
+        assert!(fleet.agree(0, 1, "a") && fleet.staging_files(0).is_empty());
+        assert!(fleet.shows(0, unshared) && fleet.shows(0, long) && fleet.has(0, long));
+        assert!(!fleet.shows(0, shared) && !fleet.has(0, shared));
+    }
 }
 
 #[test]
