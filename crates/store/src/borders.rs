@@ -223,4 +223,6 @@ pub(crate) struct MovedHeads {
     pub(crate) across_scopes: Vec<((ScopeId, WriterId), Head)>,
     /// See [`Records::end_review`](crate::borders::clerk::Records::end_review).
     pub(crate) end_review: bool,
+    /// Whether it has also stored an item behind a head, as a repair does.
+    pub(crate) has_backfilled: bool,
 }

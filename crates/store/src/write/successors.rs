@@ -1,6 +1,8 @@
 //! Replacing a row by its [successor](crate::Successor).
 
-use siding_crdt::{Cell, CellValue, ColumnId, Document, Dot, RowKey, ScopeId, Successor, Version};
+use siding_crdt::{
+    Cell, CellValue, ColumnId, Document, Dot, Location, RowKey, ScopeId, Successor, Version,
+};
 use siding_disk::Result;
 
 use crate::write::write_set::WriteSet;
@@ -34,7 +36,20 @@ impl WriteSet {
         self.insert_successor(key, seen, successor, is_copied)
     }
 
-    /// The second half alone. The successor gets those of the row's large values that are here.
+    /// Has only the depots list the late writes and lost values of the deleted row `seen`, under a new id. Its delete has
+    /// erased what would say where else it belongs.
+    pub fn move_grave_to_depots(&mut self, key: RowKey, seen: &Document) -> Result<()> {
+        let successor = Successor {
+            key: self.drafted_at.successors_key(key, ScopeId::DEPOTS)?,
+            location: Location::of(ScopeId::DEPOTS),
+        };
+        self.insert_successor(key, seen, successor, |_| true)?;
+        self.adopt(successor.key, seen.delete_for(ScopeId::DEPOTS))?;
+        let keep = self.drafted_at.schema().key_columns(key.table);
+        self.delete(key, seen, &keep)
+    }
+
+    /// The second half of [`Self::insert_anew`]. The successor gets those of the row's large values that are here.
     pub fn insert_successor(
         &mut self,
         key: RowKey,
