@@ -9,6 +9,7 @@ pub(crate) mod evolution;
 mod forwarding;
 pub(crate) mod group;
 pub(crate) mod hidden;
+mod leftovers;
 pub(crate) mod live_set;
 pub(crate) mod merge;
 pub(crate) mod outbox;

@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use siding_store::{BlobId, BlobPin, NodeId};
 
 use super::link::{Link, LinkId};
+use super::outdated::StagedWrite;
 use super::records::{self, ARRIVED, Arrival};
 use super::reference::{Reference, may_read};
 use super::wants::{Answer, Waiter};
@@ -54,7 +55,8 @@ pub enum Failure {
     BadDisk(siding_store::Error),
 }
 
-/// Some blobs that are waited for. They are fetched, and then kept, for as long as it lives.
+/// Some blobs that are waited for. They are fetched, and then kept, for as long as it lives or until their writes are
+/// [outdated](super::outdated).
 pub struct Fetch {
     pub(super) purpose: Purpose,
     /// Whether what arrives for it counts towards the quota of the peer whose rows wait.
@@ -65,14 +67,39 @@ pub struct Fetch {
 
 #[derive(Default)]
 struct Progress {
-    pins: Vec<BlobPin>,
+    holds: Vec<Hold>,
     /// Those that are being fetched, with the bytes that are still to come of each.
     missing: BTreeMap<BlobId, u64>,
-    /// Those that wait for their turns, as places in `pins`.
+    /// Those that wait for their turns, as places in `holds`.
     queued: VecDeque<usize>,
     /// Of both kinds.
     missing_bytes: u64,
     failure: Option<Failure>,
+}
+
+/// One of a fetch's blobs.
+struct Hold {
+    keeping: Keeping,
+    /// What needs it, if that is a write which can become outdated.
+    write: Option<StagedWrite>,
+}
+
+enum Keeping {
+    Pinned(BlobPin),
+    Released(BlobId),
+}
+
+impl Hold {
+    fn id(&self) -> BlobId {
+        match &self.keeping {
+            Keeping::Pinned(pin) => pin.id(),
+            Keeping::Released(id) => *id,
+        }
+    }
+
+    fn release(&mut self) {
+        self.keeping = Keeping::Released(self.id());
+    }
 }
 
 impl Progress {
@@ -109,7 +136,30 @@ impl Fetch {
 
     /// All of its blobs, here or not.
     pub(crate) fn ids(&self) -> Vec<BlobId> {
-        self.progress.lock().pins.iter().map(BlobPin::id).collect()
+        self.progress.lock().holds.iter().map(Hold::id).collect()
+    }
+
+    /// The writes whose blobs are not being fetched: each with its index, its blob, and whether that is still pinned.
+    pub(super) fn settled_writes(&self) -> Vec<(usize, BlobId, StagedWrite, bool)> {
+        let (progress, mut settled) = (self.progress.lock(), Vec::new());
+        // One that has failed keeps nothing, whatever has become of its writes.
+        if progress.failure.is_some() {
+            return settled;
+        }
+        for (index, hold) in progress.holds.iter().enumerate() {
+            if let Some(write) = hold.write
+                && !progress.missing.contains_key(&hold.id())
+            {
+                let is_pinned = matches!(hold.keeping, Keeping::Pinned(_));
+                settled.push((index, hold.id(), write, is_pinned));
+            }
+        }
+        settled
+    }
+
+    /// Stops keeping the blob of one of those.
+    pub(super) fn release(&self, index: usize) {
+        self.progress.lock().holds[index].release();
     }
 
     fn missing(&self) -> Vec<BlobId> {
@@ -126,6 +176,10 @@ impl Fetch {
 
     /// Keeps a blob, and waits for it if it is missing. False if it is waited for already.
     pub(super) fn add(&self, pin: BlobPin, is_missing: bool) -> bool {
+        self.add_for(pin, None, is_missing)
+    }
+
+    fn add_for(&self, pin: BlobPin, write: Option<StagedWrite>, is_missing: bool) -> bool {
         let mut progress = self.progress.lock();
         let is_new = is_missing && !progress.missing.contains_key(&pin.id());
         if is_new {
@@ -133,16 +187,18 @@ impl Fetch {
             progress.missing.insert(pin.id(), length);
             progress.missing_bytes += length;
         }
-        progress.pins.push(pin);
+        let keeping = Keeping::Pinned(pin);
+        progress.holds.push(Hold { keeping, write });
         is_new
     }
 
     /// Keeps a missing blob that is not among its others, and has it wait for its turn.
-    fn enqueue(&self, pin: BlobPin) {
+    fn enqueue(&self, pin: BlobPin, write: Option<StagedWrite>) {
         let progress = &mut *self.progress.lock();
         progress.missing_bytes += u64::from(pin.id().length);
-        progress.queued.push_back(progress.pins.len());
-        progress.pins.push(pin);
+        progress.queued.push_back(progress.holds.len());
+        let keeping = Keeping::Pinned(pin);
+        progress.holds.push(Hold { keeping, write });
     }
 
     /// The next queued blob, if its turn has come. It then counts as being fetched.
@@ -152,7 +208,7 @@ impl Fetch {
         if !has_room || progress.failure.is_some() {
             return None;
         }
-        let id = progress.pins[progress.queued.pop_front()?].id();
+        let id = progress.holds[progress.queued.pop_front()?].id();
         progress.missing.insert(id, id.length.into());
         Some(id)
     }
@@ -273,8 +329,12 @@ impl Exchange {
         self.has_news_for_rows.swap(false, Ordering::SeqCst)
     }
 
-    /// Starts to fetch from `peer` the blobs that its rows refer to.
-    pub(crate) fn fetch_for_rows(&self, peer: NodeId, ids: &[BlobId]) -> Result<Arc<Fetch>> {
+    /// Starts to fetch from `peer` the blobs that its rows refer to. One without a write is kept to the end.
+    pub(crate) fn fetch_for_rows(
+        &self,
+        peer: NodeId,
+        blobs: impl ExactSizeIterator<Item = (BlobId, Option<StagedWrite>)>,
+    ) -> Result<Arc<Fetch>> {
         let (has_news, wake) = (self.has_news_for_rows.clone(), self.wake_rows.clone());
         let wake = Box::new(move || {
             has_news.store(true, Ordering::SeqCst);
@@ -284,16 +344,30 @@ impl Exchange {
         let rights = self.authority.rights(&peer);
         let snapshot = self.store.snapshot();
         let mut seen = BTreeSet::new();
-        fetch.progress.lock().pins.reserve_exact(ids.len());
-        for &id in ids.iter().filter(|id| seen.insert(**id)) {
+        fetch.progress.lock().holds.reserve_exact(blobs.len());
+        for (id, write) in blobs {
             let pin = self.store.blobs().pin(id);
+            let is_here = self.store.blobs().has(&id);
+            // A node that passes the batch on may have freed the value too.
+            if let Some(it) = write.filter(|_| !is_here)
+                && (it.is_recorded(&snapshot, id)? || it.is_in_row(&snapshot, id)?)
+            {
+                let keeping = Keeping::Released(id);
+                fetch.progress.lock().holds.push(Hold { keeping, write });
+                continue;
+            }
+            // Each write has a pin of its own, and the blob is waited for once.
+            if !seen.insert(id) {
+                fetch.add_for(pin, write, false);
+                continue;
+            }
             // A row that has left a scope can still be written there. A tablet that had learnt the
             // hash of a later value could so put a reference in its own scope, and be sent the
             // bytes.
             let mut needs_proof = false;
             let arrival = records::read::<Arrival>(&snapshot, &records::key(ARRIVED, id))?;
             let is_its_own = arrival.is_some_and(|arrival| arrival.from == peer);
-            if !is_its_own && (snapshot.refers_to(&id)? || self.store.blobs().has(&id)) {
+            if !is_its_own && (is_here || snapshot.refers_to(&id)?) {
                 needs_proof = match &rights {
                     Some(rights) => !may_read(&snapshot, id, &rights.write)?,
                     None => true,
@@ -301,9 +375,9 @@ impl Exchange {
             }
             let mut state = self.state.lock();
             if !needs_proof && !state.blobs.has(&id) {
-                fetch.enqueue(pin);
+                fetch.enqueue(pin, write);
                 state.give_turns(&fetch);
-            } else if fetch.add(pin, needs_proof) {
+            } else if fetch.add_for(pin, write, needs_proof) {
                 let waiter = Waiter {
                     needs_proof,
                     ..Waiter::new(&fetch)
@@ -319,8 +393,10 @@ impl Exchange {
         let mut ids = Vec::new();
         for fetch in fetches {
             fetch.fail(Failure::BadDisk(error.clone()));
-            let pins = std::mem::take(&mut fetch.progress.lock().pins);
-            ids.extend(pins.iter().map(BlobPin::id));
+            for hold in &mut fetch.progress.lock().holds {
+                ids.push(hold.id());
+                hold.release();
+            }
         }
         self.abandon(&ids);
         // If this fails, they go when they have waited for their rows for long enough.
