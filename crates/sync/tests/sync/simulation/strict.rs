@@ -38,6 +38,16 @@ impl Simulation {
         self.trace(|| format!("settling on {node}"));
         self.strictness
             .settle(&self.fleet, node, &self.ledger, &mut self.random);
+        // A copy that takes a row back from another scope can be neither refused nor vouched for.
+        if !self
+            .fleet
+            .store(node)
+            .snapshot()
+            .tables_in_doubt()
+            .is_empty()
+        {
+            self.may_be_in_doubt.insert(node);
+        }
         self.check_whole(node);
     }
 
