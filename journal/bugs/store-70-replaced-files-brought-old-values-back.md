@@ -24,6 +24,8 @@ Such a salvage can count a row twice, and can list an overwritten write as lost,
 **With no list at all**, a file of a large commit could be gone unnoticed, so its deleted rows were back and nothing was listed. Every key is now [in doubt](../listed-losses.md) then. An item that may be from a replaced file is listed without its row, as a write that may be lost.
 The test is `a_salvage_with_no_list_of_files_vouches_for_no_write_that_has_left_no_trace`.
 
+That failed `damaged_folders_of_0_2_0`. Such a folder has no spare list, so the loss of `CURRENT` alone listed a loss and dropped its logins. Its files are trusted as before, so one of a large commit can still be gone unnoticed.
+
 **What is left.** If the spare list is sound and lacks only a compaction, each missing file is taken for an input of that. One that was deleted by accident is noticed only by the count of the log's writes, or by its items in another file.
 This was found by reading, and not reproduced. To doubt those files as well would list a loss, and keep an offline tablet from mending itself, after a crash and one damaged file. The cure is to copy the list before a compaction's inputs are deleted,
 for which RocksDB has a listener and its Rust binding has none.

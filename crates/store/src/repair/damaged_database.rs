@@ -127,7 +127,8 @@ impl DamagedDatabase {
             self.intact_before = 0;
         }
         // Only a list tells of an ingested file, and any key may have been in one that is gone.
-        if !knows_its_tables {
+        // Format 4 has no spare list, so there damage to the list alone would cost the node its logins, and list a loss.
+        if !knows_its_tables && self.format != Format::Four {
             self.gaps.push((Gap::everything(), u64::MAX));
         }
         for file in list.files.values() {
