@@ -29,6 +29,7 @@ mod steady_writer;
 pub mod stopped_node;
 mod strict;
 mod tablet_return;
+mod windows;
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -52,6 +53,7 @@ pub use report::Report;
 pub use soak::{SoakOptions, soak};
 pub use strict::strict;
 pub use tablet_return::{ReturnOptions, tablet_return};
+pub use windows::{WindowsOptions, windows};
 
 use crate::harrowgate::Dataset;
 

@@ -47,6 +47,8 @@ enum Command {
     PhotoWeek(Scenario<bench::PhotoWeekOptions>),
     /// Large values cross a link that keeps breaking, and both sides are killed once.
     PhotoPatchy(Scenario<bench::PhotoPatchyOptions>),
+    /// A week goes up and one comes down in short windows of signal, and urgent transactions pass them.
+    Windows(Scenario<bench::WindowsOptions>),
     /// `return` where UDP is blocked, through an HTTP proxy.
     Fallback(Scenario<bench::FallbackOptions>),
     /// The same in a fleet that has worked for a year, against a new fleet.
@@ -143,6 +145,9 @@ fn main() -> Result<()> {
         }
         Command::Return(Scenario { options, own }) => {
             print!("{}", bench::tablet_return(&options, &own)?)
+        }
+        Command::Windows(Scenario { options, own }) => {
+            print!("{}", bench::windows(&options, &own)?)
         }
         Command::PhotoWeek(Scenario { options, own }) => {
             print!("{}", bench::photo_week(&options, &own)?)

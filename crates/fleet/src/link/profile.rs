@@ -65,6 +65,15 @@ impl Profile {
         },
         ..Self::new("patchy", 0, 400, 0.02)
     };
+    /// The same, with longer windows and gaps.
+    pub const WINDOWS: Self = Self {
+        name: "windows",
+        outages: Outages::Regular {
+            up: Duration::from_secs(30),
+            down: Duration::from_secs(20),
+        },
+        ..Self::PATCHY
+    };
     /// An overloaded cell, or a satellite phone.
     pub const DIRE: Self = Self {
         bits_per_second: Some(16_000),
@@ -78,12 +87,13 @@ impl Profile {
     /// Between depots.
     pub const BACKBONE: Self = Self::new("backbone", 200, 20, 0.0);
 
-    const ALL: [Self; 9] = [
+    const ALL: [Self; 10] = [
         Self::PERFECT,
         Self::POOR,
         Self::AWFUL,
         Self::FLAPPING,
         Self::PATCHY,
+        Self::WINDOWS,
         Self::DIRE,
         Self::YARD,
         Self::SHARED_YARD,

@@ -1,6 +1,5 @@
 //! `photo-week` and `photo-patchy`: resync with photographs.
 
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -15,17 +14,15 @@ use super::tablet_return::{ReturnOptions, tablet_return};
 use super::{Options, PATIENCE, Report, WEEK};
 use crate::harrowgate::{Record, Region};
 
-const SCHEMA: &str = "
+pub(super) const SCHEMA: &str = "
     CREATE TABLE pictures (id int PRIMARY KEY, region_id int NOT NULL, caption text, jpeg bytea);
     SELECT siding.set_scope_column('pictures', 'region_id');
     CREATE TABLE photo_notes (id int PRIMARY KEY, region_id int NOT NULL);
     SELECT siding.set_scope_column('photo_notes', 'region_id')";
-const AS_ATTACHMENTS: &str = "SELECT siding.set_attachment('pictures', 'jpeg')";
+pub(super) const AS_ATTACHMENTS: &str = "SELECT siding.set_attachment('pictures', 'jpeg')";
 
 const WEEK_PHOTOS: u64 = 60;
 const WEEK_PHOTO_BYTES: usize = 2_000_000;
-/// A week's transactions change about this many rows each.
-const ROWS_IN_A_TRANSACTION: u64 = 4;
 /// The pause between the commits that are timed while photographs fill the link.
 const COMMIT_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -53,10 +50,10 @@ pub struct PhotoPatchyOptions {
 }
 
 /// Photographs that a seed can make again, so that none has to be kept for the check.
-struct Album {
-    seed: u64,
-    region: Region,
-    lengths: Vec<usize>,
+pub(super) struct Album {
+    pub(super) seed: u64,
+    pub(super) region: Region,
+    pub(super) lengths: Vec<usize>,
 }
 
 impl Album {
@@ -71,7 +68,7 @@ impl Album {
         self.lengths.iter().sum::<usize>() as u64
     }
 
-    fn take(&self, client: &mut Client, number: usize) -> Result<()> {
+    pub(super) fn take(&self, client: &mut Client, number: usize) -> Result<()> {
         client.execute(
             "INSERT INTO pictures VALUES ($1, $2, 'a cracked fishplate', $3)",
             &[&(number as i32), &(self.region as i32), &self.photo(number)],
@@ -90,7 +87,7 @@ impl Album {
     }
 
     /// Only for a node that cannot reach any other, so that it fetches nothing for the check.
-    fn check_all(&self, node: &Node) -> Result<()> {
+    pub(super) fn check_all(&self, node: &Node) -> Result<()> {
         let mut client = node.connect()?;
         (0..self.lengths.len()).try_for_each(|number| self.check(&mut client, number))
     }
@@ -100,7 +97,7 @@ fn count(client: &mut Client, query: &str) -> Result<u64> {
     Ok(client.query_one(query, &[])?.try_get::<_, i64>(0)? as u64)
 }
 
-fn local_attachments(client: &mut Client) -> Result<u64> {
+pub(super) fn local_attachments(client: &mut Client) -> Result<u64> {
     count(
         client,
         "SELECT count(*) FROM siding.attachments WHERE is_local",
@@ -128,9 +125,11 @@ pub fn photo_week(options: &Options, variant: &PhotoWeekOptions) -> Result<Repor
         lengths: vec![WEEK_PHOTO_BYTES; options.scaled(WEEK_PHOTOS).max(3) as usize],
     };
     let owed = site::work(dataset, depot, 0, region, options.scaled(WEEK / 3))?;
-    let (mate, mate_link) = start_mate(options, &site, link)?;
+    let (mate, mate_link) = site.enrol_mate(options, 1)?;
+    mate_link.set_profile(link);
     let rows = options.scaled(WEEK);
-    let brought = photograph_during(&album, &tablet.node, rows, || {
+    let take = |client: &mut _, number| album.take(client, number);
+    let brought = site::spread_through(&tablet.node, rows, album.lengths.len(), take, || {
         site::work(dataset, &tablet.node, 1, region, rows)
     })?;
     let record: Record = [owed, brought].into_iter().collect();
@@ -199,48 +198,6 @@ pub fn photo_week(options: &Options, variant: &PhotoWeekOptions) -> Result<Repor
     album.check_all(depot)?;
     site.verify(&record)?;
     Ok(report)
-}
-
-/// A second tablet of the same region, which stays connected.
-fn start_mate(options: &Options, site: &Site, profile: Profile) -> Result<(Node, Link)> {
-    eprintln!("enrolling a mate ...");
-    let link = site::link(options, site.depot.sync_address(), 1, Profile::PERFECT)?;
-    let invite = site.depot.invite(&[&site.tablets[0].region.to_string()])?;
-    let settings = site::pin_tablet(options, site::tablet_settings(&site.fleet, 1), 1, 1);
-    let mate = settings.join(invite).peer(link.address()).start()?;
-    mate.wait_for_sync()?;
-    link.set_profile(profile);
-    Ok((mate, link))
-}
-
-/// Spreads the album evenly among the commits of `work`, which changes `rows` rows on `node`.
-fn photograph_during(
-    album: &Album,
-    node: &Node,
-    rows: u64,
-    work: impl FnOnce() -> Result<Record>,
-) -> Result<Record> {
-    const LAST_COMMIT: &str = "SELECT siding.last_commit()";
-    let mut client = node.connect()?;
-    let first_commit = count(&mut client, LAST_COMMIT)?;
-    let gap = rows / ROWS_IN_A_TRANSACTION / album.lengths.len() as u64;
-    let is_done = AtomicBool::new(false);
-    std::thread::scope(|scope| {
-        let photographer = scope.spawn(|| -> Result<()> {
-            for number in 0..album.lengths.len() {
-                let due = first_commit + gap * number as u64;
-                while count(&mut client, LAST_COMMIT)? < due && !is_done.load(Ordering::Relaxed) {
-                    std::thread::sleep(POLL_INTERVAL);
-                }
-                album.take(&mut client, number)?;
-            }
-            Ok(())
-        });
-        let record = work();
-        is_done.store(true, Ordering::Relaxed);
-        photographer.join().expect("it does not panic")?;
-        record
-    })
 }
 
 /// Commits on the tablet now and then until the depot has every photograph. Returns how long each

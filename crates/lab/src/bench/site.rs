@@ -4,9 +4,11 @@ mod folders;
 
 use std::net::SocketAddr;
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use postgres::Client;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use siding_fleet::{Fleet, Link, Node, NodeBuilder, Profile, wait_until};
@@ -21,6 +23,8 @@ const DEPOT_CORES: usize = 8;
 const TABLET_CORES: usize = 2;
 /// The connections over which a node's offline work is applied.
 pub(super) const CREWS: u64 = 8;
+/// A week's transactions change about this many rows each.
+const ROWS_IN_A_TRANSACTION: u64 = 4;
 /// The number of the tablet that is no part of the group. It is on the first host, which can so time its commits.
 const LATECOMER: usize = 998;
 
@@ -306,6 +310,17 @@ impl Site {
         go_offline([&self.depot].into_iter(), self.tablets.iter_mut().collect())
     }
 
+    /// Another tablet of the first one's region, in sync over a perfect link. Each needs a `number` of its own.
+    pub(super) fn enrol_mate(&self, options: &Options, number: usize) -> Result<(Node, Link)> {
+        eprintln!("enrolling a mate ...");
+        let link = link(options, self.depot.sync_address(), number, Profile::PERFECT)?;
+        let invite = self.depot.invite(&[&self.tablets[0].region.to_string()])?;
+        let settings = pin_tablet(options, tablet_settings(&self.fleet, number), 1, number);
+        let mate = settings.join(invite).peer(link.address()).start()?;
+        mate.wait_for_sync()?;
+        Ok((mate, link))
+    }
+
     /// Checks every row of every node, and that merging has broken no constraint.
     pub(super) fn verify(&self, record: &Record) -> Result<()> {
         let tablets = self
@@ -390,6 +405,41 @@ pub(super) fn work(
         Ok(crew.into_record())
     })?;
     Ok(records.into_iter().collect())
+}
+
+/// Spreads `count` further commits evenly among those of `work`, which changes `rows` rows on `node`.
+pub(super) fn spread_through(
+    node: &Node,
+    rows: u64,
+    count: usize,
+    commit: impl Fn(&mut Client, usize) -> Result<()> + Sync,
+    work: impl FnOnce() -> Result<Record>,
+) -> Result<Record> {
+    let last_commit = |client: &mut Client| -> Result<u64> {
+        let row = client.query_one("SELECT siding.last_commit()", &[])?;
+        Ok(row.try_get::<_, i64>(0)? as u64)
+    };
+    let mut client = node.connect()?;
+    let first_commit = last_commit(&mut client)?;
+    let is_done = AtomicBool::new(false);
+    std::thread::scope(|scope| {
+        let spreader = scope.spawn(|| -> Result<()> {
+            for number in 0..count {
+                let before = number as u64;
+                let due =
+                    first_commit + before + rows * before / ROWS_IN_A_TRANSACTION / count as u64;
+                while last_commit(&mut client)? < due && !is_done.load(Ordering::Relaxed) {
+                    std::thread::sleep(Duration::from_millis(2));
+                }
+                commit(&mut client, number)?;
+            }
+            Ok(())
+        });
+        let record = work();
+        is_done.store(true, Ordering::Relaxed);
+        spreader.join().expect("it does not panic")?;
+        record
+    })
 }
 
 /// Waits until a node has finished its background work, so that none of it is charged to what comes next.

@@ -1,6 +1,8 @@
 //! Every benchmark, run small. Each checks its own answers; these tests add the counts, and look at no time.
 
-use siding_fleet::{Port, Profile};
+use std::time::Duration;
+
+use siding_fleet::{Outages, Port, Profile};
 use siding_lab::bench::{
     self, FailoverOptions, FleetOptions, GroupOptions, HostOptions, LocalOptions, Options,
     PathFault, Report, ReturnOptions,
@@ -304,6 +306,18 @@ fn stragglers_on_a_shared_link_get_their_mates_work_from_kept_folders() {
         assert!(report.figure("slowest slow tablet").is_some());
         assert!(report.figure("its link floor").unwrap() > 0.0);
     }
+}
+
+#[test]
+fn no_snapshot_is_torn_while_weeks_with_moves_cross_in_windows_and_both_sides_are_killed() {
+    let (up, down) = (Duration::from_secs(4), Duration::from_secs(1));
+    let link = Profile {
+        bits_per_second: Some(2_000_000),
+        outages: Outages::Regular { up, down },
+        ..Profile::YARD
+    };
+    let variant = bench::WindowsOptions { link, moves: true };
+    bench::windows(&options(0.04, 0.001), &variant).unwrap();
 }
 
 #[test]
