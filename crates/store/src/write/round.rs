@@ -22,6 +22,7 @@ use crate::write::forwarding::{
     drag, followed_parent, forward, has_wandered, rescue, sources_of_delete,
 };
 use crate::write::hidden::sift_shown;
+use crate::write::leftovers::end_leftovers;
 use crate::write::live_set::Sieve;
 use crate::write::placer::Placer;
 use crate::write::rewrite::Rewriter;
@@ -182,6 +183,7 @@ impl<'a> Round<'a> {
         document.review_fragments(key);
         document.hide(hidden);
         keep_dead(now, holdings, key, document)?;
+        end_leftovers(now, (holdings, &[]), key, document)?;
         rescue(key, document, withdrawn, holdings);
         sources.extend(forward(
             now,
