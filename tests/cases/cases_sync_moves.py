@@ -5,6 +5,7 @@ import contextlib
 import psycopg
 
 from rig import answer, case, connect, errors, until
+from steps_strict import commit_unconfirmed
 from steps_sync import CONTROL, DEFECTS, TWO_DEFECTS, back_up, comes_to, founder, leave, listening, restore
 
 
@@ -177,3 +178,67 @@ def large_open_move_pulls_back_a_row_that_has_left(f):
             mover.execute("COMMIT")
     f.expect({note for _, note in tablet.rows(query)} == {"closed"}, f"whole: the tablet shows {tablet.rows(query)}")
     f.expect(not (state := tablet.state("UPDATE defects SET region = 2")), f"retried: {state}")
+
+
+def leave_a_note_in_region_9(f):
+    """A defect goes from region 1 by way of 2 to 9, and a late note follows it. There it is closed together with an unscoped job.
+    The tablet and its mate show the job closed, and the defect still in region 2."""
+    depot = founder(f, *DEFECTS, "INSERT INTO defects VALUES (1, 1)", "CREATE TABLE notes (id int PRIMARY KEY, defect int REFERENCES defects, note text)",
+                    "SELECT siding.set_scope_parent('notes', 'defect')", "CREATE TABLE jobs AS SELECT 'open' AS state")
+    crew, mate = listening(f, "crew", [depot], (1,)), listening(f, "mate", [depot], (2, 3))
+    tablet = f.add("tablet", [depot, crew, mate], (1, 2, 3))
+    f.settle()
+    leave(tablet, crew), leave(crew, depot), leave(mate, depot)
+    crew.rows("INSERT INTO notes VALUES (1, 1, 'open')")
+    depot.rows("UPDATE defects SET region = 2")
+    f.require(until(lambda: mate.rows("TABLE defects"), 60), "set-up: the defect did not move")
+    leave(tablet, depot)
+    depot.rows("UPDATE defects SET region = 9")
+    crew.heal()
+    f.require(until(lambda: depot.rows("TABLE notes"), 60), "set-up: the note did not arrive")
+    depot.rows("UPDATE notes SET note = 'closed'; UPDATE jobs SET state = 'closed'")
+    tablet.links["crew"].heal()
+    f.require(until(lambda: mate.one("TABLE jobs") == "closed", 60), "set-up: the job was not closed")
+    return tablet, mate
+
+
+@case("wrong", "SYNC-312")
+def child_follows_its_parent_back_without_its_half_of_a_transaction(f):
+    """The mate moves the defect to region 3, and does not know of its note."""
+    tablet, mate = leave_a_note_in_region_9(f)
+    mate.rows("UPDATE defects SET region = 3")
+    until(lambda: tablet.rows("TABLE notes") or "moved from" in str(errors(tablet)), 60)
+    f.expect(not tablet.rows("TABLE notes"), "whole: the tablet shows the job closed and the note open")
+    f.expect("to scope 3, from a node that holds both" in str(errors(tablet)), f"named: the tablet says {errors(tablet)}")
+    tablet.heal()
+    comes_to(f, "converges", tablet, "SELECT note FROM notes", [("closed",)])
+
+
+@case("wrong", "SYNC-312")
+def clients_move_takes_a_child_back_without_its_half_of_a_transaction(f):
+    """The same where the tablet moves the defect itself."""
+    tablet, _ = leave_a_note_in_region_9(f)
+    state = tablet.state("UPDATE defects SET region = 3")
+    f.expect(state == "40001", f"whole: the move gives {state}, and the tablet shows {tablet.rows('TABLE notes')}")
+
+
+@case("wrong", "SYNC-312")
+def settled_move_takes_a_row_back_without_its_half_of_a_transaction(f):
+    """A strict tablet moves a defect and is lost. The depot had handed that to region 3, and closed it there with another. A mate settles the move."""
+    depot = founder(f, *DEFECTS, TWO_DEFECTS)
+    keeper = listening(f, "keeper", [depot], (1, 2))
+    writer = f.add("writer", [depot, keeper], (1, 2), flags=["--strict", "--strict-quorum", "1"])
+    f.settle()
+    leave(writer, depot), leave(keeper, depot)
+    depot.run(["UPDATE defects SET region = 3 WHERE id = 1", "UPDATE defects SET note = 'closed'"])
+    f.require(until(lambda: not writer.state("UPDATE defects SET region = region"), 60), "set-up: the writer does not reach its mate")
+    commit_unconfirmed(f, writer, keeper, "UPDATE defects SET region = 2 WHERE id = 1")
+    writer.kill()
+    query = "SELECT id, note FROM defects ORDER BY id"
+    keeper.heal()
+    f.require(until(lambda: keeper.rows(query) == [(2, "closed")], 60), "set-up: the defect did not leave")
+    leave(keeper, depot)
+    f.require(keeper.rows("SELECT siding.settle(id, true) FROM siding.in_doubt"), "set-up: there was no copy")
+    f.expect((state := keeper.state(query)) == "55P03", f"whole: the mate answers {state or keeper.rows(query)}")
+    keeper.heal()
+    comes_to(f, "converges", keeper, query, [("1", "closed"), ("2", "closed")])

@@ -591,7 +591,7 @@ impl Document {
         let beaten = self
             .rivals
             .iter()
-            .filter(|cell| cell.is_change() && self.has_fragment(cell.scope));
+            .filter(|cell| (cell.is_change() || cell.is_stub()) && self.has_fragment(cell.scope));
         let mut digests: SmallVec<[_; 4]> = self
             .columns()
             .chain(beaten)

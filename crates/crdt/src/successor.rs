@@ -10,12 +10,14 @@
 //! | what is added to the start in the id: 4 | the successor's location |
 //! ```
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use crate::blob_reference::BlobId;
 use crate::document::location::Location;
 use crate::document::{Cell, Document};
 use crate::ids::{ColumnId, RowId, RowKey, ScopeId};
+use crate::stamp::{Dot, Version};
 
 /// Where an id has the start of its run.
 const START_SHIFT: u32 = 96;
@@ -94,10 +96,36 @@ impl Document {
             && (self.copy_for(ScopeId::GLOBAL, |_| true).all_cells()).any(is_lacking)
     }
 
+    /// What makes a successor in `scope` as deleted as this row is, by a delete that saw the same writes.
+    pub fn delete_for(&self, scope: ScopeId) -> Self {
+        let seen = self
+            .proven_cells()
+            .filter(|it| it.column.is_user() && self.was_seen_by_delete(it));
+        let digests = BTreeSet::from_iter(seen.map(|cell| cell.version.digest()));
+        let delete = self.cell(ColumnId::DELETED).map(|cell| cell.version);
+        let delete = Cell {
+            scope,
+            column: ColumnId::DELETED,
+            version: delete.unwrap_or(Version::YIELDING).max(Version::YIELDING),
+            place: Dot::PENDING,
+            erased: false,
+            value: digests.into_iter().flatten().collect(),
+            seal: None,
+            edit: None,
+        };
+        Self::from_cells(vec![delete])
+    }
+
     /// The users' cells of all fragments, joined in one.
     pub fn copy_for(&self, scope: ScopeId, is_copied: impl Fn(ColumnId) -> bool) -> Self {
         let mut cells = self.clone().into_cells();
-        cells.retain(|it| it.column.is_user() && is_copied(it.column) && !self.is_withdrawal(it));
+        let is_kept = |it: &Cell| {
+            it.column.is_user() && is_copied(it.column) && it.column != ColumnId::SUCCESSOR
+        };
+        // Without the record of dropped marks, their authors would use those numbers again.
+        cells.retain(|it| {
+            (is_kept(it) || it.column == ColumnId::MARKS_DROPPED) && !self.is_withdrawal(it)
+        });
         for cell in &mut cells {
             cell.scope = scope;
         }
