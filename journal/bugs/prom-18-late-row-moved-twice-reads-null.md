@@ -32,4 +32,8 @@ The objection was that such a row would wait for good if the values are lost wit
 so the real values still win (`a_row_does_not_wait_for_good_for_withdrawn_values_that_were_lost_with_their_depot`). A row with no value at all stays out of sight, and the release has listed its transaction.
 
 The simpler rule, to wait while any column has only a withdrawal, was dropped on paper. A row that 0.3.0 rescued has such a column wherever the lost depot had filled in a NULL, and would have vanished at the upgrade, which writes no cells.
-Under the chosen rule that takes a released row which has no copy left of any withdrawn value, not even of its key. It is then out of sight until a change of it reaches a depot.
+
+**Rows that 0.3.0 rescued** still vanished once every copy in them had been overwritten, before the upgrade or after (`a_row_that_0_3_0_rescued_stays_in_sight_when_its_last_copy_is_overwritten`). By reading, that could be for good, since a depot
+that had copies in its own scope saw no need for NULLs. A row is now whole as well if it has been written in its new scope by another transaction than its move, or has been moved back. And a depot writes the NULLs whatever copies it has.
+
+A row that 0.3.0 showed in part, and that a user updated in that state, has the same cells as a rescued one on its tablet. So it stays as 0.3.0 showed it until a depot has heard of it.

@@ -12,5 +12,7 @@ The first guess was `mark_unseen_delete`. A first attempt at a case failed, prob
 
 **Test.** `an_open_update_of_a_collected_row_is_no_late_delete`.
 
-**What no node can know.** By reading, a client's own delete that comes after its row was collected is still listed so in such a table, even if the row had been deleted and not copied. After the collection both histories leave the
-same state: one record for the table, and nothing of the row. Telling them apart would take a record for good of every row that a copy or a move has deleted.
+**A client's own late delete** was listed so too, if any row of its table had been copied. That was first taken for something that no node can know, but a depot knows it when it collects the row. It now keeps the ids of plainly deleted rows
+beside their last writes, as runs of neighbours, and takes the mark back (`judge_late_delete`). `a_late_delete_is_listed_only_if_its_row_was_copied` failed before.
+
+A record of each copied row would have gone into every live set for good. Kept on depots alone it would fail on the wrong side, since a depot without it would hide a delete that a copy has missed.

@@ -22,6 +22,12 @@ Marks are dropped by age, and that would take stubs and late marks too. A row wi
 
 **Not chosen.** Keeping stubs for good would let tablets grow without end. Dropping them after another 30 days would only move the bug to day 60.
 
+**Fix, for nodes that no drop waits for.** A revoked node or an old backup had its mark dropped on arrival, or by itself if it heard of the drop first. The archive would still have matched it. Such a mark is now written anew (`renewed_marks`).
+A receiver knows it by its being past the heads. Its holder knows by the stubs: the dropping cell has the sum of the digests of all that were dropped, and whoever ended a value lacks that stub. A delete is known by the erasure at its own dot.
+`a_node_that_no_drop_waited_for_ends_an_archived_value` has both orders.
+
+Listing the dropped marks in that cell lost on paper. A weekly tablet misses several drops of a busy row, so the list would have had to go back a month, and would have tripled the bytes of marks.
+
 **Cost.** Stubs do not fuse, and stay for 30 days or until an absent member is back. A row with over 1,000 sheds them as soon as they are acknowledged. `ten_weeks_of_seven_mates` has not been measured again.
 
 **Tests.** `archived_entry_outlasts_the_write_that_replaced_it`, `wrong_clocks_archive_fresh_entries`, `archived_entry_outlasts_a_replacement_that_comes_a_month_late` and `archived_entries_are_ended_by_a_node_that_is_months_late`.

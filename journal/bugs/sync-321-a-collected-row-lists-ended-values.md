@@ -32,6 +32,7 @@ listed it, and the check counted it for one scope alone. It now counts a value f
 The tablet collects R. The node of both scopes is restored to before its copy, and nobody else had it. Every node is left with v in B and nothing of R in A. Heads say how far a writer has got, and not which rows it wrote.
 v was ended in the first history and is lost in the second, so it is listed. That takes a collection which did not wait for B's side to be told.
 
-A row that 0.3.0 moved out of an unscoped table is collected in every scope. Its edits in those other scopes are judged only by nodes that had the originals. Naming the scope in each edit would close that, for 8 bytes in every cell in memory. No seed has met it.
+**Rows that 0.3.0 moved out of an unscoped table** are collected in every scope, so one bit was not enough. No seed met that, and `an_old_disks_move_of_a_row_that_was_once_unscoped_lists_only_what_was_lost` does.
+An edit that is away now has a 16-bit tag of its scope, for two bytes on disk. A whole id would have pushed every cell in memory past two cache lines. The tag only picks among the scopes that the row has visited, and if two of those share it, neither is judged.
 
 **Tests.** `a_moved_row_that_was_collected_lists_no_ended_value`, `an_old_disks_move_of_a_collected_row_lists_no_replaced_value` and `a_tablet_lists_what_its_depot_does_of_a_collected_row`. The ledger has no excuse for collected rows.

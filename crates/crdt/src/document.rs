@@ -548,10 +548,11 @@ impl Document {
     /// then still on its way, until a node that has the values forwards them.
     ///
     /// A withdrawal takes all values at once, and a move copies all at once. So a row that has any copy is whole, as its
-    /// mover saw it.
+    /// mover saw it. So is one that somebody has seen, and written, since that move.
     pub fn awaits_withdrawn_values(&self) -> bool {
         self.bare_withdrawals().next().is_some()
-            && (self.lacks_inserted_values() || !self.has_copy_of_withdrawn_value())
+            && (self.lacks_inserted_values()
+                || !(self.has_copy_of_withdrawn_value() || self.has_arrived_before()))
     }
 
     /// The withdrawals that still hold, of the columns that have no other cell.
@@ -570,6 +571,23 @@ impl Document {
         let is_of_insert = |version: Version| root.is_some_and(|root| root.version == version);
         self.bare_withdrawals()
             .any(|cell| cell.version.sources().any(is_of_insert))
+    }
+
+    /// Whether the row has been written outside the global scope since it left that, or has been moved back there.
+    /// Such writes may have replaced every copy.
+    fn has_arrived_before(&self) -> bool {
+        let departure = self.cell_in(ScopeId::GLOBAL, ColumnId::RELOCATION);
+        let is_later_write = |cell: &Cell| {
+            let beside = self.cell_in(ScopeId::GLOBAL, cell.column);
+            cell.column.is_user()
+                && !cell.erased
+                && beside.is_none_or(|it| it.version != cell.version)
+                && departure
+                    .is_some_and(|it| it.version.transaction() != cell.version.transaction())
+        };
+        let has_returned = self.scope() == Some(ScopeId::GLOBAL)
+            && self.cell(ColumnId::link(ScopeId::GLOBAL)).is_some();
+        has_returned || self.cells.iter().any(is_later_write)
     }
 
     /// Whether some fragment has a value that was withdrawn, or one that this had replaced.

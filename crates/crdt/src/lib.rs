@@ -21,7 +21,7 @@ pub mod version_vector;
 
 pub use blob_reference::{BlobId, BlobRef};
 pub use departure::Departure;
-pub use document::edit::{Edit, Role};
+pub use document::edit::{Edit, Role, ScopeTag};
 pub use document::location::Location;
 pub use document::record::Record;
 pub use document::signature::{CellSignature, NodeKey, Origin, Signature};

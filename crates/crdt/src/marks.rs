@@ -8,16 +8,50 @@
 //! them. Until then the first node lists too much, and never too little. If it moves the row first, those values are new in
 //! the row's next scope. They cannot be told from late ones there, so every node lists them.
 //!
-//! The cell's value is the greatest number that an edit of the row has had, so that no author uses one twice.
+//! That does not serve a value that has been archived, since no row has it. So a mark that the dropper may not have had
+//! is [written anew](renewed_marks), if it may end such a value.
+//!
+//! ```text
+//! | the greatest number that an edit of the row has had: 4 | [the sum of the digests of all stubs that were dropped: 8] |
+//! ```
+//!
+//! The number sees to it that no author uses one twice.
 
+use crate::document::edit::Role;
 use crate::document::{Cell, CellValue, Document, find};
-use crate::ids::{ColumnId, ScopeId, WriterId};
+use crate::ids::{ColumnId, ScopeId, WriterId, digest};
 use crate::stamp::{Dot, HybridTimestamp, Version};
 
 impl Document {
     /// The time up to which the fragment in `scope` has no marks.
     fn marks_dropped_until(&self, scope: ScopeId) -> Option<HybridTimestamp> {
         find(self.fragment(scope), ColumnId::MARKS_DROPPED).map(|cell| cell.version.time)
+    }
+
+    /// Whether any fragment has dropped a stub.
+    pub fn has_dropped_stubs(&self) -> bool {
+        self.fragments()
+            .any(|it| self.dropped_stubs(it[0].scope) != 0)
+    }
+
+    /// The sum of the digests of the stubs that `scope` has dropped.
+    fn dropped_stubs(&self, scope: ScopeId) -> u64 {
+        let cell = find(self.fragment(scope), ColumnId::MARKS_DROPPED);
+        let sum = cell.and_then(|cell| cell.value.get(4..)?.first_chunk());
+        sum.map_or(0, |bytes| u64::from_be_bytes(*bytes))
+    }
+
+    /// What that sum becomes if the marks up to `until` are dropped.
+    fn stubs_until(&self, scope: ScopeId, until: HybridTimestamp) -> u64 {
+        let mut sum = self.dropped_stubs(scope);
+        for cell in self.rivals_in(scope).iter().filter(|it| it.is_stub()) {
+            if let Some(edit) = cell.edit.filter(|_| cell.version.time <= until) {
+                let mut name = cell.column.0.to_be_bytes().to_vec();
+                edit.encode(WriterId::MIN, &mut name);
+                sum = sum.wrapping_add(u64::from_be_bytes(digest("stub", &[&name])));
+            }
+        }
+        sum
     }
 
     /// Whether `cell` is a mark that the fragment in `scope` would drop.
@@ -65,19 +99,78 @@ fn is_beaten(edit: &Cell, winner: Option<&Cell>) -> bool {
 pub fn dropping_cell(row: &Document, scope: ScopeId, micros: u64) -> Cell {
     let numbers = row.all_cells().filter_map(|cell| Some(cell.edit?.last));
     let last = numbers.fold(row.last_dropped_number(), u32::max);
+    let time = HybridTimestamp::at(micros.max(1));
+    let mut value = CellValue::from_slice(&last.to_be_bytes());
+    match row.stubs_until(scope, time) {
+        0 => {}
+        sum => value.extend(sum.to_be_bytes()),
+    }
     Cell {
         scope,
         column: ColumnId::MARKS_DROPPED,
         version: Version {
-            time: HybridTimestamp::at(micros.max(1)),
+            time,
             author: WriterId::MIN,
         },
         place: Dot::PENDING,
         erased: false,
-        value: CellValue::from_slice(&last.to_be_bytes()),
+        value,
         seal: None,
         edit: None,
     }
+}
+
+/// Later forms of the marks that joining `change` to `stored` would drop, although they may end an archived value and the
+/// dropper may never have had them. `is_new` tells the cells that are past this node's heads.
+///
+/// Only a node that the drop did not wait for has such a mark: a revoked one, or one from an old backup.
+pub fn renewed_marks<E>(
+    stored: &Document,
+    change: &Document,
+    mut is_new: impl FnMut(&Cell) -> Result<bool, E>,
+) -> Result<Vec<Cell>, E> {
+    let is_final = |cell: &&Cell| cell.role() == Some(Role::Mark);
+    let ends_stub_in = |row: &Document, mark: &Cell| {
+        let mut stubs = row.rivals().iter().filter(|it| it.is_stub());
+        stubs.any(|stub| stub.column == mark.column && mark.ends(stub))
+    };
+    let mut unheard = Vec::new();
+    // This node has the dropper's snapshot, so the dropper lacked whatever is news here.
+    for mark in change.rivals().iter().filter(is_final) {
+        if stored.drops_mark(mark.scope, mark)
+            && (stored.has_dropped_stubs() || ends_stub_in(stored, mark))
+            && is_new(mark)?
+        {
+            unheard.push(mark);
+        }
+    }
+    // A node that has ended an archived value lacks its stub, and every node that was waited for has had them all.
+    for dropping in change
+        .cells()
+        .iter()
+        .filter(|it| it.column == ColumnId::MARKS_DROPPED)
+    {
+        let (scope, until) = (dropping.scope, dropping.version.time);
+        let lacks_stubs = stored.stubs_until(scope, until) != change.dropped_stubs(scope);
+        for mark in stored.rivals_in(scope).iter().filter(is_final) {
+            if change.drops_mark(scope, mark) && (lacks_stubs || ends_stub_in(change, mark)) {
+                unheard.push(mark);
+            }
+        }
+    }
+    let renew = |mark: &Cell| {
+        let cells = stored.cells().iter().chain(change.cells());
+        let latest = cells.map(|it| it.version.time.peak()).fold(0, u64::max);
+        Cell {
+            version: Version {
+                time: HybridTimestamp::at(latest.saturating_add(1)),
+                author: WriterId::MIN,
+            },
+            place: Dot::PENDING,
+            ..mark.clone()
+        }
+    };
+    Ok(unheard.into_iter().map(renew).collect())
 }
 
 /// Erasures of the edits in `change` that a dropped mark of `stored` had ended. `has_had` tells the cells that this node's

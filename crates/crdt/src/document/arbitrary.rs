@@ -22,7 +22,7 @@ pub fn documents() -> impl Strategy<Value = Document> {
         first,
         last,
         role: Role::from_number(role).unwrap(),
-        is_away: first == 3,
+        away_in: (first == 3).then(|| super::edit::ScopeTag::of(ScopeId(author))),
     });
     let edit = prop::option::weighted(0.8, edit);
     let cell = (

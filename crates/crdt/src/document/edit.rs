@@ -16,10 +16,11 @@
 //! A cell with no edit, such as an insert's, is never lost: any greater write removes it.
 
 use std::cmp::Ordering;
+use std::num::NonZeroU16;
 
 use crate::bytes::{Reader, put_varint};
 use crate::document::Cell;
-use crate::ids::WriterId;
+use crate::ids::{ScopeId, WriterId};
 
 /// What a cell with an [`Edit`] is. The numbers are stored and sent, and there is room up to 7.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -51,6 +52,19 @@ impl Role {
     }
 }
 
+/// Tells one of a row's scopes from the few others that it has lived in. A [`Cell`] has no room for a whole id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ScopeTag(pub NonZeroU16);
+
+impl ScopeTag {
+    pub fn of(scope: ScopeId) -> Self {
+        let remainder = (scope.0 % u64::from(u16::MAX)) as u16;
+        Self(NonZeroU16::MIN.saturating_add(remainder))
+    }
+}
+
+const _: () = assert!(size_of::<Cell>() <= 128);
+
 /// Which of one author's edits a cell is or ends. It is packed so that a [`Cell`] takes two cache lines.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 #[repr(Rust, packed)]
@@ -61,31 +75,29 @@ pub struct Edit {
     /// Unless the cell is a mark, this is its own number.
     pub last: u32,
     pub role: Role,
-    /// Whether it was written in another scope than that of its row's insert. A copy does not otherwise say where its
-    /// original is. It is false in a mark.
-    pub is_away: bool,
+    /// The scope that it was written in, unless that is the one of its row's insert. A copy does not otherwise say where
+    /// its original is. A mark has none.
+    pub away_in: Option<ScopeTag>,
 }
 
 const HAS_AUTHOR: u8 = 1;
 const HAS_RANGE: u8 = 2;
-/// Added to the number of a role.
-const IS_AWAY: u8 = 8;
 
 impl Edit {
-    /// Its role and whether it is away, as they are stored and sent.
-    pub fn kind(self) -> u8 {
-        self.role as u8 | (u8::from(self.is_away) * IS_AWAY)
+    /// Its role and its scope's tag, as one number.
+    pub fn kind(self) -> u32 {
+        self.role as u32 | u32::from({ self.away_in }.map_or(0, |tag| tag.0.get())) << 3
     }
 
     /// The first edit of `author`, of that [kind](Self::kind).
     #[inline]
-    pub fn of_kind(kind: u8, author: WriterId) -> Option<Self> {
+    pub fn of_kind(kind: u32, author: WriterId) -> Option<Self> {
         Some(Self {
             author,
             first: 1,
             last: 1,
-            role: Role::from_number(kind & !IS_AWAY)?,
-            is_away: kind & IS_AWAY != 0,
+            role: Role::from_number(kind as u8 & 7)?,
+            away_in: NonZeroU16::new((kind >> 3).try_into().ok()?).map(ScopeTag),
         })
     }
 
@@ -95,7 +107,7 @@ impl Edit {
         authors.0 == authors.1 && self.first <= other.first && other.last <= self.last
     }
 
-    /// `| kind << 2 | flags: 1 | [author: 8] | [first, last: varints] |`
+    /// `| kind << 2 | flags: varint | [author: 8] | [first, last: varints] |`
     ///
     /// The author is left out if it is `writer`, that of the cell's version, and the range if it is 1..1.
     pub fn encode(self, writer: WriterId, out: &mut impl Extend<u8>) {
@@ -107,7 +119,7 @@ impl Edit {
         } = self;
         let (has_author, has_range) = (author != writer, (first, last) != (1, 1));
         let flags = (u8::from(has_author) * HAS_AUTHOR) | (u8::from(has_range) * HAS_RANGE);
-        out.extend([self.kind() << 2 | flags]);
+        put_varint(out, u64::from(self.kind()) << 2 | u64::from(flags));
         if has_author {
             out.extend(author.0.to_be_bytes());
         }
@@ -119,8 +131,8 @@ impl Edit {
 
     #[inline]
     pub fn decode(reader: &mut Reader<'_>, writer: WriterId) -> Option<Self> {
-        let [flags] = reader.array()?;
-        let mut edit = Self::of_kind(flags >> 2, writer)?;
+        let head = u32::try_from(reader.varint()?).ok()?;
+        let (mut edit, flags) = (Self::of_kind(head >> 2, writer)?, head as u8);
         if flags & HAS_AUTHOR != 0 {
             edit.author = WriterId(reader.u64()?);
         }

@@ -191,10 +191,21 @@ impl Document {
             .as_chunks();
         let was_seen = |cell: &Cell| seen.contains(&cell.version.digest());
         let is_a_clients = |delete: &Cell| delete.version > Version::YIELDING;
+        // Once the stub has been dropped, the erasure stays.
+        let is_erased_by_delete = |cell: &Cell| {
+            let delete = self.cell_in(cell.scope, ColumnId::DELETED);
+            let is_same = |it: Edit| it.contains(edit) && cell.column == archived.column;
+            cell.erased
+                && cell.edit.is_some_and(is_same)
+                && delete.is_some_and(|it| it.place == cell.place)
+        };
         edits.any(ends)
             || (self.cell(ColumnId::DELETED).is_some_and(is_a_clients)
                 && was_seen(archived)
-                && self.stubs_of(archived).any(|stub| !was_seen(stub)))
+                && match self.stubs_of(archived).next() {
+                    Some(_) => self.stubs_of(archived).any(|stub| !was_seen(stub)),
+                    None => self.proven_cells().any(is_erased_by_delete),
+                })
     }
 
     /// Whether some change that lost its column still has its value. That keeps a deleted row from being collected.

@@ -3,15 +3,20 @@
 //! How a late write is listed depends on the writes that the delete saw. It may be one of them under another dot, or have
 //! lost to one. So a depot announces again what the tombstone would have said of it, and the merge rule does the rest.
 //!
+//! It also remembers which rows a client deleted. Any other may live on in a copy, so a late delete of it is listed.
+//!
 //! ```text
-//! v | period | scope | table | row      a document with those cells
+//! v | period | scope | table | row               a document with those cells
+//! v | period | scope | 0: 4 | table | row        the last of a run of such rows, and the first: 16
 //! ```
 //!
 //! A record is in no fingerprint and no backup, and expires so that a table with steady deletes reaches a steady size.
 //! Without it a late write is listed as unseen, which is the safe side.
 
 use siding_crdt::document::find;
-use siding_crdt::{Cell, ColumnId, Document, Dot, RowKey, ScopeId, ScopeSet, TableId};
+use siding_crdt::{
+    Cell, ColumnId, Document, Dot, RowId, RowKey, ScopeId, ScopeSet, TableId, Version,
+};
 use siding_disk::Result;
 
 use crate::keys::{self, Sink};
@@ -61,6 +66,92 @@ pub(crate) fn record(
         updates.encode(&mut bytes);
         sink.put(&record_key(period, scope, key), &bytes);
     }
+}
+
+fn run_key(period: u32, scope: ScopeId, last: RowKey) -> [u8; 37] {
+    let parts: [&[u8]; 4] = [
+        &period.to_be_bytes(),
+        &scope.0.to_be_bytes(),
+        &[0; 4],
+        &last.to_bytes(),
+    ];
+    keys::join(keys::LAST_WRITES, &parts)
+}
+
+/// Whether a client has deleted the row, and no copy of its table has taken it.
+pub(crate) fn is_plainly_deleted(tombstone: &Document) -> bool {
+    let delete = tombstone.cell(ColumnId::DELETED);
+    delete.is_some_and(|it| it.version > Version::YIELDING)
+        && tombstone.cell(ColumnId::YIELDED).is_none()
+}
+
+/// Keeps the ids of `rows`, which were [plainly deleted](is_plainly_deleted) and are being collected in `scope`.
+pub(crate) fn record_deletes(period: u32, scope: ScopeId, rows: &[RowKey], sink: &mut impl Sink) {
+    let are_neighbours = |one: &RowKey, next: &RowKey| {
+        one.table == next.table && one.row.0.checked_add(RowId::STEP) == Some(next.row.0)
+    };
+    for run in rows.chunk_by(are_neighbours) {
+        sink.put(
+            &run_key(period, scope, run[run.len() - 1]),
+            &run[0].row.0.to_be_bytes(),
+        );
+    }
+}
+
+fn was_plainly_deleted(snapshot: &Snapshot, scope: ScopeId, key: RowKey) -> Result<bool> {
+    let Some(last) = period(snapshot)? else {
+        return Ok(false);
+    };
+    let end = RowKey::new(key.table, RowId(u128::MAX));
+    for period in last.saturating_sub(PERIODS_KEPT)..=last {
+        let runs =
+            snapshot.scan_between(&run_key(period, scope, key), &run_key(period, scope, end));
+        let mut firsts =
+            runs.decoded(|_, first| Ok(first.first_chunk().copied().map(u128::from_be_bytes)));
+        if firsts
+            .next()
+            .transpose()?
+            .flatten()
+            .is_some_and(|first| first <= key.row.0)
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// Takes back the mark that lists a late delete of a collected row, if no copy has that row. A node with no record
+/// knows only that some of the table's rows were copied.
+pub(crate) fn judge_late_delete(
+    snapshot: &Snapshot,
+    key: RowKey,
+    stored: &Document,
+    change: &mut Document,
+) -> Result<()> {
+    let Some(mark) = change
+        .cell(ColumnId::YIELDED)
+        .filter(|it| !it.value.is_empty())
+    else {
+        return Ok(());
+    };
+    // A copier's own mark comes with a delete that yields.
+    let deletes = [stored, change].map(|row| row.cell(ColumnId::DELETED));
+    let is_late = deletes
+        .iter()
+        .flatten()
+        .any(|it| it.version > Version::YIELDING);
+    if is_late
+        && stored.cell_in(mark.scope, ColumnId::LOCATION).is_none()
+        && was_plainly_deleted(snapshot, mark.scope, key)?
+    {
+        change.join_cell(Cell {
+            version: Version::YIELDING.converted(),
+            place: Dot::PENDING,
+            value: Default::default(),
+            ..mark.clone()
+        });
+    }
+    Ok(())
 }
 
 /// Adds to `change`, if its row has been collected here, the erasures that beat or end its writes.

@@ -86,6 +86,7 @@ impl Store {
         let mut placer = Placer::new(shared.writers.read().origin(Size::Small), now.clone());
         let (mut out, mut count) = (Rewriter::new(Writes::default(), now.fleet(), None), 0);
         let period = last_writes::period(&now)?;
+        let mut plainly_deleted = Vec::new();
         // They are read again, since a late update may have come.
         for (key, document) in rows.iter().zip(now.documents(rows)?) {
             let document = document?;
@@ -112,7 +113,11 @@ impl Store {
                     out.sink.put(&keys::death_record(scope, copied), &[]);
                 }
             }
+            plainly_deleted.extend(last_writes::is_plainly_deleted(&document).then_some(*key));
             count += 1;
+        }
+        if let Some(period) = period {
+            last_writes::record_deletes(period, scope, &plainly_deleted, &mut out.sink);
         }
         let heads = placer.write(&now, &[], &mut out)?;
         let (mut writes, totals) = out.finish();

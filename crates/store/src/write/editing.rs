@@ -1,6 +1,6 @@
 //! Giving a local update its [edits](Edit), and the marks that end what it has knowingly replaced.
 
-use siding_crdt::{Cell, Document, Edit, Role, WriterId};
+use siding_crdt::{Cell, Document, Edit, Role, ScopeTag, WriterId};
 use smallvec::SmallVec;
 
 /// How an update gives a cell its value.
@@ -21,8 +21,8 @@ pub type IsSame<'a> = &'a dyn Fn(&Cell, Option<&Cell>) -> bool;
 pub(crate) struct Editor<'a> {
     seen: &'a Document,
     author: WriterId,
-    /// See [`Edit::is_away`].
-    pub(crate) is_away: bool,
+    /// See [`Edit::away_in`].
+    pub(crate) away_in: Option<ScopeTag>,
     standing: SmallVec<[&'a Cell; 8]>,
     ended: SmallVec<[&'a Cell; 4]>,
 }
@@ -33,7 +33,7 @@ impl<'a> Editor<'a> {
         Self {
             seen,
             author,
-            is_away: false,
+            away_in: None,
             standing: seen.standing_edits(),
             ended: SmallVec::new(),
         }
@@ -89,7 +89,7 @@ impl<'a> Editor<'a> {
             first: last_kept.saturating_add(1),
             last: last_used.saturating_add(1),
             role,
-            is_away: self.is_away,
+            away_in: self.away_in,
         });
         self.ended
             .retain(|old| old.column != cell.column || !cell.ends(old));
@@ -137,7 +137,7 @@ impl<'a> Editor<'a> {
                 edit: Some(Edit {
                     last: edit(run[run.len() - 1]).last,
                     role,
-                    is_away: false,
+                    away_in: None,
                     ..edit(run[0])
                 }),
                 ..blank.clone()

@@ -223,7 +223,8 @@ pub(crate) fn rescue(
     if let Some(withdrawn) = withdrawn {
         keep_withdrawn_values(key, document, withdrawn);
     }
-    if document.has_moved() && document.awaits_withdrawn_values() {
+    // Also if this depot has copies, since they may be in a scope that the row's tablets lack.
+    if document.has_moved() && document.bare_withdrawals().next().is_some() {
         give_up_withdrawn_values(document);
     }
 }

@@ -6,14 +6,17 @@
 //! ```
 //!
 //! An edit that nothing has ended keeps its fragment from being collected, even after the row has moved on. So if a node's
-//! head covers an edit in the scope where it was written, and that scope lacks it, then it was ended. Only an edit that is
-//! [away](siding_crdt::Edit::is_away) does not say which scope that is.
+//! head covers an edit in the scope where it was written, and that scope lacks it, then it was ended. Each edit
+//! [says which scope that is](siding_crdt::Edit::away_in).
 //!
 //! What a node finds out it writes into each fragment, for the nodes that hold only one.
 
+use std::collections::BTreeSet;
+
+use siding_crdt::provenance::needs_no_link;
 use siding_crdt::rootless::{extend_epitaph, has_epitaph};
 use siding_crdt::{
-    Cell, ColumnId, Document, Dot, Location, RowKey, ScopeId, ScopeSet, TableId, Version,
+    Cell, ColumnId, Document, Dot, Location, RowKey, ScopeId, ScopeSet, ScopeTag, TableId, Version,
 };
 use siding_disk::Result;
 
@@ -32,17 +35,14 @@ pub(crate) fn end_leftovers(
         return Ok(());
     }
     let mut ended = Vec::new();
-    if let Some(birthplace) = collected_birthplace(snapshot, holdings, key, row)? {
-        let holes = snapshot.holes(birthplace)?;
-        for version in copies_without_original(row, birthplace) {
-            let head = snapshot.head(birthplace, version.author)?;
-            let is_arriving = |it: &LiveSet| it.scope() == birthplace && it.covers(version);
+    for scope in collected_scopes(snapshot, (holdings, live_sets), key, row)? {
+        let holes = snapshot.holes(scope)?;
+        for version in copies_without_original(key, row, scope) {
+            let head = snapshot.head(scope, version.author)?;
+            let is_arriving = |it: &LiveSet| it.scope() == scope && it.covers(version);
             let has_come =
                 head.is_some_and(|it| it.covers(version)) || live_sets.iter().any(is_arriving);
-            let may_be_lost = holes
-                .ranges_of((birthplace, version.author))
-                .next()
-                .is_some();
+            let may_be_lost = holes.ranges_of((scope, version.author)).next().is_some();
             if has_come && !may_be_lost {
                 ended.push(version);
             }
@@ -62,39 +62,50 @@ pub(crate) fn end_leftovers(
     Ok(())
 }
 
-/// The scope of the row's insert, if this node holds it and the row has been collected there.
-fn collected_birthplace(
+/// The scopes that this node holds, and in which the row has been collected.
+fn collected_scopes(
     snapshot: &Snapshot,
-    holdings: &ScopeSet,
+    (holdings, live_sets): (&ScopeSet, &[LiveSet]),
     key: RowKey,
     row: &Document,
-) -> Result<Option<ScopeId>> {
+) -> Result<Vec<ScopeId>> {
     let root = row.value(ColumnId::LOCATION).and_then(Location::decode);
-    let mut scopes = root
-        .map(|it| it.scope)
-        .into_iter()
-        .chain(row.scopes_visited());
-    let Some(scope) = scopes.find(|it| key.row.is_born_in(*it) && holdings.contains(*it)) else {
-        return Ok(None);
-    };
-    // The lack of a root is not enough. This node may have lost the fragment, and repair would bring it back.
-    let is_collected = row.cell_in(scope, ColumnId::LOCATION).is_none()
-        && (has_epitaph(row) || row.has_stand_in() || snapshot.has_death_record(scope, key)?);
-    Ok(is_collected.then_some(scope))
+    let mut visited = BTreeSet::from_iter(row.scopes_visited());
+    visited.extend(root.map(|it| it.scope));
+    let mut collected = Vec::new();
+    for &scope in &visited {
+        let has_root = row.cell_in(scope, ColumnId::LOCATION).is_some();
+        if has_root || !needs_no_link(key, scope) || !holdings.contains(scope) {
+            continue;
+        }
+        // The lack of a root is not enough. This node may have lost the fragment, and repair would bring it back.
+        let is_reported = |it: &LiveSet| it.scope() == scope && it.has_death_record(key);
+        let is_recorded =
+            live_sets.iter().any(is_reported) || snapshot.has_death_record(scope, key)?;
+        let is_collected = if key.row.is_born_in(scope) {
+            is_recorded || has_epitaph(row) || row.has_stand_in()
+        } else {
+            let has_its_tag = |it: &&ScopeId| ScopeTag::of(**it) == ScopeTag::of(scope);
+            is_recorded && visited.iter().filter(has_its_tag).count() == 1
+        };
+        collected.extend(is_collected.then_some(scope));
+    }
+    Ok(collected)
 }
 
-/// The transactions that edited the row in `birthplace`, and of which only copies have a value.
-fn copies_without_original(row: &Document, birthplace: ScopeId) -> Vec<Version> {
+/// The transactions that edited the row in `scope`, and of which only copies have a value.
+fn copies_without_original(key: RowKey, row: &Document, scope: ScopeId) -> Vec<Version> {
+    let tag = (!key.row.is_born_in(scope)).then(|| ScopeTag::of(scope));
     // A cell with no place yet is this node's own, and a later transaction of its writer may have passed it at the gate.
     let is_original = |it: &Cell| {
-        it.scope == birthplace && (it.place.writer == it.version.author || it.place == Dot::PENDING)
+        it.scope == scope && (it.place.writer == it.version.author || it.place == Dot::PENDING)
     };
     let mut versions = Vec::new();
     for copy in row.proven_cells().filter(|it| it.is_change()) {
         let is_of_it = |it: &&Cell| it.version.transaction() == copy.version.transaction();
         let has_original =
             (row.proven_cells().filter(is_of_it)).any(|it| it.is_change() && is_original(it));
-        if copy.edit.is_some_and(|edit| !edit.is_away) && !has_original {
+        if copy.edit.is_some_and(|edit| { edit.away_in } == tag) && !has_original {
             versions.push(copy.version);
         }
     }

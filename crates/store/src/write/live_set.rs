@@ -355,6 +355,10 @@ impl LiveSet {
         author.is_some_and(|it| is_covered(write, it.latest, &it.undecided))
     }
 
+    pub(crate) fn has_death_record(&self, key: RowKey) -> bool {
+        self.deaths.contains(key)
+    }
+
     fn has_item(&self, place: Dot) -> bool {
         let placer = self.writers.get(&place.writer);
         placer.is_some_and(|it| it.has(place.position))
@@ -677,6 +681,7 @@ impl<'a> Sieve<'a> {
     ) -> Result<()> {
         self.sift_cells(key, stored, change)?;
         last_writes::judge_late_writes(self.snapshot, key, stored, change)?;
+        last_writes::judge_late_delete(self.snapshot, key, stored, change)?;
         if let Some(mark) = join_epitaphs(stored, change) {
             change.join_cell(mark);
         }
@@ -684,6 +689,9 @@ impl<'a> Sieve<'a> {
             |cell: &Cell| -> Result<bool> { Ok(!self.is_new(cell)? && !self.may_be_in_hole(cell)) };
         for erasure in marks::erasures_of_replaced(stored, change, has_had)? {
             change.join_cell(erasure);
+        }
+        for mark in marks::renewed_marks(stored, change, |cell| self.is_new(cell))? {
+            change.join_cell(mark);
         }
         displace_overfull(key, change);
         // Past a head nothing is stored.

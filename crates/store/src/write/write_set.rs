@@ -12,7 +12,7 @@ use siding_crdt::provenance::Mover;
 use siding_crdt::stamp::Clock;
 use siding_crdt::{
     BlobId, Cell, CellValue, ColumnId, Dependency, Document, Dot, DotSet, Location, ROW_BYTES_MAX,
-    Role, RowKey, ScopeId, ScopeSet, TableId, Version, WriterId, marks,
+    Role, RowKey, ScopeId, ScopeSet, ScopeTag, TableId, Version, WriterId, marks,
 };
 use siding_disk::{Error, Result};
 
@@ -280,7 +280,8 @@ impl WriteSet {
             }
         }
         let mut editor = Editor::new(seen, self.editor);
-        editor.is_away = !key.row.is_born_in(location.scope);
+        let is_away = !key.row.is_born_in(location.scope);
+        editor.away_in = is_away.then(|| ScopeTag::of(location.scope));
         for (column, value, assignment) in values {
             assert!(column.is_user(), "the other columns are the store's own");
             // A repeat replaces nothing, so it has no time to beat.

@@ -263,3 +263,85 @@ fn two_nodes_that_take_turns_leave_a_row_no_larger() {
         assert!(node.store.snapshot().document(key).unwrap().rivals().len() <= 1);
     }
 }
+
+fn change(node: &Node, key: RowKey, column: ColumnId, value: u64) {
+    node.commit(|draft, now| {
+        let seen = now.document(key).unwrap();
+        let values = [(column, value.to_be_bytes(), Assignment::Change)];
+        draft
+            .assign(key, &seen, seen.location().unwrap(), values, &|_, _| false)
+            .unwrap();
+    });
+}
+
+/// Such a row is collected in every scope, and its marks go with it.
+#[test]
+fn an_old_disks_move_of_a_row_that_was_once_unscoped_lists_only_what_was_lost() {
+    let (depot, old) = (Node::depot(), Node::depot());
+    let key = depot.insert(Location::GLOBAL, 1)[0];
+    depot.relocate(key, Location::of(ScopeId(1)));
+    change(&depot, key, RIGHT, 1);
+    old.pull(&depot);
+    change(&depot, key, RIGHT, 2);
+    depot.delete(key);
+    depot
+        .store
+        .collect(&depot.store.snapshot().cutoffs().unwrap())
+        .unwrap();
+    assert!(depot.store.snapshot().document(key).unwrap().is_empty());
+
+    let late = ColumnId(RIGHT.0 + 1);
+    change(&old, key, late, 3);
+    old.relocate(key, Location::of(ScopeId(2)));
+    // The old disk is lost before it hears anything.
+    depot.pull(&old);
+    let row = depot.store.snapshot().document(key).unwrap();
+    let kept = row.columns().filter(|cell| cell.is_change());
+    assert!(row.is_deleted());
+    assert_eq!(Vec::from_iter(kept.map(|cell| cell.column)), [late]);
+}
+
+#[test]
+fn a_node_that_no_drop_waited_for_ends_an_archived_value() {
+    for round in 0..16 {
+        let [deletes, hears_first, keeps_stub, ends] = [1, 2, 4, 8].map(|bit| round & bit != 0);
+        let [depot, ann, bob, old] = [(); 4].map(|()| Node::depot());
+        let key = depot.insert(Location::of(ScopeId(1)), 1)[0];
+        let row = |node: &Node| node.store.snapshot().document(key).unwrap();
+        [&ann, &bob].iter().for_each(|node| node.pull(&depot));
+        // A later time than any so far, which has passed.
+        let tick = || {
+            let time = system_clock() + 2000;
+            while system_clock() <= time + 2000 {
+                std::thread::yield_now();
+            }
+            time
+        };
+        change(&ann, key, RIGHT, 1);
+        old.pull(&ann);
+        let lost = row(&ann).cell(RIGHT).unwrap().clone();
+        match (ends, deletes) {
+            (true, true) => old.delete(key),
+            (true, false) => change(&old, key, RIGHT, 3),
+            (false, _) => change(&old, key, LEFT, 3),
+        }
+        let before_stub = tick();
+        change(&bob, key, RIGHT, 2);
+        [&ann, &bob].iter().for_each(|node| depot.pull(node));
+        depot.commit(|draft, _| draft.archive_edits(key, &row(&depot), &[&lost]).unwrap());
+        let until = if keeps_stub { before_stub } else { tick() };
+        depot.commit(|draft, _| draft.drop_marks(key, &row(&depot), until).unwrap());
+        assert_eq!(row(&depot).has_dropped_stubs(), !keeps_stub);
+
+        if hears_first {
+            old.pull(&depot);
+        }
+        depot.pull(&old);
+        assert_eq!(
+            row(&depot).has_ended_archived(&lost),
+            ends,
+            "{round}: {:?}",
+            row(&depot)
+        );
+    }
+}

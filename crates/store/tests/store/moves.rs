@@ -234,6 +234,24 @@ fn a_row_does_not_wait_for_good_for_withdrawn_values_that_were_lost_with_their_d
     [successor, tablet].iter().for_each(Node::assert_sound);
 }
 
+/// 0.3.0 kept one value of a row whose withdrawal it released, and wrote nothing for the other.
+#[test]
+fn a_row_that_0_3_0_rescued_stays_in_sight_when_its_last_copy_is_overwritten() {
+    for home in [B, ScopeId::GLOBAL] {
+        let (depot, _, key) = withdrawn_after_edits_of(&[LEFT, RIGHT]);
+        let mut row = depot.store.snapshot().document(key).unwrap();
+        row.retain(|cell| (cell.scope, cell.column) != (B, RIGHT));
+        let tablet = Node::new(ScopeSet::only([B]), 512);
+        tablet.commit(|draft, _| draft.adopt(key, row).unwrap());
+        let is_shown = || tablet.store.snapshot().document(key).unwrap().is_visible();
+        assert!(is_shown());
+        tablet.set(&[key], LEFT, 9);
+        assert!(is_shown(), "after its update");
+        tablet.relocate(key, Location::of(home));
+        assert!(is_shown(), "in {home:?}");
+    }
+}
+
 #[test]
 fn a_scope_is_dropped_only_as_it_was_delivered_and_can_come_back() {
     let (depot, tablet) = (Node::depot(), Node::new(ScopeSet::only([A, B]), 512));

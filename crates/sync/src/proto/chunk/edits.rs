@@ -195,7 +195,7 @@ impl EditReader {
                 },
                 first,
                 last: first.wrapping_add(ranges.lengths.next()?.try_into().ok()?),
-                ..Edit::of_kind(u8::try_from(note / 2 - 1).ok()?, writer)?
+                ..Edit::of_kind(u32::try_from(note / 2 - 1).ok()?, writer)?
             })
         };
         read().map(Some).ok_or(NONSENSE)

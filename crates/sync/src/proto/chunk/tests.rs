@@ -60,7 +60,7 @@ fn items() -> impl Strategy<Value = Vec<Item>> {
             first: first as u32,
             last: last as u32,
             role: Role::from_number(role).unwrap(),
-            is_away: last % 2 == 1,
+            away_in: (last % 2 == 1).then(|| siding_store::ScopeTag::of(ScopeId(first))),
         });
     let cells = btree_map(
         (numbers().prop_map(|id| id as u32), 0..3u8),

@@ -186,7 +186,7 @@ impl Archived {
                 first: it.first,
                 last: it.last,
                 role,
-                is_away: false,
+                away_in: None,
             };
             (!cell.value.is_empty()).then(|| Cell {
                 version: it.version,

@@ -174,7 +174,7 @@ const ENDED_TAG: &[u8] = b"e";
 pub(crate) fn note_ended(key: RowKey, old: &Document, new: &Document, out: &mut Derived) {
     let is_new_delete = || new.cell(ColumnId::DELETED) != old.cell(ColumnId::DELETED);
     let [before, after] = [old, new].map(|row| row.rivals().iter().filter(|it| it.is_stub()));
-    if before.clone().next().is_none() {
+    if before.clone().next().is_none() && !(old.has_dropped_stubs() && is_new_delete()) {
         return;
     }
     let is_ended = |stub| new.has_ended_archived(stub);
