@@ -1,4 +1,4 @@
-//! The thread that keeps the history within `--history-days` and `--history-mb`.
+//! The thread that keeps the history within `--history-days` and `--history-mb`, and the cuts for steps within their limits.
 
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
@@ -22,6 +22,9 @@ pub fn start(store: &Arc<Store>) -> Result<()> {
             // A full or damaged disk is reported by the store itself.
             if let Err(error) = trimmer.trim(&store) {
                 tracing::debug!(%error, "could not trim the history");
+            }
+            if let Err(error) = store.trim_cuts() {
+                tracing::debug!(%error, "could not trim the cuts");
             }
             std::thread::sleep(PAUSE);
             _ = changes.recv_timeout(IDLE_PAUSE);

@@ -18,6 +18,7 @@
 //! m | name                              setting        the store's own
 //! n | number                            notes
 //! o | sequence | index                  footprint      the rows of a tablet's recent transactions
+//! p | see `cuts.rs`                                   the heads of earlier snapshots, and the cells that only they have
 //! s | set | scope | level | start       summary        added up by RocksDB's merge operator
 //! t | table                             summary        the same; counts the table's visible rows
 //! u | +                                 summary        the same; counts the writes to the log
@@ -49,6 +50,7 @@ pub(crate) const LOCAL: u8 = b'l';
 pub(crate) const SETTING: u8 = b'm';
 pub(crate) const NOTE: u8 = b'n';
 pub(crate) const OUTBOX: u8 = b'o';
+pub(crate) const CUTS: u8 = b'p';
 pub(crate) const SUMMARY: u8 = b's';
 pub(crate) const TABLE_SIZE: u8 = b't';
 pub(crate) const LAST_WRITES: u8 = b'v';
@@ -76,6 +78,7 @@ pub(crate) const WRITES_STATED: &[u8] = b"u=";
 
 pub(crate) const EPOCH: &[u8] = b"mepoch";
 pub(crate) const FLEET: &[u8] = b"mfleet";
+pub(crate) const GENERATION: &[u8] = b"mgeneration";
 pub(crate) const HOLDINGS: &[u8] = b"mholdings";
 pub(crate) const HIDDEN: &[u8] = b"mhidden";
 pub(crate) const KEY: &[u8] = b"mkey";

@@ -16,6 +16,10 @@ pub struct Options {
     pub history_days: u32,
     /// The most that those may come to. By default, a twentieth of the disk.
     pub history_bytes: Option<u64>,
+    /// A [cut](crate::Cuts) is made after about this many rows.
+    pub cut_rows: u64,
+    /// The most that may be stored for cuts. By default, a 64th of the disk's free room.
+    pub cut_bytes: Option<u64>,
     /// The wall clock, in microseconds since 1970.
     pub clock: Arc<dyn Fn() -> u64 + Send + Sync>,
     /// For simulations: makes keys and writers from this rather than at random. It must differ at every opening.
@@ -35,6 +39,8 @@ impl Default for Options {
             small_rows: 512,
             history_days: 30,
             history_bytes: None,
+            cut_rows: 2048,
+            cut_bytes: None,
             clock: Arc::new(system_clock),
             seed: None,
             key: None,

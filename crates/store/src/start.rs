@@ -33,6 +33,7 @@ use crate::store::Store;
 use crate::store::peer_clocks::PeerClocks;
 use crate::store::upkeep::survey_after_crash;
 use crate::write::brake::Brake;
+use crate::write::cutter::Cutter;
 use crate::write::evolution::BusyTables;
 use crate::write::merge::Written;
 use crate::write::outbox;
@@ -237,6 +238,7 @@ impl Store {
                 &snapshot,
                 engine.folder.has(DAMAGED),
             )?),
+            cutter: Mutex::new(Cutter::load(&snapshot, &options)?),
             deferred_compaction: DeferredCompaction::default(),
             history_numbers: AtomicU64::new(snapshot.next_history_number()?),
             history_overdraft: AtomicU64::new(0),

@@ -18,7 +18,8 @@ pub struct Config {
     pub daily_bytes_per_scope: u64,
     /// Of use only on a node that many peers fetch the same rows from.
     pub chunk_cache_bytes: usize,
-    /// The rows in a large chunk, which the other sizes follow from. More compress better; fewer
+    /// The rows in a large chunk, and in a step on a good link. The other sizes follow from it.
+    /// More compress better; fewer
     /// lose less when a link breaks.
     pub chunk_positions: u64,
     /// How the node deals with attachments.
@@ -48,9 +49,9 @@ impl Config {
         self.chunk_positions.div_ceil(16)
     }
 
-    /// Whether a batch has so many rows that it is staged on disk, and applied in a large turn.
+    /// Whether a batch has so many rows that it is staged on disk, and applied in a large turn. A step is too.
     pub(crate) fn is_large(&self, manifest: &Manifest) -> bool {
-        manifest.positions() > self.first_chunk_positions()
+        manifest.positions() > self.first_chunk_positions() || manifest.is_step()
     }
 
     /// A part of a strict transaction is closed once it has this much, usually 256 KiB. It can be

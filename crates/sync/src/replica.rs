@@ -104,6 +104,10 @@ impl Replica {
         if let Err(error) = store.hide_restored_scopes() {
             tracing::warn!(%error, hint = "check the disk", "could not hide the scopes that this node has lost");
         }
+        if authority.members().len() > 1 {
+            // On a disk that takes no writes, the next round tries again.
+            _ = store.keep_cuts();
+        }
         let wake = Arc::<dyn Fn() + Send + Sync>::from(wake);
         let blobs = Exchange::new(
             store.clone(),
@@ -251,7 +255,8 @@ impl Replica {
 
         let small_rows = self.store.options().small_rows as u64;
         let scheduler = &mut schedule.scheduler;
-        let Some((group, turn)) = scheduler.choose(&judge, ready, &self.config, small_rows)? else {
+        let limits = (small_rows, authority.may_be_in_doubt(&self.store.node()));
+        let Some((group, turn)) = scheduler.choose(&judge, ready, &self.config, limits)? else {
             return Ok(None);
         };
         // Whatever changed the group since it was judged has also asked for a new judgement.

@@ -112,6 +112,8 @@ impl Store {
         engine.own_heads.lock().forget_scopes(keep);
         let voided = CollectedPlaces::void_surveys(&engine.folder.rows(), keep);
         engine.collection_note.lock().add(&engine.folder, voided);
+        // They have cells of those scopes. If this fails, the next trimming does it.
+        _ = self.remove_forgotten_cuts();
         Ok(())
     }
 

@@ -145,6 +145,31 @@ impl Store {
         true
     }
 
+    /// The same for the cut `sequence`. One that has expired tells nothing.
+    pub fn note_step(&self, since: &Comparison, sequence: u64, scopes: &ScopeSet) -> Result<bool> {
+        let now = self.snapshot();
+        let Some(generation) = now.generation()? else {
+            return Ok(true);
+        };
+        let Some(cut) = now.stored_cut(generation, sequence)? else {
+            return Ok(true);
+        };
+        let tally = &mut *self.shared.tally.lock();
+        if tally.losses.get(&since.peer) != Some(&since.losses) {
+            return Ok(false);
+        }
+        for (written, end, reach) in cut.commits.trails {
+            if written.iter().all(|scope| scopes.contains(*scope))
+                && let Some(trail) = tally.trails.get_mut(&TrailName::Commits(written))
+                && trail.mark(since.peer) <= end
+            {
+                trail.split_at(end, reach, (cut.commits.last_number + 1, cut.made_at));
+                trail.set_mark(since.peer, end);
+            }
+        }
+        Ok(true)
+    }
+
     /// The lanes whose heads tell whether a peer has this node's commits: all, or only those of which no comparison
     /// tells, since a scope of theirs has been given up.
     pub fn own_lanes(&self, only_given_up: bool) -> BTreeSet<Lane> {

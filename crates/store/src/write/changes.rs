@@ -93,6 +93,11 @@ impl Changes {
         Ok(())
     }
 
+    /// See [`Sorter::set_aside`].
+    pub(crate) fn set_aside(&mut self) -> Result<()> {
+        self.sorter.set_aside()
+    }
+
     pub(crate) fn into_list(self) -> ChangeList {
         self.listed.expect("only small changes are listed")
     }

@@ -20,6 +20,7 @@ use crate::rocks::engine::Writes;
 use crate::size::Size;
 use crate::write::changes::ChangeList;
 use crate::write::commit_hook::Receipt;
+use crate::write::cutter::Change;
 use crate::write::live_set::Sieve;
 use crate::write::placer::Placer;
 use crate::write::rehearsal::Rehearsal;
@@ -255,10 +256,19 @@ fn write_together(
         wants_notes.then_some(&shared.note_numbers),
     );
     rewriter.rehearsals = rehearsals;
+    rewriter.keeper = shared.cutter.lock().keeper(&now, Size::Small);
     let rows = round.write(&mut rewriter);
     placer.add_records(shared, &now, &shown)?;
     let heads = placer.write(&now, &[], &mut rewriter)?;
-    let (mut writes, totals) = rewriter.finish();
+    let (mut writes, mut totals) = rewriter.finish();
+    let may_repair = accepted.iter().any(|(terms, _)| terms.is_behind_heads);
+    let change = Change {
+        now: &now,
+        kept: std::mem::take(&mut totals.kept),
+        breaks_with_past: may_repair && totals.changes_items(),
+        is_alone: lock.written.is_alone(Size::Small),
+    };
+    let cut = shared.write_cuts(change, &uncounted, &mut writes)?;
     totals.write(&mut writes);
     totals.apply(&mut facts);
     if let Some(by_others) = by_others {
@@ -274,6 +284,7 @@ fn write_together(
     *may_be_written = !matches!(written, Err(Error::DiskFull));
     shared.tally.lock().count(uncounted, &written);
     written?;
+    shared.cutter.lock().apply(cut);
     lock.written.add(Size::Small, &rows);
     shared.install(&lock, facts, heads);
     Ok(outcomes)

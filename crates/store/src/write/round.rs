@@ -380,6 +380,7 @@ impl<'a> Round<'a> {
                     out.pointers(schema, key, Document::EMPTY, &new);
                     out.sums(key, &document, &base);
                     out.sums(key, &stored, &new);
+                    out.keep(key, &stored, &new);
                 }
             }
             written.push(key);

@@ -5,6 +5,7 @@ use std::sync::atomic::AtomicU64;
 
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use siding_crdt::{Dependency, NodeId, NodeKey, Origin, ScopeSet, WriterId};
+use siding_disk::Result;
 
 use crate::borders::{Borders, MovedHeads};
 use crate::keys::Sink;
@@ -15,6 +16,7 @@ use crate::rocks::deferred_compaction::DeferredCompaction;
 use crate::rocks::engine::Engine;
 use crate::size::Size;
 use crate::write::brake::Brake;
+use crate::write::cutter::{Change, Cutter, Outcome};
 use crate::write::evolution::BusyTables;
 use crate::write::merge::Written;
 use crate::write::terms::Terms;
@@ -76,6 +78,8 @@ pub(crate) struct Shared {
     /// Since the footprints were last trimmed.
     pub(crate) outbox_bytes_added: AtomicU64,
     pub(crate) tally: Mutex<UnsyncedCommits>,
+    /// Taken after the commit lock, and before `tally`.
+    pub(crate) cutter: Mutex<Cutter>,
     pub(crate) deferred_compaction: DeferredCompaction,
     pub(crate) current: RwLock<Snapshot>,
     pub(crate) recent: Mutex<Recent>,
@@ -113,6 +117,18 @@ impl Shared {
         }
         let time = (self.options.clock)();
         self.tally.lock().prepare(commits, now, time, sink)
+    }
+
+    /// Writes what `change`, which has the commits `uncounted`, adds to the cuts.
+    pub(crate) fn write_cuts(
+        &self,
+        change: Change<'_>,
+        uncounted: &Uncounted,
+        sink: &mut impl Sink,
+    ) -> Result<Outcome> {
+        let commits = || self.tally.lock().commits_with(uncounted);
+        let cutter = self.cutter.lock();
+        cutter.prepare(change, &self.options, commits, sink)
     }
 
     /// Shows what was just written. `heads` are those that it moved.

@@ -71,6 +71,15 @@ impl Sorter {
         Ok(&self.runs)
     }
 
+    /// Frees the buffer, for a sorter that has had all its entries and may wait long.
+    pub(crate) fn set_aside(&mut self) -> Result<()> {
+        if !self.slots.is_empty() {
+            self.failure = self.failure.take().or_else(|| self.spill().err());
+        }
+        (self.entries, self.slots) = Default::default();
+        self.status()
+    }
+
     fn spill(&mut self) -> Result<()> {
         if self.file.is_none() {
             self.file = Some(RunFile::create_in(&self.scratch)?);

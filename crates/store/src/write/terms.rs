@@ -20,6 +20,8 @@ pub(crate) struct Terms {
     pub(crate) scopes: BTreeSet<ScopeId>,
     /// As in a [`Publication`](crate::Publication).
     pub(crate) mends: Option<u64>,
+    /// Whether its rows may lie behind the heads, as those of a repair or a salvage do.
+    pub(crate) is_behind_heads: bool,
     pub(crate) must_bring_no_doubt: bool,
     /// For a local commit, the newest snapshot when its draft was begun.
     pub(crate) drafted_at: Option<Snapshot>,

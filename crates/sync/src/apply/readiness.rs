@@ -355,6 +355,9 @@ impl<'a> Judge<'a> {
         scopes: &ScopeSet,
         join: &mut Join,
     ) -> Result<Option<Blocker>> {
+        if transfer.manifest.is_promise() {
+            return Ok(Some(Blocker::Frames));
+        }
         if let Some(change) = &transfer.late_change
             && check_in_time(
                 &self.view.snapshot,

@@ -8,6 +8,9 @@
 //! goes in portions, and the scopes take turns, so that all links have something to carry while the
 //! rest is merged. A scope's turn takes all of its transfers that fit, since a crew's tablets write
 //! many of the same rows, and each merge leaves files that the next has to look through.
+//!
+//! A node has no cut inside a merge, so it can pass on no smaller step than it has merged. Unless a
+//! portion's worth is waiting, a depot therefore takes only a large step's worth of a scope at a time.
 
 use std::collections::BTreeMap;
 
@@ -63,7 +66,7 @@ impl Scheduler {
         judge: &Judge<'a>,
         ready: Group<'a>,
         config: &Config,
-        small_rows: u64,
+        (small_rows, is_depot): (u64, bool),
     ) -> Result<Option<(Group<'a>, ApplyTurn)>> {
         if ready.scopes != *judge.held_scopes() {
             return Ok(self.is_idle().then_some((ready, ApplyTurn::Both)));
@@ -75,7 +78,7 @@ impl Scheduler {
         // for seconds.
         let is_stream = waiting
             .iter()
-            .all(|it| it.size() <= config.chunk_positions / 4);
+            .all(|it| it.size() <= config.chunk_positions / 4 && !it.manifest.is_step());
         if is_stream && total_size(&waiting) > 2 * small_rows && !self.is_large_running {
             let group = judge.largest_group(waiting.clone())?;
             if !group.transfers.is_empty() {
@@ -94,7 +97,13 @@ impl Scheduler {
             return Ok(None);
         }
 
-        let mut group = judge.largest_group(self.portion(&waiting, config.portion_rows()))?;
+        let portion = if is_depot && total_size(&waiting) <= config.portion_rows() {
+            self.served.clear();
+            without_later_steps(&waiting, config.chunk_positions)
+        } else {
+            self.portion(&waiting, config.portion_rows())
+        };
+        let mut group = judge.largest_group(portion)?;
         // Transfers that depend on each other go together, however large they are.
         if group.transfers.is_empty() {
             group = judge.largest_group(waiting)?;
@@ -150,6 +159,23 @@ fn those_that_fit<'a>(transfers: &[&'a Transfer], mut room: u64) -> Vec<&'a Tran
         }
     }
     fitting
+}
+
+/// `transfers` with only about `rows` rows of each scope's steps.
+fn without_later_steps<'a>(transfers: &[&'a Transfer], rows: u64) -> Vec<&'a Transfer> {
+    let (mut kept, mut taken) = (Vec::new(), BTreeMap::<ScopeId, u64>::new());
+    for &transfer in transfers {
+        if transfer.manifest.is_step() {
+            let taken = taken.entry(main_scope(transfer)).or_default();
+            let is_first = *taken == 0;
+            *taken = taken.saturating_add(transfer.size());
+            if !is_first && *taken > rows {
+                continue;
+            }
+        }
+        kept.push(transfer);
+    }
+    kept
 }
 
 fn main_scope(transfer: &Transfer) -> ScopeId {

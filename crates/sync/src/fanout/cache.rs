@@ -24,9 +24,10 @@ pub(crate) struct Encoded {
     pub needs_blobs: bool,
 }
 
-/// The sequence of a snapshot and its chunk. Locked while that is made, so that others wait rather
+/// The sequences of a snapshot and of the one that it was read from, and its chunk.
+/// Locked while that is made, so that others wait rather
 /// than make it too.
-type Slot = Arc<Mutex<Option<(u64, Encoded)>>>;
+type Slot = Arc<Mutex<Option<(u64, u64, Encoded)>>>;
 
 pub(crate) struct ChunkCache {
     capacity: usize,
@@ -54,23 +55,21 @@ impl ChunkCache {
         }
     }
 
-    /// The chunk of `span` for the snapshot numbered `sequence`.
+    /// The chunk of `span` for the snapshot numbered `sequence`. If that is a cut, it is read from the later snapshot `read_at`.
     pub(crate) fn get(
         &self,
         span: Span,
-        sequence: u64,
+        (sequence, read_at): (u64, u64),
         encode: impl FnOnce() -> Result<Encoded>,
     ) -> Result<Encoded> {
         let mut contents = self.contents.lock();
-        let (slot, usable) = (
-            contents.slots.entry(span).or_default().clone(),
-            contents.oldest_sequence..=sequence,
-        );
+        let slot = contents.slots.entry(span).or_default().clone();
+        let oldest = contents.oldest_sequence;
         drop(contents);
         let mut slot = slot.lock();
-        if let Some((_, encoded)) = slot
-            .as_ref()
-            .filter(|(made_at, _)| usable.contains(made_at))
+        if let Some((made_for, made_at, encoded)) = slot.as_ref()
+            && ((oldest..=sequence).contains(made_for)
+                || (*made_for == sequence && oldest <= *made_at))
         {
             return Ok(encoded.clone());
         }
@@ -79,10 +78,10 @@ impl ChunkCache {
             .clone()
             .ok()
             .filter(|encoded| encoded.cut_short_at.is_none() && !encoded.needs_blobs)
-            .map(|encoded| (sequence, encoded));
+            .map(|encoded| (sequence, read_at, encoded));
         self.account(
             span,
-            SLOT_BYTES + slot.as_ref().map_or(0, |(_, encoded)| encoded.chunk.len()),
+            SLOT_BYTES + slot.as_ref().map_or(0, |(.., encoded)| encoded.chunk.len()),
         );
         encoded
     }
@@ -125,7 +124,7 @@ mod tests {
                 to: from + 1,
             };
             cache
-                .get(span, sequence, || {
+                .get(span, (sequence, sequence), || {
                     Ok(Encoded {
                         items: sequence as usize,
                         ..Encoded::default()

@@ -13,7 +13,10 @@
 //! *crowd* is relayed to: the tablets that brought a large batch to this backlog, and are waiting
 //! in any case.
 //!
-//! A batch that is arriving quickly is passed on frame by frame, or the peer tablets' links would
+//! A tablet's steps are relayed one by one, each once it is whole. A step may rest on earlier ones that
+//! the depot has yet to merge, and then goes only to a peer tablet that has been sent those.
+//!
+//! Any other batch that is arriving quickly is passed on frame by frame, or the peer tablets' links would
 //! be idle for as long as an upload takes. Its last frame is kept back until the whole has been
 //! judged. A peer tablet may get the rest elsewhere and apply it sooner, so the sender's earlier
 //! batches must be in the snapshot from the start. If the batch stalls or fails a check, it is
@@ -27,14 +30,14 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use siding_store::{Error as StoreError, NodeId, ScopeSet, Snapshot};
+use siding_store::{Dependency, Error as StoreError, NodeId, ScopeSet, Snapshot};
 
 use crate::apply::merge::check_rights;
 use crate::apply::readiness::Judge;
 use crate::authority::{Authority, is_depot};
 use crate::error::Result;
 use crate::proto::frame::Frame;
-use crate::proto::manifest::Manifest;
+use crate::proto::manifest::{Manifest, Part};
 use crate::reconcile::sets::is_within;
 use crate::staging::files::OpenFile;
 use crate::staging::transfer::{Transfer, TransferId};
@@ -42,7 +45,7 @@ use crate::staging::view::InboxView;
 
 /// Each keeps a file open, and its room on the disk taken, until it has been sent to all that want
 /// it.
-pub(crate) const MAX_RELAYS: usize = 256;
+pub(crate) const MAX_RELAYS: usize = 2048;
 
 /// Nothing else goes to a peer while a batch does. So one that is arriving is passed on only if it
 /// should be whole within this time. It is abandoned after twice that, or if it pauses for [`STALL`].
@@ -56,7 +59,9 @@ pub(crate) struct Relay {
     pub peer: NodeId,
     pub manifest: Manifest,
     pub scopes: ScopeSet,
-    /// Once the batch is whole, it could be applied on top of this alone.
+    /// The heads of its sender's earlier batches.
+    pub conditions: Arc<[Dependency]>,
+    /// Once the batch is whole, it could be applied on top of this and its sender's earlier relays.
     pub snapshot: Snapshot,
     file: OpenFile,
     /// When it must be whole.
@@ -126,17 +131,20 @@ impl Relays {
         self.crowd
             .extend(backlog.iter().map(|transfer| transfer.peer));
 
+        let known = BTreeSet::from_iter(self.ready.iter().map(|(id, _)| *id));
         for transfer in backlog {
             let is_wanted = self.crowd.len() > 1 && self.ready.len() < MAX_RELAYS;
-            let is_known = self.ready.iter().any(|(id, _)| *id == transfer.id);
+            let is_known = known.contains(&transfer.id);
             if !is_wanted || is_known || self.abandoned.contains(&transfer.id) {
                 continue;
             }
-            if !transfer.has_last_frame && !is_promising(transfer, view)? {
+            let may_go_early = transfer.manifest.part == Part::Whole;
+            if !(transfer.has_last_frame || may_go_early && is_promising(transfer, view)?) {
                 continue;
             }
             let time_limit = transfer.timing.last_arrival + 2 * ARRIVING_TIME_MAX;
-            let state = judge(transfer, view, authority, time_limit)?;
+            let earlier = self.whole_before(transfer, view);
+            let state = judge((earlier, transfer), view, authority, time_limit)?;
             // Its file is gone if it has been applied since the view was taken.
             if state != RelayState::Abandoned
                 && let Ok(file) = OpenFile::open(directory, transfer.id)
@@ -152,6 +160,7 @@ impl Relays {
                         is_relayed: true,
                         ..Manifest::default()
                     },
+                    conditions: transfer.conditions.clone(),
                     snapshot: view.snapshot.clone(),
                     file,
                     time_limit,
@@ -161,6 +170,16 @@ impl Relays {
             }
         }
         Ok(has_moved || self.made > made_before || self.crowd.len() > crowd_before)
+    }
+
+    /// The earlier steps of the peer of `transfer` that are relayed and not applied, in order.
+    fn whole_before<'a>(&self, transfer: &Transfer, view: &'a InboxView) -> Vec<&'a Transfer> {
+        let relays = self.ready.iter();
+        let theirs = relays.filter(|(id, relay)| relay.peer == transfer.peer && *id < transfer.id);
+        let mut steps = Vec::from_iter(theirs.filter_map(|(id, _)| view.transfers.get(*id)));
+        steps.retain(|it| it.manifest.is_step());
+        steps.sort_unstable_by_key(|it| it.id);
+        steps
     }
 
     /// Those after the one numbered `seen` that are for `peer`, which is sent `scopes`.
@@ -233,11 +252,11 @@ fn is_promising(transfer: &Transfer, view: &InboxView) -> Result<bool> {
     Ok(true)
 }
 
-/// How much of `transfer` may be passed on to a peer that has been sent the view's snapshot.
-fn judge(
-    transfer: &Transfer,
-    view: &InboxView,
-    authority: &dyn Authority,
+/// How much of `transfer` may be passed on to a peer that has been sent the view's snapshot, and the `earlier` steps.
+fn judge<'a>(
+    (mut earlier, transfer): (Vec<&'a Transfer>, &'a Transfer),
+    view: &'a InboxView,
+    authority: &'a dyn Authority,
     time_limit: Instant,
 ) -> Result<RelayState> {
     if !transfer.is_plain() || !is_senders_own(transfer, &view.snapshot, authority) {
@@ -250,7 +269,8 @@ fn judge(
         });
     }
     if transfer.has_last_frame {
-        let group = Judge::new(view, authority).largest_group(vec![transfer])?;
+        earlier.push(transfer);
+        let group = Judge::new(view, authority).largest_group(earlier)?;
         if group.contains(transfer.id) {
             return Ok(RelayState::Whole {
                 items: transfer.items,
@@ -287,7 +307,7 @@ impl Relay {
         }
         let after = match transfer {
             Some(transfer) => judge(
-                transfer,
+                (Vec::new(), transfer),
                 &view.at(&self.snapshot),
                 authority,
                 self.time_limit,

@@ -65,8 +65,21 @@ impl Cursor {
 /// Names a batch between its sender and its receiver, across connections and restarts.
 pub(crate) type Token = [u8; 8];
 
+/// What a manifest is to a backlog that goes in steps (`session/backlog.rs`).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Part {
+    /// It is of a batch that goes in one piece, or that follows the steps.
+    #[default]
+    Whole,
+    /// It is of the whole backlog, and has no rows.
+    Promise,
+    /// It is of an earlier snapshot, and more of the backlog follows.
+    Step,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Manifest {
+    pub part: Part,
     /// Tells the sender's snapshot from its others, if the batch can be resumed inside a frame.
     pub snapshot_id: Option<u64>,
     /// Strictly ordered by lane, which puts the schema and the membership first.
@@ -150,7 +163,15 @@ impl Manifest {
 
     /// Whether it is one of the batches that follow each other, and that the receiver counts.
     pub(crate) fn is_numbered(&self) -> bool {
-        !self.is_repair() && !self.overtakes && !self.is_passed_on()
+        !self.is_repair() && !self.overtakes && !self.is_passed_on() && !self.is_promise()
+    }
+
+    pub(crate) fn is_promise(&self) -> bool {
+        self.part == Part::Promise
+    }
+
+    pub(crate) fn is_step(&self) -> bool {
+        self.part == Part::Step
     }
 
     pub(crate) fn is_passed_on(&self) -> bool {
@@ -255,7 +276,7 @@ impl Manifest {
     }
 
     /// ```text
-    /// | flags | whole_in or repairs, if flagged | count | hidden scope: 8 ..., after whole_in |
+    /// | flags: varint | whole_in or repairs, if flagged | count | hidden scope: 8 ..., after whole_in |
     /// | early, if flagged | passed_on, if flagged |
     /// | snapshot id: 8, if flagged | count | returned writer: 8 ..., if flagged | count | span ... |
     /// span: | length << 1, +1 if a scope follows | scope: 8 | writer: 8 | from |
@@ -273,12 +294,14 @@ impl Manifest {
             self.early.is_some(),
             snapshot_id.is_some(),
             self.passed_on.is_some(),
+            self.is_promise(),
+            self.is_step(),
         ];
-        bytes.push(
+        bytes.put_varint(
             flags
                 .into_iter()
                 .rev()
-                .fold(0, |byte, flag| byte << 1 | u8::from(flag)),
+                .fold(0, |bits, flag| bits << 1 | u64::from(flag)),
         );
         for scopes in self.whole_in.iter().chain(&self.repairs) {
             bytes.put_bytes(&postcard::to_stdvec(scopes).expect("scopes serialise"));
@@ -323,8 +346,14 @@ impl Manifest {
 
     pub(crate) fn decode(reader: &mut ByteReader) -> Result<Self> {
         const BAD: Error = Error::Malformed("its manifest makes no sense");
-        let flags = reader.byte()?;
-        let mut scopes = |flag: u8| {
+        let flags = reader.varint()?;
+        let part = match (flags >> 8, flags & 255) {
+            (0, _) => Part::Whole,
+            (1, 0) => Part::Promise,
+            (2, 0 | 64) => Part::Step,
+            _ => return Err(BAD),
+        };
+        let mut scopes = |flag: u64| {
             (flags & flag != 0).then(|| postcard::from_bytes(reader.bytes()?).or(Err(BAD)))
         };
         let (whole_in, repairs) = (scopes(1).transpose()?, scopes(2).transpose()?);
@@ -375,6 +404,7 @@ impl Manifest {
             && spans.is_sorted_by(|one, next| one.lane < next.lane)
             && (repairs.is_none() || (spans.is_empty() && whole_in.is_none()));
         let manifest = Self {
+            part,
             snapshot_id,
             spans,
             whole_in,

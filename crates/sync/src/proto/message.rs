@@ -86,6 +86,10 @@ pub(crate) enum Body {
     Awaits {
         wants: Vec<Want>,
     },
+    /// This many of your batches are whole here, with their large values. It is said only amid steps.
+    Received {
+        batches: u64,
+    },
 }
 
 /// A part of a lane that some held batch needs.
@@ -113,6 +117,8 @@ pub(crate) struct Terms {
     /// Whether I have no other peer. Neither of us then gains by offering a batch before sending
     /// it.
     pub is_alone: bool,
+    /// Whether I can show a part of your first batch. A scope is gained only with all of it.
+    pub takes_steps: bool,
     /// Whether I can store batches. If not, you send none in this round, and I still send mine.
     pub has_room: bool,
     /// Whether that is not so only because you are over your quota.

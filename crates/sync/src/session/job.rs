@@ -11,7 +11,7 @@ use crate::error::Result;
 use crate::fanout::relay::Replay;
 use crate::session::overtaking::Search;
 use crate::session::passing::Passing;
-use crate::session::upload::{Cut, Source};
+use crate::session::upload::{FramePlan, Source};
 
 /// Whether the peer still wants a job's frame. One that it does not want need not be sent, nor any
 /// later of its batch.
@@ -38,9 +38,9 @@ pub struct Job {
 pub(crate) enum Work {
     /// A frame with only a manifest.
     Heading(Bytes),
-    Rows(Cut),
+    Rows(FramePlan),
     /// Frames that are made already, and the rows that are to follow them. There is at least one.
-    Made(VecDeque<Bytes>, Option<Cut>),
+    Made(VecDeque<Bytes>, Option<FramePlan>),
     Replay(Replay),
     Pass(Box<Passing>),
     /// Finds the early transactions of a snapshot, and sends them.
@@ -53,7 +53,7 @@ impl Job {
         match &self.work {
             Work::Heading(..) | Work::Made(..) | Work::Replay(_) => true,
             Work::Pass(passing) => !passing.is_narrowed(),
-            Work::Rows(cut) => cut.is_small(),
+            Work::Rows(plan) => plan.is_small(),
             Work::Early(..) => false,
         }
     }
@@ -67,7 +67,7 @@ impl Job {
     pub fn run(self) -> Result<(Bytes, Option<Job>)> {
         let (frame, rest) = match self.work {
             Work::Heading(frame) => (frame, None),
-            Work::Rows(cut) => first_of(cut.encode()?),
+            Work::Rows(plan) => first_of(plan.encode()?),
             Work::Made(frames, rest) => first_of((frames, rest)),
             Work::Early(search, source) => first_of(search.run(*source)?.encode()?),
             Work::Pass(passing) => passing
@@ -88,7 +88,7 @@ impl Job {
 }
 
 /// The first of `frames`, and the work that is then left.
-fn first_of((mut frames, rest): (VecDeque<Bytes>, Option<Cut>)) -> (Bytes, Option<Work>) {
+fn first_of((mut frames, rest): (VecDeque<Bytes>, Option<FramePlan>)) -> (Bytes, Option<Work>) {
     let first = frames.pop_front().expect("there is at least one frame");
     if frames.is_empty() {
         (first, rest.map(Work::Rows))

@@ -39,7 +39,7 @@ use crate::replica::Replica;
 use crate::replica::reissue::{Reissue, Reissuer};
 use crate::session::late_lanes::{LateLanes, Obstacles};
 use crate::session::receiver::Receiver;
-use crate::session::upload::{Cut, Source};
+use crate::session::upload::{FramePlan, Source};
 use crate::staging::inbox::{RANGES_MAX, SharedInbox};
 use crate::staging::view::InboxView;
 
@@ -515,7 +515,7 @@ pub(crate) struct Search {
 
 impl Search {
     /// Returns the batch of `source`'s snapshot that answers the request. It may be empty.
-    pub(crate) fn run(self, mut source: Source) -> Result<Cut> {
+    pub(crate) fn run(self, mut source: Source) -> Result<FramePlan> {
         let snapshot = &source.snapshot;
         let state = &mut *self.state.lock();
         let peer = PeerView {
@@ -581,12 +581,12 @@ impl Search {
     }
 }
 
-fn answer(mut source: Source, early: Early) -> Cut {
+fn answer(mut source: Source, early: Early) -> FramePlan {
     source.manifest = Manifest {
         spans: source.reissue.iter().flat_map(Reissue::spans).collect(),
         overtakes: true,
         early: Some(early),
         ..Manifest::default()
     };
-    Cut::whole(source)
+    FramePlan::whole(source)
 }

@@ -152,8 +152,7 @@ impl Resumption {
         Ok(Some(Self {
             frames,
             staged: Staged {
-                // It was checked above that the snapshot covers it.
-                basis: Vec::new(),
+                basis: manifest.spans.iter().map(Span::dependency).collect(),
                 received,
             },
             spans: manifest.spans.clone(),

@@ -239,6 +239,10 @@ impl Round {
         (receiver.counted_on, receiver.setbacks) = (counted_on, setbacks);
         let pending = resumed.as_ref().map_or(&[][..], |it| &it.manifest.spans);
         let applies = Some(permissions.reads.intersection(&scopes)).filter(|it| *it != reads);
+        let takes_steps =
+            is_within(&reads, &inbox_view.shown_scopes) && !replica.store.needs_salvage();
+        // On a disk that takes no writes, the next round tries again.
+        _ = replica.store.keep_cuts();
         let heads = HeadSet::new(SharedSnapshot::new(inbox_view.snapshot, &scopes)?, pending)?;
         Ok(Self {
             number,
@@ -248,6 +252,7 @@ impl Round {
                 applies,
                 follows: *follows,
                 is_alone: *is_alone,
+                takes_steps,
                 has_room: setting.has_room,
                 is_over_quota: setting.is_over_quota,
                 staged,
@@ -361,7 +366,8 @@ impl Round {
                     holds_back,
                 },
                 Some(sender),
-            ) => sender.acknowledge(batches, holds_back)?,
+            ) => sender.acknowledge(batches, holds_back, now)?,
+            (Body::Received { batches }, Some(sender)) => sender.pace.note_received(batches, now),
             (Body::Take { lengths }, Some(sender)) => sender.receive_take(&lengths)?,
             (Body::Overtake(request), Some(sender)) => sender.responder.receive(request)?,
             (Body::Awaits { wants }, _) => self.passer.hear(wants, &self.scopes)?,
@@ -418,6 +424,7 @@ impl Round {
                 applies,
                 follows,
                 is_alone,
+                takes_steps,
                 has_room,
                 mut staged,
                 ..
@@ -438,6 +445,7 @@ impl Round {
                     .scopes_to_send(&applies.unwrap_or(reads.clone()).intersection(&reads)),
                 is_followed: follows,
                 is_peer_alone: is_alone,
+                takes_steps,
                 has_peer_room: has_room,
                 compared: shared.snapshot,
                 owed,
@@ -629,6 +637,9 @@ impl Round {
             self.setting.replica.repairs.fetch_add(1, Ordering::Relaxed);
             (self.setting.replica.wake)();
             return Some(Body::Repaired);
+        }
+        if let Some(batches) = self.receiver.next_receipt() {
+            return Some(Body::Received { batches });
         }
         let (mut batches, holds_back) = (self.receiver.applied, self.receiver.is_holding_back());
         // The peer would take its ordinary values to be here too.

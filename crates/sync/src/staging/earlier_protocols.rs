@@ -7,6 +7,7 @@
 //!            protocol 7                                   protocol 4
 //! header     the peer's scopes for the database's number  neither
 //! manifest   one that is passed on names its scopes       no hidden scopes; a flag for the list of returned writers
+//!            the flags are one byte                       the same
 //! live set                                                never in pieces; no latest times
 //! head       the tail has no flag for moves               no redoable dependencies, tail or latest time
 //! ```
@@ -71,7 +72,8 @@ impl Protocol {
         if self == Self::Four {
             flags &= !RETURNS_WRITES;
         }
-        let mut new = vec![flags];
+        let mut new = Vec::new();
+        new.put_varint(flags.into());
         for scopes in [WHOLE_IN, REPAIRS] {
             if flags & scopes != 0 {
                 new.put_bytes(old.bytes()?);

@@ -287,7 +287,7 @@ impl Inbox {
         let handle = transfer.handle();
         self.transfers.insert(transfer);
         self.payloads.insert(id, payload);
-        if new.is_large || handle.manifest.is_passed_on() {
+        if (new.is_large && !handle.manifest.is_promise()) || handle.manifest.is_passed_on() {
             self.move_to_disk(id);
         }
         handle
@@ -309,6 +309,25 @@ impl Inbox {
         transfer.conditions = conditions.into();
         transfer.after = None;
         transfer.is_on_disk = true;
+    }
+
+    /// Ends a promise that has been kept. Whatever was trimmed by it has `successors` as sources instead.
+    pub(crate) fn replace_source(&mut self, promise: TransferId, successors: &[TransferHandle]) {
+        let counts_on_it = |it: &Transfer| it.sources.iter().any(|source| source.id == promise);
+        for id in self.transfers.select(counts_on_it) {
+            let transfer = self.transfers.get_mut(id).expect("it was just found");
+            transfer.sources.retain(|source| source.id != promise);
+            transfer.sources.extend_from_slice(successors);
+        }
+        // A judgement that is under way still has it as a source, and must not find it lost.
+        self.finish(promise, TransferState::Applied);
+    }
+
+    /// Whether several large transfers are whole and have yet to be applied.
+    pub(crate) fn has_queue(&self) -> bool {
+        let transfers = self.transfers.iter();
+        let mut whole = transfers.filter(|it| it.is_large && it.has_last_frame);
+        whole.nth(1).is_some()
     }
 
     /// No more frames will come from its session. It stays if another could go on from it.

@@ -240,6 +240,12 @@ impl Payload {
         self.add(&checker, frame)
     }
 
+    /// Frees the memory of its items, which have all come and must wait their turn.
+    pub(crate) fn set_aside(&mut self) -> Result<()> {
+        assert_unlocked();
+        Ok(self.items.as_mut().map_or(Ok(()), Batch::set_aside)?)
+    }
+
     /// Gives up the items, with their memory and scratch space, if the file has them too.
     pub(crate) fn shelve(&mut self) -> Option<Batch> {
         self.items.take_if(|_| self.file.is_some())

@@ -75,7 +75,7 @@ pub(crate) enum Blocker {
     Scope,
     /// The batch before it on its connection must go first.
     Earlier(TransferId),
-    /// It is a repair, and lacks frames.
+    /// It is a repair that lacks frames, or a promise, which never has any.
     Frames,
     /// Rows were trimmed from it which this transfer is still receiving.
     Source(TransferId),
@@ -633,7 +633,12 @@ impl Transfers {
             return true;
         }
         let is_ready = matches!(transfer.state, TransferState::Applying);
-        let mut so_far = self.0.range(..=transfer.id).map(|(_, it)| it);
+        // A promise stands for the steps that follow it.
+        let last = match transfer.manifest.is_promise() {
+            true => TransferId::MAX,
+            false => transfer.id,
+        };
+        let mut so_far = self.0.range(..=last).map(|(_, it)| it);
         let may_lead = |it: &Transfer| it.manifest.is_numbered() || it.id == transfer.id;
         !is_ready && so_far.any(|it| it.peer == transfer.peer && may_lead(it) && it.lacks_blobs())
     }

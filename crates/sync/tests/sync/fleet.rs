@@ -93,6 +93,7 @@ pub struct Node {
 pub struct Tuning {
     pub chunk_positions: u64,
     pub small_rows: usize,
+    pub cut_rows: u64,
     pub staging_bytes_per_peer: u64,
     pub daily_bytes_per_scope: u64,
 }
@@ -101,6 +102,7 @@ impl Tuning {
     pub const REAL: Self = Self {
         chunk_positions: 1 << 15,
         small_rows: 512,
+        cut_rows: 2048,
         staging_bytes_per_peer: 1 << 30,
         daily_bytes_per_scope: 1 << 30,
     };
@@ -199,6 +201,7 @@ impl Fleet {
         let Tuning {
             chunk_positions,
             small_rows,
+            cut_rows,
             staging_bytes_per_peer,
             daily_bytes_per_scope,
         } = self.tuning;
@@ -219,6 +222,8 @@ impl Fleet {
             // Or no deleted large value would be freed.
             history_days: 0,
             history_bytes: None,
+            cut_rows,
+            cut_bytes: None,
         };
         let store = Arc::new(Store::open(&self.folder(node), options, Arc::new(Keyed)).unwrap());
         let membership = Arc::new(Membership {

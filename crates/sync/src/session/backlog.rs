@@ -1,0 +1,216 @@
+//! Dividing what a peer lacks into *steps*, each of which it can show by itself.
+//!
+//! ```text
+//! sender                                                             receiver
+//! promise   the manifest of the newest snapshot, and no rows  ---->
+//!                                                             <----  Take, if it was an offer
+//! step      up to one of the store's cuts                     ---->
+//! step      up to a later one                                 ---->
+//!                                                             <----  Received 1, and later Applied 1
+//! batch     the rest of the newest snapshot                   ---->
+//! ```
+//!
+//! A step is an ordinary batch of an earlier snapshot, so nothing here bears on safety but the store's word that it still has
+//! that snapshot. Its size is chosen only when its turn comes (`session/pace.rs`). The promise lets the receiver deal with the
+//! whole backlog at once, so that no step waits for an answer (`session/promise.rs`).
+
+use std::collections::VecDeque;
+use std::ops::RangeInclusive;
+
+use siding_store::{CutMark, Cuts, Dependency, Seq, Snapshot};
+
+use crate::error::Result;
+use crate::proto::manifest::{Lane, Manifest, Part, Span};
+
+/// Planning reads each lane. With more lanes than this, that pays only if they have this many positions each.
+const FEW_LANES: u64 = 64;
+const POSITIONS_FOR_EACH_LANE: u64 = 16;
+
+/// All that one snapshot has and the peer lacks, less the steps that have been taken.
+pub(crate) struct Backlog {
+    pub snapshot: Snapshot,
+    /// Each span starts where the next step will.
+    pub manifest: Manifest,
+    cuts: Cuts,
+    /// For each span, how far the peer and the earlier batches have its lane. What lies between there and the span comes from
+    /// other transfers, and a step must name it as a condition.
+    covered: Vec<Seq>,
+    /// In the order of their cuts, each with the number of its span.
+    marks: VecDeque<(CutMark, usize)>,
+    /// For each span, the bulk of what follows the newest cut.
+    bulk_after: Vec<u64>,
+    /// The cuts at which no step may end, ordered by their starts.
+    voids: Vec<RangeInclusive<u64>>,
+}
+
+/// A batch that is taken from a backlog.
+pub(crate) struct Step {
+    /// The cut that it ends at, unless it is the last.
+    pub cut: Option<(Cuts, u64)>,
+    pub manifest: Manifest,
+    /// How far the peer and the earlier batches have each of its lanes.
+    pub starts: Vec<(Lane, Seq)>,
+    /// Its positions and bulk.
+    pub rows: u64,
+}
+
+impl Backlog {
+    /// `None` if the batch of `manifest` has to go in one piece. It goes on from transfers that are staged, which can be applied
+    /// only with the heads `staged`. `starts` are where its spans would begin without those.
+    pub(crate) fn plan(
+        snapshot: &Snapshot,
+        manifest: &Manifest,
+        starts: &[(Lane, Seq)],
+        staged: &[Dependency],
+    ) -> Result<Option<Self>> {
+        // A live set is of the newest snapshot. And a node that has lost its own writes must have all before it goes on.
+        let needs_newest =
+            !manifest.collected_in.is_empty() || !manifest.returned_writers.is_empty();
+        let lanes = (manifest.spans.len() as u64).saturating_sub(FEW_LANES);
+        if needs_newest || manifest.positions() <= lanes * POSITIONS_FOR_EACH_LANE {
+            return Ok(None);
+        }
+        let Some(cuts) = snapshot.cuts()? else {
+            return Ok(None);
+        };
+        let mut lanes = Vec::new();
+        for &(lane, start) in starts {
+            match cuts.marks(lane, start)? {
+                Some(found) => lanes.push(found),
+                None => return Ok(None),
+            }
+        }
+        let (mut marks, mut voids) = (Vec::new(), Vec::new());
+        for head in staged {
+            if let Some(span) = manifest.find(head.lane())
+                && starts[span].1 < head.position
+            {
+                let mut marks = lanes[span].marks.iter();
+                let Some(first) = marks.find(|mark| mark.to >= head.position) else {
+                    return Ok(None);
+                };
+                // An earlier step could not be applied before that one.
+                voids.push(0..=first.cut - 1);
+            }
+        }
+        for (span, lane) in lanes.iter_mut().enumerate() {
+            marks.extend(lane.marks.iter().map(|mark| (*mark, span)));
+            voids.append(&mut lane.voids);
+        }
+        marks.sort_by_key(|(mark, _)| mark.cut);
+        voids.sort_by_key(|void| *void.start());
+        Ok(Some(Self {
+            snapshot: snapshot.clone(),
+            manifest: manifest.clone(),
+            cuts,
+            covered: starts.iter().map(|(_, start)| *start).collect(),
+            marks: marks.into(),
+            bulk_after: lanes.iter().map(|lane| lane.bulk_after).collect(),
+            voids,
+        }))
+    }
+
+    /// What goes before the steps.
+    pub(crate) fn promise(&self) -> Manifest {
+        Manifest {
+            part: Part::Promise,
+            spans: self.manifest.spans.clone(),
+            ..Manifest::default()
+        }
+    }
+
+    /// Whether steps of about `size` rows would divide it.
+    pub(crate) fn has_steps(&self, size: u64) -> bool {
+        self.next_cut(size).is_some()
+    }
+
+    /// Takes about `size` rows. If that is no step, the backlog is over.
+    pub(crate) fn take(&mut self, size: u64) -> Step {
+        let chosen = self.next_cut(size);
+        let rows = chosen.map_or_else(|| self.rows_left(), |(_, rows)| rows);
+        let mut ends = Vec::from_iter(self.manifest.spans.iter().map(|span| span.to));
+        let mut manifest = Manifest {
+            spans: Vec::new(),
+            ..self.manifest.clone()
+        };
+        if let Some((cut, _)) = chosen {
+            ends.clone_from(&self.covered);
+            while let Some((mark, span)) = self.marks.pop_front_if(|(mark, _)| mark.cut <= cut) {
+                ends[span] = mark.to;
+            }
+            manifest = Manifest {
+                part: Part::Step,
+                snapshot_id: manifest.snapshot_id,
+                ..Manifest::default()
+            };
+        }
+        let mut starts = Vec::new();
+        let spans = self.manifest.spans.iter_mut().zip(&mut self.covered);
+        for ((rest, covered), to) in spans.zip(ends) {
+            if *covered < to {
+                starts.push((rest.lane, std::mem::replace(covered, to)));
+                manifest.spans.push(Span {
+                    lane: rest.lane,
+                    from: rest.from.min(to),
+                    to,
+                });
+                rest.from = rest.from.max(to);
+            }
+        }
+        Step {
+            cut: chosen.map(|(cut, _)| (self.cuts.clone(), cut)),
+            manifest,
+            starts,
+            rows,
+        }
+    }
+
+    /// The cut that comes nearest to `size` rows, and how many it has. `None` if it is best to send all that is left.
+    fn next_cut(&self, size: u64) -> Option<(u64, u64)> {
+        let left = self.rows_left();
+        let (mut best, mut rows) = (None::<(u64, u64)>, 0u64);
+        let (mut voids, mut void_until) = (self.voids.iter().peekable(), None);
+        let mut marks = self.marks.iter().peekable();
+        while let Some(next @ (CutMark { cut, .. }, _)) = marks.next() {
+            rows = rows.saturating_add(self.rows_of(next));
+            while let Some(void) = voids.next_if(|void| void.start() <= cut) {
+                void_until = void_until.max(Some(void.end()));
+            }
+            let is_whole = marks.peek().is_none_or(|(mark, _)| mark.cut != *cut);
+            if !is_whole || rows == 0 || void_until >= Some(cut) {
+                continue;
+            }
+            if rows == left || best.is_some_and(|(_, it)| it.abs_diff(size) < rows.abs_diff(size)) {
+                break;
+            }
+            best = Some((*cut, rows));
+        }
+        // A last batch that is far smaller than a step would only compress badly.
+        best.filter(|_| left > size.saturating_add(size / 4))
+    }
+
+    fn rows_of(&self, (mark, span): &(CutMark, usize)) -> u64 {
+        let from = mark.from.max(self.manifest.spans[*span].from);
+        if from < mark.to {
+            mark.to - from + mark.bulk
+        } else {
+            0
+        }
+    }
+
+    fn rows_left(&self) -> u64 {
+        let spans = &self.manifest.spans;
+        let mut rows = self.manifest.positions();
+        for (mark, span) in &self.marks {
+            if spans[*span].from < mark.to {
+                rows = rows.saturating_add(mark.bulk);
+            }
+        }
+        for (span, bulk) in spans.iter().zip(&self.bulk_after) {
+            if span.len() > 0 {
+                rows = rows.saturating_add(*bulk);
+            }
+        }
+        rows
+    }
+}
