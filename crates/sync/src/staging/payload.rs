@@ -9,7 +9,8 @@ use siding_store::{
     VersionVector,
 };
 
-use crate::authority::{Authority, IMPOSSIBLE_TIME, ceiling_for, is_depot};
+use crate::authority::{Authority, IMPOSSIBLE_TIME, ceiling_for, may_write_everywhere};
+use crate::blobs::StagedWrite;
 use crate::error::{Error, Result};
 use crate::proto::chunk;
 use crate::proto::frame::Frame;
@@ -58,11 +59,12 @@ impl<'a> Checker<'a> {
         authority: &'a dyn Authority,
         transfer: &'a TransferHandle,
     ) -> Self {
-        let trust = if !transfer.manifest.is_relayed && is_depot(authority, &transfer.peer) {
-            Trust::Depot
-        } else {
-            Trust::None
-        };
+        let trust =
+            if !transfer.manifest.is_relayed && may_write_everywhere(authority, &transfer.peer) {
+                Trust::Depot
+            } else {
+                Trust::None
+            };
         let scopes = authority
             .rights(&transfer.peer)
             .map_or(ScopeSet::only([]), |it| it.write);
@@ -97,6 +99,26 @@ impl<'a> Checker<'a> {
             copies.retain(|copy| !can_copy && !is_seen_to(copy.scope));
         }
         copies
+    }
+
+    /// Has `addition` wait for the ordinary large values of `item`. False if the item must be left out instead: it has come
+    /// from elsewhere, and they may have been overwritten and freed since. To merge it without them would let a tablet
+    /// refer to bytes that it never had.
+    fn note_blobs(&self, item: &Item, addition: &mut Addition) -> Result<bool> {
+        for cell in &item.cells {
+            if let Some((id, false)) = cell.blob(item.key) {
+                // All of a repair is behind the heads.
+                let write = (!self.manifest.is_repair()).then(|| StagedWrite::of(cell));
+                let awaited = addition.blobs.get_or_insert_default();
+                if let Some(write) = write
+                    && write.is_behind_head(&self.store.snapshot())?
+                {
+                    return Ok(false);
+                }
+                awaited.push((id, write));
+            }
+        }
+        Ok(true)
     }
 
     /// Fails if `item` has a move that the sender itself has signed too late. Another node's only
@@ -185,7 +207,7 @@ impl Payload {
             let has_signers = !added.signers.is_empty()
                 || !added.catalog.is_empty()
                 || !added.late_edits.is_empty();
-            let finding = if !has_signers && addition.blob_ids.is_empty() {
+            let finding = if !has_signers && addition.blobs.is_none() {
                 Finding::Plain
             } else {
                 Finding::HasRequirements
@@ -468,11 +490,7 @@ impl Payload {
         let bytes = 32 + cell_bytes;
         addition.items += 1;
         addition.bytes += bytes as u64;
-        for cell in &item.cells {
-            if let Some((id, false)) = cell.blob(item.key) {
-                addition.blob_ids.push(id);
-            }
-        }
+        let is_needed = checker.note_blobs(&item, addition)?;
         addition.requirements.may_withdraw |= crate::blobs::may_withdraw(&item);
         if item.key.table.is_catalog() {
             let is_signed =
@@ -496,7 +514,7 @@ impl Payload {
         let author = head.map(|head| head.origin.node);
         let late_edits = &mut addition.requirements.late_edits;
         late_edits.add(store, checker.tablet.as_deref(), author, &item)?;
-        if let Some(items) = &mut self.items {
+        if is_needed && let Some(items) = &mut self.items {
             items.add(item)?;
         }
         Ok(())
