@@ -11,6 +11,7 @@ mod forwarding;
 pub(crate) mod group;
 pub(crate) mod hidden;
 mod keeper;
+mod leftovers;
 pub(crate) mod live_set;
 pub(crate) mod merge;
 pub(crate) mod outbox;
