@@ -8,6 +8,7 @@
 //! net/mode                 how much this node syncs                      SyncMode
 //! net/run/ | node          the latest run of that node that we met      Run
 //! net/restored/ | node     the id of its latest run on an old folder     u64
+//! net/backlog/ | node      how far rows to and from that node have come  backlogs::Pair
 //! net/dial/ | address      who answered there, and when we last synced  peers::Acquaintance
 //! ```
 
@@ -22,6 +23,7 @@ pub(crate) const SELF: &[u8] = b"net/self";
 pub(crate) const JOINING: &[u8] = b"net/joining";
 pub(crate) const EXPULSIONS: &[u8] = b"net/expulsions";
 pub(crate) const SCRUBBED: &[u8] = b"net/scrubbed";
+pub(crate) const BACKLOGS: &[u8] = b"net/backlog/";
 pub(crate) const SYNC_MODE: &[u8] = b"net/mode";
 
 pub(crate) fn run_key(node: NodeId) -> Vec<u8> {

@@ -22,6 +22,7 @@ use crate::fleet::last_seen;
 use crate::fleet::mutual_mending::MutualMending;
 use crate::fleet::standing::Standing;
 use crate::greeting::Rejection;
+use crate::peer::backlogs::Backlogs;
 use crate::peer::connection::Connection;
 use crate::peer::schedule::Schedule;
 use crate::peer::table::Peers;
@@ -90,6 +91,7 @@ pub(crate) struct Node {
     pub mutual_mending: MutualMending,
     pub standing: Standing,
     pub deliveries: Deliveries,
+    pub backlogs: Backlogs,
     pub dialling: Schedule,
     /// The routers of the two UDP sockets.
     pub listening: Arc<Router>,
@@ -177,6 +179,7 @@ impl Node {
             clerk,
             replica,
             peers: Mutex::new(peers),
+            backlogs: Backlogs::load(&store)?,
             dialling: Schedule::load(&store, catch_up.is_joining())?,
             listening: Router::new(false, Transport::Udp),
             calling: Router::new(true, Transport::Udp),

@@ -1,5 +1,6 @@
 //! Connections to single peers: making them, driving them and reporting on them.
 
+pub(crate) mod backlogs;
 pub(crate) mod barrier;
 pub(crate) mod calls;
 pub(crate) mod connection;

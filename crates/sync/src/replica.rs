@@ -268,7 +268,7 @@ impl Replica {
 
         let small_rows = self.store.options().small_rows as u64;
         let scheduler = &mut schedule.scheduler;
-        let limits = (small_rows, authority.may_be_in_doubt(&self.store.node()));
+        let limits = (small_rows, authority.role(&self.store.node()).is_depot());
         let Some((group, turn)) = scheduler.choose(&judge, ready, &self.config, limits)? else {
             return Ok(None);
         };

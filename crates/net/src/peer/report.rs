@@ -278,10 +278,11 @@ impl Node {
         };
         let is_hiding = self.has_scopes_to_deliver();
         let pause = self.dialling.is_paused().then(|| PAUSED.to_owned());
-        let [sending, receiving] = live
+        let running = live
             .map(|connection| connection.paces.transfers())
             .unwrap_or_default();
-        let is_uploading = sending.is_some_and(|it| it.done < it.total);
+        let is_uploading = running[0].is_some_and(|it| it.done < it.total);
+        let [sending, receiving] = node.map_or(running, |node| self.backlogs.of(node, running));
         let wait = live
             .and_then(|connection| connection.session.wait(Instant::now()))
             .filter(|wait| *wait != Wait::Acknowledgement || !is_uploading);

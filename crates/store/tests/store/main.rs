@@ -3,6 +3,7 @@
 mod blobs;
 mod clocks;
 mod commits;
+mod cuts;
 mod damage;
 mod late_writes;
 mod lost_updates;

@@ -98,7 +98,14 @@ pub struct Node {
 impl Node {
     /// With a low `small_rows`, even a few rows go through sorted files.
     pub fn new(holdings: ScopeSet, small_rows: usize) -> Self {
-        let node = Self::open(tempfile::tempdir().unwrap(), small_rows);
+        // So little memory that a few thousand rows spill.
+        let options = Options {
+            cache_bytes: 1 << 20,
+            threads: 3,
+            small_rows,
+            ..Options::default()
+        };
+        let node = Self::open(tempfile::tempdir().unwrap(), options);
         node.store.enrol(FLEET, holdings).unwrap();
         node
     }
@@ -113,23 +120,26 @@ impl Node {
 
     /// Stops the node, lets `meddle` at its database's folder, and starts it again.
     pub fn restart_after(self, meddle: impl FnOnce(&std::path::Path)) -> Self {
-        let small_rows = self.store.options().small_rows;
+        let options = self.store.options().clone();
         drop(self.store);
         meddle(&self.folder.path().join("rows"));
-        Self::open(self.folder, small_rows)
+        Self::open(self.folder, options)
     }
 
-    fn open(folder: TempDir, small_rows: usize) -> Self {
+    pub fn restart_with(self, change: impl FnOnce(&mut Options)) -> Self {
+        let mut options = self.store.options().clone();
+        change(&mut options);
+        drop(self.store);
+        Self::open(self.folder, options)
+    }
+
+    fn open(folder: TempDir, options: Options) -> Self {
         let skew = Arc::new(AtomicI64::new(0));
         let ahead = skew.clone();
         let clock = move || system_clock().saturating_add_signed(ahead.load(Ordering::Relaxed));
-        // So little memory that a few thousand rows spill.
         let options = Options {
-            cache_bytes: 1 << 20,
-            threads: 3,
-            small_rows,
             clock: Arc::new(clock),
-            ..Options::default()
+            ..options
         };
         let breakpoint = Arc::new(Breakpoint::default());
         let schema = Arc::new(Indexed(BTreeSet::new(), breakpoint.clone()));

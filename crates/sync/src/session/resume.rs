@@ -107,7 +107,7 @@ pub(crate) fn claim(
 
 /// The sender's side of a transfer that is resumed.
 pub(crate) struct Resumption {
-    /// What to send before the round's first batch.
+    /// What is to be sent at once, so that the link is busy while heads are compared.
     pub frames: VecDeque<Bytes>,
     /// What the peer will have of the batch once those have arrived.
     pub staged: Staged,

@@ -22,6 +22,7 @@ use crate::reconcile::reconciler::{Point, Reconciler, Turn};
 use crate::reconcile::sets::{HeadSet, SharedSnapshot, head_point, is_within};
 use crate::replica::Replica;
 use crate::replica::task::ScopeDrop;
+use crate::session::job::{Demand, Job, Work};
 use crate::session::overtaking::Requester;
 use crate::session::passing::{self, Passer};
 use crate::session::questions::{Questions, Ticket};
@@ -499,6 +500,15 @@ impl Round {
         let snapshot = &comparison.set().shared.snapshot;
         let scopes = self.scopes_to_send(&terms.reads);
         Resumption::plan(batch, point, self.number, snapshot, &scopes)
+    }
+
+    /// The rest of the batch that is resumed, if the comparison is not over yet.
+    pub(crate) fn resume_early(&mut self) -> Option<Job> {
+        let frames = std::mem::take(&mut self.resumption.as_mut()?.frames);
+        (!frames.is_empty()).then(|| Job {
+            demand: Demand::default(),
+            work: Work::Made(frames, None),
+        })
     }
 
     /// Those of the scopes `wanted` that the peer may be sent.

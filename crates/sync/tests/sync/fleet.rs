@@ -106,6 +106,11 @@ impl Tuning {
         staging_bytes_per_peer: 1 << 30,
         daily_bytes_per_scope: 1 << 30,
     };
+    /// Has each backlog go as one batch, as that of a new scope does.
+    pub const ONE_PIECE: Self = Self {
+        cut_rows: 1 << 40,
+        ..Self::REAL
+    };
     /// Makes a thousand rows a large transfer.
     pub const SMALL: Self = Self {
         chunk_positions: 64,

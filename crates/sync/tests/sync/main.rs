@@ -17,6 +17,7 @@ mod resuming;
 mod settling;
 mod silence;
 mod simulation;
+mod steps;
 mod strictness;
 mod transfers;
 

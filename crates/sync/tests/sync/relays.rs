@@ -11,6 +11,15 @@ const ROWS: u64 = 600;
 
 /// Lets everything happen but the large publications of the `slow` nodes, which are returned.
 fn settle_but_for(fleet: &mut Fleet, slow: &[usize]) -> Vec<ApplyTask> {
+    settle_without(fleet, slow, |task| !task.is_small())
+}
+
+/// The same for those of their publications that `must_wait`.
+pub fn settle_without(
+    fleet: &mut Fleet,
+    slow: &[usize],
+    must_wait: fn(&ApplyTask) -> bool,
+) -> Vec<ApplyTask> {
     let (now, mut waiting, mut idle_turns) = (fleet.now, Vec::new(), 0);
     // Looking for a publication can give a session something to send, so one idle turn is not the end.
     while idle_turns < 2 {
@@ -23,7 +32,7 @@ fn settle_but_for(fleet: &mut Fleet, slow: &[usize]) -> Vec<ApplyTask> {
                 continue;
             };
             has_moved = true;
-            match slow.contains(index) && !publication.is_small() {
+            match slow.contains(index) && must_wait(&publication) {
                 true => waiting.push(publication),
                 false => publication.run().unwrap(),
             }

@@ -141,8 +141,8 @@ fn long_values_make_no_frame_of_many_megabytes() {
 }
 
 /// A depot with the work of 200 runs. A tablet that is not new has half of them.
-fn many_lanes(is_new: bool) -> Fleet {
-    let mut fleet = Fleet::new(Tuning::REAL, &["a", "all"]);
+fn many_lanes(tuning: Tuning, is_new: bool) -> Fleet {
+    let mut fleet = Fleet::new(tuning, &["a", "all"]);
     for run in 0..200 {
         if run == 100 && !is_new {
             fleet.sync(TABLET, DEPOT);
@@ -156,8 +156,8 @@ fn many_lanes(is_new: bool) -> Fleet {
 #[test]
 fn resuming_lists_no_lanes_however_many_differ() {
     for is_new in [true, false] {
-        let floor = unbroken_bytes(many_lanes(is_new));
-        let mut fleet = many_lanes(is_new);
+        let floor = unbroken_bytes(many_lanes(Tuning::ONE_PIECE, is_new));
+        let mut fleet = many_lanes(Tuning::ONE_PIECE, is_new);
         let (count, bytes) = windows(&mut fleet, 30_000, |fleet| fleet.restart(TABLET));
         assert!(count > 10, "{count} windows");
         // The manifest comes again when the frames that were kept run out.
@@ -169,13 +169,29 @@ fn resuming_lists_no_lanes_however_many_differ() {
     }
 }
 
+/// A step stands only for its own lanes, so those of the steps to come are compared and promised again.
+#[test]
+fn resuming_steps_costs_a_few_bytes_for_each_lane_that_is_left() {
+    let floor = unbroken_bytes(many_lanes(Tuning::ONE_PIECE, false));
+    let mut fleet = many_lanes(Tuning::REAL, false);
+    let (count, bytes) = windows(&mut fleet, 30_000, |fleet| fleet.restart(TABLET));
+    assert!(count > 10, "{count} windows");
+    let limit = floor + count * (RECONNECTION_BYTES + 100 * 20);
+    assert!(
+        bytes < limit,
+        "{bytes} bytes for {floor} in {count} windows"
+    );
+}
+
 #[test]
 fn rows_flow_again_in_the_first_round_trip() {
-    let mut fleet = many_lanes(false);
-    window(&mut fleet, 100_000);
-    let link = fleet.connect(TABLET, DEPOT);
-    let flights = fleet.flights_until(|fleet| fleet.status(link, 0).rows_received > 0);
-    assert_eq!(flights, 2);
+    for tuning in [Tuning::ONE_PIECE, Tuning::REAL] {
+        let mut fleet = many_lanes(tuning, false);
+        window(&mut fleet, 100_000);
+        let link = fleet.connect(TABLET, DEPOT);
+        let flights = fleet.flights_until(|fleet| fleet.status(link, 0).rows_received > 0);
+        assert_eq!(flights, 2);
+    }
 }
 
 /// The tablet has a part of the second frame of 10,000 rows.
@@ -264,7 +280,7 @@ fn a_transfer_that_follows_an_absent_mates_large_value_opens_no_rounds_without_e
 
 fn resume_behind_a_large_value(seed: u64) {
     const MATE: usize = 2;
-    let mut fleet = Fleet::seeded(seed, Tuning::REAL, &["a", "all", "a"]);
+    let mut fleet = Fleet::seeded(seed, Tuning::ONE_PIECE, &["a", "all", "a"]);
     fleet.insert(MATE, "a", 40_000);
     fleet.photograph(MATE, 'a', &crate::blobs::noise(0, 100_000), false);
     fleet.sync(MATE, DEPOT);
