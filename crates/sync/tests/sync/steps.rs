@@ -42,6 +42,15 @@ fn work(fleet: &mut Fleet, node: usize, counter: RowKey, count: u64) {
     }
 }
 
+/// A fleet whose nodes have each had a peer, and so keep cuts.
+fn acquainted(tuning: Tuning, scopes: &[&str]) -> Fleet {
+    let mut fleet = Fleet::new(tuning, scopes);
+    for node in 1..scopes.len() {
+        fleet.sync(node, DEPOT);
+    }
+    fleet
+}
+
 /// A fleet that is in sync, after which `author` has committed `count` transactions.
 fn after_work(scopes: &[&str], author: usize, count: u64) -> (Fleet, RowKey) {
     let mut fleet = Fleet::new(STEPS, scopes);
@@ -61,9 +70,11 @@ fn whole_rows(fleet: &Fleet, node: usize, counter: RowKey) -> u64 {
     fleet.rows(node)
 }
 
-/// Lets one frame of rows cross each link each way, which takes `time`, and all else happen at once.
+/// Lets one frame of rows cross each link each way, at so much `time` a byte, and all else happen at once.
 fn carry_one_frame(fleet: &mut Fleet, time: Duration) -> bool {
-    fleet.pass(time);
+    let ends = fleet.links.values().flat_map(|link| &link.ends);
+    let longest = ends.filter_map(|end| Some(end.bulk.front()?.len())).max();
+    fleet.pass(time * longest.unwrap_or(0) as u32);
     let (now, mut has_moved) = (fleet.now, false);
     for link in fleet.links.values_mut() {
         for from in 0..2 {
@@ -96,8 +107,8 @@ fn watch(fleet: &mut Fleet, node: usize, counter: RowKey, time: Duration) -> BTr
     seen
 }
 
-const SLOW: Duration = Duration::from_secs(2);
-const QUICK: Duration = Duration::from_millis(10);
+const SLOW: Duration = Duration::from_millis(5);
+const QUICK: Duration = Duration::from_micros(10);
 
 #[test]
 fn a_backlog_shows_in_steps_up_down_and_between_depots_although_its_rows_are_overwritten() {
@@ -224,7 +235,7 @@ fn two_depots_send_each_step_once_and_one_takes_over_from_the_other() {
 
 #[test]
 fn a_crews_steps_are_relayed_before_the_depot_has_merged_any() {
-    let mut fleet = Fleet::new(STEPS, &["all", "a", "a"]);
+    let mut fleet = acquainted(STEPS, &["all", "a", "a"]);
     let links = [1, 2].map(|tablet| {
         fleet.nodes[&tablet].replica.set_alone(true);
         for _ in 0..50 {
@@ -237,7 +248,7 @@ fn a_crews_steps_are_relayed_before_the_depot_has_merged_any() {
     drop(merging);
     fleet.settle();
     for link in links {
-        assert!(fleet.status(link, 0).in_sync);
+        assert!(fleet.status(link, 0).in_sync && fleet.status(link, 1).steps_received > 5);
         assert_eq!(
             [0, 1].map(|end| fleet.status(link, end).rows_sent),
             [1000; 2]
@@ -274,7 +285,7 @@ fn no_step_ends_where_it_would_need_a_large_value_that_has_been_freed() {
 
 #[test]
 fn rows_with_large_values_show_as_their_values_arrive() {
-    let mut fleet = Fleet::new(Tuning::REAL, &["all", "a"]);
+    let mut fleet = acquainted(Tuning::REAL, &["all", "a"]);
     let values =
         [0, 1, 2, 3, 4].map(|seed| fleet.photograph(TABLET, 'a', &noise(seed, 300_000), false));
     fleet.connect(TABLET, DEPOT);
@@ -287,7 +298,7 @@ fn rows_with_large_values_show_as_their_values_arrive() {
 
 #[test]
 fn steps_go_on_behind_one_that_is_held_back_and_other_work_then_overtakes() {
-    let mut fleet = Fleet::new(STEPS, &["all", "a", "all"]);
+    let mut fleet = acquainted(STEPS, &["all", "a", "all"]);
     for _ in 0..10 {
         fleet.insert(TABLET, "a", 20);
     }
