@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use siding_blobs::BlobPin;
-use siding_crdt::{Dependency, RowKey, ScopeId, ScopeSet, Version, VersionVector};
+use siding_crdt::{Dependency, ScopeId, ScopeSet, Version, VersionVector};
 use siding_disk::{Error, Result};
 
 use crate::read::snapshot::Snapshot;
@@ -37,8 +37,6 @@ pub(crate) enum Source {
         version: Version,
         /// The scopes in which it says only that rows have left.
         left_scopes: Vec<ScopeId>,
-        /// As in its [`WriteSet`](crate::WriteSet), but ascending.
-        moved: Vec<RowKey>,
         inherited: Vec<Dependency>,
         ticket: Ticket,
         /// Encoded.
@@ -103,26 +101,6 @@ impl Terms {
             .map_or(Ok(()), |scope| Err(Error::OutOfScope(*scope)))
     }
 
-    /// Refuses a client's move of a row that a merge has since taken out of the node's scopes. The move could bring the row back
-    /// without what has been written to it there. After one look at all rows, it is enough to look at those that were `written` since.
-    pub(crate) fn check_moves(&self, now: &Snapshot, written: Option<&[RowKey]>) -> Result<()> {
-        if let Source::Local { moved, .. } = &self.source
-            && !moved.is_empty()
-            && self.is_clients()
-            && self.wants_notes(now.facts().last_merge)
-            && let ScopeSet::Only(shown) = now.shown_scopes()
-        {
-            let keys = written.unwrap_or(moved).iter();
-            for key in keys.filter(|key| moved.binary_search(key).is_ok()) {
-                let home = now.document(*key)?.scope();
-                if home.is_some_and(|home| home != ScopeId::GLOBAL && !shown.contains(&home)) {
-                    return Err(Error::RowHasLeft);
-                }
-            }
-        }
-        Ok(())
-    }
-
     pub(crate) fn begin(&self, placer: &mut Placer) {
         match &self.source {
             Source::Local {
@@ -141,6 +119,9 @@ impl Terms {
                 }
                 placer.note_left_scopes(left_scopes);
                 placer.inherit(inherited);
+                if self.is_clients() {
+                    placer.note_client();
+                }
             }
             Source::Peer { heads } => placer.merge(heads, self.must_bring_no_doubt),
         }
