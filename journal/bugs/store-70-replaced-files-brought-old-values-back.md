@@ -24,8 +24,11 @@ Such a salvage can count a row twice, and can list an overwritten write as lost,
 **With no list at all**, a file of a large commit could be gone unnoticed, so its deleted rows were back and nothing was listed. Every key is now [in doubt](../listed-losses.md) then. An item that may be from a replaced file is listed without its row, as a write that may be lost.
 The test is `a_salvage_with_no_list_of_files_vouches_for_no_write_that_has_left_no_trace`.
 
-That failed `damaged_folders_of_0_2_0`. Such a folder has no spare list, so the loss of `CURRENT` alone listed a loss and dropped its logins. Its files are trusted as before, so one of a large commit can still be gone unnoticed.
+That failed `damaged_folders_of_0_2_0`. Such a folder has no spare list, so the loss of `CURRENT` alone listed a loss and dropped its logins. Its list is trusted if it reads to its end.
+One that was cut between two edits looks sound, also to that release, since it kept no watermark.
 
-**What is left.** If the spare list is sound and lacks only a compaction, each missing file is taken for an input of that. One that was deleted by accident is noticed only by the count of the log's writes, or by its items in another file.
-This was found by reading, and not reproduced. To doubt those files as well would list a loss, and keep an offline tablet from mending itself, after a crash and one damaged file. The cure is to copy the list before a compaction's inputs are deleted,
-for which RocksDB has a listener and its Rust binding has none.
+**With a spare list that lacks only a compaction**, each missing file was taken for an input of that. A flushed file that was deleted by accident is still noticed, by the count of the log's writes. One of a large commit was not, so it is now in doubt like any other.
+The test is `a_missing_file_of_a_large_commit_is_listed_although_the_list_of_files_lacks_a_compaction`.
+
+The price is paid if such a file really was an input, the node crashed just after the compaction, and its list was damaged: it waits for a peer or for `siding salvage`, and may list a write that was only overwritten.
+To copy the list before a compaction's inputs are deleted would spare that. RocksDB has a listener for it, and its Rust binding has none.

@@ -127,8 +127,8 @@ impl DamagedDatabase {
             self.intact_before = 0;
         }
         // Only a list tells of an ingested file, and any key may have been in one that is gone.
-        // Format 4 has no spare list, so there damage to the list alone would cost the node its logins, and list a loss.
-        if !knows_its_tables && self.format != Format::Four {
+        // Format 4 has no watermark to say where its list ends, so there one that reads to its end is taken for whole.
+        if !(knows_its_tables || self.format == Format::Four && list.reads_to_its_end) {
             self.gaps.push((Gap::everything(), u64::MAX));
         }
         for file in list.files.values() {
@@ -138,7 +138,9 @@ impl DamagedDatabase {
             // The edit that was spoilt may be that of a compaction, which has replaced the files that are missing.
             if has_unlisted_successor {
                 self.note_replaced_below(file, &list);
-            } else {
+            }
+            // If this one was lost instead, the count of the log's writes shows it, unless it was never in the log.
+            if !has_unlisted_successor || file.may_be_ingested() {
                 self.gaps.push((file.bounds.clone(), file.last_sequence));
                 self.note_lost_traces(file, std::slice::from_ref(&file.bounds));
             }
@@ -583,6 +585,8 @@ struct FileList {
     is_whole: bool,
     /// Whether it names at least the files of every commit that was acknowledged.
     has_every_commit: bool,
+    /// Whether a list was found that has no spoilt edit.
+    reads_to_its_end: bool,
 }
 
 impl FileList {
@@ -607,12 +611,16 @@ impl FileList {
         let copied = HashSet::<Vec<u8>>::from_iter(edits.iter().cloned());
         for path in paths {
             let bytes = read_around_bad_sectors(&path)?;
+            list.reads_to_its_end = !bytes.is_empty() && sound_end(&bytes) == bytes.len();
             edits.extend(sound_writes(&bytes).filter(|edit| !copied.contains(edit)));
         }
         for edit in &edits {
             match Edit::decode(edit) {
                 Some(edit) => list.apply(edit),
-                None => (list.is_whole, list.has_every_commit) = (false, false),
+                None => {
+                    (list.is_whole, list.has_every_commit, list.reads_to_its_end) =
+                        (false, false, false)
+                }
             }
         }
         list.is_whole &= !list.files.is_empty();

@@ -69,6 +69,11 @@ impl ListedFile {
         if is_flushed { self.first_sequence } else { 0 }
     }
 
+    /// Whether it may come from a large commit, whose changes are in no log and all have one number.
+    pub(crate) fn may_be_ingested(&self) -> bool {
+        self.first_sequence == self.last_sequence
+    }
+
     /// Whether this has the older change of any key that `other` has too.
     pub(crate) fn lies_below(&self, other: &Self) -> bool {
         self.level > other.level
@@ -134,10 +139,7 @@ pub(crate) fn drop_failed_ingestion(rows: &Path) -> Result<()> {
             }
             break;
         }
-        let is_ingestion = edit
-            .added
-            .iter()
-            .all(|file| file.first_sequence == file.last_sequence);
+        let is_ingestion = edit.added.iter().all(ListedFile::may_be_ingested);
         let lacks_a_file = edit
             .added
             .iter()
