@@ -35,4 +35,6 @@ v was ended in the first history and is lost in the second, so it is listed. Tha
 **Rows that 0.3.0 moved out of an unscoped table** are collected in every scope, so one bit was not enough. No seed met that, and `an_old_disks_move_of_a_row_that_was_once_unscoped_lists_only_what_was_lost` does.
 An edit that is away now has a 16-bit tag of its scope, for two bytes on disk. A whole id would have pushed every cell in memory past two cache lines. The tag only picks among the scopes that the row has visited, and if two of those share it, neither is judged.
 
+**A dismissed value of a key came back** in seed 690 of `collecting_tombstones_…`. The depot had collected the dismissal, and its record of last writes passed over every key column, since a late node announces keys again. It now judges an edit of a key that is at its author's own dot.
+
 **Tests.** `a_moved_row_that_was_collected_lists_no_ended_value`, `an_old_disks_move_of_a_collected_row_lists_no_replaced_value` and `a_tablet_lists_what_its_depot_does_of_a_collected_row`. The ledger has no excuse for collected rows.

@@ -166,11 +166,13 @@ pub(crate) fn judge_late_writes(
     }
     let is_write = |cell: &&Cell| cell.column.is_user() && !cell.erased && cell.may_win();
     let mut late = Vec::from_iter(change.proven_cells().filter(is_write));
-    // A late node announces the key again on purpose, for its writes to be listed with.
+    // A late node announces the key again on purpose, for its writes to be listed with. That is at a place of its own.
     let has_word = |row: &Document| row.cell(ColumnId::ROOTLESS).is_some();
     let key_columns = snapshot.schema().key_columns(key.table);
     if has_word(stored) || has_word(change) {
-        late.retain(|cell| !key_columns.contains(&cell.column));
+        let is_original =
+            |cell: &Cell| cell.edit.is_some() && cell.place.writer == cell.version.author;
+        late.retain(|cell| !key_columns.contains(&cell.column) || is_original(cell));
     }
     let mut erasures = Vec::new();
     for late in late.chunk_by(|one, next| one.scope == next.scope) {
