@@ -5,10 +5,9 @@ import threading
 import time
 
 import psycopg
-from cases_sync_moves_regional import regional_depot
 from link import FIELD, WAN
 from rig import answer, by_hand, case, connect, errors, now, until
-from steps_sync import founder
+from steps_sync import founder, regional_depot
 
 PAIRS = 300
 SECONDS = 60

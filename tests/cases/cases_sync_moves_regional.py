@@ -1,18 +1,9 @@
 """Rows that move between scopes while the head office is down."""
 
-from fleet import free_port
 from rig import answer, case, errors, until
-from steps_sync import DEFECTS, NOTES, comes_to, founder, leave
+from steps_sync import DEFECTS, NOTES, comes_to, founder, leave, regional_depot
 
 QUERY = "SELECT id, note FROM defects ORDER BY id"
-
-
-def regional_depot(f, name, office, peers, scopes):
-    depot = f.add(name, [office, *peers], scopes, start=False)
-    names = ", ".join(f"'{scope}'" for scope in scopes)
-    depot.sync_port, depot.invite = free_port(), office.one(f"SELECT siding.create_invite(ARRAY[{names}], may_invite => true)")
-    depot.start()
-    return depot
 
 
 @case("wrong", "SYNC-19")

@@ -32,6 +32,14 @@ def listening(f, name, peers, scopes):
     return node.enrol()
 
 
+def regional_depot(f, name, office, peers, scopes, flags=()):
+    depot = f.add(name, [office, *peers], scopes, flags, start=False)
+    names = ", ".join(f"'{scope}'" for scope in scopes)
+    depot.sync_port, depot.invite = fleet.free_port(), office.one(f"SELECT siding.create_invite(ARRAY[{names}], may_invite => true)")
+    depot.start()
+    return depot
+
+
 def behind(f, name, depot, hub, scopes):
     """A tablet that the depot has invited, and whose only --peer is the regional depot."""
     node = f.add(name, [depot, hub], scopes, start=False)

@@ -260,6 +260,16 @@ impl ScopeSet {
     }
 
     #[inline]
+    /// Whether it has every scope of `other`.
+    pub fn includes(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Only(ours), Self::Only(theirs)) => theirs
+                .iter()
+                .all(|it| ours.contains(it) || *it == ScopeId::GLOBAL),
+            (ours, _) => *ours == Self::Everything,
+        }
+    }
+
     pub fn union(&self, other: &Self) -> Self {
         match (self, other) {
             (Self::Only(ours), Self::Only(theirs)) => Self::only(ours.union(theirs).copied()),

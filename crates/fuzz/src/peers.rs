@@ -44,7 +44,11 @@ pub const GREETINGS: Target = Target {
             your_last_run: Some(run),
             witness: None,
         };
-        let notice = postcard::to_stdvec(&Notice::Neighbours(vec![1, 2])).unwrap();
+        let notice = postcard::to_stdvec(&Notice::Neighbours(siding_net::greeting::Neighbours {
+            hubs: [1, 2].into(),
+            contacts: [2].into(),
+        }))
+        .unwrap();
         vec![
             encode_opening(&hello).into(),
             encode_opening(&Ok::<_, Rejection>(hello)).into(),

@@ -9,6 +9,7 @@
 //! The first eight bytes will never change, so that any two versions can at least say why they cannot talk.
 //! A listener shows its own hello only to a caller that it has admitted.
 
+use std::collections::BTreeSet;
 use std::time::SystemTime;
 
 use bytes::Bytes;
@@ -89,8 +90,7 @@ pub enum Rejection {
 /// What may follow the hellos.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Notice {
-    /// The nodes that hold everything and that the sender is in good contact with.
-    Neighbours(Vec<u64>),
+    Neighbours(Neighbours),
     /// The sender's last frame: it will not talk to the receiver.
     Rejection(Rejection),
     /// The sender's last frame: it has hit this error.
@@ -110,6 +110,15 @@ pub enum Notice {
     Statement(Statement),
     /// What [`Hello::expulsions`] is now.
     Expulsions(Vec<Expulsion>),
+}
+
+/// The other depots that the sender is connected to, by their [short ids](short_id).
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Neighbours {
+    /// Those that it syncs well with, and that have every scope which it shares with the receiver.
+    pub hubs: BTreeSet<u64>,
+    /// All that answer it. Only depots tell each other this.
+    pub contacts: BTreeSet<u64>,
 }
 
 /// The last time that a node was heard from.

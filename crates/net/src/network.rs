@@ -8,8 +8,8 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use siding_members::{Membership, Refusal};
-use siding_store::{BlobId, NodeId, Reached, ScopeSet, Store, Unsynced};
+use siding_members::{Member, Membership, Refusal};
+use siding_store::{BlobId, NodeId, Reached, Store, Unsynced};
 use siding_sync::blobs::Exchange;
 use siding_transport::{Dialler, Identity, Listener, TcpDialler, TcpListener};
 use tokio::runtime::{Builder, Runtime};
@@ -360,10 +360,16 @@ impl Network {
     }
 
     /// A depot's own disk counts, for as long as it is a depot of its fleet. One that has lost
-    /// scopes holds them until it has handed them over, but is then no depot any more.
+    /// scopes holds them until it has handed them over, but is their depot no more.
     fn is_own_depot(&self) -> bool {
-        *self.node.store.snapshot().holdings() == ScopeSet::Everything
-            && self.node.holds_everything(self.node.id)
+        let snapshot = self.node.store.snapshot();
+        let holds_no_more = |own: Arc<Member>| own.holdings.includes(snapshot.holdings());
+        self.node.is_depot(self.node.id)
+            && self
+                .node
+                .authority
+                .member(self.node.id)
+                .is_some_and(holds_no_more)
             && self.shut_out().is_none()
     }
 

@@ -33,7 +33,7 @@ pub trait Authority: Send + Sync {
     /// Whether this node may give a scope up on this peer's word that it has it. A stolen tablet's
     /// word is worth nothing.
     fn may_take_over(&self, peer: &NodeId) -> bool {
-        self.role(peer) == NodeRole::FullDepot
+        self.role(peer).is_depot()
     }
 
     /// Whether that word is good enough for this node to delete its own copy. If not, it only hides
@@ -162,6 +162,23 @@ pub(crate) fn may_write_everywhere(authority: &dyn Authority, peer: &NodeId) -> 
     authority
         .rights(peer)
         .is_some_and(|rights| rights.write == ScopeSet::Everything)
+}
+
+/// The scopes of `peer`, if it is a *visitor* of the regional depot `own`: a tablet that has none of them in common with it.
+///
+/// A visitor's dependencies in its own scopes count here, and so are never met. Its half of a transaction comes from
+/// its own depots instead, once they have both. If this depot spread that half first, they would hold back the whole
+/// fleet's batches until the tablet had reached them.
+pub(crate) fn scopes_of_visitor(
+    authority: &dyn Authority,
+    own: NodeId,
+    peer: NodeId,
+) -> Option<ScopeSet> {
+    if authority.role(&own) != NodeRole::RegionalDepot || authority.role(&peer).is_depot() {
+        return None;
+    }
+    let (ours, theirs) = (authority.rights(&own)?, authority.rights(&peer)?);
+    (ours.read.intersection(&theirs.write) == ScopeSet::only([])).then_some(theirs.read)
 }
 
 /// The limit on the times that a peer sends.

@@ -5,7 +5,7 @@
 //!
 //! - A batch that refers to ordinary large values is applied only once they are here.
 //! - A query that needs an attachment waits for it, and goes ahead of everything else.
-//! - A *keeper*, which holds everything and has no limit on attachments, fetches them all in the
+//! - A *keeper*, which is a depot with no limit on attachments, fetches all of its scopes' in the
 //!   background, behind rows.
 //! - A damaged blob is fetched again.
 //!
@@ -29,6 +29,7 @@ mod channel;
 mod custody;
 mod excused;
 mod fetch;
+mod keeping;
 mod link;
 mod losses;
 mod message;
@@ -49,7 +50,7 @@ use std::sync::atomic::AtomicBool;
 use std::time::Instant;
 
 use parking_lot::Mutex;
-use siding_store::{BlobId, BlobPin, Blobs, NodeId, References, Store};
+use siding_store::{BlobId, BlobPin, Blobs, NodeId, References, ScopeSet, Store};
 
 pub use channel::{BlobChannel, LastSlice};
 pub use custody::Undelivered;
@@ -73,14 +74,14 @@ use wants::Want;
 /// Called from any thread, perhaps with locks held, when there may be something to do.
 pub type Wake = Box<dyn Fn() + Send + Sync>;
 
-/// What a node that holds only some scopes keeps of attachments, unless it is told otherwise.
+/// What a tablet keeps of attachments, unless it is told otherwise.
 pub const DEFAULT_ATTACHMENT_BYTES: u64 = 2048 << 20;
 
 /// How a node deals with attachments.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct BlobConfig {
-    /// How much it keeps of the attachments that are safe elsewhere. With none, a node that holds
-    /// everything keeps them all, and any other keeps [`DEFAULT_ATTACHMENT_BYTES`].
+    /// How much it keeps of the attachments that are safe elsewhere. With none, a depot keeps all
+    /// of its scopes', and a tablet keeps [`DEFAULT_ATTACHMENT_BYTES`].
     pub attachment_bytes: Option<u64>,
     /// Whether other nodes call this one, so that it may be their only way to a blob.
     pub listens: bool,
@@ -110,6 +111,9 @@ struct State {
     node: NodeId,
     blobs: Arc<Blobs>,
     role: Role,
+    is_depot: bool,
+    /// Those that this node is to hold, as of the last round of tending.
+    scopes: ScopeSet,
     links: BTreeMap<LinkId, Link>,
     wants: BTreeMap<BlobId, Want>,
     /// Its copies count the rows' values that are being fetched.
@@ -178,6 +182,8 @@ impl Exchange {
                 listens: config.listens,
                 ..Role::default()
             },
+            is_depot: false,
+            scopes: ScopeSet::only([]),
             links: BTreeMap::new(),
             wants: BTreeMap::new(),
             turn: Arc::default(),
@@ -196,10 +202,10 @@ impl Exchange {
         };
         let exchange = Arc::new(Self {
             store: store.clone(),
-            authority,
             config,
-            quotas: Quotas::new(daily_bytes_per_scope),
-            row_quotas: Arc::new(Quotas::new(daily_bytes_per_scope)),
+            quotas: Quotas::new(authority.clone(), daily_bytes_per_scope),
+            row_quotas: Arc::new(Quotas::new(authority.clone(), daily_bytes_per_scope)),
+            authority,
             credit_for_rows,
             state: Mutex::new(state),
             chores: Mutex::default(),
@@ -230,10 +236,13 @@ impl Exchange {
         state.set_role(role);
     }
 
-    /// Whether this node is shut out of its fleet, so that nothing is safe for being here.
+    /// Whether this node is shut out of its fleet, so that nothing is safe for being here. Call it
+    /// also when the node's scopes may have changed.
     pub fn set_shut_out(&self, is_shut_out: bool) {
+        let scopes = self.scopes_of(&self.store.node());
         let mut state = self.state.lock();
-        if std::mem::replace(&mut state.is_shut_out, is_shut_out) != is_shut_out {
+        let was_shut_out = std::mem::replace(&mut state.is_shut_out, is_shut_out);
+        if was_shut_out != is_shut_out || state.scopes != scopes {
             (state.wake_tender)();
         }
     }

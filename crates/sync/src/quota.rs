@@ -10,30 +10,37 @@
 //! paid off.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use siding_store::{NodeId, ScopeSet};
 
+use crate::authority::Authority;
 use crate::error::{Error, Result};
 
 const DAY: Duration = Duration::from_secs(24 * 3600);
 
 pub(crate) struct Quotas {
+    authority: Arc<dyn Authority>,
     daily_bytes_per_scope: u64,
     /// The bytes that each peer had used, at a time.
     used: Mutex<HashMap<NodeId, (u64, Instant)>>,
 }
 
 impl Quotas {
-    pub(crate) fn new(daily_bytes_per_scope: u64) -> Self {
+    pub(crate) fn new(authority: Arc<dyn Authority>, daily_bytes_per_scope: u64) -> Self {
         Self {
+            authority,
             daily_bytes_per_scope,
             used: Mutex::default(),
         }
     }
 
     pub(crate) fn charge(&self, peer: NodeId, bytes: u64, now: Instant) {
+        if self.authority.is_trusted(&peer) {
+            return;
+        }
         let mut used = self.used.lock();
         let (total, _) = used.entry(peer).or_insert((0, now));
         *total = total.saturating_add(bytes);

@@ -242,7 +242,7 @@ impl siding_sync::Authority for Authority {
     /// A depot may. A node that was given no depot to call has to trust the peers that it was given,
     /// but only once a depot has signed for its commits there. Such a peer may be lost before it has delivered them.
     fn may_take_over(&self, peer: &NodeId) -> bool {
-        let is_depot = |node: &NodeId| self.role(node) == NodeRole::FullDepot;
+        let is_depot = |node: &NodeId| self.role(node).is_depot();
         let dialled = self.dialled.lock().clone();
         if self.is_expelled(peer) {
             return false;

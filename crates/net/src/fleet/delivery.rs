@@ -1,11 +1,12 @@
 //! Which depots have this node's commits.
 //!
-//! A peer's own sync tells the store what that peer has. A node that is connected to no depot that holds everything
-//! also sends an *enquiry* through its peers, and so does one that has given up a scope, since no sync tells of that any
-//! more. An enquiry names the node's own lanes. Each depot that it reaches signs a *statement* of its heads there.
+//! A peer's own sync tells the store what that peer has. A tablet that is connected to no depot of some scope
+//! of its own also sends an *enquiry* through its peers, and so does one that has given up a scope, since no sync tells of
+//! that any more. An enquiry names the node's own lanes, and goes only towards the depots that hold their scopes. Each depot
+//! that it reaches signs a *statement* of its heads there.
 //!
 //! ```text
-//! tablet               regional depot, or mate               depot
+//! tablet               another depot, or a mate               depot
 //!   Enquiry ------------------> passes it on ------------------>
 //!           <------------------ passes it back <------------------ Statement, and another whenever those heads move
 //! ```
@@ -13,6 +14,8 @@
 //! An enquiry stands until it is withdrawn or a connection on its way ends. So a depot that comes back restored is asked
 //! again at once, and its statement takes back what the earlier one said. Each enquiry has a random nonce, so that no
 //! node on the way can answer it with an old statement. Its id is a hash of that and of its asker, so none can take the id.
+
+mod ways;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -25,6 +28,7 @@ use siding_store::{
 use siding_sync::Authority;
 use tokio::sync::Notify;
 
+use self::ways::Ways;
 use crate::error::Trouble;
 use crate::greeting::{Enquiry, Notice, Statement, encode};
 use crate::node::Node;
@@ -191,7 +195,8 @@ impl Node {
     pub fn note_restored_run(&self, peer: NodeId, run: u64) {
         let key = local::restored_key(peer);
         let is_known = local::read(&self.store, &key).is_ok_and(|known| known == Some(run));
-        if self.holds_everything(peer) && !is_known {
+        let member = self.authority.member(peer);
+        if member.is_some_and(|it| it.role().is_depot()) && !is_known {
             // If the record is written and the doubt is lost in a crash, the keeper's own question still comes.
             self.replica.blobs().doubt_keeper(peer);
             _ = local::write(&self.store, &key, &run);
@@ -311,14 +316,14 @@ impl Node {
     fn review_enquiries(&self) -> Result<()> {
         let connections = self.connections();
         let state = &mut *self.deliveries.state.lock();
-        // A depot answers for itself, and is where an enquiry ends.
+        // A full depot answers for itself, and is where every enquiry ends.
         let is_end = self.holds_everything(self.id);
-        let mut full_depots = BTreeSet::new();
-        if !is_end {
-            let peers = connections.iter().filter(|it| !it.line.is_silent());
-            full_depots.extend(peers.map(|connection| connection.peer));
-            full_depots.retain(|peer| self.holds_everything(*peer));
-            self.renew_own_enquiry(state, &connections, !full_depots.is_empty());
+        let ways = (!is_end).then(|| Ways::new(self, &connections));
+        match &ways {
+            Some(ways) if !ways.is_depot_among_depots() => {
+                self.renew_own_enquiry(state, &connections, ways.serve_all_scopes())
+            }
+            _ => state.own = None,
         }
 
         // The enquiries that stand, each with the most hops that it has left and the peer that it came from.
@@ -330,7 +335,7 @@ impl Node {
                 *best = (*hops_left, connection.peer).max(*best);
             }
         }
-        if let Some(own) = state.own.as_ref().filter(|_| !is_end) {
+        if let Some(own) = &state.own {
             standing.insert(own.id, (MAX_HOPS + 1, self.id));
         }
         state.open.retain(|id, _| standing.contains_key(id));
@@ -343,6 +348,17 @@ impl Node {
             self.fit_in_allowance(&mut standing, &state.open, &kept);
         }
 
+        let mut due_by_peer = BTreeMap::<NodeId, BTreeMap<u64, u8>>::new();
+        for (id, (hops_left, from)) in &standing {
+            if let (Some(ways), Some(open), 1..) = (&ways, state.open.get(id), hops_left) {
+                for peer in ways.towards(&open.enquiry, *from) {
+                    due_by_peer
+                        .entry(peer)
+                        .or_default()
+                        .insert(*id, hops_left - 1);
+                }
+            }
+        }
         for connection in &connections {
             let mut lane = connection.deliveries.state.lock();
             // A peer that reads slowly gets only the newest of what has piled up.
@@ -350,14 +366,8 @@ impl Node {
                 self.wakers.deliveries.notify_one();
                 continue;
             }
-            let leads_to_depot = full_depots.is_empty() || full_depots.contains(&connection.peer);
-            let mut due = BTreeMap::new();
-            for (id, (hops_left, from)) in &standing {
-                if !is_end && leads_to_depot && *hops_left > 0 && *from != connection.peer {
-                    due.insert(*id, hops_left - 1);
-                }
-            }
-            lane.catch_up(due, &state.open);
+            let due = due_by_peer.get(&connection.peer).cloned();
+            lane.catch_up(due.unwrap_or_default(), &state.open);
             if !lane.unsent.is_empty() {
                 connection.deliveries.has_notices.notify_one();
             }

@@ -1,26 +1,31 @@
 //! Which peers to hear every change from.
 //!
 //! Forty depots that each followed the other 39 would receive everything 39 times. So a link *rests* when there is a
-//! better way round: a third node that holds everything and is in contact with both ends, by two links that both outrank it.
-//! Each rested link is replaced by two of higher rank, so nodes that were connected stay connected, whatever the shape of
-//! the network.
+//! better way round: a depot that has every scope which the two ends share, and is in contact with both by two links
+//! that both outrank it. Each rested link is replaced by two of higher rank that carry all of its scopes, so the nodes
+//! of a scope that were connected stay connected, whatever the shape of the network.
 //!
-//! Nodes that hold everything fall into six *branches* by their keys. Links within a branch rank highest, then those
+//! Depots of one kind fall into six *branches* by their keys. Links within a branch rank highest, then those
 //! between branches, and among either the lower keys win. A full mesh so becomes a tree: a star in each branch, and a star
 //! of their centres. Each change crosses each link once, in at most four hops, and no depot feeds more than about a dozen.
+//! Regional depots have that tree for the global scope, and beside it the links among the holders of each other scope.
+//!
+//! A link of a regional depot's outranks any way round through a full one, so nothing that a crew waits for passes
+//! through the head office, which may lag.
 //!
 //! When a centre falls silent, its neighbours say so within a second or two and the next in rank takes over. In case the way
 //! round is connected but stuck, each node now and then syncs over one of its resting links,
 //! until all have been used since its last change.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use rand::seq::IteratorRandom;
-use siding_store::ScopeSet;
+use siding_members::Member;
+use siding_store::{NodeRole, ScopeSet};
 
-use crate::greeting::short_id;
+use crate::greeting::{Neighbours, short_id};
 use crate::node::Node;
 use crate::peer::connection::Connection;
 
@@ -33,46 +38,90 @@ const BRANCHES: u64 = 6;
 
 /// One end of a link.
 #[derive(Clone, Copy)]
-struct End {
+struct End<'a> {
     id: u64,
-    holds_everything: bool,
+    role: NodeRole,
+    scopes: &'a ScopeSet,
 }
 
-/// Lower is better.
+impl<'a> End<'a> {
+    fn of(member: &'a Member) -> Self {
+        Self {
+            id: short_id(member.node),
+            role: member.role(),
+            scopes: &member.holdings,
+        }
+    }
+}
+
+/// Lower is better. Mixing the two keys shares the nodes of one kind out among the depots of another.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Rank {
-    WithinBranch(u64, u64),
-    BetweenBranches(u64, u64),
-    /// Mixing the two keys shares the tablets out among the depots.
-    ToDepot(u64),
+    AmongFullDepots(Branching),
+    AmongRegionalDepots(Branching),
+    RegionalToFullDepot(u64),
+    /// A depot that lacks fewer of the tablet's scopes comes first, since it gets fewer transactions in part.
+    TabletToRegionalDepot {
+        lacking: usize,
+        mix: u64,
+    },
+    TabletToFullDepot(u64),
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Branching {
+    Within(u64, u64),
+    Between(u64, u64),
 }
 
 /// Two tablets that are linked directly are likely to be side by side and far from their depot, so their link has no rank
 /// and never rests.
 fn rank(one: End, other: End) -> Option<Rank> {
+    use NodeRole::{FullDepot, RegionalDepot, Tablet};
     let (low, high) = (one.id.min(other.id), one.id.max(other.id));
-    match (one.holds_everything, other.holds_everything) {
-        (true, true) if low % BRANCHES == high % BRANCHES => Some(Rank::WithinBranch(low, high)),
-        (true, true) => Some(Rank::BetweenBranches(low, high)),
-        (false, false) => None,
-        _ => Some(Rank::ToDepot(low ^ high)),
-    }
+    let branching = if low % BRANCHES == high % BRANCHES {
+        Branching::Within(low, high)
+    } else {
+        Branching::Between(low, high)
+    };
+    let (lesser, greater) = if one.role <= other.role {
+        (one, other)
+    } else {
+        (other, one)
+    };
+    let mix = low ^ high;
+    Some(match (lesser.role, greater.role) {
+        (_, Tablet) => return None,
+        (Tablet, RegionalDepot) => {
+            let lacking = match lesser.scopes {
+                ScopeSet::Only(all) => all
+                    .iter()
+                    .filter(|it| !greater.scopes.contains(**it))
+                    .count(),
+                ScopeSet::Everything => 0,
+            };
+            Rank::TabletToRegionalDepot { lacking, mix }
+        }
+        (Tablet, FullDepot) => Rank::TabletToFullDepot(mix),
+        (RegionalDepot, FullDepot) => Rank::RegionalToFullDepot(mix),
+        (_, RegionalDepot) => Rank::AmongRegionalDepots(branching),
+        (_, FullDepot) => Rank::AmongFullDepots(branching),
+    })
 }
 
-/// Whether the link between two nodes may rest, given the neighbours that they share. Both ends come to the same answer.
-fn may_rest<'a>(ours: End, theirs: End, mut shared: impl Iterator<Item = &'a u64>) -> bool {
+/// Whether the link between two nodes may rest, given the hubs that both name. Both ends come to the same answer.
+fn may_rest<'a>(ours: End, theirs: End, mut hubs: impl Iterator<Item = End<'a>>) -> bool {
     let direct = rank(ours, theirs);
-    shared.any(|&id| {
-        [ours, theirs].into_iter().all(|end| {
-            rank(
-                end,
-                End {
-                    id,
-                    holds_everything: true,
-                },
-            ) < direct
-        })
-    })
+    hubs.any(|hub| rank(ours, hub) < direct && rank(theirs, hub) < direct)
+}
+
+fn is_sound(connection: &Connection) -> bool {
+    let status = connection.status();
+    status.caught_up
+        && !status.holding_back
+        && !status.peer_holds_back
+        && !status.out_of_room
+        && !status.peer_out_of_room
 }
 
 impl Node {
@@ -86,43 +135,41 @@ impl Node {
 
     /// Tells each peer who our neighbours are, if that has changed, and decides which links rest.
     pub fn choose_partners(&self, connections: &[Arc<Connection>]) {
-        let holds_everything = |node| {
-            self.authority
-                .member(node)
-                .is_some_and(|it| it.holdings == ScopeSet::Everything)
+        let Some(own) = self.authority.member(self.id) else {
+            return;
         };
-        let is_sound = |connection: &&Arc<Connection>| {
-            let status = connection.status();
-            status.caught_up
-                && !status.holding_back
-                && !status.peer_holds_back
-                && !status.out_of_room
-                && !status.peer_out_of_room
-                && !connection.line.is_silent()
-        };
-        let hubs = connections
-            .iter()
-            .filter(is_sound)
-            .filter(|connection| holds_everything(connection.peer));
-        let neighbours: BTreeSet<u64> = hubs.map(|connection| short_id(connection.peer)).collect();
-        let end = |node| End {
-            id: short_id(node),
-            holds_everything: holds_everything(node),
-        };
+        let (mut contacts, mut hubs) = (BTreeSet::new(), BTreeMap::new());
         for connection in connections {
-            let theirs = end(connection.peer);
-            // A strict node names no neighbours, because its commits cannot wait for a way round.
-            let others = neighbours
-                .iter()
-                .copied()
-                .filter(|id| *id != theirs.id && self.strict.is_none());
-            connection.announce_neighbours(others.collect());
-            let may_rest = may_rest(
-                end(self.id),
-                theirs,
-                neighbours.intersection(&connection.neighbours()),
-            );
-            connection.set_resting(self.strict.is_none() && may_rest);
+            let peer = self.authority.member(connection.peer);
+            if let Some(depot) =
+                peer.filter(|it| it.role().is_depot() && !connection.line.is_silent())
+            {
+                contacts.insert(short_id(depot.node));
+                // A strict node names no hubs, because its commits cannot wait for a way round.
+                if is_sound(connection) && self.strict.is_none() {
+                    hubs.insert(short_id(depot.node), depot);
+                }
+            }
+        }
+        for connection in connections {
+            let Some(peer) = self.authority.member(connection.peer) else {
+                continue;
+            };
+            let shared = own.holdings.intersection(&peer.holdings);
+            let mut ours = Neighbours::default();
+            for (id, hub) in &hubs {
+                if hub.node != peer.node && hub.holdings.includes(&shared) {
+                    ours.hubs.insert(*id);
+                }
+            }
+            if own.role().is_depot() && peer.role().is_depot() {
+                ours.contacts.clone_from(&contacts);
+            }
+            let theirs = connection.neighbours();
+            let common = ours.hubs.intersection(&theirs.hubs);
+            let common = common.map(|id| End::of(&hubs[id]));
+            connection.set_resting(may_rest(End::of(&own), End::of(&peer), common));
+            connection.announce_neighbours(ours);
             if connection.is_resting() {
                 self.wakers.resting.notify_one();
             }
@@ -134,31 +181,40 @@ impl Node {
 mod tests {
     use rand::rngs::StdRng;
     use rand::{Rng, SeedableRng};
+    use siding_store::ScopeId;
 
     use super::*;
 
-    /// The links that stay active among nodes `0..count`, where those in `depots` hold everything.
-    fn active(count: u64, depots: &BTreeSet<u64>, links: &[(u64, u64)]) -> Vec<(u64, u64)> {
+    type Nodes = Vec<(NodeRole, ScopeSet)>;
+
+    fn node(role: NodeRole, scopes: impl IntoIterator<Item = u64>) -> (NodeRole, ScopeSet) {
+        (role, ScopeSet::only(scopes.into_iter().map(ScopeId)))
+    }
+
+    const FULL: (NodeRole, ScopeSet) = (NodeRole::FullDepot, ScopeSet::Everything);
+
+    /// The links that stay active among `nodes`, whose ids are their indices.
+    fn active(nodes: &Nodes, links: &[(u64, u64)]) -> Vec<(u64, u64)> {
         let linked = |a: u64, b: u64| links.contains(&(a.min(b), a.max(b)));
-        let around: Vec<BTreeSet<u64>> = (0..count)
-            .map(|id| {
-                depots
-                    .iter()
-                    .copied()
-                    .filter(|depot| linked(id, *depot))
-                    .collect()
-            })
-            .collect();
-        let end = |id: u64| End {
-            id,
-            holds_everything: depots.contains(&id),
+        let end = |id: u64| {
+            let (role, scopes) = &nodes[id as usize];
+            End {
+                id,
+                role: *role,
+                scopes,
+            }
         };
-        let shared = |a: u64, b: u64| around[a as usize].intersection(&around[b as usize]);
-        links
-            .iter()
-            .copied()
-            .filter(|&(a, b)| !may_rest(end(a), end(b), shared(a, b)))
-            .collect()
+        let is_active = |&(a, b): &(u64, u64)| {
+            let shared = end(a).scopes.intersection(end(b).scopes);
+            let hubs = (0..nodes.len() as u64).map(end).filter(|hub| {
+                hub.role.is_depot()
+                    && hub.scopes.includes(&shared)
+                    && linked(a, hub.id)
+                    && linked(b, hub.id)
+            });
+            !may_rest(end(a), end(b), hubs)
+        };
+        links.iter().copied().filter(is_active).collect()
     }
 
     fn reachable(from: u64, links: &[(u64, u64)]) -> BTreeSet<u64> {
@@ -191,29 +247,67 @@ mod tests {
             )
         }));
         tree.sort();
-        assert_eq!(active(40, &(0..40).collect(), &mesh(40)), tree);
+        assert_eq!(active(&vec![FULL; 40], &mesh(40)), tree);
+        let regions = (0..40).map(|id| node(NodeRole::RegionalDepot, [100 + id]));
+        assert_eq!(active(&regions.collect(), &mesh(40)), tree);
     }
 
     #[test]
     fn a_tablet_with_two_linked_depots_follows_one() {
         assert_eq!(
-            active(3, &BTreeSet::from([1, 2]), &mesh(3)),
+            active(&vec![node(NodeRole::Tablet, [7]), FULL, FULL], &mesh(3)),
             [(0, 1), (1, 2)]
         );
     }
 
     #[test]
-    fn resting_never_parts_nodes_that_were_connected() {
+    fn nothing_between_regional_depots_or_from_their_tablets_goes_through_the_head_office() {
+        let regional = node(NodeRole::RegionalDepot, [7]);
+        let nodes = vec![
+            FULL,
+            regional.clone(),
+            regional,
+            node(NodeRole::Tablet, [7]),
+        ];
+        assert_eq!(active(&nodes, &mesh(4)), [(0, 1), (1, 2), (2, 3)]);
+    }
+
+    #[test]
+    fn a_tablet_follows_the_depot_that_has_all_of_its_scopes() {
+        let depots = [[7, 9], [7, 8]].map(|scopes| node(NodeRole::RegionalDepot, scopes));
+        let nodes = [&[node(NodeRole::Tablet, [7, 8])][..], &depots].concat();
+        assert_eq!(active(&nodes, &mesh(3)), [(0, 2), (1, 2)]);
+    }
+
+    #[test]
+    fn resting_never_parts_the_nodes_of_a_scope_that_were_connected() {
         let mut random = StdRng::seed_from_u64(1);
         for _ in 0..200 {
-            let depots = (0..14).filter(|_| random.random_bool(0.6)).collect();
+            let mut nodes = Nodes::new();
+            for _ in 0..14 {
+                let scopes = Vec::from_iter((1..4).filter(|_| random.random_bool(0.6)));
+                nodes.push(match random.random_range(0..3) {
+                    0 => FULL,
+                    1 => node(NodeRole::RegionalDepot, scopes),
+                    _ => node(NodeRole::Tablet, scopes),
+                });
+            }
             let density = random.random_range(0.1..1.0);
-            let links: Vec<_> = mesh(14)
-                .into_iter()
-                .filter(|_| random.random_bool(density))
-                .collect();
-            let kept = active(14, &depots, &links);
-            assert!((0..14).all(|node| reachable(node, &kept) == reachable(node, &links)));
+            let mut links = mesh(14);
+            links.retain(|_| random.random_bool(density));
+            let kept = active(&nodes, &links);
+            for scope in (0..4).map(ScopeId) {
+                let [before, after] = [&links, &kept].map(|links| {
+                    let holds = |node: u64| nodes[node as usize].1.contains(scope);
+                    Vec::from_iter(
+                        links
+                            .iter()
+                            .copied()
+                            .filter(|(a, b)| holds(*a) && holds(*b)),
+                    )
+                });
+                assert!((0..14).all(|node| reachable(node, &after) == reachable(node, &before)));
+            }
         }
     }
 }

@@ -118,7 +118,7 @@ impl Node {
             return false;
         }
         let own = self.authority.member(self.id);
-        let is_depot = |node| self.holds_everything(node);
+        let is_depot = |node| self.is_depot(node);
         own.is_none_or(|own| hidden.iter().any(|scope| own.holdings.contains(*scope)))
             || self
                 .store

@@ -7,7 +7,7 @@
 //! 1. every head of every transfer's snapshot is within reach, so that the result holds each of
 //!    those snapshots whole;
 //! 2. every dependency of those heads is within reach, unless it is in a scope that this node does
-//!    not hold or has hidden, or was released;
+//!    not hold or has hidden, or was released. A visitor's count in its own scopes too;
 //! 3. the ordinary large values that their rows refer to are here; and
 //! 4. they put no row that has changed scope in doubt (`apply/doubts.rs`).
 //!
@@ -166,7 +166,7 @@ impl<'a> Judge<'a> {
             for transfer in &group {
                 let dependencies = &transfer.requirements.dependencies;
                 for dependency in transfer.basis().chain(dependencies.iter().copied()) {
-                    if scopes.contains(dependency.scope) && !join.meets(&dependency)? {
+                    if counts(&dependency, transfer, &scopes) && !join.meets(&dependency)? {
                         awaited.push(dependency);
                     }
                 }
@@ -386,7 +386,7 @@ impl<'a> Judge<'a> {
         }
         if self.heeds_dependencies {
             for dependency in &transfer.requirements.dependencies {
-                if scopes.contains(dependency.scope) && !join.meets(dependency)? {
+                if counts(dependency, transfer, scopes) && !join.meets(dependency)? {
                     return Ok(Some(Blocker::Dependency(*dependency)));
                 }
             }
@@ -513,6 +513,11 @@ pub(crate) fn reach(lane: Lane, applied: Seq, transfers: &[&Transfer]) -> Seq {
         }
     }
     reach
+}
+
+/// Whether a node that holds `scopes` must meet this dependency of `transfer`.
+fn counts(dependency: &Dependency, transfer: &Transfer, scopes: &ScopeSet) -> bool {
+    scopes.contains(dependency.scope) || transfer.is_from_visitor_of(dependency.scope)
 }
 
 fn scopes_with(held: &ScopeSet, transfers: &[&Transfer]) -> ScopeSet {

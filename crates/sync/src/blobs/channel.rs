@@ -40,7 +40,12 @@ pub struct LastSlice {
 impl BlobChannel {
     /// `peer` has proved who it is. `wake` is called when there may be a frame to send.
     pub fn new(exchange: Arc<Exchange>, peer: NodeId, wake: Wake) -> Self {
-        let mut link = Link::new(peer, exchange.scopes_of(&peer), wake);
+        let mut link = Link::new(
+            peer,
+            exchange.scopes_of(&peer),
+            exchange.is_depot(&peer),
+            wake,
+        );
         link.is_out_of_credit =
             exchange
                 .row_quotas
@@ -109,14 +114,15 @@ impl BlobChannel {
         match decode(frame)? {
             Control::Role(role) => {
                 let scopes = self.exchange.scopes_of(&self.peer);
+                let is_depot = self.exchange.is_depot(&self.peer);
                 let mut state = self.exchange.state.lock();
                 let link = state.link(self.id);
                 link.role = Role {
-                    is_keeper: role.is_keeper && scopes == ScopeSet::Everything,
+                    is_keeper: role.is_keeper && is_depot,
                     ..role
                 };
                 link.claims_to_keep = role.is_keeper;
-                link.scopes = scopes;
+                (link.scopes, link.is_depot) = (scopes, is_depot);
                 state.meet(self.id);
             }
             Control::Ask(ask) => self.answer(ask)?,
@@ -568,6 +574,10 @@ impl Exchange {
         let state = self.state.lock();
         let mut links = state.links.values();
         links.any(|link| link.peer == peer && !link.is_silent)
+    }
+
+    pub(crate) fn is_depot(&self, node: &NodeId) -> bool {
+        self.authority.role(node).is_depot()
     }
 
     /// The scopes that a node is to hold: none, if it is a stranger.

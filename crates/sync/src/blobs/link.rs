@@ -24,8 +24,10 @@ pub(super) struct Link {
     pub peer: NodeId,
     /// As of the last review. It says whom to ask, and never who may read.
     pub scopes: ScopeSet,
+    /// As of the last review too.
+    pub is_depot: bool,
     pub role: Role,
-    /// Whether it says that it is a keeper, which counts only while it is known to hold everything.
+    /// Whether it says that it is a keeper, which counts only while it is known to be a depot.
     pub claims_to_keep: bool,
     pub is_silent: bool,
     /// Whether it has been silent for so long that it counts as disconnected.
@@ -83,10 +85,11 @@ pub(super) struct Relayed {
 }
 
 impl Link {
-    pub(super) fn new(peer: NodeId, scopes: ScopeSet, wake: Wake) -> Self {
+    pub(super) fn new(peer: NodeId, scopes: ScopeSet, is_depot: bool, wake: Wake) -> Self {
         Self {
             peer,
             scopes,
+            is_depot,
             role: Role::default(),
             claims_to_keep: false,
             is_silent: false,
@@ -130,7 +133,7 @@ impl Link {
 
     /// Whether the peer may have, or lead to, blobs that it did not write.
     pub(super) fn is_hub(&self) -> bool {
-        self.role.listens || self.holds_everything()
+        self.role.listens || self.is_depot
     }
 
     pub(super) fn is_stalled(&self, now: Instant) -> bool {

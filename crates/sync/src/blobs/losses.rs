@@ -36,12 +36,8 @@ impl Exchange {
         if !standing.contains(&self.store.node()) {
             return Ok(());
         }
-        let mut depots = Vec::new();
-        for (node, scopes) in &members {
-            if *scopes == ScopeSet::Everything && *node != self.store.node() {
-                depots.push(*node);
-            }
-        }
+        let mut depots = members;
+        depots.retain(|(node, _)| *node != self.store.node() && self.is_depot(node));
         let mut given_up = Vec::new();
         let mut state = self.state.lock();
         for id in hopeless {
@@ -67,9 +63,12 @@ impl Exchange {
                 let is_ordinary = want.write.is_none();
                 author.any(|it| *it == self.store.node() || (is_ordinary && has_denied(it)))
             };
-            let possible_holders = Vec::from_iter(depots.iter().filter(|it| !has_denied(it)));
-            let has_asked_enough =
-                possible_holders.is_empty() || want.hopeless_reviews >= PATIENCE_REVIEWS;
+            let possible_holders = Vec::from_iter(depots.iter().filter(|it| !has_denied(&it.0)));
+            let is_awaited = |(_, scopes): &&(NodeId, ScopeSet)| {
+                *scopes == ScopeSet::Everything || want.scopes.iter().any(|it| scopes.contains(*it))
+            };
+            let has_asked_enough = !possible_holders.iter().any(is_awaited)
+                || want.hopeless_reviews >= PATIENCE_REVIEWS;
             if (is_gone || is_denied_by_author(want) || want.has_signed_denial())
                 && has_asked_enough
                 && !want.has_live_supplier(&state.links)
@@ -82,13 +81,13 @@ impl Exchange {
         let mut lost = Vec::new();
         for (id, possible_holders) in given_up {
             // Its want can outlast its arrival, and this node may be its finder.
-            if self.store.blobs().has(&id) {
+            if self.store.blobs().has(&id) || !self.misses(id)? {
                 continue;
             }
             let finder = self.store.finder_of(id)?;
             lost.push((
                 id,
-                finder.is_some_and(|it| !possible_holders.contains(&&it)),
+                finder.is_some_and(|it| possible_holders.iter().all(|(node, _)| *node != it)),
             ));
         }
         Ok(self.store.note_lost_blobs(&lost)?)
@@ -107,6 +106,7 @@ impl Exchange {
             }
         }
         drop(state);
+        lost.retain(|(id, _)| self.misses(*id).unwrap_or(false));
         self.store.note_lost_blobs(&lost)?;
         Ok(!lost.is_empty())
     }

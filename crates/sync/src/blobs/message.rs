@@ -24,7 +24,7 @@ pub(super) const MAX_HOPS: u8 = 4;
 /// How a node deals with attachments. It is the default until the node says otherwise.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Role {
-    /// It fetches and keeps every attachment.
+    /// It fetches and keeps every attachment of its scopes.
     pub is_keeper: bool,
     /// It takes calls, and so may stand between this node and another.
     pub listens: bool,

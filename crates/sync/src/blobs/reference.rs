@@ -22,6 +22,8 @@ pub(super) struct Reference {
     pub dot: Dependency,
     /// The scopes of all the cells.
     pub scopes: Vec<ScopeId>,
+    /// Where the row lives now.
+    pub home: ScopeId,
     /// The node that wrote the newest cell, if that is known here.
     pub author: Option<NodeId>,
 }
@@ -54,6 +56,7 @@ impl Reference {
                 position: newest.place.position,
             },
             scopes: cells.iter().map(|cell| cell.scope).collect(),
+            home: document.scope().unwrap_or(newest.scope),
             author,
         }))
     }
@@ -151,6 +154,10 @@ pub(super) fn may_read(snapshot: &Snapshot, id: BlobId, scopes: &ScopeSet) -> Re
     let Some(home) = document.scope() else {
         return Ok(false);
     };
+    // The reader has the cell from a node with both scopes, and this node may have the only bytes.
+    if scopes.contains(home) && document.columns().any(names_it) {
+        return Ok(true);
+    }
     // A node that lacks the row's new scope has no blob from there, and may be the only one with
     // an attachment that was written before the move.
     let is_entitled =

@@ -29,7 +29,7 @@ impl State {
         let Ask { blob, search, .. } = ask;
         let is_own = self.wants.get(&blob).is_some_and(|it| it.search == search);
         // A keeper tells the other keepers by itself when it gets the blob.
-        let is_between_keepers = self.role.is_keeper && self.links[&asker].role.is_keeper;
+        let is_between_keepers = self.seeks(reference) && self.links[&asker].role.is_keeper;
         let is_pointless = is_own
             || self
                 .links
@@ -39,9 +39,14 @@ impl State {
             || ask.hops_left == 0
             || (ask.is_background && is_between_keepers);
         let asker_id = self.links[&asker].peer;
+        // Full depots all know each other. A regional one may have no other way to the head office.
+        let asker_holds_everything = self.links[&asker].holds_everything();
         let is_lead = |link: &Link| {
-            let holds_row = reference.scopes.iter().any(|it| link.scopes.contains(*it));
-            let is_needless = is_between_keepers && link.role.is_keeper;
+            let holds_row = link.holds_any(&reference.scopes);
+            let is_needless = is_between_keepers
+                && link.role.is_keeper
+                && link.holds_everything()
+                && asker_holds_everything;
             let may_have = reference.author == Some(link.peer)
                 || link.offers.has(blob)
                 || (holds_row && link.is_hub() && !is_needless);

@@ -45,7 +45,9 @@ impl Exchange {
     /// For a blob that no row refers to: its successor's, if this node is a keeper and lacks that.
     pub(super) fn lacking_heir(&self, snapshot: &Snapshot, id: BlobId) -> Result<Option<BlobId>> {
         // The role would not do, since the collector may ask before that is settled.
-        if *snapshot.holdings() != ScopeSet::Everything || self.config.attachment_bytes.is_some() {
+        let is_depot =
+            *snapshot.holdings() == ScopeSet::Everything || self.is_depot(&self.store.node());
+        if !is_depot || self.config.attachment_bytes.is_some() {
             return Ok(None);
         }
         let heir = snapshot.successors_blob(id)?;

@@ -17,6 +17,7 @@ use super::records::{
 use super::reference::Reference;
 use super::{Event, Exchange, State};
 use crate::error::Result;
+use crate::reconcile::sets::is_within;
 
 /// How many blobs are examined in one call, so that offers are answered during a long scan.
 const SCAN_STEP: usize = 2048;
@@ -42,6 +43,8 @@ pub(super) struct Chores {
     has_shed: bool,
     /// Whether scopes are being dropped, so that the marks of their attachments must stay.
     pub is_dropping: bool,
+    /// The scopes that stay, from just before such a drop until it is over.
+    pub keeps_only: Option<ScopeSet>,
     /// Whether the store was last seen to await a salvage, which makes keep files.
     awaits_salvage: bool,
     pub writes: Writes,
@@ -90,6 +93,11 @@ enum Cause {
 impl Chores {
     pub(super) fn restart_scan(&mut self) {
         self.scan = Scan::Due;
+    }
+
+    /// Whether every blob that this node lacks and should have is among its wants, or nobody could supply it.
+    pub(super) fn knows_all_wants(&self) -> bool {
+        self.scan == Scan::Done && self.first_skipped.is_none()
     }
 }
 
@@ -169,7 +177,7 @@ impl Exchange {
         let mut chores = self.chores.lock();
         loop {
             self.examine_news(&mut chores)?;
-            if chores.scan == Scan::Done || self.state.lock().role.is_keeper {
+            if chores.scan == Scan::Done || self.state.lock().keeps_everything() {
                 return Ok(());
             }
         }
@@ -177,11 +185,18 @@ impl Exchange {
 
     /// Deals with all events, and takes a step of the scan.
     pub(super) fn examine_news(&self, chores: &mut Chores) -> Result<()> {
-        let holds_everything = self.scopes_of(&self.store.node()) == ScopeSet::Everything;
+        let is_depot = self.is_depot(&self.store.node());
+        let mut scopes = self.scopes_of(&self.store.node());
+        if let Some(staying) = &chores.keeps_only {
+            scopes = scopes.intersection(staying);
+        }
         let awaits_salvage = self.store.needs_salvage();
         let mut state = self.state.lock();
-        let is_keeper =
-            holds_everything && self.config.attachment_bytes.is_none() && !state.is_shut_out;
+        let is_keeper = is_depot && self.config.attachment_bytes.is_none() && !state.is_shut_out;
+        state.is_depot = is_depot;
+        if std::mem::replace(&mut state.scopes, scopes) != state.scopes && is_keeper {
+            chores.scan = Scan::Due;
+        }
         if std::mem::replace(&mut chores.awaits_salvage, awaits_salvage) && !awaits_salvage {
             chores.scan = Scan::Due;
             (state.wake_tender)();
@@ -292,20 +307,27 @@ impl Exchange {
                 self.scan(chores, Scan::After(None))
             }
             Scan::After(start) => {
-                let is_keeper = self.state.lock().role.is_keeper;
+                let state = self.state.lock();
+                let is_keeper = state.role.is_keeper;
+                // Only its row tells whether a blob is of a scope that this keeper is giving up.
+                let is_leaving = is_keeper && !is_within(snapshot.holdings(), &state.scopes);
+                drop(state);
                 let mut last = None;
                 for (index, blob) in snapshot.blobs(start).enumerate() {
                     if index == SCAN_STEP {
                         return Ok(Scan::After(last));
                     }
                     let (id, is_attachment) = blob?;
-                    if is_keeper && chores.first_skipped.is_some_and(|first| first <= id) {
+                    if is_keeper
+                        && !is_leaving
+                        && chores.first_skipped.is_some_and(|first| first <= id)
+                    {
                         break;
                     }
                     last = Some(id);
                     // Most are as they should be, and their rows need not be read.
                     let belongs_here = is_keeper || !is_attachment;
-                    if self.store.blobs().has(&id) != belongs_here {
+                    if is_leaving || self.store.blobs().has(&id) != belongs_here {
                         self.examine(chores, id, Cause::Other)?;
                     } else if is_keeper && is_attachment {
                         // It may have come with a seed, or just before a crash.
@@ -342,7 +364,8 @@ impl Exchange {
         let mut state = self.state.lock();
         let is_here = state.blobs.has(&id);
         let is_keeper = state.role.is_keeper;
-        if !is_keeper || reference.is_none() {
+        let is_kept = reference.is_some_and(|it| state.keeps(it));
+        if !is_kept {
             chores.writes.delete(records::key(STORED, id));
         } else if is_here && reference.is_some_and(|it| it.is_attachment) {
             chores.writes.put(records::key(STORED, id), &());
@@ -350,7 +373,7 @@ impl Exchange {
         let known = state.custody.get(id).or(stored);
         let record = match reference {
             _ if chores.is_dropping && known.is_some_and(|it| it.dropped_at.is_some()) => known,
-            Some(reference) if reference.is_attachment && !is_keeper => {
+            Some(reference) if reference.is_attachment && !is_kept => {
                 self.record_for(reference, known, is_here, cause)
             }
             Some(reference) if reference.is_attachment => {
@@ -371,16 +394,18 @@ impl Exchange {
             chores.rewritten.remove(&id);
         }
 
+        let has_offer = state.links.values().any(|it| it.offers.has(id));
         let priority = match reference {
             Some(reference) if !reference.is_attachment => Some(Priority::Rows),
-            Some(_) if is_keeper || record.is_some() => Some(Priority::Background),
+            Some(it) if state.seeks(it) || (is_kept && has_offer) || record.is_some() => {
+                Some(Priority::Background)
+            }
             None if lacking_heir.is_some() => Some(Priority::Background),
             _ => None,
         };
         // What a change has just brought goes ahead of what a scan may find again.
         let limit = if cause == Cause::Other { 1 } else { 2 } * MAX_WANTS;
-        let is_offered =
-            cause == Cause::Offered || state.links.values().any(|it| it.offers.has(id));
+        let is_offered = cause == Cause::Offered || has_offer;
         let has_room = is_offered || state.wants.len() < limit;
         if is_here {
             // A client may have written a lost value again.
@@ -399,9 +424,11 @@ impl Exchange {
         let is_news = reference.is_some_and(|reference| {
             matches!(cause, Cause::Arrived { .. }) || (came_early && reference.is_attachment)
         });
-        if is_news && is_here {
-            for link in state.links.values_mut().filter(|link| link.role.is_keeper) {
-                link.send(Control::Has { blob: id, is_here });
+        if let Some(reference) = reference.filter(|_| is_news && is_here && is_kept) {
+            for link in state.links.values_mut() {
+                if link.role.is_keeper && link.holds_any(&reference.scopes) {
+                    link.send(Control::Has { blob: id, is_here });
+                }
             }
         }
         drop(state);
@@ -627,10 +654,12 @@ impl Exchange {
         for id in Vec::from_iter(state.links.keys().copied()) {
             let link = state.link(id);
             let scopes = self.scopes_of(&link.peer);
-            if std::mem::replace(&mut link.scopes, scopes) != link.scopes {
+            let is_depot = self.is_depot(&link.peer);
+            if (&scopes, is_depot) != (&link.scopes, link.is_depot) {
+                (link.scopes, link.is_depot) = (scopes, is_depot);
                 // The peer may have heard of its scopes first, and was then neither believed nor
                 // served. Hearing this node's role makes it ask again.
-                link.role.is_keeper = link.claims_to_keep && link.holds_everything();
+                link.role.is_keeper = link.claims_to_keep && is_depot;
                 link.send(Control::Role(role));
                 state.meet(id);
             }

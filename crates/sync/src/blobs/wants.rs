@@ -32,7 +32,7 @@ pub(super) struct Want {
     /// The most urgent of that and the waiters', when they were last looked at.
     priority: Priority,
     /// A peer that holds none of these cannot have it. Empty if they are not known.
-    scopes: Vec<ScopeId>,
+    pub scopes: Vec<ScopeId>,
     pub author: Option<NodeId>,
     /// The newest write of it, if it is an attachment and its row is here.
     pub write: Option<(ColumnId, Version)>,
@@ -187,7 +187,7 @@ impl Want {
     }
 
     fn is_worth_asking(&self, link_id: LinkId, link: &Link) -> bool {
-        let holds_row = self.scopes.iter().any(|scope| link.scopes.contains(*scope));
+        let holds_row = link.holds_any(&self.scopes);
         let is_author = self.author == Some(link.peer);
         let is_likely = is_author || (holds_row && (link.is_hub() || self.is_author_gone));
         let is_possible = is_author || holds_row || self.scopes.is_empty();
@@ -427,7 +427,7 @@ impl State {
 
     /// Asks the peers for a blob once more, unless one of them may yet supply it.
     pub(super) fn repeat_question(&mut self, id: BlobId) {
-        let search = self.next_number();
+        let (search, keeps_everything) = (self.next_number(), self.keeps_everything());
         let Some(want) = self.wants.get_mut(&id) else {
             return;
         };
@@ -440,7 +440,9 @@ impl State {
             let link = &self.links[link];
             // The author is asked all the same, since its denial holds only for one question.
             let is_author = want.author == Some(link.peer);
-            let will_tell = self.role.is_keeper && link.role.is_keeper && !is_author;
+            // A regional keeper may have refused a blob that it has, for a move that it had not heard of.
+            let will_tell =
+                keeps_everything && link.role.is_keeper && link.holds_everything() && !is_author;
             // A silent peer's answer would be to the old question, and would not count.
             let is_stale = matches!(answer, Answer::Lacks | Answer::Awaited);
             !is_stale || (will_tell && *answer == Answer::Lacks)

@@ -20,7 +20,7 @@ pub(crate) fn position(snapshot: &Snapshot, (scope, writer): Lane) -> Result<Seq
 }
 
 pub(crate) fn is_within(inner: &ScopeSet, outer: &ScopeSet) -> bool {
-    inner.intersection(outer) == *inner
+    outer.includes(inner)
 }
 
 /// The part of a snapshot that a peer may learn about.

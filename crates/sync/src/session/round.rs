@@ -12,6 +12,7 @@ use std::time::Instant;
 
 use siding_store::{NodeId, ScopeSet, Snapshot, Store, without_hidden};
 
+use crate::authority::scopes_of_visitor;
 use crate::error::{Error, Result};
 use crate::fanout::sharing::Setbacks;
 use crate::gc::collector::EpochAnnouncer;
@@ -565,7 +566,10 @@ impl Round {
         } = &self.setting;
         let is_between_depots = permissions.peer_reads == ScopeSet::Everything
             && *replica.store.snapshot().holdings() == ScopeSet::Everything;
-        if is_between_depots || !follows {
+        // A visitor's work gets here through its own depots.
+        let is_visitor =
+            || scopes_of_visitor(&*replica.authority, replica.store.node(), *peer).is_some();
+        if is_between_depots || !follows || is_visitor() {
             return Ok(None);
         }
         let request = self

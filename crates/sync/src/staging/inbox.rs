@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
-use siding_store::{Batch, Dependency, DotSet, NodeId, Store};
+use siding_store::{Batch, Dependency, DotSet, NodeId, ScopeSet, Store};
 
 use crate::error::{Error, Result};
 use crate::proto::manifest::Manifest;
@@ -279,6 +279,7 @@ impl Inbox {
         transfer.after = new.after;
         transfer.is_large = new.is_large;
         transfer.is_from_depot = new.is_from_depot;
+        transfer.visitors_scopes = new.visitors_scopes;
         transfer.sources = new.sources;
         if let Some(earlier) = new.after {
             let earlier = self.transfers.get(earlier).expect("it has not ended");
@@ -626,6 +627,7 @@ pub(crate) struct NewTransfer {
     pub sources: Vec<TransferHandle>,
     pub is_large: bool,
     pub is_from_depot: bool,
+    pub visitors_scopes: Option<ScopeSet>,
 }
 
 /// Whether `transfer` counts towards the limits of `peer`.

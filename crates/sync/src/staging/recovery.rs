@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use siding_store::Store;
 
-use crate::authority::Authority;
+use crate::authority::{Authority, scopes_of_visitor};
 use crate::blobs::Exchange;
 use crate::config::Config;
 use crate::error::Result;
@@ -37,6 +37,7 @@ pub(crate) fn recover_inbox(
         };
         transfer.is_large = config.is_large(&transfer.manifest);
         transfer.is_from_depot = authority.role(&transfer.peer).is_depot();
+        transfer.visitors_scopes = scopes_of_visitor(authority, store.node(), transfer.peer);
         payload.set_file(file);
         inbox.lock().restore(transfer, payload);
     }

@@ -177,7 +177,7 @@ impl Addition {
             // tablet's batch from filling the disk.
             self.uncounted_bytes += fetch.missing_bytes();
             let is_first_copy = transfer.manifest.whole_in.is_some();
-            if !is_first_copy && exchange.scopes_of(&transfer.peer) != ScopeSet::Everything {
+            if !is_first_copy && !exchange.is_depot(&transfer.peer) {
                 fetch.is_charged.store(true, Ordering::Relaxed);
                 self.memory += blobs.len() * WAITING_BLOB_BYTES;
             }
@@ -297,6 +297,8 @@ pub(crate) struct Transfer {
     /// Whether it has so many rows that applying it takes a turn of its own.
     pub is_large: bool,
     pub is_from_depot: bool,
+    /// Its sender's, if that is a [visitor](crate::authority::scopes_of_visitor).
+    pub visitors_scopes: Option<ScopeSet>,
     pub is_on_disk: bool,
     /// What there is to pass on if it is not on disk.
     pub only_frame: Option<Bytes>,
@@ -348,6 +350,7 @@ impl Transfer {
             is_on_disk: false,
             only_frame: None,
             is_from_depot: false,
+            visitors_scopes: None,
             is_lent: false,
             attempt: 0,
             is_overtaken: false,
@@ -424,6 +427,13 @@ impl Transfer {
     pub(crate) fn offers(&self, scope: ScopeId) -> bool {
         let offered = self.manifest.whole_in.as_ref();
         offered.is_some_and(|scopes| scopes.contains(scope))
+    }
+
+    /// Whether it is a visitor's, and `scope` is one of the visitor's own.
+    pub(crate) fn is_from_visitor_of(&self, scope: ScopeId) -> bool {
+        self.visitors_scopes
+            .as_ref()
+            .is_some_and(|it| it.contains(scope))
     }
 
     /// Whether it is blocked by something that is not on its way. `siding.peers` shows that, and
@@ -640,8 +650,13 @@ impl Transfers {
     /// Whether a round with `peer` may leave out what `transfer` has. A round ends when that
     /// stops being so, and would end at once, again and again, if it could begin by another rule.
     pub(crate) fn may_be_counted_on(&self, transfer: &Transfer, peer: NodeId) -> bool {
-        let may_never_end = transfer.peer != peer && self.waits_for_blobs(transfer);
-        !transfer.manifest.is_passed_on() && !may_never_end
+        !transfer.manifest.is_passed_on()
+            && (transfer.peer == peer || !self.may_never_end(transfer))
+    }
+
+    /// Whether `transfer` may wait for something that no other peer's batch would bring.
+    pub(crate) fn may_never_end(&self, transfer: &Transfer) -> bool {
+        transfer.visitors_scopes.is_some() || self.waits_for_blobs(transfer)
     }
 
     /// The sources of `transfer` that wait for large values.

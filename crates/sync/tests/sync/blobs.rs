@@ -122,7 +122,7 @@ impl Fleet {
     }
 
     /// Settles, with time for the exchanges' reviews.
-    fn settle_slowly(&mut self) {
+    pub fn settle_slowly(&mut self) {
         for _ in 0..4 {
             self.settle();
             self.pass(Duration::from_secs(5));

@@ -12,6 +12,7 @@ mod link;
 mod membership;
 mod overtaking;
 mod passing;
+mod regional_depots;
 mod relays;
 mod resuming;
 mod returning;

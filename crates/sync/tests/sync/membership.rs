@@ -63,8 +63,7 @@ impl Authority for Membership {
         let is_way_to_depot = |(hub, depot): &(NodeId, Weak<Store>)| {
             hub == peer && depot.upgrade().is_some_and(|it| self.has_delivered(&it))
         };
-        self.role(peer) == NodeRole::FullDepot
-            || self.regional_depot.lock().iter().any(is_way_to_depot)
+        self.role(peer).is_depot() || self.regional_depot.lock().iter().any(is_way_to_depot)
     }
 
     fn role(&self, node: &NodeId) -> NodeRole {

@@ -12,10 +12,11 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
-use siding_store::{BlobId, Document, Location, RowKey, ScopeId, ScopeSet};
+use siding_store::{BlobId, Document, Location, NodeRole, RowKey, ScopeId};
+use siding_sync::Authority;
 use siding_sync::blobs::Fetch;
 
-use super::{NODES, Simulation};
+use super::{NODES, Simulation, run_seeds};
 use crate::blobs::{PHOTO, PHOTOS, damage, noise, write_photo};
 use crate::fleet::scope;
 use crate::ledger::SCOPES;
@@ -69,6 +70,18 @@ impl Simulation {
             queries: Vec::new(),
             damaged: BTreeSet::new(),
         });
+        simulation
+    }
+
+    /// The same with three regional depots, which mostly have no limit.
+    fn photographing_in_regions(seed: u64, is_traced: bool) -> Self {
+        let mut simulation = Self::photographing(seed, is_traced);
+        for node in [3, 5, 6] {
+            simulation.fleet.make_regional_depot(node);
+            if !(seed + node as u64).is_multiple_of(5) {
+                simulation.fleet.configure(node, None, true);
+            }
+        }
         simulation
     }
 
@@ -222,8 +235,13 @@ impl Simulation {
     fn is_keeper(&self, node: usize) -> bool {
         let has_limit = self.fleet.blob_configs.get(&node);
         let has_limit = has_limit.is_some_and(|config| config.attachment_bytes.is_some());
-        let roll = self.fleet.nodes[&node].membership.roll.lock();
-        !has_limit && roll[&self.fleet.id(node)].read == ScopeSet::Everything
+        !has_limit && self.role(node).is_depot()
+    }
+
+    fn role(&self, node: usize) -> NodeRole {
+        self.fleet.nodes[&node]
+            .membership
+            .role(&self.fleet.id(node))
     }
 
     fn note_keepers(&mut self) {
@@ -303,8 +321,11 @@ impl Simulation {
             for node in 0..NODES.len() {
                 let store = self.fleet.store(node);
                 let is_sound = store.blobs().verify(&id).unwrap();
-                assert!(is_sound || !self.is_keeper(node), "node {node} lacks {id}");
                 let document = store.snapshot().document(id.row).unwrap();
+                let is_in_its_scopes = self.role(node) == NodeRole::FullDepot
+                    || (document.is_here() && store.snapshot().refers_to(&id).unwrap());
+                let is_its_own = self.is_keeper(node) && is_in_its_scopes;
+                assert!(is_sound || !is_its_own, "node {node} lacks {id}");
                 let shown = document.cell(PHOTO).and_then(|cell| cell.blob(id.row));
                 if document.is_visible() && shown.is_some_and(|(shown, _)| shown == id) {
                     let query = self.fleet.fetch(node, id);
@@ -326,6 +347,10 @@ impl Simulation {
         self.settle();
         let depot = self.fleet.store(0).snapshot();
         let has_one_keeper = !(1..NODES.len()).any(|node| self.is_keeper(node));
+        // A regional keeper cannot see such an overwrite either, and answers that it has the attachment.
+        let is_regional_keeper =
+            |node| self.is_keeper(node) && self.role(node) == NodeRole::RegionalDepot;
+        let has_regional_keeper = (1..NODES.len()).any(is_regional_keeper);
         for node in 0..NODES.len() {
             self.fleet.collect_blobs(node);
             let own = self.fleet.store(node).snapshot();
@@ -334,8 +359,8 @@ impl Simulation {
                 let may_stay = depot.refers_to(id).unwrap() || self.troubles.losses;
                 // An overwrite that the author cannot see may be lost with the only keeper.
                 // A former keeper answers for all that it has, as an author does.
-                let is_last_resort = has_one_keeper
-                    && (node == photo.author || photo.keepers.contains(&node))
+                let is_answerable = node == photo.author || photo.keepers.contains(&node);
+                let is_last_resort = (has_regional_keeper || (has_one_keeper && is_answerable))
                     && own.refers_to(id).unwrap()
                     && !own.document(id.row).unwrap().is_here();
                 let is_freed = may_stay || is_last_resort || !self.fleet.has(node, *id);
@@ -374,4 +399,9 @@ impl Simulation {
             );
         }
     }
+}
+
+#[test]
+fn regional_depots_keep_the_photographs_of_their_scopes_and_none_is_lost() {
+    run_seeds(Simulation::photographing_in_regions);
 }
