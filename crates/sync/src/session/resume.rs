@@ -107,7 +107,7 @@ pub(crate) fn claim(
 
 /// The sender's side of a transfer that is resumed.
 pub(crate) struct Resumption {
-    /// What to send before the round's first batch.
+    /// What is to be sent at once, so that the link is busy while heads are compared.
     pub frames: VecDeque<Bytes>,
     /// What the peer will have of the batch once those have arrived.
     pub staged: Staged,
@@ -152,8 +152,7 @@ impl Resumption {
         Ok(Some(Self {
             frames,
             staged: Staged {
-                // It was checked above that the snapshot covers it.
-                basis: Vec::new(),
+                basis: manifest.spans.iter().map(Span::dependency).collect(),
                 received,
             },
             spans: manifest.spans.clone(),
