@@ -57,14 +57,14 @@ impl Store {
         let mut peers = BTreeSet::new();
         for trail in self.shared.tally.lock().trails.values() {
             peers.extend(trail.marks.keys().copied());
+            peers.extend(trail.parts.keys().map(|(peer, _)| *peer));
         }
         peers.retain(|peer| counts(*peer));
 
         let tally = self.shared.tally.lock();
         let (mut commits, mut returned) = (None::<Unsynced>, None);
         for (name, trail) in &tally.trails {
-            let marks = trail.marks.iter().filter(|(peer, _)| peers.contains(peer));
-            let mark = marks.map(|(_, mark)| *mark).max().unwrap_or(0);
+            let mark = trail.furthest(name, &peers);
             let Some(oldest) = trail.after(mark).first() else {
                 continue;
             };
@@ -106,6 +106,8 @@ impl Store {
             // A mark inside a stretch cannot be checked, and goes back to its start without being a loss.
             has_found_loss |= trail.after(kept).first().is_some_and(|it| it.end <= mark);
             trail.set_mark(peer, kept);
+            let is_kept = |part, stretch: &Stretch, write: &_| stretch.end <= part && is_met(write);
+            has_found_loss |= trail.move_parts((name, peer), |_| 0, is_kept);
         }
         let losses = tally.losses.entry(peer).or_default();
         *losses += u64::from(has_found_loss);
@@ -140,6 +142,11 @@ impl Store {
             if !matches!(name, TrailName::Closed(_)) || sequence <= trail.closed_at {
                 let mark = trail.follow(trail.mark(since.peer), is_shown);
                 trail.set_mark(since.peer, mark);
+                trail.move_parts(
+                    (name, since.peer),
+                    |part| part,
+                    |_, stretch, write| stretch.sequence <= sequence && is_synced(write.scope),
+                );
             }
         }
         true
@@ -201,6 +208,8 @@ impl Store {
                 let next = trail.after(shown).first();
                 has_found_loss |= next.is_some_and(|stretch| stretch.end <= trail.mark(peer));
                 trail.set_mark(peer, shown);
+                has_found_loss |=
+                    trail.move_parts((name, peer), |_| 0, |_, _, write| is_met(write));
             }
         }
         has_found_loss

@@ -129,3 +129,43 @@ fn a_visitors_half_of_a_transaction_holds_up_no_other_depot() {
     assert_eq!([fleet.rows(1), fleet.rows(2)], [4, 3]);
     assert!(fleet.status(visit, 0).in_sync);
 }
+
+/// Open bug: SYNC-500.
+#[test]
+#[should_panic(expected = "later work is held back")]
+fn a_half_whose_author_is_away_stops_no_other_work_between_depots() {
+    let mut fleet = fleet(2, &["all", "a", "ab", "ab", "a"]);
+    fleet.insert(3, "ab", 1);
+    fleet.sync(3, 1);
+    fleet.insert(4, "a", 1);
+    fleet.sync(4, 1);
+    fleet.connect(1, 2);
+    fleet.settle_slowly();
+    assert_eq!(fleet.rows(2), 1, "later work is held back");
+}
+
+#[test]
+fn a_transaction_of_two_scopes_is_delivered_once_each_half_is_on_a_depot() {
+    let mut fleet = fleet(2, &["all", "a", "b", "ab"]);
+    let unsynced = |fleet: &Fleet| {
+        fleet
+            .store(3)
+            .unsynced(&|_| true)
+            .map_or(0, |it| it.commits)
+    };
+    fleet.back_up(2);
+    fleet.insert(3, "ab*", 1);
+    fleet.sync(3, 1);
+    assert_eq!(unsynced(&fleet), 1);
+    fleet.sync(3, 2);
+    assert_eq!(unsynced(&fleet), 0);
+    fleet.insert(3, "ab*", 1);
+    fleet.sync(3, 1);
+    assert_eq!(unsynced(&fleet), 1);
+
+    fleet.restore(2);
+    fleet.connect(3, 2);
+    fleet.flights_until(|fleet| unsynced(fleet) == 2);
+    fleet.settle();
+    assert_eq!(unsynced(&fleet), 0);
+}
