@@ -5,3 +5,4 @@ mod limits;
 mod mutations;
 mod oracle;
 mod samples;
+mod stored;
