@@ -76,3 +76,17 @@ The third looks soundest, since seals and heads' signatures are in no fingerprin
 - Heads have `proofs`, which are signed. Members' columns have a four-bit kind, and a booking has no end to its territory.
 - A column that was rewritten names its cell by a count, where it now takes that from its conversions.
 - Sequences are divided otherwise, and tables 17, 18 and 20 have other records.
+
+## Formats that cannot change unnoticed
+
+Definitions held the executor's `Expr` and `Type` as serde derived them, so moving a variant would have changed what signed cells mean. Some 200 other types are stored or sent by position too.
+
+| option (all but the last two only reasoned about) | outcome |
+| --- | --- |
+| A second tree for expressions, with conversions | Two copies of each recursion, and a deep copy for each definition. |
+| Trace each format with `serde-reflection` | It needs a list of the roots, which are private, and misses a root that nobody lists. |
+| **Serde's remote derives, for what the executor uses** (`values/src/stored.rs`) | The compiler holds the two shapes together, and nothing is converted. |
+| **A recorded shape of every type that derives serde's traits** (`structure/formats.txt`) | It reads the source, so a new type is covered unasked. |
+
+The 44 samples in `values/tests/values/stored.tsv` were written before the change, by code whose stored forms were those of 0.3.0.
+The record does not see a hand-written encoder, or a tuple that is made where it is encoded. The saved fleets cover those of earlier releases. A fleet of 0.4.0 must be saved when that is released.

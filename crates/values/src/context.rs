@@ -6,15 +6,12 @@
 use std::any::Any;
 
 pub use jiff::tz::TimeZone;
-use serde::{Deserialize, Serialize};
 
 use crate::{Call, EnumLabel, Error, Result, Type, Value, timestamp_now};
 
-/// The settings that change how values are read and written. A change of type stores them in the
-/// schema, so only ever append fields and variants.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+/// The settings that change how values are read and written. A change of type stores them in the schema.
+#[derive(Clone, Debug, PartialEq)]
 pub struct Settings {
-    #[serde(with = "stored_zone")]
     pub time_zone: TimeZone,
     pub date_style: DateStyle,
     pub date_order: DateOrder,
@@ -26,7 +23,7 @@ pub struct Settings {
 }
 
 /// The first half of `DateStyle`: how dates are written.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DateStyle {
     Iso,
     Sql,
@@ -35,37 +32,19 @@ pub enum DateStyle {
 }
 
 /// The second half of `DateStyle`: how `01/02/03` is read, and the order of day and month outside ISO style.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DateOrder {
     MonthDayYear,
     DayMonthYear,
     YearMonthDay,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum IntervalStyle {
     Postgres,
     PostgresVerbose,
     SqlStandard,
     Iso8601,
-}
-
-/// A time zone as its name, its POSIX rule or its offset.
-mod stored_zone {
-    use jiff::fmt::temporal::{DateTimeParser, DateTimePrinter};
-    use jiff::tz::{TimeZone, TimeZoneDatabase};
-    use serde::{Deserialize, Deserializer, Serializer, de, ser};
-
-    pub(super) fn serialize<S: Serializer>(zone: &TimeZone, out: S) -> Result<S::Ok, S::Error> {
-        let text = DateTimePrinter::new().time_zone_to_string(zone);
-        out.serialize_str(&text.map_err(ser::Error::custom)?)
-    }
-
-    pub(super) fn deserialize<'a, D: Deserializer<'a>>(input: D) -> Result<TimeZone, D::Error> {
-        let text = String::deserialize(input)?;
-        let zone = DateTimeParser::new().parse_time_zone_with(&TimeZoneDatabase::bundled(), text);
-        zone.map_err(de::Error::custom)
-    }
 }
 
 static DEFAULT_SETTINGS: Settings = Settings {

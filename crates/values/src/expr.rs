@@ -1,8 +1,8 @@
 //! Bound expressions: names resolved, types known, and casts made explicit.
 //!
 //! Build them with the constructors in `build.rs`, which apply PostgreSQL's typing rules, and run them with
-//! [`Expr::eval`]. CHECK, DEFAULT and index expressions are stored in the replicated schema, so the serialised form
-//! is a file format: only ever append variants, and never reorder fields.
+//! [`Expr::eval`]. CHECK, DEFAULT and index expressions are stored in the replicated schema, in the form that
+//! `stored.rs` gives them.
 
 mod build;
 mod coerce;
@@ -13,21 +13,19 @@ mod walk;
 use std::cmp::Ordering;
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
-
 use crate::{Function, Type, Value};
 
 /// From this length on, a list of constants is sorted once and then searched.
 const LONG_LIST: usize = 32;
 
 /// A typed expression. `==` is structural, as `GROUP BY` and expression indexes need.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Expr {
     pub kind: ExprKind,
     pub ty: Type,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum ExprKind {
     Constant(Constant),
     /// A position in the row that the expression is evaluated against.
@@ -146,7 +144,7 @@ pub enum ExprKind {
 }
 
 /// A value within an expression, where `1.0` is not the same as `1.00`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Constant(pub Value);
 
 impl PartialEq for Constant {
@@ -157,14 +155,14 @@ impl PartialEq for Constant {
 
 impl Eq for Expr {}
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum Subscript {
     Index(Expr),
     Slice(Option<Expr>, Option<Expr>),
 }
 
 /// What follows `IS`. `IS UNKNOWN` is `Null`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Test {
     Null,
     NotNull,
@@ -174,7 +172,7 @@ pub enum Test {
     NotFalse,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Comparison {
     Equal,
     NotEqual,

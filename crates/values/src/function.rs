@@ -11,7 +11,6 @@ use std::sync::Arc;
 pub use call::{Accumulator, Aggregate, Call, Rows};
 pub use library::{Declaration, Library, builtins};
 pub use resolve::{Arguments, resolve};
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{Comparison, Expr, Result, Type, Value};
 
@@ -62,7 +61,7 @@ pub enum Body {
     Host,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Volatility {
     /// The result depends on the arguments alone.
     Immutable,
@@ -104,7 +103,7 @@ impl Function {
     }
 
     /// Whether the session may judge a call by where it is written, as it does one of `setseed`.
-    fn minds_its_caller(&self) -> bool {
+    pub(crate) fn minds_its_caller(&self) -> bool {
         matches!(self.body, Body::Host) || self.volatility == Volatility::Volatile
     }
 
@@ -141,44 +140,5 @@ impl PartialEq for Function {
 impl std::fmt::Debug for Function {
     fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
         write!(formatter, "{}{:?}", self.name, self.arguments)
-    }
-}
-
-/// A stored expression names a function by its signature, so functions can be added and reordered freely.
-type Stored = (u32, String, String, Vec<Type>, Type, Volatility, bool, bool);
-
-impl Serialize for Function {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        (
-            self.oid,
-            &self.schema,
-            &self.name,
-            &self.arguments,
-            &self.result,
-            self.volatility,
-            self.strict,
-            self.variadic,
-        )
-            .serialize(serializer)
-    }
-}
-
-impl<'de> Deserialize<'de> for Function {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (oid, schema, name, arguments, result, volatility, strict, variadic) =
-            Stored::deserialize(deserializer)?;
-        let stored = Self {
-            volatility,
-            strict,
-            is_in_stored_sql: true,
-            ..Self::host(oid, &schema, &name, arguments, result)
-        };
-        let found = builtins().find(&stored).map(Arc::as_ref).cloned();
-        let function = found.unwrap_or(stored);
-        Ok(Self {
-            variadic,
-            is_in_stored_sql: function.minds_its_caller(),
-            ..function
-        })
     }
 }

@@ -23,6 +23,7 @@ mod numeric;
 mod quote;
 mod range;
 mod regex;
+mod stored;
 mod types;
 mod value;
 

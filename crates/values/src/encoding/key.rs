@@ -14,15 +14,13 @@
 
 use std::cmp::Ordering;
 
-use serde::{Deserialize, Serialize};
-
 use crate::datetime::DAY;
 use crate::{Array, Json, Numeric, Type, Value, oid};
 
 const PRESENT: u8 = 0x01;
 
 /// The direction of one column of an index or a sort.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Order {
     pub descending: bool,
     pub nulls_first: bool,

@@ -11,19 +11,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::read_to_string;
 use std::path::{Path, PathBuf};
 
-/// These are not shipped, and need no `layers.txt`.
-const EXEMPT: [&str; 3] = ["fuzz", "lab", "layers"];
+use crate::{EXEMPT, files_under};
 
 /// In these crates a module names the module that it uses, and takes nothing through the root.
 const DIRECT: [&str; 1] = ["sync"];
-
-fn files_under(path: &Path) -> Vec<PathBuf> {
-    let Ok(entries) = path.read_dir() else {
-        return vec![path.to_owned()];
-    };
-    let paths = entries.map(|entry| entry.unwrap().path());
-    paths.flat_map(|path| files_under(&path)).collect()
-}
 
 /// Each listed module, with the number of its line.
 fn ranks(layers: &str) -> BTreeMap<&str, usize> {
