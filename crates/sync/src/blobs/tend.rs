@@ -17,7 +17,6 @@ use super::records::{
 use super::reference::Reference;
 use super::{Event, Exchange, State};
 use crate::error::Result;
-use crate::reconcile::sets::is_within;
 
 /// How many blobs are examined in one call, so that offers are answered during a long scan.
 const SCAN_STEP: usize = 2048;
@@ -310,7 +309,7 @@ impl Exchange {
                 let state = self.state.lock();
                 let is_keeper = state.role.is_keeper;
                 // Only its row tells whether a blob is of a scope that this keeper is giving up.
-                let is_leaving = is_keeper && !is_within(snapshot.holdings(), &state.scopes);
+                let is_leaving = is_keeper && !state.scopes.includes(snapshot.holdings());
                 drop(state);
                 let mut last = None;
                 for (index, blob) in snapshot.blobs(start).enumerate() {
