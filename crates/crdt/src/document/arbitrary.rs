@@ -3,7 +3,8 @@
 use proptest::prelude::*;
 
 use crate::{
-    Cell, ColumnId, Document, Dot, Edit, HybridTimestamp, Role, ScopeId, Version, WriterId,
+    Cell, ColumnId, Document, Dot, Edit, HybridTimestamp, Role, ScopeId, ScopeTag, Version,
+    WriterId,
 };
 
 /// Documents drawn from few enough values that cells often collide.
@@ -22,7 +23,7 @@ pub fn documents() -> impl Strategy<Value = Document> {
         first,
         last,
         role: Role::from_number(role).unwrap(),
-        away_in: (first == 3).then(|| super::edit::ScopeTag::of(ScopeId(author))),
+        away_in: (first == 3).then(|| ScopeTag::of(ScopeId(author))),
     });
     let edit = prop::option::weighted(0.8, edit);
     let cell = (
