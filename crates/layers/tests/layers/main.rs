@@ -11,6 +11,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::read_to_string;
 use std::path::{Path, PathBuf};
 
+/// These are not shipped, and need no `layers.txt`.
+const EXEMPT: [&str; 3] = ["fuzz", "lab", "layers"];
+
 /// In these crates a module names the module that it uses, and takes nothing through the root.
 const DIRECT: [&str; 1] = ["sync"];
 
@@ -112,6 +115,8 @@ fn no_module_uses_a_later_layer() {
         if let Ok(layers) = read_to_string(folder.join("layers.txt")) {
             let breaches = breaches(&folder, &layers);
             all.extend(breaches.iter().map(|breach| format!("{name}: {breach}")));
+        } else if !EXEMPT.iter().any(|exempt| folder.ends_with(exempt)) {
+            all.insert(format!("{name}: list its modules in layers.txt"));
         }
     }
     assert!(all.is_empty(), "{all:#?}");
