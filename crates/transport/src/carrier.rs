@@ -1,4 +1,4 @@
-//! The two ways that packets travel.
+//! The ways that packets travel.
 
 /// What carries a connection's packets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -7,6 +7,8 @@ pub enum Transport {
     Udp,
     /// A WebSocket.
     Tcp,
+    /// Beside the packets of a connection to another node, which passes them on.
+    Tunnel,
 }
 
 impl Transport {
@@ -15,6 +17,7 @@ impl Transport {
         match self {
             Transport::Udp => "udp",
             Transport::Tcp => "tcp",
+            Transport::Tunnel => "tunnel",
         }
     }
 }

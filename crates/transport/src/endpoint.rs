@@ -32,7 +32,7 @@ use crate::token::Tokens;
 const STREAM_WINDOW: u32 = 2 << 20;
 
 /// Takes calls from peers.
-pub struct Listener(Server, Transport);
+pub struct Listener(Server, Arc<Router>);
 
 impl Listener {
     /// Listens on `socket`. Must be called inside a Tokio runtime.
@@ -71,16 +71,13 @@ impl Listener {
                 .with_event(Meters(router.clone()))?
                 .start()?)
         };
-        Ok(Listener(
-            start().map_err(io::Error::other)?,
-            router.transport,
-        ))
+        Ok(Listener(start().map_err(io::Error::other)?, router))
     }
 
     /// The next peer that has finished its handshake, or `None` if the socket has failed.
     pub async fn accept(&mut self) -> Option<Link> {
         loop {
-            if let Ok(link) = Link::new(self.0.accept().await?, false, self.1) {
+            if let Ok(link) = Link::new(self.0.accept().await?, self.1.clone()) {
                 return Some(link);
             }
         }
@@ -131,7 +128,18 @@ impl Dialler {
     /// Makes one attempt at a handshake. Unanswered, it sends its one packet again after 3, 9 and
     /// 21 s, and fails after [`HANDSHAKE_LIMIT`]. Dropping the future ends the attempt.
     pub async fn dial(self, peer: SocketAddr) -> io::Result<Link> {
-        self.connect(self.1.add_call(peer, None)).await
+        self.call_once(peer, None).await
+    }
+
+    /// The same, with a `round_trip` that times the retransmissions.
+    pub(crate) async fn call_once(
+        self,
+        peer: SocketAddr,
+        round_trip: Option<Duration>,
+    ) -> io::Result<Link> {
+        let route = self.1.add_call(peer, None);
+        route.with(|state| state.probed_round_trip = round_trip);
+        self.connect(route).await
     }
 
     /// A peer to look for. What that costs is added to `bytes`.
@@ -160,8 +168,7 @@ impl Dialler {
         let mut attempt = Attempt(Some(route));
         let link = Link::new(
             self.0.connect(call).await.map_err(tls::explain)?,
-            true,
-            self.1.transport,
+            self.1.clone(),
         )?;
         attempt.0 = None;
         Ok(link)

@@ -33,8 +33,8 @@ impl Doorman {
     pub fn new(transport: Transport) -> Doorman {
         let most_connections = match transport {
             Transport::Udp => MOST_CONNECTIONS,
-            // Each WebSocket has a listener of its own.
-            Transport::Tcp => 1,
+            // Each has a listener of its own.
+            Transport::Tcp | Transport::Tunnel => 1,
         };
         Doorman { most_connections }
     }

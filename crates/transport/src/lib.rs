@@ -11,6 +11,7 @@ mod handshake;
 mod link;
 mod liveness;
 mod meter;
+mod pipe;
 mod platform;
 mod probe;
 mod route;
@@ -21,18 +22,21 @@ mod tcp;
 pub mod timer;
 mod tls;
 mod token;
+mod tunnel;
 
 pub use carrier::Transport;
 pub use endpoint::{Dialler, Listener};
 pub use handshake::HANDSHAKE_LIMIT;
 pub use link::{BlobLanes, FrameReader, FrameWriter, Lanes, Line, Link};
+pub use pipe::PipeGuard;
 pub use platform::NetworkChanges;
-pub use probe::{TICK as PROBE_INTERVAL, next_multiple};
+pub use probe::{HopId, TICK as PROBE_INTERVAL, next_multiple};
 pub use route::{DiallingBytes, Reading};
 pub use router::Router;
 pub use target::{Found, Target};
 pub use tcp::{DialError, PeerAddress, Proxy, TcpDialler, TcpListener, Usage};
 pub use tls::{Identity, OtherFleet};
+pub use tunnel::Hop;
 
 /// To an operator this is part of the network, so `--log siding_net=debug` includes it.
 const LOG: &str = "siding_net::transport";

@@ -20,6 +20,7 @@ use crate::carrier::Transport;
 use crate::liveness::Contact;
 use crate::meter::Meter;
 use crate::route::{Reading, Route, Stage};
+use crate::router::Router;
 
 pub const LANES: u64 = 6;
 
@@ -54,8 +55,7 @@ pub struct Link {
 impl Link {
     pub(crate) fn new(
         connection: Connection,
-        dialled: bool,
-        transport: Transport,
+        router: Arc<Router>,
     ) -> io::Result<Link> {
         let (route, peer_key) = connection
             .query_event_context(|meter: &Meter| (meter.route.clone(), meter.peer_key))
@@ -75,12 +75,13 @@ impl Link {
             line: Line {
                 peer_key,
                 address,
-                dialled,
-                is_named: dialled,
-                transport,
+dialled: router.dials,
+ is_named: router.dials,
+ transport: router.transport,
                 handle,
-                route,
-            },
+route,
+router,
+},
             acceptor,
         })
     }
@@ -139,7 +140,8 @@ pub struct Line {
     pub is_named: bool,
     pub transport: Transport,
     handle: Arc<Handle>,
-    route: Arc<Route>,
+    pub(crate) route: Arc<Route>,
+    pub(crate) router: Arc<Router>,
 }
 
 impl Line {

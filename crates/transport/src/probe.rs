@@ -7,6 +7,7 @@
 //! keepalive, probe, answer:  | kind: u8 | tag: u16 | number: u8 |
 //! gone:                      | kind: u8 | the route id that a QUIC packet named: 6 bytes |
 //! challenge, echo:           | kind: u8 | the listener's route id: 6 bytes | nonce: u64 |
+//! a tunnel's datagram:       | kind: u8 | hop id: u64 | the datagram |
 //! ```
 //!
 //! QUIC always sets one of the top two bits of its first byte, and no kind does. A reply is never
@@ -43,7 +44,23 @@ pub fn next_multiple(time: Instant, period: Duration) -> Instant {
     *ORIGIN + Duration::from_nanos(next as u64)
 }
 
-/// A datagram that is not QUIC's.
+/// Names one [hop](crate::Hop) of a tunnel. It is random.
+pub type HopId = u64;
+
+const HOP_KIND: u8 = 8;
+
+/// A tunnel's `datagram`, as it crosses the hop `id`.
+pub fn wrap(id: HopId, datagram: &[u8]) -> Vec<u8> {
+    [&[HOP_KIND], &id.to_be_bytes()[..], datagram].concat()
+}
+
+/// The reverse of [`wrap`], or `None` for any other datagram.
+pub fn unwrap(datagram: &[u8]) -> Option<(HopId, &[u8])> {
+    let (id, inner) = datagram.strip_prefix(&[HOP_KIND])?.split_first_chunk()?;
+    Some((HopId::from_be_bytes(*id), inner))
+}
+
+/// A datagram that is neither QUIC's nor a tunnel's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Signal {
     /// "I am still here." It keeps a NAT's binding, and is answered only if it is not known.

@@ -1,5 +1,5 @@
-//! Stands between a socket and s2n-quic: swaps real addresses for [aliases](crate::route), and
-//! sends and answers [probes](crate::probe).
+//! Stands between a socket and s2n-quic: swaps real addresses for [aliases](crate::route), sends
+//! and answers [probes](crate::probe), and carries the datagrams of [tunnels](crate::tunnel).
 //!
 //! A packet's route is named by its connection id, wherever it comes from. Once QUIC has found a
 //! packet authentic and newer than all before, its route leads to where that packet came from, as soon
@@ -7,20 +7,23 @@
 
 mod io;
 
+use std::collections::hash_map::Entry;
 use std::collections::{HashMap, VecDeque};
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Instant;
 
+use bytes::BytesMut;
+use futures_util::task::AtomicWaker;
 use parking_lot::Mutex;
 use s2n_quic_core::path::{MINIMUM_MAX_DATAGRAM_SIZE, remote_port_blocked};
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
 
 use crate::alarm::Alarm;
 use crate::carrier::Transport;
 use crate::liveness::{Contact, Due, Timing};
-use crate::probe::{KEEPALIVE_NUMBER, Signal};
+use crate::probe::{self, HopId, KEEPALIVE_NUMBER, Signal};
 use crate::route::{DiallingBytes, Path, Route, Stage};
 use crate::route_id::{CONNECTION_ID_BYTES, RouteId, TAG_MARK, Tag};
 use crate::target::Target;
@@ -28,6 +31,10 @@ pub(crate) use io::Routed;
 
 /// More replies than this wait only under a flood, and are then dropped.
 const MOST_WAITING_SIGNALS: usize = 4096;
+/// The same for the datagrams of tunnels, whose senders take that for a full queue.
+const MOST_WAITING_DATAGRAMS: usize = 1024;
+/// No tunnel's datagram is longer, and with its header this still fits a WebSocket's message.
+const LONGEST_TUNNELLED: usize = 1420;
 /// An honest peer asks for three. One that asked without end would see a serial come round again.
 const MOST_CONNECTION_IDS: u16 = 1000;
 /// No QUIC packet is shorter (RFC 9000, 10.3).
@@ -44,6 +51,8 @@ pub struct Router {
     has_ipv6_socket: AtomicBool,
     is_paused: AtomicBool,
     has_stopped: watch::Sender<bool>,
+    /// Wakes the endpoint's task when a tunnel has something to send.
+    sender: AtomicWaker,
     /// Never held while QUIC is called, or a route is locked.
     table: Mutex<Table>,
 }
@@ -57,6 +66,8 @@ struct Table {
     /// Callers' routes that are kept until QUIC has replied, and longer only if it takes the call.
     newcomers: Vec<Arc<Route>>,
     outbox: VecDeque<(Path, Signal)>,
+    hops: HashMap<HopId, mpsc::Sender<BytesMut>>,
+    tunnelled: VecDeque<(Path, Vec<u8>)>,
     /// When someone last asked for this listener who has no connection with it.
     called_at: Option<Instant>,
 }
@@ -95,7 +106,8 @@ impl Router {
             has_ipv6_socket: AtomicBool::new(false),
             is_paused: AtomicBool::new(false),
             has_stopped: watch::Sender::new(false),
-            table: Mutex::default(),
+sender: AtomicWaker::new(),
+table: Mutex::default(),
         })
     }
 
@@ -147,8 +159,8 @@ impl Router {
 
     fn timing(&self, remote: SocketAddr) -> Timing {
         match (self.transport, remote) {
-            (Transport::Udp, SocketAddr::V4(_)) => Timing::UDP_IPV4,
-            (Transport::Udp, SocketAddr::V6(_)) => Timing::UDP_IPV6,
+            (Transport::Udp | Transport::Tunnel, SocketAddr::V4(_)) => Timing::UDP_IPV4,
+            (Transport::Udp | Transport::Tunnel, SocketAddr::V6(_)) => Timing::UDP_IPV6,
             (Transport::Tcp, _) => Timing::TCP,
         }
     }
@@ -332,7 +344,39 @@ impl Router {
         }
     }
 
+    /// Has the datagrams of the hop `id` given to `receiver`. Tells whether the id was free.
+    pub(crate) fn add_hop(&self, id: HopId, receiver: mpsc::Sender<BytesMut>) -> bool {
+        match self.table.lock().hops.entry(id) {
+            Entry::Occupied(_) => return false,
+            Entry::Vacant(entry) => entry.insert(receiver),
+        };
+        true
+    }
+
+    pub(crate) fn remove_hop(&self, id: HopId) {
+        self.table.lock().hops.remove(&id);
+    }
+
+    /// Sends a tunnel's datagram to where `route` leads, which is an address that its peer has proved.
+    pub(crate) fn send_beside(&self, route: &Route, id: HopId, datagram: &[u8]) {
+        let (path, contact) = route.with(|state| (state.path, state.liveness.contact()));
+        let wrapped = probe::wrap(id, datagram);
+        let mut table = self.table.lock();
+        if contact != Contact::Ended && table.tunnelled.len() < MOST_WAITING_DATAGRAMS {
+            table.tunnelled.push_back((path, wrapped));
+            self.sender.wake();
+        }
+    }
+
     fn receive_signal(&self, path: Path, datagram: &[u8]) {
+        if let Some((id, inner)) = probe::unwrap(datagram) {
+            if let Some(hop) = self.table.lock().hops.get(&id)
+                && inner.len() <= LONGEST_TUNNELLED
+            {
+                _ = hop.try_send(inner.into());
+            }
+            return;
+        }
         let Some(signal) = Signal::decode(datagram) else {
             return;
         };

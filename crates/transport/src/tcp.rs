@@ -19,7 +19,7 @@ mod dialler;
 mod http;
 mod listener;
 mod socket;
-mod tunnel;
+mod websocket;
 
 pub use address::{PeerAddress, Proxy};
 pub use dialler::{DialError, TcpDialler};

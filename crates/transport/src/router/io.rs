@@ -39,7 +39,7 @@ impl<P: Provider> Provider for Routed<P> {
             router,
             quic,
             bell: None,
-            has_more_signals: false,
+            has_room: true,
         })
     }
 }
@@ -49,8 +49,8 @@ struct RoutedEndpoint<E> {
     quic: E,
     /// Made at the first poll, which is on the runtime that is to be woken.
     bell: Option<Bell>,
-    /// Whether the last turn left signals unsent, and room to send them.
-    has_more_signals: bool,
+    /// Whether the last turn left room to send more. If not, the carrier gives another once there is.
+    has_room: bool,
 }
 
 impl<E> Drop for RoutedEndpoint<E> {
@@ -89,9 +89,16 @@ impl<E: Endpoint> Endpoint for RoutedEndpoint<E> {
             _ = queue.push((router.handle::<E::PathHandle>(path), signal.encode()));
             queue.flush();
         }
+        for _ in 0..queue.capacity().div_ceil(2) {
+            let Some((path, datagram)) = router.table.lock().tunnelled.pop_front() else {
+                break;
+            };
+            _ = queue.push((router.handle::<E::PathHandle>(path), datagram));
+        }
+        queue.flush();
         self.quic.transmit(&mut Outgoing { router, queue }, clock);
         router.settle_newcomers();
-        self.has_more_signals = queue.has_capacity() && !router.table.lock().outbox.is_empty();
+        self.has_room = queue.has_capacity();
     }
 
     fn poll_wakeups<C: Clock>(
@@ -106,8 +113,13 @@ impl<E: Endpoint> Endpoint for RoutedEndpoint<E> {
         if has_rung {
             self.router.visit_all(Instant::now());
         }
+        self.router.sender.register(context.waker());
+        let has_more = self.has_room && {
+            let table = self.router.table.lock();
+            !table.outbox.is_empty() || !table.tunnelled.is_empty()
+        };
         match self.quic.poll_wakeups(context, clock) {
-            Poll::Pending if has_rung || self.has_more_signals => Poll::Ready(Ok(1)),
+            Poll::Pending if has_rung || has_more => Poll::Ready(Ok(1)),
             wakeups => wakeups,
         }
     }

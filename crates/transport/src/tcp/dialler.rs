@@ -15,7 +15,8 @@ use super::address::{HostPort, PeerAddress, Proxy, Scheme};
 use super::certificates::Certificates;
 use super::http;
 use super::socket::{self, Socket, Usage, buffered};
-use super::tunnel::Tunnel;
+use super::websocket::WebSocket;
+use crate::pipe::Piped;
 use crate::timer::{sleep, timeout};
 use crate::{Dialler, Identity, Link, OtherFleet, Transport};
 
@@ -196,8 +197,9 @@ impl TcpDialler {
         }
         within_limit(http::upgrade(&mut stream, peer), silence).await?;
 
-        let (tunnel, guard) = Tunnel::dialled(stream, connected.address, self.runtime.clone());
-        let dialler = Dialler::over(tunnel, &self.identity, Transport::Tcp).map_err(lost)?;
+        let socket = WebSocket::dialled(stream);
+ let (pipe, guard) = Piped::new(socket, connected.address, self.runtime.clone());
+        let dialler = Dialler::over(pipe, &self.identity, Transport::Tcp).map_err(lost)?;
         let link = match dialler.dial(connected.address).await {
             Err(error) if OtherFleet::caused(&error) => return Err(DialError::OtherFleet),
             link => link.map_err(lost)?,

@@ -14,13 +14,15 @@ use std::time::Duration;
 
 use rustix::process::{Resource, getrlimit};
 use tokio::net::TcpStream;
+use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 
 use super::http;
 use super::socket::{self, Socket, buffered};
-use super::tunnel::Tunnel;
+use super::websocket::WebSocket;
+use crate::pipe::Piped;
 use crate::{HANDSHAKE_LIMIT, Identity, Link, Listener, Transport};
 
 const MOST_CONNECTIONS: usize = 8192;
@@ -180,8 +182,9 @@ async fn handshake(
     let (socket, proof) = Socket::new(stream, Arc::default())?;
     let mut stream = buffered(socket);
     timeout(REQUEST_LIMIT, http::accept_upgrade(&mut stream)).await??;
-    let (tunnel, guard) = Tunnel::accepted(stream, caller, permit);
-    let mut listener = Listener::over(tunnel, identity, Transport::Tcp)?;
+    let socket = WebSocket::accepted(stream, permit);
+ let (pipe, guard) = Piped::new(socket, caller, Handle::current());
+    let mut listener = Listener::over(pipe, identity, Transport::Tcp)?;
     let link = timeout(HANDSHAKE_LIMIT, listener.accept()).await?;
     let link = link.ok_or(io::ErrorKind::UnexpectedEof)?;
     proof.give();

@@ -1,6 +1,6 @@
-//! Drives a QUIC endpoint whose datagrams are the messages of one WebSocket.
+//! Drives a QUIC endpoint whose datagrams go through a [`Pipe`], in place of a UDP socket.
 //!
-//! Each WebSocket has an endpoint of its own, with one connection. So the two end together, no
+//! Each pipe has an endpoint of its own, with one connection. So the two end together, no
 //! caller can send datagrams in another's name, and callers that share a reverse proxy's address
 //! have nothing else in common.
 
@@ -13,50 +13,57 @@ use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 use bytes::BytesMut;
-use futures_util::{SinkExt, StreamExt};
 use s2n_quic_core::endpoint::Endpoint;
 use s2n_quic_core::inet::{SocketAddress, datagram};
 use s2n_quic_core::io::{rx, tx};
 use s2n_quic_core::path::{RemoteAddress, mtu};
 use s2n_quic_core::time::{Clock, StdClock};
 use tokio::runtime::Handle;
-use tokio::sync::{OwnedSemaphorePermit, oneshot};
+use tokio::sync::oneshot;
 use tokio::time::{Sleep, sleep};
-use tokio_websockets::{ClientBuilder, Limits, Message, ServerBuilder, WebSocketStream};
 
-use super::socket::Stream;
-use crate::Line;
+use crate::link::Line;
 
-/// The stream would carry datagrams of any size, so there is nothing to probe for. Larger ones would
-/// save a little on headers, but each would keep a very slow link quiet for seconds.
+/// Larger datagrams would save a little on headers, but each would keep a very slow link quiet for seconds.
+/// QUIC leaves 28 bytes of it for IP and UDP. So a tunnel's datagram still fits a WebSocket with its hop's header.
 const MTU: u16 = 1440;
-const LARGEST_DATAGRAM: usize = MTU as usize;
+pub const LARGEST_DATAGRAM: usize = MTU as usize;
 /// How many datagrams are read, and how many written, before other tasks have a turn.
 const BURST: usize = 16;
-/// Each ping is answered, so a peer that pinged at will and never read would fill our memory.
-const FREE_PINGS: u64 = 16;
-/// Time for QUIC's last packet to leave. The end of the TCP connection would say the same.
+/// Time for QUIC's last packet to leave. The end of the pipe would say the same.
 const FAREWELL: Duration = Duration::from_secs(1);
 
-/// A WebSocket, ready to be given to s2n-quic in place of a UDP socket.
-pub(super) struct Tunnel {
-    socket: WebSocketStream<Stream>,
-    /// The other end of the TCP connection, which may be a proxy.
+/// Carries datagrams to and from one peer.
+pub trait Pipe: Send + 'static {
+    /// Whether it takes [`LARGEST_DATAGRAM`] for certain, so that there is nothing to probe for.
+    const HAS_FIXED_MTU: bool;
+
+    /// The next datagram, or `None` if something else has come.
+    fn poll_receive(&mut self, context: &mut Context) -> Poll<io::Result<Option<BytesMut>>>;
+
+    fn send(&mut self, datagram: BytesMut) -> io::Result<()>;
+
+    /// It is ready once all that was sent has left.
+    fn poll_flush(&mut self, context: &mut Context) -> Poll<io::Result<()>>;
+}
+
+/// A pipe, ready to be given to s2n-quic.
+pub struct Piped<P> {
+    pipe: P,
+    /// Where the pipe first leads, which may be to a proxy or a go-between.
     address: SocketAddr,
     runtime: Handle,
     is_wanted: oneshot::Receiver<()>,
-    /// Its place among the listener's connections.
-    permit: Option<OwnedSemaphorePermit>,
 }
 
-/// Closes its tunnel when dropped.
-pub(super) struct TunnelGuard {
+/// Closes its pipe, and so the connection in that, when dropped.
+pub struct PipeGuard {
     _sender: oneshot::Sender<()>,
 }
 
-impl TunnelGuard {
-    /// Leaves the tunnel open for as long as the QUIC connection in it lasts.
-    pub fn keep_for(self, line: &Line) {
+impl PipeGuard {
+    /// Leaves the pipe open for as long as the QUIC connection in it lasts.
+    pub(crate) fn keep_for(self, line: &Line) {
         let ending = line.ending();
         tokio::spawn(async move {
             ending.await;
@@ -66,46 +73,21 @@ impl TunnelGuard {
     }
 }
 
-impl Tunnel {
-    /// The dialler's end. Its packets are handled on `runtime`.
-    pub fn dialled(stream: Stream, address: SocketAddr, runtime: Handle) -> (Tunnel, TunnelGuard) {
-        let socket = ClientBuilder::new().limits(limits()).take_over(stream);
-        Tunnel::new(socket, address, runtime, None)
-    }
-
-    /// The listener's end.
-    pub fn accepted(
-        stream: Stream,
-        address: SocketAddr,
-        permit: OwnedSemaphorePermit,
-    ) -> (Tunnel, TunnelGuard) {
-        let socket = ServerBuilder::new().limits(limits()).serve(stream);
-        Tunnel::new(socket, address, Handle::current(), Some(permit))
-    }
-
-    fn new(
-        socket: WebSocketStream<Stream>,
-        address: SocketAddr,
-        runtime: Handle,
-        permit: Option<OwnedSemaphorePermit>,
-    ) -> (Tunnel, TunnelGuard) {
+impl<P> Piped<P> {
+    /// Its packets are handled on `runtime`.
+    pub fn new(pipe: P, address: SocketAddr, runtime: Handle) -> (Piped<P>, PipeGuard) {
         let (guard, is_wanted) = oneshot::channel();
-        let tunnel = Tunnel {
-            socket,
+        let piped = Piped {
+            pipe,
             address,
             runtime,
             is_wanted,
-            permit,
         };
-        (tunnel, TunnelGuard { _sender: guard })
+        (piped, PipeGuard { _sender: guard })
     }
 }
 
-fn limits() -> Limits {
-    Limits::default().max_payload_len(Some(LARGEST_DATAGRAM))
-}
-
-impl s2n_quic::provider::io::Provider for Tunnel {
+impl<P: Pipe> s2n_quic::provider::io::Provider for Piped<P> {
     type PathHandle = RemoteAddress;
     type Error = io::Error;
 
@@ -113,28 +95,26 @@ impl s2n_quic::provider::io::Provider for Tunnel {
     where
         E: Endpoint<PathHandle = RemoteAddress>,
     {
-        let fixed_mtu = || {
-            mtu::Config::builder()
-                .with_base_mtu(MTU)?
-                .with_initial_mtu(MTU)?
-                .with_max_mtu(MTU)?
-                .build()
+        let sizes = || {
+            let mut sizes = mtu::Config::builder();
+            if P::HAS_FIXED_MTU {
+                sizes = sizes.with_base_mtu(MTU)?.with_initial_mtu(MTU)?;
+            }
+            sizes.with_max_mtu(MTU)?.build()
         };
-        endpoint.set_mtu_config(fixed_mtu().expect("QUIC allows this size"));
+        endpoint.set_mtu_config(sizes().expect("QUIC allows this size"));
         self.runtime.spawn(async move {
-            let (_permit, address) = (self.permit, self.address);
+            let address = self.address;
             let mut driver = Driver {
                 endpoint,
-                socket: self.socket,
+                pipe: self.pipe,
                 path: SocketAddress::from(address).into(),
                 clock: StdClock::default(),
                 timer: Box::pin(sleep(Duration::ZERO)),
-                started: Instant::now(),
-                pings: 0,
             };
             tokio::select! {
                 Err(error) = poll_fn(|context| driver.poll(context)) => {
-                    tracing::debug!(target: crate::LOG, %address, %error, "a WebSocket has ended");
+                    tracing::debug!(target: crate::LOG, %address, %error, "a WebSocket or a tunnel has ended");
                 }
                 _ = self.is_wanted => {}
             }
@@ -144,18 +124,16 @@ impl s2n_quic::provider::io::Provider for Tunnel {
     }
 }
 
-struct Driver<E> {
+struct Driver<E, P> {
     endpoint: E,
-    socket: WebSocketStream<Stream>,
+    pipe: P,
     path: RemoteAddress,
     clock: StdClock,
     timer: Pin<Box<Sleep>>,
-    started: Instant,
-    pings: u64,
 }
 
-impl<E: Endpoint<PathHandle = RemoteAddress>> Driver<E> {
-    /// One turn of the event loop. It is ready when the endpoint or the socket has closed.
+impl<E: Endpoint<PathHandle = RemoteAddress>, P: Pipe> Driver<E, P> {
+    /// One turn of the event loop. It is ready when the endpoint or the pipe has closed.
     fn poll(&mut self, context: &mut Context) -> Poll<io::Result<Infallible>> {
         let mut has_more = self.receive(context)?;
         match self.endpoint.poll_wakeups(context, &self.clock) {
@@ -178,25 +156,14 @@ impl<E: Endpoint<PathHandle = RemoteAddress>> Driver<E> {
     /// Gives the endpoint what has arrived. Tells whether there may be more.
     fn receive(&mut self, context: &mut Context) -> io::Result<bool> {
         for _ in 0..BURST {
-            let message = match self.socket.poll_next_unpin(context) {
-                Poll::Pending => return Ok(false),
-                Poll::Ready(Some(message)) => message.map_err(io::Error::other)?,
-                Poll::Ready(None) => return Err(io::ErrorKind::UnexpectedEof.into()),
+            let Poll::Ready(datagram) = self.pipe.poll_receive(context)? else {
+                return Ok(false);
             };
-            if message.is_binary() {
-                let mut incoming = Incoming {
-                    path: self.path,
-                    datagram: Some(message.into_payload().into()),
-                };
-                self.endpoint.receive(&mut incoming, &self.clock);
-            } else if message.is_ping() {
-                self.pings += 1;
-                if self.pings > FREE_PINGS + self.started.elapsed().as_secs() {
-                    return Err(io::Error::other("too many pings"));
-                }
-            } else if message.is_close() {
-                return Err(io::ErrorKind::ConnectionAborted.into());
-            }
+            let mut incoming = Incoming {
+                path: self.path,
+                datagram,
+            };
+            self.endpoint.receive(&mut incoming, &self.clock);
         }
         Ok(true)
     }
@@ -204,7 +171,7 @@ impl<E: Endpoint<PathHandle = RemoteAddress>> Driver<E> {
     /// Sends what the endpoint has, and runs its timers. Tells whether there may be more.
     fn transmit(&mut self, context: &mut Context) -> io::Result<bool> {
         // QUIC chooses what goes into a packet as late as it can: only once the last has left.
-        let is_drained = self.flush(context)?;
+        let is_drained = self.pipe.poll_flush(context)?.is_ready();
         let mut outgoing = Outgoing {
             datagrams: Vec::new(),
             room: if is_drained { BURST } else { 0 },
@@ -214,16 +181,9 @@ impl<E: Endpoint<PathHandle = RemoteAddress>> Driver<E> {
             return Ok(false);
         }
         for datagram in outgoing.datagrams {
-            let queued = self.socket.start_send_unpin(Message::binary(datagram));
-            queued.map_err(io::Error::other)?;
+            self.pipe.send(datagram)?;
         }
-        Ok(self.flush(context)? && outgoing.room == 0)
-    }
-
-    /// Tells whether all that was queued is in the kernel. If not, the task is woken when it can be.
-    fn flush(&mut self, context: &mut Context) -> io::Result<bool> {
-        let flushed = self.socket.poll_flush_unpin(context);
-        Ok(flushed.map_err(io::Error::other)?.is_ready())
+        Ok(self.pipe.poll_flush(context)?.is_ready() && outgoing.room == 0)
     }
 }
 
