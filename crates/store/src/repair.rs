@@ -6,5 +6,6 @@ mod holes;
 mod kept_heads;
 pub(crate) mod losses;
 mod missed_deletes;
+mod reannounced;
 pub(crate) mod reprieve;
 pub(crate) mod salvage;

@@ -19,6 +19,10 @@
 //! - A row that has lived in another scope can be fetched back there. So it gets the children of
 //!   its present scope only if they are written while it alone has the key.
 //! - A depot that gives a row a key itself gives it the children that it has, wherever they are.
+//!
+//! Those protect a child whose location came from its key. A node that has not heard of the scope rule writes a key and no such
+//! location. The child then goes to the row that was named with the key (`schema/parent_notes.rs`). If none was, and it follows
+//! no row that can have had the key, it goes by the key, as it would have if that write had come before the rule.
 
 use siding_store::{
     Cell, ColumnId, Document, Location, RowId, RowKey, ScopeId, ScopeSet, Store, WriteSet,
@@ -29,6 +33,8 @@ use super::snapshot::Snapshot;
 use crate::errors::from_store;
 use crate::portions::Portions;
 use crate::schema::keys::Link;
+use crate::schema::layout::Decoder;
+use crate::schema::renumbering::{Acknowledgement, FormerKeys};
 
 /// What the local keys start with that record the parents' keys which this depot has lately
 /// written. The rest is a row and a column, and the value is that of the cell.
@@ -158,11 +164,8 @@ impl Snapshot {
             });
         }
 
-        // Its key was changed on a node that did not know the rule yet, and so wrote no location.
-        if let Some(named) = link.parent_named_with_key(&document)?
-            && parents.contains(&named)
-        {
-            return Ok(Succession::Heir(Parent::Row(named)));
+        if let Some(heir) = self.heir_by_late_key(link, (child, &document), key, &parents)? {
+            return Ok(Succession::Heir(heir));
         }
 
         if let [only] = parents[..]
@@ -184,6 +187,71 @@ impl Snapshot {
             return Ok(Succession::Waiting);
         }
         Ok(Succession::Stranded)
+    }
+
+    /// If a node that did not know the rule has written the child's `key`: the one of its `parents` that the child goes to.
+    pub(crate) fn heir_by_late_key(
+        &self,
+        link: &Link,
+        (id, child): (RowId, &Document),
+        key: &[u8],
+        parents: &[RowId],
+    ) -> Result<Option<Parent>> {
+        let followed = child.location().and_then(|it| it.parent);
+        let Some(followed) = followed.filter(|it| it.table.0 == link.parent.oid) else {
+            return Ok(None);
+        };
+        if let Some(named) = link.parent_named_with_key(child)? {
+            return Ok(parents.contains(&named).then_some(Parent::Row(named)));
+        }
+        if parents.is_empty()
+            || !self.has_never_had_key(link, followed.row, (id, key), parents[0])?
+        {
+            return Ok(None);
+        }
+        let heir = self.choose_parent(link, parents)?;
+        Ok(Some(heir).filter(|it| *it != Parent::Scattered))
+    }
+
+    /// Whether a stored `row`, which may be deleted, is known never to have had the `key` of a child. `holder` has it now.
+    fn has_never_had_key(
+        &self,
+        link: &Link,
+        row: RowId,
+        (child, key): (RowId, &[u8]),
+        holder: RowId,
+    ) -> Result<bool> {
+        let (document, referenced) = (self.parent_document(link, row)?, link.referenced_key());
+        // A delete erases every key but one, and collection takes that too.
+        let kept = |column| document.cell(column).filter(|it| !it.value.is_empty());
+        let Some(key_cells) = link.key_cells().map(kept).collect::<Option<Vec<_>>>() else {
+            return Ok(false);
+        };
+        let values = Decoder::new(link.parent, &link.key.parent_columns).row(row, &document)?;
+        if link.key_of(&link.referenced(&values)) == key {
+            return Ok(false);
+        }
+        let Some(mark) = document.value(referenced.cell()) else {
+            let insert = document.cell(ColumnId::LOCATION);
+            let inserted_at = insert.map(|it| it.version.beyond_conversions());
+            return Ok(key_cells.iter().all(|it| Some(it.version) <= inserted_at));
+        };
+        // A conversion gives the same key another hash.
+        let Some(former) = FormerKeys::decode(mark).filter(|_| referenced.conversions() == 0)
+        else {
+            return Ok(false);
+        };
+        let held = self.row(link.parent, holder, &referenced.positions)?;
+        let hash = held.and_then(|values| referenced.hash(&values));
+        // A key that has lost to another renumbering is not listed, but its children name the row.
+        let child = self.version(link.child, child)?.unwrap_or_default();
+        let is_named = match link.child_key().acknowledged_parent(&child)? {
+            Some(Acknowledgement::Made(meant) | Acknowledgement::Carried(meant)) => {
+                former.answers_to(meant)
+            }
+            None => false,
+        };
+        Ok(!is_named && former.all().all(|it| Some(it) != hash))
     }
 
     /// All the rows that have the key which a child points to.

@@ -29,7 +29,7 @@ fn ambiguous_parent(link: &Link) -> Error {
 }
 
 /// The key that a child points to.
-fn key_in(link: &Link, id: RowId, child: &impl CellSource) -> Result<Option<Vec<u8>>> {
+pub(crate) fn key_in(link: &Link, id: RowId, child: &impl CellSource) -> Result<Option<Vec<u8>>> {
     let values = Decoder::new(link.child, &link.key.columns).row(id, child)?;
     let mut key = Vec::new();
     Ok((link.parent_key(&values, &mut key) == Reference::Key).then_some(key))
@@ -130,6 +130,9 @@ impl<'a> Locator<'a> {
     pub fn can_leave(&mut self, table: &Arc<Table>, id: RowId) -> Result<bool> {
         let seen = self.snapshot.stored.document(table.key(id));
         let seen = seen.map_err(from_store)?;
+        if seen.is_deleted() {
+            return Ok(!seen.lacks_ordinary_value(table.key(id), |id| table.blobs().has(id)));
+        }
         Ok(self.destination(table, id, &seen, &seen)?.is_some())
     }
 
