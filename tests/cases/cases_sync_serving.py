@@ -33,15 +33,19 @@ def tablet_is_in_sync_with_a_depot_that_lacks_its_scope(f):
     office, east, _ = regions(f)
     tablet = calls_only(f, f.add("tablet", [office], (1, 2)), east)
     office.run(["INSERT INTO jobs VALUES (1)", "INSERT INTO jobs VALUES (2)"])
+    f.require(east.sync(), "set-up: the depot must have the first region's job")
+    east.cut()  # Or it would pass the tablet on to the head office.
     tablet.start()
     f.require(until(lambda: tablet.one("SELECT count(*) FROM jobs") == 3, 60), "set-up: the first region's job must arrive")
     f.expect(not tablet.sync(3), "wait_for_sync: true without the second region's job")
     f.expect(tablet.rows(IN_SYNC) == [("east", False)], "in_sync: true without the second region's job")
     f.expect(until(lambda: "holds scope 2," in str(errors(tablet)), 30), f"named: {errors(tablet)}")
+    f.expect(tablet.one("SELECT last_synced_at FROM siding.peers") is None, "last_synced_at: set without the second region's job")
 
     office.rows("SELECT siding.set_scopes('east', ARRAY['1', '2'])")
+    east.heal()
     f.expect(tablet.sync() and tablet.one("SELECT count(*) FROM jobs") == 4, "wait_for_sync: once the depot has the scope")
-    f.expect(until(lambda: tablet.rows(IN_SYNC) == [("east", True)] and not errors(tablet), 30), f"in_sync: {errors(tablet)}")
+    f.expect(until(lambda: tablet.rows(IN_SYNC)[0] == ("east", True) and not errors(tablet), 30), f"in_sync: {errors(tablet)}")
 
 
 @case("held")

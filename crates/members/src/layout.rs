@@ -44,6 +44,9 @@ pub const SIGNED_FLOORS: TableId = TableId(11);
 /// Who has the right to change the schema, and who asks for it.
 pub const SCHEMA_LINKS: TableId = TableId(13);
 
+/// Where depots can be reached (see `addresses.rs`).
+pub(crate) const ADDRESSES: TableId = TableId(15);
+
 pub(crate) const BOOKING: ColumnId = ColumnId(16);
 pub(crate) const REVOKED: ColumnId = ColumnId(17);
 /// Present once the slot that the invite wished for is its own.

@@ -10,6 +10,7 @@
 //!
 //! [`Roster`] reads the membership, [`Membership`] changes it, and [`Review`] checks the changes that peers send.
 
+mod addresses;
 mod admission;
 mod allowance;
 mod bookings;

@@ -9,6 +9,9 @@ use siding_transport::{PeerAddress, Proxy};
 
 use crate::{Error, Result, Strict};
 
+/// An advertised address goes to every node.
+const LONGEST_ADDRESS: usize = 512;
+
 /// It has no `Debug`, so that the invite and the proxy's password stay out of logs.
 #[derive(Clone)]
 pub struct Config {
@@ -25,6 +28,8 @@ pub struct Config {
     /// Each is `host:port`, or a `ws://` or `wss://` URL. Names are looked up again whenever a peer
     /// does not answer.
     pub peers: Vec<String>,
+    /// Where the fleet is told that this depot can be reached, in the form of a peer's address.
+    pub advertise: Option<String>,
     /// The HTTP proxy through which peers are dialled by TCP.
     pub proxy: Option<Proxy>,
     /// Whether to look for members of the fleet on the local network.
@@ -55,6 +60,7 @@ impl Config {
             join: None,
             may_found: true,
             peers: Vec::new(),
+            advertise: None,
             proxy: None,
             discover: false,
             strict: None,
@@ -67,11 +73,33 @@ impl Config {
         }
     }
 
+    fn check_advertised(&self) -> Result<()> {
+        let Some(address) = &self.advertise else {
+            return Ok(());
+        };
+        let is_unspecified = |it: SocketAddr| it.ip().is_unspecified();
+        let problem = match address.parse::<PeerAddress>() {
+            _ if address.len() > LONGEST_ADDRESS => {
+                format!("--advertise takes at most {LONGEST_ADDRESS} bytes")
+            }
+            Err(malformed) => malformed.replacen("--peer", "--advertise", 1),
+            _ if address.parse().is_ok_and(is_unspecified) => {
+                format!("--advertise {address} is no address that other nodes could call")
+            }
+            _ if self.listen.is_none() => {
+                "--advertise needs --sync-listen, such as 0.0.0.0:7432".to_owned()
+            }
+            Ok(_) => return Ok(()),
+        };
+        Err(Error::Options(problem))
+    }
+
     /// Fails if the options cannot work, whatever the store holds.
     pub fn check(&self) -> Result<()> {
         for peer in &self.peers {
             peer.parse::<PeerAddress>().map_err(Error::Options)?;
         }
+        self.check_advertised()?;
         if self.discover && self.listen.is_none() {
             return Err(Error::Options(
                 "--discover needs --sync-listen, such as 0.0.0.0:7432".to_owned(),

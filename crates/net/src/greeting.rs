@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use siding_members::{Credential, Expulsion, Refusal, Witness};
 use siding_store::{NodeId, ScopeId, Seq, Signature, WriterId};
 use siding_sync::Progress;
+use siding_transport::HopId;
 
 pub use crate::release::VERSION;
 use crate::{Outdated, Release};
@@ -110,6 +111,34 @@ pub enum Notice {
     Statement(Statement),
     /// What [`Hello::expulsions`] is now.
     Expulsions(Vec<Expulsion>),
+    Tunnel(TunnelNotice),
+}
+
+/// About one hop of a tunnel. Whoever opens it chooses its id.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum TunnelNotice {
+    /// Take this hop's packets to that depot, which may be you. The flag says whether TCP carries any hop so far.
+    Open(HopId, NodeId, bool),
+    /// All of the way is ready for them. The flag says whether TCP carries any of it.
+    Ready(HopId, bool),
+    Close(HopId, Closure),
+}
+
+/// Why there is no tunnel, or is none any more.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Closure {
+    #[error("it was closed")]
+    Ended,
+    #[error("the depot between cannot reach it")]
+    OutOfReach,
+    #[error("tunnels lead only from one depot to another")]
+    Refused,
+    #[error("too many have been asked for")]
+    TooMany,
+    #[error(
+        "the depot between has carried its quota for a day for this node; raise --peer-quota-mb there"
+    )]
+    OverQuota,
 }
 
 /// The last time that a node was heard from.

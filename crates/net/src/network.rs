@@ -19,9 +19,8 @@ use crate::error::Trouble;
 use crate::fleet::{collection, mutual_mending};
 use crate::node::Node;
 use crate::peer::connection::Connection;
-use crate::peer::fallback::Paths;
-use crate::peer::udp::UdpPath;
-use crate::peer::{calls, dialling, discovery};
+use crate::peer::table::Callee;
+use crate::peer::{advertised, calls, dialling, discovery, holders};
 use crate::strict::StrictGate;
 use crate::{
     Collection, Config, Error, InDoubt, LastSeen, PeerReport, Result, SyncMode, Undelivered,
@@ -118,7 +117,9 @@ impl Network {
         let collection_interval = config.collection_interval;
         let (proxy, most_tcp_callers) = (config.proxy.clone(), config.most_tcp_callers);
         let discovering_at = local_address.filter(|_| config.discover);
-        let node = Arc::new(Node::open(store, config)?);
+        let advertised = config.advertise.clone();
+        let packets = runtimes.packets.handle().clone();
+        let node = Arc::new(Node::open(store, config, packets)?);
         node.pause_routers();
         if let Err(error) = node.clerk.remove_unfinished() {
             tracing::warn!(%error, hint = "it is tried again at the next start", "could not remove unfinished strict copies");
@@ -130,8 +131,7 @@ impl Network {
         }
 
         let _inside = runtimes.sessions.enter();
-        // Only members, and those who have an invite, know the fleet's id.
-        let identity = Identity::new(&node.store.key().to_pkcs8(), &node.store.fleet().0)?;
+        let identity = node.identity.clone();
         if let Some(socket) = socket {
             let _for_endpoint = runtimes.packets.enter();
             let tcp = listen_by_tcp(socket.local_addr()?, &identity, most_tcp_callers);
@@ -144,17 +144,22 @@ impl Network {
             runtimes.packets.handle().clone(),
         ));
         let dials = node.peers.lock().dials.len();
-        if dials > 0 || discovering_at.is_some() {
+        if dials > 0 || local_address.is_some() {
             let dialler = {
                 let _for_endpoint = runtimes.packets.enter();
                 Dialler::with_router(&identity, node.calling.clone())?
             };
             node.spawn_vital(watch_dialler(node.clone(), dialler.clone()));
             for index in 0..dials {
-                let udp = UdpPath::new(node.clone(), dialler.clone(), index);
-                let paths = Paths::new(node.clone(), tcp.clone(), index);
-                node.spawn_vital(dialling::keep_dialling(node.clone(), udp, paths, index));
+                let (udp, tcp, callee) = (dialler.clone(), tcp.clone(), Callee::Named(index));
+                node.spawn_vital(dialling::keep_dialling(node.clone(), udp, tcp, callee));
             }
+            node.spawn_vital(advertised::keep_calling(
+                node.clone(),
+                advertised,
+                dialler.clone(),
+                tcp,
+            ));
             if let Some(address) = discovering_at {
                 // A neighbour is not behind the proxy.
                 let tcp = TcpDialler::new(identity, None, runtimes.packets.handle().clone());
@@ -167,6 +172,7 @@ impl Network {
             }
             node.spawn_vital(dialling::follow_network(node.clone()));
         }
+        node.spawn_vital(holders::keep_holders(node.clone()));
         housekeeping::start(&node, collection_interval);
         crate::blobs::start(&node);
         node.spawn_vital(collection::keep_collecting(

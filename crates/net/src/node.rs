@@ -11,7 +11,8 @@ use siding_store::{NodeId, Store};
 use siding_sync::Replica;
 use siding_sync::blobs::BlobConfig;
 use siding_sync::strict::Coordinator;
-use siding_transport::{Line, Router, Transport};
+use siding_transport::{Identity, Line, Router, Transport};
+use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore, watch};
 
 use crate::error::Trouble;
@@ -23,8 +24,10 @@ use crate::fleet::mutual_mending::MutualMending;
 use crate::fleet::standing::Standing;
 use crate::greeting::Rejection;
 use crate::peer::connection::Connection;
+use crate::peer::holders::Search;
 use crate::peer::schedule::Schedule;
 use crate::peer::table::Peers;
+use crate::peer::tunnels::Tunnels;
 use crate::signal::Signal;
 use crate::{Config, Error, Result, Strict, local};
 
@@ -57,6 +60,8 @@ pub(crate) struct Wakers {
     pub sightings: Notify,
     /// A connection has come or gone, or answers again.
     pub contacts: watch::Sender<()>,
+    /// A review has ended.
+    pub reviewed: watch::Sender<()>,
     /// There may be sightings to tell other depots of.
     pub gossip: watch::Sender<()>,
     /// While it is false, commits wake only the collectors, and so cost a lone node next to nothing.
@@ -91,6 +96,11 @@ pub(crate) struct Node {
     pub standing: Standing,
     pub deliveries: Deliveries,
     pub dialling: Schedule,
+    pub identity: Identity,
+    pub tunnels: Tunnels,
+    pub search: Search,
+    /// Held while a connection takes its turn to upload.
+    pub upload_turns: Mutex<()>,
     /// The routers of the two UDP sockets.
     pub listening: Arc<Router>,
     pub calling: Arc<Router>,
@@ -117,7 +127,8 @@ pub(crate) struct Node {
 }
 
 impl Node {
-    pub fn open(store: Arc<Store>, config: Config) -> Result<Self> {
+    /// Tunnels' packets are handled on `packets`.
+    pub fn open(store: Arc<Store>, config: Config, packets: Handle) -> Result<Self> {
         let membership = Membership::new(store.clone());
         enrol(&membership, &store, &config)?;
         match Lineage::renew(&store) {
@@ -180,6 +191,11 @@ impl Node {
             dialling: Schedule::load(&store, catch_up.is_joining())?,
             listening: Router::new(false, Transport::Udp),
             calling: Router::new(true, Transport::Udp),
+            // Only members, and those who have an invite, know the fleet's id.
+            identity: Identity::new(&store.key().to_pkcs8(), &store.fleet().0)?,
+            tunnels: Tunnels::new(packets, config.daily_bytes_per_scope),
+            search: Search::default(),
+            upload_turns: Mutex::default(),
             catch_up,
             standing: Standing::default(),
             deliveries: Deliveries::default(),

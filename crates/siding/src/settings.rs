@@ -44,6 +44,11 @@ pub struct Settings {
     /// Where peers reach the node (UDP and TCP). Without it the node only dials out.
     #[arg(long, env = "SIDING_SYNC_LISTEN", value_name = "HOST:PORT")]
     pub sync_listen: Option<String>,
+    /// Tell the fleet that this depot can be reached here. It takes the forms of --peer, and needs --sync-listen.
+    ///
+    /// Other depots then call it, and so does a tablet when none of its own peers has answered for 10 s.
+    #[arg(long, env = "SIDING_ADVERTISE", value_name = "HOST:PORT")]
+    pub advertise: Option<String>,
     /// Enrol an empty folder in the invite's fleet, through a --peer.
     #[arg(
         long,

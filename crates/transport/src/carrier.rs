@@ -1,4 +1,4 @@
-//! The ways that packets travel.
+//! The two ways that packets travel.
 
 /// What carries a connection's packets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -7,8 +7,6 @@ pub enum Transport {
     Udp,
     /// A WebSocket.
     Tcp,
-    /// Beside the packets of a connection to another node, which passes them on.
-    Tunnel,
 }
 
 impl Transport {
@@ -17,7 +15,6 @@ impl Transport {
         match self {
             Transport::Udp => "udp",
             Transport::Tcp => "tcp",
-            Transport::Tunnel => "tunnel",
         }
     }
 }

@@ -110,7 +110,7 @@ enum Phase {
     /// The last round lost heavily: keep almost no queue.
     Yielding,
     /// Over TCP, for good. The window lets TCP double its rate, or wait a round for a lost packet.
-    Tunnelled,
+    OverTcp,
 }
 
 impl Phase {
@@ -121,7 +121,7 @@ impl Phase {
             Phase::Cruising { .. } => (CRUISING_GAIN, 1.2),
             Phase::Probing { .. } => (1.75, 1.3),
             Phase::Yielding => (1.2, 1.05),
-            Phase::Tunnelled => (3.0, f64::INFINITY),
+            Phase::OverTcp => (3.0, f64::INFINITY),
         }
     }
 }
@@ -241,7 +241,7 @@ impl Controller {
     ) -> Controller {
         let phase = match transport {
             Transport::Udp => Phase::Starting { flat_rounds: 0 },
-            Transport::Tcp => Phase::Tunnelled,
+            Transport::Tcp => Phase::OverTcp,
         };
         Controller {
             route,
@@ -310,8 +310,8 @@ impl Controller {
                 (self.window + acknowledged as f64).min(target.max(1.5 * self.first_window))
             }
             // TCP is looking for the rate in the first rounds, and would take a plateau for it.
-            Phase::Tunnelled if self.rates[3] == 0.0 => target.max(2.0 * self.first_window),
-            Phase::Tunnelled => target.max(self.first_window / 2.0),
+            Phase::OverTcp if self.rates[3] == 0.0 => target.max(2.0 * self.first_window),
+            Phase::OverTcp => target.max(self.first_window / 2.0),
             _ => target,
         };
         if let Some(ceiling) = &mut self.ceiling {
@@ -336,7 +336,7 @@ impl Controller {
                 // A start overshoots on purpose, and its end reduces the window anyway.
                 self.excuse_flight(delivered);
             }
-            if self.phase != Phase::Tunnelled {
+            if self.phase != Phase::OverTcp {
                 self.notice_overflow(&round, delivered, now);
             }
         } else {
@@ -355,13 +355,13 @@ impl Controller {
     ) -> Phase {
         let sent = (delivered - round.delivered_before + round.lost) as f64;
         let is_loss_heavy = round.lost as f64 > (HEAVY_LOSS * sent).max(4.0 * PACKET);
-        if is_loss_heavy && self.phase != Phase::Tunnelled {
+        if is_loss_heavy && self.phase != Phase::OverTcp {
             return Phase::Yielding;
         }
         let grew_by = |factor: f64| round.best_rate >= factor * round.rate_before;
         let queued = round.shortest_trip > self.padded_round_trip().mul_f64(1.25);
         match self.phase {
-            Phase::Tunnelled => Phase::Tunnelled,
+            Phase::OverTcp => Phase::OverTcp,
             Phase::Starting { .. } if grew_by(1.25) => Phase::Starting { flat_rounds: 0 },
             Phase::Starting { flat_rounds } if flat_rounds < 2 && !queued => Phase::Starting {
                 flat_rounds: flat_rounds + 1,
@@ -434,7 +434,7 @@ impl Controller {
     /// Rounds far longer than our own queue explains mean another path, or another sender's queue.
     fn notice_longer_path(&mut self, shortest_trip: Duration) {
         // A TCP connection keeps its path, and its queue is meant to be this long.
-        if self.phase == Phase::Tunnelled {
+        if self.phase == Phase::OverTcp {
             return;
         }
         let slow = shortest_trip != Duration::MAX
@@ -550,7 +550,7 @@ impl Controller {
         self.first_window = (FIRST_WINDOW * share * share).max(SLOW_FIRST_WINDOW);
         self.window = self.window.min(self.first_window);
         self.round_trip = Some(round_trip);
-        if self.phase != Phase::Tunnelled {
+        if self.phase != Phase::OverTcp {
             self.phase = Phase::Starting { flat_rounds: 0 };
         }
         self.overflow = OverflowDetector::new();
@@ -721,7 +721,7 @@ impl CongestionController for Controller {
         if then.delivered >= self.round.delivered_before {
             self.end_round(delivered, now, random);
         }
-        if self.phase != Phase::Tunnelled {
+        if self.phase != Phase::OverTcp {
             self.step_drain(sent_at, now);
         }
         self.resize_window(bytes, now);

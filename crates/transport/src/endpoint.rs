@@ -55,7 +55,7 @@ impl Listener {
         identity: &Identity,
         transport: Transport,
     ) -> io::Result<Listener> {
-        Listener::start(io, identity, Router::new(false, transport))
+        Listener::start(io, identity, Router::of_carrier(false, transport, true))
     }
 
     fn start(io: impl Provider, identity: &Identity, router: Arc<Router>) -> io::Result<Listener> {
@@ -64,7 +64,7 @@ impl Listener {
                 .with_tls(quic_tls::Server::from(identity.server.clone()))?
                 .with_io(Routed(router.clone(), io))?
                 .with_limits(limits()?)?
-                .with_endpoint_limits(Doorman::new(router.transport))?
+                .with_endpoint_limits(Doorman::new(router.is_piped))?
                 .with_address_token(Tokens::new())?
                 .with_congestion_controller(Controllers(router.clone()))?
                 .with_connection_id(ConnectionIds(router.clone()))?
@@ -108,7 +108,7 @@ impl Dialler {
         identity: &Identity,
         transport: Transport,
     ) -> io::Result<Dialler> {
-        Dialler::start(io, identity, Router::new(true, transport))
+        Dialler::start(io, identity, Router::of_carrier(true, transport, true))
     }
 
     fn start(io: impl Provider, identity: &Identity, router: Arc<Router>) -> io::Result<Dialler> {

@@ -8,8 +8,6 @@ use std::time::Duration;
 
 use s2n_quic::provider::endpoint_limits::{ConnectionAttempt, Limiter, Outcome};
 
-use crate::carrier::Transport;
-
 /// Long enough for a round trip of 15 s in which the last flight is lost once.
 pub const HANDSHAKE_LIMIT: Duration = Duration::from_secs(60);
 /// Where no probe has measured the round trip, QUIC retransmits after 3, 9 and 21 times this.
@@ -30,12 +28,9 @@ pub struct Doorman {
 }
 
 impl Doorman {
-    pub fn new(transport: Transport) -> Doorman {
-        let most_connections = match transport {
-            Transport::Udp => MOST_CONNECTIONS,
-            // Each has a listener of its own.
-            Transport::Tcp | Transport::Tunnel => 1,
-        };
+    pub fn new(is_piped: bool) -> Doorman {
+        // Each pipe has a listener of its own.
+        let most_connections = if is_piped { 1 } else { MOST_CONNECTIONS };
         Doorman { most_connections }
     }
 }

@@ -53,10 +53,7 @@ pub struct Link {
 }
 
 impl Link {
-    pub(crate) fn new(
-        connection: Connection,
-        router: Arc<Router>,
-    ) -> io::Result<Link> {
+    pub(crate) fn new(connection: Connection, router: Arc<Router>) -> io::Result<Link> {
         let (route, peer_key) = connection
             .query_event_context(|meter: &Meter| (meter.route.clone(), meter.peer_key))
             .map_err(io::Error::other)?;
@@ -75,13 +72,14 @@ impl Link {
             line: Line {
                 peer_key,
                 address,
-dialled: router.dials,
- is_named: router.dials,
- transport: router.transport,
+                dialled: router.dials,
+                is_named: router.dials,
+                transport: router.transport,
+                is_tunnelled: false,
                 handle,
-route,
-router,
-},
+                route,
+                router,
+            },
             acceptor,
         })
     }
@@ -138,7 +136,10 @@ pub struct Line {
     pub dialled: bool,
     /// Whether it made the call to an address that its operator gave, rather than to one it found.
     pub is_named: bool,
+    /// For a tunnel it is TCP if either hop's is.
     pub transport: Transport,
+    /// Whether another node passes its packets on. `address` is then that node's.
+    pub is_tunnelled: bool,
     handle: Arc<Handle>,
     pub(crate) route: Arc<Route>,
     pub(crate) router: Arc<Router>,
@@ -147,6 +148,15 @@ pub struct Line {
 impl Line {
     pub fn reading(&self) -> Reading {
         self.route.reading()
+    }
+
+    /// What `siding.peers` says that it travels by.
+    pub fn carrier_name(&self) -> &'static str {
+        if self.is_tunnelled {
+            "tunnel"
+        } else {
+            self.transport.name()
+        }
     }
 
     /// Where the peer is now.

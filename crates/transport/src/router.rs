@@ -44,6 +44,8 @@ const SHORTEST_PACKET: usize = 21;
 pub struct Router {
     pub(crate) dials: bool,
     pub(crate) transport: Transport,
+    /// Whether its carrier is a [pipe](crate::pipe) rather than a socket.
+    pub(crate) is_piped: bool,
     /// Keeps callers from choosing their routes' ids.
     secret: Mutex<[u8; 32]>,
     alarm: Arc<Alarm>,
@@ -98,16 +100,21 @@ impl LongHeader<'_> {
 impl Router {
     /// The router of an endpoint that `dials`, or else listens.
     pub fn new(dials: bool, transport: Transport) -> Arc<Router> {
+        Router::of_carrier(dials, transport, false)
+    }
+
+    pub(crate) fn of_carrier(dials: bool, transport: Transport, is_piped: bool) -> Arc<Router> {
         Arc::new(Router {
             dials,
             transport,
+            is_piped,
             secret: Mutex::new(rand::random()),
             alarm: Arc::default(),
             has_ipv6_socket: AtomicBool::new(false),
             is_paused: AtomicBool::new(false),
             has_stopped: watch::Sender::new(false),
-sender: AtomicWaker::new(),
-table: Mutex::default(),
+            sender: AtomicWaker::new(),
+            table: Mutex::default(),
         })
     }
 
@@ -159,8 +166,8 @@ table: Mutex::default(),
 
     fn timing(&self, remote: SocketAddr) -> Timing {
         match (self.transport, remote) {
-            (Transport::Udp | Transport::Tunnel, SocketAddr::V4(_)) => Timing::UDP_IPV4,
-            (Transport::Udp | Transport::Tunnel, SocketAddr::V6(_)) => Timing::UDP_IPV6,
+            (Transport::Udp, SocketAddr::V4(_)) => Timing::UDP_IPV4,
+            (Transport::Udp, SocketAddr::V6(_)) => Timing::UDP_IPV6,
             (Transport::Tcp, _) => Timing::TCP,
         }
     }

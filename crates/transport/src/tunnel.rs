@@ -54,17 +54,21 @@ impl Hop {
     }
 
     /// Makes one attempt at a handshake with the far end. Its packets are handled on `runtime`.
+    ///
+    /// Both ends must name the same `transport`, by which they pace and probe: TCP if it carries either hop.
     pub async fn dial(
         self,
         identity: &Identity,
         runtime: Handle,
+        transport: Transport,
         round_trip: Duration,
     ) -> io::Result<(Link, PipeGuard)> {
         let address = self.route.with(|state| state.path.remote);
         let (pipe, guard) = Piped::new(self, address, runtime);
-        let dialler = Dialler::over(pipe, identity, Transport::Tunnel)?;
-        let call = dialler.call_once(address, Some(round_trip));
-        Ok((call.await?, guard))
+        let dialler = Dialler::over(pipe, identity, transport)?;
+        let mut link = dialler.call_once(address, Some(round_trip)).await?;
+        link.line.is_tunnelled = true;
+        Ok((link, guard))
     }
 
     /// Waits for the far end's handshake, which may never come.
@@ -72,12 +76,17 @@ impl Hop {
         self,
         identity: &Identity,
         runtime: Handle,
+        transport: Transport,
     ) -> io::Result<(Link, PipeGuard)> {
         let address = self.route.with(|state| state.path.remote);
         let (pipe, guard) = Piped::new(self, address, runtime);
-        let mut listener = Listener::over(pipe, identity, Transport::Tunnel)?;
-        let link = listener.accept().await;
-        Ok((link.ok_or(io::ErrorKind::UnexpectedEof)?, guard))
+        let mut listener = Listener::over(pipe, identity, transport)?;
+        let mut link = listener
+            .accept()
+            .await
+            .ok_or(io::ErrorKind::UnexpectedEof)?;
+        link.line.is_tunnelled = true;
+        Ok((link, guard))
     }
 
     /// The go-between's part. `toll` is given each datagram's size, and says whether it may pass, or fails to end this.

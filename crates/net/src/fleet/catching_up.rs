@@ -438,7 +438,7 @@ impl Node {
             return Ok(true);
         }
         // A salvage vouches for all that the damaged database covered, so a copy of a part would leave holes.
-        if self.store.needs_salvage() || !suppliers.sending.is_empty() {
+        if self.store.needs_salvage() || !suppliers.sending.is_empty() || !self.search.is_over() {
             return Ok(false);
         }
         let peers = self.peers.lock();
@@ -530,7 +530,7 @@ impl Node {
         Ok(false)
     }
 
-    fn is_on_old_folder(&self, connection: &Connection) -> bool {
+    pub fn is_on_old_folder(&self, connection: &Connection) -> bool {
         let restored_run = local::read(&self.store, &local::restored_key(connection.peer));
         restored_run.is_ok_and(|run| run == Some(connection.run.id))
     }

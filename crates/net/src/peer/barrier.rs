@@ -9,6 +9,7 @@ use siding_sync::Ticket;
 use crate::greeting::Run;
 use crate::node::Node;
 use crate::peer::connection::Connection;
+use crate::peer::table::Callee;
 
 /// How soon a waiting statement notices that it was cancelled.
 const CANCEL_INTERVAL: Duration = Duration::from_millis(50);
@@ -17,12 +18,22 @@ const CANCEL_INTERVAL: Duration = Duration::from_millis(50);
 /// a node that is connected.
 const ADDRESS_PATIENCE: Duration = Duration::from_secs(3);
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 enum Target {
     /// The index of a configured peer, which may not have answered yet.
     Dial(usize),
     /// A cloned folder calls with its original's key, so the run is what tells them apart.
     Caller(NodeId, Run),
+    /// A depot at the end of a tunnel.
+    Holder(NodeId),
+    /// Its answer counts for each configured peer that is absent.
+    StandIn(NodeId),
+}
+
+impl Target {
+    fn is_found(self) -> bool {
+        matches!(self, Self::Holder(_) | Self::StandIn(_))
+    }
 }
 
 /// A question to one peer. It is asked again on each new connection until it is answered.
@@ -32,11 +43,21 @@ struct Question {
     is_settled: bool,
 }
 
+impl Question {
+    fn to(target: Target) -> Self {
+        Self {
+            target,
+            asked: None,
+            is_settled: false,
+        }
+    }
+}
+
 impl Node {
     pub fn wait_for_sync(&self, timeout: Duration, cancelled: &dyn Fn() -> bool) -> bool {
         let started = Instant::now();
         let dials = self.peers.lock().dials.len();
-        if (0..dials).any(|index| self.is_doubled(index)) {
+        if (0..dials).any(|index| self.is_doubled(Callee::Named(index))) {
             self.hurry();
         }
         let wait_until = |is_done: &mut dyn FnMut() -> bool| loop {
@@ -51,35 +72,69 @@ impl Node {
             self.progress.wait(seen, left.min(CANCEL_INTERVAL));
         };
         let targets = self.targets();
-        // What the first round brings from one peer, the second takes to the others.
-        let rounds = targets.len().min(2);
         let mut rounds_done = 0;
-        while rounds_done < rounds {
-            let mut questions = Vec::from_iter(targets.iter().map(|target| Question {
-                target: *target,
-                asked: None,
-                is_settled: false,
-            }));
-            let are_all_settled = wait_until(&mut || {
-                for question in questions.iter_mut().filter(|it| !it.is_settled) {
-                    question.is_settled = !self.may_have_moved(question.target, started)
-                        && self.is_answered(question);
-                }
-                questions.iter().all(|it| it.is_settled)
-            });
+        loop {
+            let mut questions = Vec::from_iter(targets.iter().copied().map(Question::to));
+            let are_all_settled = wait_until(&mut || self.follow_up(&mut questions, started));
             if !are_all_settled {
                 return false;
             }
             if self.is_served_by(&questions) {
+                // What the first round brings from one peer, the second takes to the others.
                 rounds_done += 1;
+                if rounds_done >= questions.len().min(2) {
+                    return true;
+                }
                 continue;
             }
             // These answers say nothing of a scope that a depot gains later, so all are then asked again.
-            if !wait_until(&mut || self.is_served_by(&questions)) {
+            let has_news =
+                &mut || self.is_served_by(&questions) || !self.unasked(&questions).is_empty();
+            if !wait_until(has_news) {
                 return false;
             }
         }
-        true
+    }
+
+    /// Asks whoever has yet to be asked. Tells whether all questions are settled.
+    fn follow_up(&self, questions: &mut Vec<Question>, started: Instant) -> bool {
+        // A depot that the tablet has found by itself is waited for only while it answers. Another may take its place.
+        let found = self.found_depots();
+        questions.retain(|it| it.is_settled || !it.target.is_found() || found.contains(&it.target));
+        questions.extend(self.unasked(questions).into_iter().map(Question::to));
+
+        let is_stand_in = |it: &Question| matches!(it.target, Target::StandIn(_));
+        let has_stand_in = questions.iter().any(|it| is_stand_in(it) && it.is_settled);
+        for question in questions.iter_mut().filter(|it| !it.is_settled) {
+            if let Target::Dial(index) = question.target
+                && has_stand_in
+                && self.answering_connection(Callee::Named(index)).is_none()
+            {
+                (question.asked, question.is_settled) = (None, true);
+                continue;
+            }
+            question.is_settled =
+                !self.may_have_moved(question.target, started) && self.is_answered(question);
+        }
+        questions.iter().all(|it| it.is_settled)
+    }
+
+    /// The depots that answer this tablet at the end of a tunnel, or in place of its `--peer`s.
+    fn found_depots(&self) -> Vec<Target> {
+        if self.is_depot(self.id) {
+            return Vec::new();
+        }
+        let peers = self.peers.lock();
+        let answering = peers.connections().filter(|it| !it.line.is_silent());
+        let tunnelled = answering.filter(|it| it.line.is_tunnelled);
+        let stand_in = peers.stand_in().map(|it| Target::StandIn(it.peer));
+        Vec::from_iter(tunnelled.map(|it| Target::Holder(it.peer)).chain(stand_in))
+    }
+
+    fn unasked(&self, questions: &[Question]) -> Vec<Target> {
+        let mut found = self.found_depots();
+        found.retain(|target| questions.iter().all(|it| it.target != *target));
+        found
     }
 
     /// Whether those who have answered hold all of this tablet's scopes between them, and have brought them.
@@ -107,6 +162,7 @@ impl Node {
         }
         peers
             .connections()
+            .filter(|it| !it.line.dialled || !it.line.is_tunnelled)
             .map(|it| Target::Caller(it.peer, it.run))
             .collect()
     }
@@ -116,7 +172,7 @@ impl Node {
         let Target::Dial(index) = target else {
             return false;
         };
-        let is_doubled = self.is_doubled(index);
+        let is_doubled = self.is_doubled(Callee::Named(index));
         let dial = &self.peers.lock().dials[index];
         let is_silent = dial
             .checking_since
@@ -145,6 +201,7 @@ impl Node {
         let current = match question.target {
             Target::Dial(index) if peers.dials[index].is_itself() => return true,
             Target::Dial(index) => peers.connection_for(&peers.dials[index]).cloned(),
+            Target::Holder(node) | Target::StandIn(node) => peers.connection_to(node).cloned(),
             Target::Caller(node, run) => {
                 let same_run = peers
                     .connections()

@@ -21,6 +21,7 @@ use crate::greeting::{
 };
 use crate::node::{HOW_TO_CHANGE_FLEETS, Node};
 use crate::peer::connection::{self, Connection, Opened};
+use crate::peer::table::Callee;
 use crate::{Release, Result, local};
 
 /// A greeting may take this long, and [`GREETING_ROUND_TRIPS`] besides.
@@ -34,21 +35,30 @@ const MOST_GREETINGS: usize = 512;
 /// What each of them may send meanwhile.
 const MOST_GREETING_BYTES: u64 = 2 * LARGEST_FRAME as u64;
 
-/// Greets the configured peer numbered `index`, which has answered on `link`.
+/// Greets `callee`, which has answered on `link`.
 pub(crate) async fn greet(
     node: &Arc<Node>,
-    index: usize,
-    link: Link,
+    callee: Callee,
+    mut link: Link,
 ) -> Result<Arc<Connection>, Trouble> {
-    node.peers.lock().dials[index].greeting = true;
-    let outcome = greet_callee(node, Some(index), link).await;
-    node.note_call(index, outcome.as_ref().err().cloned());
+    node.peers.lock()[callee].greeting = true;
+    link.line.is_named = matches!(callee, Callee::Named(_));
+    let outcome = match callee {
+        Callee::Advertised(depot) if depot.0 != link.line.peer_key => {
+            link.line.close();
+            Err(Trouble::Failed(
+                "another node answers at the address that this depot advertises".to_owned(),
+            ))
+        }
+        _ => greet_callee(node, Some(callee), link).await,
+    };
+    node.note_call(callee, outcome.as_ref().err().cloned());
     outcome
 }
 
-/// Greets a node that was found on the local network, and has answered on `link`.
-pub(crate) async fn greet_neighbour(
-    node: &Arc<Node>,
+/// Greets a node that was found on the local network or reached by a tunnel, and has answered on `link`.
+pub(crate) async fn greet_unnamed(
+    node: Arc<Node>,
     mut link: Link,
 ) -> Result<Arc<Connection>, Trouble> {
     link.line.is_named = false;
@@ -58,23 +68,22 @@ pub(crate) async fn greet_neighbour(
         link.line.close();
         return Err(trouble);
     }
-    greet_callee(node, None, link).await
+    greet_callee(&node, None, link).await
 }
 
-/// `index` is the callee's number among the configured peers, if it is one.
 async fn greet_callee(
     node: &Arc<Node>,
-    index: Option<usize>,
+    callee: Option<Callee>,
     link: Link,
 ) -> Result<Arc<Connection>, Trouble> {
     let line = link.line.clone();
-    let outcome = within_limits(node, &line, call(node, index, link)).await;
+    let outcome = within_limits(node, &line, call(node, callee, link)).await;
     if let Some(trouble) = outcome.as_ref().err().cloned() {
         let node = node.clone();
         _ = tokio::task::spawn_blocking(move || {
             node.note_expulsion(&trouble);
             // For a configured peer, whoever dials it sees to this.
-            if index.is_none() {
+            if callee.is_none() {
                 node.join_again(&trouble);
             }
         })
@@ -101,15 +110,17 @@ pub(crate) async fn keep_listening(
         if greetings.len() >= MOST_GREETINGS {
             greetings.pop_front().inspect(|(oldest, _)| oldest.close());
         }
-        let caller = line.clone();
-        let task = tokio::spawn(async move {
-            if let Err(trouble) = within_limits(&node, &caller, answer(&node, link)).await {
-                node.note_refused_caller(&caller, trouble);
-            }
-        });
-        greetings.push_back((line, task));
+        greetings.push_back((line, tokio::spawn(greet_caller(node, link))));
     }
     node.break_down("the socket that listens for peers has failed");
+}
+
+/// Greets whoever has called on `link`.
+pub(crate) async fn greet_caller(node: Arc<Node>, link: Link) {
+    let line = link.line.clone();
+    if let Err(trouble) = within_limits(&node, &line, answer(&node, link)).await {
+        node.note_refused_caller(&line, trouble);
+    }
 }
 
 /// The next caller by either path, or `None` if a socket has failed.
@@ -164,14 +175,14 @@ async fn within_limits<T>(
 /// The dialler's side of the greeting.
 async fn call(
     node: &Arc<Node>,
-    index: Option<usize>,
+    callee: Option<Callee>,
     mut link: Link,
 ) -> Result<Arc<Connection>, Trouble> {
     let (line, peer) = (link.line.clone(), NodeId(link.line.peer_key));
     let mut ours = link.open_lanes().await?;
     let (mut hello, session, opening) = node.blocking(move |node| node.first_words(peer)).await?;
-    // Strict commits count on the disks of configured peers only.
-    hello.strict &= line.is_named;
+    // Strict commits count on the disks of configured peers only, however those are reached.
+    hello.strict &= line.is_named || node.peers.lock().is_named(peer);
     ours.greeting.write(encode_opening(&hello)).await?;
     if let Some(opening) = opening {
         ours.control.write(opening).await?;
@@ -179,9 +190,9 @@ async fn call(
     let mut theirs = link.accept_lanes().await?;
     let answer =
         decode_opening::<Result<Hello, Rejection>>(&theirs.greeting.read(LARGEST_FRAME).await?);
-    if let (Some(index), Ok(Err(Rejection::Duplicate))) = (index, &answer) {
+    if let (Some(callee), Ok(Err(Rejection::Duplicate))) = (callee, &answer) {
         // The peer has called us already, and that connection is to stand for this address.
-        node.peers.lock().dials[index].node = Some(peer);
+        node.peers.lock()[callee].node = Some(peer);
     }
     let hello = answer
         .map_err(Trouble::Rejecting)?
@@ -189,8 +200,8 @@ async fn call(
     let admitted = node
         .blocking(move |node| node.admit(line, session, &hello))
         .await?;
-    if let (Some(index), Ok(_)) = (index, &admitted) {
-        node.peers.lock().dials[index].node = Some(peer);
+    if let (Some(callee), Ok(_)) = (callee, &admitted) {
+        node.peers.lock()[callee].node = Some(peer);
     }
     match admitted
         .and_then(|(connection, _)| node.peers.lock().add(&connection).map(|()| connection))
@@ -364,9 +375,11 @@ impl Node {
         )))
     }
 
-    pub fn note_call(&self, index: usize, trouble: Option<Trouble>) {
+    pub fn note_call(&self, callee: Callee, trouble: Option<Trouble>) {
+        // A tablet that is offline tries one depot after another.
+        let is_notable = matches!(callee, Callee::Named(_)) || self.is_depot(self.id);
         let mut peers = self.peers.lock();
-        let dial = &mut peers.dials[index];
+        let dial = &mut peers[callee];
         let was_greeting = std::mem::take(&mut dial.greeting);
         // One more try that came to nothing is not worth waking anybody for.
         if !was_greeting && trouble.is_some() && dial.trouble == trouble {
@@ -375,6 +388,7 @@ impl Node {
         if let Some(new) = trouble
             .as_ref()
             .filter(|new| dial.trouble.as_ref() != Some(new))
+            && is_notable
             && !new.is_duplicate()
             && *new != Trouble::Rejected(Rejection::Itself)
         {

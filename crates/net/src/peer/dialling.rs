@@ -1,4 +1,4 @@
-//! When a configured peer is dialled.
+//! When a configured peer, or an advertised depot, is dialled.
 //!
 //! It is dialled whenever there is no connection to it that answers: by [`udp`](super::udp), and by
 //! TCP as [`fallback`](super::fallback) decides. A silent connection is kept meanwhile, and whichever
@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 
 use siding_store::NodeId;
 use siding_transport::NetworkChanges;
-use siding_transport::{Link, OtherFleet, Transport};
+use siding_transport::{Dialler, Link, OtherFleet, TcpDialler, Transport};
 use tokio::time::{sleep, timeout};
 
 use crate::error::Trouble;
@@ -25,6 +25,7 @@ use crate::node::Node;
 use crate::peer::calls::greet;
 use crate::peer::connection::Connection;
 use crate::peer::fallback::{Answer, Paths};
+use crate::peer::table::Callee;
 use crate::peer::udp::UdpPath;
 
 const PAUSE_AFTER_CLOSE: Duration = Duration::from_millis(100);
@@ -46,20 +47,25 @@ const SOUND_CONNECTION: Duration = Duration::from_secs(30);
 const FIRST_CHANGE_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_CHANGE_PAUSE: Duration = Duration::from_secs(60);
 
-/// Keeps a connection to the configured peer numbered `index`, for ever.
-pub(crate) async fn keep_dialling(node: Arc<Node>, udp: UdpPath, paths: Paths, index: usize) {
+/// Keeps a connection to `callee`, for ever.
+pub(crate) async fn keep_dialling(
+    node: Arc<Node>,
+    udp: Dialler,
+    tcp: Arc<TcpDialler>,
+    callee: Callee,
+) {
     let mut dialling = Dialling {
         node: node.clone(),
-        udp,
-        paths,
-        index,
+        udp: UdpPath::new(node.clone(), udp, callee),
+        paths: Paths::new(node.clone(), tcp, callee),
+        callee,
         troubled_since: None,
     };
     loop {
         node.dialling.until_paused(false).await;
         tokio::select! {
             biased;
-            () = node.dialling.until_paused(true) => node.note_call(index, None),
+            () = node.dialling.until_paused(true) => node.note_call(callee, None),
             () = dialling.stay_connected() => return,
         }
     }
@@ -69,7 +75,7 @@ struct Dialling {
     node: Arc<Node>,
     udp: UdpPath,
     paths: Paths,
-    index: usize,
+    callee: Callee,
     /// Since when calls have been refused, or connections have failed.
     troubled_since: Option<Instant>,
 }
@@ -80,7 +86,7 @@ impl Dialling {
         let mut fresh = None;
         loop {
             let connection = fresh.take();
-            let link = match connection.or_else(|| self.node.answering_connection(self.index)) {
+            let link = match connection.or_else(|| self.node.answering_connection(self.callee)) {
                 Some(connection) => self.attend(connection).await.map(Ok),
                 None => self.dial().await,
             };
@@ -88,10 +94,10 @@ impl Dialling {
                 None => continue,
                 Some(Ok(link)) => {
                     self.note_answer();
-                    greet(&self.node, self.index, link).await
+                    greet(&self.node, self.callee, link).await
                 }
                 Some(Err(OtherFleet)) => {
-                    self.node.note_call(self.index, Some(OtherFleet.into()));
+                    self.node.note_call(self.callee, Some(OtherFleet.into()));
                     Err(OtherFleet.into())
                 }
             };
@@ -127,14 +133,16 @@ impl Dialling {
     async fn find_better(&mut self, connection: &Connection) -> Link {
         let mut doubted_since = None;
         loop {
-            let answered_at = self.node.peers.lock().dials[self.index].answered_at;
-            let is_checked =
-                answered_at.is_some_and(|at| at.elapsed() < connection.age() + RECENT_ANSWER);
-            if is_checked && !self.node.is_doubled(self.index) {
+            let answered_at = self.node.peers.lock()[self.callee].answered_at;
+            // An advertised address stands for its depot, whoever answers there.
+            let is_checked = matches!(self.callee, Callee::Advertised(_))
+                || answered_at.is_some_and(|at| at.elapsed() < connection.age() + RECENT_ANSWER);
+            let is_tunnelled = connection.line.is_tunnelled;
+            if is_checked && !is_tunnelled && !self.node.is_doubled(self.callee) {
                 doubted_since = None;
                 tokio::select! {
                     link = self.paths.better_link(connection, &self.udp) => return link,
-                    () = self.node.until_doubled(self.index) => {}
+                    () = self.node.until_doubled(self.callee) => {}
                 }
             }
             // A strict node refuses commits meanwhile, so it must find out soon.
@@ -147,18 +155,18 @@ impl Dialling {
             let pause = lasted.mul_f64(PAUSE_SHARE).clamp(LEAST_PAUSE, longest);
             _ = timeout(pause, self.node.dialling.hurried().changed()).await;
 
-            self.node.peers.lock().dials[self.index].checking_since = Some(Instant::now());
+            self.node.peers.lock()[self.callee].checking_since = Some(Instant::now());
             let by_udp = async { Some(self.udp.dial().await) };
             let answer = self.paths.dial(by_udp, std::future::pending()).await;
-            self.node.peers.lock().dials[self.index].greeting = false;
+            self.node.peers.lock()[self.callee].greeting = false;
             // An address that leads to another fleet is no way to a better link.
             if let Some(Ok(link)) = answer {
-                let has_moved = self.node.has_moved(self.index, &link);
+                let has_moved = self.node.has_moved(self.callee, &link);
                 self.note_answer();
                 let returns_to_udp = connection.line.dialled
                     && connection.line.transport != Transport::Udp
                     && link.line.transport == Transport::Udp;
-                if has_moved || returns_to_udp {
+                if has_moved || returns_to_udp || is_tunnelled {
                     return link;
                 }
                 link.line.close();
@@ -167,7 +175,7 @@ impl Dialling {
     }
 
     fn note_answer(&self) {
-        let dial = &mut self.node.peers.lock().dials[self.index];
+        let dial = &mut self.node.peers.lock()[self.callee];
         (dial.answered_at, dial.checking_since) = (Some(Instant::now()), None);
     }
 
@@ -180,21 +188,21 @@ impl Dialling {
             }
         };
         let link = self.paths.dial(by_udp, self.until_answering()).await;
-        let has_moved = matches!(&link, Some(Ok(link)) if self.node.has_moved(self.index, link));
-        if has_moved || self.node.answering_connection(self.index).is_none() {
+        let has_moved = matches!(&link, Some(Ok(link)) if self.node.has_moved(self.callee, link));
+        if has_moved || self.node.answering_connection(self.callee).is_none() {
             return link;
         }
         if let Some(Ok(needless)) = link {
             self.note_answer();
             needless.line.close();
         }
-        self.node.note_call(self.index, None);
+        self.node.note_call(self.callee, None);
         None
     }
 
     async fn until_answering(&self) {
         let mut changes = self.node.wakers.contacts.subscribe();
-        while self.node.answering_connection(self.index).is_none() {
+        while self.node.answering_connection(self.callee).is_none() {
             _ = changes.changed().await;
         }
     }
@@ -258,31 +266,37 @@ async fn hurry_at_changes(node: &Node) -> std::io::Result<std::convert::Infallib
 }
 
 impl Node {
-    /// The connection to the configured peer numbered `index`, unless that is silent.
-    pub fn answering_connection(&self, index: usize) -> Option<Arc<Connection>> {
+    /// The connection to `callee`, unless that is silent.
+    pub fn answering_connection(&self, callee: Callee) -> Option<Arc<Connection>> {
         let peers = self.peers.lock();
-        let connection = peers.connection_for(&peers.dials[index]);
+        let connection = peers.connection_for(&peers[callee]);
         connection.filter(|it| !it.line.is_silent()).cloned()
     }
 
-    /// Whether `link` shows that the address numbered `index` leads to another node than it did. The address then
+    /// Whether `link` shows that the address of `callee` leads to another node than it did. The address then
     /// stands for none until that one has been greeted.
-    fn has_moved(&self, index: usize, link: &Link) -> bool {
-        let known = &mut self.peers.lock().dials[index].node;
+    fn has_moved(&self, callee: Callee, link: &Link) -> bool {
+        if let Callee::Advertised(_) = callee {
+            return false;
+        }
+        let known = &mut self.peers.lock()[callee].node;
         let former = known.take_if(|known| *known != NodeId(link.line.peer_key));
         former.is_some()
     }
 
-    /// Whether the node that last answered at the address numbered `index` did so at another too.
-    pub fn is_doubled(&self, index: usize) -> bool {
+    /// Whether the node that last answered at the address of `callee` did so at another too.
+    pub fn is_doubled(&self, callee: Callee) -> bool {
+        let Callee::Named(index) = callee else {
+            return false;
+        };
         let dials = &self.peers.lock().dials;
         let node = dials[index].node;
         node.is_some() && dials.iter().filter(|dial| dial.node == node).count() > 1
     }
 
-    async fn until_doubled(&self, index: usize) {
+    async fn until_doubled(&self, callee: Callee) {
         let mut changes = self.wakers.contacts.subscribe();
-        while !self.is_doubled(index) {
+        while !self.is_doubled(callee) {
             _ = changes.changed().await;
         }
     }

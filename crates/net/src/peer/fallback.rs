@@ -26,6 +26,7 @@ use tokio::time::Instant;
 use crate::error::Trouble;
 use crate::node::Node;
 use crate::peer::connection::Connection;
+use crate::peer::table::Callee;
 use crate::peer::udp::UdpPath;
 
 /// Longer than most round trips, so that TCP is not touched where UDP works.
@@ -77,8 +78,7 @@ pub(crate) type Answer = Result<Link, OtherFleet>;
 pub(crate) struct Paths {
     node: Arc<Node>,
     tcp: Arc<TcpDialler>,
-    /// The peer's number among the configured ones.
-    index: usize,
+    callee: Callee,
     peer: Arc<PeerAddress>,
     /// When UDP last replaced TCP, and the pause with which the tries for that began.
     last_return: Option<(Instant, Duration)>,
@@ -89,13 +89,13 @@ pub(crate) struct Paths {
 }
 
 impl Paths {
-    pub fn new(node: Arc<Node>, tcp: Arc<TcpDialler>, index: usize) -> Paths {
-        let peer = node.peers.lock().dials[index].address.parse();
+    pub fn new(node: Arc<Node>, tcp: Arc<TcpDialler>, callee: Callee) -> Paths {
+        let peer = node.peers.lock()[callee].address.parse();
         Paths {
             peer: Arc::new(peer.expect("the options have been checked")),
             node,
             tcp,
-            index,
+            callee,
             last_return: None,
             crawl: None,
             next_trial: Instant::now(),
@@ -140,14 +140,14 @@ impl Paths {
             () = needless, if !self.peer.has_udp() => None,
             link = by_tcp => Some(link),
         };
-        self.node.peers.lock().dials[self.index].tcp_obstacle = None;
+        self.node.peers.lock()[self.callee].tcp_obstacle = None;
         link
     }
 
     /// The path of the connection that is kept while the peer is dialled, if there is one.
     fn silent_path(&self) -> Option<Transport> {
         let peers = self.node.peers.lock();
-        let connection = peers.connection_for(&peers.dials[self.index])?;
+        let connection = peers.connection_for(&peers[self.callee])?;
         Some(connection.line.transport)
     }
 
@@ -193,7 +193,7 @@ impl Paths {
             if !(is_long || has_many_values) || !CRAWL.contains(&speed) {
                 continue;
             }
-            let bytes = self.node.peers.lock().dials[self.index].bytes.clone();
+            let bytes = self.node.peers.lock()[self.callee].bytes.clone();
             let usage = Arc::new(Usage::new(bytes));
             let call = async {
                 let connected = self.tcp.connect(&self.peer, &usage).await?;
@@ -247,7 +247,7 @@ impl Paths {
     /// a link that is back, and cannot be told from one that is merely slow.
     async fn dial_tcp(&self) -> Answer {
         let usage = Arc::new(Usage::new(
-            self.node.peers.lock().dials[self.index].bytes.clone(),
+            self.node.peers.lock()[self.callee].bytes.clone(),
         ));
         let mut handshakes = JoinSet::new();
         let (mut back_off, mut paid_for) = (FIRST_PAUSE, 0);
@@ -332,7 +332,7 @@ impl Paths {
     fn note_failure(&self, error: DialError) {
         if !self.peer.has_udp() {
             let trouble = Trouble::Link(error.to_string());
-            return self.node.note_call(self.index, Some(trouble));
+            return self.node.note_call(self.callee, Some(trouble));
         }
         // The tries by UDP already say that the peer does not answer.
         let obstacle = match error {
@@ -340,7 +340,7 @@ impl Paths {
             DialError::Unreachable(_) | DialError::OtherFleet => None,
         };
         let mut peers = self.node.peers.lock();
-        let dial = &mut peers.dials[self.index];
+        let dial = &mut peers[self.callee];
         if let Some(text) = &obstacle
             && dial.tcp_obstacle != obstacle
         {

@@ -9,7 +9,6 @@ use std::time::{Duration, Instant, SystemTime};
 use siding_members::Member;
 use siding_store::{Doubt, NodeId, ScopeId};
 use siding_sync::Wait;
-use siding_transport::Transport;
 
 use crate::Outdated;
 use crate::error::Trouble;
@@ -30,8 +29,8 @@ pub struct PeerReport {
     /// As configured, or where a caller called from.
     pub address: String,
     pub connected: bool,
-    /// What carries the connection, while there is one.
-    pub transport: Option<Transport>,
+    /// What carries the connection, while there is one: `udp`, `tcp` or `tunnel`.
+    pub transport: Option<&'static str>,
     pub in_sync: bool,
     pub last_synced_at: Option<SystemTime>,
     /// QUIC's packets, without the headers of UDP or TCP.
@@ -158,12 +157,21 @@ impl Node {
         text + &format!("if it is lost for good, run SELECT siding.release('{name}') on a depot")
     }
 
-    /// The configured peers in their order, then all others that have called.
+    /// The configured peers in their order, then the advertised ones that are dialled, then all others that were met.
     pub fn reports(&self) -> Vec<PeerReport> {
         let mut rows = Vec::new();
         {
             let peers = self.peers.lock();
-            for dial in peers.dials.iter().filter(|dial| !dial.is_itself()) {
+            let advertised = peers
+                .advertised
+                .iter()
+                .filter(|(depot, _)| !peers.is_named(**depot));
+            for dial in peers
+                .dials
+                .iter()
+                .filter(|dial| !dial.is_itself())
+                .chain(advertised.map(|(_, dial)| dial))
+            {
                 let mut peer = dial
                     .node
                     .and_then(|node| peers.met.get(&node))
@@ -176,7 +184,7 @@ impl Node {
             for (node, peer) in &peers.met {
                 if let Some(address) = peer
                     .address
-                    .filter(|_| peers.dials.iter().all(|dial| dial.node != Some(*node)))
+                    .filter(|_| !peers.is_named(*node) && !peers.advertised.contains_key(node))
                 {
                     let newest = peer.connections.last();
                     let address = newest.map_or(address, |it| it.line.present_address());
@@ -216,9 +224,6 @@ impl Node {
             .connections
             .iter()
             .map(|connection| connection.last_synced_at());
-        let synced_now = live
-            .filter(|_| status.in_sync)
-            .map(|connection| connection.last_heard());
         let awaited = node.map_or_else(Vec::new, |node| self.replica.awaited_scopes(&node));
         let doubt = node.and_then(|node| self.replica.doubt(&node));
         let held_back = !awaited.is_empty() || doubt.is_some();
@@ -292,11 +297,16 @@ impl Node {
         };
         let unserved = (!unserved.is_empty()).then(|| {
             let names = unserved.iter().map(|scope| scope_name(*scope, members()));
-            format!(
-                "waiting for a peer that holds scope {}, which this depot lacks; give this node one as a --peer",
-                list_names(&names.collect())
-            )
+            let names = list_names(&names.collect());
+            let mut text =
+                format!("waiting for a peer that holds scope {names}, which this depot lacks");
+            if let Some(obstacle) = self.search.obstacle() {
+                text += &format!("; {obstacle}");
+            }
+            text
         });
+        let in_sync = status.in_sync && out_of_sync.is_empty();
+        let synced_now = live.filter(|_| in_sync).map(|it| it.last_heard());
         PeerReport {
             node,
             name: node
@@ -304,8 +314,8 @@ impl Node {
                 .map(|member| member.name.clone()),
             address,
             connected: live.is_some(),
-            transport: live.map(|connection| connection.line.transport),
-            in_sync: status.in_sync && out_of_sync.is_empty(),
+            transport: live.map(|connection| connection.line.carrier_name()),
+            in_sync,
             last_synced_at: synced
                 .chain([synced_now])
                 .fold(peer.last_synced_at, Option::max),

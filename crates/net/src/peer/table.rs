@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::ops::{Index, IndexMut};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Instant, SystemTime};
@@ -17,7 +18,16 @@ use crate::greeting::LastSeen;
 use crate::greeting::Rejection;
 use crate::peer::connection::Connection;
 
-/// One `--peer`.
+/// An address that is dialled.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Callee {
+    /// The `--peer` with this number.
+    Named(usize),
+    /// The one that this depot advertises.
+    Advertised(NodeId),
+}
+
+/// How the calls to one address stand.
 pub(crate) struct Dial {
     pub address: String,
     /// Who answered there last, in this run or an earlier one.
@@ -37,6 +47,19 @@ pub(crate) struct Dial {
 }
 
 impl Dial {
+    pub fn new(address: String, node: Option<NodeId>) -> Self {
+        Self {
+            address,
+            node,
+            answered_at: None,
+            checking_since: None,
+            trouble: None,
+            tcp_obstacle: None,
+            greeting: false,
+            bytes: Arc::default(),
+        }
+    }
+
     /// Why there is no connection, on either path.
     pub fn explanation(&self) -> Option<Trouble> {
         match (&self.trouble, &self.tcp_obstacle) {
@@ -115,10 +138,36 @@ impl Peer {
 
 pub(crate) struct Peers {
     own: NodeId,
+    /// The `--peer`s.
     pub dials: Vec<Dial>,
+    /// The other addresses that are being dialled.
+    pub advertised: BTreeMap<NodeId, Dial>,
     pub met: BTreeMap<NodeId, Peer>,
     /// As of each peer's last ended connection, in this run or an earlier one, or as another depot has told.
     pub last_seen: LastSeenTable,
+}
+
+impl Index<Callee> for Peers {
+    type Output = Dial;
+
+    fn index(&self, callee: Callee) -> &Dial {
+        match callee {
+            Callee::Named(index) => &self.dials[index],
+            Callee::Advertised(depot) => &self.advertised[&depot],
+        }
+    }
+}
+
+impl IndexMut<Callee> for Peers {
+    fn index_mut(&mut self, callee: Callee) -> &mut Dial {
+        match callee {
+            Callee::Named(index) => &mut self.dials[index],
+            Callee::Advertised(depot) => {
+                let dial = self.advertised.get_mut(&depot);
+                dial.expect("a dial outlives its task")
+            }
+        }
+    }
 }
 
 impl Peers {
@@ -126,6 +175,7 @@ impl Peers {
         Self {
             own,
             dials: Vec::new(),
+            advertised: BTreeMap::new(),
             met: BTreeMap::new(),
             last_seen,
         }
@@ -141,16 +191,21 @@ impl Peers {
                 node
             },
         );
-        self.dials.push(Dial {
-            address,
-            node,
-            answered_at: None,
-            checking_since: None,
-            trouble: None,
-            tcp_obstacle: None,
-            greeting: false,
-            bytes: Arc::default(),
-        });
+        self.dials.push(Dial::new(address, node));
+    }
+
+    /// Whether `node` has last answered at the address of a `--peer`.
+    pub fn is_named(&self, node: NodeId) -> bool {
+        self.dials.iter().any(|dial| dial.node == Some(node))
+    }
+
+    /// The depot that answers at an advertised address. A tablet has one only in place of its `--peer`s.
+    pub fn stand_in(&self) -> Option<&Arc<Connection>> {
+        let mut connections = self
+            .advertised
+            .values()
+            .filter_map(|it| self.connection_for(it));
+        connections.find(|it| it.is_stand_in() && !it.line.is_silent())
     }
 
     /// All connections, even those whose peers are lost, and which are kept in case they come back.

@@ -20,6 +20,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use crate::error::Trouble;
 use crate::node::Node;
 use crate::peer::fallback::Answer;
+use crate::peer::table::Callee;
 
 /// How long the handshake that goes without a probe is waited for. It is then still one packet.
 const BLIND_LIMIT: Duration = Duration::from_millis(2500);
@@ -45,8 +46,7 @@ const NO_HANDSHAKE: &str = "the peer answers probes but finishes no handshake: i
 /// The UDP path to one configured peer.
 pub(crate) struct UdpPath {
     node: Arc<Node>,
-    /// The peer's number among the configured ones.
-    index: usize,
+    callee: Callee,
     address: String,
     dialler: Dialler,
     target: Arc<Target>,
@@ -63,16 +63,16 @@ struct History {
 }
 
 impl UdpPath {
-    pub fn new(node: Arc<Node>, dialler: Dialler, index: usize) -> UdpPath {
+    pub fn new(node: Arc<Node>, dialler: Dialler, callee: Callee) -> UdpPath {
         let (address, bytes) = {
-            let dial = &node.peers.lock().dials[index];
+            let dial = &node.peers.lock()[callee];
             (dial.address.clone(), dial.bytes.clone())
         };
         UdpPath {
             target: dialler.target(bytes),
             history: Mutex::default(),
             node,
-            index,
+            callee,
             address,
             dialler,
         }
@@ -128,7 +128,7 @@ impl UdpPath {
                 _ = timeout_at(time, self.node.dialling.hurried().changed()).await;
             }
             let found = self.find().await;
-            self.node.peers.lock().dials[self.index].greeting = true;
+            self.node.peers.lock()[self.callee].greeting = true;
             if self.target.is_being_called() {
                 // The blind handshake left with the first probe, so it may be all but done.
                 let head_start = found.round_trip + Duration::from_millis(100);
@@ -209,9 +209,9 @@ impl UdpPath {
 
     fn report(&self, trouble: String) {
         // Beside a connection by TCP, it is no trouble that UDP does not work.
-        if self.node.answering_connection(self.index).is_none() {
+        if self.node.answering_connection(self.callee).is_none() {
             self.node
-                .note_call(self.index, Some(Trouble::Link(trouble)));
+                .note_call(self.callee, Some(Trouble::Link(trouble)));
         }
     }
 }

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use siding_store::{ScopeId, ScopeSet};
-use siding_sync::Wait;
+use siding_store::{NodeId, NodeRole, ScopeId, ScopeSet};
+use siding_sync::{Authority, Wait};
 
 use crate::fleet::collection::scope_name;
 use crate::node::Node;
@@ -38,6 +38,16 @@ impl Node {
             }
         }
         [in_sync, held].map(|served| self.unserved_scopes(&served))
+    }
+
+    /// Whether this is a tablet with a scope that no peer has served, and `peer` a regional depot. To have been in sync
+    /// with that would be taken to mean up to date.
+    pub(crate) fn awaits_holder_beside(&self, peer: NodeId) -> bool {
+        if self.authority.role(&peer) != NodeRole::RegionalDepot {
+            return false;
+        }
+        let [_, unserved] = self.scopes_out_of_sync();
+        !unserved.is_empty()
     }
 
     /// What this node's statements wait for, if any of its tables is in doubt.

@@ -190,7 +190,7 @@ fn peers(runner: &Runner, _: &Snapshot) -> Rows {
                 .map(micros_left)
                 .map(interval),
         );
-        row.push(peer.transport.map(|it| it.name().to_owned()).into());
+        row.push(peer.transport.map(str::to_owned).into());
         row
     };
     Ok(runner

@@ -15,7 +15,6 @@ use s2n_quic_core::time::{Clock, Timestamp};
 
 use super::{Router, canonical};
 use crate::alarm::Bell;
-use crate::carrier::Transport;
 use crate::probe::Signal;
 use crate::route::{Path, Stage};
 
@@ -106,8 +105,8 @@ impl<E: Endpoint> Endpoint for RoutedEndpoint<E> {
         context: &mut Context,
         clock: &C,
     ) -> Poll<Result<usize, CloseError>> {
-        // There is an endpoint for each TCP connection, and few for UDP.
-        let is_precise = self.router.transport == Transport::Udp;
+        // There is an endpoint for each pipe, and few for sockets.
+        let is_precise = !self.router.is_piped;
         let bell = self.bell.get_or_insert_with(|| Bell::new(is_precise));
         let has_rung = bell.has_rung(&self.router.alarm, context);
         if has_rung {

@@ -198,7 +198,7 @@ impl TcpDialler {
         within_limit(http::upgrade(&mut stream, peer), silence).await?;
 
         let socket = WebSocket::dialled(stream);
- let (pipe, guard) = Piped::new(socket, connected.address, self.runtime.clone());
+        let (pipe, guard) = Piped::new(socket, connected.address, self.runtime.clone());
         let dialler = Dialler::over(pipe, &self.identity, Transport::Tcp).map_err(lost)?;
         let link = match dialler.dial(connected.address).await {
             Err(error) if OtherFleet::caused(&error) => return Err(DialError::OtherFleet),

@@ -183,7 +183,7 @@ async fn handshake(
     let mut stream = buffered(socket);
     timeout(REQUEST_LIMIT, http::accept_upgrade(&mut stream)).await??;
     let socket = WebSocket::accepted(stream, permit);
- let (pipe, guard) = Piped::new(socket, caller, Handle::current());
+    let (pipe, guard) = Piped::new(socket, caller, Handle::current());
     let mut listener = Listener::over(pipe, identity, Transport::Tcp)?;
     let link = timeout(HANDSHAKE_LIMIT, listener.accept()).await?;
     let link = link.ok_or(io::ErrorKind::UnexpectedEof)?;

@@ -17,7 +17,7 @@ use tokio::time::{sleep, timeout};
 use crate::error::Trouble;
 use crate::greeting::Rejection;
 use crate::node::Node;
-use crate::peer::calls::greet_neighbour;
+use crate::peer::calls::greet_unnamed;
 use crate::peer::fallback::Answer;
 use crate::peer::udp::answer_within;
 
@@ -182,7 +182,7 @@ impl Caller {
         if let Some(known) = current().filter(|connection| !connection.line.is_silent()) {
             known.line.probe();
             link.line.close();
-        } else if let Err(refusal) = greet_neighbour(&self.node, link).await {
+        } else if let Err(refusal) = greet_unnamed(self.node.clone(), link).await {
             trouble = refusal;
         }
         // One may give way to another, as when both nodes have called.

@@ -1,0 +1,411 @@
+//! Which [tunnels](super::tunnels) a tablet keeps.
+//!
+//! A *holder* of a scope is a depot that has it. A tablet asks the depots that it is connected to for tunnels to
+//! holders, until each of its scopes has one that answers. If some regional depot holds all of its scopes, it wants
+//! that one too, since only there is a transaction of two of them whole. It drops a tunnel that others have made needless.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use siding_members::Member;
+use siding_store::{NodeId, NodeRole, ScopeId, ScopeSet};
+use siding_sync::Authority;
+use tokio::task::AbortHandle;
+
+use crate::error::Trouble;
+use crate::greeting::short_id;
+use crate::node::Node;
+use crate::peer::calls::greet_unnamed;
+use crate::peer::connection::Connection;
+use crate::peer::tunnels::{MOST_TUNNELS, Tunnel};
+
+/// The pause before the same depot is asked for the same holder again. It doubles.
+const FIRST_PAUSE: Duration = Duration::from_secs(1);
+const LONGEST_PAUSE: Duration = Duration::from_secs(20);
+/// The same for a refusal that a person has to mend.
+const LONGEST_PAUSE_WHEN_SHUT_OUT: Duration = Duration::from_secs(120);
+/// A tunnel that has lasted this long shows that the trouble before it was over.
+const SOUND_TUNNEL: Duration = Duration::from_secs(30);
+/// Listing the depots reads every member. It takes no more than one part in so many of a tablet's time.
+const LISTING_SHARE: u32 = 200;
+
+type Scopes = BTreeSet<ScopeId>;
+
+/// How the search for holders stands, for the rest of the node.
+#[derive(Default)]
+pub(crate) struct Search {
+    is_over: AtomicBool,
+    /// Why the last tunnel came to nothing.
+    obstacle: Mutex<Option<String>>,
+}
+
+impl Search {
+    /// Whether every holder that is needed has been reached, or has been tried in vain.
+    pub fn is_over(&self) -> bool {
+        self.is_over.load(Ordering::Relaxed)
+    }
+
+    pub fn obstacle(&self) -> Option<String> {
+        self.obstacle.lock().clone()
+    }
+}
+
+/// A go-between, and a holder.
+type Way = (NodeId, NodeId);
+
+#[derive(Clone)]
+enum Stage {
+    Opening,
+    Open(Arc<Connection>),
+    Ended(Trouble),
+}
+
+struct Attempt {
+    way: Way,
+    started: Instant,
+    stage: Arc<Mutex<Stage>>,
+    task: AbortHandle,
+}
+
+impl Drop for Attempt {
+    fn drop(&mut self) {
+        if let Stage::Open(connection) = &*self.stage.lock() {
+            connection.release();
+        }
+        self.task.abort();
+    }
+}
+
+/// The scopes that a tablet wants holders for, and what it still lacks.
+struct Needs {
+    all: Scopes,
+    /// Those that it may read. The others it has lost, and has yet to hand over.
+    own: Scopes,
+    unheld: Scopes,
+    has_holder_of_all: bool,
+}
+
+impl Needs {
+    fn of(node: &Node) -> Option<Self> {
+        let own = node.authority.member(node.id);
+        let own = own.filter(|own| !own.role().is_depot() && own.shut_out.is_none())?;
+        let ScopeSet::Only(own) = own.holdings.clone() else {
+            return None;
+        };
+        let snapshot = node.store.snapshot();
+        let mut all = &own | snapshot.hidden_scopes();
+        if let ScopeSet::Only(stored) = snapshot.holdings() {
+            all.extend(stored);
+        }
+        Some(Self {
+            unheld: all.clone(),
+            has_holder_of_all: own.is_empty(),
+            all,
+            own,
+        })
+    }
+
+    /// Counts on a depot for these scopes. Tells whether it meets any need.
+    fn count_on(&mut self, held: &Scopes) -> bool {
+        let before = (self.unheld.len(), self.has_holder_of_all);
+        self.unheld.retain(|scope| !held.contains(scope));
+        self.has_holder_of_all |= held.is_superset(&self.own);
+        before != (self.unheld.len(), self.has_holder_of_all)
+    }
+
+    fn are_met(&self) -> bool {
+        self.unheld.is_empty() && self.has_holder_of_all
+    }
+
+    /// Those of the tablet's scopes that `depot` is to hold.
+    fn meant_for(&self, depot: &Member) -> Scopes {
+        let meant = self.all.iter().filter(|it| depot.holdings.contains(**it));
+        meant.copied().collect()
+    }
+
+    fn is_helped_by(&self, depot: &Member) -> bool {
+        let holds = |scope: &ScopeId| depot.holdings.contains(*scope);
+        let is_regional = depot.role() == NodeRole::RegionalDepot;
+        self.unheld.iter().any(holds)
+            || (!self.has_holder_of_all && is_regional && self.own.iter().all(holds))
+    }
+}
+
+/// Lower is better, as a holder of `scopes`. Tablets with the same scopes come to the same order, so a crew meets at
+/// one depot. A full depot is last, since it may be far behind.
+pub(super) fn preference(depot: &Member, scopes: &Scopes) -> (bool, usize, u64) {
+    let lacking = scopes.iter().filter(|it| !depot.holdings.contains(**it));
+    let first = scopes.first().map_or(0, |scope| scope.0);
+    let hash = blake3::hash(&(short_id(depot.node) ^ first).to_be_bytes());
+    let lot = u64::from_be_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"));
+    (depot.role() == NodeRole::FullDepot, lacking.count(), lot)
+}
+
+/// Keeps the tunnels in line with the connections and the membership, for ever.
+pub(crate) async fn keep_holders(node: Arc<Node>) {
+    let mut seeker = Seeker {
+        node: node.clone(),
+        attempts: Vec::new(),
+        failures: BTreeMap::new(),
+        depots: Vec::new(),
+        listed: None,
+        next_review: None,
+    };
+    let mut reviews = node.wakers.reviewed.subscribe();
+    loop {
+        seeker.next_review = None;
+        let is_over = seeker.review().await;
+        node.search.is_over.store(is_over, Ordering::Relaxed);
+        super::until_changed(&mut reviews, seeker.next_review).await;
+    }
+}
+
+struct Seeker {
+    node: Arc<Node>,
+    /// Oldest first.
+    attempts: Vec<Attempt>,
+    /// When each way may be tried again, and the pause before that.
+    failures: BTreeMap<Way, (Instant, Duration)>,
+    depots: Vec<NodeId>,
+    /// The sequence at which they were listed, and when that may be done again.
+    listed: Option<(u64, Instant)>,
+    next_review: Option<Instant>,
+}
+
+impl Seeker {
+    /// Tells whether the search [is over](Search::is_over).
+    async fn review(&mut self) -> bool {
+        self.note_failures();
+        let node = self.node.clone();
+        let Some(mut needs) = Needs::of(&node) else {
+            self.attempts.clear();
+            return true;
+        };
+        let mut go_betweens = node.connections();
+        go_betweens
+            .retain(|it| !it.line.is_tunnelled && !it.line.is_silent() && node.is_depot(it.peer));
+        // In an outage the tunnels are kept, as any connection is.
+        if go_betweens.is_empty() {
+            return !node.catch_up.is_joining() || self.is_listed();
+        }
+        self.drop_needless(&go_betweens);
+        for connection in &go_betweens {
+            needs.count_on(&self.expected_of(connection, &needs));
+        }
+        let mut is_opening = false;
+        for attempt in &self.attempts {
+            let stage = attempt.stage.lock().clone();
+            match (stage, node.authority.member(attempt.way.1)) {
+                (Stage::Open(connection), _) if !connection.line.is_silent() => {
+                    needs.count_on(&self.expected_of(&connection, &needs));
+                }
+                (Stage::Opening, Some(holder)) => {
+                    is_opening = true;
+                    needs.count_on(&needs.meant_for(&holder));
+                }
+                _ => {}
+            }
+        }
+        if needs.are_met() {
+            return !is_opening;
+        }
+        if let Some(time) = self.others_may_answer_until() {
+            self.review_by(time);
+            return false;
+        }
+        let is_listed = self.is_listed();
+        self.list_depots().await;
+        while self.attempts.len() < MOST_TUNNELS
+            && let Some((go_between, holder)) = self.choose(&needs, &go_betweens)
+        {
+            needs.count_on(&needs.meant_for(&holder));
+            self.open(go_between, holder.node);
+            is_opening = true;
+        }
+        is_listed && !is_opening
+    }
+
+    /// Whether the list of members has come, which a new tablet starts without.
+    fn is_listed(&self) -> bool {
+        let own = self.node.membership.roster().member(self.node.id);
+        !matches!(own, Ok(None))
+    }
+
+    fn review_by(&mut self, time: Instant) {
+        self.next_review = Some(self.next_review.map_or(time, |next| next.min(time)));
+    }
+
+    fn note_failures(&mut self) {
+        for attempt in std::mem::take(&mut self.attempts) {
+            let Stage::Ended(trouble) = attempt.stage.lock().clone() else {
+                self.attempts.push(attempt);
+                continue;
+            };
+            let longest = if trouble.needs_a_person() {
+                LONGEST_PAUSE_WHEN_SHUT_OUT
+            } else {
+                LONGEST_PAUSE
+            };
+            let pause = match self.failures.get(&attempt.way) {
+                Some((_, pause)) if attempt.started.elapsed() < SOUND_TUNNEL => 2 * *pause,
+                _ => FIRST_PAUSE,
+            };
+            let pause = pause.min(longest);
+            let retry_at = Instant::now() + pause.mul_f64(rand::random_range(0.7..1.3));
+            self.failures.insert(attempt.way, (retry_at, pause));
+            if let Some(holder) = self.node.authority.member(attempt.way.1) {
+                let obstacle = format!("no tunnel to {}: {trouble}", holder.name);
+                tracing::debug!("{obstacle}");
+                *self.node.search.obstacle.lock() = Some(obstacle);
+            }
+        }
+    }
+
+    /// What a connected depot is counted on for: what it is to hold, until it turns out to be still copying.
+    fn expected_of(&self, connection: &Connection, needs: &Needs) -> Scopes {
+        self.held_by(connection, needs, connection.status().in_sync)
+    }
+
+    fn held_by(&self, connection: &Connection, needs: &Needs, only_served: bool) -> Scopes {
+        let depot = self.node.authority.member(connection.peer);
+        let mut held = depot.map_or_else(Scopes::new, |it| needs.meant_for(&it));
+        if only_served {
+            let served = connection.session.served_scopes();
+            held.retain(|scope| served.contains(*scope) || !needs.own.contains(scope));
+        }
+        held
+    }
+
+    /// A tunnel goes once other connections have served all that it is for. So a depot that has yet to do so, and may
+    /// turn out to lack a scope, takes no tunnel's place.
+    fn drop_needless(&mut self, direct: &[Arc<Connection>]) {
+        if self.attempts.is_empty() {
+            return;
+        }
+        let Some(mut needs) = Needs::of(&self.node) else {
+            return;
+        };
+        for connection in direct {
+            needs.count_on(&self.held_by(connection, &needs, true));
+        }
+        let holder = |attempt: &Attempt| self.node.authority.member(attempt.way.1);
+        let mut attempts = std::mem::take(&mut self.attempts);
+        attempts.retain(|attempt| {
+            let is_needed = holder(attempt).is_some_and(|it| needs.is_helped_by(&it));
+            let stage = attempt.stage.lock().clone();
+            if let Stage::Open(connection) = stage
+                && is_needed
+                && !connection.line.is_silent()
+            {
+                needs.count_on(&self.held_by(&connection, &needs, true));
+            }
+            is_needed
+        });
+        self.attempts = attempts;
+    }
+
+    /// Links that share a radio come up together, give or take a moment. Until when one that is absent may only be late.
+    fn others_may_answer_until(&self) -> Option<Instant> {
+        let peers = self.node.peers.lock();
+        let mut named = peers.dials.iter().map(|dial| peers.connection_for(dial));
+        let mut absent_since = named
+            .any(|it| it.is_none())
+            .then_some(self.node.catch_up.started);
+        for connection in peers.kept_connections() {
+            absent_since = absent_since.max(connection.silent_since());
+        }
+        drop(peers);
+        let time = self.node.outage_ruled_out_at(absent_since?);
+        time.filter(|time| *time > Instant::now())
+    }
+
+    async fn list_depots(&mut self) {
+        let sequence = self.node.store.snapshot().sequence();
+        if let Some((listed_at, next_listing)) = self.listed {
+            if !self.node.membership.roster().has_changed_since(listed_at) {
+                return;
+            }
+            if next_listing > Instant::now() && !self.node.catch_up.is_joining() {
+                return self.review_by(next_listing);
+            }
+        }
+        let started = Instant::now();
+        let list = |node: &Arc<Node>| {
+            let members = node.authority.members().into_iter().map(|(it, _)| it);
+            Ok::<_, Trouble>(Vec::from_iter(members.filter(|it| node.is_depot(*it))))
+        };
+        self.depots = self.node.blocking(list).await.unwrap_or_default();
+        self.listed = Some((sequence, started + LISTING_SHARE * started.elapsed()));
+    }
+
+    /// The best way to meet some of the `needs`, of those that may be tried now.
+    fn choose(
+        &mut self,
+        needs: &Needs,
+        go_betweens: &[Arc<Connection>],
+    ) -> Option<(Arc<Connection>, Arc<Member>)> {
+        let node = self.node.clone();
+        let depots = self.depots.iter().filter(|it| node.is_depot(**it));
+        let mut holders = Vec::from_iter(depots.filter_map(|it| node.authority.member(*it)));
+        holders.retain(|it| {
+            let connection = node.peers.lock().connection_to(it.node).cloned();
+            needs.is_helped_by(it) && connection.is_none_or(|it| it.line.is_silent())
+        });
+        // The last tunnel has to bring all that is left.
+        let is_last = self.attempts.len() + 1 == MOST_TUNNELS;
+        holders.sort_by_cached_key(|it| {
+            let (is_full, lacking, lot) = preference(it, &needs.all);
+            (is_full != is_last, lacking, lot)
+        });
+
+        let mut ways = Vec::new();
+        for holder in &holders {
+            for go_between in go_betweens {
+                let way = (go_between.peer, holder.node);
+                match self.failures.get(&way).copied() {
+                    _ if self.attempts.iter().any(|it| it.way == way) => {}
+                    Some((retry_at, _)) if retry_at > Instant::now() => self.review_by(retry_at),
+                    failure => ways.push((failure.map(|(_, pause)| pause), go_between, holder)),
+                }
+            }
+        }
+        // Or two holders that are slow to fail could take turns, and keep a third from being tried.
+        let (_, go_between, holder) = ways.into_iter().min_by_key(|(pause, ..)| *pause)?;
+        Some((go_between.clone(), holder.clone()))
+    }
+
+    fn open(&mut self, go_between: Arc<Connection>, holder: NodeId) {
+        let (node, way) = (self.node.clone(), (go_between.peer, holder));
+        let stage = Arc::new(Mutex::new(Stage::Opening));
+        let shared = stage.clone();
+        let task = tokio::spawn(async move {
+            let enter = |stage| {
+                *shared.lock() = stage;
+                node.wakers.review.notify_one();
+            };
+            let converse = async {
+                let (tunnel, link) = Tunnel::open(&node, &go_between, holder).await?;
+                // On a task of its own, since a greeting must not be dropped half way.
+                let greeting = tokio::spawn(greet_unnamed(node.clone(), link));
+                let connection = greeting.await??;
+                *node.search.obstacle.lock() = None;
+                enter(Stage::Open(connection.clone()));
+                tokio::select! {
+                    trouble = connection.ended() => Ok(trouble),
+                    closure = tunnel.until_closed() => Ok(closure.into()),
+                }
+            };
+            let (Ok(trouble) | Err(trouble)): Result<Trouble, Trouble> = converse.await;
+            enter(Stage::Ended(trouble));
+        });
+        self.attempts.push(Attempt {
+            way,
+            started: Instant::now(),
+            stage,
+            task: task.abort_handle(),
+        });
+    }
+}

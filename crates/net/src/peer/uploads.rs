@@ -1,0 +1,186 @@
+//! A tablet uploads its backlog once, however many depots it calls.
+//!
+//! A new connection to a depot, or one that is back from an outage, *waits* while another to a depot with the same
+//! scopes is *uploading*. The two depots sync with each other meanwhile. So when its turn comes, its first batch is
+//! offered and trimmed to next to nothing. If they are out of touch, or the first has died, it sends what is missing.
+//!
+//! A connection waits only before it starts, and only for one that is getting on. So this decides when rows are sent,
+//! and never whether.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use siding_sync::Status;
+
+use crate::node::Node;
+use crate::peer::connection::Connection;
+
+/// How often a waiting connection looks again.
+pub(crate) const WAITING_INTERVAL: Duration = Duration::from_millis(100);
+/// An upload that has sent less than so many bytes in this time is not waited for. Its depot may be merging, or stuck.
+const PATIENCE: Duration = Duration::from_secs(45);
+const LEAST_PROGRESS_BYTES: u64 = 32 << 10;
+/// After an upload, its depot has this share of the time that it took to pass the end of it on.
+const HANDING_ON_SHARE: f64 = 0.25;
+const LONGEST_HANDING_ON: Duration = Duration::from_secs(10);
+/// How long a connection waits for an earlier `--peer` that is about to be ready. A crew's tablets then upload to one
+/// depot, which relays their work to each other.
+const COURTESY: Duration = Duration::from_secs(2);
+
+/// Where one connection stands in the queue.
+pub(crate) struct Turn(Mutex<Stage>);
+
+#[derive(Clone, Copy)]
+enum Stage {
+    Waiting,
+    Uploading(Upload),
+    /// It waits for nobody. Others wait for it until then.
+    Free(Option<Instant>),
+}
+
+#[derive(Clone, Copy)]
+struct Upload {
+    /// The store's, at its start.
+    sequence: u64,
+    started: Instant,
+    /// When it last got further, and the bytes that had then been sent.
+    advanced: (Instant, u64),
+}
+
+impl Turn {
+    pub fn new(may_wait: bool) -> Self {
+        Self(Mutex::new(if may_wait {
+            Stage::Waiting
+        } else {
+            Stage::Free(None)
+        }))
+    }
+
+    fn is_waiting(&self) -> bool {
+        matches!(*self.0.lock(), Stage::Waiting)
+    }
+}
+
+impl Node {
+    /// Whether a connection to `peer` takes turns with others. Strict commits cannot wait for that.
+    pub fn takes_turns_with(&self, peer: siding_store::NodeId) -> bool {
+        self.strict.is_none() && !self.is_depot(self.id) && self.is_depot(peer)
+    }
+
+    /// After an outage there may be a new backlog. Not a part of a batch, though, which must not be held up.
+    pub fn queue_again(&self, connection: &Connection) {
+        let is_idle = connection.status().sending.is_none();
+        let may_wait = is_idle && self.takes_turns_with(connection.peer);
+        let mut stage = connection.turn.0.lock();
+        if may_wait && matches!(*stage, Stage::Free(_)) {
+            *stage = Stage::Waiting;
+        }
+    }
+
+    /// Runs `start`, which starts what batches are due, unless `connection` has to wait. Then it gives `None`.
+    pub fn in_turn<T, E>(
+        &self,
+        connection: &Connection,
+        start: impl FnOnce() -> Result<Vec<T>, E>,
+    ) -> Result<Option<Vec<T>>, E> {
+        if !connection.turn.is_waiting() {
+            return start().map(Some);
+        }
+        // Of two that are ready at once, one sees the other's upload.
+        let _alone = self.upload_turns.lock();
+        if self.has_to_wait(connection) {
+            return Ok(None);
+        }
+        let (sequence, now) = (self.store.snapshot().sequence(), Instant::now());
+        let jobs = start()?;
+        if !jobs.is_empty() {
+            *connection.turn.0.lock() = Stage::Uploading(Upload {
+                sequence,
+                started: now,
+                advanced: (now, connection.line.reading().bytes_sent),
+            });
+        }
+        Ok(Some(jobs))
+    }
+
+    fn has_to_wait(&self, connection: &Connection) -> bool {
+        // A depot that has lost its data may refuse logins until it has heard from each caller.
+        if connection.peer_joining || self.is_on_old_folder(connection) {
+            return false;
+        }
+        let peers = self.peers.lock();
+        let place = peers
+            .dials
+            .iter()
+            .position(|it| it.node == Some(connection.peer));
+        let earlier = &peers.dials[..place.unwrap_or(0)];
+        let is_courteous = connection.age() < COURTESY;
+        if is_courteous && earlier.iter().any(|it| it.greeting) {
+            return true;
+        }
+        let earlier = Vec::from_iter(earlier.iter().filter_map(|it| it.node));
+        let others = peers
+            .kept_connections()
+            .filter(|it| it.peer != connection.peer);
+        let others = Vec::from_iter(others.cloned());
+        drop(peers);
+        others.iter().any(|other| {
+            let is_next = is_courteous && earlier.contains(&other.peer) && other.turn.is_waiting();
+            let is_ahead = (is_next && !other.line.is_silent()) || self.is_uploading(other);
+            is_ahead && self.can_pass_on(other, connection)
+        })
+    }
+
+    /// Whether the depot of `first` holds all of this tablet's scopes that the depot of `second` does.
+    fn can_pass_on(&self, first: &Connection, second: &Connection) -> bool {
+        let holdings = |node| self.authority.member(node).map(|it| it.holdings.clone());
+        let (Some(first), Some(second)) = (holdings(first.peer), holdings(second.peer)) else {
+            return false;
+        };
+        let shared = second.intersection(self.store.snapshot().holdings());
+        first.union(&shared) == first
+    }
+
+    fn is_uploading(&self, connection: &Arc<Connection>) -> bool {
+        let now = Instant::now();
+        let fails_at = connection
+            .silent_since()
+            .and_then(|it| self.outage_ruled_out_at(it));
+        if fails_at.is_some_and(|time| time <= now) {
+            return false;
+        }
+        let reading = connection.line.reading();
+        match &mut *connection.turn.0.lock() {
+            Stage::Waiting | Stage::Free(None) => false,
+            Stage::Free(Some(until)) => now < *until,
+            Stage::Uploading(Upload { advanced, .. }) => {
+                // Time in an outage is not held against it.
+                if reading.bytes_sent >= advanced.1 + LEAST_PROGRESS_BYTES
+                    || connection.line.is_silent()
+                {
+                    *advanced = (now, reading.bytes_sent);
+                }
+                now < advanced.0 + PATIENCE
+            }
+        }
+    }
+}
+
+impl Turn {
+    /// Takes in the session's newest status.
+    pub fn observe(&self, status: &Status) {
+        let mut stage = self.0.lock();
+        let Stage::Uploading(upload) = *stage else {
+            return;
+        };
+        let is_refused =
+            status.peer_holds_back || status.peer_out_of_room || status.over_peers_quota;
+        if is_refused {
+            *stage = Stage::Free(None);
+        } else if status.in_sync || status.peer_applied >= Some(upload.sequence) {
+            let handing_on = upload.started.elapsed().mul_f64(HANDING_ON_SHARE);
+            *stage = Stage::Free(Some(Instant::now() + handing_on.min(LONGEST_HANDING_ON)));
+        }
+    }
+}
