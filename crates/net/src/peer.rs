@@ -1,6 +1,7 @@
 //! Connections to single peers: making them, driving them and reporting on them.
 
 pub(crate) mod advertised;
+pub(crate) mod backlogs;
 pub(crate) mod barrier;
 pub(crate) mod calls;
 pub(crate) mod connection;
