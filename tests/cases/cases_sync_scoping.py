@@ -276,7 +276,7 @@ def change_parent_before_a_second_rule(f, late, *, notes="defect int REFERENCES 
     tablet.heal()
     f.sync()
     comes_to(f, "follows", tablet, "SELECT id FROM notes WHERE defect = 3", [("1",)], 20)
-    f.expect("foreign_key" not in str(listed(depot)), f"no-false-conflict: the depot lists {listed(depot)}")
+    f.expect("foreign_key" not in str(listed(depot)) if twins or "DELETE" in late else not listed(depot), f"no-false-conflict: the depot lists {listed(depot)}")
 
 
 NEW_PARENT = "WITH new AS (INSERT INTO defects VALUES (3, 1, 'open')) UPDATE notes SET defect = 3"
