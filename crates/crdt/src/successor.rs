@@ -9,6 +9,8 @@
 //! ```text
 //! | what is added to the start in the id: 4 | the successor's location |
 //! ```
+//!
+//! It is empty if the row was deleted already, and only what is listed for it has gone to the depots.
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;

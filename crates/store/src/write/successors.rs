@@ -7,6 +7,20 @@ use siding_disk::Result;
 
 use crate::write::write_set::WriteSet;
 
+/// What tells the delete of the row `seen` from a client's.
+fn sign(seen: &Document, value: CellValue) -> Document {
+    Document::from_cells(vec![Cell {
+        scope: seen.scope().unwrap_or(ScopeId::GLOBAL),
+        column: ColumnId::SUCCESSOR,
+        version: Version::PENDING,
+        place: Dot::PENDING,
+        erased: true,
+        value,
+        seal: None,
+        edit: None,
+    }])
+}
+
 impl WriteSet {
     /// Deletes the row that the transaction saw as `seen`, and inserts its `successor` with the columns that
     /// `is_copied`.
@@ -19,20 +33,10 @@ impl WriteSet {
     ) -> Result<()> {
         let mut value = CellValue::from_slice(&key.row.steps_to(successor.key.row).to_be_bytes());
         value.extend(successor.location.encode());
-        let sign = Cell {
-            scope: seen.scope().unwrap_or(ScopeId::GLOBAL),
-            column: ColumnId::SUCCESSOR,
-            version: Version::PENDING,
-            place: Dot::PENDING,
-            erased: true,
-            value,
-            seal: None,
-            edit: None,
-        };
         // A restored node may still edit or delete the old row, and that is listed with its key.
         let keep = self.drafted_at.schema().key_columns(key.table);
         self.delete_yielding(key, seen, &keep)?;
-        self.adopt(key, Document::from_cells(vec![sign]))?;
+        self.adopt(key, sign(seen, value))?;
         self.insert_successor(key, seen, successor, is_copied)
     }
 
@@ -46,7 +50,9 @@ impl WriteSet {
         self.insert_successor(key, seen, successor, |_| true)?;
         self.adopt(successor.key, seen.delete_for(ScopeId::DEPOTS))?;
         let keep = self.drafted_at.schema().key_columns(key.table);
-        self.delete(key, seen, &keep)
+        self.delete(key, seen, &keep)?;
+        // It leads to no row, but tells the author of an attachment that its value lives on.
+        self.adopt(key, sign(seen, CellValue::new()))
     }
 
     /// The second half of [`Self::insert_anew`]. The successor gets those of the row's large values that are here.

@@ -81,7 +81,7 @@ pub(super) fn withdrawn_at(
         return Ok(Some(UNKNOWN_DOT));
     }
     let has_moved = document.scope().is_some_and(|home| home != ScopeId::GLOBAL);
-    if !has_moved && document.successor(id.row).is_none() {
+    if !has_moved && document.cell(ColumnId::SUCCESSOR).is_none() {
         return Ok(None);
     }
     let erasures = document.cells().iter().filter(|cell| {
