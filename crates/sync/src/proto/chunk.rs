@@ -1,48 +1,53 @@
-//! The transfer format: thousands of items, column by column.
+//! The transfer format: thousands of items under an arithmetic coder that learns from them.
 //!
-//! Items are sorted into *groups* of one table and one kind of change, because inserts, updates and
-//! deletes have little in common. A group has a column for each column id that any of its items
-//! has. Everything then becomes columns of numbers (`numbers.rs`) and of strings (`strings.rs`,
-//! `text.rs`):
+//! Items go in the order of their places, as a series of small choices: which table, which row, which columns, which
+//! values. Each choice has odds, which both sides learn as they go. So no statistics are sent, and a small chunk pays for
+//! little that it does not use.
+//!
+//! The walk through an item (`items.rs`) is written once, for any [`Coder`](coder::Coder). A sender walks twice. Its
+//! *survey* only gathers each column's numbers, from which it makes a short *plan* of how to predict them.
 //!
 //! ```text
-//! chunk    lanes and how many items each has; series of row ids; authors
-//!          for each item: the gap in positions, its group, its newest version as a step from the last item's
-//!          for each group: table, its items' row ids, their older versions
-//!            for each column: each item's form (absent, or how its cell is laid out), integers, strings, parents
-//! bytes    | lanes | series | authors | seals | binary strings | text | numbers | [edits] |
+//! | 0 | the packed strings' length, or 0 if they are not compressed | packed strings: sized | choices: sized |
 //! ```
 //!
-//! A flag of each lane says that its scope is another than the last lane's. The first lane always has a scope, and its flag
-//! says that there are no edits. So a chunk that is cut short before them does not pass for whole.
-//!
-//! A chunk stands alone, so chunks can be made in parallel, cached, and kept when a transfer
-//! breaks.
+//! A chunk stands alone, so chunks can be made in parallel, cached, relayed and kept when a transfer breaks.
 
+mod coder;
 mod decode;
-mod edits;
+mod earlier;
 mod encode;
-mod entropy;
+mod flat;
+mod items;
+mod keys;
+mod models;
 mod numbers;
+mod patterns;
+mod rows;
+mod stamps;
 mod strings;
 #[cfg(test)]
 mod tests;
-mod text;
-
-use std::num::NonZeroU32;
+mod words;
 
 pub(crate) use decode::decode;
 pub(crate) use encode::Builder;
 
-/// The limits of a chunk, which bound the memory that decoding takes. A builder is full before
-/// each.
+use crate::error::Error;
+
+/// The chunks of earlier releases begin with their number of lanes, which is never this.
+const FIRST_BYTE: u8 = 0;
+
+/// The limits of a chunk, which bound the memory and time that decoding takes. A builder is full before each.
 pub(crate) const MAX_ITEMS: usize = 1 << 16;
-/// Items times columns, over all groups, and one for each [further cell](edits) of a column.
-const MAX_SLOTS: usize = 1 << 20;
-/// A column counts as at least this many slots, for the memory that it takes when nearly empty.
-const COLUMN_SLOTS: usize = 8;
-/// A builder takes no more items once it has this much, but the last can be as large as a row may
-/// be.
+/// For each item, its cells and the columns that others of its table and kind have and it has not.
+const MAX_SLOTS: usize = 1 << 21;
+/// The store puts no more into one item.
+const MAX_ITEM_CELLS: usize = 1 << 15;
+/// A builder takes no more items once it has this many columns, over all tables.
+const FULL_COLUMNS: usize = 1 << 13;
+const MAX_COLUMNS: usize = FULL_COLUMNS + MAX_ITEM_CELLS;
+/// The same for the bytes of values. The last item can be as large as a row may be.
 const FULL_VALUE_BYTES: usize = 6 << 20;
 /// The same for the bytes of values beyond their first [`SHORT_VALUE_BYTES`]. Long values gain
 /// little from company, and would otherwise make frames of many megabytes.
@@ -50,83 +55,6 @@ const FULL_LONG_VALUE_BYTES: usize = 1 << 20;
 const SHORT_VALUE_BYTES: usize = 128;
 const MAX_VALUE_BYTES: usize = 100 << 20;
 
-/// A column of integers may be sent as its difference from the row ids, or from one of this many
-/// columns before it.
-const REFERENCE_COLUMNS: usize = 12;
-
-/// How a cell is laid out. As a number, which is 0 for no cell:
-///
-/// ```text
-/// | conversion: 32 bits | tag: 8 | sealed | erased | age: 2 | layout: 3 |
-/// ```
-#[derive(Clone, Copy)]
-struct Form {
-    layout: Layout,
-    age: Age,
-    erased: bool,
-    sealed: bool,
-    tag: u8,
-    /// The change of its column's type that the cell names.
-    conversion: Option<NonZeroU32>,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-enum Layout {
-    Empty = 1,
-    Tag,
-    Integer,
-    String,
-    /// A location in the item's own scope, with no parent.
-    Home,
-    /// A location in the item's own scope, with a parent.
-    Child,
-}
-
-/// Where a cell's version is found.
-#[derive(Clone, Copy, PartialEq)]
-enum Age {
-    /// It is the newest of the item. Only deletes and moves have cells with others.
-    Newest,
-    /// It is the next of the group's older versions.
-    Older,
-    /// It is the older version that came last.
-    AsBefore,
-}
-
-impl Form {
-    fn to_number(self) -> i64 {
-        let flags = i64::from(self.sealed) << 6 | i64::from(self.erased) << 5;
-        let conversion = i64::from(self.conversion.map_or(0, NonZeroU32::get));
-        conversion << 15
-            | i64::from(self.tag) << 7
-            | flags
-            | (self.age as i64) << 3
-            | self.layout as i64
-    }
-
-    /// `None` for no cell.
-    fn from_number(number: i64) -> Option<Self> {
-        use Layout::*;
-        let layout = *[Empty, Tag, Integer, String, Home, Child]
-            .get((number as usize & 7).checked_sub(1)?)?;
-        let age = *[Age::Newest, Age::Older, Age::AsBefore].get(number as usize >> 3 & 3)?;
-        Some(Self {
-            layout,
-            age,
-            erased: number & 1 << 5 != 0,
-            sealed: number & 1 << 6 != 0,
-            tag: (number >> 7) as u8,
-            conversion: NonZeroU32::new((number >> 15) as u32),
-        })
-    }
-}
-
-/// How a version follows from the one before it. Each but the first has a number to go with it.
-mod step {
-    pub(crate) const SAME: u64 = 0;
-    /// Whole milliseconds on, as the clock gives them.
-    pub(crate) const MILLISECONDS: u64 = 1;
-    pub(crate) const MICROSECONDS: u64 = 2;
-    /// Added to either: the author or the floors differ too.
-    pub(crate) const STRANGER: u64 = 2;
-}
+const NONSENSE: Error = Error::Malformed("its rows make no sense");
+const TOO_LARGE: Error = Error::Malformed("it is too large when decompressed");
+#[cfg(stats)] thread_local! { pub static STATS: std::cell::RefCell<std::collections::BTreeMap<&'static str, f64>> = Default::default(); } //STAT

@@ -7,6 +7,7 @@
 
 use siding_store::{Cell, ColumnId, Document, RowId};
 use siding_values::Result;
+use siding_values::cell::hash_of_key;
 
 use super::catalog::identity::{WITNESS_CELLS, hash_within};
 use super::catalog::{ReferentialAction, ScopeRule};
@@ -62,7 +63,7 @@ impl Link<'_> {
             let cell = child.cell_value(self.child.columns[*position].storage.cell)?;
             cells.push(cell.unwrap_or_default().to_vec());
         }
-        Ok(hash_within(&cells, 0, u32::MAX).to_be_bytes())
+        Ok(hash_of_key(&Vec::from_iter(cells.iter().map(Vec::as_slice))))
     }
 
     /// What [`Self::parent_cell`] holds to name `parent`.

@@ -106,6 +106,24 @@ pub fn is_null(cell: &[u8]) -> bool {
     cell == [tag::NULL]
 }
 
+/// Whether cells with this tag are moments, in microseconds.
+#[inline]
+pub fn is_time(tag: u8) -> bool {
+    tag == tag::TIMESTAMP || tag == tag::TIMESTAMPTZ
+}
+
+#[inline]
+pub fn is_uuid(tag: u8) -> bool {
+    tag == tag::UUID
+}
+
+/// The hash of a foreign key's cells, with which a child names its parent. It is stored, and sync leaves it out.
+pub fn hash_of_key(cells: &[&[u8]]) -> [u8; 4] {
+    let hash = blake3::hash(&postcard::to_stdvec(cells).expect("bytes serialise"));
+    let number = u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"));
+    ((number % u128::from(u32::MAX)) as u32).to_be_bytes()
+}
+
 /// Whether a cell with this tag is a value of `ty` whatever its `length` bytes are, if an honest node
 /// wrote it under any type.
 pub fn surely_fits(tag: u8, length: usize, ty: &Type) -> bool {

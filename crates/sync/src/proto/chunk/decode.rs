@@ -1,393 +1,179 @@
-//! From a chunk to items. No input panics, or takes more memory or time than the limits of a chunk
-//! allow.
+//! From a chunk to items. No input panics, or takes more memory or time than the limits of a chunk allow.
 
+use std::borrow::Cow;
+use std::io::Read;
 use std::sync::Arc;
-use std::vec::IntoIter;
 
-use siding_store::{
-    Cell, CellSignature, CellValue, ColumnId, Dot, HybridTimestamp, Item, Location, NodeId, RowId,
-    RowKey, ScopeId, Signature, TableId, Version, WriterId,
-};
-use siding_values::cell::{View, write_conversion};
+use siding_store::{Cell, CellSignature, CellValue, ColumnId, Dot, Edit, Item, Location, NodeId, RowId, RowKey, ScopeId, Signature, TableId, Version, WriterId};
+use siding_values::cell::{View, hash_of_key, write_conversion};
 
-use super::edits::EditReader;
-use super::numbers::{NONSENSE, NumberReader};
-use super::strings::{StringColumn, StringReader};
-use super::{
-    Age, COLUMN_SLOTS, FULL_VALUE_BYTES, Form, Layout, MAX_ITEMS, MAX_SLOTS, MAX_VALUE_BYTES,
-    REFERENCE_COLUMNS, step, text,
-};
+use super::coder::Decoder;
+use super::flat::{self, Entry, Kind, Layout, Pools, Slot, Stamp, Transaction};
+use super::items::Walk;
+use super::{FIRST_BYTE, MAX_ITEMS, MAX_VALUE_BYTES, NONSENSE, TOO_LARGE, earlier};
 use crate::error::{Error, Result};
-use crate::proto::codec::{ByteReader, unzigzag};
-use crate::proto::manifest::Lane;
-
-/// A slot has a form, at most three numbers for its value and five for its version. Strings that
-/// are taken apart have one for at most every other byte.
-const MAX_NUMBERS: usize = 9 * (MAX_SLOTS + MAX_ITEMS) + FULL_VALUE_BYTES;
+use crate::proto::codec::ByteReader;
 
 /// Hands each item to `accept`, in the order in which they were pushed.
 pub(crate) fn decode(bytes: &[u8], mut accept: impl FnMut(Item) -> Result<()>) -> Result<()> {
     let mut reader = ByteReader::new(bytes);
-    let (lanes, has_edits) = read_lanes(&mut reader)?;
-    let series = reader.list(|reader| {
-        Ok(u128::from(reader.u64()?) << 32 | u128::from(u32::from_be_bytes(reader.array()?)))
-    })?;
-    let authors = reader.list(|reader| reader.u64().map(WriterId))?;
-    let signatures = ByteReader::new(reader.bytes()?);
-    let spelt = [text::decode(&mut reader)?, text::decode(&mut reader)?];
-    let [binary, text] = spelt.each_ref().map(|strings| strings.slices());
-    let mut strings = StringReader([&binary, &text]);
-    let mut numbers = NumberReader::new(&mut reader, MAX_NUMBERS)?;
-
-    let count = lanes
-        .iter()
-        .try_fold(0usize, |sum, (_, count)| sum.checked_add(*count));
-    let count = count
-        .filter(|count| *count <= MAX_ITEMS)
-        .ok_or(Error::Malformed("it holds too many rows"))?;
-    let mut gaps = numbers.get_symbols(count)?.into_iter();
-    let group_count = numbers.get_up_to(count)?;
-    let mut edits = match has_edits {
-        true => EditReader::new(&mut reader, group_count)?,
-        false => EditReader::default(),
-    };
-    reader.finish()?;
-    let mut group_numbers = numbers.get_symbols(count)?.into_iter();
-    let mut versions = Versions::read(&mut numbers, count)?;
-    let mut sizes = vec![0; group_count];
-    for number in group_numbers.as_slice() {
-        *sizes.get_mut(*number as usize).ok_or(NONSENSE)? += 1;
+    if reader.byte()? != FIRST_BYTE {
+        return earlier::decode(bytes, accept);
     }
-    let mut slots = MAX_SLOTS;
-    let read_group = |group| Group::read(&mut numbers, &mut strings, &mut edits, group, &mut slots);
-    let mut groups = sizes
-        .into_iter()
-        .enumerate()
-        .map(read_group)
-        .collect::<Result<Vec<_>>>()?;
+    let mut walk = Walk::new(Pools::default());
+    walk.pools.strings.bytes = decompress(&mut reader)?.into_owned();
+    walk.texts.packed_bytes = walk.pools.strings.bytes.len();
+    let coder = &mut Decoder::new(reader.bytes()?);
+    reader.finish()?;
 
-    let mut shared = Shared {
-        series,
-        authors,
-        signatures,
-        edits,
-        buffer: Vec::new(),
-        string: Vec::new(),
-        value_bytes: 0,
-    };
-    let mut time = HybridTimestamp::default();
-    for ((scope, writer), count) in lanes {
-        let mut place = Dot::new(writer, 0);
-        for _ in 0..count {
-            place.position = place
-                .position
-                .wrapping_add(next(&mut gaps)?)
-                .wrapping_add(1);
-            let newest = versions.next(
-                Version {
-                    time,
-                    author: writer,
-                },
-                &shared,
-            )?;
-            time = newest.time;
-            accept(groups[next(&mut group_numbers)? as usize].next(
-                scope,
-                place,
-                newest,
-                &mut shared,
-            )?)?;
+    // A reader is given these only because a writer is given the real ones.
+    let no_lane = ((ScopeId::GLOBAL, WriterId::MIN), 0);
+    let no_transaction = Transaction { version: Version::PENDING, items: 0 };
+    let no_entry = Entry { position: 0, table: 0, kind: Kind::Insert, row: RowId(0) };
+
+    walk.tables(coder, &[]).ok_or(NONSENSE)?;
+    let (mut slots, mut assembler, mut items_left) = (Vec::new(), Assembler::default(), MAX_ITEMS);
+    for _ in 0..walk.count(coder, MAX_ITEMS, 0).ok_or(NONSENSE)? {
+        let ((scope, writer), transactions) = walk.lane(coder, no_lane).ok_or(NONSENSE)?;
+        for _ in 0..transactions {
+            let Transaction { version, items } = walk.transaction(coder, no_transaction).ok_or(NONSENSE)?;
+            items_left = items_left.checked_sub(items).ok_or(Error::Malformed("it holds too many rows"))?;
+            for _ in 0..items {
+                slots.clear();
+                walk.pools.links.clear();
+                let entry = walk.item(coder, no_entry, &mut slots).ok_or(NONSENSE)?;
+                let mut item = Item {
+                    key: RowKey::new(TableId(walk.table_id(entry.table)), entry.row),
+                    scope,
+                    place: Dot::new(writer, entry.position),
+                    cells: Vec::with_capacity(slots.len()),
+                };
+                assembler.fill(&mut item, version, &slots, &walk.pools)?;
+                accept(item)?;
+            }
         }
     }
     Ok(())
 }
 
-/// Also tells whether the chunk has edits.
-fn read_lanes(reader: &mut ByteReader) -> Result<(Vec<(Lane, usize)>, bool)> {
-    let (mut scope, mut first_flag) = (ScopeId::GLOBAL, None);
-    let lanes = reader.list(|reader| {
-        let count: usize = reader.narrow()?;
-        if count & 1 == 1 || first_flag.is_none() {
-            scope = ScopeId(reader.u64()?);
-        }
-        first_flag.get_or_insert(count & 1);
-        Ok(((scope, WriterId(reader.u64()?)), count >> 1))
-    })?;
-    Ok((lanes, first_flag == Some(0)))
+/// `| the length when decompressed, or 0 if it is not compressed | bytes: sized |`
+pub(super) fn decompress<'a>(reader: &mut ByteReader<'a>) -> Result<Cow<'a, [u8]>> {
+    const BAD: Error = Error::Malformed("it is badly compressed");
+    let (length, bytes) = (reader.narrow::<usize>()?, reader.bytes()?);
+    if length == 0 {
+        return Ok(bytes.into());
+    }
+    if length > MAX_VALUE_BYTES {
+        return Err(TOO_LARGE);
+    }
+    let mut plain = Vec::with_capacity(length);
+    zstd::Decoder::with_buffer(bytes)?.take(length as u64 + 1).read_to_end(&mut plain).or(Err(BAD))?;
+    if plain.len() == length { Ok(plain.into()) } else { Err(BAD) }
 }
 
-#[inline]
-fn next<T>(column: &mut IntoIter<T>) -> Result<T> {
-    column.next().ok_or(NONSENSE)
-}
-
-#[inline]
-fn next_narrow<T: TryFrom<i64>>(column: &mut IntoIter<i64>) -> Result<T> {
-    next(column)?.try_into().or(Err(NONSENSE))
-}
-
-/// What all groups draw on.
-struct Shared<'a> {
-    series: Vec<u128>,
-    authors: Vec<WriterId>,
-    signatures: ByteReader<'a>,
-    edits: EditReader,
-    /// Scratch space for a cell, and for the string in it.
+/// Makes cells of slots.
+#[derive(Default)]
+struct Assembler {
     buffer: Vec<u8>,
-    string: Vec<u8>,
     value_bytes: usize,
 }
 
-struct RowIds {
-    series: IntoIter<i64>,
-    counters: IntoIter<i64>,
-}
-
-impl RowIds {
-    fn read(numbers: &mut NumberReader, count: usize) -> Result<Self> {
-        Ok(Self {
-            series: numbers.get_column(count)?.into_iter(),
-            counters: numbers.get_column(count)?.into_iter(),
-        })
-    }
-
-    fn next(&mut self, shared: &Shared) -> Result<RowId> {
-        let series = shared
-            .series
-            .get(next_narrow::<usize>(&mut self.series)?)
-            .ok_or(NONSENSE)?;
-        Ok(RowId::from_parts(*series, next_narrow(&mut self.counters)?))
-    }
-}
-
-struct Versions {
-    steps: IntoIter<u64>,
-    milliseconds: IntoIter<u64>,
-    microseconds: IntoIter<u64>,
-    authors: IntoIter<i64>,
-    floors: [IntoIter<i64>; 2],
-}
-
-impl Versions {
-    fn read(numbers: &mut NumberReader, count: usize) -> Result<Self> {
-        let steps = numbers.get_symbols(count)?;
-        let count = |wanted: [u64; 2]| steps.iter().filter(|step| wanted.contains(step)).count();
-        let [whole, fine] =
-            [step::MILLISECONDS, step::MICROSECONDS].map(|step| [step, step + step::STRANGER]);
-        let strangers = count([whole[1], fine[1]]);
-        Ok(Self {
-            milliseconds: numbers.get_symbols(count(whole))?.into_iter(),
-            microseconds: numbers.get_symbols(count(fine))?.into_iter(),
-            authors: numbers.get_column(strangers)?.into_iter(),
-            floors: [
-                numbers.get_column(strangers)?.into_iter(),
-                numbers.get_column(strangers)?.into_iter(),
-            ],
-            steps: steps.into_iter(),
-        })
-    }
-
-    fn next(&mut self, mut version: Version, shared: &Shared) -> Result<Version> {
-        let mut step = next(&mut self.steps)?;
-        if step > step::STRANGER {
-            step -= step::STRANGER;
-            version.author = *shared
-                .authors
-                .get(next_narrow::<usize>(&mut self.authors)?)
-                .ok_or(NONSENSE)?;
-            for (floor, column) in version.time.floors.iter_mut().zip(&mut self.floors) {
-                *floor = next(column)? as u64;
-            }
-        }
-        let micros = version.time.micros;
-        version.time.micros = match step {
-            step::SAME => micros,
-            step::MILLISECONDS => (micros / 1000)
-                .wrapping_add_signed(unzigzag(next(&mut self.milliseconds)?))
-                .wrapping_mul(1000),
-            step::MICROSECONDS => {
-                micros.wrapping_add_signed(unzigzag(next(&mut self.microseconds)?))
-            }
-            _ => return Err(NONSENSE),
-        };
-        Ok(version)
-    }
-}
-
-struct Group<'a> {
-    number: usize,
-    table: TableId,
-    rows: RowIds,
-    older: Versions,
-    columns: Vec<Column<'a>>,
-}
-
-impl<'a> Group<'a> {
-    fn read(
-        numbers: &mut NumberReader,
-        strings: &mut StringReader<'a>,
-        edits: &mut EditReader,
-        (number, size): (usize, usize),
-        slots: &mut usize,
-    ) -> Result<Self> {
-        let table = TableId(numbers.get_up_to(u32::MAX as usize)? as u32);
-        let rows = RowIds::read(numbers, size)?;
-        let older_count = numbers.get_up_to(MAX_SLOTS)?;
-        let older = Versions::read(numbers, older_count)?;
-        let (mut columns, mut next_id) = (Vec::<Column>::new(), 0);
-        for _ in 0..numbers.get_up_to(MAX_SLOTS)? {
-            let further_cells = edits.further_cells(number)?;
-            *slots = slots
-                .checked_sub(size.max(COLUMN_SLOTS) + further_cells)
-                .ok_or(NONSENSE)?;
-            let id = next_id + numbers.get_up_to(u32::MAX as usize)?;
-            next_id = id + 1;
-            let forms = numbers.get_column(size)?;
-            let further_forms = numbers.get_column(further_cells)?;
-            let laid_out = |form: &&i64, layout| {
-                Form::from_number(**form).is_some_and(|form| form.layout == layout)
+impl Assembler {
+    fn fill(&mut self, item: &mut Item, newest: Version, slots: &[Slot], pools: &Pools) -> Result<()> {
+        let mut refers_to_others = false;
+        for slot in slots {
+            let version = match slot.stamp.has(Stamp::IS_OLDER) {
+                true => pools.versions[slot.older as usize],
+                false => newest,
             };
-            let count = |layout| {
-                forms
-                    .iter()
-                    .chain(&further_forms)
-                    .filter(|form| laid_out(form, layout))
-                    .count()
-            };
-            let mut references = vec![rows.counters.as_slice()];
-            for column in &columns[columns.len().saturating_sub(REFERENCE_COLUMNS)..] {
-                references.extend([
-                    column.integers.as_slice(),
-                    column.parents.counters.as_slice(),
-                ]);
-            }
-            let children = count(Layout::Child);
-            let column = Column {
-                id: ColumnId(id.try_into().or(Err(NONSENSE))?),
-                integers: numbers
-                    .get_related(count(Layout::Integer), &references)?
-                    .into_iter(),
-                strings: strings.get_column(numbers, count(Layout::String), &references)?,
-                parent_tables: numbers.get_column(children)?.into_iter(),
-                parents: RowIds::read(numbers, children)?,
-                forms: forms.into_iter(),
-                further_forms: further_forms.into_iter(),
-            };
-            columns.push(column);
-        }
-        Ok(Self {
-            number,
-            table,
-            rows,
-            older,
-            columns,
-        })
-    }
-
-    fn next(
-        &mut self,
-        scope: ScopeId,
-        place: Dot,
-        newest: Version,
-        shared: &mut Shared,
-    ) -> Result<Item> {
-        let key = RowKey::new(self.table, self.rows.next(shared)?);
-        let is_present = |column: &&Column| column.forms.as_slice().first() != Some(&0);
-        let mut cells = Vec::with_capacity(self.columns.iter().filter(is_present).count());
-        let mut older = newest;
-        for column in &mut self.columns {
-            let Some(mut form) = Form::from_number(next(&mut column.forms)?) else {
-                continue;
-            };
-            loop {
-                if form.age == Age::Older {
-                    older = self.older.next(newest, shared)?;
-                }
-                let version = if form.age == Age::Newest {
-                    newest
-                } else {
-                    older
+            let mut edit = None;
+            if let Some(kind) = slot.stamp.edit_kind() {
+                let author = match slot.stamp.has(Stamp::HAS_AUTHOR) {
+                    true => pools.authors[slot.author as usize],
+                    false => version.author,
                 };
-                let value = column.next_value(form, scope, shared)?;
-                let seal = form
-                    .sealed
-                    .then(|| read_signature(&mut shared.signatures))
-                    .transpose()?;
-                cells.push(Cell {
-                    scope,
-                    column: column.id,
-                    version,
-                    place,
-                    erased: form.erased,
-                    value,
-                    seal,
-                    edit: shared
-                        .edits
-                        .next(self.number, version.author, &shared.authors)?,
-                });
-                if !shared.edits.has_more() {
-                    break;
-                }
-                form = Form::from_number(next(&mut column.further_forms)?).ok_or(NONSENSE)?;
+                let (first, last) = (slot.first, slot.last);
+                edit = Some(Edit { first, last, ..Edit::of_kind(kind, author).ok_or(NONSENSE)? });
             }
+            let seal = slot.stamp.has(Stamp::IS_SEALED).then(|| read_seal(pools.strings.get(slot.seal)));
+            refers_to_others |= matches!(slot.form.layout(), Layout::Note | Layout::Digests);
+            item.cells.push(Cell {
+                scope: item.scope,
+                column: ColumnId(slot.column),
+                version,
+                place: item.place,
+                erased: slot.stamp.has(Stamp::IS_ERASED),
+                value: self.value(slot, item.scope, pools)?,
+                seal: seal.transpose()?,
+                edit,
+            });
         }
-        if cells.is_empty() {
-            Err(NONSENSE)
-        } else {
-            Ok(Item {
-                key,
-                scope,
-                place,
-                cells,
-            })
+        if refers_to_others {
+            self.fill_references(&mut item.cells, slots, pools)?;
         }
+        Ok(())
+    }
+
+    #[inline(always)]
+    fn value(&mut self, slot: &Slot, scope: ScopeId, pools: &Pools) -> Result<CellValue> {
+        let tag = slot.form.tag();
+        let view = match slot.form.layout() {
+            _ if slot.stamp.has(Stamp::IS_EMPTY) => return Ok(CellValue::new()),
+            Layout::Note | Layout::Digests => return Ok(CellValue::new()),
+            Layout::Home => return Ok(Location::of(scope).encode()),
+            Layout::Child => {
+                let link = pools.links[slot.value as usize];
+                let parent = Some(RowKey::new(TableId(link.target), link.row));
+                return Ok(Location { scope, parent }.encode());
+            }
+            Layout::Tag => View::Tag(tag),
+            Layout::Integer => View::Integer(tag, slot.value),
+            Layout::String | Layout::Uuid => View::Bytes(tag, pools.strings.get(slot.value as u32)),
+        };
+        self.buffer.clear();
+        write_conversion(slot.form.conversion(), &mut self.buffer);
+        view.write(&mut self.buffer);
+        self.spend(self.buffer.len())?;
+        Ok(CellValue::from_slice(&self.buffer))
+    }
+
+    /// The values that follow from the item's other cells.
+    fn fill_references(&mut self, cells: &mut [Cell], slots: &[Slot], pools: &Pools) -> Result<()> {
+        for (index, slot) in slots.iter().enumerate() {
+            cells[index].value = match slot.form.layout() {
+                Layout::Digests => {
+                    // This bounds the time too.
+                    self.spend(cells.len())?;
+                    flat::digests(cells.iter().filter(|it| it.erased).map(|it| it.version))
+                }
+                Layout::Note => {
+                    let link = pools.links[slot.value as usize];
+                    let key = cells.get(cells.partition_point(|it| it.column.0 < link.target)).ok_or(NONSENSE)?;
+                    self.spend(key.value.len())?;
+                    let mut value = CellValue::from_slice(&link.row.0.to_be_bytes());
+                    value.extend_from_slice(&hash_of_key(&[&key.value]));
+                    value
+                }
+                _ => continue,
+            };
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn spend(&mut self, bytes: usize) -> Result<()> {
+        self.value_bytes += bytes;
+        if self.value_bytes > MAX_VALUE_BYTES { Err(TOO_LARGE) } else { Ok(()) }
     }
 }
 
-fn read_signature(reader: &mut ByteReader) -> Result<Arc<CellSignature>> {
+pub(super) fn read_signature(reader: &mut ByteReader) -> Result<Arc<CellSignature>> {
     Ok(Arc::new(CellSignature {
         signer: NodeId(reader.array()?),
         signature: Signature::from_bytes(reader.array()?),
     }))
 }
 
-struct Column<'a> {
-    id: ColumnId,
-    forms: IntoIter<i64>,
-    further_forms: IntoIter<i64>,
-    integers: IntoIter<i64>,
-    strings: StringColumn<'a>,
-    parent_tables: IntoIter<i64>,
-    parents: RowIds,
-}
-
-impl Column<'_> {
-    fn next_value(&mut self, form: Form, scope: ScopeId, shared: &mut Shared) -> Result<CellValue> {
-        let view = match form.layout {
-            Layout::Home => return Ok(Location::of(scope).encode()),
-            Layout::Child => {
-                let parent = RowKey::new(
-                    TableId(next_narrow(&mut self.parent_tables)?),
-                    self.parents.next(shared)?,
-                );
-                return Ok(Location {
-                    scope,
-                    parent: Some(parent),
-                }
-                .encode());
-            }
-            Layout::Empty => View::Empty,
-            Layout::Tag => View::Tag(form.tag),
-            Layout::Integer => View::Integer(form.tag, next(&mut self.integers)?),
-            Layout::String => View::Bytes(form.tag, self.strings.next(&mut shared.string)?),
-        };
-        shared.buffer.clear();
-        write_conversion(form.conversion, &mut shared.buffer);
-        view.write(&mut shared.buffer);
-        shared.value_bytes += shared.buffer.len();
-        if shared.value_bytes > MAX_VALUE_BYTES {
-            return Err(Error::Malformed("it is too large when decompressed"));
-        }
-        Ok(CellValue::from_slice(&shared.buffer))
-    }
+fn read_seal(bytes: &[u8]) -> Result<Arc<CellSignature>> {
+    read_signature(&mut ByteReader::new(bytes))
 }

@@ -1,448 +1,413 @@
 //! From items to a chunk.
 
-use std::hash::Hash;
+use std::hash::{BuildHasher, Hash};
 
 use foldhash::HashMap;
-use siding_store::{
-    Cell, ColumnId, HybridTimestamp, Item, Location, RowId, Seq, TableId, Version, WriterId,
-};
-use siding_values::cell::{View, split_conversion};
+use foldhash::fast::RandomState;
+use siding_store::{Cell, ColumnId, Item, Location, RowId, Version, WriterId};
+use siding_values::cell::{View, hash_of_key, is_uuid, split_conversion};
 use smallvec::SmallVec;
 
-use super::edits::EditWriter;
-use super::numbers::NumberWriter;
-use super::strings::{StringWriter, Strings};
-use super::{
-    Age, COLUMN_SLOTS, FULL_LONG_VALUE_BYTES, FULL_VALUE_BYTES, Form, Layout, MAX_ITEMS, MAX_SLOTS,
-    REFERENCE_COLUMNS, SHORT_VALUE_BYTES, step, text,
-};
+use super::coder::{Coder, Encoder, Surveyor};
+use super::flat::{self, Entry, Form, KINDS, Kind, Layout, Link, Pools, Slot, Stamp, Transaction};
+use super::items::{NOTED, OWN, Outline, PARENT, Presence, RELATIONS, Walk};
+use super::keys::{follows_evenly, follows_exactly};
+use super::strings::Chooser;
+use super::{FIRST_BYTE, FULL_COLUMNS, FULL_LONG_VALUE_BYTES, FULL_VALUE_BYTES, MAX_ITEMS, MAX_SLOTS, NONSENSE, SHORT_VALUE_BYTES};
 use crate::error::Result;
-use crate::proto::codec::{Put, zigzag};
+use crate::proto::codec::Put;
 use crate::proto::manifest::Lane;
+
+const ZSTD_LEVEL: i32 = 3;
+/// Fewer bytes than this do not shrink by more than zstd's own header.
+const MIN_COMPRESSED_BYTES: usize = 64;
+const KEY_SAMPLE: usize = 96;
+/// An id and a hash.
+const NOTE_BYTES: usize = 20;
+/// Columns below this hold users' values, which are not worth trying as notes.
+const FIRST_NOTE_COLUMN: u32 = 1 << 28;
 
 /// Collects items in the order of their places.
 #[derive(Default)]
 pub(crate) struct Builder {
-    lanes: Vec<(Lane, u64)>,
-    last_position: Seq,
-    last_version: Option<Version>,
-    gaps: Vec<u64>,
-    group_numbers: Vec<u64>,
-    newest: Versions,
-    group_keys: Dictionary<(TableId, Kind)>,
-    groups: Vec<Group>,
-    names: Names,
-    signatures: Vec<u8>,
-    edits: EditWriter,
+    /// Each with its number of transactions.
+    lanes: Vec<(Lane, usize)>,
+    transactions: Vec<Transaction>,
+    /// Each with its number of cells.
+    entries: Vec<(Entry, usize)>,
+    cells: Vec<Slot>,
+    /// In the order of their first items.
+    tables: Vec<Table>,
+    table_numbers: HashMap<u32, usize>,
+    pools: Interned,
+    columns: usize,
     slots: usize,
     value_bytes: usize,
     long_value_bytes: usize,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-enum Kind {
-    Insert,
-    Update,
-    Delete,
-}
-
-fn group_key(item: &Item) -> (TableId, Kind) {
-    let has = |column| item.cells.iter().take(2).any(|cell| cell.column == column);
-    let kind = match (has(ColumnId::DELETED), has(ColumnId::LOCATION)) {
-        (true, _) => Kind::Delete,
-        (false, true) => Kind::Insert,
-        (false, false) => Kind::Update,
-    };
-    (item.key.table, kind)
-}
-
-impl Builder {
-    pub(crate) fn len(&self) -> usize {
-        self.gaps.len()
-    }
-
-    /// Whether `item` fits. The first always does.
-    pub(crate) fn has_room_for(&self, item: &Item) -> bool {
-        // At worst each cell starts a column in a group of all items so far, and the item lengthens
-        // all other columns.
-        let most_growth =
-            (self.len() + COLUMN_SLOTS + 1) * item.cells.len() + self.slots / COLUMN_SLOTS;
-        let is_roomy =
-            || self.slots + most_growth <= MAX_SLOTS || self.slots + self.growth(item) <= MAX_SLOTS;
-        let is_full = self.len() >= MAX_ITEMS
-            || self.value_bytes >= FULL_VALUE_BYTES
-            || self.long_value_bytes >= FULL_LONG_VALUE_BYTES;
-        self.len() == 0 || (!is_full && is_roomy())
-    }
-
-    /// The slots that `item` would add.
-    fn growth(&self, item: &Item) -> usize {
-        let (number, empty) = (
-            self.group_keys.numbers.get(&group_key(item)),
-            Group::default(),
-        );
-        let group = number.map_or(&empty, |number| &self.groups[*number]);
-        let is_new = |cell: &&Cell| {
-            group
-                .columns
-                .binary_search_by_key(&cell.column.0, |column| column.id)
-                .is_err()
-        };
-        let columns = group.columns.len() + item.cells.iter().filter(is_new).count();
-        let further_cells = group.further_cells + item.cells.len();
-        (group.rows.counters.len() + 1).max(COLUMN_SLOTS) * columns + further_cells - group.slots()
-    }
-
-    pub(crate) fn push(&mut self, item: &Item) {
-        let lane = (item.scope, item.place.writer);
-        match self.lanes.last_mut() {
-            Some((last, count)) if *last == lane => *count += 1,
-            _ => {
-                self.lanes.push((lane, 1));
-                self.last_position = 0;
-            }
-        }
-        self.gaps.push(
-            item.place
-                .position
-                .wrapping_sub(self.last_position)
-                .wrapping_sub(1),
-        );
-        self.last_position = item.place.position;
-
-        let before = Version {
-            author: lane.1,
-            time: self
-                .last_version
-                .map_or(HybridTimestamp::default(), |last| last.time),
-        };
-        let newest = item
-            .cells
-            .iter()
-            .map(|cell| cell.version)
-            .max()
-            .unwrap_or(before);
-        self.newest.push(before, newest, &mut self.names);
-        self.last_version = Some(newest);
-
-        let number = self.group_keys.number(group_key(item));
-        self.group_numbers.push(number as u64);
-        self.groups
-            .resize_with(self.group_keys.values.len(), Group::default);
-        let group = &mut self.groups[number];
-        self.slots -= group.slots();
-        // The store has an item's rivals after its winners.
-        let mut cells = SmallVec::<[&Cell; 32]>::from_iter(&item.cells);
-        if !cells.is_sorted_by_key(|cell| cell.column) {
-            cells.sort_by_key(|cell| cell.column);
-        }
-        group.push(item.key.row, &cells, newest, &mut self.names);
-        self.slots += group.slots();
-
-        for (index, cell) in cells.iter().enumerate() {
-            let has_more = cells
-                .get(index + 1)
-                .is_some_and(|next| next.column == cell.column);
-            let authors = &mut self.names.authors;
-            self.edits
-                .push(number, cell, has_more, |it| authors.number(it));
-            self.value_bytes += cell.value.len();
-            self.long_value_bytes += cell.value.len().saturating_sub(SHORT_VALUE_BYTES);
-            if let Some(seal) = &cell.seal {
-                self.signatures.extend_from_slice(&seal.signer.0);
-                self.signatures.extend_from_slice(seal.signature.as_bytes());
-            }
-        }
-    }
-
-    pub(crate) fn finish(mut self) -> Result<Vec<u8>> {
-        let mut bytes = Vec::new();
-        bytes.put_varint(self.lanes.len() as u64);
-        let mut last_scope = None;
-        for ((scope, writer), count) in &self.lanes {
-            let is_new = last_scope != Some(scope);
-            let flag = match last_scope.replace(scope) {
-                None => self.edits.is_empty(),
-                Some(_) => is_new,
-            };
-            bytes.put_varint(count << 1 | u64::from(flag));
-            if is_new {
-                bytes.put_u64(scope.0);
-            }
-            bytes.put_u64(writer.0);
-        }
-        bytes.put_varint(self.names.series.values.len() as u64);
-        self.names
-            .series
-            .values
-            .iter()
-            .for_each(|series| bytes.extend_from_slice(&series.to_be_bytes()[4..]));
-        bytes.put_varint(self.names.authors.values.len() as u64);
-        self.names
-            .authors
-            .values
-            .iter()
-            .for_each(|author| bytes.put_u64(author.0));
-        bytes.put_bytes(&self.signatures);
-
-        let (mut numbers, mut strings) = (NumberWriter::new(), StringWriter::default());
-        numbers.put_symbols(&self.gaps);
-        numbers.put(self.groups.len() as u64);
-        numbers.put_symbols(&self.group_numbers);
-        self.newest.write(&mut numbers);
-        for (number, group) in self.groups.into_iter().enumerate() {
-            let (table, _) = self.group_keys.values[number];
-            let counts = group
-                .columns
-                .iter()
-                .map(|column| column.further_forms.len());
-            self.edits.count_further_cells(number, counts);
-            numbers.put(table.0.into());
-            group.write(&mut numbers, &mut strings);
-        }
-        text::encode(&strings.0[0], false, &mut bytes)?;
-        text::encode(&strings.0[1], true, &mut bytes)?;
-        numbers.finish(&mut bytes);
-        self.edits.finish(&mut bytes);
-        Ok(bytes)
-    }
-}
-
-/// Numbers values in the order of their first appearance.
-struct Dictionary<T> {
-    numbers: HashMap<T, usize>,
-    values: Vec<T>,
-}
-
-impl<T> Default for Dictionary<T> {
-    fn default() -> Self {
-        Self {
-            numbers: HashMap::default(),
-            values: Vec::new(),
-        }
-    }
-}
-
-impl<T: Copy + Eq + Hash> Dictionary<T> {
-    fn number(&mut self, value: T) -> usize {
-        *self.numbers.entry(value).or_insert_with(|| {
-            self.values.push(value);
-            self.values.len() - 1
-        })
-    }
-}
-
-/// The long, random things that a chunk spells only once.
 #[derive(Default)]
-struct Names {
-    series: Dictionary<u128>,
-    authors: Dictionary<WriterId>,
-}
-
-#[derive(Default)]
-struct RowIds {
-    series: Vec<i64>,
-    counters: Vec<i64>,
-}
-
-impl RowIds {
-    fn push(&mut self, row: RowId, names: &mut Names) {
-        let (series, counter) = row.to_parts();
-        self.series.push(names.series.number(series) as i64);
-        self.counters.push(counter.into());
-    }
-}
-
-#[derive(Default)]
-struct Versions {
-    steps: Vec<u64>,
-    milliseconds: Vec<i64>,
-    microseconds: Vec<i64>,
-    authors: Vec<i64>,
-    floors: [Vec<i64>; 2],
-}
-
-impl Versions {
-    fn push(&mut self, before: Version, version: Version, names: &mut Names) {
-        if version == before {
-            return self.steps.push(step::SAME);
-        }
-        let (micros, earlier) = (version.time.micros, before.time.micros);
-        let mut step = if micros % 1000 == 0 {
-            self.milliseconds
-                .push((micros / 1000).wrapping_sub(earlier / 1000) as i64);
-            step::MILLISECONDS
-        } else {
-            self.microseconds.push(micros.wrapping_sub(earlier) as i64);
-            step::MICROSECONDS
-        };
-        if (version.author, version.time.floors) != (before.author, before.time.floors) {
-            step += step::STRANGER;
-            self.authors
-                .push(names.authors.number(version.author) as i64);
-            for (column, floor) in self.floors.iter_mut().zip(version.time.floors) {
-                column.push(floor as i64);
-            }
-        }
-        self.steps.push(step);
-    }
-
-    fn write(&self, numbers: &mut NumberWriter) {
-        numbers.put_symbols(&self.steps);
-        for distances in [&self.milliseconds, &self.microseconds] {
-            numbers.put_symbols(&Vec::from_iter(
-                distances.iter().map(|distance| zigzag(*distance)),
-            ));
-        }
-        numbers.put_column(&self.authors);
-        for column in &self.floors {
-            numbers.put_column(column);
-        }
-    }
-}
-
-#[derive(Default)]
-struct Group {
-    rows: RowIds,
-    older: Versions,
+struct Table {
+    id: u32,
     /// In the order of their ids.
     columns: Vec<Column>,
-    further_cells: usize,
-}
-
-impl Group {
-    fn slots(&self) -> usize {
-        self.rows.counters.len().max(COLUMN_SLOTS) * self.columns.len() + self.further_cells
-    }
-
-    fn push(&mut self, row: RowId, cells: &[&Cell], newest: Version, names: &mut Names) {
-        let earlier_items = self.rows.counters.len();
-        self.rows.push(row, names);
-        let (mut index, mut older) = (0, None);
-        for cell in cells {
-            let age = if cell.version == newest {
-                Age::Newest
-            } else if older.replace(cell.version) == Some(cell.version) {
-                Age::AsBefore
-            } else {
-                self.older.push(newest, cell.version, names);
-                Age::Older
-            };
-            index += self.columns[index..]
-                .iter()
-                .take_while(|column| column.id < cell.column.0)
-                .count();
-            if self
-                .columns
-                .get(index)
-                .is_none_or(|column| column.id != cell.column.0)
-            {
-                self.columns.insert(
-                    index,
-                    Column {
-                        id: cell.column.0,
-                        ..Column::default()
-                    },
-                );
-            }
-            let column = &mut self.columns[index];
-            let form = column.push_value(cell, age, names).to_number();
-            if column.forms.len() > earlier_items {
-                column.further_forms.push(form);
-                self.further_cells += 1;
-            } else {
-                column.forms.resize(earlier_items, 0);
-                column.forms.push(form);
-            }
-        }
-    }
-
-    fn write(mut self, numbers: &mut NumberWriter, strings: &mut StringWriter) {
-        numbers.put_column(&self.rows.series);
-        numbers.put_column(&self.rows.counters);
-        numbers.put(self.older.steps.len() as u64);
-        self.older.write(numbers);
-        numbers.put(self.columns.len() as u64);
-        for column in &mut self.columns {
-            column.forms.resize(self.rows.counters.len(), 0);
-        }
-        let mut next_id = 0;
-        for (index, column) in self.columns.iter().enumerate() {
-            let mut references = vec![&self.rows.counters[..]];
-            for earlier in &self.columns[index.saturating_sub(REFERENCE_COLUMNS)..index] {
-                references.extend([&earlier.integers[..], &earlier.parents.counters]);
-            }
-            numbers.put(u64::from(column.id) - next_id);
-            next_id = u64::from(column.id) + 1;
-            numbers.put_column(&column.forms);
-            numbers.put_column(&column.further_forms);
-            numbers.put_related(&column.integers, &references);
-            strings.put_column(numbers, &column.strings, &references);
-            numbers.put_column(&column.parent_tables);
-            numbers.put_column(&column.parents.series);
-            numbers.put_column(&column.parents.counters);
-        }
-    }
+    /// For each kind: how many items it has, and how many columns those have between them.
+    items: [usize; KINDS],
+    widths: [usize; KINDS],
 }
 
 #[derive(Default)]
 struct Column {
     id: u32,
-    forms: Vec<i64>,
-    /// Those of the cells that follow an item's first in this column.
-    further_forms: Vec<i64>,
-    integers: Vec<i64>,
-    strings: Strings,
-    parent_tables: Vec<i64>,
-    parents: RowIds,
+    items: [usize; KINDS],
+    strings: Vec<u32>,
+    has_uuids: bool,
+    /// For each relation, some of its values and the rows that they may be the keys of.
+    keys: [Vec<((u128, u32), i64)>; RELATIONS],
 }
 
-impl Column {
-    fn push_value(&mut self, cell: &Cell, age: Age, names: &mut Names) -> Form {
-        let location = plain_location(cell);
-        let (conversion, value) = match location {
-            Some(_) => (None, &[][..]),
-            None => split_conversion(&cell.value),
+fn kind_of(item: &Item) -> Kind {
+    let has = |column| item.cells.iter().take(2).any(|cell| cell.column == column);
+    match (has(ColumnId::DELETED), has(ColumnId::LOCATION)) {
+        (true, _) => Kind::Delete,
+        (false, true) => Kind::Insert,
+        (false, false) => Kind::Update,
+    }
+}
+
+impl Builder {
+    pub(crate) fn len(&self) -> usize {
+        self.entries.len()
+    }
+
+    /// Whether `item` fits. The first always does.
+    pub(crate) fn has_room_for(&self, item: &Item) -> bool {
+        let is_full = self.len() >= MAX_ITEMS
+            || self.columns >= FULL_COLUMNS
+            || self.value_bytes >= FULL_VALUE_BYTES
+            || self.long_value_bytes >= FULL_LONG_VALUE_BYTES;
+        // At worst each cell starts a column, which every earlier item then lacks.
+        let most_growth = (self.len() + 1) * item.cells.len() + self.columns;
+        let is_roomy = || self.slots + most_growth <= MAX_SLOTS || self.slots + self.growth(item) <= MAX_SLOTS;
+        self.len() == 0 || (!is_full && is_roomy())
+    }
+
+    /// At least the slots that `item` would add.
+    fn growth(&self, item: &Item) -> usize {
+        let Some(number) = self.table_numbers.get(&item.key.table.0) else {
+            return item.cells.len();
         };
-        let (layout, tag) = match location {
-            Some(Location { parent: None, .. }) => (Layout::Home, 0),
-            Some(Location {
-                parent: Some(parent),
-                ..
-            }) => {
-                self.parent_tables.push(parent.table.0.into());
-                self.parents.push(parent.row, names);
-                (Layout::Child, 0)
-            }
-            None => match View::of(value) {
-                View::Empty => (Layout::Empty, 0),
-                View::Tag(tag) => (Layout::Tag, tag),
-                View::Integer(tag, integer) => {
-                    self.integers.push(integer);
-                    (Layout::Integer, tag)
-                }
-                View::Bytes(tag, bytes) => {
-                    self.strings.push(bytes);
-                    (Layout::String, tag)
-                }
-            },
+        let (table, kind) = (&self.tables[*number], kind_of(item) as usize);
+        let is_new = |cell: &&Cell| {
+            let found = table.columns.binary_search_by_key(&cell.column.0, |it| it.id);
+            !found.is_ok_and(|index| table.columns[index].items[kind] > 0)
         };
-        Form {
-            layout,
-            age,
-            erased: cell.erased,
-            sealed: cell.seal.is_some(),
-            tag,
-            conversion,
+        item.cells.iter().filter(is_new).count() * table.items[kind] + table.widths[kind] + item.cells.len()
+    }
+
+    pub(crate) fn push(&mut self, item: &Item) {
+        let lane = (item.scope, item.place.writer);
+        let versions = item.cells.iter().map(|cell| cell.version);
+        let version = versions.max().expect("an item has cells");
+        if self.lanes.last().is_none_or(|(last, _)| *last != lane) {
+            self.lanes.push((lane, 0));
         }
+        let (_, transactions) = self.lanes.last_mut().expect("there is a lane");
+        match self.transactions.last_mut() {
+            Some(last) if *transactions > 0 && last.version == version => last.items += 1,
+            _ => {
+                *transactions += 1;
+                self.transactions.push(Transaction { version, items: 1 });
+            }
+        }
+
+        let table = *self.table_numbers.entry(item.key.table.0).or_insert_with(|| {
+            self.tables.push(Table { id: item.key.table.0, ..Table::default() });
+            self.tables.len() - 1
+        });
+        let entry = Entry {
+            position: item.place.position,
+            table,
+            kind: kind_of(item),
+            row: item.key.row,
+        };
+        self.entries.push((entry, item.cells.len()));
+
+        // The store has an item's rivals after its winners.
+        let mut cells = SmallVec::<[&Cell; 32]>::from_iter(&item.cells);
+        if !cells.is_sorted_by_key(|cell| cell.column) {
+            cells.sort_by_key(|cell| cell.column);
+        }
+        for (index, cell) in cells.iter().enumerate() {
+            let mut slot = self.pools.take_apart(cell, version, &cells);
+            let has_more = cells.get(index + 1).is_some_and(|next| next.column == cell.column);
+            slot.stamp = slot.stamp.with(Stamp::HAS_MORE, has_more);
+            self.cells.push(slot);
+            self.value_bytes += cell.value.len();
+            self.long_value_bytes += cell.value.len().saturating_sub(SHORT_VALUE_BYTES);
+        }
+        self.count_columns(entry, cells.len());
+    }
+
+    /// Takes in the columns of the last item, which has so many cells.
+    fn count_columns(&mut self, entry: Entry, cells: usize) {
+        let (table, kind) = (&mut self.tables[entry.table], entry.kind as usize);
+        let slots = &self.cells[self.cells.len() - cells..];
+        let link = |slot: &Slot, layout| (slot.form.layout() == layout).then(|| self.pools.pools.links[slot.value as usize]);
+        self.slots -= table.items[kind] * table.widths[kind];
+        let mut index = 0;
+        for slot in slots {
+            index += table.columns[index..].iter().take_while(|it| it.id < slot.column).count();
+            if table.columns.get(index).is_none_or(|it| it.id != slot.column) {
+                table.columns.insert(index, Column { id: slot.column, ..Column::default() });
+                self.columns += 1;
+            }
+            let (column, layout) = (&mut table.columns[index], slot.form.layout());
+            if slot.stamp.has(Stamp::HAS_MORE) {
+                self.slots += 1;
+            } else {
+                table.widths[kind] += usize::from(column.items[kind] == 0);
+                column.items[kind] += 1;
+            }
+            if layout == Layout::String {
+                column.strings.push(slot.value as u32);
+            }
+            column.has_uuids |= layout == Layout::Uuid;
+            // A column that some relation has filled has shown by then which others it has.
+            let is_sampled = column.items[kind] <= KEY_SAMPLE && slots.len() <= 256;
+            if is_sampled && (layout == Layout::Integer || layout == Layout::Uuid) {
+                let parent = slots.iter().rev().find_map(|it| link(it, Layout::Child));
+                let note = slots.iter().filter_map(|it| link(it, Layout::Note)).find(|it| it.target == slot.column);
+                let own = (entry.kind != Kind::Update).then_some(entry.row);
+                for (sample, row) in column.keys.iter_mut().zip([own, parent.map(|it| it.row), note.map(|it| it.row)]) {
+                    sample.extend(row.map(|row| (row.to_parts(), slot.value)));
+                }
+            }
+        }
+        table.items[kind] += 1;
+        self.slots += table.items[kind] * table.widths[kind];
+    }
+
+    pub(crate) fn finish(mut self) -> Result<Vec<u8>> {
+        let outlines = self.outlines();
+        let mut survey = Walk::new(std::mem::take(&mut self.pools.pools));
+        self.walk(&mut Surveyor, &mut survey, &outlines).ok_or(NONSENSE)?;
+        let (mut walk, mut encoder) = (Walk::new(survey.pools), Encoder::new());
+        walk.numbers.take_surveys(survey.numbers);
+        walk.texts.packed = survey.texts.packed;
+        self.walk(&mut encoder, &mut walk, &outlines).ok_or(NONSENSE)?;
+
+        let packed = walk.texts.packed.concat();
+        let compressed = (packed.len() >= MIN_COMPRESSED_BYTES).then(|| zstd::bulk::compress(&packed, ZSTD_LEVEL));
+        let compressed = compressed.transpose()?.filter(|it| it.len() < packed.len());
+        let mut bytes = vec![FIRST_BYTE];
+        bytes.put_varint(compressed.as_ref().map_or(0, |_| packed.len() as u64));
+        bytes.put_bytes(compressed.as_ref().unwrap_or(&packed));
+        #[cfg(stats)] super::STATS.with(|s| *s.borrow_mut().entry("packed").or_default() += bytes.len() as f64 * 8.0); //STAT
+        bytes.put_bytes(&encoder.finish());
+        Ok(bytes)
+    }
+
+    fn walk(&self, coder: &mut impl Coder, walk: &mut Walk, outlines: &[(u32, Vec<Outline>)]) -> Option<()> {
+        walk.tables(coder, outlines)?;
+        walk.count(coder, MAX_ITEMS, self.lanes.len())?;
+        let (mut transactions, mut entries) = (self.transactions.iter(), self.entries.iter());
+        let (mut cells, mut slots) = (&self.cells[..], Vec::new());
+        for &(lane, count) in &self.lanes {
+            walk.lane(coder, (lane, count))?;
+            for transaction in transactions.by_ref().take(count) {
+                walk.transaction(coder, *transaction)?;
+                for (entry, count) in entries.by_ref().take(transaction.items) {
+                    slots.clear();
+                    slots.extend_from_slice(cells.split_off(..*count)?);
+                    walk.item(coder, *entry, &mut slots)?;
+                }
+            }
+        }
+        Some(())
+    }
+
+    /// Puts the tables in the order of their ids, and says what is known of each column.
+    fn outlines(&mut self) -> Vec<(u32, Vec<Outline>)> {
+        let old_order = Vec::from_iter(self.tables.iter().map(|table| table.id));
+        self.tables.sort_unstable_by_key(|table| table.id);
+        let places = Vec::from_iter(old_order.iter().map(|id| self.tables.partition_point(|it| it.id < *id)));
+        for (entry, _) in &mut self.entries {
+            entry.table = places[entry.table];
+        }
+        let mut outlines = Vec::from_iter(self.tables.iter().map(|table| (table.id, table.outlines())));
+        self.find_keys(&mut outlines);
+
+        let mut columns = Vec::new();
+        for (table, (_, outlines)) in self.tables.iter_mut().zip(&mut outlines) {
+            columns.extend(table.columns.iter_mut().zip(outlines).filter(|(it, _)| !it.strings.is_empty()));
+        }
+        columns.sort_by_key(|(column, _)| std::cmp::Reverse(column.strings.len()));
+        let (mut chooser, strings) = (Chooser::default(), &self.pools.pools.strings);
+        for (column, outline) in columns {
+            column.strings.sort_unstable();
+            column.strings.dedup();
+            let distinct = Vec::from_iter(column.strings.iter().map(|it| strings.get(*it)));
+            outline.way = chooser.choose(&distinct, strings.bytes.len());
+        }
+        outlines
+    }
+
+    /// Finds the columns that hold the keys of the rows which their items name.
+    fn find_keys(&mut self, outlines: &mut [(u32, Vec<Outline>)]) {
+        let mut own_uuids = HashMap::default();
+        for relation in [OWN, PARENT, NOTED] {
+            for (table, (_, outlines)) in self.tables.iter_mut().zip(&mut *outlines) {
+                let mut best = (0, None);
+                for (column, outline) in table.columns.iter_mut().zip(outlines) {
+                    let sample = &mut column.keys[relation];
+                    let votes = match (column.has_uuids, relation) {
+                        _ if outline.is_key_of[OWN] => 0,
+                        (false, _) => follows_evenly(sample),
+                        (true, OWN) => {
+                            let mut keys = Vec::from_iter(sample.iter().map(|(_, key)| *key));
+                            keys.sort_unstable();
+                            keys.dedup();
+                            keys.len() * usize::from(keys.len() == sample.len())
+                        }
+                        (true, _) => follows_exactly(sample, &own_uuids),
+                    };
+                    if relation == NOTED {
+                        outline.is_key_of[NOTED] = votes > 0 || (column.has_uuids && !sample.is_empty());
+                    } else if votes > best.0 {
+                        best = (votes, Some((column, outline)));
+                    }
+                }
+                if let (_, Some((column, outline))) = best {
+                    outline.is_key_of[relation] = true;
+                    if relation == OWN && column.has_uuids {
+                        own_uuids.extend(column.keys[OWN].iter().copied());
+                    }
+                }
+            }
+        }
+    }
+}
+
+impl Table {
+    fn outlines(&self) -> Vec<Outline> {
+        let outline = |column: &Column| Outline {
+            id: column.id,
+            presence: std::array::from_fn(|kind| match column.items[kind] {
+                0 => Presence::None,
+                count if count < self.items[kind] => Presence::Some,
+                _ => Presence::All,
+            }),
+            ..Outline::default()
+        };
+        self.columns.iter().map(outline).collect()
+    }
+}
+
+/// Pools in which equal things have one number.
+#[derive(Default)]
+struct Interned {
+    pools: Pools,
+    hasher: RandomState,
+    /// By their hashes. Of two strings with one hash, the later is only sent again.
+    strings: HashMap<u64, u32>,
+    versions: HashMap<Version, u32>,
+    authors: HashMap<WriterId, u32>,
+}
+
+fn intern<T: Copy + Eq + Hash>(numbers: &mut HashMap<T, u32>, pool: &mut Vec<T>, value: T) -> u32 {
+    *numbers.entry(value).or_insert_with(|| {
+        pool.push(value);
+        pool.len() as u32 - 1
+    })
+}
+
+impl Interned {
+    fn string(&mut self, bytes: &[u8]) -> u32 {
+        let strings = &mut self.pools.strings;
+        let number = *self.strings.entry(self.hasher.hash_one(bytes)).or_insert_with(|| strings.add(bytes));
+        if strings.get(number) == bytes { number } else { strings.add(bytes) }
+    }
+
+    /// `cell` is one of the `cells` of an item, whose newest version is `newest`.
+    fn take_apart(&mut self, cell: &Cell, newest: Version, cells: &[&Cell]) -> Slot {
+        let author = cell.edit.map(|edit| edit.author).filter(|it| *it != cell.version.author);
+        let stamp = Stamp::of_edit(cell.edit.map(|edit| edit.kind()))
+            .with(Stamp::IS_ERASED, cell.erased)
+            .with(Stamp::IS_OLDER, cell.version != newest)
+            .with(Stamp::IS_EMPTY, cell.value.is_empty())
+            .with(Stamp::HAS_AUTHOR, author.is_some())
+            .with(Stamp::IS_SEALED, cell.seal.is_some());
+        let mut slot = Slot { column: cell.column.0, stamp, ..Slot::default() };
+        if cell.version != newest {
+            slot.older = intern(&mut self.versions, &mut self.pools.versions, cell.version);
+        }
+        if let Some(author) = author {
+            slot.author = intern(&mut self.authors, &mut self.pools.authors, author);
+        }
+        if let Some(edit) = cell.edit {
+            (slot.first, slot.last) = (edit.first, edit.last);
+        }
+        if let Some(seal) = &cell.seal {
+            slot.seal = self.pools.strings.add(&[&seal.signer.0[..], seal.signature.as_bytes()].concat());
+        }
+        if !cell.value.is_empty() {
+            (slot.form, slot.value) = self.value(cell, cells);
+        }
+        slot
+    }
+
+    fn value(&mut self, cell: &Cell, cells: &[&Cell]) -> (Form, i64) {
+        let mut link = |layout, link| {
+            self.pools.links.push(link);
+            (Form::new(layout, 0, None), self.pools.links.len() as i64 - 1)
+        };
+        if let Some(location) = plain_location(cell) {
+            return match location.parent {
+                Some(parent) => link(Layout::Child, Link { target: parent.table.0, row: parent.row }),
+                None => (Form::new(Layout::Home, 0, None), 0),
+            };
+        }
+        if let Some(note) = as_note(cell, cells) {
+            return link(Layout::Note, note);
+        }
+        let erased = cells.iter().filter(|it| it.erased).map(|it| it.version);
+        if cell.column == ColumnId::DELETED && cell.value == flat::digests(erased) {
+            return (Form::new(Layout::Digests, 0, None), 0);
+        }
+        // A conversion with nothing after it is taken as any other bytes.
+        let (conversion, value) = match split_conversion(&cell.value) {
+            (_, []) => (None, &cell.value[..]),
+            parts => parts,
+        };
+        let (layout, tag, value) = match View::of(value) {
+            View::Empty => unreachable!("an empty value has no form"),
+            View::Tag(tag) => (Layout::Tag, tag, 0),
+            View::Integer(tag, integer) => (Layout::Integer, tag, integer),
+            View::Bytes(tag, bytes) if is_uuid(tag) && bytes.len() == 16 => (Layout::Uuid, tag, self.string(bytes).into()),
+            View::Bytes(tag, bytes) => (Layout::String, tag, self.string(bytes).into()),
+        };
+        (Form::new(layout, tag, conversion), value)
     }
 }
 
 /// The location that `cell` holds, if the cell can be rebuilt from that and its own scope.
 fn plain_location(cell: &Cell) -> Option<Location> {
-    let location = cell
-        .column
-        .is_location()
-        .then(|| Location::decode(&cell.value))??;
+    let location = cell.column.is_location().then(|| Location::decode(&cell.value))??;
     (location.scope == cell.scope && location.encode() == cell.value).then_some(location)
+}
+
+/// The row that `cell` names, if it ends with the hash of the first cell of one of the item's columns of values.
+fn as_note(cell: &Cell, cells: &[&Cell]) -> Option<Link> {
+    if cell.value.len() != NOTE_BYTES || cell.column.0 < FIRST_NOTE_COLUMN {
+        return None;
+    }
+    let (row, hash) = cell.value.split_first_chunk()?;
+    let firsts = cells.chunk_by(|one, next| one.column == next.column).map(|it| it[0]);
+    let is_key = |it: &&Cell| it.column.is_user() && it.column.0 < FIRST_NOTE_COLUMN && it.value.len() <= 64;
+    let key = firsts.filter(is_key).take(64).find(|it| hash_of_key(&[&it.value]) == hash)?;
+    Some(Link {
+        target: key.column.0,
+        row: RowId(u128::from_be_bytes(*row)),
+    })
 }

@@ -1,352 +1,510 @@
-//! Columns of numbers. Each is first turned into whichever form a sample says is cheapest, then
-//! entropy-coded.
+//! Columns of numbers. The sender surveys each, and sends with its first number the [`Plan`] that a sample says is cheapest.
 //!
-//! | form | pays for |
+//! | part of a plan | pays for |
 //! | --- | --- |
-//! | less the least, over the common divisor | amounts, times in whole seconds; constants cost nothing |
-//! | each less the one before | serial keys, the time of writing |
-//! | the first appearance of each, then its index | foreign keys, hashes of enum labels |
-//! | less another column | a key and its row id, an end and its start |
+//! | a common step | amounts, times in whole seconds |
+//! | ranks for numbers that recur | foreign keys, enums, constants |
+//! | equal bins over the whole range | whatever is about uniform |
+//! | the distance from a centre | measurements |
+//! | the distance from a [`Base`] | serial numbers, the time of writing, an end and its start |
 
 use foldhash::HashMap;
 
-use super::entropy::{Decoder, Encoder, Model, bit_length};
-use crate::error::{Error, Result};
-use crate::proto::codec::{ByteReader, unzigzag, zigzag};
+use super::coder::{Coder, Odds, bit_length};
+use super::models::{Loose, Ranked, Spread};
 
-/// Shorter columns are not worth describing.
-const MIN_LENGTH: usize = 4;
-const SAMPLE: usize = 512;
-const REFERENCE_SAMPLE: usize = 48;
+/// Any further ones share the first, so that memory is bounded.
+const COLUMNS_MAX: usize = 1 << 14;
+const SAMPLE: usize = 256;
+const BIN_DEPTH_MAX: u32 = 6;
 
-const CONSTANT: u64 = 0;
-const PLAIN: u64 = 1;
-const DELTA: u64 = 2;
-const DICTIONARY: u64 = 3;
-
-pub(super) const NONSENSE: Error = Error::Malformed("its rows make no sense");
-
-pub(super) struct NumberWriter {
-    encoder: Encoder,
-    /// For numbers that belong to no column: counts, and the descriptions of columns.
-    loose: Model,
-    forms: Model,
+/// What a number is sent as its distance from.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Base {
+    #[default]
+    Zero,
+    /// The one before it in its column.
+    Last,
+    /// The one before it in any column of values.
+    Previous,
+    /// The time of its transaction.
+    Commit,
+    /// One of the [`Clocks`].
+    Clock,
 }
 
-impl NumberWriter {
-    pub(crate) fn new() -> Self {
-        Self {
-            encoder: Encoder::new(),
-            loose: Model::new(64),
-            forms: Model::new(2),
-        }
-    }
+const BASES: [Base; 5] = [Base::Zero, Base::Last, Base::Previous, Base::Commit, Base::Clock];
 
-    pub(crate) fn put(&mut self, number: u64) {
-        self.encoder.put(&mut self.loose, number);
-    }
+/// Each number is `remainder + step * scaled`, and all else is about the scaled ones.
+#[derive(Clone, Copy, Default)]
+struct Plan {
+    step: i64,
+    remainder: i64,
+    recurs: bool,
+    base: Base,
+    /// The usual distance from the base, or the least if there are bins.
+    origin: i64,
+    /// How far the bins reach from the origin.
+    span: Option<u64>,
+    /// How many choices pick a bin, or else the usual length of a distance from the origin.
+    depth: u32,
+}
 
-    /// Writes a column whose length the reader knows, perhaps as its difference from one of
-    /// `references`.
-    pub(crate) fn put_related(&mut self, column: &[i64], references: &[&[i64]]) {
-        let references = usable(references, column.len());
-        if references.is_empty() {
-            return self.put_column(column);
-        }
-        let less = |reference: &[i64], length| {
-            Vec::from_iter(
-                column
-                    .iter()
-                    .zip(reference)
-                    .take(length)
-                    .map(|(one, other)| one.wrapping_sub(*other)),
-            )
+/// Only times are tried against the clocks and the commit.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) enum Sort {
+    #[default]
+    Plain,
+    Time,
+}
+
+/// The latest times of a few streams, such as sessions whose work is interleaved. The most recent comes first.
+#[derive(Default)]
+struct Clocks {
+    times: [i64; Self::COUNT],
+    count: usize,
+    /// Sixteen times the mean length of recent distances. A time that is much further off begins a new stream.
+    usual_length: u32,
+    is_in_transaction: bool,
+}
+
+impl Clocks {
+    const COUNT: usize = 6;
+
+    fn nearest(&self, time: i64) -> usize {
+        let cost = |index: &usize| {
+            let length = bit_length(self.times[*index].abs_diff(time)) as usize;
+            2 * length + if *index == 0 { 0 } else { 3 + index }
         };
-        let cost = |sample: &[i64]| Scale::of(sample).cheapest(sample).0;
-        let alone = cost(&column[..column.len().min(REFERENCE_SAMPLE)]);
-        let costs = references
-            .iter()
-            .map(|reference| cost(&less(reference, REFERENCE_SAMPLE)));
-        let best = costs
-            .zip(0..)
-            .min()
-            .filter(|(cost, _)| cost + cost / 8 + 16 < alone)
-            .map(|(_, index)| index);
-        self.put(best.map_or(0, |index| index as u64 + 1));
-        match best {
-            Some(index) => self.put_column(&less(references[index], usize::MAX)),
-            None => self.put_column(column),
-        }
+        (0..self.count).min_by_key(cost).unwrap_or(0)
     }
 
-    /// Writes a column whose length the reader knows.
-    pub(crate) fn put_column(&mut self, column: &[i64]) {
-        self.put_as_best(column, true);
-    }
-
-    fn put_as_best(&mut self, column: &[i64], may_index: bool) {
-        if column.len() < MIN_LENGTH {
-            return column.iter().for_each(|number| self.put(zigzag(*number)));
+    fn advance(&mut self, index: usize, time: i64) {
+        let length = 16 * bit_length(self.times[index].abs_diff(time));
+        let is_new = self.count == 0 || length > self.usual_length + 44;
+        match self.count {
+            0 => {}
+            1 if self.usual_length == 0 => self.usual_length = length,
+            _ => self.usual_length = (7 * self.usual_length + length) / 8,
         }
-        let scale = Scale::of(column);
-        if scale.step == 0 {
-            self.encoder.put(&mut self.forms, CONSTANT);
-            return self.put(zigzag(scale.least));
-        }
-        let sample = &column[..column.len().min(SAMPLE)];
-        let (cost, form) = scale.cheapest(sample);
-        if may_index && scale.longest > 8 && cost > sample.len() as u64 {
-            let (indexes, firsts) = index(sample);
-            let indexed = estimate(indexes.into_iter()) + Scale::of(&firsts).cheapest(&firsts).0;
-            if indexed < cost {
-                let (indexes, firsts) = index(column);
-                self.encoder.put(&mut self.forms, DICTIONARY);
-                self.put_symbols(&indexes);
-                return self.put_as_best(&firsts, false);
-            }
-        }
-        self.encoder.put(&mut self.forms, form);
-        self.put(zigzag(scale.least));
-        self.put(scale.step - 1);
-        if form == DELTA {
-            self.put(scale.apply(column[0]));
-            self.put_symbols(&Vec::from_iter(scale.deltas(column)));
-        } else {
-            self.put_symbols(&Vec::from_iter(
-                column.iter().map(|number| scale.apply(*number)),
-            ));
-        }
-    }
-
-    /// Writes numbers as they are, under a model of their own.
-    pub(crate) fn put_symbols(&mut self, symbols: &[u64]) {
-        if symbols.len() < MIN_LENGTH {
-            return symbols.iter().for_each(|symbol| self.put(*symbol));
-        }
-        let longest = bit_length(symbols.iter().fold(0, |all, symbol| all | symbol));
-        self.put(longest.into());
-        let mut model = Model::new(longest);
-        symbols
-            .iter()
-            .for_each(|symbol| self.encoder.put(&mut model, *symbol));
-    }
-
-    pub(crate) fn finish(self, bytes: &mut Vec<u8>) {
-        self.encoder.finish(bytes);
+        let dropped = if is_new { self.count.min(Self::COUNT - 1) } else { index };
+        self.count = self.count.max(dropped + 1);
+        self.times.copy_within(..dropped, 1);
+        self.times[0] = time;
+        self.is_in_transaction = true;
     }
 }
 
-/// Mirrors [`NumberWriter`], and refuses to make more numbers than its budget.
-pub(super) struct NumberReader<'a> {
-    decoder: Decoder<'a>,
-    loose: Model,
-    forms: Model,
-    budget: usize,
+/// Names a column of numbers once it has had one.
+#[derive(Clone, Copy, Default)]
+pub(super) struct NumberColumn(Option<u16>);
+
+struct Column {
+    plan: Plan,
+    last: Option<i64>,
+    /// Where its odds are among the spreads or the bins.
+    model: usize,
+    ranked: Option<Box<Ranked<i64>>>,
 }
 
-impl<'a> NumberReader<'a> {
-    pub(crate) fn new(reader: &mut ByteReader<'a>, budget: usize) -> Result<Self> {
-        Ok(Self {
-            decoder: Decoder::new(reader)?,
-            loose: Model::new(64),
-            forms: Model::new(2),
-            budget,
-        })
-    }
-
-    pub(crate) fn get(&mut self) -> u64 {
-        self.decoder.get(&mut self.loose)
-    }
-
-    /// A number that must be at most `limit`.
-    pub(crate) fn get_up_to(&mut self, limit: usize) -> Result<usize> {
-        usize::try_from(self.get())
-            .ok()
-            .filter(|number| *number <= limit)
-            .ok_or(NONSENSE)
-    }
-
-    pub(crate) fn get_related(&mut self, length: usize, references: &[&[i64]]) -> Result<Vec<i64>> {
-        let references = usable(references, length);
-        let choice = if references.is_empty() {
-            0
-        } else {
-            self.get_up_to(references.len())?
-        };
-        let mut column = self.get_column(length)?;
-        if let Some(index) = choice.checked_sub(1) {
-            column
-                .iter_mut()
-                .zip(references[index])
-                .for_each(|(one, other)| *one = one.wrapping_add(*other));
-        }
-        Ok(column)
-    }
-
-    pub(crate) fn get_column(&mut self, length: usize) -> Result<Vec<i64>> {
-        self.spend(length)?;
-        self.get_any_form(length, true)
-    }
-
-    pub(crate) fn get_symbols(&mut self, length: usize) -> Result<Vec<u64>> {
-        self.spend(length)?;
-        self.symbols(length)
-    }
-
-    fn spend(&mut self, length: usize) -> Result<()> {
-        self.budget = self
-            .budget
-            .checked_sub(length)
-            .ok_or(Error::Malformed("it holds too many values"))?;
-        Ok(())
-    }
-
-    fn get_any_form(&mut self, length: usize, may_index: bool) -> Result<Vec<i64>> {
-        if length < MIN_LENGTH {
-            return Ok((0..length).map(|_| unzigzag(self.get())).collect());
-        }
-        let form = self.decoder.get(&mut self.forms);
-        match form {
-            CONSTANT => Ok(vec![unzigzag(self.get()); length]),
-            PLAIN | DELTA => {
-                let (least, step) = (unzigzag(self.get()), self.get().wrapping_add(1));
-                let restore = |scaled: u64| least.wrapping_add(scaled.wrapping_mul(step) as i64);
-                if form == PLAIN {
-                    return Ok(self.symbols(length)?.into_iter().map(restore).collect());
-                }
-                let mut scaled = self.get();
-                let deltas = [0].into_iter().chain(self.symbols(length - 1)?);
-                let add = |delta| {
-                    scaled = scaled.wrapping_add_signed(unzigzag(delta));
-                    restore(scaled)
-                };
-                Ok(deltas.map(add).collect())
-            }
-            DICTIONARY if may_index => {
-                let indexes = self.symbols(length)?;
-                let firsts = self.get_any_form(count_firsts(&indexes), false)?;
-                look_up(&indexes, &firsts)
-            }
-            _ => Err(NONSENSE),
-        }
-    }
-
-    fn symbols(&mut self, length: usize) -> Result<Vec<u64>> {
-        if length < MIN_LENGTH {
-            return Ok((0..length).map(|_| self.get()).collect());
-        }
-        let mut model = Model::new(self.get_up_to(64)? as u32);
-        Ok((0..length).map(|_| self.decoder.get(&mut model)).collect())
-    }
-}
-
-/// The references that have as many numbers as the column.
-fn usable<'a>(references: &[&'a [i64]], length: usize) -> Vec<&'a [i64]> {
-    let is_usable = |reference: &&[i64]| reference.len() == length && length >= 2 * MIN_LENGTH;
-    references.iter().copied().filter(is_usable).collect()
-}
-
-/// Turns values into 0 for a first appearance or else the number of that appearance, and the list
-/// of those.
-pub(super) fn index<T: Copy + Eq + std::hash::Hash>(values: &[T]) -> (Vec<u64>, Vec<T>) {
-    let (mut known, mut firsts) = (HashMap::default(), Vec::new());
-    let index = |value: &T| {
-        let mut is_first = false;
-        let number = *known.entry(*value).or_insert_with(|| {
-            is_first = true;
-            firsts.push(*value);
-            firsts.len() as u64
-        });
-        if is_first { 0 } else { number }
-    };
-    (values.iter().map(index).collect(), firsts)
-}
-
-pub(super) fn count_firsts(indexes: &[u64]) -> usize {
-    indexes.iter().filter(|index| **index == 0).count()
-}
-
-/// Undoes [`index`].
-pub(super) fn look_up<T: Copy>(indexes: &[u64], firsts: &[T]) -> Result<Vec<T>> {
-    let mut seen = 0;
-    let value = |index: &u64| {
-        seen += usize::from(*index == 0);
-        let number = if *index == 0 {
-            seen
-        } else {
-            usize::try_from(*index).or(Err(NONSENSE))?
-        };
-        firsts.get(number - 1).copied().ok_or(NONSENSE)
-    };
-    indexes.iter().map(value).collect()
-}
-
-/// Maps a column onto small unsigned numbers.
+/// A number, and its bases other than the first two.
 #[derive(Clone, Copy)]
-struct Scale {
+struct Sample {
+    number: i64,
+    bases: [Option<i64>; 3],
+}
+
+#[derive(Default)]
+struct Survey {
+    sample: Vec<Sample>,
     least: i64,
-    /// The greatest common divisor of the distances from `least`; 0 if all numbers are the same.
+    greatest: i64,
+    /// The greatest common divisor of the distances between all numbers.
     step: u64,
-    longest: u32,
+    count: usize,
 }
 
-impl Scale {
-    fn of(column: &[i64]) -> Self {
-        let least = column.iter().copied().min().unwrap_or(0);
-        let greatest = column.iter().copied().max().unwrap_or(0);
-        let mut step = greatest.abs_diff(least);
-        for number in column {
-            if step <= 1 {
-                break;
-            }
-            let mut rest = number.abs_diff(least) % step;
-            while rest != 0 {
-                (step, rest) = (rest, step % rest);
-            }
-        }
+/// The odds of the parts of plans.
+struct PlanOdds {
+    steps: Ranked<i64>,
+    has_remainder: Odds,
+    recurs: Odds,
+    bases: [[Odds; 8]; 2],
+    has_bins: Odds,
+    depths: [[Odds; 64]; 3],
+    origins: [Loose; 3],
+    other: Loose,
+}
+
+/// All columns of numbers in a chunk.
+pub(super) struct Numbers {
+    columns: Vec<Column>,
+    /// In the order in which the columns begin.
+    surveys: Vec<Survey>,
+    plan_odds: PlanOdds,
+    spreads: Vec<Spread>,
+    bins: Vec<Odds>,
+    /// Columns that follow the clocks alike share two spreads: for a transaction's first time, and for its others.
+    clock_spreads: HashMap<(i64, u32), usize>,
+    clocks: Clocks,
+    is_later_clock: [[Odds; Clocks::COUNT]; 2],
+    previous: Option<i64>,
+    commit: i64,
+}
+
+impl Numbers {
+    pub fn new() -> Self {
         Self {
-            least,
-            step,
-            longest: bit_length(greatest.abs_diff(least) / step.max(1)),
+            columns: Vec::new(),
+            surveys: Vec::new(),
+            plan_odds: PlanOdds {
+                steps: Ranked::default(),
+                has_remainder: Odds::UNLIKELY,
+                recurs: Odds::of(50, 2),
+                bases: [[Odds::UNKNOWN; 8]; 2],
+                has_bins: Odds::of(50, 2),
+                depths: [[Odds::UNKNOWN; 64]; 3],
+                origins: Default::default(),
+                other: Loose::default(),
+            },
+            spreads: Vec::new(),
+            bins: Vec::new(),
+            clock_spreads: HashMap::default(),
+            clocks: Clocks::default(),
+            is_later_clock: [[Odds::UNKNOWN; Clocks::COUNT]; 2],
+            previous: None,
+            commit: 0,
         }
     }
 
-    fn apply(self, number: i64) -> u64 {
-        let distance = number.abs_diff(self.least);
-        if self.step > 1 {
-            distance / self.step
+    /// Readies this to write what `surveyed` has gathered.
+    pub fn take_surveys(&mut self, surveyed: Self) {
+        self.surveys = surveyed.surveys;
+    }
+
+    pub fn begin_transaction(&mut self, micros: u64) {
+        self.commit = micros as i64;
+        self.clocks.is_in_transaction = false;
+    }
+
+    /// A number that is part of a user's value, and so may help to predict the next.
+    #[inline]
+    pub fn code_value(&mut self, coder: &mut impl Coder, name: &mut NumberColumn, sort: Sort, given: i64) -> i64 {
+        let number = self.code_as(coder, name, sort, given);
+        self.previous = Some(number);
+        number
+    }
+
+    #[inline]
+    pub fn code(&mut self, coder: &mut impl Coder, name: &mut NumberColumn, given: i64) -> i64 {
+        self.code_as(coder, name, Sort::Plain, given)
+    }
+
+    fn code_as<C: Coder>(&mut self, coder: &mut C, name: &mut NumberColumn, sort: Sort, given: i64) -> i64 {
+        let index = usize::from(*name.0.get_or_insert_with(|| self.begin_column(coder, sort)));
+        if C::SURVEYS {
+            self.survey(index, sort, given);
+            return given;
+        }
+        let ranked = self.columns[index].ranked.as_mut();
+        let number = match ranked.and_then(|it| it.find(coder, given)) {
+            Some(number) => number,
+            None => self.code_new(coder, index, given),
+        };
+        self.columns[index].last = Some(number);
+        number
+    }
+
+    #[inline(always)]
+    fn code_new<C: Coder>(&mut self, coder: &mut C, index: usize, given: i64) -> i64 {
+        let column = &mut self.columns[index];
+        let (plan, mut model, mut clock) = (column.plan, column.model, 0);
+        let base = match plan.base {
+            Base::Zero => Some(plan.remainder),
+            Base::Last => column.last,
+            Base::Previous => self.previous,
+            Base::Commit => Some(self.commit),
+            Base::Clock => {
+                let nearest = if C::READS { 0 } else { self.clocks.nearest(given) };
+                let context = usize::from(self.clocks.is_in_transaction);
+                let odds = &mut self.is_later_clock[context];
+                while clock + 1 < self.clocks.count && coder.flag(&mut odds[clock], nearest > clock) {
+                    clock += 1;
+                }
+                model += context;
+                (self.clocks.count > 0).then_some(self.clocks.times[clock])
+            }
+        };
+        let scaled = if C::READS { 0 } else { plan.scale(given) };
+        let scaled = match base {
+            None => self.plan_odds.other.code_signed(coder, scaled),
+            Some(base) => {
+                let base = if plan.base == Base::Zero { 0 } else { plan.scale(base) };
+                let origin = base.wrapping_add(plan.origin);
+                let distance = scaled.wrapping_sub(origin);
+                origin.wrapping_add(match plan.span {
+                    Some(span) => code_in_bins(coder, &mut self.bins[model..], plan.depth, span, distance as u64) as i64,
+                    None => self.spreads[model].code(coder, distance),
+                })
+            }
+        };
+        let number = scaled.wrapping_mul(plan.step).wrapping_add(plan.remainder);
+        if plan.base == Base::Clock {
+            self.clocks.advance(clock, number);
+        }
+        if let Some(ranked) = &mut column.ranked {
+            ranked.add::<C>(number);
+        }
+        number
+    }
+
+    fn survey(&mut self, index: usize, sort: Sort, number: i64) {
+        let survey = &mut self.surveys[index];
+        let mut clock = None;
+        if sort == Sort::Time {
+            let nearest = self.clocks.nearest(number);
+            // The very first time costs the same under any plan.
+            clock = Some(if self.clocks.count > 0 { self.clocks.times[nearest] } else { number });
+            self.clocks.advance(nearest, number);
+        }
+        if survey.sample.len() < SAMPLE {
+            let commit = (sort == Sort::Time).then_some(self.commit);
+            let bases = [self.previous, commit, clock];
+            survey.sample.push(Sample { number, bases });
+        }
+        if survey.count == 0 {
+            (survey.least, survey.greatest) = (number, number);
+        }
+        if survey.step != 1 {
+            survey.step = common_divisor(survey.step, number.abs_diff(survey.least));
+        }
+        survey.least = survey.least.min(number);
+        survey.greatest = survey.greatest.max(number);
+        survey.count += 1;
+    }
+
+    #[cold]
+    fn begin_column<C: Coder>(&mut self, coder: &mut C, sort: Sort) -> u16 {
+        if C::SURVEYS {
+            if self.surveys.len() == COLUMNS_MAX {
+                return 0;
+            }
+            self.surveys.push(Survey::default());
+            return self.surveys.len() as u16 - 1;
+        }
+        let index = self.columns.len();
+        if index == COLUMNS_MAX {
+            return 0;
+        }
+        let given = self.surveys.get(index).map(Survey::plan);
+        let plan = self.plan_odds.code(coder, sort, given.unwrap_or_default());
+        let mut add_spreads = |count| {
+            self.spreads.extend((0..count).map(|_| Spread::around(plan.depth)));
+            self.spreads.len() - count
+        };
+        let model = if plan.base == Base::Clock {
+            let shared = self.clock_spreads.entry((plan.step, plan.depth));
+            *shared.or_insert_with(|| add_spreads(2))
+        } else if plan.span.is_some() {
+            let start = self.bins.len();
+            self.bins.resize(start + (1 << plan.depth), Odds::of(50, 3));
+            start
         } else {
-            distance
-        }
-    }
-
-    fn deltas(self, column: &[i64]) -> impl Iterator<Item = u64> {
-        column
-            .windows(2)
-            .map(move |pair| zigzag(self.apply(pair[1]).wrapping_sub(self.apply(pair[0])) as i64))
-    }
-
-    /// The bits that the cheaper of the plain and delta forms takes, and which that is.
-    fn cheapest(self, sample: &[i64]) -> (u64, u64) {
-        let plain = estimate(sample.iter().map(|number| self.apply(*number)));
-        (plain, PLAIN).min((
-            estimate(self.deltas(sample)) + u64::from(self.longest),
-            DELTA,
-        ))
+            add_spreads(1)
+        };
+        self.columns.push(Column {
+            plan,
+            last: None,
+            model,
+            ranked: plan.recurs.then(Box::default),
+        });
+        index as u16
     }
 }
 
-/// About how many bits the entropy coder takes for `symbols`.
-fn estimate(symbols: impl Iterator<Item = u64>) -> u64 {
-    let mut counts = [0u32; 65];
-    symbols.for_each(|symbol| counts[bit_length(symbol) as usize] += 1);
+/// A number up to `span`, as one of equal bins and a place in that.
+#[inline(always)]
+fn code_in_bins<C: Coder>(coder: &mut C, odds: &mut [Odds], depth: u32, span: u64, given: u64) -> u64 {
+    if depth == 0 {
+        return coder.up_to(span, given);
+    }
+    let width = (span >> depth) + 1;
+    let start = coder.tree(odds, depth, if C::READS { 0 } else { given / width }) * width;
+    start + coder.up_to(span.saturating_sub(start).min(width - 1), given.wrapping_sub(start))
+}
+
+fn common_divisor(mut one: u64, mut other: u64) -> u64 {
+    while one != 0 {
+        (one, other) = (other % one, one);
+    }
+    other
+}
+
+impl Plan {
+    #[inline]
+    fn scale(self, number: i64) -> i64 {
+        if self.step == 1 { number } else { number.div_euclid(self.step) }
+    }
+}
+
+impl PlanOdds {
+    fn code(&mut self, coder: &mut impl Coder, sort: Sort, given: Plan) -> Plan {
+        let other = &mut self.other;
+        let step = self.steps.code(coder, given.step, |coder| {
+            (other.code(coder, given.step as u64) as i64).max(1)
+        });
+        let mut plan = Plan { step, ..Plan::default() };
+        if step > 1 && coder.flag(&mut self.has_remainder, given.remainder != 0) {
+            plan.remainder = coder.up_to(step as u64 - 1, given.remainder as u64) as i64;
+        }
+        let base = coder.tree(&mut self.bases[sort as usize], 3, given.base as u64);
+        plan.base = BASES[(base as usize).min(BASES.len() - 1)];
+        if plan.base == Base::Clock {
+            plan.depth = coder.tree(&mut self.depths[2], 6, given.depth.into()) as u32;
+            return plan;
+        }
+        plan.recurs = coder.flag(&mut self.recurs, given.recurs);
+        if plan.base == Base::Zero && coder.flag(&mut self.has_bins, given.span.is_some()) {
+            plan.depth = (coder.tree(&mut self.depths[0], 3, given.depth.into()) as u32).min(BIN_DEPTH_MAX);
+            plan.span = Some(self.origins[0].code(coder, given.span.unwrap_or(0)));
+            plan.origin = self.origins[1].code_signed(coder, given.origin);
+        } else {
+            plan.depth = coder.tree(&mut self.depths[1], 6, given.depth.into()) as u32;
+            let unit = origin_unit(plan.depth);
+            plan.origin = self.origins[2].code_signed(coder, given.origin >> unit) << unit;
+        }
+        plan
+    }
+}
+
+/// A centre need not be more exact than this many bits, if distances from it usually have `length`.
+fn origin_unit(length: u32) -> u32 {
+    length.saturating_sub(2)
+}
+
+impl Survey {
+    fn plan(&self) -> Plan {
+        // Few numbers have a common step by chance, which would only move their bits into the plan.
+        let mut step = self.step;
+        if self.count < 6 || step == 0 {
+            let is_round = |power: &u64| step % power == 0 && self.least % *power as i64 == 0;
+            step = [1_000_000, 1000].into_iter().find(is_round).unwrap_or(1);
+        }
+        let step = i64::try_from(step).unwrap_or(1);
+        let plain = Plan {
+            step,
+            remainder: self.least.rem_euclid(step),
+            ..Plan::default()
+        };
+        // A plan's own bits are spread over the whole column.
+        let share = self.sample.len() as f32 / self.count as f32;
+        let mut best = self.in_bins(plain, share);
+        for base in BASES {
+            if let Some(candidate) = self.around(Plan { base, ..plain }, share)
+                && candidate.0 < best.0
+            {
+                best = candidate;
+            }
+        }
+        let (bits, plan) = best;
+        let recurs = plan.base != Base::Clock && self.bits_with_ranks(bits, share) < bits;
+        Plan { recurs, ..plan }
+    }
+
+    /// The best plan with bins, and about how many bits it takes for the sample.
+    fn in_bins(&self, plan: Plan, share: f32) -> (f32, Plan) {
+        let origin = plan.scale(self.least);
+        let span = plan.scale(self.greatest).abs_diff(origin);
+        let size = self.sample.len() as f32;
+        let fixed = share * (bit_length(span) + bit_length(origin.unsigned_abs()) + 10) as f32;
+        let mut best = (size * (span as f32 + 1.0).log2(), 0);
+        let deepest = bit_length(span).min(bit_length(self.count as u64 / 8));
+        for depth in 1..=deepest.min(BIN_DEPTH_MAX) {
+            let (width, mut counts) = ((span >> depth) + 1, [0; 1 << BIN_DEPTH_MAX]);
+            for sample in &self.sample {
+                counts[(plan.scale(sample.number).abs_diff(origin) / width) as usize] += 1;
+            }
+            let bits = bits_to_learn(&counts[..1 << depth], share) + size * (width as f32).log2();
+            if bits < best.0 {
+                best = (bits, depth);
+            }
+        }
+        let (bits, depth, span) = (best.0 + fixed, best.1, Some(span));
+        (bits, Plan { origin, span, depth, ..plan })
+    }
+
+    /// The same with a centre, if the numbers have that base.
+    fn around(&self, plan: Plan, share: f32) -> Option<(f32, Plan)> {
+        let (mut distances, mut fixed) = (Vec::with_capacity(self.sample.len()), 8);
+        for (index, sample) in self.sample.iter().enumerate() {
+            let base = match plan.base {
+                Base::Zero => Some(plan.remainder),
+                Base::Last => index.checked_sub(1).map(|it| self.sample[it].number),
+                Base::Previous => sample.bases[0],
+                Base::Commit => Some(sample.bases[1]?),
+                Base::Clock => Some(sample.bases[2]?),
+            };
+            let scaled = plan.scale(sample.number);
+            match base {
+                Some(base) => distances.push(scaled.wrapping_sub(plan.scale(base))),
+                None => fixed += bit_length(scaled.unsigned_abs()) + 6,
+            }
+        }
+        let middle = distances.len().checked_sub(1)? / 2;
+        let centre = match plan.base {
+            Base::Clock => 0,
+            _ => *distances.select_nth_unstable(middle).1,
+        };
+        let sizes = Vec::from_iter(distances.iter().map(|it| it.wrapping_sub(centre).unsigned_abs()));
+        let mut lengths = Vec::from_iter(sizes.iter().map(|size| bit_length(*size)));
+        let mut depth = (*lengths.select_nth_unstable(middle).1).min(63);
+        if plan.base == Base::Clock {
+            depth = (depth / 6 * 6 + 3).min(63);
+        }
+        let origin = centre >> origin_unit(depth) << origin_unit(depth);
+        fixed += bit_length(origin.unsigned_abs() >> origin_unit(depth));
+
+        // A length, a sign and the first bit after the leading one make a class.
+        let (mut counts, mut noise) = ([0; 4 * 65], 0);
+        for distance in distances.iter().map(|it| it.wrapping_sub(origin)) {
+            let size = distance.unsigned_abs();
+            let noisy = bit_length(size).saturating_sub(2);
+            let class = 2 * (2 * noisy as usize + (size >> noisy) as usize) + usize::from(distance < 0);
+            counts[class] += 1;
+            noise += noisy;
+        }
+        let learning = if plan.base == Base::Clock { 0.0 } else { share };
+        let bits = bits_to_learn(&counts, learning) + noise as f32 + share * fixed as f32;
+        Some((bits, Plan { origin, depth, ..plan }))
+    }
+
+    /// About how many bits the sample takes with ranks, if it takes `bits` without.
+    fn bits_with_ranks(&self, bits: f32, share: f32) -> f32 {
+        let (size, mut counts) = (self.sample.len(), HashMap::<i64, u32>::default());
+        // For each half of the sample.
+        let (mut new, mut ranks) = ([0; 2], [0.0; 2]);
+        for (index, sample) in self.sample.iter().enumerate() {
+            let (count, half) = (counts.entry(sample.number).or_default(), 2 * index / size);
+            match *count {
+                0 => new[half] += 1,
+                count => ranks[half] += (index as f32 / count as f32).log2(),
+            }
+            *count += 1;
+        }
+        let [first, second] = [0, 1].map(|half| {
+            let flags = [new[half], (size.div_ceil(2) as u32).saturating_sub(new[half])];
+            ranks[half] + bits_to_learn(&flags, share) + new[half] as f32 * bits / size as f32
+        });
+        // The rest of the column is like the second half. Ranks are a little dearer than true counts.
+        1.02 * (share * (first + second) + (1.0 - share) * 2.0 * second)
+    }
+}
+
+/// About how many bits it takes to send symbols with these counts, and this `share` of what learning their odds costs.
+fn bits_to_learn(counts: &[u32], share: f32) -> f32 {
     let total = counts.iter().sum::<u32>() as f32;
-    let used = counts
-        .into_iter()
-        .zip(0u8..)
-        .filter(|(count, _)| *count > 0);
-    let bits = |(count, length): (u32, u8)| {
-        count as f32 * (f32::from(length.max(1) - 1) + (total / count as f32).log2())
-    };
-    used.map(bits).sum::<f32>() as u64
+    let used = counts.iter().filter(|count| **count > 0);
+    // The sample flatters itself by some 0.7 bits for each symbol.
+    let each = 0.7 + share * 2.0;
+    used.map(|count| *count as f32 * (total / *count as f32).log2() + each).sum()
 }

@@ -1,16 +1,11 @@
-//! An adaptive arithmetic coder for numbers.
-//!
-//! A chunk has hundreds of columns, most of them short. A coder that sends a table of frequencies
-//! first, as zstd does, must either pay for a table for each column or share one among columns that
-//! have nothing in common. This one sends no table: both sides start from ignorance and learn each
-//! column as they go.
+//! An adaptive arithmetic decoder for numbers.
 //!
 //! A number is coded as its length in bits, then its leading bits, each as a yes-or-no decision
 //! with a learned probability. The remaining bits are noise, and go to a separate stream as they
 //! are.
 
 use crate::error::Result;
-use crate::proto::codec::{ByteReader, Put};
+use crate::proto::codec::ByteReader;
 
 /// The learned probability that one decision is yes, in 65,536ths.
 #[derive(Clone, Copy)]
@@ -119,73 +114,6 @@ impl Interval {
             (self.low, self.high) = (self.low << 8, self.high << 8 | 0xff);
             byte
         })
-    }
-}
-
-pub(super) struct Encoder {
-    interval: Interval,
-    decisions: Vec<u8>,
-    noise: Vec<u8>,
-    /// Noise that does not yet fill a byte, and how many bits of it there are.
-    pending: (u128, u32),
-}
-
-impl Encoder {
-    pub(crate) fn new() -> Self {
-        Self {
-            interval: Interval::WHOLE,
-            decisions: Vec::new(),
-            noise: Vec::new(),
-            pending: (0, 0),
-        }
-    }
-
-    #[inline]
-    pub(crate) fn put(&mut self, model: &mut Model, number: u64) {
-        let length = bit_length(number);
-        self.put_tree(&mut model.lengths, model.depth, length.into());
-        if length > 1 {
-            let (tree, depth) = model.lead_tree(length);
-            let noisy = length - 1 - depth;
-            self.put_tree(tree, depth, number >> noisy);
-            self.put_noise(number & ((1 << noisy) - 1), noisy);
-        }
-    }
-
-    #[inline(always)]
-    fn put_tree(&mut self, tree: &mut [Odds], depth: u32, bits: u64) {
-        let mut node = 1;
-        for shift in (0..depth).rev() {
-            let yes = bits >> shift & 1 == 1;
-            self.interval.narrow(self.interval.middle(tree[node]), yes);
-            tree[node].learn(yes);
-            node = node << 1 | usize::from(yes);
-            while let Some(byte) = self.interval.settled_byte() {
-                self.decisions.push(byte);
-            }
-        }
-    }
-
-    #[inline(always)]
-    fn put_noise(&mut self, bits: u64, count: u32) {
-        let (mut pending, mut length) = (
-            self.pending.0 | u128::from(bits) << self.pending.1,
-            self.pending.1 + count,
-        );
-        while length >= 8 {
-            self.noise.push(pending as u8);
-            (pending, length) = (pending >> 8, length - 8);
-        }
-        self.pending = (pending, length);
-    }
-
-    /// `| decisions: sized | noise: sized |`
-    pub(crate) fn finish(mut self, bytes: &mut Vec<u8>) {
-        // The decoder reads zeros past the end, so one byte names a code inside the interval.
-        self.decisions.push((self.interval.high >> 24) as u8);
-        self.put_noise(0, 7);
-        bytes.put_bytes(&self.decisions);
-        bytes.put_bytes(&self.noise);
     }
 }
 

@@ -1,0 +1,247 @@
+//! What can be learned about one series of choices.
+
+use std::hash::Hash;
+
+use foldhash::HashMap;
+
+use super::coder::{Coder, Odds, bit_length};
+
+/// Numbers of any size, which are few. It learns how long they are.
+pub(super) struct Loose([Odds; 128]);
+
+impl Default for Loose {
+    fn default() -> Self {
+        // Only the very longest take the first turn.
+        let mut odds = [Odds::UNKNOWN; 128];
+        odds[1] = Odds::UNLIKELY;
+        Self(odds)
+    }
+}
+
+impl Loose {
+    pub fn code(&mut self, coder: &mut impl Coder, given: u64) -> u64 {
+        match coder.tree(&mut self.0, 7, bit_length(given).into()).min(64) as u32 {
+            0 => 0,
+            length => 1 << (length - 1) | coder.bits(length - 1, given),
+        }
+    }
+
+    pub fn code_signed(&mut self, coder: &mut impl Coder, given: i64) -> i64 {
+        let length = self.code(coder, given.unsigned_abs()) as i64;
+        match length != 0 && coder.bits(1, (given < 0).into()) == 1 {
+            true => length.wrapping_neg(),
+            false => length,
+        }
+    }
+}
+
+/// Numbers around 0. Each goes as its length in bits, counted up or down from a usual one, and then its sign and bits.
+pub(super) struct Spread {
+    usual_length: u32,
+    is_zero: Odds,
+    is_shorter: Odds,
+    goes_on: [[Odds; Self::STEPS_MAX]; 2],
+    /// For each length near the usual one: the sign, and a tree of the two bits after the leading one.
+    by_length: [[Odds; 4]; 10],
+}
+
+impl Spread {
+    const STEPS_MAX: usize = 12;
+
+    pub fn around(usual_length: u32) -> Self {
+        let lead = Odds::of(47, 20);
+        Self {
+            usual_length: usual_length.clamp(1, 64),
+            is_zero: if usual_length > 4 { Odds::of(1, 8) } else { Odds::of(30, 1) },
+            is_shorter: Odds::of(40, 6),
+            goes_on: [Odds::of(40, 1), Odds::of(50, 6)].map(|it| [it; Self::STEPS_MAX]),
+            by_length: [[Odds::of(50, 1), lead, lead, lead]; 10],
+        }
+    }
+
+    #[inline]
+    pub fn code<C: Coder>(&mut self, coder: &mut C, given: i64) -> i64 {
+        if C::SURVEYS {
+            return given;
+        }
+        if coder.flag(&mut self.is_zero, given == 0) {
+            return 0;
+        }
+        let size = given.unsigned_abs();
+        let length = self.code_length(coder, bit_length(size));
+        let odds = &mut self.by_length[(length + 5).saturating_sub(self.usual_length).min(9) as usize];
+        let is_negative = coder.flag(&mut odds[0], given < 0);
+        let learned = (length - 1).min(2);
+        let noisy = length - 1 - learned;
+        let top = coder.tree(odds, learned, size >> noisy) | 1 << learned;
+        let size = (top << noisy | coder.bits(noisy, size)) as i64;
+        if is_negative { size.wrapping_neg() } else { size }
+    }
+
+    #[inline(always)]
+    fn code_length(&mut self, coder: &mut impl Coder, given: u32) -> u32 {
+        let usual = self.usual_length;
+        let is_shorter = usual > 1 && coder.flag(&mut self.is_shorter, given < usual);
+        let (mut length, step, last) = if is_shorter { (usual - 1, -1, 1) } else { (usual, 1, 64) };
+        for odds in &mut self.goes_on[usize::from(is_shorter)] {
+            if length == last || !coder.flag(odds, given != length) {
+                return length;
+            }
+            length = length.wrapping_add_signed(step);
+        }
+        coder.bits(6, given.wrapping_sub(1).into()) as u32 + 1
+    }
+}
+
+/// Values that recur. One that has come before goes as its rank, and the commonest so far has the first.
+pub(super) struct Ranked<T> {
+    /// Each value and how often it has come, by rank.
+    entries: Vec<(T, u32)>,
+    /// For each count, how many values have a greater one.
+    ahead: Vec<u32>,
+    /// Only a writer keeps these.
+    ranks: HashMap<T, u32>,
+    is_new: Odds,
+    /// A tree of the ranks' lengths, and for each length one of the next two bits.
+    lengths: [Odds; 16],
+    leads: [[Odds; 4]; 16],
+}
+
+impl<T> Default for Ranked<T> {
+    fn default() -> Self {
+        Self {
+            entries: Vec::new(),
+            ahead: Vec::new(),
+            ranks: HashMap::default(),
+            is_new: Odds::UNKNOWN,
+            lengths: [Odds::of(50, 1); 16],
+            leads: [[Odds::of(46, 8); 4]; 16],
+        }
+    }
+}
+
+impl<T: Copy + Eq + Hash> Ranked<T> {
+    const ENTRIES_MAX: usize = (1 << 16) - 1;
+
+    /// `None` for a new value, which the caller spells out and [adds](Self::add).
+    #[inline]
+    pub fn find<C: Coder>(&mut self, coder: &mut C, given: T) -> Option<T> {
+        if self.entries.is_empty() {
+            return None;
+        }
+        let known = (!C::READS).then(|| self.ranks.get(&given).copied()).flatten();
+        if coder.flag(&mut self.is_new, known.is_none()) {
+            return None;
+        }
+        if C::SURVEYS {
+            return Some(given);
+        }
+        let rank = self.code_rank(coder, known.unwrap_or(0)) as usize;
+        let (value, count) = self.entries[rank];
+        if self.ahead.len() == count as usize {
+            self.ahead.push(0);
+        }
+        // It changes places with the first of those that have come as often.
+        let first = self.ahead[count as usize];
+        self.ahead[count as usize] += 1;
+        self.entries.swap(rank, first as usize);
+        self.entries[first as usize].1 += 1;
+        if !C::READS && rank != first as usize {
+            self.ranks.insert(value, first);
+            self.ranks.insert(self.entries[rank].0, rank as u32);
+        }
+        Some(value)
+    }
+
+    #[inline]
+    pub fn add<C: Coder>(&mut self, value: T) -> T {
+        if self.entries.len() < Self::ENTRIES_MAX {
+            if !C::READS {
+                self.ranks.insert(value, self.entries.len() as u32);
+            }
+            self.entries.push((value, 0));
+        }
+        value
+    }
+
+    /// Both of those in one.
+    #[inline]
+    pub fn code<C: Coder>(&mut self, coder: &mut C, given: T, spell: impl FnOnce(&mut C) -> T) -> T {
+        match self.find(coder, given) {
+            Some(value) => value,
+            None => self.add::<C>(spell(coder)),
+        }
+    }
+
+    #[inline(always)]
+    fn code_rank(&mut self, coder: &mut impl Coder, given: u32) -> u32 {
+        let (last, given) = (self.entries.len() as u32, given + 1);
+        let length = bounded_tree(coder, &mut self.lengths, 4, last.ilog2(), given.ilog2());
+        let learned = length.min(2);
+        let noisy = length - learned;
+        let room = (last - (1 << length)).min((1 << length) - 1);
+        let lead = (given >> noisy) & ((1 << learned) - 1);
+        let lead = bounded_tree(coder, &mut self.leads[length as usize], learned, room >> noisy, lead);
+        let mask = (1 << noisy) - 1;
+        let rest = coder.up_to((room - (lead << noisy)).min(mask).into(), (given & mask).into());
+        (1 << length | lead << noisy | rest as u32) - 1
+    }
+}
+
+/// Like [`Coder::tree`], for a number that is at most `greatest`.
+#[inline(always)]
+fn bounded_tree(coder: &mut impl Coder, odds: &mut [Odds], depth: u32, greatest: u32, given: u32) -> u32 {
+    let (mut node, mut number) = (1, 0);
+    for shift in (0..depth).rev() {
+        let bit = 1 << shift;
+        let yes = number | bit <= greatest && coder.flag(&mut odds[node], given & bit != 0);
+        (node, number) = (node << 1 | usize::from(yes), number | u32::from(yes) << shift);
+    }
+    number
+}
+
+/// The first few values of a series that nearly always has only one or two.
+#[derive(Clone, Copy)]
+pub(super) struct Usual<T> {
+    values: [T; 3],
+    is_it: [Odds; 3],
+    count: u8,
+}
+
+impl<T: Copy + Default> Default for Usual<T> {
+    fn default() -> Self {
+        Self {
+            values: [T::default(); 3],
+            is_it: [Odds::LIKELY; 3],
+            count: 0,
+        }
+    }
+}
+
+impl<T: Copy + Eq> Usual<T> {
+    #[inline(always)]
+    pub fn find(&mut self, coder: &mut impl Coder, given: T) -> Option<T> {
+        for (value, odds) in self.values.iter().zip(&mut self.is_it).take(self.count.into()) {
+            if coder.flag(odds, *value == given) {
+                return Some(*value);
+            }
+        }
+        None
+    }
+
+    #[inline(always)]
+    pub fn code<C: Coder>(&mut self, coder: &mut C, given: T, spell: impl FnOnce(&mut C) -> T) -> T {
+        match self.find(coder, given) {
+            Some(value) => value,
+            None => self.add(coder, spell),
+        }
+    }
+
+    #[cold]
+    fn add<C>(&mut self, coder: &mut C, spell: impl FnOnce(&mut C) -> T) -> T {
+        let value = spell(coder);
+        self.values[usize::from(self.count).min(2)] = value;
+        self.count = (self.count + 1).min(3);
+        value
+    }
+}

@@ -1,0 +1,152 @@
+//! Free text, word by word. All columns share one vocabulary. A word is spelt when it first comes, and after that goes as its rank.
+
+use foldhash::HashMap;
+
+use super::coder::{Coder, Odds};
+use super::flat::Strings;
+use super::models::Ranked;
+
+/// The bytes that have short codes. A space ends a word.
+const COMMON: &[u8; 32] = b" aeiouytnsrlhdcmpfgbwkvjxqz-.,'/";
+const RARE: usize = COMMON.len();
+const CLASSES: [u8; 256] = {
+    let (mut classes, mut class) = ([RARE as u8; 256], 0);
+    while class < COMMON.len() {
+        classes[COMMON[class] as usize] = class as u8;
+        class += 1;
+    }
+    classes
+};
+
+/// Whether a byte is rare, and a tree of the common ones.
+type Letters = [Odds; 32];
+
+/// Odds for each of many contexts, which take memory once they are used.
+struct Contexts<T> {
+    /// 1 + where each is, or 0.
+    places: Vec<u16>,
+    odds: Vec<T>,
+}
+
+impl<T: Copy> Contexts<T> {
+    fn new() -> Self {
+        Self {
+            places: Vec::new(),
+            odds: Vec::new(),
+        }
+    }
+
+    #[inline(always)]
+    fn get(&mut self, context: usize, first: impl FnOnce() -> T) -> &mut T {
+        if self.places.len() <= context {
+            self.places.resize(context + 1, 0);
+        }
+        if self.places[context] == 0 {
+            self.odds.push(first());
+            self.places[context] = self.odds.len() as u16;
+        }
+        &mut self.odds[usize::from(self.places[context]) - 1]
+    }
+}
+
+pub(super) struct Words {
+    /// Those that have been spelt, in that order.
+    spelt: Strings,
+    /// Only a writer keeps these.
+    numbers: HashMap<Box<[u8]>, u32>,
+    ranked: Ranked<u32>,
+    after_one: Contexts<Letters>,
+    after_two: Contexts<Letters>,
+    rare: [Odds; 256],
+    rare_after_one: Contexts<[Odds; 256]>,
+    /// How many more bytes a reader will make.
+    room: usize,
+}
+
+impl Words {
+    /// No chunk has more than this many bytes of words, each with a space.
+    pub const BYTES_MAX: usize = 16 << 20;
+
+    pub fn new() -> Self {
+        Self {
+            spelt: Strings::default(),
+            numbers: HashMap::default(),
+            ranked: Ranked::default(),
+            after_one: Contexts::new(),
+            after_two: Contexts::new(),
+            rare: [Odds::UNKNOWN; 256],
+            rare_after_one: Contexts::new(),
+            room: Self::BYTES_MAX,
+        }
+    }
+
+    pub fn count(text: &[u8]) -> i64 {
+        1 + text.iter().filter(|byte| **byte == b' ').count() as i64
+    }
+
+    /// A text of `count` words, which a reader appends to `out`. `None` if that is too much.
+    pub fn code<C: Coder>(&mut self, coder: &mut C, count: i64, given: &[u8], out: &mut Vec<u8>) -> Option<()> {
+        if C::SURVEYS {
+            return Some(());
+        }
+        let mut words = given.split(|byte| *byte == b' ');
+        for index in 0..count {
+            coder.label("words"); //STAT
+            let word = if C::READS { &[] } else { words.next()? };
+            let known = (!C::READS).then(|| self.numbers.get(word).copied()).flatten();
+            let number = match self.ranked.find(coder, known.unwrap_or(u32::MAX)) {
+                Some(number) => number,
+                None => {
+                    let number = self.spell(coder, word)?;
+                    if !C::READS {
+                        self.numbers.insert(word.into(), number);
+                    }
+                    self.ranked.add::<C>(number)
+                }
+            };
+            if C::READS {
+                let word = self.spelt.get(number);
+                self.room = self.room.checked_sub(word.len() + 1)?;
+                out.extend((index > 0).then_some(b' '));
+                out.extend_from_slice(word);
+            }
+        }
+        Some(())
+    }
+
+    fn spell(&mut self, coder: &mut impl Coder, given: &[u8]) -> Option<u32> {
+        coder.label("letters"); //STAT
+        let (start, mut classes, mut last_byte) = (self.spelt.bytes.len(), [0, 0], b' ');
+        for index in 0..self.room {
+            let byte = given.get(index).copied().unwrap_or(b' ');
+            let class = usize::from(CLASSES[usize::from(byte)]);
+            let wider = self.after_one.get(classes[0], || {
+                let mut odds = [Odds::of(50, 1); 32];
+                (odds[0], odds[1]) = (Odds::of(10, 1), Odds::of(20, 1));
+                odds
+            });
+            let own = self.after_two.get(classes[0] * (RARE + 1) + classes[1], || [Odds::UNKNOWN; 32]);
+            let mut node = 1;
+            last_byte = if coder.leaning_flag(&mut own[0], &mut wider[0], class == RARE) {
+                let own = self.rare_after_one.get(last_byte.into(), || [Odds::UNKNOWN; 256]);
+                for shift in (0..8).rev() {
+                    let bit = coder.leaning_flag(&mut own[node], &mut self.rare[node], byte >> shift & 1 == 1);
+                    node = node << 1 | usize::from(bit);
+                }
+                node as u8
+            } else {
+                for shift in (0..5).rev() {
+                    let bit = coder.leaning_flag(&mut own[node], &mut wider[node], class >> shift & 1 == 1);
+                    node = node << 1 | usize::from(bit);
+                }
+                COMMON[node & 31]
+            };
+            if last_byte == b' ' {
+                return Some(self.spelt.add_span(start, self.spelt.bytes.len()));
+            }
+            self.spelt.bytes.push(last_byte);
+            classes = [CLASSES[usize::from(last_byte)].into(), classes[0]];
+        }
+        None
+    }
+}
