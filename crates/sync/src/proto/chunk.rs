@@ -57,4 +57,3 @@ const MAX_VALUE_BYTES: usize = 100 << 20;
 
 const NONSENSE: Error = Error::Malformed("its rows make no sense");
 const TOO_LARGE: Error = Error::Malformed("it is too large when decompressed");
-#[cfg(stats)] thread_local! { pub static STATS: std::cell::RefCell<std::collections::BTreeMap<&'static str, f64>> = Default::default(); } //STAT

@@ -63,7 +63,9 @@ impl Link<'_> {
             let cell = child.cell_value(self.child.columns[*position].storage.cell)?;
             cells.push(cell.unwrap_or_default().to_vec());
         }
-        Ok(hash_of_key(&Vec::from_iter(cells.iter().map(Vec::as_slice))))
+        Ok(hash_of_key(&Vec::from_iter(
+            cells.iter().map(Vec::as_slice),
+        )))
     }
 
     /// What [`Self::parent_cell`] holds to name `parent`.

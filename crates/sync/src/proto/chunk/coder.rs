@@ -60,7 +60,6 @@ pub(super) trait Coder {
 
     /// One of `count` numbers that are equally likely. There are at most 2 to the [`PIECE_BITS`].
     fn piece(&mut self, count: u64, given: u64) -> u64;
-    fn label(&mut self, _: &'static str) {} //STAT
 
     #[inline(always)]
     fn flag(&mut self, odds: &mut Odds, given: bool) -> bool {
@@ -114,7 +113,11 @@ pub(super) trait Coder {
             let shift = bit_length(greatest) - PIECE_BITS;
             let top = self.piece((greatest >> shift) + 1, (given ^ number) >> shift);
             let rest = (1 << shift) - 1;
-            greatest = if top == greatest >> shift { greatest & rest } else { rest };
+            greatest = if top == greatest >> shift {
+                greatest & rest
+            } else {
+                rest
+            };
             number |= top << shift;
         }
         if greatest > 0 {
@@ -156,7 +159,6 @@ pub(super) struct Encoder {
     bytes: Vec<u8>,
     low: u64,
     range: u64,
-    label: &'static str, //STAT
 }
 
 impl Encoder {
@@ -165,13 +167,11 @@ impl Encoder {
             bytes: Vec::new(),
             low: 0,
             range: u64::MAX,
-            label: "", //STAT
         }
     }
 
     #[inline(always)]
     fn narrow(&mut self, start: u64, range: u64) {
-        #[cfg(stats)] super::STATS.with(|s| *s.borrow_mut().entry(self.label).or_default() += (self.range as f64 / range as f64).log2()); //STAT
         let has_carry;
         ((self.low, has_carry), self.range) = (self.low.overflowing_add(start), range);
         if has_carry {
@@ -204,7 +204,6 @@ impl Encoder {
 }
 
 impl Coder for Encoder {
-    fn label(&mut self, label: &'static str) { if cfg!(stats) { self.label = label } } //STAT
     #[inline(always)]
     fn choose(&mut self, probability: u16, given: bool) -> bool {
         let middle = (self.range >> 16).wrapping_mul(probability.into());
@@ -263,7 +262,10 @@ impl Coder for Decoder<'_> {
     #[inline(always)]
     fn choose(&mut self, probability: u16, _: bool) -> bool {
         let middle = (self.range >> 16).wrapping_mul(probability.into());
-        let (yes, no) = (self.code < middle, (middle, self.range.wrapping_sub(middle)));
+        let (yes, no) = (
+            self.code < middle,
+            (middle, self.range.wrapping_sub(middle)),
+        );
         let (start, range) = std::hint::select_unpredictable(yes, (0, middle), no);
         self.narrow(start, range);
         yes

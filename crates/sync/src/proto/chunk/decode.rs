@@ -4,7 +4,10 @@ use std::borrow::Cow;
 use std::io::Read;
 use std::sync::Arc;
 
-use siding_store::{Cell, CellSignature, CellValue, ColumnId, Dot, Edit, Item, Location, NodeId, RowId, RowKey, ScopeId, Signature, TableId, Version, WriterId};
+use siding_store::{
+    Cell, CellSignature, CellValue, ColumnId, Dot, Edit, Item, Location, NodeId, RowId, RowKey,
+    ScopeId, Signature, TableId, Version, WriterId,
+};
 use siding_values::cell::{View, hash_of_key, write_conversion};
 
 use super::coder::Decoder;
@@ -28,16 +31,27 @@ pub(crate) fn decode(bytes: &[u8], mut accept: impl FnMut(Item) -> Result<()>) -
 
     // A reader is given these only because a writer is given the real ones.
     let no_lane = ((ScopeId::GLOBAL, WriterId::MIN), 0);
-    let no_transaction = Transaction { version: Version::PENDING, items: 0 };
-    let no_entry = Entry { position: 0, table: 0, kind: Kind::Insert, row: RowId(0) };
+    let no_transaction = Transaction {
+        version: Version::PENDING,
+        items: 0,
+    };
+    let no_entry = Entry {
+        position: 0,
+        table: 0,
+        kind: Kind::Insert,
+        row: RowId(0),
+    };
 
     walk.tables(coder, &[]).ok_or(NONSENSE)?;
     let (mut slots, mut assembler, mut items_left) = (Vec::new(), Assembler::default(), MAX_ITEMS);
     for _ in 0..walk.count(coder, MAX_ITEMS, 0).ok_or(NONSENSE)? {
         let ((scope, writer), transactions) = walk.lane(coder, no_lane).ok_or(NONSENSE)?;
         for _ in 0..transactions {
-            let Transaction { version, items } = walk.transaction(coder, no_transaction).ok_or(NONSENSE)?;
-            items_left = items_left.checked_sub(items).ok_or(Error::Malformed("it holds too many rows"))?;
+            let Transaction { version, items } =
+                walk.transaction(coder, no_transaction).ok_or(NONSENSE)?;
+            items_left = items_left
+                .checked_sub(items)
+                .ok_or(Error::Malformed("it holds too many rows"))?;
             for _ in 0..items {
                 slots.clear();
                 walk.pools.links.clear();
@@ -67,8 +81,15 @@ pub(super) fn decompress<'a>(reader: &mut ByteReader<'a>) -> Result<Cow<'a, [u8]
         return Err(TOO_LARGE);
     }
     let mut plain = Vec::with_capacity(length);
-    zstd::Decoder::with_buffer(bytes)?.take(length as u64 + 1).read_to_end(&mut plain).or(Err(BAD))?;
-    if plain.len() == length { Ok(plain.into()) } else { Err(BAD) }
+    zstd::Decoder::with_buffer(bytes)?
+        .take(length as u64 + 1)
+        .read_to_end(&mut plain)
+        .or(Err(BAD))?;
+    if plain.len() == length {
+        Ok(plain.into())
+    } else {
+        Err(BAD)
+    }
 }
 
 /// Makes cells of slots.
@@ -79,7 +100,13 @@ struct Assembler {
 }
 
 impl Assembler {
-    fn fill(&mut self, item: &mut Item, newest: Version, slots: &[Slot], pools: &Pools) -> Result<()> {
+    fn fill(
+        &mut self,
+        item: &mut Item,
+        newest: Version,
+        slots: &[Slot],
+        pools: &Pools,
+    ) -> Result<()> {
         let mut refers_to_others = false;
         for slot in slots {
             let version = match slot.stamp.has(Stamp::IS_OLDER) {
@@ -93,9 +120,16 @@ impl Assembler {
                     false => version.author,
                 };
                 let (first, last) = (slot.first, slot.last);
-                edit = Some(Edit { first, last, ..Edit::of_kind(kind, author).ok_or(NONSENSE)? });
+                edit = Some(Edit {
+                    first,
+                    last,
+                    ..Edit::of_kind(kind, author).ok_or(NONSENSE)?
+                });
             }
-            let seal = slot.stamp.has(Stamp::IS_SEALED).then(|| read_seal(pools.strings.get(slot.seal)));
+            let seal = slot
+                .stamp
+                .has(Stamp::IS_SEALED)
+                .then(|| read_seal(pools.strings.get(slot.seal)));
             refers_to_others |= matches!(slot.form.layout(), Layout::Note | Layout::Digests);
             item.cells.push(Cell {
                 scope: item.scope,
@@ -148,7 +182,9 @@ impl Assembler {
                 }
                 Layout::Note => {
                     let link = pools.links[slot.value as usize];
-                    let key = cells.get(cells.partition_point(|it| it.column.0 < link.target)).ok_or(NONSENSE)?;
+                    let key = cells
+                        .get(cells.partition_point(|it| it.column.0 < link.target))
+                        .ok_or(NONSENSE)?;
                     self.spend(key.value.len())?;
                     let mut value = CellValue::from_slice(&link.row.0.to_be_bytes());
                     value.extend_from_slice(&hash_of_key(&[&key.value]));
@@ -163,7 +199,11 @@ impl Assembler {
     #[inline]
     fn spend(&mut self, bytes: usize) -> Result<()> {
         self.value_bytes += bytes;
-        if self.value_bytes > MAX_VALUE_BYTES { Err(TOO_LARGE) } else { Ok(()) }
+        if self.value_bytes > MAX_VALUE_BYTES {
+            Err(TOO_LARGE)
+        } else {
+            Ok(())
+        }
     }
 }
 

@@ -9,23 +9,26 @@ use siding_values::cell::{View, hash_of_key, is_uuid, split_conversion};
 use smallvec::SmallVec;
 
 use super::coder::{Coder, Encoder, Surveyor};
-use super::flat::{self, Entry, Form, KINDS, Kind, Layout, Link, Pools, Slot, Stamp, Transaction};
+use super::flat::{
+    self, Entry, Form, KINDS, Kind, Layout, Link, Pools, Slot, Stamp, Transaction, VALUE_COLUMNS,
+};
 use super::items::{NOTED, OWN, Outline, PARENT, Presence, RELATIONS, Walk};
 use super::keys::{follows_evenly, follows_exactly};
 use super::strings::Chooser;
-use super::{FIRST_BYTE, FULL_COLUMNS, FULL_LONG_VALUE_BYTES, FULL_VALUE_BYTES, MAX_ITEMS, MAX_SLOTS, NONSENSE, SHORT_VALUE_BYTES};
+use super::{
+    FIRST_BYTE, FULL_COLUMNS, FULL_LONG_VALUE_BYTES, FULL_VALUE_BYTES, MAX_ITEMS, MAX_SLOTS,
+    NONSENSE, SHORT_VALUE_BYTES,
+};
 use crate::error::Result;
 use crate::proto::codec::Put;
 use crate::proto::manifest::Lane;
 
-const ZSTD_LEVEL: i32 = 3;
+const ZSTD_LEVEL: i32 = 6;
 /// Fewer bytes than this do not shrink by more than zstd's own header.
 const MIN_COMPRESSED_BYTES: usize = 64;
 const KEY_SAMPLE: usize = 96;
 /// An id and a hash.
 const NOTE_BYTES: usize = 20;
-/// Columns below this hold users' values, which are not worth trying as notes.
-const FIRST_NOTE_COLUMN: u32 = 1 << 28;
 
 /// Collects items in the order of their places.
 #[derive(Default)]
@@ -88,7 +91,8 @@ impl Builder {
             || self.long_value_bytes >= FULL_LONG_VALUE_BYTES;
         // At worst each cell starts a column, which every earlier item then lacks.
         let most_growth = (self.len() + 1) * item.cells.len() + self.columns;
-        let is_roomy = || self.slots + most_growth <= MAX_SLOTS || self.slots + self.growth(item) <= MAX_SLOTS;
+        let is_roomy =
+            || self.slots + most_growth <= MAX_SLOTS || self.slots + self.growth(item) <= MAX_SLOTS;
         self.len() == 0 || (!is_full && is_roomy())
     }
 
@@ -99,16 +103,22 @@ impl Builder {
         };
         let (table, kind) = (&self.tables[*number], kind_of(item) as usize);
         let is_new = |cell: &&Cell| {
-            let found = table.columns.binary_search_by_key(&cell.column.0, |it| it.id);
+            let found = table
+                .columns
+                .binary_search_by_key(&cell.column.0, |it| it.id);
             !found.is_ok_and(|index| table.columns[index].items[kind] > 0)
         };
-        item.cells.iter().filter(is_new).count() * table.items[kind] + table.widths[kind] + item.cells.len()
+        item.cells.iter().filter(is_new).count() * table.items[kind]
+            + table.widths[kind]
+            + item.cells.len()
     }
 
     pub(crate) fn push(&mut self, item: &Item) {
         let lane = (item.scope, item.place.writer);
-        let versions = item.cells.iter().map(|cell| cell.version);
-        let version = versions.max().expect("an item has cells");
+        let versions = item.cells.iter().map(|cell| &cell.version);
+        // Nearly all are equal, which is the cheaper thing to ask.
+        let newest = versions.reduce(|one, other| if one == other { one } else { one.max(other) });
+        let version = *newest.expect("an item has cells");
         if self.lanes.last().is_none_or(|(last, _)| *last != lane) {
             self.lanes.push((lane, 0));
         }
@@ -121,10 +131,16 @@ impl Builder {
             }
         }
 
-        let table = *self.table_numbers.entry(item.key.table.0).or_insert_with(|| {
-            self.tables.push(Table { id: item.key.table.0, ..Table::default() });
-            self.tables.len() - 1
-        });
+        let table = *self
+            .table_numbers
+            .entry(item.key.table.0)
+            .or_insert_with(|| {
+                self.tables.push(Table {
+                    id: item.key.table.0,
+                    ..Table::default()
+                });
+                self.tables.len() - 1
+            });
         let entry = Entry {
             position: item.place.position,
             table,
@@ -140,7 +156,9 @@ impl Builder {
         }
         for (index, cell) in cells.iter().enumerate() {
             let mut slot = self.pools.take_apart(cell, version, &cells);
-            let has_more = cells.get(index + 1).is_some_and(|next| next.column == cell.column);
+            let has_more = cells
+                .get(index + 1)
+                .is_some_and(|next| next.column == cell.column);
             slot.stamp = slot.stamp.with(Stamp::HAS_MORE, has_more);
             self.cells.push(slot);
             self.value_bytes += cell.value.len();
@@ -153,13 +171,28 @@ impl Builder {
     fn count_columns(&mut self, entry: Entry, cells: usize) {
         let (table, kind) = (&mut self.tables[entry.table], entry.kind as usize);
         let slots = &self.cells[self.cells.len() - cells..];
-        let link = |slot: &Slot, layout| (slot.form.layout() == layout).then(|| self.pools.pools.links[slot.value as usize]);
+        let link = |slot: &Slot, layout| {
+            (slot.form.layout() == layout).then(|| self.pools.pools.links[slot.value as usize])
+        };
         self.slots -= table.items[kind] * table.widths[kind];
         let mut index = 0;
         for slot in slots {
-            index += table.columns[index..].iter().take_while(|it| it.id < slot.column).count();
-            if table.columns.get(index).is_none_or(|it| it.id != slot.column) {
-                table.columns.insert(index, Column { id: slot.column, ..Column::default() });
+            index += table.columns[index..]
+                .iter()
+                .take_while(|it| it.id < slot.column)
+                .count();
+            if table
+                .columns
+                .get(index)
+                .is_none_or(|it| it.id != slot.column)
+            {
+                table.columns.insert(
+                    index,
+                    Column {
+                        id: slot.column,
+                        ..Column::default()
+                    },
+                );
                 self.columns += 1;
             }
             let (column, layout) = (&mut table.columns[index], slot.form.layout());
@@ -173,13 +206,19 @@ impl Builder {
                 column.strings.push(slot.value as u32);
             }
             column.has_uuids |= layout == Layout::Uuid;
-            // A column that some relation has filled has shown by then which others it has.
             let is_sampled = column.items[kind] <= KEY_SAMPLE && slots.len() <= 256;
             if is_sampled && (layout == Layout::Integer || layout == Layout::Uuid) {
                 let parent = slots.iter().rev().find_map(|it| link(it, Layout::Child));
-                let note = slots.iter().filter_map(|it| link(it, Layout::Note)).find(|it| it.target == slot.column);
+                let note = slots
+                    .iter()
+                    .filter_map(|it| link(it, Layout::Note))
+                    .find(|it| it.target == slot.column);
                 let own = (entry.kind != Kind::Update).then_some(entry.row);
-                for (sample, row) in column.keys.iter_mut().zip([own, parent.map(|it| it.row), note.map(|it| it.row)]) {
+                for (sample, row) in column.keys.iter_mut().zip([
+                    own,
+                    parent.map(|it| it.row),
+                    note.map(|it| it.row),
+                ]) {
                     sample.extend(row.map(|row| (row.to_parts(), slot.value)));
                 }
             }
@@ -191,24 +230,31 @@ impl Builder {
     pub(crate) fn finish(mut self) -> Result<Vec<u8>> {
         let outlines = self.outlines();
         let mut survey = Walk::new(std::mem::take(&mut self.pools.pools));
-        self.walk(&mut Surveyor, &mut survey, &outlines).ok_or(NONSENSE)?;
+        self.walk(&mut Surveyor, &mut survey, &outlines)
+            .ok_or(NONSENSE)?;
         let (mut walk, mut encoder) = (Walk::new(survey.pools), Encoder::new());
         walk.numbers.take_surveys(survey.numbers);
         walk.texts.packed = survey.texts.packed;
-        self.walk(&mut encoder, &mut walk, &outlines).ok_or(NONSENSE)?;
+        self.walk(&mut encoder, &mut walk, &outlines)
+            .ok_or(NONSENSE)?;
 
         let packed = walk.texts.packed.concat();
-        let compressed = (packed.len() >= MIN_COMPRESSED_BYTES).then(|| zstd::bulk::compress(&packed, ZSTD_LEVEL));
+        let compressed = (packed.len() >= MIN_COMPRESSED_BYTES)
+            .then(|| zstd::bulk::compress(&packed, ZSTD_LEVEL));
         let compressed = compressed.transpose()?.filter(|it| it.len() < packed.len());
         let mut bytes = vec![FIRST_BYTE];
         bytes.put_varint(compressed.as_ref().map_or(0, |_| packed.len() as u64));
         bytes.put_bytes(compressed.as_ref().unwrap_or(&packed));
-        #[cfg(stats)] super::STATS.with(|s| *s.borrow_mut().entry("packed").or_default() += bytes.len() as f64 * 8.0); //STAT
         bytes.put_bytes(&encoder.finish());
         Ok(bytes)
     }
 
-    fn walk(&self, coder: &mut impl Coder, walk: &mut Walk, outlines: &[(u32, Vec<Outline>)]) -> Option<()> {
+    fn walk(
+        &self,
+        coder: &mut impl Coder,
+        walk: &mut Walk,
+        outlines: &[(u32, Vec<Outline>)],
+    ) -> Option<()> {
         walk.tables(coder, outlines)?;
         walk.count(coder, MAX_ITEMS, self.lanes.len())?;
         let (mut transactions, mut entries) = (self.transactions.iter(), self.entries.iter());
@@ -231,16 +277,27 @@ impl Builder {
     fn outlines(&mut self) -> Vec<(u32, Vec<Outline>)> {
         let old_order = Vec::from_iter(self.tables.iter().map(|table| table.id));
         self.tables.sort_unstable_by_key(|table| table.id);
-        let places = Vec::from_iter(old_order.iter().map(|id| self.tables.partition_point(|it| it.id < *id)));
+        let places = Vec::from_iter(
+            old_order
+                .iter()
+                .map(|id| self.tables.partition_point(|it| it.id < *id)),
+        );
         for (entry, _) in &mut self.entries {
             entry.table = places[entry.table];
         }
-        let mut outlines = Vec::from_iter(self.tables.iter().map(|table| (table.id, table.outlines())));
+        let mut outlines =
+            Vec::from_iter(self.tables.iter().map(|table| (table.id, table.outlines())));
         self.find_keys(&mut outlines);
 
         let mut columns = Vec::new();
         for (table, (_, outlines)) in self.tables.iter_mut().zip(&mut outlines) {
-            columns.extend(table.columns.iter_mut().zip(outlines).filter(|(it, _)| !it.strings.is_empty()));
+            columns.extend(
+                table
+                    .columns
+                    .iter_mut()
+                    .zip(outlines)
+                    .filter(|(it, _)| !it.strings.is_empty()),
+            );
         }
         columns.sort_by_key(|(column, _)| std::cmp::Reverse(column.strings.len()));
         let (mut chooser, strings) = (Chooser::default(), &self.pools.pools.strings);
@@ -273,7 +330,8 @@ impl Builder {
                         (true, _) => follows_exactly(sample, &own_uuids),
                     };
                     if relation == NOTED {
-                        outline.is_key_of[NOTED] = votes > 0 || (column.has_uuids && !sample.is_empty());
+                        outline.is_key_of[NOTED] =
+                            votes > 0 || (column.has_uuids && !sample.is_empty());
                     } else if votes > best.0 {
                         best = (votes, Some((column, outline)));
                     }
@@ -325,20 +383,34 @@ fn intern<T: Copy + Eq + Hash>(numbers: &mut HashMap<T, u32>, pool: &mut Vec<T>,
 impl Interned {
     fn string(&mut self, bytes: &[u8]) -> u32 {
         let strings = &mut self.pools.strings;
-        let number = *self.strings.entry(self.hasher.hash_one(bytes)).or_insert_with(|| strings.add(bytes));
-        if strings.get(number) == bytes { number } else { strings.add(bytes) }
+        let number = *self
+            .strings
+            .entry(self.hasher.hash_one(bytes))
+            .or_insert_with(|| strings.add(bytes));
+        if strings.get(number) == bytes {
+            number
+        } else {
+            strings.add(bytes)
+        }
     }
 
     /// `cell` is one of the `cells` of an item, whose newest version is `newest`.
     fn take_apart(&mut self, cell: &Cell, newest: Version, cells: &[&Cell]) -> Slot {
-        let author = cell.edit.map(|edit| edit.author).filter(|it| *it != cell.version.author);
+        let author = cell
+            .edit
+            .map(|edit| edit.author)
+            .filter(|it| *it != cell.version.author);
         let stamp = Stamp::of_edit(cell.edit.map(|edit| edit.kind()))
             .with(Stamp::IS_ERASED, cell.erased)
             .with(Stamp::IS_OLDER, cell.version != newest)
             .with(Stamp::IS_EMPTY, cell.value.is_empty())
             .with(Stamp::HAS_AUTHOR, author.is_some())
             .with(Stamp::IS_SEALED, cell.seal.is_some());
-        let mut slot = Slot { column: cell.column.0, stamp, ..Slot::default() };
+        let mut slot = Slot {
+            column: cell.column.0,
+            stamp,
+            ..Slot::default()
+        };
         if cell.version != newest {
             slot.older = intern(&mut self.versions, &mut self.pools.versions, cell.version);
         }
@@ -349,7 +421,10 @@ impl Interned {
             (slot.first, slot.last) = (edit.first, edit.last);
         }
         if let Some(seal) = &cell.seal {
-            slot.seal = self.pools.strings.add(&[&seal.signer.0[..], seal.signature.as_bytes()].concat());
+            slot.seal = self
+                .pools
+                .strings
+                .add(&[&seal.signer.0[..], seal.signature.as_bytes()].concat());
         }
         if !cell.value.is_empty() {
             (slot.form, slot.value) = self.value(cell, cells);
@@ -360,11 +435,20 @@ impl Interned {
     fn value(&mut self, cell: &Cell, cells: &[&Cell]) -> (Form, i64) {
         let mut link = |layout, link| {
             self.pools.links.push(link);
-            (Form::new(layout, 0, None), self.pools.links.len() as i64 - 1)
+            (
+                Form::new(layout, 0, None),
+                self.pools.links.len() as i64 - 1,
+            )
         };
         if let Some(location) = plain_location(cell) {
             return match location.parent {
-                Some(parent) => link(Layout::Child, Link { target: parent.table.0, row: parent.row }),
+                Some(parent) => link(
+                    Layout::Child,
+                    Link {
+                        target: parent.table.0,
+                        row: parent.row,
+                    },
+                ),
                 None => (Form::new(Layout::Home, 0, None), 0),
             };
         }
@@ -384,7 +468,9 @@ impl Interned {
             View::Empty => unreachable!("an empty value has no form"),
             View::Tag(tag) => (Layout::Tag, tag, 0),
             View::Integer(tag, integer) => (Layout::Integer, tag, integer),
-            View::Bytes(tag, bytes) if is_uuid(tag) && bytes.len() == 16 => (Layout::Uuid, tag, self.string(bytes).into()),
+            View::Bytes(tag, bytes) if is_uuid(tag) && bytes.len() == 16 => {
+                (Layout::Uuid, tag, self.string(bytes).into())
+            }
             View::Bytes(tag, bytes) => (Layout::String, tag, self.string(bytes).into()),
         };
         (Form::new(layout, tag, conversion), value)
@@ -393,19 +479,27 @@ impl Interned {
 
 /// The location that `cell` holds, if the cell can be rebuilt from that and its own scope.
 fn plain_location(cell: &Cell) -> Option<Location> {
-    let location = cell.column.is_location().then(|| Location::decode(&cell.value))??;
+    let location = cell
+        .column
+        .is_location()
+        .then(|| Location::decode(&cell.value))??;
     (location.scope == cell.scope && location.encode() == cell.value).then_some(location)
 }
 
 /// The row that `cell` names, if it ends with the hash of the first cell of one of the item's columns of values.
 fn as_note(cell: &Cell, cells: &[&Cell]) -> Option<Link> {
-    if cell.value.len() != NOTE_BYTES || cell.column.0 < FIRST_NOTE_COLUMN {
+    if cell.value.len() != NOTE_BYTES || cell.column.0 < VALUE_COLUMNS.end {
         return None;
     }
     let (row, hash) = cell.value.split_first_chunk()?;
-    let firsts = cells.chunk_by(|one, next| one.column == next.column).map(|it| it[0]);
-    let is_key = |it: &&Cell| it.column.is_user() && it.column.0 < FIRST_NOTE_COLUMN && it.value.len() <= 64;
-    let key = firsts.filter(is_key).take(64).find(|it| hash_of_key(&[&it.value]) == hash)?;
+    let firsts = cells
+        .chunk_by(|one, next| one.column == next.column)
+        .map(|it| it[0]);
+    let is_key = |it: &&Cell| VALUE_COLUMNS.contains(&it.column.0) && it.value.len() <= 64;
+    let key = firsts
+        .filter(is_key)
+        .take(64)
+        .find(|it| hash_of_key(&[&it.value]) == hash)?;
     Some(Link {
         target: key.column.0,
         row: RowId(u128::from_be_bytes(*row)),

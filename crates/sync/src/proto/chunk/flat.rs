@@ -1,8 +1,12 @@
 //! An item taken apart into numbers, which is what the coder walks through.
 
 use std::num::NonZeroU32;
+use std::ops::Range;
 
-use siding_store::{RowId, Seq, Version, WriterId};
+use siding_store::{CellValue, ColumnId, RowId, Seq, Version, WriterId};
+
+/// The columns that hold users' values. Later ones are bookkeeping. Only the size of a chunk depends on this being right.
+pub(super) const VALUE_COLUMNS: Range<u32> = ColumnId::FIRST_USER.0..1 << 28;
 
 /// Inserts, updates and deletes have little in common.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -185,7 +189,7 @@ impl Form {
 }
 
 /// The value of a cell with [`Layout::Digests`], in an item whose erased cells have these versions.
-pub(super) fn digests(erased: impl Iterator<Item = Version>) -> siding_store::CellValue {
+pub(super) fn digests(erased: impl Iterator<Item = Version>) -> CellValue {
     let mut digests = smallvec::SmallVec::<[_; 16]>::from_iter(erased.map(Version::digest));
     digests.sort_unstable();
     digests.dedup();

@@ -13,7 +13,9 @@ use siding_store::{ScopeId, WriterId};
 use siding_values::cell::is_time;
 
 use super::coder::{Coder, Odds, bit_length};
-use super::flat::{Entry, Form, KINDS, Kind, Layout, Link, Pools, Slot, Stamp, Transaction};
+use super::flat::{
+    Entry, Form, KINDS, Kind, Layout, Link, Pools, Slot, Stamp, Transaction, VALUE_COLUMNS,
+};
 use super::keys::KeyOdds;
 use super::models::{Loose, Ranked, Spread, Usual};
 use super::numbers::{NumberColumn, Numbers, Sort};
@@ -151,7 +153,6 @@ impl Walk {
 
     /// Each table's id and columns, in the order of their ids.
     pub fn tables(&mut self, coder: &mut impl Coder, given: &[(u32, Vec<Outline>)]) -> Option<()> {
-        coder.label("header"); //STAT
         let (mut table_ids, mut column_ids) = (Loose::default(), Loose::default());
         let mut presence = [[[Odds::UNKNOWN; 4]; 3 * KINDS]; 2];
         let (mut next_table, mut columns_left) = (0, MAX_COLUMNS);
@@ -171,23 +172,41 @@ impl Walk {
             for index in 0..count {
                 let mut outline = outlines.get(index).copied().unwrap_or_default();
                 outline.id = code_next_id(coder, &mut column_ids, &mut next_column, outline.id)?;
-                let (odds, mut before) = (&mut presence[usize::from(outline.id < 16)], 0);
+                let (odds, mut before) = (
+                    &mut presence[usize::from(outline.id < VALUE_COLUMNS.start)],
+                    0,
+                );
                 for (kind, candidates) in table.candidates.iter_mut().enumerate() {
-                    before = coder.tree(&mut odds[3 * kind + before], 2, outline.presence[kind] as u64).min(2) as usize;
+                    before = coder
+                        .tree(
+                            &mut odds[3 * kind + before],
+                            2,
+                            outline.presence[kind] as u64,
+                        )
+                        .min(2) as usize;
                     if before != Presence::None as usize {
                         candidates.push(Candidate {
                             index: index as u32,
                             id: outline.id,
-                            is_present: (before == Presence::Some as usize).then_some([Odds::UNKNOWN; 4]),
+                            is_present: (before == Presence::Some as usize)
+                                .then_some([Odds::UNKNOWN; 4]),
                         });
                     }
                 }
-                table.columns.push(Column { outline, ..Column::default() });
+                table.columns.push(Column {
+                    outline,
+                    ..Column::default()
+                });
             }
             self.tables.push(table);
         }
         let odds = TableOdds {
-            by_last: [Odds::of(50, 1), Odds::of(50, 1), Odds::of(50, 1), Odds::LIKELY],
+            by_last: [
+                Odds::of(50, 1),
+                Odds::of(50, 1),
+                Odds::of(50, 1),
+                Odds::LIKELY,
+            ],
             by_rest: [[Odds::UNKNOWN; 4]; 4],
         };
         self.table_odds = vec![odds; self.tables.len().next_power_of_two()];
@@ -199,38 +218,61 @@ impl Walk {
     }
 
     /// A lane, and how many transactions it has.
-    pub fn lane(&mut self, coder: &mut impl Coder, ((scope, writer), count): (Lane, usize)) -> Option<(Lane, usize)> {
-        let same = self.scope.filter(|last| coder.flag(&mut self.has_same_scope, *last == scope));
+    pub fn lane(
+        &mut self,
+        coder: &mut impl Coder,
+        ((scope, writer), count): (Lane, usize),
+    ) -> Option<(Lane, usize)> {
+        let same = self
+            .scope
+            .filter(|last| coder.flag(&mut self.has_same_scope, *last == scope));
         let scope = same.unwrap_or_else(|| ScopeId(coder.bits(64, scope.0)));
         let writer = WriterId(coder.bits(64, writer.0));
         (self.scope, self.stamps.writer, self.position) = (Some(scope), writer, 0);
         Some(((scope, writer), self.count(coder, MAX_ITEMS, count)?))
     }
 
-    pub fn transaction(&mut self, coder: &mut impl Coder, given: Transaction) -> Option<Transaction> {
-        coder.label("versions"); //STAT
-        let version = self.stamps.code_transaction(coder, &mut self.numbers, given.version);
+    pub fn transaction(
+        &mut self,
+        coder: &mut impl Coder,
+        given: Transaction,
+    ) -> Option<Transaction> {
+        let version = self
+            .stamps
+            .code_transaction(coder, &mut self.numbers, given.version);
         self.numbers.begin_transaction(version.time.micros);
-        coder.label("sizes"); //STAT
-        let items = self.numbers.code(coder, &mut self.sizes, given.items as i64) as usize;
+        let items = self
+            .numbers
+            .code(coder, &mut self.sizes, given.items as i64) as usize;
         (self.last, self.items_to_come) = (None, items);
-        (1..=MAX_ITEMS).contains(&items).then_some(Transaction { version, items })
+        (1..=MAX_ITEMS)
+            .contains(&items)
+            .then_some(Transaction { version, items })
     }
 
     /// An item. A reader's `slots` are empty at first.
-    pub fn item<C: Coder>(&mut self, coder: &mut C, given: Entry, slots: &mut Vec<Slot>) -> Option<Entry> {
-        coder.label("gaps"); //STAT
+    pub fn item<C: Coder>(
+        &mut self,
+        coder: &mut C,
+        given: Entry,
+        slots: &mut Vec<Slot>,
+    ) -> Option<Entry> {
         let next = self.position.wrapping_add(1);
-        let gap = self.gaps.code(coder, given.position.wrapping_sub(next) as i64);
+        let gap = self
+            .gaps
+            .code(coder, given.position.wrapping_sub(next) as i64);
         self.position = next.wrapping_add_signed(gap);
-        coder.label("tables"); //STAT
         let table = self.code_table(coder, given.table);
-        coder.label("kinds"); //STAT
         let kind = self.code_kind(coder, table, given.kind);
-        coder.label(if kind == Kind::Insert { "newrows" } else { "rows" }); //STAT
-        let used = if kind == Kind::Insert { Use::Inserted } else { Use::Changed };
+        let used = if kind == Kind::Insert {
+            Use::Inserted
+        } else {
+            Use::Changed
+        };
         let target = self.tables[table].target;
-        let row = self.rows.code(coder, &mut self.numbers, (target, used), given.row);
+        let row = self
+            .rows
+            .code(coder, &mut self.numbers, (target, used), given.row);
         let entry = Entry {
             position: self.position,
             table,
@@ -239,9 +281,16 @@ impl Walk {
         };
         (self.last, self.items_to_come) = (Some(entry), self.items_to_come - 1);
 
-        let mut named = Named { own: (target, row), parent: None, notes: Default::default() };
+        let mut named = Named {
+            own: (target, row),
+            parent: None,
+            notes: Default::default(),
+        };
         self.code_cells(coder, entry, slots, &mut named)?;
-        for slot in slots.iter_mut().filter(|slot| !slot.stamp.has(Stamp::IS_EMPTY)) {
+        for slot in slots
+            .iter_mut()
+            .filter(|slot| !slot.stamp.has(Stamp::IS_EMPTY))
+        {
             self.code_value(coder, table, slot, &named)?;
         }
         (!slots.is_empty()).then_some(entry)
@@ -252,7 +301,10 @@ impl Walk {
         if C::SURVEYS {
             return given;
         }
-        let rest = [0, 0, 1, 2, 2, 2].get(self.items_to_come).copied().unwrap_or(3);
+        let rest = [0, 0, 1, 2, 2, 2]
+            .get(self.items_to_come)
+            .copied()
+            .unwrap_or(3);
         let (greatest, mut node, mut number) = (self.tables.len() - 1, 1, 0);
         let mut last = self.last.map(|it| it.table);
         for shift in (0..bit_length(greatest as u64)).rev() {
@@ -265,20 +317,31 @@ impl Walk {
             let (own, wider) = (&mut odds.by_rest[context][rest], &mut odds.by_last[context]);
             let yes = number | bit <= greatest && coder.leaning_flag(own, wider, given & bit != 0);
             last = last.filter(|last| (last & bit != 0) == yes);
-            (node, number) = (node << 1 | usize::from(yes), number | usize::from(yes) << shift);
+            (node, number) = (
+                node << 1 | usize::from(yes),
+                number | usize::from(yes) << shift,
+            );
         }
         number
     }
 
     #[inline(always)]
     fn code_kind(&mut self, coder: &mut impl Coder, table: usize, given: Kind) -> Kind {
-        let context = self.last.filter(|it| it.table == table).map_or(KINDS, |it| it.kind as usize);
+        let context = self
+            .last
+            .filter(|it| it.table == table)
+            .map_or(KINDS, |it| it.kind as usize);
         let table = &mut self.tables[table];
         let (own, wider) = (&mut table.kinds[context], &mut self.kinds[context]);
         let has = table.candidates.each_ref().map(|it| !it.is_empty());
-        if has[0] && (!(has[1] || has[2]) || coder.leaning_flag(&mut own[0], &mut wider[0], given == Kind::Insert)) {
+        if has[0]
+            && (!(has[1] || has[2])
+                || coder.leaning_flag(&mut own[0], &mut wider[0], given == Kind::Insert))
+        {
             Kind::Insert
-        } else if has[1] && (!has[2] || coder.leaning_flag(&mut own[1], &mut wider[1], given == Kind::Update)) {
+        } else if has[1]
+            && (!has[2] || coder.leaning_flag(&mut own[1], &mut wider[1], given == Kind::Update))
+        {
             Kind::Update
         } else {
             Kind::Delete
@@ -287,25 +350,37 @@ impl Walk {
 
     /// Which cells an item has, and all about them but their values.
     #[inline(always)]
-    fn code_cells<C: Coder>(&mut self, coder: &mut C, entry: Entry, slots: &mut Vec<Slot>, named: &mut Named) -> Option<()> {
+    fn code_cells<C: Coder>(
+        &mut self,
+        coder: &mut C,
+        entry: Entry,
+        slots: &mut Vec<Slot>,
+        named: &mut Named,
+    ) -> Option<()> {
         let (kind, mut earlier) = (entry.kind as usize, Earlier::default());
         let (mut next, mut present) = (0, 0);
         let count = self.tables[entry.table].candidates[kind].len();
         self.slots_left = self.slots_left.checked_sub(count)?;
         for candidate in 0..count {
-            coder.label("presence"); //STAT
             let candidate = &mut self.tables[entry.table].candidates[kind][candidate];
             let is_given = !C::READS && slots.get(next).is_some_and(|it| it.column == candidate.id);
             if let Some(odds) = &mut candidate.is_present {
-                if !coder.leaning_flag(&mut odds[present], &mut self.is_present[kind][present], is_given) {
+                if !coder.leaning_flag(
+                    &mut odds[present],
+                    &mut self.is_present[kind][present],
+                    is_given,
+                ) {
                     continue;
                 }
-                present += usize::from(present < 3 && (1..1 << 28).contains(&(candidate.id & !15)));
+                present += usize::from(present < 3 && VALUE_COLUMNS.contains(&candidate.id));
             }
             let (column, index, mut context) = (candidate.id, candidate.index, kind);
             loop {
                 if C::READS {
-                    slots.push(Slot { column, ..Slot::default() });
+                    slots.push(Slot {
+                        column,
+                        ..Slot::default()
+                    });
                 }
                 let slot = slots.get_mut(next).filter(|_| next < MAX_ITEM_CELLS)?;
                 (slot.index, next) = (index, next + 1);
@@ -320,26 +395,42 @@ impl Walk {
     }
 
     #[inline(always)]
-    fn code_cell<C: Coder>(&mut self, coder: &mut C, (table, context): (usize, usize), earlier: &mut Earlier, slot: &mut Slot, named: &mut Named) {
-        coder.label("stamps"); //STAT
-        let (column, loose) = (&mut self.tables[table].columns[slot.index as usize], &mut self.loose);
+    fn code_cell<C: Coder>(
+        &mut self,
+        coder: &mut C,
+        (table, context): (usize, usize),
+        earlier: &mut Earlier,
+        slot: &mut Slot,
+        named: &mut Named,
+    ) {
+        let (column, loose) = (
+            &mut self.tables[table].columns[slot.index as usize],
+            &mut self.loose,
+        );
         let Slot { stamp, form, .. } = *slot;
         slot.stamp = column.stamps[context].code(coder, stamp, |coder| {
-            self.known_stamps[context].code(coder, stamp, |coder| Stamp(loose.code(coder, stamp.0.into()) as u32))
+            self.known_stamps[context].code(coder, stamp, |coder| {
+                Stamp(loose.code(coder, stamp.0.into()) as u32)
+            })
         });
-        self.stamps.code(coder, (&mut self.numbers, &mut self.pools), earlier, slot);
+        self.stamps
+            .code(coder, (&mut self.numbers, &mut self.pools), earlier, slot);
         if slot.stamp.has(Stamp::IS_SEALED) {
             slot.seal = code_seal(coder, &mut self.pools, slot.seal);
         }
         if slot.stamp.has(Stamp::IS_EMPTY) {
             return;
         }
-        coder.label("forms"); //STAT
         let [first, other] = &mut column.forms;
-        let (own, sibling) = if context == Kind::Insert as usize { (first, other) } else { (other, first) };
+        let (own, sibling) = if context == Kind::Insert as usize {
+            (first, other)
+        } else {
+            (other, first)
+        };
         slot.form = own.code(coder, form, |coder| {
             sibling.find(coder, form).unwrap_or_else(|| {
-                self.known_forms.code(coder, form, |coder| Form(loose.code(coder, form.0)))
+                self.known_forms
+                    .code(coder, form, |coder| Form(loose.code(coder, form.0)))
             })
         });
         let is_note = match slot.form.layout() {
@@ -347,22 +438,35 @@ impl Walk {
             Layout::Note => true,
             _ => return,
         };
-        coder.label(if is_note { "notes" } else { "parents" }); //STAT
         let given = match C::READS {
-            true => Link { target: 0, row: siding_store::RowId(0) },
+            true => Link {
+                target: 0,
+                row: siding_store::RowId(0),
+            },
             false => self.pools.links[slot.value as usize],
         };
         let table = &mut self.tables[table];
         let mut targets = table.columns[slot.index as usize].targets;
-        let id = targets.code(coder, given.target, |coder| coder.bits(32, given.target.into()) as u32);
+        let id = targets.code(coder, given.target, |coder| {
+            coder.bits(32, given.target.into()) as u32
+        });
         table.columns[slot.index as usize].targets = targets;
         // A note does not say which table its row is in.
-        let name = if is_note { 1 << 63 | u64::from(table.id) << 31 ^ u64::from(id) } else { id.into() };
+        let name = if is_note {
+            1 << 63 | u64::from(table.id) << 31 ^ u64::from(id)
+        } else {
+            id.into()
+        };
         let target = self.rows.target(name);
-        let row = self.rows.code(coder, &mut self.numbers, (target, Use::Named), given.row);
+        let row = self
+            .rows
+            .code(coder, &mut self.numbers, (target, Use::Named), given.row);
         if C::READS {
             slot.value = self.pools.links.len() as i64;
-            self.pools.links.push(Link { target: id, row: self.rows.id(row) });
+            self.pools.links.push(Link {
+                target: id,
+                row: self.rows.id(row),
+            });
         }
         if !is_note {
             named.parent = Some((target, row));
@@ -372,42 +476,75 @@ impl Walk {
     }
 
     #[inline(always)]
-    fn code_value<C: Coder>(&mut self, coder: &mut C, table: usize, slot: &mut Slot, named: &Named) -> Option<()> {
-        let (column, layout) = (&mut self.tables[table].columns[slot.index as usize], slot.form.layout());
+    fn code_value<C: Coder>(
+        &mut self,
+        coder: &mut C,
+        table: usize,
+        slot: &mut Slot,
+        named: &Named,
+    ) -> Option<()> {
+        let (column, layout) = (
+            &mut self.tables[table].columns[slot.index as usize],
+            slot.form.layout(),
+        );
         if layout == Layout::String {
             let way = column.outline.way;
-            let strings = column.strings.get_or_insert_with(|| self.texts.begin_column(coder, way));
+            let strings = column
+                .strings
+                .get_or_insert_with(|| self.texts.begin_column(coder, way));
             let shared = (&mut self.numbers, &mut self.pools.strings);
-            slot.value = self.texts.code(coder, shared, strings, slot.value as u32)?.into();
+            slot.value = self
+                .texts
+                .code(coder, shared, strings, slot.value as u32)?
+                .into();
             return Some(());
         }
         if layout != Layout::Integer && layout != Layout::Uuid {
             return Some(());
         }
         if !std::mem::replace(&mut column.knows_relations, true) {
-            let given = column.outline.is_key_of.iter().rev().fold(0, |all, it| all << 1 | u64::from(*it));
+            let given = column
+                .outline
+                .is_key_of
+                .iter()
+                .rev()
+                .fold(0, |all, it| all << 1 | u64::from(*it));
             let relations = coder.tree(&mut self.relations, RELATIONS as u32, given);
-            column.outline.is_key_of = std::array::from_fn(|relation| relations >> relation & 1 == 1);
+            column.outline.is_key_of =
+                std::array::from_fn(|relation| relations >> relation & 1 == 1);
         }
         let keyed = named.row_of(&column.outline);
         if layout == Layout::Integer {
-            coder.label(if keyed.is_some() { if column.outline.is_key_of[OWN] {"ownkeys"} else {"fkeys"} } else if is_time(slot.form.tag()) { "times" } else if slot.form.tag() == 32 { "ints" } else { "numerics" }); //STAT
             slot.value = match keyed {
-                Some((target, row)) => self.keys.code(coder, &mut self.rows.targets[target].keys, row, slot.value),
+                Some((target, row)) => {
+                    self.keys
+                        .code(coder, &mut self.rows.targets[target].keys, row, slot.value)
+                }
                 None => {
-                    let sort = if is_time(slot.form.tag()) { Sort::Time } else { Sort::Plain };
-                    self.numbers.code_value(coder, &mut column.integers, sort, slot.value)
+                    let sort = if is_time(slot.form.tag()) {
+                        Sort::Time
+                    } else {
+                        Sort::Plain
+                    };
+                    self.numbers
+                        .code_value(coder, &mut column.integers, sort, slot.value)
                 }
             };
             return Some(());
         }
         let given = slot.value as u32;
-        let known = keyed.and_then(|(target, row)| self.rows.targets[target].keys.uuids.get(&row).copied());
+        let known =
+            keyed.and_then(|(target, row)| self.rows.targets[target].keys.uuids.get(&row).copied());
         if let Some(known) = known.filter(|it| coder.flag(&mut self.is_known_key, *it == given)) {
             slot.value = known.into();
             return Some(());
         }
-        let number = self.texts.code_uuid(coder, &mut self.pools.strings, column.uuids.get_or_insert_default(), given)?;
+        let number = self.texts.code_uuid(
+            coder,
+            &mut self.pools.strings,
+            column.uuids.get_or_insert_default(),
+            given,
+        )?;
         if let Some((target, row)) = keyed {
             self.rows.targets[target].keys.uuids.insert(row, number);
         }
@@ -428,7 +565,12 @@ impl Named {
     /// The one whose key this column has.
     #[inline(always)]
     fn row_of(&self, column: &Outline) -> Option<(usize, Row)> {
-        let noted = || self.notes.iter().find(|(id, _)| *id == column.id).map(|(_, row)| *row);
+        let noted = || {
+            self.notes
+                .iter()
+                .find(|(id, _)| *id == column.id)
+                .map(|(_, row)| *row)
+        };
         match column.is_key_of {
             [true, ..] => Some(self.own),
             [_, true, _] if self.parent.is_some() => self.parent,
@@ -439,7 +581,12 @@ impl Named {
 }
 
 /// One of a list of rising ids, of which `next` is the least that can come.
-fn code_next_id(coder: &mut impl Coder, odds: &mut Loose, next: &mut u64, given: u32) -> Option<u32> {
+fn code_next_id(
+    coder: &mut impl Coder,
+    odds: &mut Loose,
+    next: &mut u64,
+    given: u32,
+) -> Option<u32> {
     let gap = odds.code(coder, u64::from(given).wrapping_sub(*next));
     let id = u32::try_from(next.checked_add(gap)?).ok()?;
     *next = u64::from(id) + 1;
@@ -456,5 +603,9 @@ fn code_seal<C: Coder>(coder: &mut C, pools: &mut Pools, given: u32) -> u32 {
     for byte in &mut seal {
         *byte = coder.bits(8, (*byte).into()) as u8;
     }
-    if C::READS { pools.strings.add(&seal) } else { given }
+    if C::READS {
+        pools.strings.add(&seal)
+    } else {
+        given
+    }
 }

@@ -30,7 +30,8 @@ impl Anchor {
     }
 
     fn predict(self, row: Row) -> i64 {
-        self.key.wrapping_add(self.slope.wrapping_mul(self.distance(row)))
+        self.key
+            .wrapping_add(self.slope.wrapping_mul(self.distance(row)))
     }
 }
 
@@ -71,9 +72,16 @@ impl KeyOdds {
     pub fn code(&mut self, coder: &mut impl Coder, keys: &mut Keys, row: Row, given: i64) -> i64 {
         let place = u64::from(row.series) << 32 | u64::from(row.counter);
         let at = keys.anchors.partition_point(|it| it.place < place);
-        let in_series = |index: usize| keys.anchors.get(index).copied().filter(|it| it.place >> 32 == place >> 32);
+        let in_series = |index: usize| {
+            keys.anchors
+                .get(index)
+                .copied()
+                .filter(|it| it.place >> 32 == place >> 32)
+        };
         let (near, far) = match (in_series(at.wrapping_sub(1)), in_series(at)) {
-            (Some(below), Some(above)) if above.place - place < place - below.place => (Some(above), Some(below)),
+            (Some(below), Some(above)) if above.place - place < place - below.place => {
+                (Some(above), Some(below))
+            }
             (None, above) => (above, None),
             both => both,
         };
@@ -102,7 +110,9 @@ impl KeyOdds {
             }
         };
         let anchor = Anchor { place, key, slope };
-        if keys.anchors.len() < ANCHORS_MAX && keys.anchors.get(at).is_none_or(|it| it.place != place) {
+        if keys.anchors.len() < ANCHORS_MAX
+            && keys.anchors.get(at).is_none_or(|it| it.place != place)
+        {
             keys.anchors.insert(at, anchor);
         } else {
             keys.anchors[at.min(ANCHORS_MAX - 1)] = anchor;
@@ -111,20 +121,35 @@ impl KeyOdds {
     }
 
     /// A key that `anchor` does not predict, and the slope there.
-    fn code_miss(&mut self, coder: &mut impl Coder, anchor: Anchor, row: Row, given: i64) -> (i64, i64) {
+    fn code_miss(
+        &mut self,
+        coder: &mut impl Coder,
+        anchor: Anchor,
+        row: Row,
+        given: i64,
+    ) -> (i64, i64) {
         let (rise, distance) = (given.wrapping_sub(anchor.key), anchor.distance(row));
-        let slope = rise.checked_div(distance).filter(|it| it * distance == rise);
+        let slope = rise
+            .checked_div(distance)
+            .filter(|it| it * distance == rise);
         // Next to the anchor any key gives a slope, and it is more often a gap.
-        let slope = slope.filter(|it| (1..=SLOPE_MAX).contains(it) && (distance.abs() > 3 || anchor.slope != 1 || *it > 3));
+        let slope = slope.filter(|it| {
+            (1..=SLOPE_MAX).contains(it) && (distance.abs() > 3 || anchor.slope != 1 || *it > 3)
+        });
         if coder.flag(&mut self.has_other_slope, slope.is_some()) {
-            let slope = (self.loose.code(coder, slope.unwrap_or(0) as u64) as i64).clamp(1, SLOPE_MAX);
+            let slope =
+                (self.loose.code(coder, slope.unwrap_or(0) as u64) as i64).clamp(1, SLOPE_MAX);
             self.slopes.insert(row.series, slope);
             return (Anchor { slope, ..anchor }.predict(row), slope);
         }
         // Keys and counters are both handed out in round blocks.
         let guess = anchor.predict(row);
         let miss = given.wrapping_sub(guess);
-        let known_slope = self.slopes.get(&row.series).copied().filter(|_| anchor.slope == 1);
+        let known_slope = self
+            .slopes
+            .get(&row.series)
+            .copied()
+            .filter(|_| anchor.slope == 1);
         let slope = known_slope.unwrap_or(anchor.slope);
         let anchor = Anchor { slope, ..anchor };
         let other_guess = anchor.predict(row);
@@ -133,7 +158,11 @@ impl KeyOdds {
             true => (other_guess, other_miss / slope, slope),
             false => (guess, miss, 1),
         };
-        let zeros = coder.tree(&mut self.round_bits, 4, miss.trailing_zeros().min(15).into());
+        let zeros = coder.tree(
+            &mut self.round_bits,
+            4,
+            miss.trailing_zeros().min(15).into(),
+        );
         let miss = self.misses.code(coder, miss >> zeros) << zeros;
         (guess.wrapping_add(miss.wrapping_mul(step)), step)
     }
@@ -157,14 +186,25 @@ pub(super) fn follows_evenly(sample: &mut [((u128, u32), i64)]) -> usize {
     // The further apart two rows are, the less can a whole slope be chance.
     let weight = |(_, distance): &(i64, i64)| if *distance > 16 { 6 } else { 1 };
     let runs = slopes.chunk_by(|one, next| one.0 == next.0);
-    let votes = runs.filter(|run| run.len() > 1 || run[0].0 == 1 || run[0].1 > 16).map(|run| run.iter().map(weight).sum());
-    votes.max().filter(|votes: &usize| 2 * votes >= pairs).unwrap_or(0)
+    let votes = runs
+        .filter(|run| run.len() > 1 || run[0].0 == 1 || run[0].1 > 16)
+        .map(|run| run.iter().map(weight).sum());
+    votes
+        .max()
+        .filter(|votes: &usize| 2 * votes >= pairs)
+        .unwrap_or(0)
 }
 
 /// The same for uuids, given by their numbers. `own` has the keys of the rows that the chunk has inserted.
-pub(super) fn follows_exactly(sample: &mut [((u128, u32), i64)], own: &HashMap<(u128, u32), i64>) -> usize {
+pub(super) fn follows_exactly(
+    sample: &mut [((u128, u32), i64)],
+    own: &HashMap<(u128, u32), i64>,
+) -> usize {
     sample.sort_unstable();
-    let mut votes = sample.iter().filter(|(row, key)| own.get(row) == Some(key)).count() as isize;
+    let mut votes = sample
+        .iter()
+        .filter(|(row, key)| own.get(row) == Some(key))
+        .count() as isize;
     for pair in sample.windows(2) {
         votes += match (pair[0].0 == pair[1].0, pair[0].1 == pair[1].1) {
             (true, true) => 1,

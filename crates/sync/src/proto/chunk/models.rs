@@ -52,7 +52,11 @@ impl Spread {
         let lead = Odds::of(47, 20);
         Self {
             usual_length: usual_length.clamp(1, 64),
-            is_zero: if usual_length > 4 { Odds::of(1, 8) } else { Odds::of(30, 1) },
+            is_zero: if usual_length > 4 {
+                Odds::of(1, 8)
+            } else {
+                Odds::of(30, 1)
+            },
             is_shorter: Odds::of(40, 6),
             goes_on: [Odds::of(40, 1), Odds::of(50, 6)].map(|it| [it; Self::STEPS_MAX]),
             by_length: [[Odds::of(50, 1), lead, lead, lead]; 10],
@@ -69,20 +73,29 @@ impl Spread {
         }
         let size = given.unsigned_abs();
         let length = self.code_length(coder, bit_length(size));
-        let odds = &mut self.by_length[(length + 5).saturating_sub(self.usual_length).min(9) as usize];
+        let odds =
+            &mut self.by_length[(length + 5).saturating_sub(self.usual_length).min(9) as usize];
         let is_negative = coder.flag(&mut odds[0], given < 0);
         let learned = (length - 1).min(2);
         let noisy = length - 1 - learned;
         let top = coder.tree(odds, learned, size >> noisy) | 1 << learned;
         let size = (top << noisy | coder.bits(noisy, size)) as i64;
-        if is_negative { size.wrapping_neg() } else { size }
+        if is_negative {
+            size.wrapping_neg()
+        } else {
+            size
+        }
     }
 
     #[inline(always)]
     fn code_length(&mut self, coder: &mut impl Coder, given: u32) -> u32 {
         let usual = self.usual_length;
         let is_shorter = usual > 1 && coder.flag(&mut self.is_shorter, given < usual);
-        let (mut length, step, last) = if is_shorter { (usual - 1, -1, 1) } else { (usual, 1, 64) };
+        let (mut length, step, last) = if is_shorter {
+            (usual - 1, -1, 1)
+        } else {
+            (usual, 1, 64)
+        };
         for odds in &mut self.goes_on[usize::from(is_shorter)] {
             if length == last || !coder.flag(odds, given != length) {
                 return length;
@@ -129,7 +142,9 @@ impl<T: Copy + Eq + Hash> Ranked<T> {
         if self.entries.is_empty() {
             return None;
         }
-        let known = (!C::READS).then(|| self.ranks.get(&given).copied()).flatten();
+        let known = (!C::READS)
+            .then(|| self.ranks.get(&given).copied())
+            .flatten();
         if coder.flag(&mut self.is_new, known.is_none()) {
             return None;
         }
@@ -166,7 +181,12 @@ impl<T: Copy + Eq + Hash> Ranked<T> {
 
     /// Both of those in one.
     #[inline]
-    pub fn code<C: Coder>(&mut self, coder: &mut C, given: T, spell: impl FnOnce(&mut C) -> T) -> T {
+    pub fn code<C: Coder>(
+        &mut self,
+        coder: &mut C,
+        given: T,
+        spell: impl FnOnce(&mut C) -> T,
+    ) -> T {
         match self.find(coder, given) {
             Some(value) => value,
             None => self.add::<C>(spell(coder)),
@@ -181,21 +201,39 @@ impl<T: Copy + Eq + Hash> Ranked<T> {
         let noisy = length - learned;
         let room = (last - (1 << length)).min((1 << length) - 1);
         let lead = (given >> noisy) & ((1 << learned) - 1);
-        let lead = bounded_tree(coder, &mut self.leads[length as usize], learned, room >> noisy, lead);
+        let lead = bounded_tree(
+            coder,
+            &mut self.leads[length as usize],
+            learned,
+            room >> noisy,
+            lead,
+        );
         let mask = (1 << noisy) - 1;
-        let rest = coder.up_to((room - (lead << noisy)).min(mask).into(), (given & mask).into());
+        let rest = coder.up_to(
+            (room - (lead << noisy)).min(mask).into(),
+            (given & mask).into(),
+        );
         (1 << length | lead << noisy | rest as u32) - 1
     }
 }
 
 /// Like [`Coder::tree`], for a number that is at most `greatest`.
 #[inline(always)]
-fn bounded_tree(coder: &mut impl Coder, odds: &mut [Odds], depth: u32, greatest: u32, given: u32) -> u32 {
+fn bounded_tree(
+    coder: &mut impl Coder,
+    odds: &mut [Odds],
+    depth: u32,
+    greatest: u32,
+    given: u32,
+) -> u32 {
     let (mut node, mut number) = (1, 0);
     for shift in (0..depth).rev() {
         let bit = 1 << shift;
         let yes = number | bit <= greatest && coder.flag(&mut odds[node], given & bit != 0);
-        (node, number) = (node << 1 | usize::from(yes), number | u32::from(yes) << shift);
+        (node, number) = (
+            node << 1 | usize::from(yes),
+            number | u32::from(yes) << shift,
+        );
     }
     number
 }
@@ -221,7 +259,12 @@ impl<T: Copy + Default> Default for Usual<T> {
 impl<T: Copy + Eq> Usual<T> {
     #[inline(always)]
     pub fn find(&mut self, coder: &mut impl Coder, given: T) -> Option<T> {
-        for (value, odds) in self.values.iter().zip(&mut self.is_it).take(self.count.into()) {
+        for (value, odds) in self
+            .values
+            .iter()
+            .zip(&mut self.is_it)
+            .take(self.count.into())
+        {
             if coder.flag(odds, *value == given) {
                 return Some(*value);
             }
@@ -230,7 +273,12 @@ impl<T: Copy + Eq> Usual<T> {
     }
 
     #[inline(always)]
-    pub fn code<C: Coder>(&mut self, coder: &mut C, given: T, spell: impl FnOnce(&mut C) -> T) -> T {
+    pub fn code<C: Coder>(
+        &mut self,
+        coder: &mut C,
+        given: T,
+        spell: impl FnOnce(&mut C) -> T,
+    ) -> T {
         match self.find(coder, given) {
             Some(value) => value,
             None => self.add(coder, spell),

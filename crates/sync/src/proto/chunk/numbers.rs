@@ -29,11 +29,17 @@ enum Base {
     Previous,
     /// The time of its transaction.
     Commit,
-    /// One of the [`Clocks`].
+    /// The last time of any column that has this base.
     Clock,
 }
 
-const BASES: [Base; 5] = [Base::Zero, Base::Last, Base::Previous, Base::Commit, Base::Clock];
+const BASES: [Base; 5] = [
+    Base::Zero,
+    Base::Last,
+    Base::Previous,
+    Base::Commit,
+    Base::Clock,
+];
 
 /// Each number is `remainder + step * scaled`, and all else is about the scaled ones.
 #[derive(Clone, Copy, Default)]
@@ -50,49 +56,12 @@ struct Plan {
     depth: u32,
 }
 
-/// Only times are tried against the clocks and the commit.
+/// Only times are tried against the clock and the commit.
 #[derive(Clone, Copy, Default, PartialEq)]
 pub(super) enum Sort {
     #[default]
     Plain,
     Time,
-}
-
-/// The latest times of a few streams, such as sessions whose work is interleaved. The most recent comes first.
-#[derive(Default)]
-struct Clocks {
-    times: [i64; Self::COUNT],
-    count: usize,
-    /// Sixteen times the mean length of recent distances. A time that is much further off begins a new stream.
-    usual_length: u32,
-    is_in_transaction: bool,
-}
-
-impl Clocks {
-    const COUNT: usize = 6;
-
-    fn nearest(&self, time: i64) -> usize {
-        let cost = |index: &usize| {
-            let length = bit_length(self.times[*index].abs_diff(time)) as usize;
-            2 * length + if *index == 0 { 0 } else { 3 + index }
-        };
-        (0..self.count).min_by_key(cost).unwrap_or(0)
-    }
-
-    fn advance(&mut self, index: usize, time: i64) {
-        let length = 16 * bit_length(self.times[index].abs_diff(time));
-        let is_new = self.count == 0 || length > self.usual_length + 44;
-        match self.count {
-            0 => {}
-            1 if self.usual_length == 0 => self.usual_length = length,
-            _ => self.usual_length = (7 * self.usual_length + length) / 8,
-        }
-        let dropped = if is_new { self.count.min(Self::COUNT - 1) } else { index };
-        self.count = self.count.max(dropped + 1);
-        self.times.copy_within(..dropped, 1);
-        self.times[0] = time;
-        self.is_in_transaction = true;
-    }
 }
 
 /// Names a column of numbers once it has had one.
@@ -144,10 +113,10 @@ pub(super) struct Numbers {
     plan_odds: PlanOdds,
     spreads: Vec<Spread>,
     bins: Vec<Odds>,
-    /// Columns that follow the clocks alike share two spreads: for a transaction's first time, and for its others.
+    /// Columns that follow the clock alike share two spreads: for a transaction's first time, and for its others.
     clock_spreads: HashMap<(i64, u32), usize>,
-    clocks: Clocks,
-    is_later_clock: [[Odds; Clocks::COUNT]; 2],
+    clock: Option<i64>,
+    is_clock_of_transaction: bool,
     previous: Option<i64>,
     commit: i64,
 }
@@ -170,8 +139,8 @@ impl Numbers {
             spreads: Vec::new(),
             bins: Vec::new(),
             clock_spreads: HashMap::default(),
-            clocks: Clocks::default(),
-            is_later_clock: [[Odds::UNKNOWN; Clocks::COUNT]; 2],
+            clock: None,
+            is_clock_of_transaction: false,
             previous: None,
             commit: 0,
         }
@@ -184,12 +153,18 @@ impl Numbers {
 
     pub fn begin_transaction(&mut self, micros: u64) {
         self.commit = micros as i64;
-        self.clocks.is_in_transaction = false;
+        self.is_clock_of_transaction = false;
     }
 
     /// A number that is part of a user's value, and so may help to predict the next.
     #[inline]
-    pub fn code_value(&mut self, coder: &mut impl Coder, name: &mut NumberColumn, sort: Sort, given: i64) -> i64 {
+    pub fn code_value(
+        &mut self,
+        coder: &mut impl Coder,
+        name: &mut NumberColumn,
+        sort: Sort,
+        given: i64,
+    ) -> i64 {
         let number = self.code_as(coder, name, sort, given);
         self.previous = Some(number);
         number
@@ -200,7 +175,13 @@ impl Numbers {
         self.code_as(coder, name, Sort::Plain, given)
     }
 
-    fn code_as<C: Coder>(&mut self, coder: &mut C, name: &mut NumberColumn, sort: Sort, given: i64) -> i64 {
+    fn code_as<C: Coder>(
+        &mut self,
+        coder: &mut C,
+        name: &mut NumberColumn,
+        sort: Sort,
+        given: i64,
+    ) -> i64 {
         let index = usize::from(*name.0.get_or_insert_with(|| self.begin_column(coder, sort)));
         if C::SURVEYS {
             self.survey(index, sort, given);
@@ -218,39 +199,43 @@ impl Numbers {
     #[inline(always)]
     fn code_new<C: Coder>(&mut self, coder: &mut C, index: usize, given: i64) -> i64 {
         let column = &mut self.columns[index];
-        let (plan, mut model, mut clock) = (column.plan, column.model, 0);
+        let (plan, mut model) = (column.plan, column.model);
         let base = match plan.base {
             Base::Zero => Some(plan.remainder),
             Base::Last => column.last,
             Base::Previous => self.previous,
             Base::Commit => Some(self.commit),
             Base::Clock => {
-                let nearest = if C::READS { 0 } else { self.clocks.nearest(given) };
-                let context = usize::from(self.clocks.is_in_transaction);
-                let odds = &mut self.is_later_clock[context];
-                while clock + 1 < self.clocks.count && coder.flag(&mut odds[clock], nearest > clock) {
-                    clock += 1;
-                }
-                model += context;
-                (self.clocks.count > 0).then_some(self.clocks.times[clock])
+                model += usize::from(self.is_clock_of_transaction);
+                self.clock
             }
         };
         let scaled = if C::READS { 0 } else { plan.scale(given) };
         let scaled = match base {
             None => self.plan_odds.other.code_signed(coder, scaled),
             Some(base) => {
-                let base = if plan.base == Base::Zero { 0 } else { plan.scale(base) };
+                let base = if plan.base == Base::Zero {
+                    0
+                } else {
+                    plan.scale(base)
+                };
                 let origin = base.wrapping_add(plan.origin);
                 let distance = scaled.wrapping_sub(origin);
                 origin.wrapping_add(match plan.span {
-                    Some(span) => code_in_bins(coder, &mut self.bins[model..], plan.depth, span, distance as u64) as i64,
+                    Some(span) => code_in_bins(
+                        coder,
+                        &mut self.bins[model..],
+                        plan.depth,
+                        span,
+                        distance as u64,
+                    ) as i64,
                     None => self.spreads[model].code(coder, distance),
                 })
             }
         };
         let number = scaled.wrapping_mul(plan.step).wrapping_add(plan.remainder);
         if plan.base == Base::Clock {
-            self.clocks.advance(clock, number);
+            (self.clock, self.is_clock_of_transaction) = (Some(number), true);
         }
         if let Some(ranked) = &mut column.ranked {
             ranked.add::<C>(number);
@@ -260,13 +245,8 @@ impl Numbers {
 
     fn survey(&mut self, index: usize, sort: Sort, number: i64) {
         let survey = &mut self.surveys[index];
-        let mut clock = None;
-        if sort == Sort::Time {
-            let nearest = self.clocks.nearest(number);
-            // The very first time costs the same under any plan.
-            clock = Some(if self.clocks.count > 0 { self.clocks.times[nearest] } else { number });
-            self.clocks.advance(nearest, number);
-        }
+        // The very first time costs the same under any plan.
+        let clock = (sort == Sort::Time).then(|| self.clock.replace(number).unwrap_or(number));
         if survey.sample.len() < SAMPLE {
             let commit = (sort == Sort::Time).then_some(self.commit);
             let bases = [self.previous, commit, clock];
@@ -299,7 +279,8 @@ impl Numbers {
         let given = self.surveys.get(index).map(Survey::plan);
         let plan = self.plan_odds.code(coder, sort, given.unwrap_or_default());
         let mut add_spreads = |count| {
-            self.spreads.extend((0..count).map(|_| Spread::around(plan.depth)));
+            self.spreads
+                .extend((0..count).map(|_| Spread::around(plan.depth)));
             self.spreads.len() - count
         };
         let model = if plan.base == Base::Clock {
@@ -324,13 +305,23 @@ impl Numbers {
 
 /// A number up to `span`, as one of equal bins and a place in that.
 #[inline(always)]
-fn code_in_bins<C: Coder>(coder: &mut C, odds: &mut [Odds], depth: u32, span: u64, given: u64) -> u64 {
+fn code_in_bins<C: Coder>(
+    coder: &mut C,
+    odds: &mut [Odds],
+    depth: u32,
+    span: u64,
+    given: u64,
+) -> u64 {
     if depth == 0 {
         return coder.up_to(span, given);
     }
     let width = (span >> depth) + 1;
     let start = coder.tree(odds, depth, if C::READS { 0 } else { given / width }) * width;
-    start + coder.up_to(span.saturating_sub(start).min(width - 1), given.wrapping_sub(start))
+    start
+        + coder.up_to(
+            span.saturating_sub(start).min(width - 1),
+            given.wrapping_sub(start),
+        )
 }
 
 fn common_divisor(mut one: u64, mut other: u64) -> u64 {
@@ -343,7 +334,11 @@ fn common_divisor(mut one: u64, mut other: u64) -> u64 {
 impl Plan {
     #[inline]
     fn scale(self, number: i64) -> i64 {
-        if self.step == 1 { number } else { number.div_euclid(self.step) }
+        if self.step == 1 {
+            number
+        } else {
+            number.div_euclid(self.step)
+        }
     }
 }
 
@@ -353,7 +348,10 @@ impl PlanOdds {
         let step = self.steps.code(coder, given.step, |coder| {
             (other.code(coder, given.step as u64) as i64).max(1)
         });
-        let mut plan = Plan { step, ..Plan::default() };
+        let mut plan = Plan {
+            step,
+            ..Plan::default()
+        };
         if step > 1 && coder.flag(&mut self.has_remainder, given.remainder != 0) {
             plan.remainder = coder.up_to(step as u64 - 1, given.remainder as u64) as i64;
         }
@@ -365,7 +363,8 @@ impl PlanOdds {
         }
         plan.recurs = coder.flag(&mut self.recurs, given.recurs);
         if plan.base == Base::Zero && coder.flag(&mut self.has_bins, given.span.is_some()) {
-            plan.depth = (coder.tree(&mut self.depths[0], 3, given.depth.into()) as u32).min(BIN_DEPTH_MAX);
+            plan.depth =
+                (coder.tree(&mut self.depths[0], 3, given.depth.into()) as u32).min(BIN_DEPTH_MAX);
             plan.span = Some(self.origins[0].code(coder, given.span.unwrap_or(0)));
             plan.origin = self.origins[1].code_signed(coder, given.origin);
         } else {
@@ -430,7 +429,15 @@ impl Survey {
             }
         }
         let (bits, depth, span) = (best.0 + fixed, best.1, Some(span));
-        (bits, Plan { origin, span, depth, ..plan })
+        (
+            bits,
+            Plan {
+                origin,
+                span,
+                depth,
+                ..plan
+            },
+        )
     }
 
     /// The same with a centre, if the numbers have that base.
@@ -455,7 +462,11 @@ impl Survey {
             Base::Clock => 0,
             _ => *distances.select_nth_unstable(middle).1,
         };
-        let sizes = Vec::from_iter(distances.iter().map(|it| it.wrapping_sub(centre).unsigned_abs()));
+        let sizes = Vec::from_iter(
+            distances
+                .iter()
+                .map(|it| it.wrapping_sub(centre).unsigned_abs()),
+        );
         let mut lengths = Vec::from_iter(sizes.iter().map(|size| bit_length(*size)));
         let mut depth = (*lengths.select_nth_unstable(middle).1).min(63);
         if plan.base == Base::Clock {
@@ -469,13 +480,21 @@ impl Survey {
         for distance in distances.iter().map(|it| it.wrapping_sub(origin)) {
             let size = distance.unsigned_abs();
             let noisy = bit_length(size).saturating_sub(2);
-            let class = 2 * (2 * noisy as usize + (size >> noisy) as usize) + usize::from(distance < 0);
+            let class =
+                2 * (2 * noisy as usize + (size >> noisy) as usize) + usize::from(distance < 0);
             counts[class] += 1;
             noise += noisy;
         }
         let learning = if plan.base == Base::Clock { 0.0 } else { share };
         let bits = bits_to_learn(&counts, learning) + noise as f32 + share * fixed as f32;
-        Some((bits, Plan { origin, depth, ..plan }))
+        Some((
+            bits,
+            Plan {
+                origin,
+                depth,
+                ..plan
+            },
+        ))
     }
 
     /// About how many bits the sample takes with ranks, if it takes `bits` without.
@@ -492,7 +511,10 @@ impl Survey {
             *count += 1;
         }
         let [first, second] = [0, 1].map(|half| {
-            let flags = [new[half], (size.div_ceil(2) as u32).saturating_sub(new[half])];
+            let flags = [
+                new[half],
+                (size.div_ceil(2) as u32).saturating_sub(new[half]),
+            ];
             ranks[half] + bits_to_learn(&flags, share) + new[half] as f32 * bits / size as f32
         });
         // The rest of the column is like the second half. Ranks are a little dearer than true counts.
@@ -505,6 +527,7 @@ fn bits_to_learn(counts: &[u32], share: f32) -> f32 {
     let total = counts.iter().sum::<u32>() as f32;
     let used = counts.iter().filter(|count| **count > 0);
     // The sample flatters itself by some 0.7 bits for each symbol.
-    let each = 0.7 + share * 2.0;
-    used.map(|count| *count as f32 * (total / *count as f32).log2() + each).sum()
+    let each = 0.7 + share * 3.0;
+    used.map(|count| *count as f32 * (total / *count as f32).log2() + each)
+        .sum()
 }

@@ -32,7 +32,10 @@ impl Numeral {
     pub fn write(self, out: &mut Vec<u8>) {
         let mut buffer = itoa::Buffer::new();
         let digits = buffer.format(self.number).as_bytes();
-        out.resize(out.len() + usize::from(self.digits).saturating_sub(digits.len()), b'0');
+        out.resize(
+            out.len() + usize::from(self.digits).saturating_sub(digits.len()),
+            b'0',
+        );
         out.extend_from_slice(digits);
         if self.decimals > 0 {
             out.insert(out.len() - usize::from(self.decimals), b'.');
@@ -77,7 +80,12 @@ pub(super) struct Hole {
 
 impl Hole {
     #[inline]
-    pub fn code(&mut self, coder: &mut impl Coder, (numbers, loose): (&mut Numbers, &mut Loose), given: Numeral) -> Numeral {
+    pub fn code(
+        &mut self,
+        coder: &mut impl Coder,
+        (numbers, loose): (&mut Numbers, &mut Loose),
+        given: Numeral,
+    ) -> Numeral {
         let number = numbers.code_value(coder, &mut self.numbers, Sort::Plain, given.number);
         // A number that fills the last width could be padded to it too.
         let fits_last = given.digits == given.fewest_digits().max(self.width);
@@ -91,7 +99,14 @@ impl Hole {
             (code(width), code(given.decimals))
         });
         self.width = width;
-        let numeral = Numeral { number, digits: 0, decimals };
-        Numeral { digits: numeral.fewest_digits().max(width), ..numeral }
+        let numeral = Numeral {
+            number,
+            digits: 0,
+            decimals,
+        };
+        Numeral {
+            digits: numeral.fewest_digits().max(width),
+            ..numeral
+        }
     }
 }

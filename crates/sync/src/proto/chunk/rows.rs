@@ -11,7 +11,7 @@ use super::numbers::{NumberColumn, Numbers};
 /// Any further ones share the first, so that memory is bounded.
 const TARGETS_MAX: usize = 1 << 14;
 /// A row is *recent* if no more than this many have been inserted after it.
-const RECENT_ROWS: u32 = 32;
+const RECENT_ROWS: u32 = 128;
 
 /// Why an item has a row's id.
 #[derive(Clone, Copy, PartialEq)]
@@ -31,9 +31,10 @@ pub(super) struct Row {
 /// The rows of one table, or those that one column's notes name.
 pub(super) struct Target {
     last_inserted: Option<Row>,
-    /// These are for rows that are changed, and for those that are named.
+    /// For rows that are changed, and for those that are named.
     is_recent: [Odds; 2],
-    known: [Ranked<Row>; 2],
+    /// A row that is changed again loses its earlier item, so only named ones recur.
+    named: Ranked<Row>,
     is_last_series: Odds,
     last_series: u32,
     pub keys: Keys,
@@ -85,7 +86,7 @@ impl Rows {
         self.targets.push(Target {
             last_inserted: None,
             is_recent: [Odds::UNKNOWN; 2],
-            known: Default::default(),
+            named: Ranked::default(),
             is_last_series: Odds::of(80, 1),
             last_series: u32::MAX,
             keys: Keys::default(),
@@ -97,7 +98,13 @@ impl Rows {
         RowId::from_parts(self.series[row.series as usize], row.counter)
     }
 
-    pub fn code<C: Coder>(&mut self, coder: &mut C, numbers: &mut Numbers, (target, used): (usize, Use), id: RowId) -> Row {
+    pub fn code<C: Coder>(
+        &mut self,
+        coder: &mut C,
+        numbers: &mut Numbers,
+        (target, used): (usize, Use),
+        id: RowId,
+    ) -> Row {
         let (series, counter) = id.to_parts();
         let known = (!C::READS).then(|| self.series_numbers.get(&series).copied());
         let given = Row {
@@ -106,11 +113,18 @@ impl Rows {
         };
         let last = self.targets[target].last_inserted;
         if used == Use::Inserted {
-            let row = match last.filter(|last| coder.flag(&mut self.has_same_series, last.series == given.series)) {
+            let row = match last
+                .filter(|last| coder.flag(&mut self.has_same_series, last.series == given.series))
+            {
                 Some(last) => {
                     let next = last.counter.wrapping_add(1);
-                    let advance = self.advances.code(coder, (counter.wrapping_sub(next) as i32).into());
-                    Row { counter: next.wrapping_add(advance as u32), ..last }
+                    let advance = self
+                        .advances
+                        .code(coder, (counter.wrapping_sub(next) as i32).into());
+                    Row {
+                        counter: next.wrapping_add(advance as u32),
+                        ..last
+                    }
                 }
                 None => Row {
                     series: self.code_series(coder, given.series, series),
@@ -121,27 +135,41 @@ impl Rows {
             return row;
         }
 
-        let (rows, used) = (&mut self.targets[target], used as usize);
+        let (rows, is_named, used) = (&mut self.targets[target], used == Use::Named, used as usize);
         if let Some(last) = last {
             let age = last.counter.wrapping_sub(counter) as i32;
             let is_recent = last.series == given.series && age.unsigned_abs() <= RECENT_ROWS;
-            if coder.leaning_flag(&mut rows.is_recent[used], &mut self.is_recent[used], is_recent) {
+            if coder.leaning_flag(
+                &mut rows.is_recent[used],
+                &mut self.is_recent[used],
+                is_recent,
+            ) {
                 let age = self.ages.code(coder, age.into());
-                return Row { counter: last.counter.wrapping_sub(age as u32), ..last };
+                return Row {
+                    counter: last.counter.wrapping_sub(age as u32),
+                    ..last
+                };
             }
         }
-        if let Some(row) = rows.known[used].find(coder, given) {
+        if is_named && let Some(row) = rows.named.find(coder, given) {
             return row;
         }
         let last_series = rows.last_series;
-        let series = match last_series != u32::MAX && coder.flag(&mut rows.is_last_series, last_series == given.series) {
+        let series = match last_series != u32::MAX
+            && coder.flag(&mut rows.is_last_series, last_series == given.series)
+        {
             true => last_series,
             false => self.code_series(coder, given.series, series),
         };
         let column = self.counters.entry((target, series)).or_default();
         let counter = numbers.code(coder, column, counter.into()) as u32;
-        self.targets[target].last_series = series;
-        self.targets[target].known[used].add::<C>(Row { series, counter })
+        let (rows, row) = (&mut self.targets[target], Row { series, counter });
+        rows.last_series = series;
+        if is_named {
+            rows.named.add::<C>(row)
+        } else {
+            row
+        }
     }
 
     fn code_series<C: Coder>(&mut self, coder: &mut C, number: u32, series: u128) -> u32 {

@@ -31,19 +31,30 @@ impl Versions {
         }
     }
 
-    fn code(&mut self, coder: &mut impl Coder, numbers: &mut Numbers, writer: WriterId, given: Version) -> Version {
+    fn code(
+        &mut self,
+        coder: &mut impl Coder,
+        numbers: &mut Numbers,
+        writer: WriterId,
+        given: Version,
+    ) -> Version {
         let (micros, mut author) = (given.time.micros, writer);
-        let mut time = HybridTimestamp::at(match coder.flag(&mut self.is_whole, micros % 1000 == 0) {
-            true => (numbers.code(coder, &mut self.milliseconds, (micros / 1000) as i64) as u64).wrapping_mul(1000),
-            false => numbers.code(coder, &mut self.microseconds, micros as i64) as u64,
-        });
+        let mut time =
+            HybridTimestamp::at(match coder.flag(&mut self.is_whole, micros % 1000 == 0) {
+                true => (numbers.code(coder, &mut self.milliseconds, (micros / 1000) as i64)
+                    as u64)
+                    .wrapping_mul(1000),
+                false => numbers.code(coder, &mut self.microseconds, micros as i64) as u64,
+            });
         if !coder.flag(&mut self.is_usual, !given.time.has_floors()) {
             for (floor, given) in time.floors.iter_mut().zip(given.time.floors) {
                 *floor = self.floors.code(coder, given);
             }
         }
         if !coder.flag(&mut self.is_by_writer, given.author == writer) {
-            author = self.authors.code(coder, given.author, |coder| WriterId(coder.bits(64, given.author.0)));
+            author = self.authors.code(coder, given.author, |coder| {
+                WriterId(coder.bits(64, given.author.0))
+            });
         }
         Version { time, author }
     }
@@ -86,17 +97,28 @@ impl Stamps {
         }
     }
 
-    pub fn code_transaction(&mut self, coder: &mut impl Coder, numbers: &mut Numbers, given: Version) -> Version {
+    pub fn code_transaction(
+        &mut self,
+        coder: &mut impl Coder,
+        numbers: &mut Numbers,
+        given: Version,
+    ) -> Version {
         self.newest.code(coder, numbers, self.writer, given)
     }
 
     /// The version and the edit that the slot's stamp says it has.
     #[inline]
-    pub fn code<C: Coder>(&mut self, coder: &mut C, (numbers, pools): (&mut Numbers, &mut Pools), earlier: &mut Earlier, slot: &mut Slot) {
+    pub fn code<C: Coder>(
+        &mut self,
+        coder: &mut C,
+        (numbers, pools): (&mut Numbers, &mut Pools),
+        earlier: &mut Earlier,
+        slot: &mut Slot,
+    ) {
         if slot.stamp.has(Stamp::IS_OLDER) {
-            coder.label("older"); //STAT
             let (given, before) = (slot.older, earlier.older);
-            slot.older = match before.filter(|it| coder.flag(&mut self.is_as_before, *it == given)) {
+            slot.older = match before.filter(|it| coder.flag(&mut self.is_as_before, *it == given))
+            {
                 Some(before) => before,
                 None => self.known_older.code(coder, given, |coder| {
                     code_pooled::<C, _>(&mut pools.versions, given, Version::PENDING, |version| {
@@ -109,11 +131,12 @@ impl Stamps {
         let Some(kind) = slot.stamp.edit_kind() else {
             return;
         };
-        coder.label("edits"); //STAT
         if slot.stamp.has(Stamp::HAS_AUTHOR) {
             let given = slot.author;
             slot.author = self.authors.code(coder, given, |coder| {
-                code_pooled::<C, _>(&mut pools.authors, given, WriterId::MIN, |author| WriterId(coder.bits(64, author.0)))
+                code_pooled::<C, _>(&mut pools.authors, given, WriterId::MIN, |author| {
+                    WriterId(coder.bits(64, author.0))
+                })
             });
         }
         let length = slot.last.wrapping_sub(slot.first);
@@ -128,7 +151,12 @@ impl Stamps {
 }
 
 /// Has `spell` code the value that is numbered `given` in a writer's `pool`, and returns its number in this side's.
-fn code_pooled<C: Coder, T: Copy>(pool: &mut Vec<T>, given: u32, blank: T, spell: impl FnOnce(T) -> T) -> u32 {
+fn code_pooled<C: Coder, T: Copy>(
+    pool: &mut Vec<T>,
+    given: u32,
+    blank: T,
+    spell: impl FnOnce(T) -> T,
+) -> u32 {
     if !C::READS {
         spell(pool[given as usize]);
         return given;

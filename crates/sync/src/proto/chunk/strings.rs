@@ -34,33 +34,48 @@ pub(super) struct Chooser {
 }
 
 impl Chooser {
-    /// `strings` are a column's distinct ones. `text_bytes` is the size of all the chunk's.
+    /// `strings` are a column's distinct ones. `chunk_bytes` is the size of all the chunk's.
     pub fn choose(&mut self, strings: &[&[u8]], chunk_bytes: usize) -> Way {
         let sample = &strings[..strings.len().min(SAMPLE)];
         let bytes: usize = strings.iter().map(|it| it.len() + 1).sum();
         let longest = strings.iter().map(|it| it.len()).max().unwrap_or(0);
-        let count = |is_wanted: fn(&u8) -> bool| sample.iter().flat_map(|it| it.iter()).filter(|it| is_wanted(it)).count();
+        let count = |is_wanted: fn(&u8) -> bool| {
+            sample
+                .iter()
+                .flat_map(|it| it.iter())
+                .filter(|it| is_wanted(it))
+                .count()
+        };
         if longest > TRIAL_BYTES || self.bytes + bytes > Words::BYTES_MAX {
             return Way::Packed;
         }
         let size = count(|_| true);
         let way = if 16 * count(u8::is_ascii_control) > size {
             Way::Packed
-        } else if longest <= PATTERN_BYTES_MAX && count(u8::is_ascii_digit) >= sample.len() && self.has_patterns(sample) {
+        } else if longest <= PATTERN_BYTES_MAX
+            && count(u8::is_ascii_digit) >= sample.len()
+            && self.has_patterns(sample)
+        {
             Way::Patterns
         } else if chunk_bytes < FEW_BYTES {
             Way::Words
         } else {
-            let is_prose = 8 * count(|it| it.is_ascii_alphabetic() || *it == b' ' || *it > 127) >= 7 * size
+            let is_prose = 8 * count(|it| it.is_ascii_alphabetic() || *it == b' ' || *it > 127)
+                >= 7 * size
                 && 16 * (count(|it| *it == b' ') + sample.len()) >= size;
-            if is_prose && !has_phrases(sample) { Way::Words } else { Way::Packed }
+            if is_prose && !has_phrases(sample) {
+                Way::Words
+            } else {
+                Way::Packed
+            }
         };
         self.bytes += if way == Way::Packed { 0 } else { bytes };
         way
     }
 
     fn has_patterns(&mut self, sample: &[&[u8]]) -> bool {
-        let (mut patterns, mut pattern, mut numerals) = (HashSet::default(), Vec::new(), Vec::new());
+        let (mut patterns, mut pattern, mut numerals) =
+            (HashSet::default(), Vec::new(), Vec::new());
         for string in sample {
             take_apart(string, &mut pattern, &mut numerals);
             if !self.patterns.contains(&pattern) && !patterns.contains(&pattern) {
@@ -166,15 +181,21 @@ impl Texts {
 
     #[cold]
     pub fn begin_column<C: Coder>(&mut self, coder: &mut C, given: Way) -> Box<StringColumn> {
-        let way = [Way::Packed, Way::Words, Way::Patterns, Way::Packed][coder.tree(&mut self.ways, 2, given as u64) as usize];
+        let way = [Way::Packed, Way::Words, Way::Patterns, Way::Packed]
+            [coder.tree(&mut self.ways, 2, given as u64) as usize];
         let number = (way == Way::Packed).then_some(self.cursors.len());
         if let Some(number) = number {
             if C::SURVEYS {
                 self.packed.push(Vec::new());
             }
-            let bytes = self.loose.code(coder, self.packed.get(number).map_or(0, Vec::len) as u64);
+            let bytes = self
+                .loose
+                .code(coder, self.packed.get(number).map_or(0, Vec::len) as u64);
             let start = self.cursors.last().map_or(0, |(_, end)| *end);
-            self.cursors.push((start, start.saturating_add(bytes as usize).min(self.packed_bytes)));
+            self.cursors.push((
+                start,
+                start.saturating_add(bytes as usize).min(self.packed_bytes),
+            ));
         }
         Box::new(StringColumn {
             way,
@@ -188,9 +209,17 @@ impl Texts {
     }
 
     /// A string, by its number in `strings`. `None` if what is read makes no sense.
-    pub fn code<C: Coder>(&mut self, coder: &mut C, (numbers, strings): (&mut Numbers, &mut Strings), column: &mut StringColumn, given: u32) -> Option<u32> {
-        coder.label("strings"); //STAT
-        if let Some(last) = column.last.filter(|last| coder.flag(&mut column.is_last, *last == given)) {
+    pub fn code<C: Coder>(
+        &mut self,
+        coder: &mut C,
+        (numbers, strings): (&mut Numbers, &mut Strings),
+        column: &mut StringColumn,
+        given: u32,
+    ) -> Option<u32> {
+        if let Some(last) = column
+            .last
+            .filter(|last| coder.flag(&mut column.is_last, *last == given))
+        {
             return Some(last);
         }
         column.last = column.known.find(coder, given);
@@ -221,16 +250,31 @@ impl Texts {
             Way::Patterns => self.code_patterned(coder, numbers, column, text, out)?,
         }
         let (start, end) = packed_span.unwrap_or((start, strings.bytes.len()));
-        let number = if C::READS { strings.add_span(start, end) } else { given };
+        let number = if C::READS {
+            strings.add_span(start, end)
+        } else {
+            given
+        };
         column.last = Some(column.known.add::<C>(number));
         column.last
     }
 
-    fn code_patterned<C: Coder>(&mut self, coder: &mut C, numbers: &mut Numbers, column: &mut StringColumn, text: &[u8], out: &mut Vec<u8>) -> Option<()> {
+    fn code_patterned<C: Coder>(
+        &mut self,
+        coder: &mut C,
+        numbers: &mut Numbers,
+        column: &mut StringColumn,
+        text: &[u8],
+        out: &mut Vec<u8>,
+    ) -> Option<()> {
         let mut given = u32::MAX;
         if !C::READS {
             take_apart(text, &mut self.pattern, &mut self.numerals);
-            given = self.pattern_numbers.get(&self.pattern[..]).copied().unwrap_or(given);
+            given = self
+                .pattern_numbers
+                .get(&self.pattern[..])
+                .copied()
+                .unwrap_or(given);
         }
         let own = column.patterns.get_or_insert_default();
         let number = match own.find(coder, given) {
@@ -246,7 +290,6 @@ impl Texts {
                 self.holes.len() - 1
             })
         });
-        coder.label("holes"); //STAT
         let holes = &mut self.holes[holes];
         let mut pieces = self.patterns.get(number).split(|byte| *byte == HOLE);
         out.extend_from_slice(pieces.next().filter(|_| C::READS).unwrap_or_default());
@@ -255,7 +298,8 @@ impl Texts {
                 holes.push(Hole::default());
             }
             let given = self.numerals.get(index).copied().unwrap_or_default();
-            let numeral = holes[index.min(HOLES_MAX - 1)].code(coder, (numbers, &mut self.formats), given);
+            let numeral =
+                holes[index.min(HOLES_MAX - 1)].code(coder, (numbers, &mut self.formats), given);
             if C::READS {
                 numeral.write(out);
                 out.extend_from_slice(piece);
@@ -280,20 +324,37 @@ impl Texts {
     }
 
     /// A string of 16 bytes. Any column may have had it before, as a foreign key's has.
-    pub fn code_uuid<C: Coder>(&mut self, coder: &mut C, strings: &mut Strings, column: &mut UuidColumn, given: u32) -> Option<u32> {
-        coder.label("uuids"); //STAT
-        if let Some(last) = column.last.filter(|last| coder.flag(&mut column.is_last, *last == given)) {
+    pub fn code_uuid<C: Coder>(
+        &mut self,
+        coder: &mut C,
+        strings: &mut Strings,
+        column: &mut UuidColumn,
+        given: u32,
+    ) -> Option<u32> {
+        if let Some(last) = column
+            .last
+            .filter(|last| coder.flag(&mut column.is_last, *last == given))
+        {
             return Some(last);
         }
         let uuids = &mut self.uuids;
-        let used_at = (!C::READS).then(|| uuids.last_uses.insert(given, uuids.uses.len())).flatten();
+        let used_at = (!C::READS)
+            .then(|| uuids.last_uses.insert(given, uuids.uses.len()))
+            .flatten();
         let number = if coder.flag(&mut column.is_known, used_at.is_some()) {
-            let age = column.ages.code(coder, (uuids.uses.len() - used_at.unwrap_or(0)) as i64);
-            *uuids.uses.get(uuids.uses.len().wrapping_sub(age as usize))?
+            let age = column
+                .ages
+                .code(coder, (uuids.uses.len() - used_at.unwrap_or(0)) as i64);
+            *uuids
+                .uses
+                .get(uuids.uses.len().wrapping_sub(age as usize))?
         } else if C::READS {
             strings.add(&uuids.spell(coder, 0).to_be_bytes())
         } else {
-            uuids.spell(coder, u128::from_be_bytes(*strings.get(given).first_chunk()?));
+            uuids.spell(
+                coder,
+                u128::from_be_bytes(*strings.get(given).first_chunk()?),
+            );
             given
         };
         uuids.uses.push(number);
@@ -329,7 +390,9 @@ impl Uuids {
         let (high, low) = ((given >> 64) as u64, given as u64);
         let kind = coder.tree(&mut self.kinds, 6, (high >> 12 & 15) << 2 | low >> 62);
         let first = if kind == 7 << 2 | 2 {
-            let step = self.time_steps.code_signed(coder, (high >> 16).wrapping_sub(self.time) as i64);
+            let step = self
+                .time_steps
+                .code_signed(coder, (high >> 16).wrapping_sub(self.time) as i64);
             self.time = self.time.wrapping_add_signed(step);
             self.time
         } else {

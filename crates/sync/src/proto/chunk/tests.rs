@@ -152,7 +152,12 @@ const INTEGER: u8 = 32;
 const TIME: u8 = 36;
 
 fn noise(index: i64) -> i64 {
-    i64::from_le_bytes(*blake3::hash(&index.to_le_bytes()).as_bytes().first_chunk().unwrap())
+    i64::from_le_bytes(
+        *blake3::hash(&index.to_le_bytes())
+            .as_bytes()
+            .first_chunk()
+            .unwrap(),
+    )
 }
 
 proptest! {
@@ -234,7 +239,10 @@ fn single_cell(position: Seq, column: ColumnId, value: &[u8]) -> Item {
 fn each_pattern_costs_about_what_it_has_to() {
     let reference = Vec::from_iter((0..4000).map(noise));
     let bits_each = |value: &dyn Fn(i64) -> i64| {
-        let both = round_trip(INTEGER, &[&reference, &Vec::from_iter((0..4000).map(value))]);
+        let both = round_trip(
+            INTEGER,
+            &[&reference, &Vec::from_iter((0..4000).map(value))],
+        );
         (both - round_trip(INTEGER, &[&reference])) as f64 / 500.0
     };
     assert!(bits_each(&|_| 123_456_789) < 0.05);
@@ -270,9 +278,13 @@ fn integer(number: i64) -> Vec<u8> {
 /// An insert of a child, whose first column has `key`.
 fn child(position: Seq, parent: u32, key: &[u8]) -> Item {
     let parent = Some(RowKey::new(TableId(99), RowId::from_parts(2, parent)));
-    let location = Location { parent, ..Location::GLOBAL };
+    let location = Location {
+        parent,
+        ..Location::GLOBAL
+    };
     let mut item = single_cell(position, ColumnId::LOCATION, &location.encode());
-    item.cells.extend(single_cell(position, ColumnId::FIRST_USER, key).cells);
+    item.cells
+        .extend(single_cell(position, ColumnId::FIRST_USER, key).cells);
     item
 }
 
@@ -287,7 +299,8 @@ fn a_foreign_key_follows_from_its_parent_and_so_does_a_note() {
         let row = RowId::from_parts(2, parent(position)).0.to_be_bytes();
         let note = [&row[..], &hash_of_key(&[&key(position)])].concat();
         let mut item = single_cell(position, ColumnId::FIRST_USER, &key(position));
-        item.cells.extend(single_cell(position, ColumnId(1 << 28), &note).cells);
+        item.cells
+            .extend(single_cell(position, ColumnId(1 << 28), &note).cells);
         item
     }));
     assert!(size(&noted) < 4000 * 17 / 8);
@@ -295,21 +308,27 @@ fn a_foreign_key_follows_from_its_parent_and_so_does_a_note() {
 
 #[test]
 fn a_uuid_is_spelt_once() {
-    let uuid = |parent: u32| [&[6][..], &blake3::hash(&parent.to_le_bytes()).as_bytes()[..16]].concat();
+    let uuid = |parent: u32| {
+        [
+            &[6][..],
+            &blake3::hash(&parent.to_le_bytes()).as_bytes()[..16],
+        ]
+        .concat()
+    };
     let parent = |position: Seq| noise(position as i64) as u32 & 63;
     let children = Vec::from_iter((1..4000).map(|it| child(it, parent(it), &uuid(parent(it)))));
     assert!(size(&children) < 64 * 16 + 4000 * 7 / 8);
 }
 
 #[test]
-fn interleaved_streams_of_times_cost_little_more_than_one() {
-    let mut clocks = [0, 1 << 40, 2 << 40, 3 << 40];
+fn times_in_several_columns_follow_one_clock() {
+    let mut clock = 1 << 50;
     let times = Vec::from_iter((0..4000).map(|index| {
-        let clock = &mut clocks[noise(index) as usize & 3];
-        *clock += noise(-index) & 255;
-        *clock
+        clock += noise(index) & 255;
+        clock
     }));
-    assert!(round_trip(TIME, &[&times]) < 4000 * 11 / 8);
+    let columns = [0, 1].map(|first| Vec::from_iter(times.iter().copied().skip(first).step_by(2)));
+    assert!(round_trip(TIME, &[&columns[0], &columns[1]]) < 4000 * 17 / 16);
 }
 
 proptest! {
@@ -335,8 +354,13 @@ proptest! {
 fn the_largest_item_comes_back() {
     let mut item = single_cell(1, ColumnId::FIRST_USER, &vec![3; 1 << 20]);
     for number in 1..super::MAX_ITEM_CELLS as u32 {
-        let value = if number % 2 == 0 { integer(noise(number.into())) } else { format!("\x03n {number}").into() };
-        item.cells.extend(single_cell(1, ColumnId(16 + number), &value).cells);
+        let value = if number % 2 == 0 {
+            integer(noise(number.into()))
+        } else {
+            format!("\x03n {number}").into()
+        };
+        item.cells
+            .extend(single_cell(1, ColumnId(16 + number), &value).cells);
     }
     size(&[item]);
 }
@@ -344,7 +368,11 @@ fn the_largest_item_comes_back() {
 fn saved_items() -> Vec<Item> {
     let value = |position: Seq| match position % 3 {
         0 => integer(position as i64 * 1000),
-        1 => format!("\x03rail {} at the joint", ["worn", "cracked"][position as usize % 2]).into(),
+        1 => format!(
+            "\x03rail {} at the joint",
+            ["worn", "cracked"][position as usize % 2]
+        )
+        .into(),
         _ => format!("\x03AS-{position:05}").into(),
     };
     Vec::from_iter((1..60).map(|it| child(it, it as u32 / 4, &value(it))))

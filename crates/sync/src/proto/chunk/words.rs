@@ -81,19 +81,27 @@ impl Words {
     }
 
     pub fn count(text: &[u8]) -> i64 {
-        1 + text.iter().filter(|byte| **byte == b' ').count() as i64
+        let add = |count: u32, byte: &u8| count.wrapping_add((*byte == b' ').into());
+        text.iter().fold(1, add).into()
     }
 
     /// A text of `count` words, which a reader appends to `out`. `None` if that is too much.
-    pub fn code<C: Coder>(&mut self, coder: &mut C, count: i64, given: &[u8], out: &mut Vec<u8>) -> Option<()> {
+    pub fn code<C: Coder>(
+        &mut self,
+        coder: &mut C,
+        count: i64,
+        given: &[u8],
+        out: &mut Vec<u8>,
+    ) -> Option<()> {
         if C::SURVEYS {
             return Some(());
         }
         let mut words = given.split(|byte| *byte == b' ');
         for index in 0..count {
-            coder.label("words"); //STAT
             let word = if C::READS { &[] } else { words.next()? };
-            let known = (!C::READS).then(|| self.numbers.get(word).copied()).flatten();
+            let known = (!C::READS)
+                .then(|| self.numbers.get(word).copied())
+                .flatten();
             let number = match self.ranked.find(coder, known.unwrap_or(u32::MAX)) {
                 Some(number) => number,
                 None => {
@@ -115,7 +123,6 @@ impl Words {
     }
 
     fn spell(&mut self, coder: &mut impl Coder, given: &[u8]) -> Option<u32> {
-        coder.label("letters"); //STAT
         let (start, mut classes, mut last_byte) = (self.spelt.bytes.len(), [0, 0], b' ');
         for index in 0..self.room {
             let byte = given.get(index).copied().unwrap_or(b' ');
@@ -125,18 +132,30 @@ impl Words {
                 (odds[0], odds[1]) = (Odds::of(10, 1), Odds::of(20, 1));
                 odds
             });
-            let own = self.after_two.get(classes[0] * (RARE + 1) + classes[1], || [Odds::UNKNOWN; 32]);
+            let own = self
+                .after_two
+                .get(classes[0] * (RARE + 1) + classes[1], || [Odds::UNKNOWN; 32]);
             let mut node = 1;
             last_byte = if coder.leaning_flag(&mut own[0], &mut wider[0], class == RARE) {
-                let own = self.rare_after_one.get(last_byte.into(), || [Odds::UNKNOWN; 256]);
+                let own = self
+                    .rare_after_one
+                    .get(last_byte.into(), || [Odds::UNKNOWN; 256]);
                 for shift in (0..8).rev() {
-                    let bit = coder.leaning_flag(&mut own[node], &mut self.rare[node], byte >> shift & 1 == 1);
+                    let bit = coder.leaning_flag(
+                        &mut own[node],
+                        &mut self.rare[node],
+                        byte >> shift & 1 == 1,
+                    );
                     node = node << 1 | usize::from(bit);
                 }
                 node as u8
             } else {
                 for shift in (0..5).rev() {
-                    let bit = coder.leaning_flag(&mut own[node], &mut wider[node], class >> shift & 1 == 1);
+                    let bit = coder.leaning_flag(
+                        &mut own[node],
+                        &mut wider[node],
+                        class >> shift & 1 == 1,
+                    );
                     node = node << 1 | usize::from(bit);
                 }
                 COMMON[node & 31]

@@ -4,20 +4,20 @@
 use std::vec::IntoIter;
 
 use siding_store::{
-    Cell, CellValue, ColumnId, Dot, HybridTimestamp, Item, Location, RowId,
-    RowKey, ScopeId, TableId, Version, WriterId,
+    Cell, CellValue, ColumnId, Dot, HybridTimestamp, Item, Location, RowId, RowKey, ScopeId,
+    TableId, Version, WriterId,
 };
 use siding_values::cell::{View, write_conversion};
 
 use super::numbers::NumberReader;
-use crate::proto::chunk::NONSENSE;
-use crate::proto::chunk::decode::read_signature;
 use super::strings::{StringColumn, StringReader};
 use super::{
     Age, COLUMN_SLOTS, FULL_VALUE_BYTES, Form, Layout, MAX_ITEMS, MAX_SLOTS, MAX_VALUE_BYTES,
     REFERENCE_COLUMNS, step, text,
 };
 use crate::error::{Error, Result};
+use crate::proto::chunk::NONSENSE;
+use crate::proto::chunk::decode::read_signature;
 use crate::proto::codec::{ByteReader, unzigzag};
 use crate::proto::manifest::Lane;
 
@@ -224,21 +224,14 @@ impl<'a> Group<'a> {
         let older = Versions::read(numbers, older_count)?;
         let (mut columns, mut next_id) = (Vec::<Column>::new(), 0);
         for _ in 0..numbers.get_up_to(MAX_SLOTS)? {
-            *slots = slots
-                .checked_sub(size.max(COLUMN_SLOTS))
-                .ok_or(NONSENSE)?;
+            *slots = slots.checked_sub(size.max(COLUMN_SLOTS)).ok_or(NONSENSE)?;
             let id = next_id + numbers.get_up_to(u32::MAX as usize)?;
             next_id = id + 1;
             let forms = numbers.get_column(size)?;
             let laid_out = |form: &&i64, layout| {
                 Form::from_number(**form).is_some_and(|form| form.layout == layout)
             };
-            let count = |layout| {
-                forms
-                    .iter()
-                    .filter(|form| laid_out(form, layout))
-                    .count()
-            };
+            let count = |layout| forms.iter().filter(|form| laid_out(form, layout)).count();
             let mut references = vec![rows.counters.as_slice()];
             for column in &columns[columns.len().saturating_sub(REFERENCE_COLUMNS)..] {
                 references.extend([
@@ -282,29 +275,29 @@ impl<'a> Group<'a> {
             let Some(form) = Form::from_number(next(&mut column.forms)?) else {
                 continue;
             };
-                if form.age == Age::Older {
-                    older = self.older.next(newest, shared)?;
-                }
-                let version = if form.age == Age::Newest {
-                    newest
-                } else {
-                    older
-                };
-                let value = column.next_value(form, scope, shared)?;
-                let seal = form
-                    .sealed
-                    .then(|| read_signature(&mut shared.signatures))
-                    .transpose()?;
-                cells.push(Cell {
-                    scope,
-                    column: column.id,
-                    version,
-                    place,
-                    erased: form.erased,
-                    value,
-                    seal,
-edit: None,
-});
+            if form.age == Age::Older {
+                older = self.older.next(newest, shared)?;
+            }
+            let version = if form.age == Age::Newest {
+                newest
+            } else {
+                older
+            };
+            let value = column.next_value(form, scope, shared)?;
+            let seal = form
+                .sealed
+                .then(|| read_signature(&mut shared.signatures))
+                .transpose()?;
+            cells.push(Cell {
+                scope,
+                column: column.id,
+                version,
+                place,
+                erased: form.erased,
+                value,
+                seal,
+                edit: None,
+            });
         }
         if cells.is_empty() {
             Err(NONSENSE)

@@ -8,8 +8,8 @@
 //! | less another column | a key and its row id, an end and its start |
 
 use super::entropy::{Decoder, Model};
-use crate::proto::chunk::NONSENSE;
 use crate::error::{Error, Result};
+use crate::proto::chunk::NONSENSE;
 use crate::proto::codec::{ByteReader, unzigzag};
 
 /// Shorter columns are not worth describing.

@@ -14,8 +14,8 @@
 use std::vec::IntoIter;
 
 use super::numbers::{NumberReader, count_firsts, look_up};
-use crate::proto::chunk::NONSENSE;
 use crate::error::Result;
+use crate::proto::chunk::NONSENSE;
 
 const MAX_PATTERN_BYTES: usize = 512;
 /// A string's later numbers share the last column.
