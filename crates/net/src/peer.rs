@@ -7,6 +7,7 @@ pub(crate) mod dialling;
 pub(crate) mod discovery;
 pub(crate) mod fallback;
 pub(crate) mod pace;
+pub(crate) mod parcels;
 pub(crate) mod partners;
 pub(crate) mod report;
 pub(crate) mod schedule;

@@ -17,8 +17,10 @@
 //! l | whatever the caller says          the same       local data, which is not replicated
 //! m | name                              setting        the store's own
 //! n | number                            notes
-//! o | sequence | index                  footprint      the rows of a tablet's recent transactions
+//! o | sequence | index                  footprint      the rows of recent transactions (`write/footprint.rs`)
 //! p | see `cuts.rs`                                   the heads of earlier snapshots, and the cells that only they have
+//! q | a, or b                           sequence       of the last urgent commit that was packed, and of the last of all
+//! q | p | number                        parcel         urgent transactions, kept as they are sent
 //! s | set | scope | level | start       summary        added up by RocksDB's merge operator
 //! t | table                             summary        the same; counts the table's visible rows
 //! u | +                                 summary        the same; counts the writes to the log
@@ -75,6 +77,10 @@ const CHILD_BLOCK_ROWS: u128 = 4096;
 
 pub(crate) const WRITES_ADDED_UP: &[u8] = b"u+";
 pub(crate) const WRITES_STATED: &[u8] = b"u=";
+
+pub(crate) const LAST_PACKED: &[u8] = b"qa";
+pub(crate) const LAST_URGENT: &[u8] = b"qb";
+pub(crate) const PARCELS: &[u8] = b"qp";
 
 pub(crate) const EPOCH: &[u8] = b"mepoch";
 pub(crate) const FLEET: &[u8] = b"mfleet";

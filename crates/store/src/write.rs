@@ -7,6 +7,7 @@ pub(crate) mod commit_hook;
 pub(crate) mod cutter;
 pub(crate) mod editing;
 pub(crate) mod evolution;
+pub(crate) mod footprint;
 mod forwarding;
 pub(crate) mod group;
 pub(crate) mod hidden;

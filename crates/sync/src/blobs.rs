@@ -29,6 +29,7 @@ mod channel;
 mod custody;
 mod excused;
 mod fetch;
+mod hurry;
 mod link;
 mod losses;
 mod message;
@@ -65,6 +66,7 @@ pub(crate) use reference::may_withdraw;
 use crate::authority::Authority;
 use crate::quota::Quotas;
 use custody::Custody;
+use hurry::Hurried;
 use link::{Link, LinkId};
 use message::{Control, Role};
 use tend::Chores;
@@ -112,6 +114,7 @@ struct State {
     role: Role,
     links: BTreeMap<LinkId, Link>,
     wants: BTreeMap<BlobId, Want>,
+    hurried: Hurried,
     /// Its copies count the rows' values that are being fetched.
     turn: Arc<()>,
     /// The blobs of strict commits and of held batches that no row refers to yet, and who may read each.
@@ -123,7 +126,7 @@ struct State {
     denied: BTreeSet<BlobId>,
     /// What [`Exchange::tend`] has yet to look into.
     events: VecDeque<Event>,
-    /// Numbers links, wants and searches. It starts at random, so that searches' ids are unique.
+    /// Numbers links, wants and searches. It starts at random, so that searches' ids are unique, and above every [rank](Hurried).
     counter: u64,
     /// Set when the disk has refused a slice. Nothing is read in the background until then.
     full_until: Option<Instant>,
@@ -180,13 +183,14 @@ impl Exchange {
             },
             links: BTreeMap::new(),
             wants: BTreeMap::new(),
+            hurried: Hurried::default(),
             turn: Arc::default(),
             lent: BTreeSet::new(),
             custody: Custody::default(),
             excused: BTreeMap::new(),
             denied: BTreeSet::new(),
             events: VecDeque::new(),
-            counter: store.writers()[0].0 >> 1,
+            counter: store.writers()[0].0 >> 1 | 1 << 61,
             full_until: None,
             is_nearly_full: false,
             is_shut_out: false,

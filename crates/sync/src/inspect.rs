@@ -5,6 +5,7 @@ use crate::error::Result;
 use crate::proto::codec::{seal, unseal};
 use crate::proto::frame::{Continuation, Frame};
 use crate::proto::message::ControlMessage;
+use crate::proto::parcel::ParcelFrame;
 
 /// A frame without its version and checksum, if those are right.
 pub fn body(frame: &[u8]) -> Result<&[u8]> {
@@ -28,6 +29,11 @@ pub fn bulk(body: &[u8]) -> Result<()> {
     } else {
         crate::proto::chunk::decode(chunk, |_| Ok(()))
     }
+}
+
+/// Decodes a body as a parcel, with its rows.
+pub fn parcel(body: &[u8]) -> Result<()> {
+    ParcelFrame::decode(seal(body.to_vec()))?.blobs().map(drop)
 }
 
 /// Decodes a frame about large values. Those have no checksum.

@@ -19,6 +19,8 @@
 //! meanwhile ([`Session::receive_bulk_prefix`]), and run each [`Session::next_flush`]. A transfer
 //! then resumes at the byte where it stopped.
 //!
+//! Urgent transactions have a third stream: see [`Session::next_parcel`] and [`Session::handle_parcels`].
+//!
 //! After any call, any change of the store, any wake and at the session's deadlines, ask again for
 //! [`Session::next_control`], [`Session::next_bulk`] and [`Replica::next_apply_task`]. Any error
 //! ends the session: close the connection, show the error and dial again. A full disk is no error:
@@ -48,6 +50,7 @@ pub use error::{Error, Result};
 pub use gc::collector::Collection;
 pub use proto::codec::MAX_FRAME_BYTES;
 pub use proto::manifest::Progress;
+pub use proto::parcel::MAX_PARCEL_BYTES;
 pub use replica::Replica;
 pub use replica::task::ApplyTask;
 pub use session::flush::Flush;

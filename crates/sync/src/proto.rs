@@ -5,3 +5,4 @@ pub(crate) mod codec;
 pub(crate) mod frame;
 pub(crate) mod manifest;
 pub(crate) mod message;
+pub(crate) mod parcel;

@@ -3,7 +3,9 @@
 //! Locks are taken in this order: a session's, the schedule, the relays or the shortages, and last
 //! the inbox.
 
+mod packer;
 pub(crate) mod reissue;
+pub(crate) mod shelf;
 pub(crate) mod task;
 pub(crate) mod wants;
 
@@ -30,7 +32,9 @@ use crate::proto::chunk::MAX_ITEMS;
 use crate::quota::Quotas;
 use crate::reconcile::hand_over::Bookmark;
 use crate::reconcile::sets::{is_within, position};
+use crate::replica::packer::Packer;
 use crate::replica::reissue::Reissuers;
+use crate::replica::shelf::Shelf;
 use crate::replica::task::{ApplyTask, ScopeDrop, Work};
 use crate::replica::wants::Wants;
 use crate::staging::inbox::SharedInbox;
@@ -58,6 +62,8 @@ pub struct Replica {
     pub(crate) offer_slots: OfferSlots,
     pub(crate) wants: Wants,
     pub(crate) reissuers: Arc<Reissuers>,
+    pub(crate) packer: Packer,
+    pub(crate) shelf: Shelf,
     pub(crate) collector: Collector,
     /// How many repairs have been applied since the start.
     pub(crate) repairs: AtomicU64,
@@ -121,6 +127,8 @@ impl Replica {
         Ok(Arc::new(Self {
             inbox: recover_inbox(&store, &*authority, &blobs, &config, now)?,
             quotas: blobs.row_quotas.clone(),
+            packer: Packer::open(&store, now)?,
+            shelf: Shelf::open(store.clone(), blobs.clone())?,
             blobs,
             retention: Retention::open(&config.staging_directory, now)?,
             schedule: Mutex::default(),
@@ -523,6 +531,7 @@ impl Replica {
     /// from one thread. On a node where nothing changes it reads nothing.
     pub fn collect(&self, interval: Duration) -> Result<u64> {
         let clear_cache = || self.chunks.clear(self.store.snapshot().sequence());
+        self.shelf.tidy()?;
         self.collector.collect(interval, clear_cache)
     }
 

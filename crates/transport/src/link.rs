@@ -1,4 +1,4 @@
-//! One QUIC connection, as six *lanes* of frames in each direction, and the watch for its silence.
+//! One QUIC connection, as seven *lanes* of frames in each direction, and the watch for its silence.
 //!
 //! Each lane is a one-way stream, so a transfer of rows never stands in front of a short message.
 //!
@@ -21,7 +21,8 @@ use crate::liveness::Contact;
 use crate::meter::Meter;
 use crate::route::{Reading, Route, Stage};
 
-pub const LANES: u64 = 6;
+/// Those of [`Lanes`], and one that is opened when it is first needed.
+pub const LANES: u64 = 7;
 
 /// The lanes of one direction.
 pub struct Lanes<T> {
@@ -87,8 +88,7 @@ impl Link {
 
     /// Opens our lanes. The peer learns of them all with the first frame of the last, which is the hello.
     pub async fn open_lanes(&mut self) -> io::Result<Lanes<FrameWriter>> {
-        let mut handle = Handle::clone(&self.line.handle);
-        let mut open = async || handle.open_send_stream().await.map(FrameWriter);
+        let open = async || self.line.open_lane().await;
         Ok(Lanes {
             control: open().await?,
             bulk: open().await?,
@@ -103,17 +103,7 @@ impl Link {
 
     /// Waits for the peer's lanes.
     pub async fn accept_lanes(&mut self) -> io::Result<Lanes<FrameReader>> {
-        let mut accept = async || -> io::Result<FrameReader> {
-            let stream = self
-                .acceptor
-                .accept_receive_stream()
-                .await?
-                .ok_or_else(closed)?;
-            Ok(FrameReader {
-                stream,
-                unread: Bytes::new(),
-            })
-        };
+        let mut accept = async || self.accept_lane().await;
         Ok(Lanes {
             control: accept().await?,
             bulk: accept().await?,
@@ -123,6 +113,15 @@ impl Link {
                 data: accept().await?,
             },
             greeting: accept().await?,
+        })
+    }
+
+    /// Waits for the peer's next lane. One that follows the greeting comes with its first frame.
+    pub async fn accept_lane(&mut self) -> io::Result<FrameReader> {
+        let stream = self.acceptor.accept_receive_stream().await?;
+        Ok(FrameReader {
+            stream: stream.ok_or_else(closed)?,
+            unread: Bytes::new(),
         })
     }
 }
@@ -143,6 +142,12 @@ pub struct Line {
 }
 
 impl Line {
+    /// Opens our next lane. Nodes of other releases know only those up to the greeting, and must be able to read that.
+    pub async fn open_lane(&self) -> io::Result<FrameWriter> {
+        let stream = Handle::clone(&self.handle).open_send_stream().await?;
+        Ok(FrameWriter(stream))
+    }
+
     pub fn reading(&self) -> Reading {
         self.route.reading()
     }

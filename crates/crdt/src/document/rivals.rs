@@ -11,7 +11,7 @@ use std::ops::Range;
 use smallvec::SmallVec;
 
 use crate::document::edit::{Edit, Role};
-use crate::document::{Cell, Document, find};
+use crate::document::{Cell, CellValue, Document, Item, find};
 use crate::ids::{ColumnId, ScopeId, WriterId};
 use crate::stamp::Version;
 
@@ -146,6 +146,39 @@ impl Document {
         let mut known = self.rivals_in(scope).iter().chain(winner);
         (cell.may_win() && winner.is_none_or(|winner| cell.compare_writes(winner).is_gt()))
             || (cell.edit.is_some() && !known.any(stands_for_it))
+    }
+
+    /// Marks that end all that this row has ended in the columns which `item` writes, at that item's place. A cell of the row
+    /// ends each of them or is the same, so they leave no trace where the row is as it is here.
+    pub fn marks_for(&self, item: &Item) -> Vec<Cell> {
+        let mut marks = Vec::new();
+        for cell in self.all_cells_in(item.scope) {
+            let Some(mut edit) = cell.edit else {
+                continue;
+            };
+            if cell.place == item.place || item.cells.iter().all(|it| it.column != cell.column) {
+                continue;
+            }
+            // Any other edit has ended its author's earlier ones, and lives on itself.
+            if edit.role != Role::Mark {
+                edit.last = edit.last.saturating_sub(1);
+            }
+            if edit.first <= edit.last {
+                marks.push(Cell {
+                    place: item.place,
+                    erased: false,
+                    value: CellValue::new(),
+                    seal: None,
+                    edit: Some(Edit {
+                        role: Role::Mark,
+                        is_away: false,
+                        ..edit
+                    }),
+                    ..*cell
+                });
+            }
+        }
+        marks
     }
 
     /// The values of `old`, an earlier state of this row, that have since been ended as [archived](Role::Archived).

@@ -90,6 +90,11 @@ pub trait Schema: Any + Send + Sync {
         !definitions.is_empty()
     }
 
+    /// Whether this cell of a definition can be what a row [rests on](Self::rests_on).
+    fn bears_on_rows(&self, _cell: ColumnId) -> bool {
+        true
+    }
+
     /// Says how an unchanged row of a stale table goes from the entries of `earlier` to those of this schema.
     fn rederive(
         &self,

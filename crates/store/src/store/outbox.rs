@@ -1,14 +1,73 @@
-//! Trimming the footprints of transactions (`write/outbox.rs`).
+//! What is stored for the transactions that go ahead of others (`write/outbox.rs`): footprints, heads and parcels.
 
 use std::sync::atomic::Ordering;
 
-use siding_disk::Result;
+use siding_crdt::VersionVector;
+use siding_crdt::bytes::Reader;
+use siding_disk::{Error, Result};
 
 use crate::keys;
+use crate::read::snapshot::Snapshot;
 use crate::store::Store;
-use crate::write::outbox::{OUTBOX_BYTES, TRIM_EVERY_BYTES};
+use crate::write::batch::Publication;
+use crate::write::footprint::{OUTBOX_BYTES, TRIM_EVERY_BYTES};
+
+/// One write of what [`Store::store_parcels`] keeps.
+#[derive(Default)]
+pub struct ParcelWrites {
+    /// Those under which this node is sending cells that it already has. Unlike own heads that a peer brings, they are no sign
+    /// of a copied folder.
+    pub own_heads: VersionVector,
+    /// By their numbers. `None` removes one.
+    pub parcels: Vec<(u64, Option<Vec<u8>>)>,
+    /// The new [`Snapshot::last_packed_commit`].
+    pub packed_through: Option<u64>,
+}
+
+impl Snapshot {
+    /// The stored parcels, in the order of their numbers.
+    pub fn parcels(&self) -> impl Iterator<Item = Result<(u64, Vec<u8>)>> {
+        let cursor = self.scan_prefix(keys::PARCELS, keys::PARCELS.len());
+        cursor.decoded(|key, value| Ok((number(key)?, value.to_vec())))
+    }
+
+    /// The urgent transactions of the snapshots up to this sequence have been put into parcels, or will not be.
+    pub fn last_packed_commit(&self) -> Result<u64> {
+        self.sequence_at(keys::LAST_PACKED)
+    }
+
+    /// The sequence of the first snapshot that had this node's newest urgent transaction.
+    pub fn last_urgent_commit(&self) -> Result<u64> {
+        self.sequence_at(keys::LAST_URGENT)
+    }
+
+    fn sequence_at(&self, key: &[u8]) -> Result<u64> {
+        self.read(key, number)?.unwrap_or(Ok(0))
+    }
+}
+
+fn number(bytes: &[u8]) -> Result<u64> {
+    let number = Reader(bytes).u64();
+    number.ok_or_else(|| Error::damaged("the record of urgent transactions"))
+}
 
 impl Store {
+    /// Writes all of `writes` in one step.
+    pub fn store_parcels(&self, writes: ParcelWrites) -> Result<()> {
+        let mut heads = writes.own_heads.values();
+        assert!(heads.all(|head| head.origin.node == self.node()));
+        let mut publication = Publication::new(Vec::new(), writes.own_heads);
+        for (number, bytes) in writes.parcels {
+            let key = [keys::PARCELS, &number.to_be_bytes()].concat();
+            publication.local.set(key, bytes);
+        }
+        if let Some(sequence) = writes.packed_through {
+            let value = sequence.to_be_bytes().to_vec();
+            publication.local.set(keys::LAST_PACKED.to_vec(), Some(value));
+        }
+        self.merge(publication, Vec::new())
+    }
+
     /// Removes the oldest footprints if there are too many. It is cheap to call often.
     pub fn trim_outbox(&self) -> Result<()> {
         const KEYS_AT_ONCE: usize = 4096;

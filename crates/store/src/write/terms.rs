@@ -7,6 +7,7 @@ use siding_crdt::{Dependency, RowKey, ScopeId, ScopeSet, Version, VersionVector}
 use siding_disk::{Error, Result};
 
 use crate::read::snapshot::Snapshot;
+use crate::write::footprint::FinishedFootprint;
 use crate::write::placer::Placer;
 use crate::write::recording::Recording;
 use crate::write::shared::{CommitLock, Shared};
@@ -41,8 +42,7 @@ pub(crate) enum Source {
         moved: Vec<RowKey>,
         inherited: Vec<Dependency>,
         ticket: Ticket,
-        /// Encoded.
-        footprint: Option<Vec<u8>>,
+        footprint: Option<FinishedFootprint>,
         /// They keep the commit's large values until a snapshot refers to them.
         _blob_pins: Vec<BlobPin>,
     },

@@ -12,7 +12,6 @@
 //! still has the row, and learns from a held batch's live set that it is to go. So the peer says which
 //! rows those are: see [`CollectedRows`].
 
-use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
@@ -104,10 +103,10 @@ fn primary_key_digest(snapshot: &Snapshot, table: TableId, row: &Document) -> Op
         .map(u64::from_le_bytes)
 }
 
-/// The lacking writes that took rows out of one index.
+/// The writes that took rows out of one index.
 #[derive(Default)]
 struct Departures {
-    /// Deletes, by the key that the peer has for the row.
+    /// Deletes, by the key that the row had.
     by_key: BTreeMap<KeyValues, Vec<Place>>,
     others: Vec<Place>,
 }
@@ -116,153 +115,138 @@ struct Departures {
 pub(super) struct Vacancies<'a> {
     snapshot: &'a Snapshot,
     peer: &'a PeerView<'a>,
+    /// Whether other nodes are meant too, which may lack any delete that has not been collected.
+    is_for_all: bool,
     known: BTreeMap<(TableId, Vec<ColumnId>), Departures>,
 }
 
 impl<'a> Vacancies<'a> {
-    pub(super) fn new(snapshot: &'a Snapshot, peer: &'a PeerView<'a>) -> Self {
+    pub(super) fn new(snapshot: &'a Snapshot, peer: &'a PeerView<'a>, is_for_all: bool) -> Self {
         Self {
             snapshot,
             peer,
+            is_for_all,
             known: BTreeMap::new(),
         }
     }
 
-    /// Adds to `places` the writes that the peer lacks, and that `rows` may rely on as they now are.
-    /// Tells whether those are all: a delete that has been collected has no place.
-    pub(super) fn add_relied_on(
+    /// The writes that one transaction may rely on, whose `changes` are in the order of their rows. `None` if one of those
+    /// is a delete that has been collected, which has no place.
+    pub(super) fn relied_on(
         &mut self,
-        rows: &[(RowKey, Document)],
-        places: &mut BTreeMap<Place, bool>,
-    ) -> Result<bool> {
+        changes: &[(RowKey, Document)],
+    ) -> Result<Option<Vec<Place>>> {
         let (snapshot, peer) = (self.snapshot, self.peer);
-        let schema = snapshot.schema();
-        let mut require = |found: &[Place]| {
-            for place in found {
-                places.entry(*place).or_insert(true);
-            }
-        };
-        for rows in rows.chunk_by(|one, next| one.0.table == next.0.table) {
-            let table = rows[0].0.table;
+        let (schema, mut places) = (snapshot.schema(), Vec::new());
+        for changes in changes.chunk_by(|one, next| one.0.table == next.0.table) {
+            let table = changes[0].0.table;
+            let changes = || changes.iter().map(|(_, change)| change);
             for columns in schema.unique_keys(table) {
-                let mut arriving = Vec::from_iter(rows.iter().map(|(_, row)| row));
-                arriving.retain(|row| !row.is_deleted() && is_new_in(row, &columns, peer));
+                let arriving = Vec::from_iter(changes().filter(|it| takes_key(it, &columns)));
                 if arriving.is_empty() {
                     continue;
                 }
                 let may_clash =
                     |row: &&Document| peer.collected.may_clash(snapshot, table, row, &columns);
                 if arriving.iter().any(may_clash) {
-                    return Ok(false);
+                    return Ok(None);
                 }
                 let departures = self.departures(table, &columns)?;
-                require(&departures.others);
+                places.extend(&departures.others);
                 for row in arriving {
                     let Some(key) = key_values(snapshot, table, row, &columns) else {
-                        departures.by_key.values().for_each(|it| require(it));
+                        places.extend(departures.by_key.values().flatten());
                         break;
                     };
-                    if let Some(deletes) = departures.by_key.get(&key) {
-                        require(deletes);
-                    }
+                    places.extend(departures.by_key.get(&key).into_iter().flatten());
                 }
             }
             for referrer in schema.referrers(table) {
-                let leaves = |(_, row): &(RowKey, Document)| {
-                    !leavings(row, &referrer.parent_columns, peer).is_empty()
-                };
-                if rows.iter().any(leaves) {
+                if changes().any(|it| gives_up_key(it, &referrer.parent_columns)) {
                     if peer.collected.tables.contains_key(&referrer.child) {
-                        return Ok(false);
+                        return Ok(None);
                     }
                     let departures = self.departures(referrer.child, &referrer.child_columns)?;
-                    require(&departures.others);
-                    departures.by_key.values().for_each(|it| require(it));
+                    places.extend(&departures.others);
+                    places.extend(departures.by_key.values().flatten());
                 }
             }
         }
-        Ok(true)
+        Ok(Some(places))
     }
 
     fn departures(&mut self, table: TableId, columns: &[ColumnId]) -> Result<&Departures> {
-        Ok(match self.known.entry((table, columns.to_vec())) {
-            Entry::Occupied(entry) => entry.into_mut(),
-            Entry::Vacant(entry) => entry.insert(find(self.snapshot, self.peer, table, columns)?),
-        })
+        let index = (table, columns.to_vec());
+        if !self.known.contains_key(&index) {
+            let found = self.find(table, columns)?;
+            self.known.insert(index.clone(), found);
+        }
+        Ok(&self.known[&index])
     }
-}
 
-fn find(
-    snapshot: &Snapshot,
-    peer: &PeerView<'_>,
-    table: TableId,
-    columns: &[ColumnId],
-) -> Result<Departures> {
-    let mut keys = Vec::new();
-    for (&(scope, writer), &covered) in peer.behind {
-        let dots = Dot::new(writer, covered.saturating_add(1))..=Dot::new(writer, u64::MAX);
-        for item in snapshot.item_keys(scope, dots) {
-            let (place, key) = item?;
-            if key.table == table && peer.lacks(scope, place) {
-                keys.push(key);
+    fn find(&self, table: TableId, columns: &[ColumnId]) -> Result<Departures> {
+        let (snapshot, peer) = (self.snapshot, self.peer);
+        let mut keys = Vec::new();
+        for (&(scope, writer), &covered) in peer.behind {
+            let dots = Dot::new(writer, covered.saturating_add(1))..=Dot::new(writer, u64::MAX);
+            for item in snapshot.item_keys(scope, dots) {
+                let (place, key) = item?;
+                if key.table == table && peer.lacks(scope, place) {
+                    keys.push(key);
+                }
             }
         }
-    }
-    keys.sort_unstable();
-    keys.dedup();
+        if self.is_for_all {
+            let mut graves = snapshot.graves(table);
+            while let Some((row, _)) = graves.advance()? {
+                keys.push(RowKey::new(table, row));
+            }
+        }
+        keys.sort_unstable();
+        keys.dedup();
 
-    let keeps_values = snapshot.schema().key_columns(table) == columns;
-    let mut departures = Departures::default();
-    for row in snapshot.documents(&keys)? {
-        let row = row?;
-        let places = leavings(&row, columns, peer);
-        if places.is_empty() {
-            continue;
+        let keeps_values = snapshot.schema().key_columns(table) == columns;
+        let mut departures = Departures::default();
+        for row in snapshot.documents(&keys)? {
+            let row = row?;
+            let Some(inserted) = row.cell(ColumnId::LOCATION).map(|root| root.version) else {
+                continue;
+            };
+            // A peer that lacks the insert too can be given that in an earlier step than the delete.
+            let leaves = |cell: &&Cell| {
+                let is_new_key = columns.contains(&cell.column) && cell.version != inserted;
+                (cell.column == ColumnId::DELETED || is_new_key)
+                    && (self.is_for_all || peer.lacks(cell.scope, cell.place))
+            };
+            let leavings = row.cells().iter().filter(leaves);
+            let places = Vec::from_iter(leavings.map(|cell| (cell.scope, cell.place)));
+            if places.is_empty() {
+                continue;
+            }
+            let is_unchanged = |it: &ColumnId| row.cell(*it).map(|it| it.version) == Some(inserted);
+            if keeps_values
+                && columns.iter().all(is_unchanged)
+                && let Some(key) = key_values(snapshot, table, &row, columns)
+            {
+                departures.by_key.entry(key).or_default().extend(places);
+            } else {
+                departures.others.extend(places);
+            }
         }
-        let inserted = row.cell(ColumnId::LOCATION).map(|root| root.version);
-        let is_unchanged = |column: &ColumnId| row.cell(*column).map(|it| it.version) == inserted;
-        if keeps_values
-            && columns.iter().all(is_unchanged)
-            && let Some(key) = key_values(snapshot, table, &row, columns)
-        {
-            let deletes = departures.by_key.entry(key);
-            deletes.or_default().extend(places);
-        } else {
-            departures.others.extend(places);
-        }
+        Ok(departures)
     }
-    Ok(departures)
 }
 
-fn is_lacking(cell: &Cell, peer: &PeerView<'_>) -> bool {
-    peer.lacks(cell.scope, cell.place)
+/// Whether `change` inserts its row, or gives it new values of `columns`.
+fn takes_key(change: &Document, columns: &[ColumnId]) -> bool {
+    let has = |column: &ColumnId| change.cell(*column).is_some();
+    has(&ColumnId::LOCATION) || (!has(&ColumnId::DELETED) && columns.iter().any(has))
 }
 
-/// Whether the peer has yet to get the row, or its values of `columns`.
-fn is_new_in(row: &Document, columns: &[ColumnId], peer: &PeerView<'_>) -> bool {
-    let decides =
-        |cell: &&Cell| cell.column == ColumnId::LOCATION || columns.contains(&cell.column);
-    let mut cells = row.cells().iter().filter(decides);
-    cells.any(|cell| is_lacking(cell, peer))
-}
-
-/// The places of the lacking writes that delete a row which the peer has, or change its `columns`.
-fn leavings(row: &Document, columns: &[ColumnId], peer: &PeerView<'_>) -> Vec<Place> {
-    let mut roots = row
-        .cells()
-        .iter()
-        .filter(|it| it.column == ColumnId::LOCATION);
-    if !roots.any(|root| !is_lacking(root, peer)) {
-        return Vec::new();
-    }
-    let mut places = Vec::new();
-    for cell in row.cells() {
-        let decides = cell.column == ColumnId::DELETED || columns.contains(&cell.column);
-        if decides && is_lacking(cell, peer) {
-            places.push((cell.scope, cell.place));
-        }
-    }
-    places
+/// Whether `change` deletes its row, or replaces its values of `columns`.
+fn gives_up_key(change: &Document, columns: &[ColumnId]) -> bool {
+    let has = |column: &ColumnId| change.cell(*column).is_some();
+    has(&ColumnId::DELETED) || (!has(&ColumnId::LOCATION) && columns.iter().any(has))
 }
 
 /// `None` if the row's key cannot be compared with others.

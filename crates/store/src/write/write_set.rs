@@ -23,8 +23,8 @@ use crate::write::changes::{Changes, join_rows, stamp, value_bytes};
 use crate::write::commit_hook::Attempt;
 use crate::write::editing::{Assignment, Editor, IsSame};
 use crate::write::evolution::evolve;
+use crate::write::footprint::Footprint;
 use crate::write::forwarding::tag_of_delete_in;
-use crate::write::outbox::Footprint;
 use crate::write::placer::NARROW_SCOPES_MAX;
 use crate::write::round::stored_children;
 use crate::write::shared::Shared;
@@ -99,8 +99,10 @@ pub struct WriteSet {
     pub(crate) inherited: Vec<Dependency>,
     /// Whether rows were collected before that, while the transaction ran.
     is_thinned: bool,
-    /// `None` on a node that holds everything, and once the transaction cannot have one.
+    /// `None` once the transaction cannot have one. On a node that holds everything only an urgent one has.
     pub(crate) footprint: Option<Footprint>,
+    /// How many have been written.
+    pub(crate) cells: u64,
 }
 
 impl WriteSet {
@@ -114,6 +116,7 @@ impl WriteSet {
         Self {
             editor,
             footprint: (!has_every_row).then(Footprint::default),
+            cells: 0,
             began: Clock::round((shared.options.clock)()),
             shared,
             changes,
@@ -218,6 +221,7 @@ impl WriteSet {
         if edits.is_empty() {
             return Ok(());
         }
+        self.depend_on(seen, ColumnId::is_location);
         // What is left of a collected row has no location, so nothing forwards its marks.
         let home = |edit: &Cell| seen.location().map_or(edit.scope, |it| it.scope);
         let mut marks = Vec::new();
@@ -262,6 +266,7 @@ impl WriteSet {
         is_same: IsSame<'_>,
     ) -> Result<Vec<Cell>> {
         self.delete_if_collected(key, seen)?;
+        self.depend_on(seen, ColumnId::is_location);
         let (values, previous) = (values.into_iter(), seen.location());
         let mut cells = Vec::with_capacity(values.size_hint().0 + 1);
         if previous != Some(location) {
@@ -357,6 +362,7 @@ impl WriteSet {
         let Some(scope) = seen.scope() else {
             return Ok(());
         };
+        self.depend_on(seen, ColumnId::is_location);
         let mut cells = Vec::new();
         if seen.cell(ColumnId::DELETED).is_none() {
             let mut deleted = self.cell(seen, scope, ColumnId::DELETED, seen.digests());
@@ -411,11 +417,7 @@ impl WriteSet {
         // These cells may have been made from the ones that they replace.
         if self.footprint.is_some() {
             let stored = self.shared.snapshot().document(key)?;
-            for cell in change.cells() {
-                if let Some(replaced) = stored.cell(cell.column) {
-                    self.note_replaced(&stored, replaced);
-                }
-            }
+            self.depend_on(&stored, |it| it.is_location() || change.cell(it).is_some());
         }
         self.add(key, change)
     }
@@ -443,10 +445,31 @@ impl WriteSet {
         }
     }
 
-    /// Says that the transaction has read the cells at `places`, so that it is not sent ahead of them.
-    pub fn depend_on(&mut self, places: &DotSet) {
+    /// Has the transaction go ahead of any backlog. It must have no writes yet.
+    pub fn make_urgent(&mut self) {
+        assert!(self.scopes.is_empty(), "a footprint is of all the writes");
+        self.footprint.get_or_insert_default().is_urgent = true;
+    }
+
+    /// Whether the transaction may be sent ahead of others, so that it matters what it depends on.
+    pub fn may_go_ahead(&self) -> bool {
+        self.footprint.is_some()
+    }
+
+    /// Says that the transaction rests on the columns of `row` that `is_read` picks, so that it is never shown without them.
+    /// A cell that a move has copied counts in each of its scopes, since a peer may hold any of those.
+    pub fn depend_on(&mut self, row: &Document, is_read: impl Fn(ColumnId) -> bool) {
         if let Some(footprint) = &mut self.footprint {
-            footprint.note_read(places);
+            for cell in row.cells().iter().filter(|cell| is_read(cell.column)) {
+                footprint.note_read(cell);
+            }
+        }
+    }
+
+    /// Says that the transaction has found the cells at `places` in the rows that it wrote. Only an urgent one goes ahead of them.
+    pub fn follow(&mut self, places: &DotSet) {
+        if let Some(footprint) = &mut self.footprint {
+            footprint.note_found(places);
         }
     }
 
@@ -470,14 +493,11 @@ impl WriteSet {
             return;
         };
         footprint.note_replaced(cell);
-        // A cell that a move has copied is not where its transaction put it, so its place does not
-        // say what a peer must have first.
-        let is_same_write = |other: &Cell| {
-            other.scope != cell.scope
-                && (other.column, other.version) == (cell.column, cell.version)
-        };
-        if row.has_fragments() && row.cells().iter().any(is_same_write) {
-            self.footprint = None;
+        // A move may have copied it, and a peer may hold either scope.
+        if row.has_fragments() {
+            for other in row.cells().iter().filter(|it| it.column == cell.column) {
+                footprint.note_replaced(other);
+            }
         }
     }
 
@@ -601,6 +621,7 @@ impl WriteSet {
         let home = change.scope();
         for cell in change.all_cells() {
             self.references.add(key, cell);
+            self.cells += 1;
             let is_move = cell.column == ColumnId::RELOCATION || cell.column.is_link();
             let is_old_half =
                 is_move && home.is_some_and(|home| home != cell.scope && change.has_fragment(home));

@@ -1,5 +1,6 @@
 //! One connection's two streams of frames about blobs. Both ends ask, and both answer.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -281,13 +282,18 @@ impl BlobChannel {
     ) -> Result<Option<Bytes>> {
         let mut state = self.exchange.state.lock();
         let is_rows_only = state.role.is_rows_only;
-        let link = state.link(self.id);
+        let State { links, hurried, .. } = &mut *state;
+        let link = links.get_mut(&self.id).expect("it lasts as long as this");
         if let Some((blob, news)) = link.news.pop_front() {
             return Ok(Some(encode(&Data::News { blob, news })));
         }
-        let mut next = link.urgent_requests.pop_front();
+        let take_next = |reads: &mut VecDeque<Read>| {
+            let first_hurried = reads.iter().position(|it| hurried.contains(&it.blob));
+            reads.remove(first_hurried.unwrap_or(0))
+        };
+        let mut next = take_next(&mut link.urgent_requests);
         if next.is_none() && !is_sending_rows {
-            next = link.background_requests.pop_front();
+            next = take_next(&mut link.background_requests);
         }
         let Some(read) = next else {
             return Ok(None);

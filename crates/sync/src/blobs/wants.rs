@@ -228,7 +228,7 @@ impl State {
         let number = self.next_number();
         let want = self.wants.entry(id).or_insert_with(|| Want {
             _pin: self.blobs.pin(id),
-            number,
+            number: self.hurried.rank(&id).unwrap_or(number),
             waiters: Vec::new(),
             own_priority: None,
             priority: Priority::Background,
@@ -286,6 +286,18 @@ impl State {
             self.consider(id, link);
         }
         self.fail_hopeless_waiters(id);
+    }
+
+    /// Gives a blob another place in the queues, if it is wanted.
+    pub(super) fn renumber(&mut self, id: BlobId, number: u64) {
+        let Some(want) = self.wants.get_mut(&id) else {
+            return;
+        };
+        for link in self.links.values_mut() {
+            link.queue.remove(&(want.priority, want.number, id));
+        }
+        want.number = number;
+        self.advance(id);
     }
 
     fn forget(&mut self, id: BlobId) {
@@ -481,7 +493,7 @@ impl State {
         loop {
             let link = &self.links[&link_id];
             let entry @ (priority, _, id) = *link.queue.first()?;
-            if !self.has_room(link, priority, now) {
+            if !self.has_room(link, (priority, id), now) {
                 return None;
             }
             if !self.may_claim(id, link_id, now) {
@@ -532,15 +544,24 @@ impl State {
         }
     }
 
-    fn has_room(&self, link: &Link, priority: Priority, now: Instant) -> bool {
+    fn has_room(&self, link: &Link, (priority, id): (Priority, BlobId), now: Instant) -> bool {
         if link.is_silent {
             return false;
         }
         if priority == Priority::Rows && link.is_out_of_credit {
             return false;
         }
+        // The peer serves a hurried blob before the reads that wait there, so those leave it room.
+        let in_flight = |is_background| {
+            if !self.hurried.contains(&id) {
+                return link.in_flight(is_background);
+            }
+            let reads = link.reads.values().map(|(read, _)| read);
+            let hurried = reads.filter(|read| self.hurried.contains(&read.blob));
+            hurried.map(|read| read.length).sum()
+        };
         if priority != Priority::Background {
-            return link.reads.len() < MAX_READS && link.in_flight(false) < link.window.bytes();
+            return link.reads.len() < MAX_READS && in_flight(false) < link.window.bytes();
         }
         let is_paused = self.role.is_rows_only
             || link.role.is_rows_only
@@ -550,7 +571,7 @@ impl State {
         !is_paused
             && link.reads.len() < MAX_READS / 2
             && link.in_flight(false) == 0
-            && link.in_flight(true) < link.window.bytes()
+            && in_flight(true) < link.window.bytes()
     }
 
     fn may_claim(&self, id: BlobId, link: LinkId, now: Instant) -> bool {

@@ -10,18 +10,19 @@
 //! means, since each of those cells is here. So the items are not sent back to it. And if the peer
 //! is lost after handing on one scope's part, this node can still supply what that part needs.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use siding_store::{
-    Crossing, Dependency, Dot, DotSet, Error as StoreError, Head, Item, Origin, PeerView, ScopeId,
+    Dependency, Dot, DotSet, Head, Item, Origin, Parcel, PeerView, ScopeId,
     Seq, Snapshot, Store, VersionVector, WriterId,
 };
 
 use crate::error::Result;
-use crate::proto::manifest::Span;
+use crate::proto::manifest::{Early, Span};
 use crate::reconcile::sets::position;
 
 /// Each writer leaves its heads for good, so this many are kept for later rounds.
@@ -44,7 +45,7 @@ struct Writer {
     generation: WriterId,
 }
 
-/// A writer that one round has to itself.
+/// A writer that one round, or the packing of urgent transactions, has to itself.
 pub(crate) struct Reissuer {
     pool: Arc<Reissuers>,
     writer: Writer,
@@ -73,6 +74,12 @@ impl Reissuers {
         };
         let pool = self.clone();
         Ok(Reissuer { pool, writer })
+    }
+
+    /// A writer that has written nothing.
+    pub(crate) fn make(self: &Arc<Self>, store: &Store) -> Reissuer {
+        let (pool, writer) = (self.clone(), self.new_writer(store, store.writers()[0]));
+        Reissuer { pool, writer }
     }
 
     /// The generation is random and new at each start, so no copy of this data directory makes the
@@ -108,31 +115,17 @@ fn has_all_of(
     Ok(true)
 }
 
-/// The crossings that the transactions at `dots` may have named.
-///
-/// Their lanes' heads also have those of the transactions that stay behind, and a node that gets a crossing in its own scopes
-/// takes that move for seen. The peer has every cell of the rows that go ahead, so they made no crossing that it lacks.
-fn crossings_of(
-    snapshot: &Snapshot,
-    dots: &DotSet,
-    peer: &PeerView<'_>,
-) -> Result<BTreeSet<Crossing>> {
-    let lanes = BTreeSet::from_iter(dots.ranges().map(|(lane, _, _)| lane));
-    let written = BTreeSet::from_iter(lanes.iter().map(|(scope, _)| *scope));
-    let mut crossings = BTreeSet::new();
-    for (scope, writer) in lanes {
-        let head = snapshot.head(scope, writer)?;
-        for mut crossing in head.into_iter().flat_map(|head| head.moves.crossings) {
-            let exit = &mut crossing.exit;
-            if peer.lacks(exit.scope, Dot::new(exit.writer, exit.position)) {
-                exit.position = peer.behind[&(exit.scope, exit.writer)];
-            }
-            if exit.position > 0 && written.contains(&crossing.to) {
-                crossings.insert(crossing);
-            }
-        }
+/// What a batch says of the transactions at `dots`, which are this node's.
+pub(crate) fn early(snapshot: &Snapshot, dots: DotSet) -> Result<Early> {
+    let mut nonces = BTreeSet::new();
+    for (scope, writer) in BTreeSet::from_iter(dots.ranges().map(|(lane, _, _)| lane)) {
+        nonces.extend(snapshot.head(scope, writer)?.map(|head| head.origin.nonce));
     }
-    Ok(crossings)
+    Ok(Early {
+        dots,
+        nonces,
+        has_more: false,
+    })
 }
 
 impl Drop for Reissuer {
@@ -146,58 +139,54 @@ impl Drop for Reissuer {
 }
 
 impl Reissuer {
-    /// Gives new dots to the items that `snapshot` has at `dots`, and stores the new heads.
-    /// They are reissued as one transaction.
+    /// False once the store has dropped scopes, and this writer's heads with them.
+    pub(crate) fn is_current(&self, store: &Store) -> bool {
+        self.writer.generation == store.writers()[0]
+    }
+
+    /// Gives new dots to the items of `parcel`, as one transaction. They follow the stored heads, or else the `unstored` ones. The
+    /// caller must store the new heads before it sends any of it.
     pub(crate) fn reissue(
         &self,
         store: &Store,
-        snapshot: &Snapshot,
-        dots: &DotSet,
-        peer: &PeerView<'_>,
+        parcel: &Parcel,
+        unstored: &VersionVector,
     ) -> Result<Reissue> {
-        let mut originals = BTreeMap::<ScopeId, Vec<Dot>>::new();
-        let crossings = crossings_of(snapshot, dots, peer)?;
-        for ((scope, writer), from, to) in dots.ranges() {
-            let of_scope = originals.entry(scope).or_default();
-            let range = Dot::new(writer, from + 1)..=Dot::new(writer, to);
-            for item in snapshot.item_keys(scope, range) {
-                of_scope.push(item?.0);
-            }
-        }
-
         let (origin, newest) = (self.writer.origin, store.snapshot());
-        let writer = origin.writer();
-        let mut lanes = BTreeMap::new();
-        for (scope, originals) in originals {
-            let head = newest.head(scope, writer)?;
-            let mut head = head.unwrap_or_else(|| Head::new(origin));
-            let from = head.position;
-            // A scope in which all was overwritten still takes a position for the others to need.
-            head.position += originals.len().max(1) as Seq;
-            head.signature = None;
-            let lane = ReissuedLane {
-                head,
-                from,
-                originals,
+        let (writer, mut lanes) = (origin.writer(), BTreeMap::new());
+        for ((scope, author), from, to) in parcel.dots.ranges() {
+            let lane = match lanes.entry(scope) {
+                Entry::Occupied(lane) => lane.into_mut(),
+                Entry::Vacant(lane) => {
+                    let head = unstored.get(&(scope, writer)).cloned();
+                    let head = head.or(newest.head(scope, writer)?);
+                    let mut head = head.unwrap_or_else(|| Head::new(origin));
+                    head.signature = None;
+                    lane.insert(ReissuedLane {
+                        from: head.position,
+                        head,
+                        originals: Vec::new(),
+                    })
+                }
             };
-            lanes.insert(scope, lane);
+            let original = Span {
+                lane: (scope, author),
+                from,
+                to,
+            };
+            lane.originals.push((lane.head.position, original));
+            lane.head.position += to - from;
         }
-        let reach = Vec::from_iter(lanes.iter().map(|(scope, lane)| Dependency {
-            scope: *scope,
-            writer,
-            position: lane.head.position,
-        }));
-        let mut heads = VersionVector::new();
+        let reach = lanes.iter().map(|(scope, it)| (*scope, it.head.position));
+        let reach = Vec::from_iter(reach.map(|(scope, at)| Dependency::at((scope, writer), at)));
         for (scope, lane) in &mut lanes {
             for dependency in reach.iter().filter(|dependency| dependency.scope != *scope) {
                 lane.head.require(*dependency);
             }
-            for crossing in &crossings {
+            for crossing in &parcel.crossings {
                 lane.head.moves.name(*crossing);
             }
-            heads.insert((*scope, writer), lane.head.clone());
         }
-        store.store_own_heads(heads)?;
         Ok(Reissue { writer, lanes })
     }
 }
@@ -211,18 +200,28 @@ pub(crate) struct Reissue {
 struct ReissuedLane {
     head: Head,
     from: Seq,
-    /// The first dot of the item at each position after `from`.
-    originals: Vec<Dot>,
+    /// The first dots of its items, each range with the position that it follows here.
+    originals: Vec<(Seq, Span)>,
 }
 
 impl Reissue {
+    pub(crate) fn lanes(&self) -> impl Iterator<Item = (Span, Head)> {
+        self.lanes.iter().map(|(scope, lane)| {
+            let span = Span {
+                lane: (*scope, self.writer),
+                from: lane.from,
+                to: lane.head.position,
+            };
+            (span, lane.head.clone())
+        })
+    }
+
     pub(crate) fn spans(&self) -> Vec<Span> {
-        let span = |(scope, lane): (&ScopeId, &ReissuedLane)| Span {
-            lane: (*scope, self.writer),
-            from: lane.from,
-            to: lane.head.position,
-        };
-        self.lanes.iter().map(span).collect()
+        self.lanes().map(|(span, _)| span).collect()
+    }
+
+    pub(crate) fn heads(&self) -> VersionVector {
+        self.lanes().map(|(span, head)| (span.lane, head)).collect()
     }
 
     pub(crate) fn head(&self, scope: ScopeId) -> Option<Head> {
@@ -230,24 +229,25 @@ impl Reissue {
     }
 
     /// The items of a `part` of one of the spans. `snapshot` is the one that they were found in.
-    pub(crate) fn items(
-        &self,
-        snapshot: &Snapshot,
+    pub(crate) fn items<'a>(
+        &'a self,
+        snapshot: &'a Snapshot,
         part: Span,
-    ) -> impl Iterator<Item = siding_store::Result<Item>> {
-        let scope = part.lane.0;
-        let lane = &self.lanes[&scope];
-        let originals = &lane.originals[(part.from - lane.from) as usize..];
-        let positions = (part.from + 1..=part.to).zip(originals);
-        positions.map(move |(position, original)| {
-            let found = snapshot.items(scope, *original..=*original).next();
-            let vanished = || StoreError::Damaged("an item has vanished from a snapshot".into());
-            let mut item = found.ok_or_else(vanished)??;
-            item.place = Dot::new(self.writer, position);
-            for cell in &mut item.cells {
-                cell.place = item.place;
-            }
-            Ok(item)
+    ) -> impl Iterator<Item = siding_store::Result<Item>> + 'a {
+        let originals = self.lanes[&part.lane.0].originals.iter();
+        let originals = originals.filter(move |(at, it)| *at < part.to && part.from < at + it.len());
+        originals.flat_map(move |&(at, original)| {
+            let first = original.from + part.from.saturating_sub(at);
+            let last = original.to.min(original.from + (part.to - at));
+            let items = snapshot.items_to_send_ahead(original.lane, (first, last));
+            items.map(move |item| {
+                let mut item = item?;
+                item.place = Dot::new(self.writer, at + (item.place.position - original.from));
+                for cell in &mut item.cells {
+                    cell.place = item.place;
+                }
+                Ok(item)
+            })
         })
     }
 }

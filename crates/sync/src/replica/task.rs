@@ -169,6 +169,7 @@ fn drop_scopes(replica: &Replica, scopes: &ScopeDrop) -> Result<()> {
         let drop_rows = || Ok(replica.store.drop_scopes(keep, delivered)?);
         replica.blobs.keep_through_drop(delivered, keep, drop_rows)
     });
+    let dropped = dropped.and_then(|()| replica.shelf.tidy());
     replica.chunks.clear(replica.store.snapshot().sequence());
     // Dropping scopes takes room too. Without a wait, each new round would hand them over and fail
     // again.

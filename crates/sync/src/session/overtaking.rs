@@ -13,9 +13,8 @@
 //!
 //! - **Whole scopes** are those in which nothing is awaited. They are an ordinary batch, such as a
 //!   node with only those scopes would send.
-//! - **Early transactions** are the sender's own, in the other scopes, that share no row with
-//!   anything that the receiver lacks (`outbox.rs` in the store). They are sent at new dots
-//!   (`replica/reissue.rs`), and so reach the receiver's other peers as any work does.
+//! - **Early transactions** are the sender's own, in the other scopes. They are a parcel, as urgent ones are (`outbox.rs` in the
+//!   store, `replica/reissue.rs`), but one whose conditions the receiver is known to meet. They reach its other peers as any work does.
 //!
 //! A batch is also held if it carries a change by a depot whose rights have lapsed. Every snapshot
 //! of the sender's has that, so both kinds of answer go without its schema (`late_lanes.rs`).
@@ -27,7 +26,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use siding_store::{
-    CollectedRows, Dependency, Dot, DotSet, NodeId, PeerView, ScopeId, ScopeSet, Seq, Snapshot,
+    CollectedRows, Dependency, Dot, DotSet, NodeId, ParcelWrites, PeerView, ScopeId, ScopeSet, Seq, Snapshot, VersionVector,
 };
 
 use crate::authority::Authority;
@@ -36,7 +35,7 @@ use crate::proto::manifest::{Early, Lane, Manifest, Span};
 use crate::proto::message::Request;
 use crate::reconcile::sets::position;
 use crate::replica::Replica;
-use crate::replica::reissue::{Reissue, Reissuer};
+use crate::replica::reissue::{Reissue, Reissuer, early};
 use crate::session::late_lanes::{LateLanes, Obstacles};
 use crate::session::receiver::Receiver;
 use crate::session::upload::{FramePlan, Source};
@@ -543,12 +542,7 @@ impl Search {
             true => snapshot.separable_from_catalog(&peer, state.examined, size)?,
             false => snapshot.separable(&peer, state.examined, size)?,
         };
-        let mut nonces = BTreeSet::new();
-        let lanes = BTreeSet::from_iter(found.places.ranges().map(|(lane, _, _)| lane));
-        for (scope, writer) in lanes {
-            nonces.extend(snapshot.head(scope, writer)?.map(|head| head.origin.nonce));
-        }
-        if !found.places.is_empty() {
+        if !found.parcel.dots.is_empty() {
             let Replica {
                 store, reissuers, ..
             } = &*source.replica;
@@ -556,7 +550,14 @@ impl Search {
                 Some(reissuer) => reissuer,
                 None => reissuers.take(store, snapshot, &peer)?,
             };
-            let reissue = reissuer.reissue(store, snapshot, &found.places, &peer);
+            let reissue = reissuer.reissue(store, &found.parcel, &VersionVector::new());
+            let reissue = reissue.and_then(|reissue| {
+                store.store_parcels(ParcelWrites {
+                    own_heads: reissue.heads(),
+                    ..ParcelWrites::default()
+                })?;
+                Ok(reissue)
+            });
             state.reissuer = Some(reissuer);
             source.reissue = match reissue {
                 Ok(reissue) => Some(reissue),
@@ -573,9 +574,8 @@ impl Search {
             state.blockers.append(&mut found.blockers);
         }
         let early = Early {
-            dots: found.places,
-            nonces,
             has_more: found.has_more || self.has_scopes || state.passing_scopes.is_some(),
+            ..early(snapshot, found.parcel.dots)?
         };
         Ok(answer(source, early))
     }

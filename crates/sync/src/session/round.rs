@@ -22,6 +22,7 @@ use crate::reconcile::reconciler::{Point, Reconciler, Turn};
 use crate::reconcile::sets::{HeadSet, SharedSnapshot, head_point, is_within};
 use crate::replica::Replica;
 use crate::replica::task::ScopeDrop;
+use crate::session::courier::Courier;
 use crate::session::overtaking::Requester;
 use crate::session::passing::{self, Passer};
 use crate::session::questions::{Questions, Ticket};
@@ -172,6 +173,7 @@ pub(crate) struct Round {
     pub audit: Audit,
     pub requester: Requester,
     pub passer: Passer,
+    pub courier: Courier,
     announcer: EpochAnnouncer,
     /// What the peer was last told of its batches.
     acknowledged: (u64, bool),
@@ -198,7 +200,7 @@ impl Round {
             is_alone,
             ..
         } = &setting;
-        let reads = permissions.fetches.intersection(&scopes);
+        let (reads, courier) = (permissions.fetches.intersection(&scopes), Courier::new(replica));
         // An earlier connection may be half way through checking a frame, which is then not asked
         // for again.
         let mut inbox = replica.inbox.lock_after_loans(|_, sender| sender == *peer);
@@ -268,6 +270,7 @@ impl Round {
             audit: Audit::default(),
             requester: Requester::default(),
             passer: Passer::new(replica.clone(), *peer),
+            courier,
             announcer: EpochAnnouncer::default(),
             acknowledged: (0, false),
             is_over_peers_quota: false,
@@ -468,6 +471,7 @@ impl Round {
                     bookmark,
                 )?;
             }
+            self.courier.open(replica, *peer, &opening);
             self.sender = Some(Sender::new(
                 replica.clone(),
                 *peer,
