@@ -3,9 +3,20 @@
 use std::io;
 use std::path::PathBuf;
 
-use siding_crdt::{ScopeId, Unreadable};
+use siding_crdt::{Dependency, ScopeId, Unreadable};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// Rows that a merge would take back from a scope that the node lacks, and what they might lack.
+#[derive(Clone, Copy, Debug)]
+pub struct Fetch {
+    pub from: ScopeId,
+    /// Where they would come in.
+    pub arrival: Dependency,
+    /// What a head of the scope `named_in` names, and nothing clears.
+    pub named: Dependency,
+    pub named_in: ScopeId,
+}
 
 /// Cloneable, because one failed write fails every transaction of its group.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -59,6 +70,11 @@ pub enum Error {
     /// See `Publication::must_bring_no_doubt`.
     #[error("a row was moved during the merge, and might lack its part of a transaction")]
     BringsDoubt,
+    /// The same for a doubt that no heads foretell, so the same merge would be called off again.
+    #[error(
+        "the merge would take a row back into this node's scopes, and it might lack its part of a transaction"
+    )]
+    FetchesRow(Box<Fetch>),
     #[error(
         "another node has moved a row that this transaction moves, and it has left this node's scopes; try again"
     )]
@@ -75,7 +91,9 @@ impl Error {
     /// PostgreSQL's code for this error.
     pub fn sqlstate(&self) -> &'static str {
         match self {
-            Self::InUse(_) | Self::ScopeChanged | Self::BringsDoubt => "55006",
+            Self::InUse(_) | Self::ScopeChanged | Self::BringsDoubt | Self::FetchesRow(_) => {
+                "55006"
+            }
             Self::NewerFormat { .. } | Self::OlderFormat { .. } | Self::OtherFleet => "55000",
             Self::DiskFull | Self::NoRoomToUpgrade { .. } => "53100",
             Self::RowTooBig | Self::ValueTooBig => "54000",

@@ -8,6 +8,7 @@ use siding_crdt::version_vector::require;
 use siding_crdt::{
     Crossing, Dependency, Head, NodeId, Origin, ScopeId, ScopeSet, Seq, TableId, WriterId,
 };
+use siding_disk::Fetch;
 
 use crate::borders::Lane;
 use crate::read::snapshot::TableInDoubt;
@@ -129,6 +130,20 @@ pub struct Doubt {
     pub arrival: Option<Dependency>,
     /// Heads that name no more than this, or bring no later arrival than that, are not to blame.
     excused: (Seq, Seq),
+}
+
+impl From<Fetch> for Doubt {
+    fn from(fetch: Fetch) -> Self {
+        Self {
+            from: fetch.from,
+            to: fetch.arrival.scope,
+            named: fetch.named,
+            named_in: fetch.named_in,
+            is_handed_over: false,
+            arrival: Some(fetch.arrival),
+            excused: (0, 0),
+        }
+    }
 }
 
 impl Doubt {

@@ -14,9 +14,11 @@ mod overtaking;
 mod passing;
 mod relays;
 mod resuming;
+mod returning;
 mod settling;
 mod silence;
 mod simulation;
+mod steps;
 mod strictness;
 mod transfers;
 
