@@ -7,6 +7,7 @@ mod attachments;
 mod history;
 mod labels;
 mod lost_updates;
+mod priority;
 mod relations;
 mod rules;
 
@@ -34,6 +35,7 @@ const ALL_SCOPES: &str = "[0:0]={everything}";
 
 pub fn declare(library: &mut Library) {
     lost_updates::declare(library);
+    priority::declare(library);
     let terms = format!(
         "scopes text[] = {ALL_SCOPES}, valid_for interval = 7 days, may_invite bool = false, may_change_schema bool = false"
     );

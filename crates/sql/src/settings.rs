@@ -42,6 +42,8 @@ pub struct Values {
     pub default_modes: Modes,
     /// `session_replication_role = replica`.
     pub is_replica: bool,
+    /// `siding.priority = urgent`.
+    pub is_urgent: bool,
 }
 
 /// The characteristics of a transaction.
@@ -129,6 +131,7 @@ impl Values {
                 deferrable: false,
             },
             is_replica: false,
+            is_urgent: false,
         }
     }
 
@@ -233,6 +236,7 @@ impl Values {
                     .into();
             }
             "session_replication_role" => self.is_replica = text == "replica",
+            "siding.priority" => self.is_urgent = text == "urgent",
             "statement_timeout" => self.statement_timeout = limit,
             "TimeZone" => {
                 let (zone, name) = parse_time_zone(&text)?;

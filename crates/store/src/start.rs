@@ -35,8 +35,8 @@ use crate::store::upkeep::survey_after_crash;
 use crate::write::brake::Brake;
 use crate::write::cutter::Cutter;
 use crate::write::evolution::BusyTables;
+use crate::write::footprint;
 use crate::write::merge::Written;
-use crate::write::outbox;
 use crate::write::row_ids::RowIds;
 use crate::write::shared::{CommitLock, Shared, Writers};
 use crate::write::undecided::Undecided;
@@ -258,7 +258,7 @@ impl Store {
             large_merges: RwLock::default(),
             brake: Brake::default(),
             note_numbers: AtomicU64::new(next_note),
-            outbox_bytes_added: AtomicU64::new(outbox::TRIM_EVERY_BYTES),
+            outbox_bytes_added: AtomicU64::new(footprint::TRIM_EVERY_BYTES),
             recent: Mutex::new(recent),
             borders: Mutex::new(borders),
             listeners: RwLock::default(),

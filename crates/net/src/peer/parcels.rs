@@ -32,7 +32,11 @@ impl Wakers {
     }
 }
 
-pub(crate) async fn serve(node: &Arc<Node>, connection: &Arc<Connection>, link: &mut Link) -> Ending {
+pub(crate) async fn serve(
+    node: &Arc<Node>,
+    connection: &Arc<Connection>,
+    link: &mut Link,
+) -> Ending {
     tokio::select! {
         ending = hear(node, connection, link) => ending,
         ending = handle(node, connection) => ending,

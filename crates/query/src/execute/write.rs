@@ -349,6 +349,21 @@ fn may_write_meanwhile(clause: &Clause) -> bool {
         .any(|expr| expr.any(&mut may_write))
 }
 
+/// The positions of the target's columns that the new values of an update are made from.
+fn read_by_set(write: &Write) -> Vec<usize> {
+    let mut positions = Vec::new();
+    for clause in write.all_clauses() {
+        if let Action::Update { shared, columns } = &clause.action {
+            for (_, value) in shared.iter().chain(columns) {
+                let slots = value.columns().into_iter();
+                let own = slots.filter(|slot| (write.first..write.row_id()).contains(slot));
+                positions.extend(own.map(|slot| slot - write.first));
+            }
+        }
+    }
+    positions
+}
+
 fn lock(table: &Arc<Table>, id: RowId, mode: RowLock, run: &Run) -> Result<Locked> {
     run.session()
         .transaction()
@@ -368,6 +383,10 @@ impl<'p> Operator<'p> for WriteRows<'p> {
             .clone()
             .try_for_each(|(_, value)| value.check_fixed_cast(run))?;
         let updated: Vec<usize> = updated.map(|(position, _)| *position).collect();
+        if let WriteTarget::Table(table) = &self.write.target {
+            let transaction = run.session().transaction();
+            transaction.note_read_by_set(table, &read_by_set(self.write));
+        }
         for event in [Event::Insert, Event::Update, Event::Delete] {
             if self
                 .write

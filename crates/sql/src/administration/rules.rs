@@ -10,19 +10,23 @@ use siding_values::{Call, Result, Value, quote_identifier, quote_literal};
 use crate::functions::runner;
 use crate::runner::Runner;
 
-/// One rule, which `siding.set_<name>(table [, column] [, value])` makes.
+/// One rule, which `siding.set_<name>(table [, column] [, value [, condition]])` makes.
 pub(super) struct Rule<'a> {
     pub name: &'static str,
     pub table: &'a Table,
     /// Set if it is a rule of this column, rather than one of the table.
     column: Option<&'a str>,
     value: Option<&'a str>,
+    condition: Option<&'a str>,
 }
 
 impl Rule<'_> {
     /// Those of its call, after the table.
     pub fn arguments(&self) -> impl Iterator<Item = &str> {
-        self.column.into_iter().chain(self.value)
+        self.column
+            .into_iter()
+            .chain(self.value)
+            .chain(self.condition)
     }
 }
 
@@ -35,6 +39,7 @@ pub(super) fn of_table(table: &Table) -> Vec<Rule<'_>> {
             table,
             column,
             value,
+            condition: None,
         })
     };
     if let Some(scope) = table.named_scope()
@@ -59,6 +64,13 @@ pub(super) fn of_table(table: &Table) -> Vec<Rule<'_>> {
     if let Some(mode) = table.mode() {
         add("replication", None, Some(mode.name()));
     }
+    rules.extend(table.priority.as_ref().map(|priority| Rule {
+        name: "priority",
+        table,
+        column: None,
+        value: Some("urgent"),
+        condition: priority.condition.as_deref(),
+    }));
     rules
 }
 
@@ -114,7 +126,8 @@ pub(super) fn rows(runner: &Runner) -> Result<Vec<Vec<Value>>> {
             Some(column) => format!("{table}.{column}"),
             None => table,
         };
-        let value = rule.value.unwrap_or("true");
+        let mut value = rule.value.unwrap_or("true").to_owned();
+        value.extend(rule.condition.map(|it| format!(" where {it}")));
         rows.push(vec![object.into(), rule.name.into(), value.into()]);
     }
     for table in catalog.tables().filter(|it| it.scope == ScopeRule::Depots) {

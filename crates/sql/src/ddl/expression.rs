@@ -310,7 +310,7 @@ impl Runner {
         })
     }
 
-    pub(super) fn condition(
+    pub(crate) fn condition(
         &self,
         expr: &ast::Expr,
         table: &Table,

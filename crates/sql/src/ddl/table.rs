@@ -60,6 +60,7 @@ impl Runner {
             materialized: None,
             ignores_foreign_keys: false,
             merge: None,
+            priority: None,
             advice: TableAdvice {
                 unlogged: persistence == Persistence::Unlogged,
                 ..TableAdvice::default()

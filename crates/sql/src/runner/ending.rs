@@ -136,6 +136,7 @@ impl Runner {
         self.relay_warnings();
         self.clear_temporary_tables()?;
         self.require_lasting_dependencies()?;
+        self.choose_priority()?;
         self.current_snapshot.take();
         let _notifying = self.take_turn_to_notify()?;
         let logins = &self.engine().logins;

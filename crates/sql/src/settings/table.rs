@@ -191,6 +191,7 @@ pub const DEFINITIONS: &[Definition] = {
         "server_version_num" = "150000": Fixed,
         "session_authorization" = "": Text,
         "session_replication_role" = "origin": Choice(&["origin", "replica", "local"]),
+        "siding.priority" = "normal": Choice(&["normal", "urgent"]),
         "ssl" = "off": Fixed,
         "ssl_renegotiation_limit" = "0": DefaultOnly,
         "standard_conforming_strings" = "on": DefaultOnly,

@@ -63,7 +63,9 @@ impl Store {
         }
         if let Some(sequence) = writes.packed_through {
             let value = sequence.to_be_bytes().to_vec();
-            publication.local.set(keys::LAST_PACKED.to_vec(), Some(value));
+            publication
+                .local
+                .set(keys::LAST_PACKED.to_vec(), Some(value));
         }
         self.merge(publication, Vec::new())
     }

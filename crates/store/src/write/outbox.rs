@@ -223,7 +223,9 @@ impl Snapshot {
             }
             Ok((!item.cells.is_empty()).then_some(item))
         };
-        items.map(without_freed_values).filter_map(Result::transpose)
+        items
+            .map(without_freed_values)
+            .filter_map(Result::transpose)
     }
 
     /// The items of a [`Parcel`] at the positions `after + 1..=through`. Each has the [marks](Document::marks_for) of its row, or
@@ -562,9 +564,8 @@ impl<'a> Search<'a> {
     fn examine(&mut self, index: usize) -> Result<Option<Basis>> {
         let (snapshot, footprint) = (self.snapshot, &self.footprints[index]);
         // A part would go ahead with nothing to say that there is more. A hidden scope's rows do not show what has overwritten it.
-        let is_shared = |scope| {
-            self.peer.scopes.contains(scope) && !snapshot.hidden_scopes().contains(&scope)
-        };
+        let is_shared =
+            |scope| self.peer.scopes.contains(scope) && !snapshot.hidden_scopes().contains(&scope);
         if !footprint.dots.ranges().all(|(lane, ..)| is_shared(lane.0))
             || !snapshot.covers(&footprint.dots)?
         {
@@ -584,10 +585,16 @@ impl<'a> Search<'a> {
         }
 
         let mut written = Vec::new();
-        for (key, row) in traces.written.iter().zip(snapshot.documents(&traces.written)?) {
+        for (key, row) in traces
+            .written
+            .iter()
+            .zip(snapshot.documents(&traces.written)?)
+        {
             let row = row?;
             // Only a live set can tell of a row that has been collected. One that has moved goes a scope at a time.
-            if !row.has_root() || (row.is_deleted() && row.has_moved()) || self.is_refused(*key, &row)
+            if !row.has_root()
+                || (row.is_deleted() && row.has_moved())
+                || self.is_refused(*key, &row)
             {
                 return Ok(None);
             }
@@ -597,7 +604,11 @@ impl<'a> Search<'a> {
             }
             written.push(changes.of_keys(snapshot, *key, &row));
         }
-        for (key, parent) in traces.parents.iter().zip(snapshot.documents(&traces.parents)?) {
+        for (key, parent) in traces
+            .parents
+            .iter()
+            .zip(snapshot.documents(&traces.parents)?)
+        {
             let parent = parent?;
             if !parent.has_root() || self.is_refused(*key, &parent) {
                 return Ok(None);

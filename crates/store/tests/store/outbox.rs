@@ -25,7 +25,7 @@ fn is_separable(node: &Node, key: RowKey) -> bool {
     };
     let found = snapshot.separable(&peer, 0, u64::MAX).unwrap();
     let root = snapshot.document(key).unwrap().cells()[0].clone();
-    found.places.contains(root.scope, root.place)
+    found.parcel.dots.contains(root.scope, root.place)
 }
 
 #[test]

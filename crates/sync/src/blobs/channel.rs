@@ -15,7 +15,7 @@ use super::message::{
 use super::reference::{Reference, is_superseded, may_read};
 use super::spared::is_withheld;
 use super::wants::{Answer, MAX_READS, Waiter};
-use super::{Event, Exchange, Wake};
+use super::{Event, Exchange, State, Wake};
 use crate::error::{Error, Result};
 
 /// A peer that does not read what it is sent must not make answers pile up.

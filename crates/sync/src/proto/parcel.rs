@@ -62,7 +62,13 @@ impl ParcelFrame {
         let manifest = manifest(spans, early);
         let mut bytes = Vec::new();
         bytes.put_bytes(&postcard::to_stdvec(conditions).expect("dots serialise"));
-        bytes.extend(Frame::encode(Some((0, &manifest)), &[], None, &heads, &chunk));
+        bytes.extend(Frame::encode(
+            Some((0, &manifest)),
+            &[],
+            None,
+            &heads,
+            &chunk,
+        ));
         let bytes = seal(bytes);
         let fits = bytes.len() <= MAX_PARCEL_BYTES;
         fits.then(|| Self::decode(bytes)).transpose()

@@ -100,7 +100,10 @@ impl State {
         now: Instant,
     ) -> Result<()> {
         let (store, authority) = (&replica.store, &*replica.authority);
-        let earned = now.saturating_duration_since(self.budgeted_at).as_secs_f64() * BYTES_A_SECOND;
+        let earned = now
+            .saturating_duration_since(self.budgeted_at)
+            .as_secs_f64()
+            * BYTES_A_SECOND;
         self.budget = (self.budget + earned).clamp(-BUDGET_BYTES, BUDGET_BYTES);
         self.budgeted_at = self.budgeted_at.max(now);
         let Some(rights) = authority.rights(&store.node()) else {

@@ -17,8 +17,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use siding_store::{
-    Dependency, Dot, DotSet, Head, Item, Origin, Parcel, PeerView, ScopeId,
-    Seq, Snapshot, Store, VersionVector, WriterId,
+    Dependency, Dot, DotSet, Head, Item, Origin, Parcel, PeerView, ScopeId, Seq, Snapshot, Store,
+    VersionVector, WriterId,
 };
 
 use crate::error::Result;
@@ -235,7 +235,8 @@ impl Reissue {
         part: Span,
     ) -> impl Iterator<Item = siding_store::Result<Item>> + 'a {
         let originals = self.lanes[&part.lane.0].originals.iter();
-        let originals = originals.filter(move |(at, it)| *at < part.to && part.from < at + it.len());
+        let originals =
+            originals.filter(move |(at, it)| *at < part.to && part.from < at + it.len());
         originals.flat_map(move |&(at, original)| {
             let first = original.from + part.from.saturating_sub(at);
             let last = original.to.min(original.from + (part.to - at));

@@ -139,7 +139,10 @@ pub(super) struct Deliveries {
 impl Deliveries {
     /// If too many wait, the author with the most loses its newest.
     fn add(&mut self, parcel: Shelved) {
-        let mut known = self.waiting.iter().chain(self.staged.iter().map(|it| &it.1));
+        let mut known = self
+            .waiting
+            .iter()
+            .chain(self.staged.iter().map(|it| &it.1));
         if known.any(|it| it.frame.spans == parcel.frame.spans) {
             return;
         }
@@ -239,7 +242,8 @@ impl Session {
                 left.push(parcel);
             } else if is_covered(frame, &view)? {
                 // A tablet could otherwise have other rows passed on under true heads, unseen by this node.
-                let is_believed = frame.author() == peer || replica.authority.role(&peer).is_depot();
+                let is_believed =
+                    frame.author() == peer || replica.authority.role(&peer).is_depot();
                 needless.extend(is_believed.then_some(parcel));
             } else if room > 0 && is_ready(frame, replica, &view)? {
                 room -= 1;
@@ -261,7 +265,12 @@ impl Session {
         (state.peer, scopes.cloned())
     }
 
-    fn stage_parcel(&self, parcel: Shelved, (peer, epoch): (NodeId, u64), now: Instant) -> Result<()> {
+    fn stage_parcel(
+        &self,
+        parcel: Shelved,
+        (peer, epoch): (NodeId, u64),
+        now: Instant,
+    ) -> Result<()> {
         let (replica, bytes) = (&*self.replica, parcel.frame.batch.clone());
         let mut frame = Frame::decode(&bytes)?;
         let (_, manifest) = frame.beginning.take().expect("it has been decoded before");
@@ -284,7 +293,8 @@ impl Session {
         if let Err(error) = self.stage(&transfer, frame, &bytes, now) {
             (replica.inbox.lock()).finish(transfer.id, TransferState::Discarded);
             // The peer may have only passed it on. A full disk is found out by the batches.
-            let is_peers_fault = matches!(error, Error::Malformed(_)) && parcel.frame.author() == peer;
+            let is_peers_fault =
+                matches!(error, Error::Malformed(_)) && parcel.frame.author() == peer;
             return if is_peers_fault { Err(error) } else { Ok(()) };
         }
         self.deliveries.lock().staged.push((transfer, parcel));
@@ -306,7 +316,8 @@ impl Session {
         self.state.lock().check_permissions(now)?;
         while self.has_parcels_to_send() {
             let mut state = self.state.lock();
-            let Some((parcel, scopes)) = state.round.as_mut().and_then(|it| it.courier.pop()) else {
+            let Some((parcel, scopes)) = state.round.as_mut().and_then(|it| it.courier.pop())
+            else {
                 break;
             };
             drop(state);
@@ -359,7 +370,8 @@ fn is_ready(parcel: &ParcelFrame, replica: &Replica, view: &InboxView) -> Result
     }
     for dependency in parcel.heads.iter().flat_map(|head| head.dependencies()) {
         let lane = dependency.lane();
-        let is_brought = (parcel.spans.iter()).any(|it| it.lane == lane && dependency.position <= it.to);
+        let is_brought =
+            (parcel.spans.iter()).any(|it| it.lane == lane && dependency.position <= it.to);
         if shown.contains(lane.0) && !is_brought && view.applied(lane)? < dependency.position {
             return Ok(false);
         }

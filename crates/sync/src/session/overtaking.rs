@@ -26,7 +26,8 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use siding_store::{
-    CollectedRows, Dependency, Dot, DotSet, NodeId, ParcelWrites, PeerView, ScopeId, ScopeSet, Seq, Snapshot, VersionVector,
+    CollectedRows, Dependency, Dot, DotSet, NodeId, ParcelWrites, PeerView, ScopeId, ScopeSet, Seq,
+    Snapshot, VersionVector,
 };
 
 use crate::authority::Authority;

@@ -201,7 +201,10 @@ impl Round {
             is_alone,
             ..
         } = &setting;
-        let (reads, courier) = (permissions.fetches.intersection(&scopes), Courier::new(replica));
+        let (reads, courier) = (
+            permissions.fetches.intersection(&scopes),
+            Courier::new(replica),
+        );
         // An earlier connection may be half way through checking a frame, which is then not asked
         // for again.
         let mut inbox = replica.inbox.lock_after_loans(|_, sender| sender == *peer);

@@ -36,15 +36,27 @@ pub fn write_photo(
     bytes: &[u8],
     is_attachment: bool,
 ) -> BlobId {
+    let mut write_set = store.draft(&store.snapshot());
+    let id = draft_photo((store, &mut write_set), key, location, bytes, is_attachment);
+    store.commit(write_set).unwrap();
+    id
+}
+
+/// The same as a part of a transaction.
+pub fn draft_photo(
+    (store, write_set): (&Store, &mut siding_store::WriteSet),
+    key: RowKey,
+    location: Location,
+    bytes: &[u8],
+    is_attachment: bool,
+) -> BlobId {
     let snapshot = store.snapshot();
     let staged = store.blobs().stage(bytes).unwrap();
     let reference = staged.reference(is_attachment);
-    let mut write_set = store.draft(&snapshot);
     write_set.put_blob(key, &staged).unwrap();
     let seen = snapshot.document(key).unwrap();
     let values = [(PHOTO, reference.encode(0))];
     write_set.update(key, &seen, location, values).unwrap();
-    store.commit(write_set).unwrap();
     reference.id(key)
 }
 

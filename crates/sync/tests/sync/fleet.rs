@@ -22,6 +22,8 @@ use crate::membership::{Grants, Membership, Roll};
 
 pub const FLEET: FleetId = FleetId([7; 32]);
 pub const TABLE: TableId = TableId::FIRST_USER;
+/// The one table whose key is unique.
+pub const UNIQUE_TABLE: TableId = TableId(TABLE.0 + 7);
 pub const VALUE: ColumnId = ColumnId::FIRST_USER;
 
 /// Scopes are named by a letter, and `*` is the global one.
@@ -60,6 +62,10 @@ impl Schema for Keyed {
 
     fn key_columns(&self, _: TableId) -> Vec<ColumnId> {
         vec![VALUE]
+    }
+
+    fn unique_keys(&self, table: TableId) -> Vec<Vec<ColumnId>> {
+        Vec::from_iter((table == UNIQUE_TABLE).then(|| vec![VALUE]))
     }
 }
 

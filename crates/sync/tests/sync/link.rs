@@ -24,11 +24,16 @@ pub enum Step {
     DeliverBlobControl,
     SendBlobData,
     DeliverBlobData,
+    HandleParcels,
+    SendParcel,
+    DeliverParcel,
 }
 
 impl Step {
-    pub const SENDING: [Step; 8] = [
+    pub const SENDING: [Step; 10] = [
         Step::SendControl,
+        Step::HandleParcels,
+        Step::SendParcel,
         Step::TakeJob,
         Step::RunJob,
         Step::Keep,
@@ -37,8 +42,9 @@ impl Step {
         Step::SendBlobControl,
         Step::SendBlobData,
     ];
-    pub const DELIVERING: [Step; 5] = [
+    pub const DELIVERING: [Step; 6] = [
         Step::DeliverControl,
+        Step::DeliverParcel,
         Step::DeliverBulk,
         Step::DeliverStrict,
         Step::DeliverBlobControl,
@@ -49,6 +55,13 @@ impl Step {
         Step::DeliverBlobControl,
         Step::SendBlobData,
         Step::DeliverBlobData,
+    ];
+    pub const AHEAD_OF_BATCHES: [Step; 5] = [
+        Step::SendControl,
+        Step::DeliverControl,
+        Step::HandleParcels,
+        Step::SendParcel,
+        Step::DeliverParcel,
     ];
     pub const STRICT: [Step; 3] = [Step::SendStrict, Step::DeliverStrict, Step::Keep];
     pub const SYNC: [Step; 5] = [
@@ -75,7 +88,9 @@ pub struct End {
     pub blobs: BlobChannel,
     pub blob_control: VecDeque<Bytes>,
     pub blob_data: VecDeque<Bytes>,
+    parcels: VecDeque<Bytes>,
     /// Delivered so far.
+    pub parcel_bytes: usize,
     pub blob_bytes: usize,
     pub control_bytes: usize,
     pub bulk_bytes: usize,
@@ -98,6 +113,8 @@ impl End {
             blobs,
             blob_control: VecDeque::new(),
             blob_data: VecDeque::new(),
+            parcels: VecDeque::new(),
+            parcel_bytes: 0,
             blob_bytes: 0,
             control_bytes: 0,
             bulk_bytes: 0,
@@ -208,6 +225,25 @@ impl Link {
                 if let Some(last) = receiver.blobs.receive_data(&frame, now)? {
                     receiver.blobs.finish(last, now)?;
                 }
+            }
+            Step::HandleParcels => {
+                if !sender.session.has_parcels_to_handle() {
+                    return Ok(false);
+                }
+                sender.session.handle_parcels(now)?;
+            }
+            Step::SendParcel => {
+                let Some(frame) = sender.session.next_parcel(now)? else {
+                    return Ok(false);
+                };
+                sender.parcels.push_back(frame);
+            }
+            Step::DeliverParcel => {
+                let Some(frame) = sender.parcels.pop_front() else {
+                    return Ok(false);
+                };
+                sender.parcel_bytes += frame.len();
+                receiver.session.receive_parcel(frame)?;
             }
             Step::Keep => {
                 let requests = std::mem::take(&mut sender.requests);

@@ -26,3 +26,4 @@ mod transfers;
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 mod undertaker;
+mod urgent;

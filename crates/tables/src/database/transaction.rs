@@ -21,6 +21,7 @@ mod locking;
 mod merges;
 mod numbering;
 mod parents;
+mod priority;
 mod recheck;
 mod renumber;
 mod repair;
@@ -136,6 +137,7 @@ struct State {
     referred_to: Vec<siding_store::RowKey>,
     /// Where the cells were of the rows that it locked. A merge may have replaced them since.
     locked_cells: siding_store::DotSet,
+    urgency: priority::Urgency,
     /// The rows that had changed when it locked them, each with the store's sequence number at that time.
     followed_rows: BTreeMap<siding_store::RowId, u64>,
     /// Whether the commit leaves work for the checker, as a merge does: a conflict, or a child that has to move.

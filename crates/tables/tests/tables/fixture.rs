@@ -35,6 +35,7 @@ pub fn create_table(transaction: &Transaction, schema: Oid) -> Oid {
     let oid = transaction.new_oid(ObjectKind::Table, schema, "t").unwrap();
     let table = TableDefinition {
         merge: None,
+        priority: None,
         materialized: None,
         ignores_foreign_keys: false,
         replication: Default::default(),

@@ -12,12 +12,14 @@ pub struct Causes {
     /// The transactions whose values it overwrote or deleted, or that inserted the rows that it
     /// wrote. Each is listed with that row.
     replaced: BTreeSet<(RowKey, Version)>,
+    /// Those that inserted the rows that it wrote, or wrote what it locked. Not even an urgent transaction passes them.
+    basis: BTreeSet<(RowKey, Version)>,
     /// Every value and every delete in the scopes that it wrote to, and in the global scope.
     readable: Vec<Write>,
 }
 
 impl Causes {
-    pub fn new(snapshot: &Snapshot, writes: &[Write]) -> Self {
+    pub fn new(snapshot: &Snapshot, writes: &[Write], locked: &BTreeSet<RowKey>) -> Self {
         let (mut causes, rows) = (Self::default(), all_rows(snapshot));
         for write in writes {
             let Some(row) = rows.get(&write.key) else {
@@ -29,9 +31,12 @@ impl Causes {
                     || (write.column == ColumnId::DELETED && column.is_user())
             };
             for cell in row.columns().chain(row.cell(ColumnId::LOCATION)) {
+                let cause = (write.key, cell.version.transaction());
                 if is_replaced(cell.column) {
-                    let cause = cell.version.transaction();
-                    causes.replaced.insert((write.key, cause));
+                    causes.replaced.insert(cause);
+                }
+                if cell.column == ColumnId::LOCATION || locked.contains(&write.key) {
+                    causes.basis.insert(cause);
                 }
             }
         }
@@ -63,7 +68,8 @@ impl Causes {
 /// scopes. What it shows only grows meanwhile, so each needs checking once.
 #[derive(Default)]
 pub struct Checked {
-    replaced: BTreeSet<Version>,
+    /// Each with whether it was then ahead of its backlog.
+    replaced: BTreeSet<(Version, bool)>,
     readable: BTreeSet<Version>,
 }
 
@@ -86,8 +92,11 @@ impl Ledger {
                 let cell = cells.find(|it| (it.scope, it.column) == (write.scope, write.column))?;
                 (cell.version == write.version && !cell.erased).then_some(cell.place)
             }));
-            if !places.is_empty() && checked.replaced.insert(*version) {
-                for (key, cause) in &causes.replaced {
+            let is_at_own_place = places.iter().any(|place| place.writer == version.author);
+            let is_ahead = self.urgent_share > 0.0 && !is_at_own_place;
+            if !places.is_empty() && checked.replaced.insert((*version, is_ahead)) {
+                let replaced = causes.replaced.iter().filter(|_| !is_ahead);
+                for (key, cause) in causes.basis.iter().chain(replaced) {
                     let (earlier, earlier_writes) = &self.transactions[cause];
                     // The row may have moved between the two, and each counts where it was made.
                     let counts = |writes: &[Write]| {
@@ -105,7 +114,7 @@ impl Ledger {
                 }
             }
             // One that has overtaken a held batch is at another node's places until that batch is shown.
-            if places.iter().any(|place| place.writer == version.author) {
+            if is_at_own_place {
                 checked.readable.insert(*version);
                 if let Some(missing) = causes.readable.iter().find(is_missing) {
                     return Some(format!("transaction {number} could read {missing:?}"));

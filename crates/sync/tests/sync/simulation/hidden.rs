@@ -14,7 +14,7 @@ use crate::ledger::query;
 const CREW: [usize; 3] = [2, 3, 4];
 
 impl Simulation {
-    fn hiding(seed: u64, is_traced: bool) -> Self {
+    pub(super) fn hiding(seed: u64, is_traced: bool) -> Self {
         Self::new(seed, is_traced).without_losses()
     }
 
@@ -40,7 +40,7 @@ impl Simulation {
         self
     }
 
-    fn run_hiding(&mut self) {
+    pub(super) fn run_hiding(&mut self) {
         self.trace(|| format!("{:?}", self.troubles));
         for _ in 0..EVENTS {
             self.name_regional_depot();

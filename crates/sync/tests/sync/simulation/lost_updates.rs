@@ -13,7 +13,7 @@ use crate::ledger::visible_rows;
 static LOST_VALUES: AtomicUsize = AtomicUsize::new(0);
 
 impl Simulation {
-    fn losing(seed: u64, is_traced: bool) -> Self {
+    pub(super) fn losing(seed: u64, is_traced: bool) -> Self {
         let mut simulation = if seed.is_multiple_of(2) {
             Self::collecting(seed, is_traced)
         } else {
@@ -24,7 +24,7 @@ impl Simulation {
         simulation
     }
 
-    fn run_losing(&mut self) {
+    pub(super) fn run_losing(&mut self) {
         self.trace(|| format!("{:?}", self.troubles));
         for _ in 0..EVENTS / 2 {
             self.fleet.pass(Duration::from_millis(20));

@@ -16,7 +16,7 @@ use siding_store::{BlobId, Document, Location, RowKey, ScopeId, ScopeSet};
 use siding_sync::blobs::Fetch;
 
 use super::{NODES, Simulation};
-use crate::blobs::{PHOTO, PHOTOS, damage, noise, write_photo};
+use crate::blobs::{PHOTO, PHOTOS, damage, draft_photo, noise};
 use crate::fleet::scope;
 use crate::ledger::SCOPES;
 use crate::link::Step;
@@ -148,6 +148,7 @@ impl Simulation {
             .insert(location.scope);
 
         let mut write_set = store.draft(&snapshot);
+        self.ledger.choose_priority(&mut write_set, random);
         if !is_new && moves {
             let no_values = [(PHOTO, [0; 0]); 0];
             write_set.update(key, &seen, location, no_values).unwrap();
@@ -165,7 +166,14 @@ impl Simulation {
         // There are few values, so a row often gets one again, and rows have equal ones.
         let bytes = noise(random.random_range(0..2), *LENGTHS.choose(random).unwrap());
         let is_attachment = random.random_bool(0.7);
-        let id = write_photo(store, key, location, &bytes, is_attachment);
+        let id = draft_photo(
+            (store, &mut write_set),
+            key,
+            location,
+            &bytes,
+            is_attachment,
+        );
+        store.commit(write_set).unwrap();
         // Of two writes of one value to one row, either may be the one that stands.
         let earlier = photographer.photos.get(&id);
         let photo = Photo {

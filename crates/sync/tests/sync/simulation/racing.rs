@@ -13,7 +13,7 @@ const EVENTS: usize = 120;
 const MOVERS: [usize; 9] = [RELAY, RELAY, RELAY, RELAY, 0, 0, 5, 6, 2];
 
 impl Simulation {
-    fn racing(seed: u64, is_traced: bool) -> Self {
+    pub(super) fn racing(seed: u64, is_traced: bool) -> Self {
         let mut simulation = if seed.is_multiple_of(3) {
             Self::collecting(seed, is_traced)
         } else {
@@ -25,7 +25,7 @@ impl Simulation {
         simulation
     }
 
-    fn run_racing(&mut self) {
+    pub(super) fn run_racing(&mut self) {
         self.trace(|| format!("{:?}", self.troubles));
         self.work_together(6);
         self.back_up_or_restore(RELAY);

@@ -15,7 +15,7 @@ const DEPOTS: [usize; 3] = [1, 5, 6];
 const CALLS: [(usize, usize); 6] = [(1, 5), (5, 6), (6, 1), (2, 5), (3, 1), (4, 6)];
 
 impl Simulation {
-    fn regional(seed: u64, is_traced: bool) -> Self {
+    pub(super) fn regional(seed: u64, is_traced: bool) -> Self {
         let mut simulation = Self::with_nodes(seed, is_traced, RING);
         let troubles = &mut simulation.troubles;
         (troubles.restores, troubles.losses, troubles.lost_rows) = (false, false, false);
@@ -26,7 +26,7 @@ impl Simulation {
         simulation
     }
 
-    fn run_regional(&mut self) {
+    pub(super) fn run_regional(&mut self) {
         self.trace(|| format!("{:?}", self.troubles));
         for node in 1..RING.len() {
             self.commit(node);

@@ -12,7 +12,7 @@ use crate::link::Step;
 
 impl Simulation {
     /// Any mixture, collection, large values or broken frames, with backlogs.
-    fn stepping(seed: u64, is_traced: bool) -> Self {
+    pub(super) fn stepping(seed: u64, is_traced: bool) -> Self {
         let kinds = [
             Self::mixed,
             Self::collecting,

@@ -134,6 +134,10 @@ impl Transaction {
                 &format!("column {}", column.name),
             ));
         }
+        let condition = table.priority.as_ref().and_then(|it| it.condition.as_ref());
+        if condition.is_some_and(|sql| crate::schema::catalog::mentions_column(sql, &column.name)) {
+            self.set_priority(table, None)?;
+        }
         let position = table
             .position_of(column.oid)
             .ok_or_else(|| vanished(column.oid))?;

@@ -16,6 +16,7 @@ use siding_values::Result;
 
 use super::copy_records::{CopyRecord, EarlierCopies};
 use super::merges::{LateWrites, LockedRows};
+use super::priority::UpdateInputs;
 use super::rescoping::{ClosedRows, is_alone, move_table};
 use super::{Transaction, copies, twins};
 use crate::conflicts;
@@ -289,6 +290,9 @@ impl Transaction {
             .database()
             .store()
             .draft(state.first_checked.as_ref().unwrap_or(&latest.stored));
+        if state.urgency.is_urgent {
+            draft.make_urgent();
+        }
         state
             .local
             .iter()
@@ -296,7 +300,7 @@ impl Transaction {
         for parent in &state.referred_to {
             draft.refer_to(*parent);
         }
-        draft.depend_on(&state.locked_cells);
+        draft.follow(&state.locked_cells);
         draft.waited = *self.connection.interrupt().waited.lock();
         draft.attempt = state.attempt;
         if state.keeps_notes {
@@ -351,13 +355,16 @@ impl Transaction {
             latest: &latest,
             holds_schema: self.holds_schema(),
         };
+        let locked_rows = self.take_locked_rows(&latest.stored);
+        locked_rows.add_to_basis(&mut draft)?;
         let mut writer = RowWriter {
             catalog,
             draft,
             locator,
             closed_rows,
             sweeps: &sweeps,
-            locked_rows: self.take_locked_rows(&latest.stored),
+            locked_rows,
+            inputs: UpdateInputs::default(),
             late: None,
             is_refilled: false,
             written_back: None,
@@ -379,6 +386,7 @@ impl Transaction {
             if table.layout.calls_functions() {
                 writer.draft.keep_notes();
             }
+            writer.inputs = self.inputs_of_updates(&table, &writer.draft);
             writer.parent_key_cells = parent_key_cells(catalog, &table);
             let copy = self.copy_before_delete(table.oid);
             writer.late = self.writes_unseen_by_delete(table.oid, copy, &latest.stored);
@@ -655,6 +663,7 @@ struct RowWriter<'a> {
     written_back: Option<(Vec<ColumnId>, LateWrites)>,
     /// Of the table that is being written.
     parent_key_cells: Vec<ColumnId>,
+    inputs: UpdateInputs,
     own_keys_left: usize,
 }
 
@@ -767,6 +776,7 @@ impl RowWriter<'_> {
             .locator
             .locate(table, write.row, &write.version, &seen)?;
         self.watch_if_parentless(location);
+        self.inputs.note(write, &seen, &mut self.draft);
         let mut converted = conversions::cells(&write.version, &seen, location.scope);
         converted.retain(|cell| !erased.contains(&cell.column));
         let is_copied = |cell| !erased.contains(&cell) && write.version.change(cell).is_none();

@@ -309,7 +309,7 @@ impl Transaction {
             is_same = seen.base == version.base
                 || (is_repeatable && differs_only_by_notes(&seen.seen()?, &version.seen()?));
         }
-        // Only a tablet's transactions can be sent ahead of what they have seen.
+        // Only a tablet's ordinary transactions can pass a held batch.
         if *latest.stored.holdings() != ScopeSet::Everything && !table.is_temporary() {
             let seen = version.seen()?;
             let locked_cells = &mut self.state.lock().locked_cells;

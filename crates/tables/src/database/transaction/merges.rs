@@ -432,6 +432,16 @@ pub(super) struct LockedRows {
 }
 
 impl LockedRows {
+    /// Has the transaction shown nowhere without these rows as it locked them.
+    pub fn add_to_basis(&self, draft: &mut siding_store::WriteSet) -> Result<()> {
+        if draft.may_go_ahead() {
+            for locked in self.rows.values() {
+                draft.depend_on(&Record(locked).document().map_err(from_store)?, |_| true);
+            }
+        }
+        Ok(())
+    }
+
     /// A row without the writes that were merged after it was locked.
     pub fn seen_part(&self, row: RowId, document: Document) -> Result<Document> {
         let Some(locked) = self.rows.get(&row) else {

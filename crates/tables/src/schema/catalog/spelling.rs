@@ -94,7 +94,10 @@ impl Catalog {
     /// they win or lose a merge together.
     pub(crate) fn add_spellings(&self, mut definition: Definition, cells: &mut Cells) {
         let heading = definition.heading();
-        let table = heading.is_part().then_some(heading.parent);
+        let table = match heading.kind {
+            ObjectKind::Table => Some(heading.oid),
+            _ => heading.is_part().then_some(heading.parent),
+        };
         for (cell, texts) in stored::texts(&mut definition) {
             let spelling = match texts {
                 _ if !cells.contains_key(&cell) => continue,

@@ -68,6 +68,8 @@ pub(crate) const SCOPE: ColumnId = ColumnId(34);
 const MODE: ColumnId = ColumnId(44);
 const OWN_RULE: ColumnId = ColumnId(45);
 const EPOCH: ColumnId = ColumnId(46);
+/// A table's [`Priority`].
+const PRIORITY: ColumnId = ColumnId(52);
 /// A generated column's expression, as listed below.
 pub(crate) const GENERATED: ColumnId = ColumnId(40);
 const FIELDS_AND_SPELLINGS: Range<u32> = 32..160;
@@ -204,7 +206,7 @@ macro_rules! formats {
 
 formats! {
     0 Schema(Schema) { 32: name; }
-    1 Table(TableDefinition, merge, replication) { 32: name; 33: schema; 34: scope; 35: options; 36: materialized; 37: ignores_foreign_keys; 38: advice; }
+    1 Table(TableDefinition, merge, priority, replication) { 32: name; 33: schema; 34: scope; 35: options; 36: materialized; 37: ignores_foreign_keys; 38: advice; }
     2 Column(Column, merge) {
         32: name; 33: table; 34: number; 35: data_type; 36: collation; 37: not_null; 38: default; 39: identity;
         40: generated; 41: advice; 42: storage; 43: is_attachment;
@@ -241,17 +243,22 @@ pub(super) enum Texts<'a> {
 }
 
 /// Every cell that [`texts`] can give.
-pub(super) const TEXT_CELLS: [ColumnId; 6] = [
+pub(super) const TEXT_CELLS: [ColumnId; 7] = [
     ColumnId(34),
     ColumnId(35),
     ColumnId(36),
     ColumnId(37),
     ColumnId(38),
     ColumnId(40),
+    PRIORITY,
 ];
 
 pub(super) fn spelling_of(cell: ColumnId) -> ColumnId {
     ColumnId(cell.0 + 64)
+}
+
+pub(crate) fn is_of_priority(cell: ColumnId) -> bool {
+    cell == PRIORITY || cell == spelling_of(PRIORITY)
 }
 
 /// The SQL of a definition, by the cells that it is in.
@@ -269,6 +276,12 @@ pub(super) fn texts(definition: &mut Definition) -> Vec<(ColumnId, Texts<'_>)> {
             materialized: Some(it),
             ..
         }) => vec![(36, Texts::Query(&mut it.query))],
+        Definition::Table(TableDefinition {
+            priority: Some(it), ..
+        }) => vec![(
+            PRIORITY.0,
+            Texts::Expressions(Vec::from_iter(&mut it.condition)),
+        )],
         Definition::Column(column) => {
             vec![
                 (38, Texts::Expressions(Vec::from_iter(&mut column.default))),
@@ -329,6 +342,7 @@ pub(crate) fn encode(definition: &Definition) -> Cells {
             cells.insert(MODE, to_bytes(&table.replication.mode));
             cells.insert(OWN_RULE, to_bytes(&table.replication.rule));
             cells.insert(EPOCH, to_bytes(&table.replication.epoch));
+            cells.insert(PRIORITY, to_bytes(&table.priority));
         }
         Definition::Enum(definition) => {
             cells.extend(
@@ -418,6 +432,7 @@ pub(crate) fn decode(oid: Oid, cells: &Cells) -> Option<Definition> {
                 rule: optional_field(cells, OWN_RULE)?,
                 epoch: optional_field(cells, EPOCH)?,
             };
+            table.priority = optional_field(cells, PRIORITY).flatten();
             // The other branch of a fork may have written a scope rule since.
             if table.replication.mode == Some(Mode::Depots) {
                 table.scope = ScopeRule::Depots;

@@ -30,6 +30,15 @@ pub struct TableDefinition {
     pub advice: TableAdvice,
     /// For the columns that have none. Set through [`Transaction::set_merge`](crate::Transaction::set_merge).
     pub merge: Option<MergePolicy>,
+    /// Set through [`Transaction::set_priority`](crate::Transaction::set_priority).
+    pub priority: Option<Priority>,
+}
+
+/// The rule that makes a table's transactions urgent.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Priority {
+    /// What a row that they leave must meet, as SQL. With none, any write counts.
+    pub condition: Option<String>,
 }
 
 /// What becomes of a column's value that loses to a write which never saw it. It is stored by its name.

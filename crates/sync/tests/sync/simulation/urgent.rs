@@ -1,0 +1,116 @@
+//! The other kinds of run, with some or all of their transactions urgent, and with a schema that changes.
+//!
+//! Parcels travel at their own pace, and in some runs far faster than the batches.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use rand::Rng;
+use siding_store::{Location, RowKey, ScopeId, TableId, Version};
+
+use super::{Simulation, run_seeds_with, seeds};
+use crate::fleet::VALUE;
+use crate::ledger::visible_rows;
+use crate::link::Step;
+
+const DEFINITIONS: TableId = TableId(0);
+
+type Kind = (fn(u64, bool) -> Simulation, fn(&mut Simulation));
+
+/// Their number is a prime that no kind chooses its variants by.
+const KINDS: [Kind; 13] = [
+    (Simulation::new, Simulation::run),
+    (Simulation::collecting, Simulation::run),
+    (Simulation::mixed, Simulation::run),
+    (Simulation::photographing, Simulation::run),
+    (Simulation::patchy, Simulation::run),
+    (Simulation::stepping, Simulation::run),
+    (Simulation::restoring, Simulation::run_restoring),
+    (Simulation::moving, Simulation::run_moving),
+    (Simulation::regional, Simulation::run_regional),
+    (Simulation::losing, Simulation::run_losing),
+    (Simulation::hiding, Simulation::run_hiding),
+    (Simulation::racing, Simulation::run_racing),
+    (Simulation::closing, Simulation::run_closing),
+];
+
+/// How often a node has shown a transaction at other dots than its own.
+static SHOWN_EARLY: AtomicU64 = AtomicU64::new(0);
+
+pub(super) struct Urgency {
+    script: fn(&mut Simulation),
+    /// How many definitions each transaction's node had.
+    schemas: BTreeMap<Version, u64>,
+}
+
+impl Simulation {
+    fn urgent(seed: u64, is_traced: bool) -> Self {
+        let (kind, script) = KINDS[seed as usize % KINDS.len()];
+        let mut simulation = kind(seed, is_traced);
+        simulation.ledger.urgent_share = [0.1, 0.3, 1.0][simulation.random.random_range(0..3)];
+        simulation.urgency = Some(Urgency {
+            script,
+            schemas: BTreeMap::new(),
+        });
+        simulation
+    }
+
+    fn run_urgent(&mut self) {
+        (self.urgency.as_ref().unwrap().script)(self);
+    }
+
+    /// Follows the proposal of the transaction `version` on `node`.
+    pub(super) fn note_schema(&mut self, node: usize, version: Version) {
+        if let Some(urgency) = &mut self.urgency {
+            let snapshot = self.fleet.store(node).snapshot();
+            (urgency.schemas).insert(version, snapshot.row_count(DEFINITIONS));
+        }
+    }
+
+    /// Follows a commit. The first node may change the schema, and parcels may cross some hops while no batch moves.
+    pub(super) fn send_ahead(&mut self) {
+        if self.urgency.is_none() {
+            return;
+        }
+        if self.random.random_bool(0.03) {
+            let store = self.fleet.store(0);
+            let key = RowKey::new(DEFINITIONS, store.new_row_id(DEFINITIONS, ScopeId::GLOBAL));
+            let mut draft = store.draft(&store.snapshot());
+            // The test's membership reads any catalog row as a list of releases.
+            draft.insert(key, Location::GLOBAL, [(VALUE, [0])]).unwrap();
+            store.commit(draft).unwrap();
+        }
+        for _ in 0..self.random.random_range(0..6) {
+            if let Some((link, _)) = self.any_link() {
+                self.work(link, &Step::AHEAD_OF_BATCHES);
+            }
+        }
+    }
+
+    /// No transaction shows without the schema that it was written under.
+    pub(super) fn check_schema(&self, node: usize) {
+        let Some(urgency) = &self.urgency else {
+            return;
+        };
+        let snapshot = self.fleet.store(node).snapshot();
+        for (key, row) in visible_rows(&snapshot) {
+            for cell in row.columns() {
+                let needed = urgency.schemas.get(&cell.version.transaction());
+                assert!(
+                    needed <= Some(&snapshot.row_count(DEFINITIONS)),
+                    "node {node} lacks the schema of {cell:?} in {key:?}"
+                );
+                let is_early = cell.place.writer != cell.version.author && !row.has_moved();
+                SHOWN_EARLY.fetch_add(is_early.into(), Ordering::Relaxed);
+            }
+        }
+    }
+}
+
+#[test]
+fn urgent_transactions_tear_nothing_and_lose_nothing_in_any_kind_of_run() {
+    run_seeds_with(Simulation::urgent, Simulation::run_urgent);
+    let count = SHOWN_EARLY.load(Ordering::Relaxed);
+    println!("{count} cells were seen ahead of their backlogs");
+    assert!(count > 0 || seeds().len() == 1);
+}

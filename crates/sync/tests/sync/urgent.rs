@@ -1,0 +1,384 @@
+//! What an urgent transaction passes, what it takes along, and what it waits for. No batch moves in these tests until they end.
+
+use std::time::Duration;
+
+use siding_store::{Assignment, BlobId, ColumnId, Location, RowKey, TableId, WriteSet};
+
+use crate::blobs::{PHOTOS, draft_photo, noise};
+use crate::collection::delete;
+use crate::fleet::{Fleet, TABLE, Tuning, UNIQUE_TABLE, VALUE, scope};
+use crate::link::Step;
+
+const DEPOT: usize = 0;
+const TABLET: usize = 1;
+const MATE: usize = 2;
+const OTHER_DEPOT: usize = 3;
+/// A column that is no key.
+const NOTE: ColumnId = ColumnId(VALUE.0 + 1);
+
+/// Every node has the returned rows of scope a.
+fn fleet_of(scopes: &[&str]) -> (Fleet, Vec<RowKey>) {
+    let mut fleet = Fleet::new(Tuning::REAL, scopes);
+    let old = fleet.insert(DEPOT, "a", 4);
+    for node in 1..scopes.len() {
+        fleet.sync(node, DEPOT);
+    }
+    (fleet, old)
+}
+
+fn crew() -> (Fleet, Vec<RowKey>) {
+    fleet_of(&["all", "a", "a", "all"])
+}
+
+impl Fleet {
+    fn commit_with<T>(&mut self, node: usize, write: impl FnOnce(&Self, &mut WriteSet) -> T) -> T {
+        self.pass(Duration::from_millis(1));
+        let store = self.store(node);
+        let mut draft = store.draft(&store.snapshot());
+        let outcome = write(self, &mut draft);
+        store.commit(draft).unwrap();
+        outcome
+    }
+
+    fn urgently<T>(&mut self, node: usize, write: impl FnOnce(&Self, &mut WriteSet) -> T) -> T {
+        self.commit_with(node, |fleet, draft| {
+            draft.make_urgent();
+            write(fleet, draft)
+        })
+    }
+
+    fn add(&self, node: usize, draft: &mut WriteSet, location: Location, key: &[u8]) -> RowKey {
+        let row = RowKey::new(TABLE, self.store(node).new_row_id(TABLE, location.scope));
+        draft.insert(row, location, [(VALUE, key)]).unwrap();
+        row
+    }
+
+    fn note(&self, node: usize, draft: &mut WriteSet, key: RowKey, note: &[u8]) {
+        let seen = self.store(node).snapshot().document(key).unwrap();
+        let (location, values) = (seen.location().unwrap(), [(NOTE, note, Assignment::Change)]);
+        (draft.assign(key, &seen, location, values, &|_, _| false)).unwrap();
+    }
+
+    /// An urgent insert into scope a.
+    fn alarm(&mut self, node: usize) -> RowKey {
+        let key = self.real_time().to_be_bytes();
+        self.urgently(node, |it, draft| it.add(node, draft, in_scope('a'), &key))
+    }
+
+    /// Lets all happen but that a batch crosses a link.
+    fn pass_backlogs(&mut self) {
+        let mut has_moved = true;
+        while has_moved {
+            has_moved = self.publish();
+            for node in self.nodes.values() {
+                node.replica.blobs().tend(self.now).unwrap();
+            }
+            for link in self.links.values_mut() {
+                has_moved |= link.exhaust(&Step::AHEAD_OF_BATCHES, self.now).unwrap();
+                has_moved |= link.exhaust(&Step::BLOBS, self.now).unwrap();
+            }
+        }
+    }
+
+    fn connect_all(&mut self) {
+        for node in 1..self.nodes.len() {
+            self.connect(node, DEPOT);
+        }
+        self.pass_backlogs();
+    }
+
+    fn is_shown(&self, node: usize, key: RowKey) -> bool {
+        let row = self.store(node).snapshot().document(key).unwrap();
+        row.is_visible()
+    }
+
+    fn note_of(&self, node: usize, key: RowKey) -> Option<String> {
+        let row = self.store(node).snapshot().document(key).unwrap();
+        Some(String::from_utf8(row.value(NOTE)?.to_vec()).unwrap())
+    }
+
+    #[track_caller]
+    fn assert_all_agree_in_the_end(&mut self) {
+        self.settle();
+        for node in 1..self.nodes.len() {
+            assert!(self.agree(DEPOT, node, "*a"), "node {node} differs");
+        }
+        assert!(self.links.keys().all(|it| self.status(*it, 0).in_sync));
+    }
+}
+
+fn in_scope(name: char) -> Location {
+    Location::of(scope(name))
+}
+
+#[test]
+fn it_passes_the_backlog_on_every_hop() {
+    let (mut fleet, _) = crew();
+    let backlogs = [TABLET, DEPOT].map(|node| fleet.insert(node, "a", 3000)[0]);
+    let alarms = [TABLET, DEPOT, OTHER_DEPOT].map(|node| fleet.alarm(node));
+    fleet.connect_all();
+    let later = fleet.alarm(MATE);
+    fleet.pass_backlogs();
+    for node in 0..4 {
+        assert!(alarms.iter().all(|it| fleet.is_shown(node, *it)) && fleet.is_shown(node, later));
+    }
+    assert!(!fleet.is_shown(DEPOT, backlogs[0]) && !fleet.is_shown(MATE, backlogs[1]));
+    fleet.assert_all_agree_in_the_end();
+}
+
+#[test]
+fn a_depot_keeps_it_through_a_restart_for_a_mate_that_comes_later_but_not_for_ever() {
+    for (days, is_kept) in [(13, true), (15, false)] {
+        let (mut fleet, _) = crew();
+        let alarm = fleet.alarm(TABLET);
+        fleet.restart(TABLET);
+        fleet.sync(TABLET, DEPOT);
+        fleet.pass(Duration::from_secs(days * 24 * 3600));
+        fleet.restart(DEPOT);
+        let depot = &fleet.nodes[&DEPOT].replica;
+        depot.collect(Duration::from_secs(5)).unwrap();
+        let stored = fleet.store(DEPOT).snapshot().parcels().count();
+        assert_eq!(stored, usize::from(is_kept));
+        fleet.connect_all();
+        assert_eq!(fleet.is_shown(MATE, alarm), is_kept);
+        fleet.assert_all_agree_in_the_end();
+    }
+}
+
+#[test]
+fn it_takes_along_the_whole_transactions_that_inserted_its_row_and_its_parent() {
+    let (mut fleet, old) = crew();
+    let [with_row, with_parent] = [(); 2].map(|()| fleet.insert(TABLET, "a", 2));
+    // Nothing is left of the first transaction's value in this row.
+    fleet.update(TABLET, &[with_row[1], old[0]], b"overwritten");
+    let child = fleet.urgently(TABLET, |it, draft| {
+        it.note(TABLET, draft, with_row[0], b"broken");
+        let parent = Some(with_parent[0]);
+        let location = Location {
+            parent,
+            ..in_scope('a')
+        };
+        it.add(TABLET, draft, location, b"child")
+    });
+    fleet.connect_all();
+    for node in [DEPOT, MATE] {
+        let rows = [&with_row[..], &with_parent, &[child]].concat();
+        assert!(rows.iter().all(|it| fleet.is_shown(node, *it)));
+        let partner = fleet.store(node).snapshot().document(with_row[1]).unwrap();
+        assert_eq!(
+            partner.value(VALUE).unwrap().len(),
+            16,
+            "as it was inserted"
+        );
+    }
+    fleet.assert_all_agree_in_the_end();
+}
+
+#[test]
+fn it_passes_what_it_overwrote_and_no_replaced_value_is_listed_as_lost() {
+    let (mut fleet, old) = crew();
+    fleet.commit_with(MATE, |it, draft| it.note(MATE, draft, old[0], b"first"));
+    fleet.sync(MATE, DEPOT);
+    fleet.sync(TABLET, DEPOT);
+    fleet.commit_with(TABLET, |it, draft| {
+        it.note(TABLET, draft, old[0], b"second");
+        it.note(TABLET, draft, old[1], b"second");
+    });
+    fleet.pass(Duration::from_secs(10));
+    fleet.urgently(TABLET, |it, draft| it.note(TABLET, draft, old[0], b"third"));
+    fleet.commit_with(DEPOT, |it, draft| it.note(DEPOT, draft, old[2], b"unseen"));
+    fleet.pass(Duration::from_secs(10));
+    fleet.urgently(TABLET, |it, draft| it.note(TABLET, draft, old[2], b"blind"));
+    fleet.connect_all();
+
+    assert_eq!(fleet.note_of(DEPOT, old[0]).unwrap(), "third");
+    assert_eq!(fleet.note_of(DEPOT, old[1]), None);
+    let lost = |key| {
+        let row = fleet.store(DEPOT).snapshot().document(key).unwrap();
+        Vec::from_iter(row.unshown_edits().iter().map(|it| it.value.to_vec()))
+    };
+    assert!(lost(old[0]).is_empty());
+    assert_eq!(lost(old[2]), [b"unseen"]);
+    fleet.assert_all_agree_in_the_end();
+}
+
+#[test]
+fn it_waits_for_another_nodes_write_that_it_read_and_holds_up_no_other() {
+    let (mut fleet, old) = crew();
+    fleet.commit_with(MATE, |it, draft| it.note(MATE, draft, old[0], b"read"));
+    fleet.sync(MATE, TABLET);
+    fleet.urgently(TABLET, |it, draft| {
+        let read = it.store(TABLET).snapshot().document(old[0]).unwrap();
+        draft.depend_on(&read, |column| column == NOTE);
+        it.note(TABLET, draft, old[1], b"made from it");
+    });
+    let alarm = fleet.alarm(TABLET);
+    let link = fleet.connect(TABLET, DEPOT);
+    fleet.pass_backlogs();
+    assert!(fleet.is_shown(DEPOT, alarm) && fleet.note_of(DEPOT, old[1]).is_none());
+
+    fleet.link(link).is_silent = true;
+    fleet.sync(MATE, DEPOT);
+    fleet.link(link).is_silent = false;
+    fleet.pass_backlogs();
+    assert_eq!(fleet.note_of(DEPOT, old[1]).unwrap(), "made from it");
+}
+
+#[test]
+fn it_can_rest_on_another_nodes_urgent_transaction() {
+    let (mut fleet, _) = crew();
+    let alarm = fleet.alarm(TABLET);
+    fleet.sync(TABLET, DEPOT);
+    fleet.urgently(DEPOT, |it, draft| it.note(DEPOT, draft, alarm, b"seen"));
+    fleet.connect_all();
+    assert_eq!(fleet.note_of(MATE, alarm).unwrap(), "seen");
+    fleet.assert_all_agree_in_the_end();
+}
+
+#[test]
+fn it_comes_with_or_waits_for_the_delete_that_freed_its_key() {
+    for node in [TABLET, DEPOT] {
+        let (mut fleet, _) = crew();
+        let add = |fleet: &Fleet, draft: &mut WriteSet, node, key: u8| {
+            let id = fleet.store(node).new_row_id(UNIQUE_TABLE, scope('a'));
+            let row = RowKey::new(UNIQUE_TABLE, id);
+            draft.insert(row, in_scope('a'), [(VALUE, [key])]).unwrap();
+            row
+        };
+        let old = fleet.commit_with(DEPOT, |it, draft| {
+            [1, 2].map(|key| add(it, draft, DEPOT, key))
+        });
+        for node in [TABLET, MATE] {
+            fleet.sync(node, DEPOT);
+        }
+        delete(&mut fleet, node, &old[..1]);
+        delete(&mut fleet, node, &old[1..2]);
+        let again = fleet.urgently(node, |it, draft| add(it, draft, node, 1));
+        let unrelated = fleet.urgently(node, |it, draft| add(it, draft, node, 3));
+        fleet.connect_all();
+        // A depot cannot tell its ordinary transactions apart.
+        assert_eq!(fleet.is_shown(MATE, again), node == TABLET);
+        assert_eq!(fleet.is_shown(MATE, old[0]), node == DEPOT);
+        assert!(fleet.is_shown(MATE, unrelated) && fleet.is_shown(MATE, old[1]));
+        fleet.assert_all_agree_in_the_end();
+    }
+}
+
+#[test]
+fn it_waits_for_the_schema_that_it_was_written_under() {
+    let (mut fleet, _) = crew();
+    let store = fleet.store(DEPOT);
+    let definition = RowKey::new(TableId(0), store.new_row_id(TableId(0), scope('*')));
+    fleet.commit_with(DEPOT, |_, draft| {
+        (draft.insert(definition, Location::GLOBAL, [(VALUE, [0])])).unwrap()
+    });
+    let alarm = fleet.alarm(DEPOT);
+    fleet.connect_all();
+    assert!(!fleet.is_shown(TABLET, alarm));
+    fleet.assert_all_agree_in_the_end();
+}
+
+#[test]
+fn each_node_gets_its_own_scopes_of_it_and_no_other() {
+    let (mut fleet, _) = fleet_of(&["all", "a", "ab"]);
+    let [in_a, in_b] = fleet.urgently(DEPOT, |it, draft| {
+        ['a', 'b'].map(|name| it.add(DEPOT, draft, in_scope(name), &[name as u8]))
+    });
+    fleet.connect(TABLET, DEPOT);
+    fleet.connect(MATE, TABLET);
+    fleet.pass_backlogs();
+    let other_part = fleet.store(TABLET).snapshot().document(in_b).unwrap();
+    assert!(fleet.is_shown(TABLET, in_a) && other_part.is_empty());
+    assert!(!fleet.is_shown(MATE, in_a), "that is half of it");
+
+    fleet.connect(MATE, DEPOT);
+    fleet.pass_backlogs();
+    assert!(fleet.is_shown(MATE, in_a) && fleet.is_shown(MATE, in_b));
+    fleet.assert_all_agree_in_the_end();
+}
+
+#[test]
+fn it_may_write_a_row_that_has_moved_once_the_move_has_arrived() {
+    let (mut fleet, _) = crew();
+    let rows = fleet.insert(DEPOT, "b", 2);
+    let bring = |fleet: &mut Fleet, key| {
+        fleet.commit_with(DEPOT, |it, draft| {
+            let seen = it.store(DEPOT).snapshot().document(key).unwrap();
+            (draft.update(key, &seen, in_scope('a'), [(NOTE, b"moved")])).unwrap()
+        })
+    };
+    bring(&mut fleet, rows[0]);
+    fleet.sync(TABLET, DEPOT);
+    bring(&mut fleet, rows[1]);
+    for key in &rows {
+        fleet.urgently(DEPOT, |it, draft| it.note(DEPOT, draft, *key, b"urgent"));
+    }
+    fleet.connect_all();
+    assert_eq!(fleet.note_of(TABLET, rows[0]).unwrap(), "urgent");
+    assert_eq!(fleet.note_of(TABLET, rows[1]), None);
+    fleet.assert_all_agree_in_the_end();
+}
+
+#[test]
+fn a_tablet_that_marks_everything_urgent_is_delivered_and_delays_another_by_one_parcel() {
+    let (mut fleet, _) = fleet_of(&["all", "a", "a", "a"]);
+    let link = fleet.connect(TABLET, DEPOT);
+    for number in 0..300 {
+        let value = noise(number, 2000);
+        fleet.urgently(TABLET, |it, draft| {
+            it.add(TABLET, draft, in_scope('a'), &value)
+        });
+        fleet.pass_backlogs();
+    }
+    let ahead = fleet.link(link).ends[0].parcel_bytes;
+    assert!((150_000..220_000).contains(&ahead), "{ahead} bytes");
+    let alarm = fleet.alarm(3);
+    fleet.sync(3, DEPOT);
+    assert_eq!(fleet.rows(DEPOT), 4 + 300 + 1);
+
+    let (link, now) = (fleet.connect(MATE, DEPOT), fleet.now);
+    let control = [Step::SendControl, Step::DeliverControl];
+    while fleet.link(link).exhaust(&control, now).unwrap() {}
+    for step in [Step::SendParcel, Step::DeliverParcel].repeat(2) {
+        fleet.link(link).step(1, step, now).unwrap();
+    }
+    fleet.link(link).step(0, Step::HandleParcels, now).unwrap();
+    while fleet.publish() {}
+    assert!(fleet.is_shown(MATE, alarm));
+    fleet.connect(3, DEPOT);
+    fleet.assert_all_agree_in_the_end();
+}
+
+fn urgent_photo(fleet: &mut Fleet, is_attachment: bool) -> BlobId {
+    fleet.urgently(TABLET, |it, draft| {
+        let store = it.store(TABLET);
+        let key = RowKey::new(PHOTOS, store.new_row_id(PHOTOS, scope('a')));
+        let bytes = noise(99, 200_000);
+        draft_photo((store, draft), key, in_scope('a'), &bytes, is_attachment)
+    })
+}
+
+#[test]
+fn its_ordinary_values_come_with_it() {
+    let (mut fleet, _) = crew();
+    let id = urgent_photo(&mut fleet, false);
+    fleet.connect_all();
+    assert!(fleet.is_shown(MATE, id.row) && fleet.has(MATE, id));
+    fleet.assert_all_agree_in_the_end();
+}
+
+#[test]
+fn its_attachment_is_the_next_to_reach_each_depot() {
+    let (mut fleet, _) = crew();
+    let photograph = |seed| fleet.photograph(TABLET, 'a', &noise(seed, 200_000), true);
+    let others = Vec::from_iter((0..40).map(photograph));
+    fleet.connect(TABLET, DEPOT);
+    fleet.connect(OTHER_DEPOT, DEPOT);
+    let count = |fleet: &Fleet, node| others.iter().filter(|it| fleet.has(node, **it)).count();
+    fleet.flights_until(|fleet| count(fleet, DEPOT) > 0);
+    let id = urgent_photo(&mut fleet, true);
+    for depot in [DEPOT, OTHER_DEPOT] {
+        fleet.flights_until(|fleet| fleet.has(depot, id));
+        assert!(count(&fleet, depot) < 20, "{}", count(&fleet, depot));
+    }
+}
