@@ -9,6 +9,7 @@
 //! The first eight bytes will never change, so that any two versions can at least say why they cannot talk.
 //! A listener shows its own hello only to a caller that it has admitted.
 
+use std::collections::BTreeSet;
 use std::time::SystemTime;
 
 use bytes::Bytes;
@@ -17,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use siding_members::{Credential, Expulsion, Refusal, Witness};
 use siding_store::{NodeId, ScopeId, Seq, Signature, WriterId};
 use siding_sync::Progress;
+use siding_transport::HopId;
 
 pub use crate::release::VERSION;
 use crate::{Outdated, Release};
@@ -89,8 +91,7 @@ pub enum Rejection {
 /// What may follow the hellos.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Notice {
-    /// The nodes that hold everything and that the sender is in good contact with.
-    Neighbours(Vec<u64>),
+    Neighbours(Neighbours),
     /// The sender's last frame: it will not talk to the receiver.
     Rejection(Rejection),
     /// The sender's last frame: it has hit this error.
@@ -110,6 +111,43 @@ pub enum Notice {
     Statement(Statement),
     /// What [`Hello::expulsions`] is now.
     Expulsions(Vec<Expulsion>),
+    Tunnel(TunnelNotice),
+}
+
+/// About one hop of a tunnel. Whoever opens it chooses its id.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum TunnelNotice {
+    /// Take this hop's packets to that depot, which may be you. The flag says whether TCP carries any hop so far.
+    Open(HopId, NodeId, bool),
+    /// All of the way is ready for them. The flag says whether TCP carries any of it.
+    Ready(HopId, bool),
+    Close(HopId, Closure),
+}
+
+/// Why there is no tunnel, or is none any more.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Closure {
+    #[error("it was closed")]
+    Ended,
+    #[error("the depot between cannot reach it")]
+    OutOfReach,
+    #[error("tunnels lead only from one depot to another")]
+    Refused,
+    #[error("too many have been asked for")]
+    TooMany,
+    #[error(
+        "the depot between has carried its quota for a day for this node; raise --peer-quota-mb there"
+    )]
+    OverQuota,
+}
+
+/// The other depots that the sender is connected to, by their [short ids](short_id).
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Neighbours {
+    /// Those that it syncs well with, and that have every scope which it shares with the receiver.
+    pub hubs: BTreeSet<u64>,
+    /// All that answer it. Only depots tell each other this.
+    pub contacts: BTreeSet<u64>,
 }
 
 /// The last time that a node was heard from.

@@ -50,8 +50,8 @@ fn set_priority(call: &Call) -> Result<Value> {
     let transaction = &runner.transaction;
     transaction.lock_table(oid, TableLock::ShareUpdateExclusive, Wait::Block)?;
     let table = runner.table(oid)?;
-    let condition = condition.map(|sql| Result::Ok(runner.priority_condition(&table, sql)?.0));
-    let condition = condition.transpose()?;
+    let condition = condition.map(|sql| runner.priority_condition(&table, sql));
+    let condition = condition.transpose()?.map(|(text, _)| text);
     transaction.note_schema_attempt();
     let priority = (name == "urgent").then_some(Priority { condition });
     void(transaction.set_priority(&table, priority))

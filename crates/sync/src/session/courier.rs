@@ -20,6 +20,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use siding_store::{NodeId, ScopeSet, Seq};
 
+use crate::authority::scopes_of_visitor;
 use crate::error::{Error, Result};
 use crate::proto::frame::Frame;
 use crate::proto::manifest::Lane;
@@ -245,7 +246,7 @@ impl Session {
                 let is_believed =
                     frame.author() == peer || replica.authority.role(&peer).is_depot();
                 needless.extend(is_believed.then_some(parcel));
-            } else if room > 0 && is_ready(frame, replica, &view)? {
+            } else if room > 0 && is_ready(frame, peer, replica, &view)? {
                 room -= 1;
                 self.stage_parcel(parcel, (peer, view.epoch), now)?;
             } else {
@@ -281,6 +282,7 @@ impl Session {
             sources: Vec::new(),
             is_large: false,
             is_from_depot: replica.authority.role(&peer).is_depot(),
+            visitors_scopes: scopes_of_visitor(&*replica.authority, replica.store.node(), peer),
         };
         replica.blobs.hurry(&parcel.blobs);
         let payload = Payload::new(&replica.store);
@@ -353,8 +355,10 @@ fn is_covered(parcel: &ParcelFrame, view: &InboxView) -> Result<bool> {
 }
 
 /// Whether the node meets the parcel's conditions, and `apply/readiness.rs` will find that it can be applied by itself.
-fn is_ready(parcel: &ParcelFrame, replica: &Replica, view: &InboxView) -> Result<bool> {
+fn is_ready(parcel: &ParcelFrame, peer: NodeId, replica: &Replica, view: &InboxView) -> Result<bool> {
     let shown = &view.shown_scopes;
+    let visitors = scopes_of_visitor(&*replica.authority, replica.store.node(), peer);
+    let counts = |scope| shown.contains(scope) || visitors.iter().any(|it| it.contains(scope));
     for span in &parcel.spans {
         if view.applied(span.lane)? < span.from {
             return Ok(false);
@@ -372,7 +376,7 @@ fn is_ready(parcel: &ParcelFrame, replica: &Replica, view: &InboxView) -> Result
         let lane = dependency.lane();
         let is_brought =
             (parcel.spans.iter()).any(|it| it.lane == lane && dependency.position <= it.to);
-        if shown.contains(lane.0) && !is_brought && view.applied(lane)? < dependency.position {
+        if counts(lane.0) && !is_brought && view.applied(lane)? < dependency.position {
             return Ok(false);
         }
     }

@@ -87,17 +87,22 @@ impl Simulation {
         }
     }
 
+    /// Whether `node` lacks some of the schema that the transaction `version` was written under.
+    pub(super) fn lacks_schema(&self, node: usize, version: Version) -> bool {
+        let needed = self.urgency.as_ref().and_then(|it| it.schemas.get(&version));
+        needed > Some(&self.fleet.store(node).snapshot().row_count(DEFINITIONS))
+    }
+
     /// No transaction shows without the schema that it was written under.
     pub(super) fn check_schema(&self, node: usize) {
-        let Some(urgency) = &self.urgency else {
+        if self.urgency.is_none() {
             return;
-        };
+        }
         let snapshot = self.fleet.store(node).snapshot();
         for (key, row) in visible_rows(&snapshot) {
             for cell in row.columns() {
-                let needed = urgency.schemas.get(&cell.version.transaction());
                 assert!(
-                    needed <= Some(&snapshot.row_count(DEFINITIONS)),
+                    !self.lacks_schema(node, cell.version.transaction()),
                     "node {node} lacks the schema of {cell:?} in {key:?}"
                 );
                 let is_early = cell.place.writer != cell.version.author && !row.has_moved();
