@@ -33,6 +33,7 @@ pub const TARGETS: &[Target] = &[
     peers::STRICT,
     peers::CONTROL,
     peers::BULK,
+    peers::PARCELS,
     peers::BLOBS,
     peers::ROWS,
     disk::DOCUMENTS,

@@ -117,6 +117,20 @@ pub const BULK: Target = Target {
     run: |_, input| inspect::bulk(input).is_ok(),
 };
 
+/// Urgent transactions, with their conditions.
+pub const PARCELS: Target = Target {
+    name: "parcels",
+    seeds: |specimen| {
+        let (_, _, session) = conversation(specimen, "parcels");
+        let urgent = "SET LOCAL siding.priority = 'urgent'; UPDATE parent SET note = note || '!' WHERE id < 4";
+        (specimen.client.lock().unwrap().batch_execute(urgent)).unwrap();
+        session.handle_parcels(Instant::now()).unwrap();
+        let parcel = session.next_parcel(Instant::now()).unwrap().unwrap();
+        vec![inspect::body(&parcel).unwrap().to_vec()]
+    },
+    run: |_, input| inspect::parcel(input).is_ok(),
+};
+
 /// Questions and answers about large values. `sync`'s own tests garble whole conversations.
 pub const BLOBS: Target = Target {
     name: "blobs",
@@ -219,8 +233,8 @@ fn newcomer(specimen: &Specimen, name: &str) -> Arc<Store> {
     store
 }
 
-/// The bodies of the control and bulk frames by which a newcomer gets its first copy.
-fn conversation(specimen: &Specimen, name: &str) -> (Vec<Vec<u8>>, Vec<Vec<u8>>) {
+/// The bodies of the control and bulk frames by which a newcomer gets its first copy, and the specimen's session.
+fn conversation(specimen: &Specimen, name: &str) -> (Vec<Vec<u8>>, Vec<Vec<u8>>, Session) {
     let (stores, now) = (
         [newcomer(specimen, name), specimen.store.clone()],
         Instant::now(),
@@ -256,7 +270,8 @@ fn conversation(specimen: &Specimen, name: &str) -> (Vec<Vec<u8>>, Vec<Vec<u8>>)
             bulk.push(inspect::body(&job.run().unwrap().0).unwrap().to_vec());
         }
     }
-    (control, bulk)
+    let [_, session] = sessions;
+    (control, bulk, session)
 }
 
 /// Lets any two nodes exchange everything.

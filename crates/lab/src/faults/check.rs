@@ -13,6 +13,7 @@ mod lost_updates;
 mod order;
 mod photos;
 mod snapshots;
+mod urgent;
 
 use std::collections::{BTreeMap, HashMap};
 use std::fmt;
@@ -341,6 +342,7 @@ pub fn check(events: &[Event]) -> Result<Verdict> {
     for node in 0..members.len() {
         snapshots::check(&history, node, &mut verdict);
         durability::check(&history, node, &mut verdict);
+        urgent::count(&history, node, &mut verdict);
     }
     copies::check(&history, &mut verdict);
     order::check(&history, &mut verdict);

@@ -224,6 +224,7 @@ pub struct Write {
     pub end: Micros,
     pub sent: Vec<String>,
     pub failure: Option<Failure>,
+    pub is_urgent: bool,
     pub marks: Vec<Region>,
     /// The `bigserial` and the `serial` value of each mark.
     pub serials: Vec<(i64, i64)>,

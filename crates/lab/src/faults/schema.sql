@@ -44,3 +44,4 @@ SELECT siding.set_scope_column('unrelated', 'region');
 SELECT siding.set_scope_column('gauges', 'region');
 SELECT siding.set_scope_column('photos', 'region');
 SELECT siding.set_attachment('photos', 'jpeg');
+SELECT siding.set_priority('sites', 'urgent', 'code % 4 = 0');

@@ -18,6 +18,8 @@ const CODES_PER_REGION: u32 = 40;
 const SITE_COLUMNS: usize = 4;
 /// Added columns and indexes are dropped again once there are this many.
 const ADDITIONS_MAX: usize = 2;
+/// They lock what they overwrite, so they are held to the same promises as the others.
+const URGENT_SHARE: f64 = 0.1;
 
 type Outcome<T = ()> = Result<T, Failure>;
 
@@ -75,6 +77,10 @@ impl Transaction<'_> {
             "READ COMMITTED"
         };
         self.send(format!("BEGIN ISOLATION LEVEL {isolation}"))?;
+        self.write.is_urgent = self.random.random_bool(URGENT_SHARE);
+        if self.write.is_urgent {
+            self.send("SET LOCAL siding.priority = 'urgent'".to_owned())?;
+        }
         self.choose_regions()?;
         match work {
             Work::Everyday => self.everyday()?,

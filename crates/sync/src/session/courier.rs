@@ -355,7 +355,12 @@ fn is_covered(parcel: &ParcelFrame, view: &InboxView) -> Result<bool> {
 }
 
 /// Whether the node meets the parcel's conditions, and `apply/readiness.rs` will find that it can be applied by itself.
-fn is_ready(parcel: &ParcelFrame, peer: NodeId, replica: &Replica, view: &InboxView) -> Result<bool> {
+fn is_ready(
+    parcel: &ParcelFrame,
+    peer: NodeId,
+    replica: &Replica,
+    view: &InboxView,
+) -> Result<bool> {
     let shown = &view.shown_scopes;
     let visitors = scopes_of_visitor(&*replica.authority, replica.store.node(), peer);
     let counts = |scope| shown.contains(scope) || visitors.iter().any(|it| it.contains(scope));

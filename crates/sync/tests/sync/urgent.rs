@@ -80,6 +80,28 @@ impl Fleet {
         }
     }
 
+    /// Lets everything happen, but that only one slice of a large value crosses a link at a time.
+    fn trickle_until(&mut self, is_done: impl Fn(&Self) -> bool) {
+        let mut steps = [&Step::SENDING[..], &Step::DELIVERING].concat();
+        steps.retain(|step| !matches!(step, Step::SendBlobData));
+        for _ in 0..1000 {
+            if is_done(self) {
+                return;
+            }
+            while self.publish() {}
+            for node in self.nodes.values() {
+                node.replica.blobs().tend(self.now).unwrap();
+            }
+            for link in self.links.values_mut() {
+                while link.exhaust(&steps, self.now).unwrap() {}
+                for end in [0, 1] {
+                    link.step(end, Step::SendBlobData, self.now).unwrap();
+                }
+            }
+        }
+        panic!("it never happened");
+    }
+
     fn connect_all(&mut self) {
         for node in 1..self.nodes.len() {
             self.connect(node, DEPOT);
@@ -375,10 +397,10 @@ fn its_attachment_is_the_next_to_reach_each_depot() {
     fleet.connect(TABLET, DEPOT);
     fleet.connect(OTHER_DEPOT, DEPOT);
     let count = |fleet: &Fleet, node| others.iter().filter(|it| fleet.has(node, **it)).count();
-    fleet.flights_until(|fleet| count(fleet, DEPOT) > 0);
+    fleet.trickle_until(|fleet| count(fleet, DEPOT) > 0);
     let id = urgent_photo(&mut fleet, true);
     for depot in [DEPOT, OTHER_DEPOT] {
-        fleet.flights_until(|fleet| fleet.has(depot, id));
-        assert!(count(&fleet, depot) < 20, "{}", count(&fleet, depot));
+        fleet.trickle_until(|fleet| fleet.has(depot, id));
+        assert!(count(&fleet, depot) < 10, "{}", count(&fleet, depot));
     }
 }

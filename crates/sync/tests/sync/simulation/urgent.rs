@@ -89,7 +89,10 @@ impl Simulation {
 
     /// Whether `node` lacks some of the schema that the transaction `version` was written under.
     pub(super) fn lacks_schema(&self, node: usize, version: Version) -> bool {
-        let needed = self.urgency.as_ref().and_then(|it| it.schemas.get(&version));
+        let needed = self
+            .urgency
+            .as_ref()
+            .and_then(|it| it.schemas.get(&version));
         needed > Some(&self.fleet.store(node).snapshot().row_count(DEFINITIONS))
     }
 
