@@ -56,6 +56,8 @@ fn an_urgent_transaction_goes_up_across_and_down_ahead_of_every_backlog() {
     let (far, backbone) = enrol(&fleet, "far", &depot, &[]);
     let (mut tablet, uplink) = enrol(&fleet, "tablet", &depot, &["1"]);
     let (mate, downlink) = enrol(&fleet, "mate", &far, &["1"]);
+    // A node takes nothing from an author whose enrolment it has not heard of.
+    tablet.eventually("SELECT count(*) FROM siding.nodes", &["4"]);
     for link in [&uplink, &backbone, &downlink] {
         link.set_profile(SLOW);
     }
