@@ -36,6 +36,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 
 - [One rule for publishing, and one way to recover](sync-rounds.md)
 - [Work that passes a held batch, and what a transaction comes with](overtaking.md)
+- [Urgent transactions](urgent.md)
 - [The transfer format](transfer-format.md)
 - [Staging a transfer, and resuming it at the byte](resuming.md)
 - [The transport: filling a poor link](transport.md)

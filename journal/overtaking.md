@@ -41,7 +41,7 @@ was held back had the conditions of all before it, *their* conditions included, 
 scope concerned, and another if its link breaks in the middle of an answer.
 
 **What still waits.** Two tablets that each overwrote the other's work on one row, when the depot has neither write, each wait for the other. Together they
-could be shown, but no node has both footprints.
+could be shown, but no node has both footprints. [Urgent transactions](urgent.md) do not wait for what they overwrote, so this does not hold them up.
 
 ## A backlog that passed too slowly
 
