@@ -171,7 +171,7 @@ impl Document {
                     seal: None,
                     edit: Some(Edit {
                         role: Role::Mark,
-                        is_away: false,
+                        away_in: None,
                         ..edit
                     }),
                     ..*cell
