@@ -1,11 +1,14 @@
 //! Urgent transactions pass backlogs that would take minutes. `sync`'s tests have the finer points of what they wait for.
 
+use std::time::Duration;
+
 use siding_fleet::{Fleet, Link, Node, Profile};
 
 use crate::support::*;
 
 const SLOW: Profile = Profile {
     bits_per_second: Some(100_000),
+    round_trip: Duration::from_millis(200),
     ..Profile::PERFECT
 };
 
@@ -53,23 +56,30 @@ fn finish(depot: &Node, others: &[(&Node, &Link)]) {
 fn an_urgent_transaction_goes_up_across_and_down_ahead_of_every_backlog() {
     let fleet = fleet();
     let depot = depot(&fleet);
-    let (far, backbone) = enrol(&fleet, "far", &depot, &[]);
+    let (mut far, backbone) = enrol(&fleet, "far", &depot, &[]);
     let (mut tablet, uplink) = enrol(&fleet, "tablet", &depot, &["1"]);
-    let (mate, downlink) = enrol(&fleet, "mate", &far, &["1"]);
+    let (mut mate, downlink) = enrol(&fleet, "mate", &far, &["1"]);
     // A node takes nothing from an author whose enrolment it has not heard of.
     tablet.eventually("SELECT count(*) FROM siding.nodes", &["4"]);
     for link in [&uplink, &backbone, &downlink] {
         link.set_profile(SLOW);
+        link.cut();
     }
-    uplink.cut();
     for node in [&tablet, &depot, &far] {
         write_backlog(node);
     }
     tablet.run("INSERT INTO defects (id, region, note, severity) VALUES (10, 1, 'parent', 1)");
     tablet.run("UPDATE defects SET note = 'routine' WHERE id < 3");
     tablet.run("UPDATE defects SET note = 'broken', severity = 4 WHERE id = 1; INSERT INTO readings VALUES (1, 10, 7)");
-    tablet.restart().unwrap();
-    uplink.heal();
+    // The old connections would flood the links at the rate that those had.
+    for (node, link) in [
+        (&mut far, &backbone),
+        (&mut mate, &downlink),
+        (&mut tablet, &uplink),
+    ] {
+        node.restart().unwrap();
+        link.heal();
+    }
 
     mate.eventually(GRAVE, &["broken"]);
     mate.expect(
@@ -90,7 +100,7 @@ fn an_urgent_transaction_goes_up_across_and_down_ahead_of_every_backlog() {
 fn it_brings_what_it_read_and_loses_only_what_it_would_have_lost() {
     let fleet = fleet();
     let depot = depot(&fleet);
-    let (tablet, link) = enrol(&fleet, "tablet", &depot, &["1"]);
+    let (mut tablet, link) = enrol(&fleet, "tablet", &depot, &["1"]);
     link.set_profile(SLOW);
     link.cut();
     depot.run("UPDATE defects SET note = 'unseen' WHERE id = 3");
@@ -99,6 +109,7 @@ fn it_brings_what_it_read_and_loses_only_what_it_would_have_lost() {
         .run("UPDATE defects SET severity = 2 WHERE id = 1; INSERT INTO readings VALUES (1, 1, 1)");
     tablet.run("UPDATE defects SET severity = severity + 2, note = 'grown' WHERE id = 1");
     tablet.run("UPDATE defects SET severity = 5, note = 'rival' WHERE id = 3");
+    tablet.restart().unwrap();
     link.heal();
     depot.eventually(GRAVE, &["grown", "rival"]);
     depot.expect("SELECT value FROM readings", &["1"]);
