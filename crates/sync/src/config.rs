@@ -18,7 +18,7 @@ pub struct Config {
     pub daily_bytes_per_scope: u64,
     /// Of use only on a node that many peers fetch the same rows from.
     pub chunk_cache_bytes: usize,
-    /// The rows in a large chunk, and in a step on a good link. The other sizes follow from it.
+    /// The rows in a large chunk, and in a step on a fast link. The other sizes follow from it.
     /// More compress better; fewer
     /// lose less when a link breaks.
     pub chunk_positions: u64,

@@ -186,7 +186,7 @@ impl Backlog {
             best = Some((*cut, rows));
         }
         // A last batch that is far smaller than a step would only compress badly.
-        best.filter(|_| left > size.saturating_add(size / 4))
+        best.filter(|_| left > size.saturating_add(size / 8))
     }
 
     fn rows_of(&self, (mark, span): &(CutMark, usize)) -> u64 {
@@ -198,7 +198,8 @@ impl Backlog {
         }
     }
 
-    fn rows_left(&self) -> u64 {
+    /// Its positions and bulk.
+    pub(crate) fn rows_left(&self) -> u64 {
         let spans = &self.manifest.spans;
         let mut rows = self.manifest.positions();
         for (mark, span) in &self.marks {

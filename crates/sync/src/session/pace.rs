@@ -1,19 +1,39 @@
 //! Sizing steps to the link.
 //!
-//! A small step shows sooner, and less of it is unseen when the signal goes. A large one compresses better, and takes fewer
-//! merges. So a step is what the link carries in a few seconds, going by when the peer has received the earlier ones.
+//! A small step shows sooner, and less of it is unseen when the signal goes. But it compresses worse, and has cells that a later
+//! step overwrites: a week in a dozen steps takes 15% more bytes than in one piece (journal/steps.md). So the size goes by the rate
+//! at which the peer has received the earlier steps.
+//!
+//! ```text
+//! a slow link     |--|--|---|---|---|---|---|---|---|---|---|--|    3 s each, so that every window of signal shows something
+//! a good link     ||||||------------------------------|-------|     up to 8 s, and a tail that crosses while the rest is merged
+//! a fast link     ||||||----|----|----|----|----|----|----|---|     a chunk each, since bytes cost nothing here
+//! ```
+//!
+//! The last is for the peer's own slow peers. It can pass on no smaller step than it was sent.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
 use crate::config::Config;
 
-const STEP_TIME: Duration = Duration::from_secs(3);
-/// The transport would take many seconds' worth, and all of that would be sized before anything is known of the link.
-const STEPS_IN_FLIGHT: usize = 6;
+/// The seconds that a step takes. It is one for each eighth of a chunk that the link carries in a second.
+const STEP_SECONDS: RangeInclusive<f64> = 3.0..=8.0;
+/// A link is fast if it carries this many chunks a second. A busy processor can hide that, so a short round trip counts too.
+const FAST_CHUNKS: f64 = 4.0;
+const FAST_ROUND_TRIP: Duration = Duration::from_millis(50);
+/// A merge takes about a sixth of the time that its rows take on a good link.
+const TAIL_SHARE: u64 = 7;
+/// So many small steps keep a good link busy until its rate is known, and are still not long on a bad one.
+const BLIND_STEPS: u64 = 6;
+/// The transport would take many seconds' worth, and all of that would be sized by old news.
+const STEPS_IN_FLIGHT: usize = 4;
 /// The rate is that of about so long, and of no less than the shorter time, since receipts can come in bunches.
 const MEASURED_TIME: Duration = Duration::from_secs(4);
 const MEASURED_TIME_MIN: Duration = Duration::from_millis(200);
+/// For so long the transport is still speeding up, and the steps are too small to compress well. It shows half of the rate.
+const START_UP: Duration = Duration::from_millis(1200);
 /// A peer that has this many steps' worth to merge gains nothing by small ones, and each takes it a file.
 const UNAPPLIED_STEPS: u64 = 8;
 
@@ -25,25 +45,33 @@ pub(crate) struct Pace {
     /// Some moments while the link was busy, each with the rows that had been received by then.
     receipts: VecDeque<(Instant, u64)>,
     rows_per_second: Option<f64>,
+    /// Whether that was measured within [`START_UP`] of the first step.
+    is_starting: bool,
+    began: Option<Instant>,
+    steps: u64,
+    pub round_trip: Duration,
 }
 
 impl Pace {
     pub(crate) fn has_room(&self) -> bool {
-        self.in_flight.len() < STEPS_IN_FLIGHT
+        self.steps < BLIND_STEPS || self.in_flight.len() < STEPS_IN_FLIGHT
     }
 
-    /// The rows of the next step, if the peer has yet to apply so many.
-    pub(crate) fn size(&self, config: &Config, unapplied_rows: u64) -> u64 {
-        let (least, most) = (config.first_chunk_positions(), config.chunk_positions);
-        let for_link = match self.rows_per_second {
-            Some(rate) => (rate * STEP_TIME.as_secs_f64()) as u64,
-            // These must keep a good link busy for a round trip, and still not be long on a bad one.
-            None if self.in_flight.len() < 2 => least,
-            None => 2 * least,
+    /// The rows of the next step, if so many are `left` to send, and so many sent that are `unapplied`.
+    pub(crate) fn size(&self, config: &Config, left: u64, unapplied: u64) -> u64 {
+        let (least, chunk) = (config.first_chunk_positions(), config.chunk_positions);
+        let Some(measured) = self.rows_per_second.filter(|_| self.steps >= BLIND_STEPS) else {
+            return if self.steps < 2 { least } else { 2 * least };
         };
-        for_link
-            .clamp(least, most)
-            .max(unapplied_rows / UNAPPLIED_STEPS)
+        let rate = measured * if self.is_starting { 2.0 } else { 1.0 };
+        let seconds = (8.0 * rate / chunk as f64).clamp(*STEP_SECONDS.start(), *STEP_SECONDS.end());
+        let mut size = least.max((rate * seconds) as u64);
+        if measured >= FAST_CHUNKS * chunk as f64 || self.round_trip < FAST_ROUND_TRIP {
+            size = size.min(chunk).max(unapplied / UNAPPLIED_STEPS);
+        } else if left > 4 * chunk {
+            size = size.min(left - left / TAIL_SHARE);
+        }
+        size
     }
 
     /// Takes in that the batch `number` is a step of so many `rows`.
@@ -51,6 +79,8 @@ impl Pace {
         if self.in_flight.is_empty() {
             self.receipts = VecDeque::from([(now, 0)]);
         }
+        self.began.get_or_insert(now);
+        self.steps += 1;
         self.in_flight.push_back((number, rows));
     }
 
@@ -75,6 +105,7 @@ impl Pace {
         if let Some(&(then, rows)) = self.receipts.front() {
             let time = now.saturating_duration_since(then).as_secs_f64();
             self.rows_per_second = Some((received - rows) as f64 / time);
+            self.is_starting = self.began.is_some_and(|began| now < began + START_UP);
         }
         self.receipts.push_back((now, received));
     }
@@ -89,29 +120,52 @@ impl Pace {
 mod tests {
     use super::*;
 
-    /// The sizes of the steps on a link that carries so many rows a second, and is down for a minute after the tenth.
-    fn sizes(rate: f64) -> Vec<u64> {
+    /// The steps of 400,000 rows on a link that carries so many a second. It is down for a minute after the tenth.
+    fn sizes(rate: f64, round_trip_ms: u64) -> Vec<u64> {
         let (config, mut pace) = (Config::new("".into()), Pace::default());
-        let (mut now, mut sizes) = (Instant::now() + Duration::from_millis(400), Vec::new());
-        for received in 1..=20 {
-            while pace.has_room() {
-                sizes.push(pace.size(&config, 0));
-                pace.note_sent(sizes.len() as u64, sizes[sizes.len() - 1], now);
+        pace.round_trip = Duration::from_millis(round_trip_ms);
+        let (mut now, mut left, mut sizes) = (Instant::now(), 400_000, Vec::new());
+        for received in 0.. {
+            while pace.has_room() && left > 0 {
+                let size = pace.size(&config, left, 0).min(left);
+                left -= size;
+                sizes.push(size);
+                pace.note_sent(sizes.len() as u64, size, now);
             }
-            now += Duration::from_secs_f64(sizes[received - 1] as f64 / rate);
-            if received == 10 {
+            if left == 0 {
+                break;
+            }
+            now += Duration::from_secs_f64(sizes[received] as f64 / rate);
+            if received == 0 {
+                now += pace.round_trip;
+            } else if received == 10 {
                 pace.note_silence();
                 now += Duration::from_secs(60);
             }
-            pace.note_received(received as u64, now);
+            pace.note_received(received as u64 + 1, now);
         }
-        sizes.split_off(STEPS_IN_FLIGHT)
+        sizes.pop();
+        sizes.split_off(BLIND_STEPS as usize)
     }
 
     #[test]
-    fn a_step_takes_three_seconds_within_its_limits_whatever_outages_come() {
-        assert!(sizes(100.0).iter().all(|size| *size == 2048));
-        assert!(sizes(2000.0).iter().all(|size| size.abs_diff(6000) < 10));
-        assert!(sizes(50_000.0).iter().all(|size| *size == 32_768));
+    fn a_step_takes_three_seconds_of_a_slow_link_whatever_outages_come() {
+        assert!(sizes(100.0, 400).iter().all(|size| *size == 2048));
+        assert!(
+            sizes(2000.0, 400)
+                .iter()
+                .all(|size| size.abs_diff(6000) < 10)
+        );
+    }
+
+    #[test]
+    fn a_good_link_takes_a_week_in_one_large_step_and_a_tail() {
+        assert_eq!(sizes(50_000.0, 200), [325_303]);
+    }
+
+    #[test]
+    fn a_fast_or_near_link_takes_a_chunk_at_a_time() {
+        assert_eq!(sizes(50_000.0, 10), [32_768; 11]);
+        assert_eq!(sizes(2_000_000.0, 55), [32_768; 11]);
     }
 }

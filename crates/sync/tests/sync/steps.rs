@@ -163,7 +163,7 @@ fn the_link_waits_for_no_answer_between_steps_even_if_they_were_offered() {
     let (now, before) = (fleet.now, fleet.status(link, 1).rows_received);
     let bulk = [Step::TakeJob, Step::RunJob, Step::DeliverBulk];
     while fleet.link(link).exhaust(&bulk, now).unwrap() {}
-    assert!(fleet.status(link, 1).rows_received > before + 5 * 16);
+    assert!(fleet.status(link, 1).rows_received > before + 3 * 16);
 }
 
 fn unsynced(fleet: &Fleet) -> Option<Unsynced> {

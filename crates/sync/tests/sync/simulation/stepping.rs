@@ -56,8 +56,14 @@ impl Simulation {
             self.random.random_range(0..2)
         };
         let link = self.connect_to(node, depot);
+        // Steps to a distant peer can be many chunks long.
+        let round_trip = Duration::from_millis(self.random.random_range(0..100));
         for _ in 0..self.random.random_range(3..12) {
+            self.fleet.pass(round_trip);
             let now = self.fleet.now;
+            for end in &self.fleet.links[&link].ends {
+                end.session.set_round_trip(round_trip);
+            }
             self.fleet.link(link).exhaust(&Step::SYNC, now).unwrap();
             self.publish(node);
             self.publish(depot);
