@@ -23,8 +23,8 @@ const STEP_SECONDS: RangeInclusive<f64> = 3.0..=8.0;
 /// A link is fast if it carries this many chunks a second. A busy processor can hide that, so a short round trip counts too.
 const FAST_CHUNKS: f64 = 4.0;
 const FAST_ROUND_TRIP: Duration = Duration::from_millis(50);
-/// A merge takes about a sixth of the time that its rows take on a good link.
-const TAIL_SHARE: u64 = 7;
+/// A merge takes about a fifth of the time that its rows take on a good link.
+const TAIL_SHARE: u64 = 6;
 /// So many small steps keep a good link busy until its rate is known, and are still not long on a bad one.
 const BLIND_STEPS: u64 = 6;
 /// The transport would take many seconds' worth, and all of that would be sized by old news.
@@ -160,7 +160,7 @@ mod tests {
 
     #[test]
     fn a_good_link_takes_a_week_in_one_large_step_and_a_tail() {
-        assert_eq!(sizes(50_000.0, 200), [325_303]);
+        assert_eq!(sizes(50_000.0, 200), [316_267]);
     }
 
     #[test]
