@@ -26,6 +26,7 @@ mod simulation;
 use std::fmt;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant, SystemTime};
 
 use s2n_quic::provider::congestion_controller::{
@@ -723,6 +724,9 @@ impl CongestionController for Controller {
         }
         if self.phase != Phase::OverTcp {
             self.step_drain(sent_at, now);
+        }
+        if let Some(route) = &self.route {
+            route.rate.store(self.rate() as u64, Ordering::Relaxed);
         }
         self.resize_window(bytes, now);
         self.awaits_pace &= !self.is_congestion_limited();

@@ -53,6 +53,8 @@ pub struct Reading {
     pub bytes_sent: u64,
     pub bytes_received: u64,
     pub round_trip: Duration,
+    /// The most bytes a second that the path has lately been seen to deliver to the peer.
+    pub rate: u64,
     /// The last sign of life. An idle dialler asks for one only every so often.
     pub heard_at: Instant,
 }
@@ -64,6 +66,8 @@ pub struct Route {
     /// The configured peer that was dialled, if any.
     pub target: Option<Arc<Target>>,
     pub contact: watch::Sender<Contact>,
+    /// See [`Reading::rate`].
+    pub rate: AtomicU64,
     state: Mutex<State>,
     alarm: Arc<Alarm>,
 }
@@ -226,6 +230,7 @@ impl Route {
             alias: id.alias(path.remote),
             target,
             contact: watch::Sender::new(Contact::Heard),
+            rate: AtomicU64::new(0),
             state: Mutex::new(state),
             alarm,
         })
@@ -284,6 +289,7 @@ impl Route {
             bytes_sent: state.bytes_sent,
             bytes_received: state.bytes_received,
             round_trip: state.liveness.round_trip(),
+            rate: self.rate.load(Ordering::Relaxed),
             heard_at: state.liveness.heard_at(),
         })
     }

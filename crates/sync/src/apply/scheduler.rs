@@ -9,10 +9,10 @@
 //! rest is merged. A scope's turn takes all of its transfers that fit, since a crew's tablets write
 //! many of the same rows, and each merge leaves files that the next has to look through.
 //!
-//! A node has no cut inside a merge, so it can pass on no smaller step than it has merged. Unless a
-//! portion's worth is waiting, a depot therefore takes only a large step's worth of a scope at a time.
+//! A node has no cut inside a merge, so it can pass on no smaller step than it has merged. While only
+//! one peer's steps wait, a depot therefore takes only a chunk's worth of a scope at a time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use siding_store::ScopeId;
 
@@ -97,7 +97,10 @@ impl Scheduler {
             return Ok(None);
         }
 
-        let portion = if is_depot && total_size(&waiting) <= config.portion_rows() {
+        let steps = waiting.iter().filter(|it| it.manifest.is_step());
+        let is_calm = BTreeSet::from_iter(steps.map(|it| it.peer)).len() == 1
+            && total_size(&waiting) <= config.portion_rows();
+        let portion = if is_depot && is_calm {
             self.served.clear();
             without_later_steps(&waiting, config.chunk_positions)
         } else {

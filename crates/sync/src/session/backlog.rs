@@ -198,20 +198,24 @@ impl Backlog {
         }
     }
 
-    /// Its positions and bulk.
-    pub(crate) fn rows_left(&self) -> u64 {
-        let spans = &self.manifest.spans;
-        let mut rows = self.manifest.positions();
+    fn rows_left(&self) -> u64 {
+        let (positions, bulk) = self.left();
+        positions.saturating_add(bulk)
+    }
+
+    /// Its positions, and its bulk.
+    pub(crate) fn left(&self) -> (u64, u64) {
+        let (spans, mut bulk) = (&self.manifest.spans, 0);
         for (mark, span) in &self.marks {
             if spans[*span].from < mark.to {
-                rows = rows.saturating_add(mark.bulk);
+                bulk += mark.bulk;
             }
         }
-        for (span, bulk) in spans.iter().zip(&self.bulk_after) {
+        for (span, bulk_after) in spans.iter().zip(&self.bulk_after) {
             if span.len() > 0 {
-                rows = rows.saturating_add(*bulk);
+                bulk += bulk_after;
             }
         }
-        rows
+        (self.manifest.positions(), bulk)
     }
 }

@@ -32,8 +32,9 @@ const STEPS_IN_FLIGHT: usize = 4;
 /// The rate is that of about so long, and of no less than the shorter time, since receipts can come in bunches.
 const MEASURED_TIME: Duration = Duration::from_secs(4);
 const MEASURED_TIME_MIN: Duration = Duration::from_millis(200);
-/// For so long the transport is still speeding up, and the steps are too small to compress well. It shows half of the rate.
-const START_UP: Duration = Duration::from_millis(1200);
+/// About what a position and a unit of [bulk](siding_store::CutMark::bulk) take on the link.
+const POSITION_BYTES: f64 = 12.0;
+const BULK_BYTES: f64 = 64.0;
 /// A peer that has this many steps' worth to merge gains nothing by small ones, and each takes it a file.
 const UNAPPLIED_STEPS: u64 = 8;
 
@@ -45,11 +46,10 @@ pub(crate) struct Pace {
     /// Some moments while the link was busy, each with the rows that had been received by then.
     receipts: VecDeque<(Instant, u64)>,
     rows_per_second: Option<f64>,
-    /// Whether that was measured within [`START_UP`] of the first step.
-    is_starting: bool,
-    began: Option<Instant>,
     steps: u64,
+    /// These two are the transport's.
     pub round_trip: Duration,
+    pub bytes_per_second: u64,
 }
 
 impl Pace {
@@ -57,16 +57,30 @@ impl Pace {
         self.steps < BLIND_STEPS || self.in_flight.len() < STEPS_IN_FLIGHT
     }
 
-    /// The rows of the next step, if so many are `left` to send, and so many sent that are `unapplied`.
-    pub(crate) fn size(&self, config: &Config, left: u64, unapplied: u64) -> u64 {
+    /// The rows of the next step, if so many `positions` and so much `bulk` are left, and so many rows are sent and `unapplied`.
+    pub(crate) fn size(
+        &self,
+        config: &Config,
+        (positions, bulk): (u64, u64),
+        unapplied: u64,
+    ) -> u64 {
         let (least, chunk) = (config.first_chunk_positions(), config.chunk_positions);
         let Some(measured) = self.rows_per_second.filter(|_| self.steps >= BLIND_STEPS) else {
             return if self.steps < 2 { least } else { 2 * least };
         };
-        let rate = measured * if self.is_starting { 2.0 } else { 1.0 };
+        // Receipts come late from a busy peer, and the first steps compress badly. On a good link that would make for many more
+        // steps than it needs. On a slow one they are the better guide, since they know what these very rows take.
+        let left = positions.saturating_add(bulk);
+        let row_bytes =
+            (positions as f64 * POSITION_BYTES + bulk as f64 * BULK_BYTES) / left as f64;
+        let by_transport = self.bytes_per_second as f64 / row_bytes;
+        let rate = match by_transport >= chunk as f64 / 2.0 {
+            true => measured.max(by_transport),
+            false => measured,
+        };
         let seconds = (8.0 * rate / chunk as f64).clamp(*STEP_SECONDS.start(), *STEP_SECONDS.end());
         let mut size = least.max((rate * seconds) as u64);
-        if measured >= FAST_CHUNKS * chunk as f64 || self.round_trip < FAST_ROUND_TRIP {
+        if rate >= FAST_CHUNKS * chunk as f64 || self.round_trip < FAST_ROUND_TRIP {
             size = size.min(chunk).max(unapplied / UNAPPLIED_STEPS);
         } else if left > 4 * chunk {
             size = size.min(left - left / TAIL_SHARE);
@@ -79,7 +93,6 @@ impl Pace {
         if self.in_flight.is_empty() {
             self.receipts = VecDeque::from([(now, 0)]);
         }
-        self.began.get_or_insert(now);
         self.steps += 1;
         self.in_flight.push_back((number, rows));
     }
@@ -105,7 +118,6 @@ impl Pace {
         if let Some(&(then, rows)) = self.receipts.front() {
             let time = now.saturating_duration_since(then).as_secs_f64();
             self.rows_per_second = Some((received - rows) as f64 / time);
-            self.is_starting = self.began.is_some_and(|began| now < began + START_UP);
         }
         self.receipts.push_back((now, received));
     }
@@ -124,10 +136,11 @@ mod tests {
     fn sizes(rate: f64, round_trip_ms: u64) -> Vec<u64> {
         let (config, mut pace) = (Config::new("".into()), Pace::default());
         pace.round_trip = Duration::from_millis(round_trip_ms);
+        pace.bytes_per_second = (rate * POSITION_BYTES) as u64;
         let (mut now, mut left, mut sizes) = (Instant::now(), 400_000, Vec::new());
         for received in 0.. {
             while pace.has_room() && left > 0 {
-                let size = pace.size(&config, left, 0).min(left);
+                let size = pace.size(&config, (left, 0), 0).min(left);
                 left -= size;
                 sizes.push(size);
                 pace.note_sent(sizes.len() as u64, size, now);
