@@ -210,7 +210,7 @@ fn progress_is_of_the_whole_backlog() {
 #[test]
 fn two_depots_send_each_step_once_and_one_takes_over_from_the_other() {
     for is_one_lost in [false, true] {
-        let (mut fleet, counter) = after_work(&["all", "a", "all"], DEPOT, 100);
+        let (mut fleet, counter) = after_work(&["all", "a", "all"], DEPOT, 200);
         fleet.sync(2, DEPOT);
         let links = [DEPOT, 2].map(|depot| fleet.connect(TABLET, depot));
         while fleet.rows(TABLET) < 300 {
@@ -224,11 +224,11 @@ fn two_depots_send_each_step_once_and_one_takes_over_from_the_other() {
         }
         let seen = watch(&mut fleet, TABLET, counter, QUICK);
         assert!(
-            seen.len() > 2 && seen.last() == Some(&(1 + 100 * ROWS)),
+            seen.len() > 2 && seen.last() == Some(&(1 + 200 * ROWS)),
             "{seen:?}"
         );
         let second = received(&fleet, links[1]);
-        assert!(first + second <= 100 * (ROWS + 1) && (second > 0) == is_one_lost);
+        assert!(first + second <= 200 * (ROWS + 1) && (second > 0) == is_one_lost);
         assert!(fleet.status(links[1], 0).in_sync);
     }
 }
