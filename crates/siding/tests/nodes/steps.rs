@@ -26,17 +26,11 @@ fn transaction(number: u64) -> String {
     )
 }
 
-fn number(node: &Node, query: &str) -> i64 {
-    let query = format!("SELECT ({query})::int8");
-    let row = node.connect().unwrap().query_one(&query, &[]).unwrap();
-    row.get::<_, Option<i64>>(0).unwrap_or(0)
-}
-
 /// How many rows the node shows. It fails unless the tally says the same.
 fn whole_rows(node: &Node) -> i64 {
     let rows =
         "SELECT CASE WHEN count(*) = (SELECT count FROM tally) THEN count(*) ELSE -1 END FROM t";
-    let rows = number(node, rows);
+    let rows = node.number(rows);
     assert!(rows >= 0, "a transaction is torn");
     rows
 }
@@ -57,7 +51,8 @@ fn each_window_delivers_commits_and_the_progress_outlasts_crashes_of_both_sides(
     let (mut tablet, link) = enrol(&fleet, "tablet", &depot, &["1"]);
     link.cut();
     link.set_profile(SLOW);
-    let first = number(&tablet, "SELECT siding.last_commit()");
+    tablet.eventually("SELECT connected FROM siding.peers", &["f"]);
+    let first = tablet.number("SELECT siding.last_commit()");
     tablet.run(&String::from_iter(
         (0..TRANSACTIONS).map(|it| transaction(it) + ";"),
     ));
@@ -65,13 +60,13 @@ fn each_window_delivers_commits_and_the_progress_outlasts_crashes_of_both_sides(
     let (mut unsynced, mut done) = (TRANSACTIONS as i64, 0);
     for window in 0..3 {
         open_window(&link, &depot, || {
-            number(&tablet, "SELECT on_no_depot FROM siding.unsynced") < unsynced
-                && number(&tablet, "SELECT sending_done FROM siding.peers") > done
+            tablet.number("SELECT on_no_depot FROM siding.unsynced") < unsynced
+                && tablet.number("SELECT coalesce(sending_done, 0) FROM siding.peers") > done
         });
         tablet.eventually("SELECT connected FROM siding.peers", &["f"]);
         [&mut tablet, &mut depot][window % 2].restart().unwrap();
         // What was not saved in time counts as unsynced, so it is never the other way.
-        unsynced = number(&tablet, "SELECT on_no_depot FROM siding.unsynced");
+        unsynced = tablet.number("SELECT on_no_depot FROM siding.unsynced");
         let delivered = TRANSACTIONS as i64 - unsynced;
         assert!(0 < delivered && delivered * ROWS as i64 <= whole_rows(&depot));
         let commit = first + delivered;
@@ -79,9 +74,10 @@ fn each_window_delivers_commits_and_the_progress_outlasts_crashes_of_both_sides(
             &format!("SELECT siding.reached_depot({commit}), siding.reached_depot({commit} + 1)"),
             &["t|f"],
         );
-        done = number(&tablet, "SELECT sending_done FROM siding.peers");
-        let total = number(&tablet, "SELECT sending_total FROM siding.peers");
-        assert!(0 < done && done < total && total >= (TRANSACTIONS * ROWS) as i64);
+        done = tablet.number("SELECT coalesce(sending_done, 0) FROM siding.peers");
+        let total = tablet.number("SELECT coalesce(sending_total, 0) FROM siding.peers");
+        assert!(0 < done && done < total, "{done} of {total}");
+        assert!(total >= (TRANSACTIONS * ROWS) as i64, "{total}");
     }
     link.set_profile(Profile::PERFECT);
     link.heal();

@@ -31,6 +31,7 @@ pub(crate) struct Backlog {
     pub snapshot: Snapshot,
     /// Each span starts where the next step will.
     pub manifest: Manifest,
+    pub rows_taken: u64,
     cuts: Cuts,
     /// For each span, how far the peer and the earlier batches have its lane. What lies between there and the span comes from
     /// other transfers, and a step must name it as a condition.
@@ -102,6 +103,7 @@ impl Backlog {
         Ok(Some(Self {
             snapshot: snapshot.clone(),
             manifest: manifest.clone(),
+            rows_taken: 0,
             cuts,
             covered: starts.iter().map(|(_, start)| *start).collect(),
             marks: marks.into(),
@@ -128,6 +130,7 @@ impl Backlog {
     pub(crate) fn take(&mut self, size: u64) -> Step {
         let chosen = self.next_cut(size);
         let rows = chosen.map_or_else(|| self.rows_left(), |(_, rows)| rows);
+        self.rows_taken = self.rows_taken.saturating_add(rows);
         let mut ends = Vec::from_iter(self.manifest.spans.iter().map(|span| span.to));
         let mut manifest = Manifest {
             spans: Vec::new(),

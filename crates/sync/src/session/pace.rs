@@ -6,11 +6,12 @@
 //!
 //! ```text
 //! a slow link     |--|--|---|---|---|---|---|---|---|---|---|--|    3 s each, so that every window of signal shows something
-//! a good link     ||||||------------------------------|-------|     up to 8 s, and a tail that crosses while the rest is merged
+//! a good link     ||||||--|-----------------------------|-----|     up to 8 s, between a lead-in and a tail of an eighth each
 //! a fast link     ||||||----|----|----|----|----|----|----|---|     a chunk each, since bytes cost nothing here
 //! ```
 //!
-//! The last is for the peer's own slow peers. It can pass on no smaller step than it was sent.
+//! The peer passes the lead-in on while the large step crosses, and merges that while the tail does. The chunks of a fast link are
+//! for the peer's own slow peers: it can pass on no smaller step than it was sent.
 
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
@@ -23,8 +24,9 @@ const STEP_SECONDS: RangeInclusive<f64> = 3.0..=8.0;
 /// A link is fast if it carries this many chunks a second. A busy processor can hide that, so a short round trip counts too.
 const FAST_CHUNKS: f64 = 4.0;
 const FAST_ROUND_TRIP: Duration = Duration::from_millis(50);
-/// A merge takes about a fifth of the time that its rows take on a good link.
-const TAIL_SHARE: u64 = 6;
+/// A merge takes about this share of the time that its rows take on a good link. And a crew has about so many tablets, whose
+/// lead-ins keep each one's downlink busy for as long as a backlog takes to go up.
+const END_SHARE: u64 = 8;
 /// So many small steps keep a good link busy until its rate is known, and are still not long on a bad one.
 const BLIND_STEPS: u64 = 6;
 /// The transport would take many seconds' worth, and all of that would be sized by old news.
@@ -57,11 +59,13 @@ impl Pace {
         self.steps < BLIND_STEPS || self.in_flight.len() < STEPS_IN_FLIGHT
     }
 
-    /// The rows of the next step, if so many `positions` and so much `bulk` are left, and so many rows are sent and `unapplied`.
+    /// The rows of the next step, if so many `positions` and so much `bulk` are left of the backlog, so many of its rows are
+    /// `sent`, and the peer has so many `unapplied`.
     pub(crate) fn size(
         &self,
         config: &Config,
         (positions, bulk): (u64, u64),
+        sent: u64,
         unapplied: u64,
     ) -> u64 {
         let (least, chunk) = (config.first_chunk_positions(), config.chunk_positions);
@@ -83,7 +87,11 @@ impl Pace {
         if rate >= FAST_CHUNKS * chunk as f64 || self.round_trip < FAST_ROUND_TRIP {
             size = size.min(chunk).max(unapplied / UNAPPLIED_STEPS);
         } else if left > 4 * chunk {
-            size = size.min(left - left / TAIL_SHARE);
+            let lead_in = left.saturating_add(sent) / END_SHARE;
+            size = size.min(match lead_in.saturating_sub(sent) {
+                lacking if lacking > lead_in / 4 => lacking,
+                _ => left - left / (END_SHARE - 1),
+            });
         }
         size
     }
@@ -140,7 +148,7 @@ mod tests {
         let (mut now, mut left, mut sizes) = (Instant::now(), 400_000, Vec::new());
         for received in 0.. {
             while pace.has_room() && left > 0 {
-                let size = pace.size(&config, (left, 0), 0).min(left);
+                let size = pace.size(&config, (left, 0), 400_000 - left, 0).min(left);
                 left -= size;
                 sizes.push(size);
                 pace.note_sent(sizes.len() as u64, size, now);
@@ -172,8 +180,8 @@ mod tests {
     }
 
     #[test]
-    fn a_good_link_takes_a_week_in_one_large_step_and_a_tail() {
-        assert_eq!(sizes(50_000.0, 200), [316_267]);
+    fn a_good_link_takes_a_week_in_one_large_step_between_a_lead_in_and_a_tail() {
+        assert_eq!(sizes(50_000.0, 200), [29_520, 300_000]);
     }
 
     #[test]
