@@ -10,6 +10,7 @@ pub(crate) mod discovery;
 pub(crate) mod fallback;
 pub(crate) mod holders;
 pub(crate) mod pace;
+pub(crate) mod parcels;
 pub(crate) mod partners;
 pub(crate) mod report;
 pub(crate) mod schedule;
