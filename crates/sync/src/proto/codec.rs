@@ -90,12 +90,7 @@ impl Put for Vec<u8> {
     }
 }
 
-/// Makes small negative numbers small too.
-#[inline]
-pub(crate) fn zigzag(number: i64) -> u64 {
-    ((number << 1) ^ (number >> 63)) as u64
-}
-
+/// Even numbers stand for 0, 1, 2 and odd ones for -1, -2.
 #[inline]
 pub(crate) fn unzigzag(number: u64) -> i64 {
     (number >> 1) as i64 ^ -((number & 1) as i64)

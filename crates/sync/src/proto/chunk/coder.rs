@@ -23,14 +23,12 @@ const RATES: [u16; 256] = {
 
 impl Odds {
     /// For a choice of which nothing is known, and which may well always go one way.
-    pub const UNKNOWN: Self = Self::of(50, 0);
-    /// For one that is probably a toss-up.
-    pub const EVEN: Self = Self::of(50, 8);
-    pub const LIKELY: Self = Self::of(96, 2);
-    pub const UNLIKELY: Self = Self::of(4, 2);
+    pub(super) const UNKNOWN: Self = Self::of(50, 0);
+    pub(super) const LIKELY: Self = Self::of(96, 2);
+    pub(super) const UNLIKELY: Self = Self::of(4, 2);
 
     /// As if learned from so many outcomes.
-    pub const fn of(percent: u32, seen: u16) -> Self {
+    pub(super) const fn of(percent: u32, seen: u16) -> Self {
         Self {
             yes: ((percent << 16) / 100) as u16,
             seen,
@@ -162,7 +160,7 @@ pub(super) struct Encoder {
 }
 
 impl Encoder {
-    pub fn new() -> Self {
+    pub(super) fn new() -> Self {
         Self {
             bytes: Vec::new(),
             low: 0,
@@ -194,7 +192,7 @@ impl Encoder {
     }
 
     /// The reader takes zeros past the end, so this names the roundest code in the range.
-    pub fn finish(mut self) -> Vec<u8> {
+    pub(super) fn finish(mut self) -> Vec<u8> {
         let unit = 1 << (bit_length(self.range) - 1);
         self.narrow(self.low.wrapping_neg() % unit, u64::MAX);
         self.bytes.extend(self.low.to_be_bytes());
@@ -231,7 +229,7 @@ pub(super) struct Decoder<'a> {
 }
 
 impl<'a> Decoder<'a> {
-    pub fn new(bytes: &'a [u8]) -> Self {
+    pub(super) fn new(bytes: &'a [u8]) -> Self {
         let mut decoder = Self {
             bytes,
             code: 0,

@@ -11,7 +11,7 @@ use siding_store::{
 use siding_values::cell::{View, hash_of_key, write_conversion};
 
 use super::coder::Decoder;
-use super::flat::{self, Entry, Kind, Layout, Pools, Slot, Stamp, Transaction};
+use super::flat::{self, Entry, Kind, Layout, Pools, SEAL_BYTES, Slot, Stamp, Transaction};
 use super::items::Walk;
 use super::{FIRST_BYTE, MAX_ITEMS, MAX_VALUE_BYTES, NONSENSE, TOO_LARGE, earlier};
 use crate::error::{Error, Result};
@@ -130,6 +130,7 @@ impl Assembler {
                 .stamp
                 .has(Stamp::IS_SEALED)
                 .then(|| read_seal(pools.strings.get(slot.seal)));
+            self.spend(seal.as_ref().map_or(0, |_| SEAL_BYTES))?;
             refers_to_others |= matches!(slot.form.layout(), Layout::Note | Layout::Digests);
             item.cells.push(Cell {
                 scope: item.scope,

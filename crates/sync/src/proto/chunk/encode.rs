@@ -10,7 +10,8 @@ use smallvec::SmallVec;
 
 use super::coder::{Coder, Encoder, Surveyor};
 use super::flat::{
-    self, Entry, Form, KINDS, Kind, Layout, Link, Pools, Slot, Stamp, Transaction, VALUE_COLUMNS,
+    self, Entry, Form, KINDS, Kind, Layout, Link, Pools, SEAL_BYTES, Slot, Stamp, Transaction,
+    VALUE_COLUMNS,
 };
 use super::items::{NOTED, OWN, Outline, PARENT, Presence, RELATIONS, Walk};
 use super::keys::{follows_evenly, follows_exactly};
@@ -161,7 +162,7 @@ impl Builder {
                 .is_some_and(|next| next.column == cell.column);
             slot.stamp = slot.stamp.with(Stamp::HAS_MORE, has_more);
             self.cells.push(slot);
-            self.value_bytes += cell.value.len();
+            self.value_bytes += cell.value.len() + cell.seal.as_ref().map_or(0, |_| SEAL_BYTES);
             self.long_value_bytes += cell.value.len().saturating_sub(SHORT_VALUE_BYTES);
         }
         self.count_columns(entry, cells.len());
@@ -302,10 +303,15 @@ impl Builder {
         columns.sort_by_key(|(column, _)| std::cmp::Reverse(column.strings.len()));
         let (mut chooser, strings) = (Chooser::default(), &self.pools.pools.strings);
         for (column, outline) in columns {
+            let bytes = column
+                .strings
+                .iter()
+                .map(|it| strings.get(*it).len() + 1)
+                .sum();
             column.strings.sort_unstable();
             column.strings.dedup();
             let distinct = Vec::from_iter(column.strings.iter().map(|it| strings.get(*it)));
-            outline.way = chooser.choose(&distinct, strings.bytes.len());
+            outline.way = chooser.choose(&distinct, bytes, strings.bytes.len());
         }
         outlines
     }

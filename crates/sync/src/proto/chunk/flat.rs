@@ -8,6 +8,9 @@ use siding_store::{CellValue, ColumnId, RowId, Seq, Version, WriterId};
 /// The columns that hold users' values. Later ones are bookkeeping. Only the size of a chunk depends on this being right.
 pub(super) const VALUE_COLUMNS: Range<u32> = ColumnId::FIRST_USER.0..1 << 28;
 
+/// A signer and a signature.
+pub(super) const SEAL_BYTES: usize = 32 + 64;
+
 /// Inserts, updates and deletes have little in common.
 #[derive(Clone, Copy, Default, PartialEq)]
 pub(super) enum Kind {
@@ -82,20 +85,20 @@ pub(super) struct Strings {
 
 impl Strings {
     #[inline]
-    pub fn get(&self, number: u32) -> &[u8] {
+    pub(super) fn get(&self, number: u32) -> &[u8] {
         let (start, end) = self.spans[number as usize];
         &self.bytes[start as usize..end as usize]
     }
 
     /// Makes a string of bytes that are here already, and returns its number.
     #[inline]
-    pub fn add_span(&mut self, start: usize, end: usize) -> u32 {
+    pub(super) fn add_span(&mut self, start: usize, end: usize) -> u32 {
         self.spans.push((start as u32, end as u32));
         self.spans.len() as u32 - 1
     }
 
     #[inline]
-    pub fn add(&mut self, string: &[u8]) -> u32 {
+    pub(super) fn add(&mut self, string: &[u8]) -> u32 {
         self.bytes.extend_from_slice(string);
         self.add_span(self.bytes.len() - string.len(), self.bytes.len())
     }
@@ -110,31 +113,31 @@ impl Strings {
 pub(super) struct Stamp(pub u32);
 
 impl Stamp {
-    pub const IS_ERASED: u32 = 1;
+    pub(super) const IS_ERASED: u32 = 1;
     /// The next cell of its item is in the same column.
-    pub const HAS_MORE: u32 = 2;
+    pub(super) const HAS_MORE: u32 = 2;
     /// Its version is not its transaction's.
-    pub const IS_OLDER: u32 = 4;
-    pub const IS_EMPTY: u32 = 8;
-    pub const HAS_AUTHOR: u32 = 16;
-    pub const IS_SEALED: u32 = 32;
+    pub(super) const IS_OLDER: u32 = 4;
+    pub(super) const IS_EMPTY: u32 = 8;
+    pub(super) const HAS_AUTHOR: u32 = 16;
+    pub(super) const IS_SEALED: u32 = 32;
     const FLAG_BITS: u32 = 6;
 
-    pub fn of_edit(kind: Option<u32>) -> Self {
+    pub(super) fn of_edit(kind: Option<u32>) -> Self {
         Self(kind.map_or(0, |kind| kind + 1) << Self::FLAG_BITS)
     }
 
-    pub fn with(self, flag: u32, is_set: bool) -> Self {
+    pub(super) fn with(self, flag: u32, is_set: bool) -> Self {
         Self(self.0 | if is_set { flag } else { 0 })
     }
 
     #[inline]
-    pub fn has(self, flag: u32) -> bool {
+    pub(super) fn has(self, flag: u32) -> bool {
         self.0 & flag != 0
     }
 
     #[inline]
-    pub fn edit_kind(self) -> Option<u32> {
+    pub(super) fn edit_kind(self) -> Option<u32> {
         (self.0 >> Self::FLAG_BITS).checked_sub(1)
     }
 }
@@ -166,24 +169,24 @@ pub(super) enum Layout {
 pub(super) struct Form(pub u64);
 
 impl Form {
-    pub fn new(layout: Layout, tag: u8, conversion: Option<NonZeroU32>) -> Self {
+    pub(super) fn new(layout: Layout, tag: u8, conversion: Option<NonZeroU32>) -> Self {
         let conversion = u64::from(conversion.map_or(0, NonZeroU32::get));
         Self(conversion << 11 | u64::from(tag) << 3 | layout as u64)
     }
 
     #[inline]
-    pub fn layout(self) -> Layout {
+    pub(super) fn layout(self) -> Layout {
         use Layout::*;
         [Tag, Integer, String, Uuid, Home, Child, Note, Digests][self.0 as usize & 7]
     }
 
     #[inline]
-    pub fn tag(self) -> u8 {
+    pub(super) fn tag(self) -> u8 {
         (self.0 >> 3) as u8
     }
 
     #[inline]
-    pub fn conversion(self) -> Option<NonZeroU32> {
+    pub(super) fn conversion(self) -> Option<NonZeroU32> {
         NonZeroU32::new((self.0 >> 11) as u32)
     }
 }

@@ -14,7 +14,8 @@ use siding_values::cell::is_time;
 
 use super::coder::{Coder, Odds, bit_length};
 use super::flat::{
-    Entry, Form, KINDS, Kind, Layout, Link, Pools, Slot, Stamp, Transaction, VALUE_COLUMNS,
+    Entry, Form, KINDS, Kind, Layout, Link, Pools, SEAL_BYTES, Slot, Stamp, Transaction,
+    VALUE_COLUMNS,
 };
 use super::keys::KeyOdds;
 use super::models::{Loose, Ranked, Spread, Usual};
@@ -117,7 +118,7 @@ struct TableOdds {
 }
 
 impl Walk {
-    pub fn new(pools: Pools) -> Self {
+    pub(super) fn new(pools: Pools) -> Self {
         Self {
             pools,
             numbers: Numbers::new(),
@@ -146,13 +147,22 @@ impl Walk {
     }
 
     /// A number from 1 to `limit`. Here and below, `None` means that what is read makes no sense.
-    pub fn count(&mut self, coder: &mut impl Coder, limit: usize, given: usize) -> Option<usize> {
+    pub(super) fn count(
+        &mut self,
+        coder: &mut impl Coder,
+        limit: usize,
+        given: usize,
+    ) -> Option<usize> {
         let count = self.loose.code(coder, given.wrapping_sub(1) as u64);
         (count < limit as u64).then(|| count as usize + 1)
     }
 
     /// Each table's id and columns, in the order of their ids.
-    pub fn tables(&mut self, coder: &mut impl Coder, given: &[(u32, Vec<Outline>)]) -> Option<()> {
+    pub(super) fn tables(
+        &mut self,
+        coder: &mut impl Coder,
+        given: &[(u32, Vec<Outline>)],
+    ) -> Option<()> {
         let (mut table_ids, mut column_ids) = (Loose::default(), Loose::default());
         let mut presence = [[[Odds::UNKNOWN; 4]; 3 * KINDS]; 2];
         let (mut next_table, mut columns_left) = (0, MAX_COLUMNS);
@@ -213,12 +223,12 @@ impl Walk {
         Some(())
     }
 
-    pub fn table_id(&self, number: usize) -> u32 {
+    pub(super) fn table_id(&self, number: usize) -> u32 {
         self.tables[number].id
     }
 
     /// A lane, and how many transactions it has.
-    pub fn lane(
+    pub(super) fn lane(
         &mut self,
         coder: &mut impl Coder,
         ((scope, writer), count): (Lane, usize),
@@ -232,7 +242,7 @@ impl Walk {
         Some(((scope, writer), self.count(coder, MAX_ITEMS, count)?))
     }
 
-    pub fn transaction(
+    pub(super) fn transaction(
         &mut self,
         coder: &mut impl Coder,
         given: Transaction,
@@ -251,7 +261,7 @@ impl Walk {
     }
 
     /// An item. A reader's `slots` are empty at first.
-    pub fn item<C: Coder>(
+    pub(super) fn item<C: Coder>(
         &mut self,
         coder: &mut C,
         given: Entry,
@@ -593,10 +603,10 @@ fn code_next_id(
     Some(id)
 }
 
-/// A signer and a signature, by the number of their string. Only the catalog has any.
+/// A seal, by the number of their string. Only the catalog has any.
 #[cold]
 fn code_seal<C: Coder>(coder: &mut C, pools: &mut Pools, given: u32) -> u32 {
-    let mut seal = [0; 32 + 64];
+    let mut seal = [0; SEAL_BYTES];
     if !C::READS {
         seal.copy_from_slice(pools.strings.get(given));
     }

@@ -56,7 +56,7 @@ pub(super) struct KeyOdds {
 }
 
 impl KeyOdds {
-    pub fn new() -> Self {
+    pub(super) fn new() -> Self {
         Self {
             is_right: [[[Odds::of(70, 0); 33]; 2]; 2],
             has_other_slope: Odds::UNKNOWN,
@@ -69,7 +69,13 @@ impl KeyOdds {
     }
 
     /// The key of `row`, or a foreign key to it.
-    pub fn code(&mut self, coder: &mut impl Coder, keys: &mut Keys, row: Row, given: i64) -> i64 {
+    pub(super) fn code(
+        &mut self,
+        coder: &mut impl Coder,
+        keys: &mut Keys,
+        row: Row,
+        given: i64,
+    ) -> i64 {
         let place = u64::from(row.series) << 32 | u64::from(row.counter);
         let at = keys.anchors.partition_point(|it| it.place < place);
         let in_series = |index: usize| {

@@ -19,14 +19,14 @@ impl Default for Loose {
 }
 
 impl Loose {
-    pub fn code(&mut self, coder: &mut impl Coder, given: u64) -> u64 {
+    pub(super) fn code(&mut self, coder: &mut impl Coder, given: u64) -> u64 {
         match coder.tree(&mut self.0, 7, bit_length(given).into()).min(64) as u32 {
             0 => 0,
             length => 1 << (length - 1) | coder.bits(length - 1, given),
         }
     }
 
-    pub fn code_signed(&mut self, coder: &mut impl Coder, given: i64) -> i64 {
+    pub(super) fn code_signed(&mut self, coder: &mut impl Coder, given: i64) -> i64 {
         let length = self.code(coder, given.unsigned_abs()) as i64;
         match length != 0 && coder.bits(1, (given < 0).into()) == 1 {
             true => length.wrapping_neg(),
@@ -48,7 +48,7 @@ pub(super) struct Spread {
 impl Spread {
     const STEPS_MAX: usize = 12;
 
-    pub fn around(usual_length: u32) -> Self {
+    pub(super) fn around(usual_length: u32) -> Self {
         let lead = Odds::of(47, 20);
         Self {
             usual_length: usual_length.clamp(1, 64),
@@ -64,7 +64,7 @@ impl Spread {
     }
 
     #[inline]
-    pub fn code<C: Coder>(&mut self, coder: &mut C, given: i64) -> i64 {
+    pub(super) fn code<C: Coder>(&mut self, coder: &mut C, given: i64) -> i64 {
         if C::SURVEYS {
             return given;
         }
@@ -138,7 +138,7 @@ impl<T: Copy + Eq + Hash> Ranked<T> {
 
     /// `None` for a new value, which the caller spells out and [adds](Self::add).
     #[inline]
-    pub fn find<C: Coder>(&mut self, coder: &mut C, given: T) -> Option<T> {
+    pub(super) fn find<C: Coder>(&mut self, coder: &mut C, given: T) -> Option<T> {
         if self.entries.is_empty() {
             return None;
         }
@@ -169,7 +169,7 @@ impl<T: Copy + Eq + Hash> Ranked<T> {
     }
 
     #[inline]
-    pub fn add<C: Coder>(&mut self, value: T) -> T {
+    pub(super) fn add<C: Coder>(&mut self, value: T) -> T {
         if self.entries.len() < Self::ENTRIES_MAX {
             if !C::READS {
                 self.ranks.insert(value, self.entries.len() as u32);
@@ -181,7 +181,7 @@ impl<T: Copy + Eq + Hash> Ranked<T> {
 
     /// Both of those in one.
     #[inline]
-    pub fn code<C: Coder>(
+    pub(super) fn code<C: Coder>(
         &mut self,
         coder: &mut C,
         given: T,
@@ -258,7 +258,7 @@ impl<T: Copy + Default> Default for Usual<T> {
 
 impl<T: Copy + Eq> Usual<T> {
     #[inline(always)]
-    pub fn find(&mut self, coder: &mut impl Coder, given: T) -> Option<T> {
+    pub(super) fn find(&mut self, coder: &mut impl Coder, given: T) -> Option<T> {
         for (value, odds) in self
             .values
             .iter()
@@ -273,7 +273,7 @@ impl<T: Copy + Eq> Usual<T> {
     }
 
     #[inline(always)]
-    pub fn code<C: Coder>(
+    pub(super) fn code<C: Coder>(
         &mut self,
         coder: &mut C,
         given: T,

@@ -122,7 +122,7 @@ pub(super) struct Numbers {
 }
 
 impl Numbers {
-    pub fn new() -> Self {
+    pub(super) fn new() -> Self {
         Self {
             columns: Vec::new(),
             surveys: Vec::new(),
@@ -147,18 +147,18 @@ impl Numbers {
     }
 
     /// Readies this to write what `surveyed` has gathered.
-    pub fn take_surveys(&mut self, surveyed: Self) {
+    pub(super) fn take_surveys(&mut self, surveyed: Self) {
         self.surveys = surveyed.surveys;
     }
 
-    pub fn begin_transaction(&mut self, micros: u64) {
+    pub(super) fn begin_transaction(&mut self, micros: u64) {
         self.commit = micros as i64;
         self.is_clock_of_transaction = false;
     }
 
     /// A number that is part of a user's value, and so may help to predict the next.
     #[inline]
-    pub fn code_value(
+    pub(super) fn code_value(
         &mut self,
         coder: &mut impl Coder,
         name: &mut NumberColumn,
@@ -171,7 +171,12 @@ impl Numbers {
     }
 
     #[inline]
-    pub fn code(&mut self, coder: &mut impl Coder, name: &mut NumberColumn, given: i64) -> i64 {
+    pub(super) fn code(
+        &mut self,
+        coder: &mut impl Coder,
+        name: &mut NumberColumn,
+        given: i64,
+    ) -> i64 {
         self.code_as(coder, name, Sort::Plain, given)
     }
 
@@ -386,7 +391,8 @@ impl Survey {
         // Few numbers have a common step by chance, which would only move their bits into the plan.
         let mut step = self.step;
         if self.count < 6 || step == 0 {
-            let is_round = |power: &u64| step % power == 0 && self.least % *power as i64 == 0;
+            let is_round =
+                |power: &u64| step.is_multiple_of(*power) && self.least % *power as i64 == 0;
             step = [1_000_000, 1000].into_iter().find(is_round).unwrap_or(1);
         }
         let step = i64::try_from(step).unwrap_or(1);

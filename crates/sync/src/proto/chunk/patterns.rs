@@ -29,7 +29,7 @@ impl Numeral {
         own.max(self.decimals + 1)
     }
 
-    pub fn write(self, out: &mut Vec<u8>) {
+    pub(super) fn write(self, out: &mut Vec<u8>) {
         let mut buffer = itoa::Buffer::new();
         let digits = buffer.format(self.number).as_bytes();
         out.resize(
@@ -80,7 +80,7 @@ pub(super) struct Hole {
 
 impl Hole {
     #[inline]
-    pub fn code(
+    pub(super) fn code(
         &mut self,
         coder: &mut impl Coder,
         (numbers, loose): (&mut Numbers, &mut Loose),

@@ -57,7 +57,7 @@ pub(super) struct Rows {
 }
 
 impl Rows {
-    pub fn new() -> Self {
+    pub(super) fn new() -> Self {
         Self {
             targets: Vec::new(),
             target_numbers: HashMap::default(),
@@ -75,7 +75,7 @@ impl Rows {
 
     /// The number of the target with this name.
     #[inline]
-    pub fn target(&mut self, name: u64) -> usize {
+    pub(super) fn target(&mut self, name: u64) -> usize {
         if let Some(number) = self.target_numbers.get(&name) {
             return *number;
         }
@@ -94,11 +94,11 @@ impl Rows {
         self.targets.len() - 1
     }
 
-    pub fn id(&self, row: Row) -> RowId {
+    pub(super) fn id(&self, row: Row) -> RowId {
         RowId::from_parts(self.series[row.series as usize], row.counter)
     }
 
-    pub fn code<C: Coder>(
+    pub(super) fn code<C: Coder>(
         &mut self,
         coder: &mut C,
         numbers: &mut Numbers,

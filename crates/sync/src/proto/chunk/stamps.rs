@@ -83,7 +83,7 @@ pub(super) struct Earlier {
 }
 
 impl Stamps {
-    pub fn new() -> Self {
+    pub(super) fn new() -> Self {
         Self {
             writer: WriterId::MIN,
             newest: Versions::new(),
@@ -97,7 +97,7 @@ impl Stamps {
         }
     }
 
-    pub fn code_transaction(
+    pub(super) fn code_transaction(
         &mut self,
         coder: &mut impl Coder,
         numbers: &mut Numbers,
@@ -108,7 +108,7 @@ impl Stamps {
 
     /// The version and the edit that the slot's stamp says it has.
     #[inline]
-    pub fn code<C: Coder>(
+    pub(super) fn code<C: Coder>(
         &mut self,
         coder: &mut C,
         (numbers, pools): (&mut Numbers, &mut Pools),

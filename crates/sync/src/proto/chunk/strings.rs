@@ -34,10 +34,11 @@ pub(super) struct Chooser {
 }
 
 impl Chooser {
-    /// `strings` are a column's distinct ones. `chunk_bytes` is the size of all the chunk's.
-    pub fn choose(&mut self, strings: &[&[u8]], chunk_bytes: usize) -> Way {
+    /// `strings` are a column's distinct ones. It has `bytes` in all, with one more for each, and the chunk has `chunk_bytes`.
+    pub(super) fn choose(&mut self, strings: &[&[u8]], bytes: usize, chunk_bytes: usize) -> Way {
         let sample = &strings[..strings.len().min(SAMPLE)];
-        let bytes: usize = strings.iter().map(|it| it.len() + 1).sum();
+        // A pattern is spelt once more.
+        let bytes = 2 * bytes;
         let longest = strings.iter().map(|it| it.len()).max().unwrap_or(0);
         let count = |is_wanted: fn(&u8) -> bool| {
             sample
@@ -158,7 +159,7 @@ pub(super) struct Texts {
 }
 
 impl Texts {
-    pub fn new() -> Self {
+    pub(super) fn new() -> Self {
         Self {
             ways: [Odds::UNKNOWN; 4],
             loose: Loose::default(),
@@ -180,7 +181,11 @@ impl Texts {
     }
 
     #[cold]
-    pub fn begin_column<C: Coder>(&mut self, coder: &mut C, given: Way) -> Box<StringColumn> {
+    pub(super) fn begin_column<C: Coder>(
+        &mut self,
+        coder: &mut C,
+        given: Way,
+    ) -> Box<StringColumn> {
         let way = [Way::Packed, Way::Words, Way::Patterns, Way::Packed]
             [coder.tree(&mut self.ways, 2, given as u64) as usize];
         let number = (way == Way::Packed).then_some(self.cursors.len());
@@ -209,7 +214,7 @@ impl Texts {
     }
 
     /// A string, by its number in `strings`. `None` if what is read makes no sense.
-    pub fn code<C: Coder>(
+    pub(super) fn code<C: Coder>(
         &mut self,
         coder: &mut C,
         (numbers, strings): (&mut Numbers, &mut Strings),
@@ -291,6 +296,7 @@ impl Texts {
             })
         });
         let holes = &mut self.holes[holes];
+        let start = out.len();
         let mut pieces = self.patterns.get(number).split(|byte| *byte == HOLE);
         out.extend_from_slice(pieces.next().filter(|_| C::READS).unwrap_or_default());
         for (index, piece) in pieces.enumerate() {
@@ -305,7 +311,7 @@ impl Texts {
                 out.extend_from_slice(piece);
             }
         }
-        Some(())
+        self.words.spend(out.len() - start)
     }
 
     fn spell_pattern<C: Coder>(&mut self, coder: &mut C, numbers: &mut Numbers) -> Option<u32> {
@@ -324,7 +330,7 @@ impl Texts {
     }
 
     /// A string of 16 bytes. Any column may have had it before, as a foreign key's has.
-    pub fn code_uuid<C: Coder>(
+    pub(super) fn code_uuid<C: Coder>(
         &mut self,
         coder: &mut C,
         strings: &mut Strings,

@@ -64,10 +64,10 @@ pub(super) struct Words {
 }
 
 impl Words {
-    /// No chunk has more than this many bytes of words, each with a space.
-    pub const BYTES_MAX: usize = 16 << 20;
+    /// No chunk has more than this many bytes of words, each with a space, and of strings that are made from patterns.
+    pub(super) const BYTES_MAX: usize = 16 << 20;
 
-    pub fn new() -> Self {
+    pub(super) fn new() -> Self {
         Self {
             spelt: Strings::default(),
             numbers: HashMap::default(),
@@ -80,13 +80,19 @@ impl Words {
         }
     }
 
-    pub fn count(text: &[u8]) -> i64 {
+    /// Takes in that a reader has made so many bytes in some other way.
+    pub(super) fn spend(&mut self, bytes: usize) -> Option<()> {
+        self.room = self.room.checked_sub(bytes)?;
+        Some(())
+    }
+
+    pub(super) fn count(text: &[u8]) -> i64 {
         let add = |count: u32, byte: &u8| count.wrapping_add((*byte == b' ').into());
         text.iter().fold(1, add).into()
     }
 
     /// A text of `count` words, which a reader appends to `out`. `None` if that is too much.
-    pub fn code<C: Coder>(
+    pub(super) fn code<C: Coder>(
         &mut self,
         coder: &mut C,
         count: i64,
