@@ -10,12 +10,13 @@
 
 mod recording;
 
-use std::path::Path;
+use std::collections::VecDeque;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
 use std::time::Instant;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use siding_fleet::{Fleet, Usage};
 use siding_store::{Packed, Publication, Store};
 use siding_tables::Database;
@@ -28,9 +29,15 @@ use recording::Recording;
 /// What is replayed, and into which node.
 #[derive(Clone, Debug, clap::Args)]
 pub struct ReplayOptions {
-    /// How many weeks of work. They are dealt out over the ten regions.
+    /// How many weeks of work. They are dealt out over the regions.
     #[arg(long, default_value_t = 75, value_parser = clap::value_parser!(u16).range(1..900))]
     pub uploads: u16,
+    /// How many of the ten regions have any.
+    #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u8).range(1..=10))]
+    pub regions: u8,
+    /// Merge each upload in steps of this many items, as when a backlog is merged while it arrives.
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    pub step: Option<u32>,
     /// Replay the first region's uploads into a tablet, rather than all into the depot.
     #[arg(long)]
     pub tablet: bool,
@@ -55,7 +62,7 @@ pub fn replay(options: &Options, replay: &ReplayOptions) -> Result<Report> {
     std::fs::create_dir_all(&parent)?;
     let fleet = Fleet::temporary_in(&options.binary, &parent)?;
     let shelf = options.keep.as_deref().unwrap_or(fleet.folder());
-    let recording = Recording::provide(shelf, options, replay.uploads.into())?;
+    let recording = Recording::provide(shelf, options, replay)?;
 
     let dataset = options.dataset();
     let (name, settings, mut regions) = if replay.tablet {
@@ -82,8 +89,7 @@ pub fn replay(options: &Options, replay: &ReplayOptions) -> Result<Report> {
         uploads.sort_by_key(|(region, _)| *region);
     }
     stopped_node::with_store_as(node.data(), store_options, |store| {
-        let together = replay.together.into();
-        merge_all(store, node.data(), &uploads, together, &mut report)
+        merge_all(store, node.data(), &uploads, replay, &mut report)
     })?;
     eprintln!("{}", report.unchecked());
 
@@ -110,33 +116,37 @@ fn restore(options: &Options, backup: &Path, data: &Path, cache_bytes: usize) ->
 fn merge_all(
     store: &Arc<Store>,
     data: &Path,
-    uploads: &[(Region, std::path::PathBuf)],
-    together: usize,
+    uploads: &[(Region, PathBuf)],
+    replay: &ReplayOptions,
     report: &mut Report,
 ) -> Result<()> {
     let cpu = || Ok(Usage::of(std::process::id())?.cpu);
     let database = Database::new(Arc::clone(store))?;
     database.settle()?;
     let at_start = site::cpu_when_quiet(cpu)?;
+    let written_at_start = bytes_written()?;
     report.megabytes("disk beforehand", bytes_in(data)?);
 
     eprintln!("merging {} uploads ...", uploads.len());
     let started = Instant::now();
     // A node reads its peers' uploads side by side as they arrive, before it merges the first.
     let threads = store.options().threads;
-    let read = parallel::map(uploads, threads, |(_, path)| recording::read(path, store))?;
+    let step = replay.step.map_or(usize::MAX, |step| step as usize);
+    let read = |(_, path): &(Region, PathBuf)| recording::read(path, store, step);
+    let mut read = parallel::map(uploads, threads, read)?;
     let after_reading = cpu()?;
 
     let mut items = 0;
-    let mut read = read.into_iter().peekable();
-    while read.peek().is_some() {
-        let mut publication = Publication::default();
-        for (batch, heads) in read.by_ref().take(together) {
-            items += batch.len();
-            publication.batches.push(batch);
-            publication.heads.extend(heads);
+    for together in read.chunks_mut(replay.together.into()) {
+        while together.iter().any(|steps| !steps.is_empty()) {
+            let mut publication = Publication::default();
+            for (batch, heads) in together.iter_mut().filter_map(VecDeque::pop_front) {
+                items += batch.len();
+                publication.batches.push(batch);
+                publication.heads.extend(heads);
+            }
+            store.publish(publication)?;
         }
-        store.publish(publication)?;
     }
     let time = started.elapsed();
     let after_merging = cpu()?;
@@ -168,8 +178,17 @@ fn merge_all(
     report.seconds("cpu until quiet", at_end - at_start);
     let micros = (at_end - at_start).as_secs_f64() * 1e6;
     report.add("that for each item", micros / items as f64, "µs");
+    let written = (bytes_written()? - written_at_start) as f64;
+    report.add("written for each item", written / items as f64, "bytes");
     report.seconds("time", time);
     Ok(())
+}
+
+/// All that this process has written to files so far, scratch files included.
+fn bytes_written() -> Result<u64> {
+    let counters = std::fs::read_to_string("/proc/self/io")?;
+    let written = counters.lines().find_map(|it| it.strip_prefix("wchar: "));
+    Ok(written.context("the kernel counts no writes")?.parse()?)
 }
 
 fn bytes_in(folder: &Path) -> Result<u64> {

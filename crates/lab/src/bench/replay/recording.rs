@@ -6,6 +6,7 @@
 //! an upload:   | length: u32 | its heads | length: u32 | row's key, document | ... |
 //! ```
 
+use std::collections::VecDeque;
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, BufWriter, Read, Write};
 use std::path::{Path, PathBuf};
@@ -15,8 +16,9 @@ use anyhow::{Context, Result, ensure};
 use siding_fleet::{Node, Profile};
 use siding_store::{Batch, Document, Dot, RowKey, Snapshot, Store, VersionVector, WriterId};
 
+use super::ReplayOptions;
 use crate::bench::site::{self, Site};
-use crate::bench::{Options, REGIONS, WEEK, stopped_node};
+use crate::bench::{Options, WEEK, stopped_node};
 use crate::harrowgate::{Digest, Record, Region};
 use crate::parallel;
 
@@ -26,14 +28,17 @@ const DIGEST: &str = "digest";
 pub(super) struct Recording {
     folder: PathBuf,
     uploads: usize,
+    /// How many regions they are dealt out over.
+    regions: usize,
 }
 
 impl Recording {
     /// The recording under `shelf` for this seed and size, which is made if it is not there.
-    pub(super) fn provide(shelf: &Path, options: &Options, uploads: usize) -> Result<Self> {
+    pub(super) fn provide(shelf: &Path, options: &Options, replay: &ReplayOptions) -> Result<Self> {
+        let (uploads, regions) = (replay.uploads.into(), replay.regions.into());
         let dataset = options.dataset();
         let name = format!(
-            "recording-seed-{}-rows-{}-uploads-{uploads}-of-{}",
+            "recording-seed-{}-rows-{}-uploads-{uploads}-of-{}-in-{regions}",
             options.seed,
             dataset.size(&dataset.regions()),
             options.scaled(WEEK)
@@ -41,6 +46,7 @@ impl Recording {
         let recording = Self {
             folder: shelf.join(name),
             uploads,
+            regions,
         };
         if !recording.folder.join(DIGEST).exists() {
             fs::create_dir_all(&recording.folder)?;
@@ -58,7 +64,7 @@ impl Recording {
     pub(super) fn uploads_of(&self, regions: &[Region]) -> Vec<(Region, PathBuf)> {
         let mut uploads = Vec::new();
         for number in 0..self.uploads {
-            let region = number as Region % REGIONS + 1;
+            let region = self.region_of(number);
             if regions.contains(&region) {
                 uploads.push((region, self.upload(number)));
             }
@@ -68,6 +74,10 @@ impl Recording {
 
     pub(super) fn digest(&self) -> Result<Digest> {
         Ok(postcard::from_bytes(&fs::read(self.folder.join(DIGEST))?)?)
+    }
+
+    fn region_of(&self, upload: usize) -> Region {
+        (upload % self.regions + 1) as Region
     }
 
     fn upload(&self, number: usize) -> PathBuf {
@@ -84,7 +94,7 @@ impl Recording {
         let regions = site.dataset.regions();
         let digests = parallel::map(regions, parallel::connections(), |region| {
             let mut record = Record::default();
-            for number in (region as usize - 1..self.uploads).step_by(REGIONS as usize) {
+            for number in (0..self.uploads).filter(|number| self.region_of(*number) == region) {
                 record.add(self.record_week(&site, number, region, options.scaled(WEEK))?);
             }
             Ok(site.dataset.digest(&record))
@@ -163,20 +173,29 @@ fn write(path: &Path, snapshot: &Snapshot, sent: &VersionVector) -> Result<()> {
     Ok(())
 }
 
-/// Reads an upload into a batch of `store`.
-pub(super) fn read(path: &Path, store: &Store) -> Result<(Batch, VersionVector)> {
+/// Reads an upload into batches of `store`, of up to `step` items each. The last has the heads.
+pub(super) fn read(
+    path: &Path,
+    store: &Store,
+    step: usize,
+) -> Result<VecDeque<(Batch, VersionVector)>> {
     let file = File::open(path).with_context(|| path.display().to_string())?;
     let mut input = BufReader::with_capacity(1 << 20, file);
     let mut record = Vec::new();
     read_record(&mut input, &mut record)?;
     let heads = postcard::from_bytes(&record)?;
-    let mut batch = store.batch();
+    let (mut steps, mut batch) = (VecDeque::new(), store.batch());
     while !input.fill_buf()?.is_empty() {
+        if batch.len() == step {
+            let whole = std::mem::replace(&mut batch, store.batch());
+            steps.push_back((whole, VersionVector::new()));
+        }
         read_record(&mut input, &mut record)?;
         let (key, document) = postcard::take_from_bytes::<RowKey>(&record)?;
         batch.add_row(key, Document::decode(document)?)?;
     }
-    Ok((batch, heads))
+    steps.push_back((batch, heads));
+    Ok(steps)
 }
 
 fn write_record(out: &mut impl Write, record: &[u8]) -> Result<()> {
