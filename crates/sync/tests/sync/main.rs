@@ -18,6 +18,7 @@ mod returning;
 mod settling;
 mod silence;
 mod simulation;
+mod steps;
 mod strictness;
 mod transfers;
 
