@@ -2,12 +2,12 @@
 
 /// Appends `number` seven bits at a time, lowest first.
 #[inline]
-pub fn put_varint(out: &mut impl Extend<u8>, mut number: u64) {
+pub fn put_varint(out: &mut Vec<u8>, mut number: u64) {
     while number >= 0x80 {
-        out.extend([number as u8 | 0x80]);
+        out.push(number as u8 | 0x80);
         number >>= 7;
     }
-    out.extend([number as u8]);
+    out.push(number as u8);
 }
 
 /// Appends `bytes` after their length.

@@ -161,6 +161,18 @@ impl Document {
 
     /// A document that was stored with some of its fragments unproven.
     pub(crate) fn from_parts(proven: Vec<Cell>, unproven: Vec<Cell>, rivals: Vec<Cell>) -> Self {
+        let are_winners = |cells: &[Cell]| {
+            cells.is_sorted_by(|left, right| left.slot() < right.slot())
+                && cells.iter().all(Cell::may_win)
+        };
+        // Most rows are stored and sent with no rival, and with their cells in order.
+        if unproven.is_empty() && rivals.is_empty() && are_winners(&proven) {
+            return Self {
+                cells: proven,
+                unproven,
+                rivals,
+            };
+        }
         let mut beaten = Vec::new();
         let mut document = Self {
             cells: into_winners(proven, &mut beaten),
@@ -771,11 +783,15 @@ impl Document {
     }
 
     /// Removes cells, proven or not, and tells whether there were any.
-    pub fn retain(&mut self, mut keep: impl FnMut(&Cell) -> bool) -> bool {
+    pub fn retain(&mut self, keep: impl Fn(&Cell) -> bool) -> bool {
+        // Each merged row comes here twice, and hardly any loses a cell.
+        if self.all_cells().all(&keep) {
+            return false;
+        }
         let (winners, rivals) = (self.cells.len() + self.unproven.len(), self.rivals.len());
         let unproven = BTreeSet::from_iter(self.unproven.iter().map(|cell| cell.scope));
-        self.cells.retain(&mut keep);
-        self.unproven.retain(&mut keep);
+        self.cells.retain(&keep);
+        self.unproven.retain(&keep);
         self.rivals.retain(keep);
         if self.cells.len() + self.unproven.len() == winners {
             return self.rivals.len() < rivals;

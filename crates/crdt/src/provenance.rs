@@ -155,6 +155,7 @@ pub fn unsigned_link(scope: ScopeId, target: ScopeId) -> Cell {
 }
 
 /// Whether no honest node can have written this cell of the row `key`, whatever else it had.
+#[inline]
 pub fn is_forged(key: RowKey, cell: &Cell) -> bool {
     if cell.edit.is_some() {
         return key.table < TableId::FIRST_USER || !cell.column.is_user();

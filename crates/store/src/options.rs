@@ -67,7 +67,12 @@ impl Options {
 
     /// What one thread may hold in memory while it sorts.
     pub(crate) fn sort_bytes(&self) -> usize {
-        (self.cache_bytes / 4 / self.threads).clamp(64 << 10, 128 << 20)
+        (self.cache_bytes / 8 / self.threads).clamp(64 << 10, 32 << 20)
+    }
+
+    /// What all sorted runs together may take in memory. The others go to scratch files.
+    pub(crate) fn run_bytes(&self) -> usize {
+        self.cache_bytes / 8
     }
 
     /// How many threads it is worth starting for this many bytes of rows.

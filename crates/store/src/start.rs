@@ -38,6 +38,7 @@ use crate::write::evolution::BusyTables;
 use crate::write::merge::Written;
 use crate::write::outbox;
 use crate::write::row_ids::RowIds;
+use crate::write::run::Scratch;
 use crate::write::shared::{CommitLock, Shared, Writers};
 use crate::write::undecided::Undecided;
 use crate::write::unsynced::UnsyncedCommits;
@@ -244,6 +245,7 @@ impl Store {
             history_numbers: AtomicU64::new(snapshot.next_history_number()?),
             history_overdraft: AtomicU64::new(0),
             current: RwLock::new(snapshot),
+            scratch: Scratch::new(engine.scratch(), options.run_bytes()),
             engine,
             options,
             key,

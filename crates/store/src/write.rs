@@ -17,6 +17,7 @@ pub(crate) mod merge;
 pub(crate) mod outbox;
 pub(crate) mod packer;
 pub(crate) mod placer;
+mod positions;
 mod recording;
 mod rehearsal;
 pub(crate) mod rewrite;

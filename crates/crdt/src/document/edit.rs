@@ -110,7 +110,7 @@ impl Edit {
     /// `| kind << 2 | flags: varint | [author: 8] | [first, last: varints] |`
     ///
     /// The author is left out if it is `writer`, that of the cell's version, and the range if it is 1..1.
-    pub fn encode(self, writer: WriterId, out: &mut impl Extend<u8>) {
+    pub fn encode(self, writer: WriterId, out: &mut Vec<u8>) {
         let Self {
             author,
             first,
@@ -121,7 +121,7 @@ impl Edit {
         let flags = (u8::from(has_author) * HAS_AUTHOR) | (u8::from(has_range) * HAS_RANGE);
         put_varint(out, u64::from(self.kind()) << 2 | u64::from(flags));
         if has_author {
-            out.extend(author.0.to_be_bytes());
+            out.extend_from_slice(&author.0.to_be_bytes());
         }
         if has_range {
             put_varint(out, first.into());

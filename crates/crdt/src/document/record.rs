@@ -44,55 +44,49 @@ type Stamp = (ScopeId, Dot, Version);
 impl Document {
     /// Appends the document's bytes to `out`.
     pub fn encode(&self, out: &mut Vec<u8>) {
-        let mut stamps = SmallVec::<[Stamp; 4]>::new();
-        let mut indexes = SmallVec::<[u64; 32]>::new();
-        let mut table = SmallVec::<[u8; 128]>::new();
-        // Only the stamps of the cell's own fragment can match.
-        let mut fragment_start = 0;
-        let winners = self.all_cells().count() - self.rivals().len();
-        let winners = || self.all_cells().take(winners);
-        for (number, cell) in winners().enumerate() {
-            let stamp = (cell.scope, cell.place, cell.version);
-            let is_first_unproven = number == self.cells().len();
-            if is_first_unproven || stamps.last().is_some_and(|last| last.0 != cell.scope) {
-                fragment_start = stamps.len();
-            }
-            let known = stamps[fragment_start..].iter().position(|it| *it == stamp);
-            indexes.push(known.map_or(stamps.len(), |offset| fragment_start + offset) as u64);
-            if known.is_none() {
-                let flags_at = table.len();
-                encode_stamp(&stamp, &mut table);
-                if number >= self.cells().len() {
-                    table[flags_at] |= IS_UNPROVEN;
-                }
-                stamps.push(stamp);
-            }
-        }
+        // Room for the two numbers at the front, which nearly always take a byte each.
+        let start = out.len();
+        out.extend_from_slice(&[0, 0]);
+        let mut table = StampTable::default();
+        table.add_winners(self.cells(), 0, out);
+        table.add_winners(&self.unproven, IS_UNPROVEN, out);
         if self.has_rivals() {
-            stamp_rivals(self.rivals(), &mut stamps, &mut table, &mut indexes);
+            table.add_rivals(self.rivals(), out);
         }
         if self.has_fragments() || self.has_unproven_cells() {
-            table[0] |= HAS_FRAGMENTS;
+            out[start + 2] |= HAS_FRAGMENTS;
         }
-        let edits = winners().filter(|cell| cell.edit.is_some()).count();
-        if edits > 0 || self.has_rivals() {
-            put_varint(&mut table, edits as u64);
-            let first_rival = indexes.len() - self.rivals().len();
-            for (number, cell) in self.all_cells().enumerate() {
-                let Some(edit) = cell.edit else { continue };
-                if number < first_rival {
-                    put_varint(&mut table, number as u64);
-                } else {
-                    encode_cell(cell, indexes[number], &mut table);
+        let (of_proven, indexes) = table.indexes.split_at(self.cells.len());
+        let (of_unproven, of_rivals) = indexes.split_at(self.unproven.len());
+        if table.edited_winners > 0 || self.has_rivals() {
+            put_varint(out, table.edited_winners);
+            for (number, cell) in (0..).zip(self.cells.iter().chain(&self.unproven)) {
+                if let Some(edit) = cell.edit {
+                    put_varint(out, number);
+                    edit.encode(cell.version.author, out);
                 }
-                edit.encode(cell.version.author, &mut table);
+            }
+            for (cell, index) in self.rivals.iter().zip(of_rivals) {
+                if let Some(edit) = cell.edit {
+                    encode_cell(cell, *index, out);
+                    edit.encode(cell.version.author, out);
+                }
             }
         }
-        put_varint(out, stamps.len() as u64);
-        put_varint(out, table.len() as u64);
-        out.extend_from_slice(&table);
-        for (cell, index) in winners().zip(indexes) {
-            encode_cell(cell, index, out);
+        let numbers = [table.firsts.len(), out.len() - start - 2];
+        if numbers.iter().all(|number| *number < 0x80) {
+            out[start..start + 2].copy_from_slice(&numbers.map(|number| number as u8));
+        } else {
+            let mut front = Vec::with_capacity(8);
+            for number in numbers {
+                put_varint(&mut front, number as u64);
+            }
+            out.splice(start..start + 2, front);
+        }
+        for (cells, indexes) in [(&self.cells, of_proven), (&self.unproven, of_unproven)] {
+            for (cell, index) in cells.iter().zip(indexes) {
+                encode_cell(cell, *index, out);
+            }
         }
     }
 
@@ -102,42 +96,76 @@ impl Document {
     }
 }
 
-/// Adds the stamps that only `rivals` have, and the index of each rival's stamp.
-fn stamp_rivals(
-    rivals: &[Cell],
-    stamps: &mut SmallVec<[Stamp; 4]>,
-    table: &mut SmallVec<[u8; 128]>,
-    indexes: &mut SmallVec<[u64; 32]>,
-) {
-    /// So many stamps are searched one by one. A row that many nodes fight over has hundreds.
-    const SEARCHED_MAX: usize = 16;
-    let searched = stamps.len().max(SEARCHED_MAX);
-    let mut later = HashMap::<Stamp, usize>::default();
-    for cell in rivals {
-        let stamp = (cell.scope, cell.place, cell.version);
-        let index = match stamps.iter().take(searched).position(|it| *it == stamp) {
-            Some(index) => index,
-            None if stamps.len() < searched => stamps.len(),
-            None => *later.entry(stamp).or_insert(stamps.len()),
-        };
-        if index == stamps.len() {
-            encode_stamp(&stamp, table);
-            stamps.push(stamp);
+/// The stamps of a document that is being encoded.
+#[derive(Default)]
+struct StampTable<'a> {
+    /// The first cell with each stamp.
+    firsts: SmallVec<[&'a Cell; 16]>,
+    /// The index of each cell's stamp.
+    indexes: SmallVec<[u32; 32]>,
+    edited_winners: u64,
+}
+
+impl<'a> StampTable<'a> {
+    /// Appends the stamps of `winners` to `out`, each with `flags`.
+    #[inline]
+    fn add_winners(&mut self, winners: &'a [Cell], flags: u8, out: &mut Vec<u8>) {
+        for fragment in winners.chunk_by(|one, next| one.scope == next.scope) {
+            // Only the stamps of the cell's own fragment can match.
+            let start = self.firsts.len();
+            for cell in fragment {
+                let known = self.firsts[start..]
+                    .iter()
+                    .position(|it| shares_stamp(it, cell));
+                let index = known.map_or(self.firsts.len(), |offset| start + offset);
+                self.add(cell, index, flags, out);
+                self.edited_winners += u64::from(cell.edit.is_some());
+            }
         }
-        indexes.push(index as u64);
+    }
+
+    /// Appends the stamps that only `rivals` have.
+    fn add_rivals(&mut self, rivals: &'a [Cell], out: &mut Vec<u8>) {
+        /// So many stamps are searched one by one. A row that many nodes fight over has hundreds.
+        const SEARCHED_MAX: usize = 16;
+        let searched = self.firsts.len().max(SEARCHED_MAX);
+        let mut later = HashMap::<Stamp, usize>::default();
+        for cell in rivals {
+            let (stamp, count) = ((cell.scope, cell.place, cell.version), self.firsts.len());
+            let mut first_stamps = self.firsts.iter().take(searched);
+            let index = match first_stamps.position(|it| shares_stamp(it, cell)) {
+                Some(index) => index,
+                None if count < searched => count,
+                None => *later.entry(stamp).or_insert(count),
+            };
+            self.add(cell, index, 0, out);
+        }
+    }
+
+    #[inline]
+    fn add(&mut self, cell: &'a Cell, index: usize, flags: u8, out: &mut Vec<u8>) {
+        if index == self.firsts.len() {
+            encode_stamp(cell, flags, out);
+            self.firsts.push(cell);
+        }
+        self.indexes.push(index as u32);
     }
 }
 
 #[inline]
-fn encode_cell(cell: &Cell, stamp: u64, out: &mut impl Extend<u8>) {
+fn shares_stamp(one: &Cell, other: &Cell) -> bool {
+    one.place == other.place && one.version == other.version && one.scope == other.scope
+}
+
+#[inline]
+fn encode_cell(cell: &Cell, stamp: u32, out: &mut Vec<u8>) {
     let sealed = if cell.seal.is_some() { SEALED } else { 0 };
-    put_varint(out, cell.column.0.into());
-    put_varint(out, stamp << 2 | sealed | u64::from(cell.erased));
-    put_varint(out, cell.value.len() as u64);
-    out.extend(cell.value.iter().copied());
+    let tag = u64::from(stamp) << 2 | sealed | u64::from(cell.erased);
+    put_cell_head(out, cell.column, tag, cell.value.len());
+    out.extend_from_slice(&cell.value);
     if let Some(seal) = &cell.seal {
-        out.extend(seal.signer.0);
-        out.extend(seal.signature.as_bytes().iter().copied());
+        out.extend_from_slice(&seal.signer.0);
+        out.extend_from_slice(seal.signature.as_bytes());
     }
 }
 
@@ -253,17 +281,17 @@ pub struct Pieces<'a> {
     pub cells: SmallVec<[(ColumnId, u8, &'a [u8]); 16]>,
 }
 
-/// Appends what comes before the value of a cell whose tag takes one byte.
+/// Appends what comes before the value of a cell.
 #[inline]
-pub fn put_cell_head(out: &mut Vec<u8>, column: ColumnId, tag: u8, length: usize) {
+pub fn put_cell_head(out: &mut Vec<u8>, column: ColumnId, tag: u64, length: usize) {
     let ColumnId(id) = column;
     // As in `RawCell::read`, the usual case is written at once.
-    if (1 << 21..1 << 28).contains(&id) && length < 0x80 {
+    if (1 << 21..1 << 28).contains(&id) && tag < 0x80 && length < 0x80 {
         let [a, b, c] = [id, id >> 7, id >> 14].map(|bits| bits as u8 | 0x80);
-        out.extend_from_slice(&[a, b, c, (id >> 21) as u8, tag, length as u8]);
+        out.extend_from_slice(&[a, b, c, (id >> 21) as u8, tag as u8, length as u8]);
     } else {
         put_varint(out, id.into());
-        out.push(tag);
+        put_varint(out, tag);
         put_varint(out, length as u64);
     }
 }
@@ -282,6 +310,20 @@ struct RawCell<'a> {
 }
 
 impl<'a> RawCell<'a> {
+    #[inline(always)]
+    fn to_cell(&self, &(scope, place, version): &Stamp) -> Cell {
+        Cell {
+            scope,
+            column: self.column,
+            version,
+            place,
+            erased: self.tag & ERASED != 0,
+            value: CellValue::from_slice(self.value),
+            seal: decode_seal(self.seal),
+            edit: None,
+        }
+    }
+
     #[inline(always)]
     fn read(reader: &mut Reader<'a>) -> Option<Self> {
         // Nearly every cell of a user's column starts with four bytes for that, one for its stamp and one for its length.
@@ -337,35 +379,22 @@ fn split(bytes: &[u8]) -> Option<(u64, &[u8], Reader<'_>)> {
 fn decode_document(bytes: &[u8]) -> Option<Document> {
     let (count, table, mut reader) = split(bytes)?;
     let mut table = Reader(table);
-    let stamps = (0..count)
-        .map(|_| {
-            let is_proven = table.0.first()? & IS_UNPROVEN == 0;
-            Some((decode_stamp(&mut table)?, is_proven))
-        })
-        .collect::<Option<SmallVec<[(Stamp, bool); 4]>>>()?;
+    let mut stamps = SmallVec::<[(Stamp, bool); 8]>::new();
+    for _ in 0..count {
+        let is_proven = table.0.first()? & IS_UNPROVEN == 0;
+        stamps.push((decode_stamp(&mut table)?, is_proven));
+    }
     let mut proven = Vec::with_capacity((reader.0.len() / 8).min(24));
     let mut unproven = Vec::new();
-    let read_cell = |reader: &mut Reader<'_>| {
-        let raw = RawCell::read(reader)?;
-        let &((scope, place, version), is_proven) =
-            stamps.get(usize::try_from(raw.tag >> 2).ok()?)?;
-        let cell = Cell {
-            scope,
-            column: raw.column,
-            version,
-            place,
-            erased: raw.tag & ERASED != 0,
-            value: CellValue::from_slice(raw.value),
-            seal: decode_seal(raw.seal),
-            edit: None,
-        };
-        Some((cell, is_proven))
-    };
     while !reader.is_empty() {
-        match read_cell(&mut reader)? {
-            (cell, true) => proven.push(cell),
-            (cell, false) => unproven.push(cell),
-        }
+        let raw = RawCell::read(&mut reader)?;
+        let (stamp, is_proven) = stamps.get(usize::try_from(raw.tag >> 2).ok()?)?;
+        let cells = if *is_proven {
+            &mut proven
+        } else {
+            &mut unproven
+        };
+        cells.push(raw.to_cell(stamp));
     }
     let mut rivals = Vec::new();
     if !table.is_empty() {
@@ -376,7 +405,8 @@ fn decode_document(bytes: &[u8]) -> Option<Document> {
         }
         rivals.reserve((table.0.len() / 12).min(2 * stamps.len()));
         while !table.is_empty() {
-            let (mut cell, _) = read_cell(&mut table)?;
+            let raw = RawCell::read(&mut table)?;
+            let mut cell = raw.to_cell(&stamps.get(usize::try_from(raw.tag >> 2).ok()?)?.0);
             cell.edit = Some(Edit::decode(&mut table, cell.version.author)?);
             rivals.push(cell);
         }
@@ -384,6 +414,7 @@ fn decode_document(bytes: &[u8]) -> Option<Document> {
     Some(Document::from_parts(proven, unproven, rivals))
 }
 
+#[inline]
 fn decode_seal(bytes: &[u8]) -> Option<Arc<CellSignature>> {
     let mut reader = Reader(bytes);
     Some(Arc::new(CellSignature {
@@ -392,16 +423,19 @@ fn decode_seal(bytes: &[u8]) -> Option<Arc<CellSignature>> {
     }))
 }
 
-fn encode_stamp(&(scope, place, Version { time, author }): &Stamp, out: &mut SmallVec<[u8; 128]>) {
-    let flags = if time.has_floors() { HAS_FLOORS } else { 0 }
-        | if author == place.writer {
-            0
-        } else {
-            HAS_AUTHOR
-        };
-    out.push(flags);
-    out.extend_from_slice(&scope.0.to_be_bytes());
-    out.extend_from_slice(&place.writer.0.to_be_bytes());
+#[inline]
+fn encode_stamp(cell: &Cell, mut flags: u8, out: &mut Vec<u8>) {
+    let (place, Version { time, author }) = (cell.place, cell.version);
+    if time.has_floors() {
+        flags |= HAS_FLOORS;
+    }
+    if author != place.writer {
+        flags |= HAS_AUTHOR;
+    }
+    let mut origin = [flags; 17];
+    origin[1..9].copy_from_slice(&cell.scope.0.to_be_bytes());
+    origin[9..].copy_from_slice(&place.writer.0.to_be_bytes());
+    out.extend_from_slice(&origin);
     put_varint(out, place.position);
     out.extend_from_slice(&time.micros.to_be_bytes());
     if flags & HAS_FLOORS != 0 {
@@ -413,6 +447,7 @@ fn encode_stamp(&(scope, place, Version { time, author }): &Stamp, out: &mut Sma
     }
 }
 
+#[inline]
 fn decode_stamp(reader: &mut Reader<'_>) -> Option<Stamp> {
     let [flags] = reader.array()?;
     let scope = ScopeId(reader.u64()?);

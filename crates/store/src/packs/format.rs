@@ -432,7 +432,7 @@ impl<'a> PackedRow<'a> {
             if tag != ABSENT {
                 let parts = column.values.parts(self.bytes, self.number)?;
                 let length = parts.iter().map(|part| part.len()).sum();
-                put_cell_head(out, column.id, tag, length);
+                put_cell_head(out, column.id, tag.into(), length);
                 put(out, parts);
             }
         }

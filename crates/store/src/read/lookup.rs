@@ -3,8 +3,10 @@
 //! A look-up asks every tier of files, and for a row that is new it has to ask them all twice. But rows that were inserted together
 //! have ids that lie close, and one short scan finds all of those, or shows that none is here yet.
 
+use std::ops::Range;
+
 use siding_crdt::{Document, RowId, RowKey};
-use siding_disk::Result;
+use siding_disk::{Error, Result};
 
 use crate::keys;
 use crate::read::snapshot::{Snapshot, row_key};
@@ -21,9 +23,14 @@ const LOOK_UPS_AT_ONCE: usize = 32;
 const SAMPLE_ROWS: usize = 4;
 
 /// Some rows' documents, in the order in which they were asked for. However large they are, few are in memory at once.
+///
+/// A document takes ten times the memory of its record. So each is decoded only when its turn comes, and is used while it is
+/// in the processor's cache.
 pub struct Documents {
     snapshot: Snapshot,
-    read: std::vec::IntoIter<Document>,
+    records: Vec<u8>,
+    /// Where each is in `records`. The range is empty for a row that is not stored.
+    read: std::vec::IntoIter<Range<usize>>,
     unread: std::vec::IntoIter<RowKey>,
 }
 
@@ -31,24 +38,31 @@ impl Iterator for Documents {
     type Item = Result<Document>;
 
     fn next(&mut self) -> Option<Result<Document>> {
-        self.read
-            .next()
-            .map(Ok)
-            .or_else(|| self.unread.next().map(|key| self.snapshot.document(key)))
+        match self.read.next() {
+            Some(range) if range.is_empty() => Some(Ok(Document::default())),
+            Some(range) => Some(Document::decode(&self.records[range]).map_err(Into::into)),
+            None => self.unread.next().map(|key| self.snapshot.document(key)),
+        }
     }
 }
 
-/// The documents that have been read together so far.
+/// The records that have been read together so far.
+#[derive(Default)]
 struct Found {
-    documents: Vec<Document>,
+    records: Vec<u8>,
+    ranges: Vec<Range<usize>>,
     bytes: usize,
 }
 
 impl Found {
-    fn add(&mut self, index: usize, bytes: &[u8]) -> Result<()> {
-        self.bytes += bytes.len();
+    fn add(&mut self, index: usize, record: &[u8]) -> Result<()> {
+        if record.is_empty() {
+            return Err(Error::damaged("a row"));
+        }
+        self.bytes += record.len();
         if !self.is_too_much() {
-            self.documents[index] = Document::decode(bytes)?;
+            self.ranges[index] = self.records.len()..self.bytes;
+            self.records.extend_from_slice(record);
         }
         Ok(())
     }
@@ -61,21 +75,23 @@ impl Found {
 impl Snapshot {
     /// [`Snapshot::document`] for each of `rows`, which may be in any order.
     pub fn documents(&self, rows: &[RowKey]) -> Result<Documents> {
-        let (read, unread) = self
-            .read_together(rows)?
-            .map_or_else(|| (Vec::new(), rows.to_vec()), |read| (read, Vec::new()));
+        let (found, unread) = match self.read_together(rows)? {
+            Some(found) => (found, Vec::new()),
+            None => (Found::default(), rows.to_vec()),
+        };
         Ok(Documents {
             snapshot: self.clone(),
-            read: read.into_iter(),
+            records: found.records,
+            read: found.ranges.into_iter(),
             unread: unread.into_iter(),
         })
     }
 
     /// `None` if they turn out to be large.
-    fn read_together(&self, rows: &[RowKey]) -> Result<Option<Vec<Document>>> {
+    fn read_together(&self, rows: &[RowKey]) -> Result<Option<Found>> {
         let mut found = Found {
-            documents: vec![Document::default(); rows.len()],
-            bytes: 0,
+            ranges: vec![0..0; rows.len()],
+            ..Found::default()
         };
         let mut missing = Vec::from_iter(rows.iter().copied().zip(0..));
         missing.sort_unstable();
@@ -99,9 +115,9 @@ impl Snapshot {
                     self.read_sorted(&wanted, |number, bytes| found.add(some[number].1, bytes))?;
                 }
             }
-            missing.retain(|(_, index)| found.documents[*index].is_empty());
+            missing.retain(|(_, index)| found.ranges[*index].is_empty());
         }
-        Ok((!found.is_too_much()).then_some(found.documents))
+        Ok((!found.is_too_much()).then_some(found))
     }
 
     /// `wanted` has rows in order, each with its place among the documents.

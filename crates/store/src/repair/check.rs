@@ -233,7 +233,8 @@ fn derive_everything(shared: &Shared, snapshot: &Snapshot, onlooker: Onlooker) -
             let mut out = rewriter();
             for chunk in chunks {
                 let mut count = 0;
-                for (key, document) in chunk.decode()? {
+                for row in chunk.rows() {
+                    let (key, document) = row?;
                     count += 1;
                     out.pointers(&**snapshot.schema(), key, Document::EMPTY, &document);
                     out.sums(key, Document::EMPTY, &document);

@@ -8,7 +8,7 @@ use siding_disk::Result;
 
 use crate::keys::Sink;
 use crate::read::snapshot::{Cursor, row_key};
-use crate::write::run::{Merge, Run, put_entry, read_entry};
+use crate::write::run::{Entry, Merge, Run, put_entry, read_entry};
 use crate::write::shared::Shared;
 use crate::write::sorter::Sorter;
 
@@ -34,10 +34,7 @@ pub(crate) struct Changes {
 impl Changes {
     pub(crate) fn new(shared: &Shared) -> Self {
         // A depot holds one of these for each tablet that is sending to it.
-        let sorter = Sorter::new(
-            shared.engine.scratch(),
-            shared.options.sort_bytes().min(4 << 20),
-        );
+        let sorter = Sorter::new(&shared.scratch, shared.options.sort_bytes().min(4 << 20));
         let listed_max = shared.options.small_rows;
         Self {
             listed: Some(Vec::new()),
@@ -86,7 +83,8 @@ impl Changes {
                 .try_for_each(|(key, change)| visit(*key, change));
         }
         for chunk in Chunk::cut(Merge::new(self.sorter.runs()?, &[], None)?) {
-            for (key, change) in chunk?.decode()? {
+            for row in chunk?.rows() {
+                let (key, change) = row?;
                 visit(key, &change)?;
             }
         }
@@ -148,12 +146,13 @@ impl Chunk {
     /// Cuts `merge` into chunks. All changes to one row are in one chunk.
     pub(crate) fn cut(mut merge: Merge<'_>) -> impl Iterator<Item = Result<Self>> + Send {
         let mut next = move || {
-            let (mut bytes, mut last_key) = (Vec::new(), Vec::new());
-            while let Some(entry) = merge
-                .peek()
-                .filter(|(key, _)| bytes.len() < CHUNK_BYTES || *key == last_key)
-            {
-                entry.0.clone_into(&mut last_key);
+            let (mut bytes, mut last_start) = (Vec::new(), 0);
+            while let Some(entry) = merge.peek() {
+                let last_key = || Reader(&bytes[last_start..]).sized();
+                if bytes.len() >= CHUNK_BYTES && last_key() != Some(entry.0) {
+                    break;
+                }
+                last_start = bytes.len();
                 put_entry(&mut bytes, entry);
                 merge.skip()?;
             }
@@ -178,16 +177,32 @@ impl Chunk {
         })
     }
 
-    /// One document for each row: the join of all that the chunk has for it.
-    pub(crate) fn decode(self) -> Result<ChangeList> {
-        let (mut rows, mut reader) = (ChangeList::new(), Reader(&self.0));
-        while let Some((key, value)) = read_entry(&mut reader) {
-            let (key, document) = (row_key(key)?, Document::decode(value.unwrap_or_default())?);
-            match rows.last_mut() {
-                Some((last, joined)) if *last == key => _ = joined.join(document),
-                _ => rows.push((key, document)),
+    fn entries(&self) -> impl Iterator<Item = Entry<'_>> {
+        let mut reader = Reader(&self.0);
+        std::iter::from_fn(move || read_entry(&mut reader))
+    }
+
+    /// Its rows, in order.
+    pub(crate) fn keys(&self) -> Result<Vec<RowKey>> {
+        let keys = self.entries().map(|(key, _)| row_key(key));
+        let mut keys = keys.collect::<Result<Vec<_>>>()?;
+        keys.dedup();
+        Ok(keys)
+    }
+
+    /// One document for each row: the join of all that the chunk has for it. Each is decoded when its turn comes.
+    pub(crate) fn rows(&self) -> impl Iterator<Item = Result<(RowKey, Document)>> {
+        let mut entries = self.entries().peekable();
+        let mut next = move || {
+            let Some((key, first)) = entries.next() else {
+                return Ok(None);
+            };
+            let mut joined = Document::decode(first.unwrap_or_default())?;
+            while let Some((_, more)) = entries.next_if(|(next, _)| *next == key) {
+                joined.join(Document::decode(more.unwrap_or_default())?);
             }
-        }
-        Ok(rows)
+            Ok(Some((row_key(key)?, joined)))
+        };
+        std::iter::from_fn(move || next().transpose())
     }
 }

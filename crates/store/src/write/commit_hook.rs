@@ -89,7 +89,8 @@ impl Proposal {
             .iter()
             .try_for_each(|(key, change)| visit(*key, change))?;
         for chunk in Chunk::cut(Merge::new(&self.runs, &[], None)?) {
-            for (key, mut change) in chunk?.decode()? {
+            for row in chunk?.rows() {
+                let (key, mut change) = row?;
                 stamp(&mut change, self.version);
                 visit(key, &change)?;
             }

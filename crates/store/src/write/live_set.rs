@@ -1026,8 +1026,11 @@ impl<'a> Sieve<'a> {
             return Ok(());
         };
         let is_local = change.cells().iter().all(|cell| cell.place == Dot::PENDING);
+        if is_local {
+            return Ok(());
+        }
         let head = self.snapshot.head(root.scope, root.version.author)?;
-        if !is_local && head.is_some_and(|head| head.may_have_collected(root.version)) {
+        if head.is_some_and(|head| head.may_have_collected(root.version)) {
             let inserted_at = (root.scope, root.place);
             change.retain(|cell| (cell.scope, cell.place) != inserted_at);
         }

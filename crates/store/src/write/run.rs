@@ -7,8 +7,10 @@
 //! block in a file: LZ4 of the block. Its place and checksum are kept in memory, with short bounds of its keys.
 //! ```
 //!
-//! Runs live no longer than the process, so their files have no names and need no cleaning up.
+//! Runs stay in memory while all of the node's together fit in their share of it ([`Scratch`]).
+//! They live no longer than the process, so their files have no names and need no cleaning up.
 
+use std::borrow::Cow;
 use std::cmp::Ordering;
 use std::collections::binary_heap::{BinaryHeap, PeekMut};
 use std::fs::File;
@@ -16,6 +18,7 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use siding_crdt::bytes::{Reader, put_sized, put_varint};
 use siding_disk::{Error, Result, check_scratch_room};
@@ -45,13 +48,58 @@ pub(crate) fn read_entry<'a>(reader: &mut Reader<'a>) -> Option<Entry<'a>> {
     }
 }
 
+/// The key of the entry that `bytes` start with.
+#[inline]
+pub(crate) fn key_of(bytes: &[u8]) -> &[u8] {
+    Reader(bytes).sized().expect("an entry starts with its key")
+}
+
 /// The first 16 bytes of a key as a number, which settles most comparisons without following a pointer.
 #[inline]
 pub(crate) fn abbreviate(key: &[u8]) -> u128 {
-    let mut bytes = [0; 16];
-    let len = key.len().min(16);
-    bytes[..len].copy_from_slice(&key[..len]);
-    u128::from_be_bytes(bytes)
+    if let Some(front) = key.first_chunk() {
+        return u128::from_be_bytes(*front);
+    }
+    // A loop is quicker than a call of `memcpy`, whose result would then be read back from memory.
+    let bytes = key.iter().fold(0, |sum, byte| sum << 8 | u128::from(*byte));
+    bytes.unbounded_shl(8 * (16 - key.len() as u32))
+}
+
+/// Where a node keeps its runs.
+pub(crate) struct Scratch {
+    pub(crate) folder: PathBuf,
+    /// How many more bytes of them may stay in memory.
+    room: AtomicUsize,
+}
+
+impl Scratch {
+    pub(crate) fn new(folder: PathBuf, memory_bytes: usize) -> Arc<Self> {
+        let room = AtomicUsize::new(memory_bytes);
+        Arc::new(Self { folder, room })
+    }
+
+    /// Reserves memory for a run, if there is that much.
+    pub(crate) fn reserve(self: &Arc<Self>, bytes: usize) -> Option<Reservation> {
+        let take = |room: usize| room.checked_sub(bytes);
+        self.room.try_update(Relaxed, Relaxed, take).ok()?;
+        Some(Reservation(Arc::clone(self), bytes))
+    }
+}
+
+/// Gives its bytes back when it is dropped.
+pub(crate) struct Reservation(Arc<Scratch>, usize);
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.0.room.fetch_add(self.1, Relaxed);
+    }
+}
+
+/// Where a new run is to be kept.
+pub(crate) enum Medium<'a> {
+    /// With its size. Only a sorter's one and only run may go without a reservation.
+    Memory(usize, Option<Reservation>),
+    File(&'a mut RunFile),
 }
 
 /// A scratch file that runs are appended to.
@@ -72,7 +120,8 @@ impl RunFile {
 }
 
 enum Content {
-    Memory(Vec<u8>),
+    /// Where it is in [`Run::memory`].
+    Memory(Range<usize>),
     Disk {
         file: Arc<File>,
         offset: u64,
@@ -109,6 +158,9 @@ struct Block {
 /// Entries in key order. Equal keys are in the order in which they were added.
 pub(crate) struct Run {
     blocks: Vec<Block>,
+    /// Its blocks, unless they are in a file.
+    memory: Vec<u8>,
+    _reservation: Option<Reservation>,
     /// Before compression.
     pub(crate) bytes: usize,
     /// The most of it that a [`Merge`] holds in memory at once.
@@ -116,49 +168,57 @@ pub(crate) struct Run {
 }
 
 impl Run {
-    /// Makes a run of sorted `entries`, in `file` if there is one.
+    /// Makes a run of sorted `entries`, each as [`put_entry`] has written it.
     pub(crate) fn write<'a>(
-        entries: impl Iterator<Item = Entry<'a>>,
-        mut file: Option<&mut RunFile>,
+        entries: impl Iterator<Item = &'a [u8]>,
+        medium: Medium<'_>,
     ) -> Result<Self> {
+        let (capacity, reservation, mut file) = match medium {
+            Medium::Memory(bytes, reservation) => (bytes, reservation, None),
+            Medium::File(file) => (BLOCK_BYTES, None, Some(file)),
+        };
         let mut run = Self {
             blocks: Vec::new(),
+            memory: Vec::with_capacity(capacity),
+            _reservation: reservation,
             bytes: 0,
             largest_block_bytes: 0,
         };
-        let (mut block, mut last_key) = (Vec::new(), &[][..]);
-        let mut count = 0;
+        let (mut block_bytes, mut count, mut last) = (0, 0, &[][..]);
         for entry in entries {
-            if block.len() + entry.1.map_or(0, <[u8]>::len) >= BLOCK_BYTES && entry.0 != last_key {
-                run.push(&block, count, last_key, file.as_deref_mut())?;
-                block.clear();
-                count = 0;
+            if count > 0 && block_bytes + entry.len() > BLOCK_BYTES && key_of(entry) != key_of(last)
+            {
+                run.end_block(block_bytes, count, key_of(last), file.as_deref_mut())?;
+                (block_bytes, count) = (0, 0);
             }
-            put_entry(&mut block, entry);
-            last_key = entry.0;
-            count += 1;
+            run.memory.extend_from_slice(entry);
+            (block_bytes, count, last) = (block_bytes + entry.len(), count + 1, entry);
         }
-        run.push(&block, count, last_key, file)?;
+        if count > 0 {
+            run.end_block(block_bytes, count, key_of(last), file)?;
+        }
+        run.memory.shrink_to_fit();
         Ok(run)
     }
 
-    fn push(
+    /// Makes a block of the last `bytes` of `memory`, and moves them to `file` if there is one.
+    fn end_block(
         &mut self,
-        block: &[u8],
+        bytes: usize,
         entries: usize,
         last_key: &[u8],
         file: Option<&mut RunFile>,
     ) -> Result<()> {
-        let Some((first_key, _)) = read_entry(&mut Reader(block)) else {
-            return Ok(());
-        };
+        let range = self.memory.len() - bytes..self.memory.len();
+        let first_key = front::<BOUND_BYTES>(key_of(&self.memory[range.clone()])).into();
         let content = match file {
-            None => Content::Memory(block.to_vec()),
+            None => Content::Memory(range),
             Some(RunFile { file, len, folder }) => {
-                let (packed, offset) = (lz4_flex::compress_prepend_size(block), *len);
+                let (packed, offset) = (lz4_flex::compress_prepend_size(&self.memory), *len);
                 check_scratch_room(folder, offset, packed.len())?;
                 file.write_all_at(&packed, offset)?;
                 *len += packed.len() as u64;
+                self.memory.clear();
                 Content::Disk {
                     file: file.clone(),
                     offset,
@@ -167,12 +227,12 @@ impl Run {
                 }
             }
         };
-        self.bytes += block.len();
-        self.largest_block_bytes = self.largest_block_bytes.max(block.len());
+        self.bytes += bytes;
+        self.largest_block_bytes = self.largest_block_bytes.max(bytes);
         self.blocks.push(Block {
-            first_key: first_key[..first_key.len().min(BOUND_BYTES)].into(),
+            first_key,
             last_key: upper_bound(last_key),
-            weight: block.len() + entries * ENTRY_WEIGHT,
+            weight: bytes + entries * ENTRY_WEIGHT,
             content,
         });
         Ok(())
@@ -195,7 +255,7 @@ impl Run {
             if passed > 0 {
                 continue;
             }
-            let bytes = block.read()?;
+            let bytes = block.read(&self.memory)?;
             let mut reader = Reader(&bytes);
             while let Some(entry) = read_entry(&mut reader) {
                 next += prefixes[next..]
@@ -223,9 +283,10 @@ impl Run {
 }
 
 impl Block {
-    fn read(&self) -> Result<Vec<u8>> {
+    /// `memory` is its run's.
+    fn read<'a>(&self, memory: &'a [u8]) -> Result<Cow<'a, [u8]>> {
         match &self.content {
-            Content::Memory(block) => Ok(block.clone()),
+            Content::Memory(range) => Ok(Cow::Borrowed(&memory[range.clone()])),
             Content::Disk {
                 file,
                 offset,
@@ -238,6 +299,7 @@ impl Block {
                     .then(|| lz4_flex::decompress_size_prepended(&packed));
                 block
                     .and_then(Result::ok)
+                    .map(Cow::Owned)
                     .ok_or_else(|| Error::damaged("a scratch file"))
             }
         }
@@ -276,10 +338,12 @@ pub(crate) fn split_keys_by_cost(
 /// One run's place in a [`Merge`].
 struct Source<'a> {
     unread: &'a [Block],
+    /// Its run's.
+    memory: &'a [u8],
     rank: usize,
     /// A block is not read until its first key is the least of all. Till then `block` has only that key.
     waiting: Option<&'a Block>,
-    block: Vec<u8>,
+    block: Cow<'a, [u8]>,
     abbreviation: u128,
     key: Range<usize>,
     value: Option<Range<usize>>,
@@ -304,7 +368,7 @@ impl Source<'_> {
             return false;
         };
         (self.block, self.abbreviation, self.key) = (
-            first_key.to_vec(),
+            Cow::Borrowed(&first_key[..]),
             abbreviate(first_key),
             0..first_key.len(),
         );
@@ -313,7 +377,7 @@ impl Source<'_> {
 
     fn wake(&mut self) -> Result<()> {
         if let Some(block) = self.waiting.take() {
-            (self.block, self.next) = (block.read()?, 0);
+            (self.block, self.next) = (block.read(self.memory)?, 0);
             self.read_entry();
         }
         Ok(())
@@ -378,9 +442,10 @@ impl<'a> Merge<'a> {
             let unread = run.blocks_between(start, end);
             let mut source = Source {
                 unread,
+                memory: &run.memory,
                 rank,
                 waiting: None,
-                block: Vec::new(),
+                block: Cow::default(),
                 abbreviation: 0,
                 key: 0..0,
                 value: None,
@@ -459,13 +524,26 @@ impl<'a> Merge<'a> {
 mod tests {
     use super::*;
 
+    fn run_of<'a>(
+        entries: impl Iterator<Item = Entry<'a>>,
+        file: Option<&mut RunFile>,
+    ) -> Result<Run> {
+        let encoded = Vec::from_iter(entries.map(|entry| {
+            let mut bytes = Vec::new();
+            put_entry(&mut bytes, entry);
+            bytes
+        }));
+        let medium = file.map_or(Medium::Memory(0, None), Medium::File);
+        Run::write(encoded.iter().map(Vec::as_slice), medium)
+    }
+
     #[test]
     fn long_keys_that_begin_alike_are_merged_in_order_from_any_start() {
         let key = |n: u8| [&[n / 8; BOUND_BYTES][..], &[n; BLOCK_BYTES]].concat();
         let keys = Vec::from_iter((0..30).map(key));
         let runs = [0, 1, 2].map(|first| {
             let own = keys[first..].iter().step_by(3);
-            Run::write(own.map(|key| (&key[..], None)), None).unwrap()
+            run_of(own.map(|key| (&key[..], None)), None).unwrap()
         });
         for first in 0..keys.len() {
             let mut merge = Merge::new(&runs, &keys[first], Some(&keys[29])).unwrap();
@@ -482,7 +560,7 @@ mod tests {
         let huge = vec![0; 4 * BLOCK_BYTES];
         let entries = [(b"a", &[1][..]), (b"c", &huge), (b"e", &[2])];
         let mut file = RunFile::create_in(&std::env::temp_dir()).unwrap();
-        let mut run = Run::write(
+        let mut run = run_of(
             entries
                 .into_iter()
                 .map(|(key, value)| (&key[..], Some(value))),
@@ -510,7 +588,7 @@ mod tests {
             vec![0; 4 * BLOCK_BYTES],
         );
         let run = |keys: &[[u8; 1]]| {
-            Run::write(keys.iter().map(|key| (&key[..], Some(&huge[..]))), None).unwrap()
+            run_of(keys.iter().map(|key| (&key[..], Some(&huge[..]))), None).unwrap()
         };
         let runs = Vec::from_iter(keys.chunks(2).map(run));
         let mut merge = Merge::new(&runs, &[], None).unwrap();
@@ -533,7 +611,7 @@ mod tests {
     #[test]
     fn the_entries_of_one_prefix_are_found_in_all_of_their_blocks() {
         let (keys, value) = (Vec::from_iter((0..4000u16).map(u16::to_be_bytes)), [0; 100]);
-        let run = Run::write(keys.iter().map(|key| (&key[..], Some(&value[..]))), None).unwrap();
+        let run = run_of(keys.iter().map(|key| (&key[..], Some(&value[..]))), None).unwrap();
         let mut counts = [0; 5];
         run.find(&[[0], [1], [7], [15], [16]], |number, _| {
             counts[number] += 1

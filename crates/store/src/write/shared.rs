@@ -19,6 +19,7 @@ use crate::write::brake::Brake;
 use crate::write::cutter::{Change, Cutter, Outcome};
 use crate::write::evolution::BusyTables;
 use crate::write::merge::Written;
+use crate::write::run::Scratch;
 use crate::write::terms::Terms;
 use crate::write::unsynced::{OwnWrites, Uncounted, UnsyncedCommits};
 
@@ -59,6 +60,7 @@ impl Writers {
 pub(crate) struct Shared {
     pub(crate) engine: Arc<Engine>,
     pub(crate) options: Options,
+    pub(crate) scratch: Arc<Scratch>,
     pub(crate) key: NodeKey,
     pub(crate) writers: RwLock<Writers>,
     pub(crate) commit_lock: Mutex<CommitLock>,

@@ -1,23 +1,40 @@
 //! Sorting more than fits in memory: fill a buffer, sort it, write it out as a [`Run`], and start again.
 
-use std::path::PathBuf;
+use std::sync::Arc;
 
-use siding_crdt::bytes::Reader;
 use siding_disk::{Error, Result};
 
 use crate::keys::Sink;
-use crate::write::run::{Entry, Run, RunFile, abbreviate, put_entry, read_entry};
+use crate::write::run::{Entry, Medium, Run, RunFile, Scratch, abbreviate, key_of, put_entry};
 
 /// Fewer ties than this, or ties that go on for longer, are settled by comparing whole keys.
 const TIED_SLOTS_MIN: usize = 4;
 const ABBREVIATED_BYTES_MAX: usize = 64;
+/// A buffer that outgrows this takes its whole budget at once. Doubling would copy it, and touch twice the pages.
+const DOUBLED_BYTES_MAX: usize = 256 << 10;
+
+/// What is sorted in place of an entry.
+#[derive(Clone, Copy)]
+#[repr(Rust, packed(8))]
+struct Slot {
+    abbreviation: u128,
+    /// Where the entry is in the buffer. Knowing its length lets the processor fetch the next ones while it copies this one.
+    start: u32,
+    len: u32,
+}
+
+impl Slot {
+    #[inline]
+    fn entry(self, entries: &[u8]) -> &[u8] {
+        &entries[self.start as usize..][..self.len as usize]
+    }
+}
 
 pub(crate) struct Sorter {
-    scratch: PathBuf,
+    scratch: Arc<Scratch>,
     budget: usize,
     entries: Vec<u8>,
-    /// Each entry's abbreviated key, and where it starts.
-    slots: Vec<(u128, usize)>,
+    slots: Vec<Slot>,
     file: Option<RunFile>,
     runs: Vec<Run>,
     /// Kept for [`Sorter::finish`], since deriving entries has no way to fail.
@@ -25,10 +42,10 @@ pub(crate) struct Sorter {
 }
 
 impl Sorter {
-    /// A sorter that holds about `budget` bytes in memory, and the rest in a file in `scratch`.
-    pub(crate) fn new(scratch: PathBuf, budget: usize) -> Self {
+    /// A sorter that sorts about `budget` bytes at a time.
+    pub(crate) fn new(scratch: &Arc<Scratch>, budget: usize) -> Self {
         Self {
-            scratch,
+            scratch: Arc::clone(scratch),
             budget,
             entries: Vec::new(),
             slots: Vec::new(),
@@ -40,12 +57,19 @@ impl Sorter {
 
     #[inline]
     pub(crate) fn add(&mut self, entry: Entry<'_>) {
-        self.slots.push((abbreviate(entry.0), self.entries.len()));
+        let start = self.entries.len();
+        if start > DOUBLED_BYTES_MAX && self.entries.capacity() < self.budget {
+            self.entries.reserve_exact(self.budget);
+        }
         put_entry(&mut self.entries, entry);
+        let end = u32::try_from(self.entries.len()).expect("no row comes near 4 GB");
+        self.slots.push(Slot {
+            abbreviation: abbreviate(entry.0),
+            start: start as u32,
+            len: end - start as u32,
+        });
         if self.entries.len() + size_of_val(&self.slots[..]) >= self.budget {
-            self.failure = self.failure.take().or_else(|| self.spill().err());
-            self.entries.clear();
-            self.slots.clear();
+            self.end_run(false);
         }
     }
 
@@ -62,40 +86,40 @@ impl Sorter {
 
     /// The same, for a sorter that is to be finished later.
     pub(crate) fn runs(&mut self) -> Result<&[Run]> {
+        self.end_run(self.runs.is_empty());
         self.status()?;
-        if !self.slots.is_empty() {
-            self.write_run()?;
-            self.entries.clear();
-            self.slots.clear();
-        }
         Ok(&self.runs)
     }
 
     /// Frees the buffer, for a sorter that has had all its entries and may wait long.
     pub(crate) fn set_aside(&mut self) -> Result<()> {
-        if !self.slots.is_empty() {
-            self.failure = self.failure.take().or_else(|| self.spill().err());
-        }
+        self.end_run(false);
         (self.entries, self.slots) = Default::default();
         self.status()
     }
 
-    fn spill(&mut self) -> Result<()> {
-        if self.file.is_none() {
-            self.file = Some(RunFile::create_in(&self.scratch)?);
+    fn end_run(&mut self, stays_in_memory: bool) {
+        if !self.slots.is_empty() && self.failure.is_none() {
+            self.failure = self.write_run(stays_in_memory).err();
         }
-        self.write_run()
+        self.entries.clear();
+        self.slots.clear();
     }
 
-    fn write_run(&mut self) -> Result<()> {
-        let entry = |at: usize| {
-            read_entry(&mut Reader(&self.entries[at..])).expect("a slot is an entry's start")
+    fn write_run(&mut self, stays_in_memory: bool) -> Result<()> {
+        let bytes = self.entries.len();
+        let reservation = self.scratch.reserve(bytes);
+        let medium = if stays_in_memory || reservation.is_some() {
+            Medium::Memory(bytes, reservation)
+        } else {
+            Medium::File(match &mut self.file {
+                Some(file) => file,
+                none => none.insert(RunFile::create_in(&self.scratch.folder)?),
+            })
         };
         sort(&mut self.slots, &self.entries, 0);
-        self.runs.push(Run::write(
-            self.slots.iter().map(|slot| entry(slot.1)),
-            self.file.as_mut(),
-        )?);
+        let entries = self.slots.iter().map(|slot| slot.entry(&self.entries));
+        self.runs.push(Run::write(entries, medium)?);
         Ok(())
     }
 }
@@ -105,22 +129,18 @@ impl Sorter {
 /// Keys start with ids that many of them share. Comparing those in full would miss the processor's
 /// cache twice for each comparison, so ties are abbreviated again further on, and sorted by that.
 /// The sort is stable, which keeps equal keys in order and is quick on sorted stretches.
-fn sort(slots: &mut [(u128, usize)], entries: &[u8], depth: usize) {
-    let key = |at: usize| {
-        Reader(&entries[at..])
-            .sized()
-            .expect("a slot is an entry's start")
-    };
-    slots.sort_by_key(|(abbreviation, _)| *abbreviation);
+fn sort(slots: &mut [Slot], entries: &[u8], depth: usize) {
+    let key = |slot: Slot| key_of(slot.entry(entries));
+    slots.sort_by_key(|slot| slot.abbreviation);
 
     let depth = depth + size_of::<u128>();
-    for tied in slots.chunk_by_mut(|one, next| one.0 == next.0) {
+    for tied in slots.chunk_by_mut(|one, next| { one.abbreviation } == { next.abbreviation }) {
         if tied.len() < TIED_SLOTS_MIN || depth >= ABBREVIATED_BYTES_MAX {
-            tied.sort_by_key(|(_, at)| key(*at));
+            tied.sort_by_key(|slot| key(*slot));
             continue;
         }
-        for (abbreviation, at) in tied.iter_mut() {
-            *abbreviation = abbreviate(key(*at).get(depth..).unwrap_or_default());
+        for slot in tied.iter_mut() {
+            slot.abbreviation = abbreviate(key(*slot).get(depth..).unwrap_or_default());
         }
         sort(tied, entries, depth);
     }
@@ -152,10 +172,12 @@ mod tests {
             entries in vec((vec(0..3u8, 0..4), prop::option::of(0..3000usize)), 0..200),
             prefix_len in prop::sample::select(vec![0, 15, 30, 70]),
             budget in 100..200_000usize,
+            memory in 0..200_000usize,
             parts in 1..5usize,
         ) {
-            let scratch = tempfile::tempdir().unwrap();
-            let mut sorter = Sorter::new(scratch.path().to_owned(), budget);
+            let folder = tempfile::tempdir().unwrap();
+            let scratch = Scratch::new(folder.path().to_owned(), memory);
+            let mut sorter = Sorter::new(&scratch, budget);
             let mut expected = BTreeMap::new();
             for (suffix, len) in entries {
                 let key = [vec![7; prefix_len], suffix].concat();
@@ -173,6 +195,8 @@ mod tests {
                 }
             }
             prop_assert_eq!(found, expected.into_iter().collect::<Vec<_>>());
+            drop(runs);
+            prop_assert!(scratch.reserve(memory).is_some(), "runs give their memory back");
         }
     }
 }
