@@ -34,7 +34,8 @@ pub(crate) struct Burst {
 
 #[derive(Default)]
 struct State {
-    is_on: bool,
+    /// It is the usual one between bursts, and only gets slower during one.
+    pace: Pace,
     running_merges: usize,
     last_activity: Option<Instant>,
     is_closing: bool,
@@ -44,21 +45,24 @@ struct State {
 pub(crate) struct RunningMerge<'a>(&'a Burst);
 
 impl DeferredCompaction {
-    /// Begins or joins a burst, for a merge that writes up to this many `files`.
-    pub(crate) fn begin_merge(&self, engine: &Arc<Engine>, files: usize) -> RunningMerge<'_> {
+    /// Begins or joins a burst, for a merge that calls for this `pace`.
+    pub(crate) fn begin_merge(&self, engine: &Arc<Engine>, pace: Pace) -> RunningMerge<'_> {
         let mut state = self.burst.state.lock();
         state.running_merges += 1;
-        if !state.is_on {
+        if state.pace == Pace::Usual {
             let (burst, own_engine) = (self.burst.clone(), engine.clone());
             let watcher = std::thread::Builder::new()
                 .name("merge-burst".into())
                 .spawn(move || burst.watch(&own_engine));
             // Without a thread to end it, there is no burst.
-            if let Ok(watcher) = watcher {
-                engine.set_pace(Pace::Deferred { files });
-                state.is_on = true;
-                *self.watcher.lock() = Some(watcher);
-            }
+            let Ok(watcher) = watcher else {
+                return RunningMerge(&self.burst);
+            };
+            *self.watcher.lock() = Some(watcher);
+        }
+        if pace > state.pace {
+            engine.set_pace(pace);
+            state.pace = pace;
         }
         RunningMerge(&self.burst)
     }
@@ -79,7 +83,7 @@ impl Burst {
         while !state.is_closing {
             match state.last_activity.filter(|_| state.running_merges == 0) {
                 Some(last) if last.elapsed() >= LULL => {
-                    state.is_on = false;
+                    state.pace = Pace::Usual;
                     engine.set_pace(Pace::Usual);
                     return;
                 }
