@@ -8,7 +8,7 @@
 //!
 //! A temporary table is such a log that is never committed.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, btree_set};
 use std::ops::Bound;
 use std::sync::Arc;
 
@@ -57,10 +57,51 @@ struct IndexEntries {
     signature: u128,
     /// How much of the log has entries.
     covered: usize,
-    entries: BTreeSet<Box<[u8]>>,
+    entries: EntrySet,
     decoder: Decoder,
     row: Vec<Value>,
     key: Vec<u8>,
+}
+
+/// An ordered set of index entries. A load in the order of a unique key, which looks each key up and then adds it, never touches the tree.
+#[derive(Default)]
+struct EntrySet {
+    tree: BTreeSet<Box<[u8]>>,
+    /// These ascend, and are greater than all in the tree.
+    greatest: Vec<Box<[u8]>>,
+}
+
+impl EntrySet {
+    fn last(&self) -> Option<&[u8]> {
+        let last = self.greatest.last().or_else(|| self.tree.last());
+        last.map(|entry| &**entry)
+    }
+
+    fn insert(&mut self, entry: Box<[u8]>) {
+        if self.last() < Some(&entry) {
+            self.greatest.push(entry);
+        } else {
+            self.whole_tree().insert(entry);
+        }
+    }
+
+    /// `None` if all entries lie before `bounds`.
+    fn range(
+        &mut self,
+        bounds: (Bound<&[u8]>, Bound<&[u8]>),
+    ) -> Option<btree_set::Range<'_, Box<[u8]>>> {
+        if let Bound::Included(start) | Bound::Excluded(start) = bounds.0
+            && self.last() < Some(start)
+        {
+            return None;
+        }
+        Some(self.whole_tree().range::<[u8], _>(bounds))
+    }
+
+    fn whole_tree(&mut self) -> &mut BTreeSet<Box<[u8]>> {
+        self.tree.extend(std::mem::take(&mut self.greatest));
+        &mut self.tree
+    }
 }
 
 /// About what a write takes beyond its bytes: its places in `log` and `latest`, an index entry, and a lock.
@@ -190,7 +231,7 @@ impl TableWrites {
             .iter()
             .position(|index| index.signature == layout.signature)
         else {
-            let (signature, entries) = (layout.signature, BTreeSet::new());
+            let (signature, entries) = (layout.signature, EntrySet::default());
             self.indexes.push(IndexEntries {
                 signature,
                 covered: 0,
@@ -239,7 +280,7 @@ impl TableWrites {
         }
         *covered = self.log.len();
 
-        let mut range = entries.range::<[u8], _>(bounds);
+        let mut range = entries.range(bounds).into_iter().flatten();
         while let Some(entry) = if backwards {
             range.next_back()
         } else {
@@ -253,5 +294,32 @@ impl TableWrites {
             }
         }
         Ok(None)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn a_set_of_entries_has_the_ranges_of_a_plain_tree(
+            steps in prop::collection::vec((any::<bool>(), 0..4u8, -6..3i8), 0..100),
+        ) {
+            let (mut set, mut plain) = (EntrySet::default(), BTreeSet::<Box<[u8]>>::new());
+            for (number, (is_insert, len, offset)) in (10u8..).zip(steps) {
+                let (start, end) = ([number.wrapping_add_signed(offset)], [number + 3 + len]);
+                if is_insert {
+                    set.insert(start.into());
+                    plain.insert(start.into());
+                } else {
+                    let bounds = (Bound::Included(&start[..]), Bound::Excluded(&end[..]));
+                    let found = set.range(bounds).into_iter().flatten();
+                    prop_assert!(found.eq(plain.range::<[u8], _>(bounds)));
+                }
+            }
+        }
     }
 }
