@@ -64,7 +64,7 @@ impl Snapshot {
         let stored = suspects::stored(&self.stored).collect::<Result<Vec<_>>>()?;
         let mut suspects = BTreeSet::from_iter(stored.iter().cloned());
         let mut pages = self.stored.notes();
-        while let Some(batch) = verify::next_batch(&mut pages)? {
+        while let Some(batch) = verify::next_batch(&self.stored, &mut pages)? {
             if let Some(database) = &self.reader.database {
                 database.hurry_checker();
             }

@@ -304,15 +304,33 @@ fn damaged() -> Error {
     Error::damaged("a pack of rows")
 }
 
+/// The counters of a window for which its pack has a row.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Slots(u64);
+
+impl Slots {
+    pub(crate) fn of(pack: &[u8]) -> Result<Self> {
+        Reader(pack).u64().map(Self).ok_or_else(damaged)
+    }
+
+    pub(crate) fn count(self) -> usize {
+        self.0.count_ones() as usize
+    }
+
+    /// Whether the pack has the row with this key, or another with its counter.
+    pub(crate) fn has(self, key: &[u8]) -> bool {
+        self.0 & 1 << slot_of(key) != 0
+    }
+}
+
 /// How many rows a pack has.
 pub(crate) fn count_rows(pack: &[u8]) -> usize {
-    Reader(pack).u64().map_or(0, u64::count_ones) as usize
+    Slots::of(pack).map_or(0, Slots::count)
 }
 
 /// False only if the pack is sure not to have the row with this key.
 pub(crate) fn may_have(pack: &[u8], key: &[u8]) -> bool {
-    let slots = Reader(pack).u64();
-    slots.is_none_or(|slots| slots & 1 << slot_of(key) != 0)
+    Slots::of(pack).ok().is_none_or(|slots| slots.has(key))
 }
 
 fn read_directory(window: Window, bytes: &[u8]) -> Option<Directory> {

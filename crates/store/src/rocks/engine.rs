@@ -64,6 +64,7 @@ pub(crate) struct Database {
     /// How many writes its WAL has ever had.
     logged_writes: u64,
     room: Room,
+    cache_bytes: usize,
 }
 
 /// What sorted files are written by, for each kind of [`Metadata`].
@@ -85,6 +86,7 @@ pub(crate) struct Engine {
     file_options: FileOptions,
     /// What every write fails with, if the disk was full or failing at the start.
     pub(crate) read_only: Option<Error>,
+    pub(crate) cache_bytes: usize,
     pub(crate) pages: Pages,
     pub(crate) backlog: Backlog,
     pub(crate) health: Health,
@@ -155,6 +157,7 @@ impl Engine {
             pages,
             logged_writes,
             room,
+            cache_bytes: settings.cache_bytes,
         })
     }
 
@@ -166,6 +169,7 @@ impl Engine {
             pages,
             logged_writes,
             room,
+            cache_bytes,
         } = database;
         let (health, watermark) = (Health::default(), Mutex::new(Watermark::new(folder.rows())));
         let started_limping = folder.has(LIMPING);
@@ -181,6 +185,7 @@ impl Engine {
             db,
             file_options,
             read_only,
+            cache_bytes,
             pages,
             backlog: Backlog::default(),
             health,

@@ -18,7 +18,7 @@ use siding_crdt::RowKey;
 use siding_disk::{Error, Result};
 
 use crate::keys;
-use crate::packs::format::{Pack, PackBuilder, count_rows, is_packable, may_have};
+use crate::packs::format::{Pack, PackBuilder, Slots, is_packable};
 use crate::packs::{MARKER, ROW_KEY_LEN, WINDOW_ROWS, Window};
 use crate::read::snapshot::{Cursor, Snapshot};
 use crate::write::run::Merge;
@@ -113,6 +113,8 @@ struct Packer<'a> {
     /// The changes to the window in hand, in order.
     changes: Vec<(Key, Row)>,
     records: Vec<u8>,
+    /// The last window whose pack was looked up, and the rows that this has.
+    last_pack: Option<(Window, Slots)>,
     packed: Vec<Window>,
 }
 
@@ -125,6 +127,7 @@ impl<'a> Packer<'a> {
             is_passing: false,
             changes: Vec::new(),
             records: Vec::new(),
+            last_pack: None,
             packed: Vec::new(),
         }
     }
@@ -181,24 +184,32 @@ impl<'a> Packer<'a> {
     }
 
     fn write_loose(
-        &self,
+        &mut self,
         window: Window,
         write: &mut impl FnMut(&[u8], Option<&[u8]>) -> Result<()>,
     ) -> Result<()> {
-        let mut pack = None;
+        let has_removal = self.changes.iter().any(|(_, row)| row.record.is_none());
+        let packed = has_removal
+            .then(|| self.packed_slots(window).ok())
+            .flatten();
         for (key, row) in &self.changes {
-            if let Some(record) = row.record.clone() {
-                write(key, Some(&self.records[record]))?;
-                continue;
+            match row.record.clone() {
+                Some(record) => write(key, Some(&self.records[record]))?,
+                None => write(key, packed.is_none_or(|it| it.has(key)).then_some(MARKER))?,
             }
-            let is_packed =
-                match pack.get_or_insert_with(|| self.packing.basis.read_key(window.key())) {
-                    Ok(pack) => pack.as_ref().is_some_and(|pack| may_have(pack, key)),
-                    Err(_) => true,
-                };
-            write(key, is_packed.then_some(MARKER))?;
         }
         Ok(())
+    }
+
+    /// The rows that the basis has in the pack of `window`.
+    fn packed_slots(&mut self, window: Window) -> Result<Slots> {
+        if let Some((_, slots)) = self.last_pack.filter(|(last, _)| *last == window) {
+            return Ok(slots);
+        }
+        let pack = self.packing.basis.read_key(window.key())?;
+        let slots = pack.map_or(Ok(Slots::default()), |pack| Slots::of(&pack))?;
+        self.last_pack = Some((window, slots));
+        Ok(slots)
     }
 
     /// All that the window is to have, in order, and whether it had a pack. `None` if it is not to
@@ -221,8 +232,7 @@ impl<'a> Packer<'a> {
         }
         // A look-up is cheaper than placing a cursor, and nearly always finds the block cached.
         if wear.changed < usize::from(WINDOW_ROWS) / REPACK_ONE_IN {
-            let pack = basis.read_key(window.key())?;
-            wear.packed = pack.map_or(0, |pack| count_rows(&pack));
+            wear.packed = self.packed_slots(window)?.count();
             if !wear.calls_for_packing(rows_min) {
                 return Ok(None);
             }

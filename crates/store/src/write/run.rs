@@ -56,7 +56,7 @@ pub(crate) fn key_of(bytes: &[u8]) -> &[u8] {
 
 /// The first 16 bytes of a key as a number, which settles most comparisons without following a pointer.
 #[inline]
-pub(crate) fn abbreviate(key: &[u8]) -> u128 {
+pub fn abbreviate(key: &[u8]) -> u128 {
     if let Some(front) = key.first_chunk() {
         return u128::from_be_bytes(*front);
     }

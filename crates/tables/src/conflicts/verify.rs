@@ -47,11 +47,14 @@ pub(super) fn index_of(key: &[u8]) -> Oid {
 
 /// As many pages as are sorted together. More make fewer look-ups, since children share parents, but take more memory.
 pub(crate) fn next_batch(
+    stored: &siding_store::Snapshot,
     pages: &mut impl Iterator<Item = siding_store::Result<NotePage>>,
 ) -> Result<Option<Vec<NotePage>>> {
-    const BATCH_NOTES: usize = 400_000;
+    /// A note takes about 80 bytes, so they get an eighth of the node's memory.
+    const CACHE_BYTES_FOR_EACH_NOTE: usize = 640;
+    let notes_max = (stored.cache_bytes() / CACHE_BYTES_FOR_EACH_NOTE).clamp(400_000, 3_200_000);
     let (mut batch, mut notes) = (Vec::new(), 0);
-    while notes < BATCH_NOTES
+    while notes < notes_max
         && let Some(page) = pages.next().transpose().map_err(from_store)?
     {
         notes += page.notes().count();
@@ -60,11 +63,22 @@ pub(crate) fn next_batch(
     Ok((!batch.is_empty()).then_some(batch))
 }
 
+/// The notes of `pages` by the keys that they are checked against, each once.
+fn in_order_of_probes(pages: &[NotePage]) -> impl Iterator<Item = &[u8]> {
+    // The front of a key settles most comparisons without following a pointer.
+    let with_front = |note| (siding_store::abbreviate(Note::probe(note)), note);
+    let mut notes = Vec::from_iter(pages.iter().flat_map(NotePage::notes).map(with_front));
+    notes.sort_unstable_by_key(|(front, _)| *front);
+    for tied in notes.chunk_by_mut(|one, next| one.0 == next.0) {
+        tied.sort_unstable_by_key(|(_, note)| (Note::probe(note), *note));
+    }
+    notes.dedup();
+    notes.into_iter().map(|(_, note)| note)
+}
+
 /// The suspects that these notes lead to. Nearly all lead to none.
 pub(crate) fn suspects(snapshot: &Snapshot, pages: &[NotePage]) -> Result<BTreeSet<Suspect>> {
-    let mut notes: Vec<&[u8]> = pages.iter().flat_map(NotePage::notes).collect();
-    notes.sort_unstable_by_key(|note| (Note::probe(note), *note));
-    notes.dedup();
+    let notes = in_order_of_probes(pages);
     let (catalog, mut suspects) = (snapshot.catalog(), BTreeSet::new());
     let mut lost_parents = BTreeMap::<Oid, Vec<Vec<Value>>>::new();
     // Only committed rows count here: the transaction's own writes have been checked.
@@ -85,7 +99,7 @@ pub(crate) fn suspects(snapshot: &Snapshot, pages: &[NotePage]) -> Result<BTreeS
             .map(|it| it == Parentage::Wrong),
         None => Ok(false),
     };
-    for note in notes.into_iter().filter_map(Note::decode) {
+    for note in notes.filter_map(Note::decode) {
         snapshot.reader.interrupt.check()?;
         match note {
             Note::Unique { key } if counter.count(key)? == Count::Many => {

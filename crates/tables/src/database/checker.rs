@@ -255,7 +255,8 @@ impl Work {
             let mut pages = stored
                 .notes()
                 .filter(|page| !page.as_ref().is_ok_and(|page| page.number < first_note));
-            let mut batches = std::iter::from_fn(|| verify::next_batch(&mut pages).transpose());
+            let mut batches =
+                std::iter::from_fn(|| verify::next_batch(&stored, &mut pages).transpose());
             self.report(batches.try_for_each(|pages| self.settle_rows(&pages?)));
             self.report(self.rescue_collected_rows());
         }
@@ -370,7 +371,7 @@ impl Work {
         self.rescue_collected_rows()?;
         // A new snapshot for each batch, so that a long backlog does not keep old data on disk.
         while let snapshot = self.snapshot()
-            && let Some(pages) = verify::next_batch(&mut snapshot.stored.notes())?
+            && let Some(pages) = verify::next_batch(&snapshot.stored, &mut snapshot.stored.notes())?
             && pages[0].number < end
         {
             self.settle_rows(&pages)?;

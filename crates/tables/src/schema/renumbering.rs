@@ -259,7 +259,8 @@ pub(crate) fn derive(
 ) -> bool {
     let old_marks = old.map(marks).unwrap_or_default();
     let new_marks = new.map(marks).unwrap_or_default();
-    if old_marks == new_marks {
+    // By elements: `memcmp` of two empty vectors, which nearly every row has, takes some processors 100 ns.
+    if old_marks.iter().eq(&new_marks) {
         return false;
     }
     let entry = |hash: KeyHash| {
