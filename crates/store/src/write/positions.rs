@@ -91,6 +91,6 @@ mod tests {
 
     #[test]
     fn a_head_that_claims_every_position_costs_no_more_than_the_limit() {
-        assert_eq!(unfilled(1..=Seq::MAX, &[], 8192), []);
+        assert!(unfilled(1..=Seq::MAX, &[], 8192).is_empty());
     }
 }
