@@ -16,7 +16,7 @@ const NEAR: u128 = 8 * RowId::STEP;
 /// A scan has to be placed in every file, which costs about as much as this many look-ups.
 const SCANNED_ROWS_MIN: usize = 48;
 /// Rows that come to more than this are large, and gain nothing by being read together.
-const TOGETHER_BYTES_MAX: usize = 1 << 20;
+const TOGETHER_BYTES_MAX: usize = 4 << 20;
 /// RocksDB looks up no more keys than this at once in any case.
 const LOOK_UPS_AT_ONCE: usize = 32;
 /// It holds all of their values meanwhile, so a few go first.
@@ -32,6 +32,14 @@ pub struct Documents {
     /// Where each is in `records`. The range is empty for a row that is not stored.
     read: std::vec::IntoIter<Range<usize>>,
     unread: std::vec::IntoIter<RowKey>,
+}
+
+impl Documents {
+    /// How many rows like these it is best to ask for at once. The more there are, the more of them are neighbours.
+    pub(crate) fn rows_that_fit(&self) -> usize {
+        let bytes_for_each = self.records.len().checked_div(self.read.len());
+        bytes_for_each.map_or(0, |bytes| TOGETHER_BYTES_MAX / 2 / bytes.max(1))
+    }
 }
 
 impl Iterator for Documents {

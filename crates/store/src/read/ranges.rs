@@ -15,8 +15,8 @@ use crate::keys;
 use crate::read::lookup::Documents;
 use crate::read::snapshot::{Snapshot, row_key};
 
-/// How many rows [`Items`] reads at once.
-const ITEMS_AT_ONCE: usize = 256;
+/// A scan reads the rows of so many items together: few at first, since its caller may want no more, and while they are large.
+const ITEMS_AT_ONCE: RangeInclusive<usize> = 256..=16_384;
 
 impl Snapshot {
     /// The scopes in which anything was ever written, in order.
@@ -103,6 +103,7 @@ impl Snapshot {
             scope,
             unlisted: Some(self.item_keys(scope, places)),
             listed: None,
+            at_once: *ITEMS_AT_ONCE.start(),
             has_tombstones: true,
         }
     }
@@ -208,6 +209,8 @@ pub struct Items {
     unlisted: Option<ItemKeys>,
     /// The next few places, with their rows.
     listed: Option<Zip<std::vec::IntoIter<(Dot, RowKey)>, Documents>>,
+    /// How many are listed next.
+    at_once: usize,
     has_tombstones: bool,
 }
 
@@ -221,12 +224,14 @@ impl Items {
     }
 
     fn list_more(&mut self, mut unlisted: ItemKeys) -> Result<()> {
-        let places = unlisted.by_ref().take(ITEMS_AT_ONCE);
+        let places = unlisted.by_ref().take(self.at_once);
         let places = places.collect::<Result<Vec<_>>>()?;
         let documents = self
             .snapshot
             .documents(&Vec::from_iter(places.iter().map(|(_, row)| *row)))?;
-        self.unlisted = (places.len() == ITEMS_AT_ONCE).then_some(unlisted);
+        self.unlisted = (places.len() == self.at_once).then_some(unlisted);
+        let at_once = documents.rows_that_fit().min(8 * self.at_once);
+        self.at_once = at_once.clamp(*ITEMS_AT_ONCE.start(), *ITEMS_AT_ONCE.end());
         self.listed = Some(places.into_iter().zip(documents));
         Ok(())
     }
