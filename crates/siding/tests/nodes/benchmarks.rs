@@ -240,6 +240,8 @@ fn every_tablet_of_a_group_gets_its_mates_work() {
 #[test]
 fn recorded_uploads_replay_to_the_right_rows() {
     let replay = bench::ReplayOptions {
+        regions: 10,
+        step: Some(100),
         uploads: 12,
         tablet: false,
         together: 5,

@@ -15,7 +15,9 @@ impl Snapshot {
         let Some(version) = self.version(link.child, child)? else {
             return Ok(None);
         };
-        let noted = link.noted_parent(&version)?.filter(|_| link.has_action());
+        let noted = link
+            .noted_parent(&version)?
+            .filter(|_| link.key.has_action());
         if noted.is_some() || !link.decides_scope() {
             return Ok(noted);
         }

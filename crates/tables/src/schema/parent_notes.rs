@@ -9,7 +9,7 @@ use siding_store::{Cell, ColumnId, Document, RowId};
 use siding_values::Result;
 
 use super::catalog::identity::{WITNESS_CELLS, hash_within};
-use super::catalog::{ReferentialAction, ScopeRule};
+use super::catalog::{ForeignKey, ReferentialAction, ScopeRule};
 use super::conversions::converted_cell;
 use super::keys::{Link, Reference};
 use super::layout::{CellSource, LazyRow};
@@ -23,7 +23,7 @@ pub(crate) const IN_DOUBT: RowId = RowId(0);
 /// Stands there if no row had the key yet, as under a deferred constraint.
 pub(crate) const YET_TO_COME: RowId = RowId(1);
 
-impl Link<'_> {
+impl ForeignKey {
     pub(crate) fn has_action(&self) -> bool {
         let acts = |action| {
             !matches!(
@@ -31,12 +31,14 @@ impl Link<'_> {
                 ReferentialAction::NoAction | ReferentialAction::Restrict
             )
         };
-        acts(self.key.on_delete) || acts(self.key.on_update)
+        acts(self.on_delete) || acts(self.on_update)
     }
+}
 
+impl Link<'_> {
     /// Whether a tablet may hold a child without its parent, and so cannot follow the actions by keys alone.
     pub(crate) fn needs_notes(&self) -> bool {
-        self.has_action() && !self.decides_scope() && self.parent.scope != ScopeRule::Global
+        self.key.has_action() && !self.decides_scope() && self.parent.scope != ScopeRule::Global
     }
 
     /// Whether the child has a key, and should name its parent but does not. The key is left in `key`.

@@ -54,7 +54,7 @@ impl Snapshot {
         link: &Link,
         child: RowId,
     ) -> Result<Option<(ColumnId, Vec<u8>)>> {
-        if link.has_action()
+        if link.key.has_action()
             && let Some(former) = self.written_under(link, child)?
             && self.version(link.parent, former)?.is_some()
             && let Some(version) = self.version(link.child, child)?
@@ -411,7 +411,7 @@ impl Transaction {
         };
         let (mut changes, mut key) = (Vec::new(), Vec::new());
         for link in table.constraints.iter().filter_map(|it| catalog.link(it)) {
-            if (!link.has_action() && change.old.is_none())
+            if (!link.key.has_action() && change.old.is_none())
                 || table.is_temporary()
                 || !link.child.extends(table)
                 || !change.touches(&link.key.columns)
@@ -452,7 +452,7 @@ impl Transaction {
         // A location is remembered only for a key that one row has, so an ordinary insert needs no look-up.
         let has_one_parent = matches!(state.parents.get(key), Some(Some(_)));
         drop(state);
-        if link.decides_scope() && (has_one_parent || !link.has_action()) {
+        if link.decides_scope() && (has_one_parent || !link.key.has_action()) {
             return Ok(None);
         }
         Ok(match self.latest().parents(link, key)?[..] {
@@ -616,7 +616,7 @@ impl Transaction {
         };
         let has_lost_key = |row| is_deleted(&row) || latest.has_written_key(&link, row);
         let noted = latest.written_under(&link, child)?;
-        let may_be_noted = link.has_action() && !link.decides_scope();
+        let may_be_noted = link.key.has_action() && !link.decides_scope();
         if noted.is_none() && !(may_be_noted && self.has_peers())
             || noted.is_some_and(has_lost_key)
             || latest.own_write(link.child, child).is_some()
