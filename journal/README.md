@@ -49,6 +49,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [A backlog that shows in steps](steps.md)
 - [Passing a crew's work on before merging it](relays.md)
 - [Membership without agreement](membership.md)
+- [Regional depots without a head office](regional-depots.md), and [placing their copies](placement.md)
 - [Moving large values](moving-large-values.md)
 - [Strict mode](strict-mode.md)
 - [Hardening: resumed transfers, fuzzing, slots and grants](hardening.md)

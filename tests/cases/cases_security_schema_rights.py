@@ -1,6 +1,6 @@
 """Who may change the schema. `it_cannot_change_the_schema_or_the_membership` in crates/net forges a definition."""
 
-from rig import answer, case
+from rig import answer, case, until
 from steps_security import APP, attempt, log_in
 
 SCHEMA = [
@@ -70,6 +70,8 @@ def no_node_with_scopes_changes_the_schema(f):
     regional.invite = depot.one("SELECT siding.create_invite(ARRAY['1'], may_invite => true)")
     regional.start()
     f.settle()
+    # The regional depot says by itself that its copy is complete, which changes the fingerprint.
+    f.require(until(lambda: answer(depot, "SELECT state FROM siding.placement") == [("complete",)], 60), "set-up: it is still copying")
     for node in tablet, regional:
         expect_no_change_on(f, node, depot)
     found = answer(depot, "SELECT name FROM siding.nodes WHERE may_change_schema")

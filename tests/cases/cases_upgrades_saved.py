@@ -23,6 +23,9 @@ def as_of_today(release, stage, name, sql, lines):
     if release == "0.2.0" and "siding.conflicts" in sql:
         # Since 0.3.0, a value is listed if its column's type lost to another node's.
         return sorted([*lines, 'schema|crews|NULL|{"id": 1, "van": null, "name": "north", "size": 4}|head'])
+    if name == "regional" and "reached_depot" in sql:
+        # Since 0.4.0, a regional depot's own disk counts, as a full depot's does.
+        return [line.replace("|f", "|t") for line in lines]
     return lines
 
 

@@ -19,13 +19,17 @@ pub enum LastFullDepot {
 }
 
 impl LastFullDepot {
-    /// Judges a call after which none of `leaving` is a full depot.
-    pub(crate) fn check(self, roster: &Roster, leaving: &BTreeSet<NodeId>) -> Result<()> {
+    /// Judges a call after which none of `leaving` is a full depot. The old key of one that was emptied is none.
+    pub(crate) fn check(
+        self,
+        (roster, own): (&Roster, NodeId),
+        leaving: &BTreeSet<NodeId>,
+    ) -> Result<()> {
         if self == Self::GiveUp {
             return Ok(());
         }
-        let mut full_depots = roster.members()?;
-        full_depots.retain(|it| it.shut_out.is_none() && it.role() == NodeRole::FullDepot);
+        let mut full_depots = roster.standing(roster.members()?, own)?;
+        full_depots.retain(|it| it.role() == NodeRole::FullDepot);
         match full_depots.first() {
             Some(last) if full_depots.iter().all(|it| leaving.contains(&it.node)) => {
                 Err(Error::LastFullDepot(last.name.clone()))

@@ -32,7 +32,7 @@ impl Member {
     /// The scopes in which writes are taken from this node.
     pub fn writable(&self, now: u64) -> &ScopeSet {
         if self.has_lapsed(now) {
-            &self.holdings
+            self.placeable.as_ref().unwrap_or(&self.holdings)
         } else {
             &self.ever_held
         }
@@ -138,8 +138,10 @@ impl Roster {
         now: u64,
     ) -> Result<Option<M>> {
         for (cell, signer) in self.late_cells(item, (receiver, sender), member, now)? {
-            // A depot lists lost attachments by itself, and an honest tablet may be the only one to have heard.
-            if item.key.table == TableId::LOST_BLOBS && signer.as_ref().seat != sender.seat {
+            // A depot lists lost attachments and its copies by itself, and an honest tablet may be the only one to have heard.
+            let is_routine = item.key.table == TableId::LOST_BLOBS
+                || (item.key.table == layout::NODES && layout::is_placement(cell.column));
+            if is_routine && signer.as_ref().seat != sender.seat {
                 continue;
             }
             if !matches!(self.judge_late(item.key, cell, now)?, Verdict::Harmless) {

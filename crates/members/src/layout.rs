@@ -2,6 +2,7 @@
 //!
 //! Statements are only ever added: each has a column of its own, chosen by a hash. So concurrent changes never
 //! overwrite each other, and what a node was *once* allowed to do, which its old signatures rest on, stays known.
+//! Only the three in capitals of a depot's row are overwritten, since they give no right to write.
 //!
 //! ```text
 //! table     row              column               value         who may write it
@@ -12,6 +13,10 @@
 //!                            disowned(invite)     -             the same
 //!                            relinquished(terms)  -             the node itself
 //!                            namesake(node)       NodeId        the node itself
+//!                            placed(hash)         names         a depot, about itself: scopes that it takes on for the first time
+//!                            DEPOT_STATE          DepotState    the same
+//!                            COPY_POLICY          StatedPolicy  the same
+//!                            ABSENT               u32           any other depot
 //! INVITES   invite           BOOKING              Booking       the same
 //!                            DISOWNED             -             the same
 //!                            REVOKED              -             the same
@@ -56,6 +61,16 @@ pub(crate) const CONTESTED: ColumnId = ColumnId(19);
 /// Present if the booking came after its issuer's rights had lapsed (see `disowning.rs`).
 pub(crate) const DISOWNED: ColumnId = ColumnId(24);
 
+pub(crate) const DEPOT_STATE: ColumnId = ColumnId(25);
+pub(crate) const COPY_POLICY: ColumnId = ColumnId(26);
+/// See [`Depot::mark`](crate::Depot::mark).
+pub(crate) const ABSENT: ColumnId = ColumnId(27);
+
+/// Whether a depot writes the column of [`NODES`] with no operator.
+pub(crate) fn is_placement(column: ColumnId) -> bool {
+    [DEPOT_STATE, ABSENT].contains(&column) || Kind::Placed.has(column)
+}
+
 /// This node's own [`Enrolment`](crate::admission::Enrolment), in the store's local key space.
 pub(crate) const ENROLMENT_KEY: &[u8] = b"members/enrolment";
 
@@ -80,6 +95,7 @@ pub(crate) enum Kind {
     Namesake,
     Holder,
     Admission,
+    Placed,
     GivenUp = 14,
     Disowned = 15,
 }

@@ -15,6 +15,7 @@ mod admission;
 mod allowance;
 mod bookings;
 mod certificate;
+mod depot;
 mod disowning;
 mod error;
 mod expulsion;
@@ -26,6 +27,7 @@ mod layout;
 mod lineage;
 mod membership;
 mod namesakes;
+mod placement;
 mod review;
 mod roster;
 mod slot;
@@ -37,6 +39,7 @@ mod tests;
 
 pub use admission::{Admitted, Credential, Refusal};
 pub use certificate::Witness;
+pub use depot::{CopyPolicy, Depot, DepotState, StatedPolicy};
 pub use error::{Error, Result};
 pub use expulsion::Expulsion;
 pub use head_office::LastFullDepot;
@@ -44,6 +47,9 @@ pub use invite::Invite;
 pub use layout::{RELEASES, SCHEMA_LINKS, SIGNED_FLOORS};
 pub use lineage::Lineage;
 pub use membership::{Caller, Membership};
+pub use placement::{
+    Census, CopyState, Coverage, Disk, Placer, ScopeCopies, Sight, Statements, listed,
+};
 pub use review::Review;
 pub use roster::{Member, Release, Roster};
 pub use slot::SLOTS;

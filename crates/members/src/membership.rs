@@ -13,10 +13,12 @@ use siding_store::{ColumnId, Dependency, Location, NodeId, RowKey, ScopeSet, Sto
 
 use crate::admission::Enrolment;
 use crate::certificate::{Certificate, Offer, Rescoping, Witness, encode, fleet_of};
+use crate::depot::{CopyPolicy, StatedPolicy};
 use crate::head_office::LastFullDepot;
 use crate::lapse::Standing;
 use crate::latecomers::admission_column;
 use crate::layout::{self, Booking, Kind, invite_row, node_row, release_row};
+use crate::placement::{Statements, latest_policy};
 use crate::roster::most_namesakes;
 use crate::slot::Slot;
 use crate::{
@@ -466,7 +468,7 @@ impl Membership {
         let mut nodes = roster.named(name)?;
         nodes.remove(&own.node);
         if nodes.is_empty() {
-            last.check(&roster, &BTreeSet::from([own.node]))?;
+            last.check((&roster, own.node), &BTreeSet::from([own.node]))?;
             return Err(Error::Invalid(
                 "a node cannot revoke itself; revoke it from another node",
             ));
@@ -502,7 +504,7 @@ impl Membership {
                  if that one is not yours either, find it in siding.nodes and revoke it",
             ));
         }
-        last.check(&roster, &revoked)?;
+        last.check((&roster, own.node), &revoked)?;
         self.commit(change)?;
         self.review_revocations()?;
         Ok(revoked)
@@ -569,7 +571,7 @@ impl Membership {
         let mut is_standing = false;
         let nodes = roster.named_for_scopes(name)?;
         if *scopes != Scopes::Everything {
-            last.check(&roster, &nodes)?;
+            last.check((&roster, own.node), &nodes)?;
         }
         for node in nodes {
             if node == own.node {
@@ -604,6 +606,51 @@ impl Membership {
         }
         self.commit(change)?;
         Ok(is_standing)
+    }
+
+    /// Has the fleet keep each scope on so many regional depots.
+    pub fn set_copies(&self, policy: CopyPolicy) -> Result<()> {
+        let _turn = self.turn.lock();
+        let (roster, own) = self.administrator()?;
+        if policy.copies == 0 || policy.absent_after.is_zero() {
+            return Err(Error::Invalid(
+                "the number of copies must be at least 1, and absent_after more than 0",
+            ));
+        }
+        let latest = latest_policy(&roster.members()?);
+        if latest.is_none() && !own.role().does_chores() {
+            return Err(Error::Denied(
+                "placement lets any regional depot read any scope, so only a full depot may turn it on",
+            ));
+        }
+        let number = latest.map_or(0, |it| it.number.saturating_add(1));
+        let mut change = Change::default();
+        change.replace(
+            own.node,
+            layout::COPY_POLICY,
+            &StatedPolicy { number, policy },
+        );
+        self.commit(change)
+    }
+
+    /// Publishes what this depot's [`Placer`](crate::Placer) has decided.
+    pub fn state(&self, statements: &Statements) -> Result<()> {
+        let (node, mut change) = (self.store.node(), Change::default());
+        for (absent, returns) in &statements.marks {
+            change.replace(*absent, layout::ABSENT, returns);
+        }
+        if let Some(state) = &statements.state {
+            // What it writes there must stay valid for good, even if an old folder's state replaces this one.
+            let new = &state.placed - &self.roster().history(node)?.ever_placed;
+            if !new.is_empty() {
+                change.state(node_row(node), Kind::Placed.column(&new), &new);
+            }
+            change.replace(node, layout::DEPOT_STATE, state);
+        }
+        if change.rows.is_empty() {
+            return Ok(());
+        }
+        self.commit(change)
     }
 
     /// Has all that the nodes with this name have lost, by revocation or a change of scopes, lapse at once.
@@ -698,9 +745,7 @@ impl Membership {
         match roster.local()?.ok_or(Error::NotEnrolled)? {
             own if own.shut_out.is_some() => Err(Error::Denied("this node has been revoked")),
             own if own.rights.members => Ok((roster, own)),
-            _ => Err(Error::Denied(
-                "only a node that holds everything may change the membership; do this on a depot",
-            )),
+            _ => Err(Error::Denied("only a depot may change the membership")),
         }
     }
 
@@ -724,7 +769,9 @@ impl Membership {
         draft.skip_gate();
         for (key, mut statements) in change.rows {
             let seen = snapshot.document(key)?;
-            statements.retain(|column, _| seen.cell(*column).is_none());
+            statements.retain(|column, _| {
+                seen.cell(*column).is_none() || change.replaced.contains(&(key, *column))
+            });
             draft.update(key, &seen, Location::GLOBAL, statements)?;
         }
         if let Some(enrolment) = change.enrolment {
@@ -741,6 +788,8 @@ impl Membership {
 #[derive(Default)]
 struct Change {
     rows: BTreeMap<RowKey, BTreeMap<ColumnId, Vec<u8>>>,
+    /// Those of them that take the place of an earlier one. Any other is made only once.
+    replaced: BTreeSet<(RowKey, ColumnId)>,
     enrolment: Option<Enrolment>,
 }
 
@@ -750,6 +799,11 @@ impl Change {
             .entry(row)
             .or_default()
             .insert(column, encode(statement));
+    }
+
+    fn replace(&mut self, node: NodeId, column: ColumnId, statement: &impl Serialize) {
+        self.state(node_row(node), column, statement);
+        self.replaced.insert((node_row(node), column));
     }
 
     fn enrol(&mut self, certificate: &Certificate, kind: Kind) {

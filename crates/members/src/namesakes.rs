@@ -8,7 +8,7 @@
 //! which namesakes it has heard of, and two that have heard of each other were both in use. No clock
 //! comes into it. One such pair is enough to mark the name, however many nodes have it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use siding_store::NodeId;
 
@@ -47,6 +47,51 @@ impl Roster {
             }
         }
         Ok(names)
+    }
+
+    /// Those of all `members` that are neither shut out nor replaced. The node `own` is not replaced.
+    pub fn standing(&self, members: Vec<Member>, own: NodeId) -> Result<Vec<Member>> {
+        // An emptied node comes back under its old name with a new key, and its old self will never answer.
+        let mut members = Vec::from_iter(
+            members
+                .into_iter()
+                .filter(|member| member.shut_out.is_none()),
+        );
+        // An old key never hears of the one that replaced it. That orders the two whatever the
+        // depots' clocks said when they joined, so the times only settle what it leaves open.
+        let by_key = HashMap::<NodeId, &Member>::from_iter(members.iter().map(|it| (it.node, it)));
+        // But a tablet that joins under a name which is known to be shared states nothing of others.
+        let shared_names = self.shared_names(&members)?;
+        let mut replaced = HashSet::new();
+        for member in &members {
+            for other in member.namesakes.iter().filter_map(|node| by_key.get(node)) {
+                let may_be_silent =
+                    other.joined_at > member.joined_at && shared_names.contains_key(&member.name);
+                let is_unaware = !may_be_silent && !other.namesakes.contains(&member.node);
+                if other.name == member.name && is_unaware {
+                    replaced.insert(other.node);
+                }
+            }
+        }
+        let rank = |member: &Member| (!replaced.contains(&member.node), member.joined_at);
+        let mut newest = HashMap::<String, (bool, u64)>::new();
+        for member in &members {
+            let highest = newest.entry(member.name.clone()).or_default();
+            *highest = rank(member).max(*highest);
+        }
+        let is_newest = |member: &Member| rank(member) == newest[&member.name];
+        let newest_nodes = members.iter().filter(|member| is_newest(member));
+        let newest_nodes = HashSet::<NodeId>::from_iter(newest_nodes.map(|member| member.node));
+        // But a node that has heard of its newest namesake runs beside it, and does answer.
+        members.retain(|member| {
+            is_newest(member)
+                || member
+                    .namesakes
+                    .iter()
+                    .any(|node| newest_nodes.contains(node))
+                || member.node == own
+        });
+        Ok(members)
     }
 
     /// The other nodes that have the name of `own`, unless they or it are shut out.

@@ -2,7 +2,7 @@
 //!
 //! A question about one node takes two point look-ups, however large the fleet, so nothing is cached or kept up to date.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -13,6 +13,7 @@ use siding_store::{
 use crate::admission::Enrolment;
 use crate::bookings::usable_slot;
 use crate::certificate::{Certificate, Claim, InviteId, Rescoping, Warrant};
+use crate::depot::{Depot, DepotState, StatedPolicy};
 use crate::lapse::Standing;
 use crate::layout::{self, Kind, decode, invite_row, node_row, release_row};
 use crate::{Refusal, Result, Rights, Scopes};
@@ -46,6 +47,7 @@ pub struct Member {
     /// When its enrolment was written down, in microseconds since 1970. Invites may be used in any
     /// order, so theirs says nothing about which of two nodes came later.
     pub joined_at: u64,
+    /// With those that are placed on it.
     pub scopes: Scopes,
     /// The ids of `scopes`.
     pub holdings: ScopeSet,
@@ -58,6 +60,13 @@ pub struct Member {
     pub shut_out: Option<Refusal>,
     /// Other nodes of its name that it has heard of. They may be its own former selves.
     pub namesakes: Vec<NodeId>,
+    /// `None` for a tablet.
+    pub depot: Option<Arc<Depot>>,
+    /// For a regional depot that has had scopes placed on it: all of those, and its holdings. Its right to
+    /// write there never lapses, since it takes them on and hands them over by itself.
+    pub placeable: Option<ScopeSet>,
+    /// What it last gave to `siding.set_copies`.
+    pub stated_policy: Option<StatedPolicy>,
 }
 
 impl Member {
@@ -310,6 +319,16 @@ impl Roster {
         let record = self.invite(invite)?;
         let rights = offer.rights.with(scopes);
         let namesakes = history.namesakes.iter().take(most_namesakes(rights));
+        let depot = rights.members.then(|| Depot {
+            node: certificate.claim.node,
+            name: certificate.claim.name.clone(),
+            own: scopes.clone(),
+            state: history.depot_state.clone(),
+            mark: history.mark,
+        });
+        let scopes = depot.as_ref().map_or_else(|| scopes.clone(), Depot::scopes);
+        let has_placed = depot.is_some() && shut_out.is_none() && !history.ever_placed.is_empty();
+        let ever_placed = || Scopes::only(&history.ever_placed).holdings();
         Ok(Some(Member {
             node: certificate.claim.node,
             name: certificate.claim.name.clone(),
@@ -319,8 +338,11 @@ impl Roster {
             joined_at: history
                 .joined_at(invite)
                 .unwrap_or(offer.issued_at.saturating_mul(1_000_000)),
-            scopes: scopes.clone(),
+            placeable: has_placed.then(|| scopes.holdings().union(&ever_placed())),
             holdings: scopes.holdings(),
+            scopes,
+            depot: depot.map(Arc::new),
+            stated_policy: history.stated_policy,
             ever_held: history.ever_held(),
             lapses_at: self.lapses_at(&history, certificate, shut_out.is_some())?,
             rights,
@@ -359,6 +381,10 @@ pub(crate) struct History {
     pub certificates: Vec<Certificate>,
     changes: Vec<Rescoping>,
     namesakes: Vec<NodeId>,
+    pub ever_placed: BTreeSet<String>,
+    depot_state: DepotState,
+    stated_policy: Option<StatedPolicy>,
+    mark: Option<u32>,
     /// When each statement was made, in microseconds since 1970.
     times: Vec<(ColumnId, u64)>,
 }
@@ -377,6 +403,7 @@ impl History {
         let certificates = Kind::Vouched
             .read(document)
             .chain(Kind::Witnessed.read(document));
+        let placed = Kind::Placed.read::<BTreeSet<String>>(document);
         let times = document
             .cells()
             .iter()
@@ -387,6 +414,13 @@ impl History {
                 certificates: Vec::new(),
                 changes,
                 namesakes,
+                ever_placed: placed.flat_map(|(names, _)| names).collect(),
+                depot_state: document
+                    .value(layout::DEPOT_STATE)
+                    .and_then(decode)
+                    .unwrap_or_default(),
+                stated_policy: document.value(layout::COPY_POLICY).and_then(decode),
+                mark: document.value(layout::ABSENT).and_then(decode),
                 times,
             },
             |history, (next, _)| history.with(next),
@@ -470,9 +504,10 @@ impl History {
             .filter(|certificate| !self.is_disowned(certificate.claim.invite))
             .map(|certificate| &certificate.offer().scopes);
         let all = granted.chain(self.changes.iter().map(|change| &change.scopes));
-        all.fold(ScopeSet::only([]), |held, scopes| {
-            held.union(&scopes.holdings())
-        })
+        all.fold(
+            Scopes::only(&self.ever_placed).holdings(),
+            |held, scopes| held.union(&scopes.holdings()),
+        )
     }
 
     pub fn has_had_right_to_invite(&self) -> bool {

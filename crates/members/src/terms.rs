@@ -32,6 +32,16 @@ impl Scopes {
         }
     }
 
+    /// None for [`Scopes::Everything`].
+    pub fn names(&self) -> impl Iterator<Item = &String> {
+        match self {
+            Self::Everything => None,
+            Self::Only(names) => Some(names),
+        }
+        .into_iter()
+        .flatten()
+    }
+
     pub(crate) fn includes(&self, other: &Self) -> bool {
         match (self, other) {
             (Self::Only(ours), Self::Only(theirs)) => ours.is_superset(theirs),

@@ -7,4 +7,5 @@ pub(crate) mod delivery;
 pub(crate) mod expulsions;
 pub(crate) mod last_seen;
 pub(crate) mod mutual_mending;
+pub(crate) mod placement;
 pub(crate) mod standing;

@@ -5,6 +5,7 @@
 //! net/joining              whether the first copy is still to come       bool
 //! net/expulsions           signed refusals that the roster lacks         Vec<Expulsion>
 //! net/scrubbed             when the store was last checked and mended    SystemTime
+//! net/backed-up            whether a backup of this node has been made   bool
 //! net/mode                 how much this node syncs                      SyncMode
 //! net/run/ | node          the latest run of that node that we met      Run
 //! net/restored/ | node     the id of its latest run on an old folder     u64
@@ -24,6 +25,7 @@ pub(crate) const JOINING: &[u8] = b"net/joining";
 pub(crate) const EXPULSIONS: &[u8] = b"net/expulsions";
 pub(crate) const SCRUBBED: &[u8] = b"net/scrubbed";
 pub(crate) const BACKLOGS: &[u8] = b"net/backlog/";
+pub(crate) const BACKED_UP: &[u8] = b"net/backed-up";
 pub(crate) const SYNC_MODE: &[u8] = b"net/mode";
 
 pub(crate) fn run_key(node: NodeId) -> Vec<u8> {

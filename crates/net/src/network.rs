@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use siding_members::{Member, Membership, Refusal};
+use siding_members::{Coverage, Member, Membership, Refusal};
 use siding_store::{BlobId, NodeId, Reached, Store, Unsynced};
 use siding_sync::blobs::Exchange;
 use siding_transport::{Dialler, Identity, Listener, TcpDialler, TcpListener};
@@ -24,7 +24,7 @@ use crate::peer::{advertised, calls, dialling, discovery, holders};
 use crate::strict::StrictGate;
 use crate::{
     Collection, Config, Error, InDoubt, LastSeen, PeerReport, Result, SyncMode, Undelivered,
-    housekeeping,
+    housekeeping, local,
 };
 
 /// How long a publication that is under way may delay a shutdown. Cutting one short loses nothing.
@@ -350,6 +350,18 @@ impl Network {
     /// The rows of `siding.collection`.
     pub fn collections(&self) -> Result<Vec<Collection>> {
         self.node.collections()
+    }
+
+    /// Which regional depots have which scopes.
+    pub fn coverage(&self) -> Result<Coverage> {
+        self.node.coverage()
+    }
+
+    /// Takes in that a backup of this node has been kept.
+    pub fn note_backup(&self) -> Result<()> {
+        local::write(&self.node.store, local::BACKED_UP, &true)?;
+        self.node.wakers.review.notify_one();
+        Ok(())
     }
 
     /// When each node was last heard from, by this node or by a depot that has told it.

@@ -21,6 +21,7 @@ use crate::fleet::catching_up::CatchUp;
 use crate::fleet::delivery::Deliveries;
 use crate::fleet::last_seen;
 use crate::fleet::mutual_mending::MutualMending;
+use crate::fleet::placement::Placement;
 use crate::fleet::standing::Standing;
 use crate::greeting::Rejection;
 use crate::peer::backlogs::Backlogs;
@@ -96,6 +97,7 @@ pub(crate) struct Node {
     pub mutual_mending: MutualMending,
     pub standing: Standing,
     pub deliveries: Deliveries,
+    pub placement: Placement,
     pub backlogs: Backlogs,
     pub dialling: Schedule,
     pub identity: Identity,
@@ -189,6 +191,7 @@ impl Node {
             authority,
             clerk,
             replica,
+            placement: Placement::new(store.node(), peers.last_seen.keys().copied()),
             peers: Mutex::new(peers),
             backlogs: Backlogs::load(&store)?,
             dialling: Schedule::load(&store, catch_up.is_joining())?,

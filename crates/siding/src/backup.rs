@@ -284,6 +284,9 @@ pub fn answer(
             if let Err(error) = siding_net::note_backed_up(store, &saved.snapshot, &has_blob) {
                 tracing::warn!(%error, hint = "check the disk", "could not record which attachments are backed up");
             }
+            if let Err(error) = network.note_backup() {
+                tracing::warn!(%error, hint = "check the disk", "could not record that a backup was made");
+            }
         }
         anyhow::Ok((saved.lacking.len(), saved.missing))
     };

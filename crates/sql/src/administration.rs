@@ -15,7 +15,7 @@ use std::time::Duration;
 
 pub use labels::labels;
 pub use relations::{open, relation, relations, rows};
-use siding_members::{LastFullDepot, Scopes, Terms};
+use siding_members::{CopyPolicy, LastFullDepot, Scopes, Terms};
 use siding_store::{Dot, Reached, ScopeId};
 use siding_tables::catalog::{Mode, ScopeRule};
 use siding_tables::{Oid, RowId, Table, TableLock, Wait, from_coded, from_members, from_store};
@@ -63,6 +63,13 @@ pub fn declare(library: &mut Library) {
     command(
         "siding.set_all_scopes(node text) -> void",
         Body::Scalar(|call| set_scopes(call, LastFullDepot::Keep, || Ok(Scopes::Everything))),
+    );
+    let absent_after = CopyPolicy::DEFAULT_ABSENT_AFTER.as_secs();
+    command(
+        &format!(
+            "siding.set_copies(n int4, absent_after interval = {absent_after} seconds) -> void"
+        ),
+        Body::Scalar(set_copies),
     );
     command("siding.release(node text) -> bool", Body::Scalar(release));
     command("siding.take_schema() -> void", Body::Scalar(take_schema));
@@ -296,6 +303,15 @@ fn set_scopes(
         runner.warn(warning.with_hint("If it joins again, it holds what its new invite gives."));
     }
     void(Ok(()))
+}
+
+fn set_copies(call: &Call) -> Result<Value> {
+    let membership = administrator(call)?.engine().network.membership();
+    let policy = CopyPolicy {
+        copies: u32::try_from(call.value(0).as_int().unwrap_or(0)).unwrap_or(0),
+        absent_after: duration(call.value(1))?,
+    };
+    void(membership.set_copies(policy).map_err(from_members))
 }
 
 fn release(call: &Call) -> Result<Value> {

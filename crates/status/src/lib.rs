@@ -9,6 +9,7 @@ mod collection;
 mod conflicts;
 mod lost_updates;
 mod nodes;
+mod placement;
 mod report;
 mod sql;
 mod survey;

@@ -5,6 +5,7 @@ use std::fmt::Write;
 
 use crate::collection::Awaited;
 use crate::nodes::{Node, RunningTransfer};
+use crate::placement::{Placement, Scope};
 use crate::report::{Report, Unsynced};
 
 /// A name, its help, and how it is read from a `T`.
@@ -80,6 +81,35 @@ const NODE: &[Metric<Report>] = &[
         "Deleted rows that are not collected yet.",
         |it| count(it.survey.as_ref()?.collection.tombstones),
     ),
+];
+
+const PLACEMENT: &[Metric<Placement>] = &[
+    (
+        "scopes_lacking_copies",
+        "Scopes with too few complete copies on regional depots.",
+        |it| count(it.lacking as u64),
+    ),
+    (
+        "absent_depots",
+        "Regional depots that are out of sight.",
+        |it| count(it.depots.iter().filter(|depot| depot.is_absent).count() as u64),
+    ),
+    (
+        "head_office_in_sight",
+        "Whether a full depot is connected to this depot, or to one that is.",
+        |it| flag(it.has_head_office_in_sight),
+    ),
+];
+
+const SCOPE: &[Metric<Scope>] = &[
+    (
+        "scope_copies",
+        "The scope's complete copies on regional depots.",
+        |it| count(it.complete as u64),
+    ),
+    ("scope_copies_wanted", "How many it should have.", |it| {
+        count(it.wanted as u64)
+    }),
 ];
 
 const AWAITED: &[Metric<Awaited>] = &[(
@@ -205,6 +235,15 @@ pub(crate) fn render(report: &Report) -> String {
             .iter()
             .map(|node| (labels(&[("peer", &node.name)]), node)),
     );
+    if let Some(placement) = &report.placement {
+        write(&mut text, PLACEMENT, [(String::new(), placement)]);
+        let scopes = placement.scopes.iter();
+        write(
+            &mut text,
+            SCOPE,
+            scopes.map(|it| (labels(&[("scope", &it.name)]), it)),
+        );
+    }
     let awaited = report
         .survey
         .iter()

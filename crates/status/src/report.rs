@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::SystemTime;
 
 use serde::Serialize;
-use siding_members::Member;
+use siding_members::{Member, listed};
 use siding_net::{Outdated, PeerReport};
 use siding_sql::Login;
 use siding_store::{Reached, ScopeSet};
@@ -12,13 +12,14 @@ use siding_store::{Reached, ScopeSet};
 use crate::conflicts::{self, Conflict, Pages};
 use crate::lost_updates::{self, LostUpdate};
 use crate::nodes::{self, Listing, RunningTransfer, seconds};
+use crate::placement::Placement;
 use crate::sql::{self, PAGE_ROWS};
 use crate::survey::Survey;
 use crate::{Selection, Sources, Watcher};
 
 /// The same as the log's.
 const NOTABLE_SKEW_MICROS: u64 = 5_000_000;
-/// A warning names no more nodes than this.
+/// No more shared names than this get a warning.
 const NAMES_MAX: usize = 5;
 
 /// Who a report is for.
@@ -40,6 +41,8 @@ pub(crate) struct Report {
     pub on_no_depot: Unsynced,
     pub attachments_on_no_depot: Undelivered,
     pub transfers: Vec<RunningTransfer>,
+    /// `None` but on a depot of a fleet with regional depots.
+    pub placement: Option<Placement>,
     /// `None` while the node is catching up, or the first is being taken.
     #[serde(flatten)]
     pub survey: Option<Survey>,
@@ -138,6 +141,16 @@ impl Watcher {
                     .ok()
             });
         warnings.extend(warnings_about(&peers, survey.as_ref()));
+        let mut placement = None;
+        if node.ready && own.is_some_and(|own| own.role().is_depot()) {
+            match network.coverage() {
+                Ok(coverage) => {
+                    warnings.extend(coverage.warnings());
+                    placement = Placement::new(coverage);
+                }
+                Err(error) => warnings.push(format!("The copies cannot be counted: {error}.")),
+            }
+        }
         let unsynced = |reached| {
             let found = network.unsynced(reached);
             found.map(|it| Unsynced {
@@ -162,6 +175,7 @@ impl Watcher {
             on_no_depot: unsynced(Reached::Depot).unwrap_or_default(),
             attachments_on_no_depot: undelivered.unwrap_or_default(),
             transfers: nodes::transfers(&peers),
+            placement,
             survey,
             rows: Vec::new(),
             lost_rows: Vec::new(),
@@ -215,18 +229,6 @@ impl Watcher {
             refused_connections: connections.refused,
         }
     }
-}
-
-/// The first few of `names`, if there are any.
-fn listed(names: impl Iterator<Item = String>) -> Option<String> {
-    let names = Vec::from_iter(names);
-    let (named, others) = names.split_at(names.len().min(NAMES_MAX));
-    let others = if others.is_empty() {
-        String::new()
-    } else {
-        format!(" and {} more", others.len())
-    };
-    (!named.is_empty()).then(|| named.join(", ") + &others)
 }
 
 fn warnings_about(peers: &[PeerReport], survey: Option<&Survey>) -> impl Iterator<Item = String> {

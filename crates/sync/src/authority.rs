@@ -42,6 +42,11 @@ pub trait Authority: Send + Sync {
         self.role(peer).is_trusted()
     }
 
+    /// Whether this node may delete a scope that it has lost, once these peers have taken it over.
+    fn has_enough_copies(&self, _scope: ScopeId, takers: &BTreeSet<NodeId>) -> bool {
+        !takers.is_empty()
+    }
+
     /// Whether a node applies a batch that puts rows [in doubt](siding_store::Doubt), as a depot does, rather than hold it back.
     fn may_be_in_doubt(&self, node: &NodeId) -> bool {
         self.role(node).is_depot()

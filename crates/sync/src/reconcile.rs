@@ -4,3 +4,4 @@ pub(crate) mod audit;
 pub(crate) mod hand_over;
 pub(crate) mod reconciler;
 pub(crate) mod sets;
+pub(crate) mod takeovers;

@@ -32,10 +32,11 @@ use crate::proto::chunk::MAX_ITEMS;
 use crate::quota::Quotas;
 use crate::reconcile::hand_over::Bookmark;
 use crate::reconcile::sets::{is_within, position};
+use crate::reconcile::takeovers::{ScopeDrop, Takeovers};
 use crate::replica::packer::Packer;
 use crate::replica::reissue::Reissuers;
 use crate::replica::shelf::Shelf;
-use crate::replica::task::{ApplyTask, ScopeDrop, Work};
+use crate::replica::task::{ApplyTask, Work};
 use crate::replica::wants::Wants;
 use crate::staging::inbox::SharedInbox;
 use crate::staging::recovery::recover_inbox;
@@ -76,6 +77,8 @@ pub struct Replica {
 #[derive(Default)]
 pub(crate) struct Schedule {
     scheduler: Scheduler,
+    /// The peers that have taken scopes over, while that is not enough.
+    pub takeovers: Takeovers,
     /// Scopes that have been handed over, and are to be dropped.
     pub scope_drop: Option<ScopeDrop>,
     /// Scopes that cannot be handed over yet, and are to be hidden.
@@ -191,6 +194,14 @@ impl Replica {
         }
     }
 
+    /// Has the scopes dropped that enough peers have taken over.
+    pub(crate) fn review_takeovers(&self, schedule: &mut Schedule) -> Result<()> {
+        if let Some(due) = (schedule.takeovers).take_due(self.store.node(), &*self.authority)? {
+            schedule.scope_drop = Some(due);
+        }
+        Ok(())
+    }
+
     /// The transfers and the store as they are now.
     pub(crate) fn view(&self) -> InboxView {
         self.inbox.lock().view(&self.store)
@@ -226,6 +237,7 @@ impl Replica {
         schedule: &mut Schedule,
         now: Instant,
     ) -> Result<Option<(Work, ApplyTurn)>> {
+        self.review_takeovers(schedule)?;
         if schedule.scope_drop.is_some() {
             let due = schedule
                 .scope_drop

@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
 use parking_lot::{Mutex, MutexGuard};
-use siding_members::{Credential, Expulsion, Member, Refusal, Review, Roster};
+use siding_members::{Census, Credential, Expulsion, Member, Refusal, Review, Roster};
 use siding_store::{
     Departure, Dependency, Item, NodeId, NodeRole, ScopeId, ScopeSet, SignedMove, Snapshot, Store,
 };
@@ -29,6 +29,8 @@ pub(crate) struct Authority {
     /// The rights of peers according to such a batch, where those are more than now.
     foreseen_grants: Mutex<HashMap<NodeId, Rights>>,
     cache: Mutex<Cache>,
+    /// With the sequence of its snapshot. Unlike the cache, it outlasts writes to the unscoped tables.
+    census: Mutex<Option<(u64, Arc<Census>)>>,
 }
 
 #[derive(Default)]
@@ -53,6 +55,7 @@ impl Authority {
             foreseen: Mutex::default(),
             foreseen_grants: Mutex::default(),
             cache: Mutex::default(),
+            census: Mutex::default(),
         })
     }
 
@@ -173,6 +176,20 @@ impl Authority {
         Some(member)
     }
 
+    pub fn census(&self) -> siding_members::Result<Arc<Census>> {
+        let mut known = self.census.lock();
+        let snapshot = self.store.snapshot();
+        let roster = Roster::new(&snapshot);
+        if let Some((sequence, census)) = &*known
+            && !roster.has_changed_since(*sequence)
+        {
+            return Ok(census.clone());
+        }
+        let census = Arc::new(roster.census(self.store.node())?);
+        *known = Some((snapshot.sequence(), census.clone()));
+        Ok(census)
+    }
+
     /// The rights of `peer` by `roster`, if it may then read or write anywhere new.
     fn wider_grant(&self, peer: NodeId, roster: &Roster) -> Option<Rights> {
         let present = self.member(peer)?;
@@ -256,6 +273,14 @@ impl siding_sync::Authority for Authority {
         let is_safe = |node| is_depot(&node) && !self.has_left(&node);
         self.rights(&self.store.node())
             .is_some_and(|own| !self.store.has_unsynced_outside(&own.read, &is_safe))
+    }
+
+    fn has_enough_copies(&self, scope: ScopeId, takers: &BTreeSet<NodeId>) -> bool {
+        if self.role(&self.store.node()) != NodeRole::RegionalDepot {
+            return !takers.is_empty();
+        }
+        self.census()
+            .is_ok_and(|census| census.has_enough_copies(scope, takers))
     }
 
     fn may_go_back(&self, peer: &NodeId) -> bool {
@@ -371,48 +396,9 @@ impl siding_sync::Authority for Authority {
         let roster = Roster::new(&self.store.snapshot());
         let members = roster
             .members()
+            .and_then(|members| roster.standing(members, self.store.node()))
             .inspect_err(|error| tracing::error!(%error, "cannot read the members"))
             .unwrap_or_default();
-        // An emptied node comes back under its old name with a new key, and its old self will never answer.
-        let mut members = Vec::from_iter(
-            members
-                .into_iter()
-                .filter(|member| member.shut_out.is_none()),
-        );
-        // An old key never hears of the one that replaced it. That orders the two whatever the
-        // depots' clocks said when they joined, so the times only settle what it leaves open.
-        let by_key = HashMap::<NodeId, &Member>::from_iter(members.iter().map(|it| (it.node, it)));
-        // But a tablet that joins under a name which is known to be shared states nothing of others.
-        let shared_names = roster.shared_names(&members).unwrap_or_default();
-        let mut replaced = HashSet::new();
-        for member in &members {
-            for other in member.namesakes.iter().filter_map(|node| by_key.get(node)) {
-                let may_be_silent =
-                    other.joined_at > member.joined_at && shared_names.contains_key(&member.name);
-                let is_unaware = !may_be_silent && !other.namesakes.contains(&member.node);
-                if other.name == member.name && is_unaware {
-                    replaced.insert(other.node);
-                }
-            }
-        }
-        let rank = |member: &Member| (!replaced.contains(&member.node), member.joined_at);
-        let mut newest = HashMap::<String, (bool, u64)>::new();
-        for member in &members {
-            let highest = newest.entry(member.name.clone()).or_default();
-            *highest = rank(member).max(*highest);
-        }
-        let is_newest = |member: &Member| rank(member) == newest[&member.name];
-        let newest_nodes = members.iter().filter(|member| is_newest(member));
-        let newest_nodes = HashSet::<NodeId>::from_iter(newest_nodes.map(|member| member.node));
-        // But a node that has heard of its newest namesake runs beside it, and does answer.
-        members.retain(|member| {
-            is_newest(member)
-                || member
-                    .namesakes
-                    .iter()
-                    .any(|node| newest_nodes.contains(node))
-                || member.node == self.store.node()
-        });
         members
             .into_iter()
             .map(|member| (member.node, member.holdings))

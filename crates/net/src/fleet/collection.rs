@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use siding_members::{Member, Scopes};
-use siding_store::ScopeId;
+use siding_store::{NodeRole, ScopeId};
+use siding_sync::Authority;
 use siding_transport::timer;
 
 use crate::Result;
@@ -72,6 +73,21 @@ impl Node {
             self.membership.roster().members()?
         };
         let node_names: HashMap<_, _> = members.iter().map(|it| (it.node, &it.name)).collect();
+        // Only a full depot starts an epoch, so without one nothing is collected whoever has answered.
+        let mut head_office = None;
+        if !collections.is_empty() && self.authority.role(&self.id) == NodeRole::RegionalDepot {
+            head_office = self.coverage()?.absent_head_offices.pop().map(|name| {
+                let sightings = self.sightings();
+                let its_keys = members.iter().filter(|it| it.name == name);
+                let seen = its_keys
+                    .filter_map(|it| Some(sightings.get(&it.node)?.at))
+                    .max();
+                (
+                    name,
+                    seen.unwrap_or(SystemTime::now() - self.catch_up.started.elapsed()),
+                )
+            });
+        }
         let mut rows = Vec::new();
         for siding_sync::Collection {
             scope,
@@ -90,7 +106,9 @@ impl Node {
                     .iter()
                     .map(|node| Some(((*node_names.get(node)?).clone(), since))),
             );
-            awaited.resize(awaited.len().max(1), None);
+            if awaited.is_empty() {
+                awaited.push(head_office.clone());
+            }
             rows.extend(awaited.into_iter().map(|waiting_for| Collection {
                 scope: scope.clone(),
                 tombstones,

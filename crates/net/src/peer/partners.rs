@@ -158,7 +158,11 @@ impl Node {
             let shared = own.holdings.intersection(&peer.holdings);
             let mut ours = Neighbours::default();
             for (id, hub) in &hubs {
-                if hub.node != peer.node && hub.holdings.includes(&shared) {
+                let is_complete = hub
+                    .depot
+                    .as_ref()
+                    .is_some_and(|it| it.is_complete_in_all(&shared));
+                if hub.node != peer.node && is_complete && hub.holdings.includes(&shared) {
                     ours.hubs.insert(*id);
                 }
             }

@@ -3,7 +3,7 @@
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, SystemTime};
 
-use siding_members::Scopes;
+use siding_members::{ScopeCopies, Scopes};
 use siding_net::Transfer;
 use siding_query::{Relation, VirtualCursor, VirtualRead, VirtualRelation};
 use siding_store::Reached;
@@ -76,6 +76,7 @@ const RELATIONS: &[(&str, &str, Reader)] = &[
         STRICT_COPY_COLUMNS,
         interrupted_commits,
     ),
+    ("placement", "scope text, depot text, state text", placement),
 ];
 
 /// The same for those that are too large to be read at once. Their OIDs follow the others'.
@@ -288,6 +289,22 @@ fn nodes(runner: &Runner, _: &Snapshot) -> Rows {
         ]
     };
     Ok(members.into_iter().map(row).collect())
+}
+
+fn placement(runner: &Runner, _: &Snapshot) -> Rows {
+    let coverage = runner.engine().network.coverage().map_err(from_network)?;
+    let mut rows = Vec::new();
+    for ScopeCopies { scope, copies, .. } in coverage.scopes {
+        for (place, state) in copies {
+            let depot = coverage.depots[place].0.as_str();
+            rows.push(vec![
+                scope.as_str().into(),
+                depot.into(),
+                state.name().into(),
+            ]);
+        }
+    }
+    Ok(rows)
 }
 
 fn scope_rules(runner: &Runner, _: &Snapshot) -> Rows {

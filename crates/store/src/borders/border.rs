@@ -218,6 +218,14 @@ pub(crate) struct Border {
 }
 
 impl Border {
+    pub(crate) fn crossed(&self) -> impl Iterator<Item = [ScopeId; 2]> {
+        let reached = self
+            .destinations
+            .iter()
+            .filter(|(_, it)| !it.arrivals.is_empty());
+        reached.map(|(to, _)| [self.scope, *to])
+    }
+
     pub(super) fn new(scope: ScopeId) -> Self {
         Self {
             scope,

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use siding_crdt::{Dependency, Head, NodeId, ScopeSet, VersionVector};
+use siding_crdt::{Dependency, Head, NodeId, ScopeId, ScopeSet, VersionVector};
 use siding_disk::Result;
 
 use crate::borders::Lane;
@@ -116,6 +116,13 @@ impl BorderView {
     pub fn needs_scope_groups(&self) -> bool {
         let borders = self.shared.borders.lock();
         borders.has_moves || borders.groups.is_none()
+    }
+
+    /// Each scope that rows have lived in, with each that they have since come into, as far as this node has heard.
+    pub fn crossed(&self) -> Vec<[ScopeId; 2]> {
+        let borders = self.shared.borders.lock();
+        let all = borders.by_origin.values();
+        all.flat_map(|border| border.crossed()).collect()
     }
 
     /// The doubts that this node has.

@@ -84,7 +84,7 @@ impl Exchange {
     }
 
     /// Whether this node has all the large values that it keeps of `scope`, but for those that `peer` has said it lacks too.
-    pub fn has_values_of(&self, scope: ScopeId, peer: NodeId) -> Result<bool> {
+    pub(crate) fn has_values_of(&self, scope: ScopeId, peer: NodeId) -> Result<bool> {
         self.catch_up()?;
         if !self.chores.lock().knows_all_wants() {
             return Ok(false);

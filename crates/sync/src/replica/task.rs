@@ -4,26 +4,18 @@ use std::collections::BTreeSet;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
-use siding_store::{DotSet, NodeId, ScopeId, ScopeSet, Snapshot};
+use siding_store::{DotSet, ScopeId, ScopeSet};
 
 use crate::apply::merge::{find_forbidden, find_late_change, merge};
 use crate::apply::scheduler::ApplyTurn;
 use crate::error::{Error, Result};
+use crate::reconcile::takeovers::ScopeDrop;
 use crate::replica::Replica;
 use crate::staging::files::StagingFile;
 use crate::staging::head_allowance;
 use crate::staging::payload::Payload;
 use crate::staging::shortage::Unfitting;
 use crate::staging::transfer::{Transfer, TransferState};
-
-/// Scopes that a peer has all of, so that this node can give them up.
-pub(crate) struct ScopeDrop {
-    pub peer: NodeId,
-    /// The scopes that the node goes on holding.
-    pub keep: ScopeSet,
-    /// The peer has all of this in the other scopes.
-    pub delivered: Snapshot,
-}
 
 pub(super) enum Work {
     Merge {

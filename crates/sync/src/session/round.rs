@@ -21,8 +21,8 @@ use crate::reconcile::audit::Audit;
 use crate::reconcile::hand_over::{self, HandOver};
 use crate::reconcile::reconciler::{Point, Reconciler, Turn};
 use crate::reconcile::sets::{HeadSet, SharedSnapshot, head_point, is_within};
+use crate::reconcile::takeovers::ScopeDrop;
 use crate::replica::Replica;
-use crate::replica::task::ScopeDrop;
 use crate::session::courier::Courier;
 use crate::session::job::{Demand, Job, Work};
 use crate::session::overtaking::Requester;
@@ -184,6 +184,8 @@ pub(crate) struct Round {
     pub began: Instant,
     hand_over: Option<HandOver>,
     has_handed_over: bool,
+    /// The peer's word counts for as long as this is kept.
+    takeover: Option<Arc<ScopeDrop>>,
 }
 
 impl Round {
@@ -283,6 +285,7 @@ impl Round {
             began: now,
             hand_over: None,
             has_handed_over: false,
+            takeover: None,
             scopes,
             setting,
         })
@@ -698,11 +701,13 @@ impl Round {
             to_hide.extend(shown.into_iter().filter(|it| !hand_over.keep.contains(*it)));
         }
         if to_hide.is_empty() {
-            replica.schedule.lock().scope_drop = Some(ScopeDrop {
+            let schedule = &mut *replica.schedule.lock();
+            self.takeover = Some(schedule.takeovers.add(ScopeDrop {
                 peer: self.setting.peer,
                 keep: hand_over.keep.clone(),
                 delivered: hand_over.delivered.clone(),
-            });
+            }));
+            replica.review_takeovers(schedule)?;
         } else {
             // Nothing would look again at the end of a pause, and this round waits for the hiding.
             replica.schedule.lock().hide_after = None;

@@ -243,6 +243,7 @@ impl Fleet {
             granted: self.granted.clone(),
             regional_depots: self.regional_depots.clone(),
             regional_depot: Mutex::new(None),
+            census: Mutex::new(None),
         });
         let staging_directory = self.folder(node).join("staging");
         let config = Config {
@@ -321,6 +322,15 @@ impl Fleet {
         };
         let granted = rights.write.clone();
         self.granted.lock().insert(self.id(node), granted);
+    }
+
+    /// Takes in the rights that a node has given itself, by placement.
+    pub fn grant(&mut self, node: usize, rights: Rights) {
+        let mut granted = self.granted.lock();
+        let ever = granted.get_mut(&self.id(node)).unwrap();
+        *ever = ever.union(&rights.write);
+        let write = ever.clone();
+        self.roll.insert(self.id(node), Rights { write, ..rights });
     }
 
     pub fn make_regional_depot(&self, node: usize) {

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
+use siding_members::Census;
 use siding_store::{
     Cell, ColumnId, Dependency, Item, Location, NodeId, NodeRole, Origin, RowKey, ScopeId,
     ScopeSet, Store, TableId, WriterId,
@@ -12,6 +13,8 @@ use siding_store::{
 use siding_sync::{Authority, Review, Rights};
 
 pub const RELEASES: TableId = TableId(12);
+/// What depots state of their copies, in the runs that have placement.
+pub const PLACEMENT: TableId = TableId(8);
 
 pub type Roll = BTreeMap<NodeId, Rights>;
 
@@ -27,6 +30,8 @@ pub struct Membership {
     pub regional_depots: Arc<Mutex<BTreeSet<NodeId>>>,
     /// The only peer that this node was given to call, and the depot behind that.
     pub regional_depot: Mutex<Option<(NodeId, Weak<Store>)>>,
+    /// What this node has heard of the depots, in the runs that have placement.
+    pub census: Mutex<Option<Census>>,
 }
 
 impl Membership {
@@ -51,6 +56,7 @@ impl Membership {
 struct View {
     roll: Roll,
     granted: Grants,
+    regional_depots: BTreeSet<NodeId>,
     released: Vec<Dependency>,
 }
 
@@ -72,10 +78,22 @@ impl Authority for Membership {
         rights.map_or(NodeRole::Tablet, |it| NodeRole::new(&it.read, may_invite))
     }
 
+    fn has_enough_copies(&self, scope: ScopeId, takers: &BTreeSet<NodeId>) -> bool {
+        let census = self.census.lock();
+        census
+            .as_ref()
+            .is_none_or(|it| it.has_enough_copies(scope, takers))
+    }
+
     fn members(&self) -> Vec<(NodeId, ScopeSet)> {
-        self.roll
-            .lock()
-            .iter()
+        // The old key of a depot that was emptied is in no census.
+        let (census, depots) = (self.census.lock(), self.regional_depots.lock());
+        let is_replaced = |node| {
+            depots.contains(node) && census.as_ref().is_some_and(|it| it.depot(*node).is_none())
+        };
+        let roll = self.roll.lock();
+        roll.iter()
+            .filter(|(node, _)| !is_replaced(*node))
             .map(|(node, rights)| (*node, rights.read.clone()))
             .collect()
     }
@@ -98,6 +116,7 @@ impl Authority for Membership {
         Arc::new(View {
             roll: self.roll.lock().clone(),
             granted: self.granted.clone(),
+            regional_depots: self.regional_depots.lock().clone(),
             released,
         })
     }
@@ -109,6 +128,7 @@ impl Review for View {
             self.roll
                 .get(node)
                 .is_some_and(|rights| rights.write == ScopeSet::Everything)
+                || self.regional_depots.contains(node)
         };
         let is_allowed = item
             .cells

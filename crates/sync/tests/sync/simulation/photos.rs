@@ -63,14 +63,18 @@ impl Simulation {
                 .fleet
                 .configure(node, limit, random.random_bool(0.5));
         }
-        simulation.photographer = Some(Photographer {
+        simulation.add_photographer(random);
+        simulation
+    }
+
+    pub(super) fn add_photographer(&mut self, random: StdRng) {
+        self.photographer = Some(Photographer {
             random,
             photos: BTreeMap::new(),
             scopes: BTreeMap::new(),
             queries: Vec::new(),
             damaged: BTreeSet::new(),
         });
-        simulation
     }
 
     /// The same with three regional depots, which mostly have no limit.

@@ -1,0 +1,198 @@
+//! Runs this depot's [`Placer`]: tells it what the connections and the store show, and publishes what it decides.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use siding_members::{Census, Coverage, Disk, Placer, Sight};
+use siding_store::{NodeId, ScopeId};
+use siding_sync::Ticket;
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout_at};
+
+use crate::greeting::short_id;
+use crate::node::Node;
+use crate::peer::connection::Connection;
+use crate::{Result, local};
+
+/// The least time between two reviews. One that is slow, in a large fleet, is followed by a pause this many times as long.
+const PAUSE: Duration = Duration::from_millis(100);
+const PAUSE_PER_REVIEW: u32 = 10;
+/// How soon it is looked again whether a copy is complete, or a review that failed is repeated.
+const RETRY: Duration = Duration::from_millis(500);
+/// A warning is logged once it has stood for this long. At a start, every other depot seems absent for a moment.
+const WARNING_DELAY: Duration = Duration::from_secs(3);
+
+pub(crate) struct Placement {
+    /// The connections, the scopes or the membership may have changed.
+    pub waker: Notify,
+    /// Held throughout a review.
+    driver: Mutex<Driver>,
+    /// What reports read. Its lock is never held while the disk is read.
+    placer: Mutex<Placer>,
+}
+
+#[derive(Default)]
+struct Driver {
+    /// For each scope that is being copied and each complete depot, the question whose answer will show that this node has caught up.
+    questions: BTreeMap<(ScopeId, NodeId), (Weak<Connection>, Ticket)>,
+    /// The warnings that stand, each with when it is to be logged, unless it has been.
+    warnings: BTreeMap<String, Option<Instant>>,
+}
+
+impl Placement {
+    pub fn new(node: NodeId, known: impl IntoIterator<Item = NodeId>) -> Self {
+        Self {
+            waker: Notify::new(),
+            driver: Mutex::default(),
+            placer: Mutex::new(Placer::new(node, known)),
+        }
+    }
+}
+
+pub(crate) async fn keep_placing(node: Arc<Node>) {
+    let mut deadline = None;
+    loop {
+        let woken = node.placement.waker.notified();
+        match deadline {
+            Some(deadline) => _ = timeout_at(tokio::time::Instant::from_std(deadline), woken).await,
+            None => woken.await,
+        }
+        let began = Instant::now();
+        let reviewed = node.blocking(|node| node.review_placement()).await;
+        deadline = reviewed.unwrap_or_else(|error| {
+            tracing::debug!(%error, "could not review the copies of scopes");
+            Some(began + RETRY)
+        });
+        sleep(
+            PAUSE
+                .max(began.elapsed() * PAUSE_PER_REVIEW)
+                .min(10 * RETRY),
+        )
+        .await;
+    }
+}
+
+impl Node {
+    pub fn coverage(&self) -> Result<Coverage> {
+        let census = self.authority.census()?;
+        Ok(self.placement.placer.lock().coverage(&census))
+    }
+
+    /// Tells when to look again if nothing changes.
+    fn review_placement(&self) -> Result<Option<Instant>> {
+        // An old folder does not yet know what it has said.
+        if self.catch_up.waiting().is_some() || !self.is_depot(self.id) || self.shut_out().is_some()
+        {
+            return Ok(None);
+        }
+        let (census, now) = (self.authority.census()?, Instant::now());
+        let mut driver = self.placement.driver.lock();
+        let (sight, disk) = (self.sight(&census), self.disk()?);
+        let copied = self.copied_scopes(&driver)?;
+        let mut asked = BTreeSet::new();
+        let mut has_copied = |scope, source| {
+            asked.insert((scope, source));
+            copied.contains(&(scope, source))
+        };
+        let mut placer = self.placement.placer.lock();
+        let statements = placer.review(&census, (&sight, &disk), &mut has_copied, now);
+        let (coverage, deadline) = (placer.coverage(&census), placer.deadline());
+        drop(placer);
+
+        self.ask_sources(&mut driver, &asked);
+        if let (Some(own), Some(state)) = (census.depot(self.id), &statements.state) {
+            for scope in state.placed.difference(&own.state.placed) {
+                tracing::info!(scope, "this depot takes a scope on");
+            }
+            for scope in own.state.placed.difference(&state.placed) {
+                tracing::info!(
+                    scope,
+                    "this depot gives a scope up, since enough others have it"
+                );
+            }
+        }
+        self.membership.state(&statements)?;
+        let retry = (!asked.is_empty()).then_some(now + RETRY);
+        let warning = driver.log(coverage.warnings(), now);
+        Ok([deadline, retry, warning].into_iter().flatten().min())
+    }
+
+    fn sight(&self, census: &Census) -> Sight {
+        let (mut sight, mut theirs) = (Sight::default(), BTreeSet::new());
+        for connection in self.connections() {
+            if !connection.line.is_silent() && self.is_depot(connection.peer) {
+                sight.contacts.insert(connection.peer);
+                theirs.append(&mut connection.neighbours().contacts);
+            }
+        }
+        let depots = census.depots.iter().map(|depot| depot.node);
+        sight.near = depots
+            .filter(|it| theirs.contains(&short_id(*it)))
+            .collect();
+        sight.near.extend(&sight.contacts);
+        sight
+    }
+
+    fn disk(&self) -> Result<Disk> {
+        let snapshot = self.store.snapshot();
+        Ok(Disk {
+            held: snapshot.holdings().clone(),
+            shown: snapshot.shown_scopes(),
+            borders: self.store.borders().crossed(),
+            is_restored: self.catch_up.is_restored(),
+            is_backed_up: local::read(&self.store, local::BACKED_UP)? == Some(true),
+        })
+    }
+
+    /// The scopes and sources whose questions have been answered, and whose large values are here too.
+    fn copied_scopes(&self, driver: &Driver) -> Result<BTreeSet<(ScopeId, NodeId)>> {
+        let mut copied = BTreeSet::new();
+        for (&(scope, source), (connection, ticket)) in &driver.questions {
+            if let Some(connection) = connection.upgrade()
+                && connection.session.has_copied(scope, *ticket)?
+            {
+                copied.insert((scope, source));
+            }
+        }
+        Ok(copied)
+    }
+
+    /// Keeps a question standing for each of `wanted`, on the newest connection, and forgets the others.
+    fn ask_sources(&self, driver: &mut Driver, wanted: &BTreeSet<(ScopeId, NodeId)>) {
+        let mut earlier = std::mem::take(&mut driver.questions);
+        for &key @ (_, source) in wanted {
+            let Some(connection) = self.peers.lock().connection_to(source).cloned() else {
+                continue;
+            };
+            let weak = Arc::downgrade(&connection);
+            let standing = earlier
+                .remove(&key)
+                .filter(|(asked, _)| asked.ptr_eq(&weak));
+            let question = standing.unwrap_or_else(|| {
+                let ticket = connection.session.ask();
+                connection.wake();
+                (weak, ticket)
+            });
+            driver.questions.insert(key, question);
+        }
+    }
+}
+
+impl Driver {
+    /// Logs those of `warnings` that are due, and tells when the next is.
+    fn log(&mut self, warnings: Vec<String>, now: Instant) -> Option<Instant> {
+        let mut earlier = std::mem::take(&mut self.warnings);
+        for warning in warnings {
+            let mut due = earlier
+                .remove(&warning)
+                .unwrap_or(Some(now + WARNING_DELAY));
+            if due.take_if(|due| *due <= now).is_some() {
+                tracing::warn!("{warning}");
+            }
+            self.warnings.insert(warning, due);
+        }
+        self.warnings.values().flatten().copied().min()
+    }
+}
