@@ -134,7 +134,7 @@ impl Version {
     };
 
     /// How often a value can be converted and still be traced to its write.
-    const CONVERSIONS_MAX: i128 = 8;
+    pub const CONVERSIONS_MAX: i128 = 8;
 
     /// The version of the transaction that wrote a cell with this version.
     #[inline]

@@ -89,10 +89,9 @@ pub const PACKS: Target = Target {
 pub const HISTORY: Target = Target {
     name: "history",
     seeds: |_| {
-        // An update of one column that moves its row, and a delete by the same transaction.
-        let update = [&[25][..], &[7; 80], &[1, 16, 2, b'a', 2, b'b']].concat();
-        let delete = [&[2][..], &[7; 24], &[1, 16, 2, b'c', 0]].concat();
-        vec![[update, delete].concat()]
+        // An update of one column that moves its row, and the insert of the next row by the same transaction.
+        let update = [&[113, 64][..], &[7; 28], &[2, 0], &[7; 8], &[9, 5, 16, 5, b'a', 3, b'b']];
+        vec![[&update.concat()[..], &[0, 2]].concat()]
     },
     run: |_, input| {
         let Ok(page) = rewrite_history_page(input) else {

@@ -1,30 +1,35 @@
-//! The thread that keeps the history within `--history-days` and `--history-mb`, and the cuts for steps within their limits.
+//! The thread that indexes the history, keeps it within `--history-days` and `--history-mb`, and logs mass deletes.
 
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use anyhow::Result;
-use siding_store::{HistoryTrimmer, Store};
+use siding_store::{HistoryKeeper, Store};
+use siding_tables::MassDelete;
 
 /// How long the thread waits after it has looked, which bounds how often it wakes.
 const PAUSE: Duration = Duration::from_secs(1);
 /// Entries also grow old while nothing is written.
 const IDLE_PAUSE: Duration = Duration::from_secs(3600);
 
-/// Starts the thread.
+/// Starts the thread. No row may have been written in this run.
 pub fn start(store: &Arc<Store>) -> Result<()> {
+    // A full or damaged disk is reported by the store itself.
+    if let Err(error) = store.begin_history() {
+        tracing::debug!(%error, "could not begin the history");
+    }
     let (wake, changes) = mpsc::sync_channel(1);
     store.listen(move |_| _ = wake.try_send(()));
-    let store = store.clone();
+    let (store, earlier) = (store.clone(), store.snapshot().mass_deletes());
     let work = move || {
-        let mut trimmer = HistoryTrimmer::default();
+        let mut keeper = HistoryKeeper::default();
+        let mut logged = earlier.clone().unwrap_or_default();
         loop {
-            // A full or damaged disk is reported by the store itself.
-            if let Err(error) = trimmer.trim(&store) {
-                tracing::debug!(%error, "could not trim the history");
+            if let Err(error) = log_mass_deletes(&store, &mut logged) {
+                tracing::debug!(%error, "could not look for mass deletes");
             }
-            if let Err(error) = store.trim_cuts() {
-                tracing::debug!(%error, "could not trim the cuts");
+            if let Err(error) = keeper.tidy(&store) {
+                tracing::debug!(%error, "could not tidy the history");
             }
             std::thread::sleep(PAUSE);
             _ = changes.recv_timeout(IDLE_PAUSE);
@@ -32,6 +37,39 @@ pub fn start(store: &Arc<Store>) -> Result<()> {
     };
     std::thread::Builder::new()
         .name("history".into())
+        .stack_size(siding_store::STACK_BYTES)
         .spawn(move || siding_store::restart_after_panics(&work))?;
     Ok(())
+}
+
+fn log_mass_deletes(
+    store: &Store,
+    logged: &mut Vec<(siding_store::MassDelete, u64)>,
+) -> Result<()> {
+    let now = store.snapshot();
+    let stored = now.mass_deletes()?;
+    if stored == *logged {
+        return Ok(());
+    }
+    for (stored, delete) in stored.iter().zip(siding_tables::mass_deletes(&now)?) {
+        if !logged.contains(stored) {
+            warn(&delete);
+        }
+    }
+    *logged = stored;
+    Ok(())
+}
+
+fn warn(delete: &MassDelete) {
+    tracing::warn!(
+        peer = delete.written_by,
+        table = delete.table_name,
+        rows = delete.rows,
+        of = delete.rows_before,
+        hint = format!(
+            "if that was a mistake, call siding.undo('{}') on a full depot",
+            delete.transaction_id
+        ),
+        "one transaction has deleted a large share of a table"
+    );
 }

@@ -45,11 +45,17 @@ pub struct Options {
     jobs: u16,
 }
 
-pub fn run(options: Options) -> Result<()> {
-    let mut to: postgres::Config = options.to.parse().context("--to is not a PostgreSQL URL")?;
-    if let (None, Ok(password)) = (to.get_password(), std::env::var("SIDING_PASSWORD")) {
-        to.password(password);
+/// What a URL says, with the password in the environment's `variable` if it has none.
+pub fn login(url: &str, variable: &str) -> Result<postgres::Config> {
+    let mut config: postgres::Config = url.parse()?;
+    if let (None, Ok(password)) = (config.get_password(), std::env::var(variable)) {
+        config.password(password);
     }
+    Ok(config)
+}
+
+pub fn run(options: Options) -> Result<()> {
+    let to = login(&options.to, "SIDING_PASSWORD").context("--to is not a PostgreSQL URL")?;
     eprintln!("Reading the schema, and trying it on the node...");
     let Options {
         from,

@@ -4,6 +4,7 @@ mod allocator;
 mod backup;
 mod control;
 mod damage;
+mod export;
 mod fleet;
 mod history;
 mod import;
@@ -39,6 +40,8 @@ enum Command {
     Status(status::Options),
     /// Copy a running PostgreSQL database into a running depot.
     Import(import::Options),
+    /// Keep a PostgreSQL database up to date with a running depot.
+    Export(export::Options),
     /// Write all of a running node to one file.
     Backup(backup::Backup),
     /// Write a running node's rows to a file, from which new tablets or depots can start.
@@ -78,6 +81,7 @@ fn run() -> Result<()> {
         Command::Serve(settings) => serve::run(&settings),
         Command::Status(options) => status::run(&options),
         Command::Import(options) => import::run(options),
+        Command::Export(options) => export::run(&options),
         Command::Backup(command) => command.run(),
         Command::Seed(command) => command.run(),
         Command::Restore(command) => command.run(),

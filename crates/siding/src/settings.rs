@@ -118,7 +118,7 @@ pub struct Settings {
     /// holds everything fetches and keeps them all, and any other keeps 2,048.
     #[arg(long, env = "SIDING_ATTACHMENTS_MB", value_name = "N")]
     pub attachments_mb: Option<u32>,
-    /// For how many days siding.history keeps what this node's clients overwrite or delete. With 0 it keeps nothing.
+    /// For how many days siding.history keeps all that a depot applies, or what a tablet's clients overwrite or delete. With 0 it keeps nothing.
     #[arg(
         long,
         env = "SIDING_HISTORY_DAYS",

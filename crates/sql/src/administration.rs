@@ -33,6 +33,7 @@ const MOST_INVITES: i64 = siding_members::SLOTS as i64;
 const ALL_SCOPES: &str = "[0:0]={everything}";
 
 pub fn declare(library: &mut Library) {
+    history::declare(library);
     lost_updates::declare(library);
     let terms = format!(
         "scopes text[] = {ALL_SCOPES}, valid_for interval = 7 days, may_invite bool = false, may_change_schema bool = false"

@@ -170,6 +170,12 @@ impl Runner {
         }
     }
 
+    /// What the running statement reads.
+    pub fn statement_snapshot(&self) -> Snapshot {
+        let current = self.current_snapshot.borrow().clone();
+        current.unwrap_or_else(|| self.snapshot())
+    }
+
     /// Above READ COMMITTED, fixes what the transaction sees from now on, unless an earlier statement has.
     pub fn pin_snapshot(&self) {
         if self.transaction.isolation() != Isolation::ReadCommitted {

@@ -6,6 +6,7 @@ use std::fmt::Write;
 use crate::collection::Awaited;
 use crate::nodes::{Node, RunningTransfer};
 use crate::report::{Report, Unsynced};
+use crate::survey::MassDelete;
 
 /// A name, its help, and how it is read from a `T`.
 type Metric<T> = (&'static str, &'static str, fn(&T) -> Option<f64>);
@@ -86,6 +87,12 @@ const AWAITED: &[Metric<Awaited>] = &[(
     "collection_waiting_timestamp_seconds",
     "Since when collection has waited for it.",
     |node| count(node.since),
+)];
+
+const MASS_DELETE: &[Metric<MassDelete>] = &[(
+    "mass_delete_rows",
+    "The rows of one table that a peer's transaction has deleted in the last day, if they were many and it is not undone.",
+    |delete| count(delete.rows),
 )];
 
 const UNSYNCED: &[Metric<Unsynced>] = &[
@@ -214,6 +221,16 @@ pub(crate) fn render(report: &Report) -> String {
         AWAITED,
         awaited.map(|node| (labels(&[("peer", &node.name)]), node)),
     );
+    let mass_deletes = report.survey.iter().flat_map(|it| &it.mass_deletes);
+    let mass_deletes = mass_deletes.map(|it| {
+        let names = [
+            ("peer", &*it.peer),
+            ("table", &*it.table_name),
+            ("transaction_id", &*it.transaction_id),
+        ];
+        (labels(&names), it)
+    });
+    write(&mut text, MASS_DELETE, mass_deletes);
     let transfer_labels =
         |it: &RunningTransfer| labels(&[("peer", &it.peer), ("direction", it.direction)]);
     write(

@@ -270,9 +270,17 @@ fn warnings_about(peers: &[PeerReport], survey: Option<&Survey>) -> impl Iterato
             survey.in_doubt
         )
     });
+    let mass_deletes = survey.into_iter().flat_map(|survey| &survey.mass_deletes);
+    let mass_deletes = Vec::from_iter(mass_deletes.map(|it| {
+        format!(
+            "One transaction of {} has deleted {} rows of {}. If that was a mistake, call siding.undo('{}') on a full depot.",
+            it.peer, it.rows, it.table_name, it.transaction_id
+        )
+    }));
     [refusing, newer, older, cloned, held_back, skewed, in_doubt]
         .into_iter()
         .flatten()
+        .chain(mass_deletes)
 }
 
 /// Files come and go meanwhile, and those that cannot be read count for nothing.

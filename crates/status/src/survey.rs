@@ -25,6 +25,16 @@ pub(crate) struct Survey {
     /// Strict writers' transactions whose outcome is not known here.
     pub in_doubt: u64,
     pub collection: Collection,
+    /// Those of the last day that have not been undone.
+    pub mass_deletes: Vec<MassDelete>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct MassDelete {
+    pub transaction_id: String,
+    pub peer: String,
+    pub table_name: String,
+    pub rows: u64,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -50,7 +60,10 @@ impl Survey {
         let login = || engine.administrator();
         let conflicts = "SELECT kind, count(*) FROM siding.conflicts GROUP BY kind ORDER BY kind";
         let in_doubt = sql::rows::<Count>(engine, login(), "SELECT count(*) FROM siding.in_doubt")?;
+        let mass_deletes = "SELECT transaction_id, coalesce(written_by, 'a peer') AS peer, coalesce(table_name, '') AS table_name, rows
+             FROM siding.mass_deletes WHERE NOT is_undone AND applied_at > now() - interval '1 day'";
         Ok(Self {
+            mass_deletes: sql::rows(engine, login(), mass_deletes)?,
             conflicts: sql::rows(engine, login(), conflicts)?,
             lost_updates: siding_tables::count_lost_updates(&store.snapshot())?,
             in_doubt: in_doubt.iter().map(|row| row.count).sum(),

@@ -51,7 +51,9 @@ pub fn read_pack(bytes: &[u8]) -> Result<Vec<Vec<u8>>> {
 /// Reads a page of the history, and writes its entries again.
 pub fn rewrite_history_page(bytes: &[u8]) -> Result<Vec<u8>> {
     let mut page = Page::default();
-    for entry in page::decode(TableId::FIRST_USER, bytes)? {
+    for entry in page::read_entries(bytes) {
+        let entry = entry?;
+        entry.decode()?;
         page.push(&entry);
     }
     Ok(page.bytes)

@@ -1,44 +1,56 @@
-//! The values that this node's own commits have overwritten or deleted.
+//! What a node has applied: all of it on a depot, and on a tablet what its own commits overwrite or delete.
 //!
-//! Nothing can tell whether a client still has a copy of what it removes, so the node keeps all of it for a while. One atomic
-//! change leaves one *step*, in the same write as its rows. A step's entries lie in *pages* (`history/page.rs`), each for one
-//! *window* of neighbouring rows of a table.
+//! One atomic change leaves one *step*, in the same write as its rows. A step's entries lie in *pages* (`history/page.rs`).
+//! A merge must do next to nothing for them, so it only appends. The rest is left for later:
+//!
+//! - An insert has no values. They are still in its row, or else in the entries that replaced them (`history/inserts.rs`).
+//! - No key leads to a row's entries. Many pages are indexed at once, in the background (`history/index.rs`).
 //!
 //! ```text
 //! key                                   value
 //! jp | number                           step
-//! jp | number | table | first row       page
+//! jp | number | 0 | table | row         serial    the row's entries in earlier pages of the step are void
+//! jp | number | 1 | serial              page
 //! jl | position                         step      the steps in the order in which they became visible
-//! jr | window | table | number          -         the steps that have a row of the window
+//! jm | position                         step      those of them that have a mass delete
 //! jb | blob | number                    -         the large values that must not be freed
+//! jr | see `history/index.rs`
+//! jd                                    -         present on a regional depot
 //! js                                    scopes    what the node held when the pages were last rid of other scopes
 //! ```
 //!
 //! A large change writes its pages long before it is known where it comes in the order. So a step has a *number* from its
-//! beginning, and a *position* from its end. One counter gives both. The keys `jl`, `jr` and `jb` are derived from `jp`.
+//! beginning, and a *position* from its end. One counter gives both. The keys `jl`, `jm`, `jb` and `jr` are derived from `jp`.
 
 pub(crate) mod copy;
+pub(crate) mod feed;
+pub(crate) mod index;
+mod inserts;
 pub(crate) mod page;
+pub(crate) mod pages;
 pub(crate) mod read;
 
 use std::ops::Bound;
 
 use serde::{Deserialize, Serialize};
-use siding_crdt::{BlobId, RowId, RowKey, WriterId};
+use siding_crdt::{BlobId, RowKey, TableId, Version, WriterId};
 use siding_disk::{Error, Result};
 
 use crate::keys::{self, Direction, HISTORY, Sink};
 use crate::options::Options;
-use crate::read::snapshot::Snapshot;
+use crate::read::snapshot::{Cursor, Snapshot};
 
 pub(crate) const PAGES: &[u8] = &[HISTORY, b'p'];
 const LOG: &[u8] = &[HISTORY, b'l'];
-const WINDOWS: &[u8] = &[HISTORY, b'r'];
+const MASS_DELETES: &[u8] = &[HISTORY, b'm'];
 const BLOBS: &[u8] = &[HISTORY, b'b'];
+const INDEX: &[u8] = &[HISTORY, b'r'];
+pub(crate) const REGIONAL: &[u8] = &[HISTORY, b'd'];
 pub(crate) const SCOPES: &[u8] = &[HISTORY, b's'];
 
-/// Finding one row's history reads that of its whole window.
-const WINDOW_ROWS: u128 = 1024;
+/// What follows a step's number in a key.
+const VOID: u8 = 0;
+const PAGE: u8 = 1;
 
 /// What one atomic change has left.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -49,12 +61,53 @@ pub(crate) struct Step {
     pub(crate) run: WriterId,
     /// In microseconds since 1970, by this node's clock.
     pub(crate) applied_at: u64,
-    /// The times of its earliest and its latest transaction, so that a search for one passes over most steps.
-    pub(crate) written: (u64, u64),
-    /// What it counts for against the limit: its keys and pages before compression, and its large values.
+    pub(crate) coverage: Coverage,
+    pub(crate) contents: Contents,
+}
+
+/// How much a step tells of its change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Coverage {
+    Whole,
+    /// Rows have changed that have no entry: it had no room for them, or they are a first copy.
+    Gap,
+    /// Nothing any more. The newest such step stays, so that the feed can go on from it.
+    Expired,
+}
+
+/// What a step has, apart from its place in the order.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Contents {
+    /// What it counts for against the limit: its keys, pages and index before compression, and its large values.
     pub(crate) bytes: u64,
-    /// False if it had no room for some of its entries.
-    pub(crate) is_whole: bool,
+    /// Their serials count from 0.
+    pub(crate) pages: u32,
+    pub(crate) entries: u64,
+    pub(crate) has_voids: bool,
+    pub(crate) has_blobs: bool,
+    /// The tables whose rows read differently under the schema that it brought.
+    pub(crate) reshaped: Vec<TableId>,
+    pub(crate) mass_deletes: Vec<MassDelete>,
+}
+
+/// A peer's transaction that has deleted much of one table.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MassDelete {
+    pub transaction: Version,
+    pub table: TableId,
+    pub rows: u64,
+    /// How many the table had here.
+    pub rows_before: u64,
+}
+
+impl MassDelete {
+    pub(crate) fn is_notable(&self) -> bool {
+        const ROWS_MIN: u64 = 100;
+        const SHARE_OF_TABLE: u64 = 10;
+        /// One tablet's scope may be a tiny share of a table.
+        const ROWS_OF_ANY_TABLE: u64 = 10_000;
+        self.rows >= (self.rows_before / SHARE_OF_TABLE).clamp(ROWS_MIN, ROWS_OF_ANY_TABLE)
+    }
 }
 
 impl Step {
@@ -62,10 +115,17 @@ impl Step {
         postcard::from_bytes(bytes).map_err(|_| damaged())
     }
 
+    pub(crate) fn encode(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("numbers serialise")
+    }
+
     pub(crate) fn write(&self, sink: &mut impl Sink) {
-        let encoded = postcard::to_stdvec(self).expect("numbers serialise");
+        let encoded = self.encode();
         sink.put(&step_key(self.number), &encoded);
         sink.put(&log_key(self.position), &encoded);
+        if !self.contents.mass_deletes.is_empty() {
+            sink.put(&mass_delete_key(self.position), &encoded);
+        }
     }
 }
 
@@ -73,28 +133,28 @@ pub(crate) fn step_key(number: u64) -> Vec<u8> {
     [PAGES, &number.to_be_bytes()].concat()
 }
 
-pub(crate) fn page_key(number: u64, first: RowKey) -> Vec<u8> {
-    [PAGES, &number.to_be_bytes(), &first.to_bytes()].concat()
+pub(crate) fn voids_prefix(number: u64) -> Vec<u8> {
+    [PAGES, &number.to_be_bytes(), &[VOID]].concat()
+}
+
+pub(crate) fn void_key(number: u64, row: RowKey) -> Vec<u8> {
+    [&voids_prefix(number)[..], &row.to_bytes()].concat()
+}
+
+pub(crate) fn page_key(number: u64, serial: u32) -> Vec<u8> {
+    [PAGES, &number.to_be_bytes(), &[PAGE], &serial.to_be_bytes()].concat()
 }
 
 pub(crate) fn log_key(position: u64) -> Vec<u8> {
     [LOG, &position.to_be_bytes()].concat()
 }
 
-pub(crate) fn window_key(key: RowKey, number: u64) -> Vec<u8> {
-    let (window, table) = (window_of(key.row).0.0, key.table.0);
-    let (window, table) = (window.to_be_bytes(), table.to_be_bytes());
-    [WINDOWS, &window, &table, &number.to_be_bytes()].concat()
+pub(crate) fn mass_delete_key(position: u64) -> Vec<u8> {
+    [MASS_DELETES, &position.to_be_bytes()].concat()
 }
 
 pub(crate) fn blob_key(id: &BlobId, number: u64) -> Vec<u8> {
     [BLOBS, &id.to_bytes(), &number.to_be_bytes()].concat()
-}
-
-/// The first and the last id of a row's window.
-pub(crate) fn window_of(row: RowId) -> (RowId, RowId) {
-    let mask = WINDOW_ROWS * RowId::STEP - 1;
-    (RowId(row.0 & !mask), RowId(row.0 | mask))
 }
 
 pub(crate) fn damaged() -> Error {
@@ -110,21 +170,39 @@ pub(crate) fn limit(options: &Options, disk_bytes: Option<u64>) -> u64 {
 }
 
 impl Snapshot {
+    /// The keys from `first` on that start with `prefix`.
+    fn scan_history(&self, prefix: &[u8], first: Vec<u8>, direction: Direction) -> Cursor {
+        let end = keys::prefix_end(prefix).map_or(Bound::Unbounded, Bound::Excluded);
+        self.scan(first, end, direction, prefix.len())
+    }
+
     /// The steps from `position` on.
     pub(crate) fn steps(
         &self,
         position: u64,
         direction: Direction,
     ) -> impl Iterator<Item = Result<Step>> + use<> {
-        let end = keys::prefix_end(LOG).map_or(Bound::Unbounded, Bound::Excluded);
-        let log = self.scan(log_key(position), end, direction, 0);
+        let log = self.scan_history(LOG, log_key(position), direction);
         log.decoded(|_, step| Step::decode(step))
     }
 
-    /// A number that is beyond those of all steps, and beyond their positions.
-    pub(crate) fn next_history_number(&self) -> Result<u64> {
-        let last = self.steps(0, Direction::Backward).next().transpose()?;
-        Ok(last.map_or(0, |step| step.position.saturating_add(1)))
+    pub(crate) fn step_at(&self, position: u64) -> Result<Option<Step>> {
+        self.read(&log_key(position), Step::decode)?.transpose()
+    }
+
+    pub(crate) fn last_step(&self) -> Result<Option<Step>> {
+        self.steps(0, Direction::Backward).next().transpose()
+    }
+
+    /// The mass deletes that are in the history, in order, each with the time at which it was applied.
+    pub fn mass_deletes(&self) -> Result<Vec<(MassDelete, u64)>> {
+        let (mut steps, mut found) = (self.scan_prefix(MASS_DELETES, 0), Vec::new());
+        while let Some((_, step)) = steps.advance()? {
+            let step = Step::decode(step)?;
+            let deletes = step.contents.mass_deletes.iter();
+            found.extend(deletes.map(|delete| (*delete, step.applied_at)));
+        }
+        Ok(found)
     }
 
     /// Whether the blob is an old value in the history.
@@ -141,5 +219,41 @@ impl Snapshot {
             let id = key.get(..BlobId::LEN).and_then(BlobId::from_bytes);
             id.ok_or_else(damaged)
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stored_step_keeps_its_meaning() {
+        let delete = MassDelete {
+            transaction: Version {
+                time: siding_crdt::HybridTimestamp::at(9),
+                author: WriterId(10),
+            },
+            table: TableId(11),
+            rows: 12,
+            rows_before: 13,
+        };
+        let step = Step {
+            number: 1,
+            position: 2,
+            run: WriterId(3),
+            applied_at: 4,
+            coverage: Coverage::Gap,
+            contents: Contents {
+                bytes: 5,
+                pages: 6,
+                entries: 7,
+                has_voids: true,
+                has_blobs: false,
+                reshaped: vec![TableId(8)],
+                mass_deletes: vec![delete],
+            },
+        };
+        let stored = [1, 2, 3, 4, 1, 5, 6, 7, 1, 0, 1, 8, 1, 0, 0, 9, 10, 11, 12, 13];
+        assert_eq!(Step::decode(&stored).unwrap(), step);
     }
 }

@@ -12,7 +12,7 @@
 //! g | table | row                       document       graves: rows that were deleted or moved away
 //! h | scope | writer                    head
 //! i | scope | writer | position         table | row    items, in sync order; packed
-//! j | see `history.rs`                                the values that commits have overwritten or deleted
+//! j | see `history.rs`                                what the node has applied, and the values that it replaced
 //! k | scope | table | row               -              the graves that are waiting to be collected
 //! l | whatever the caller says          the same       local data, which is not replicated
 //! m | name                              setting        the store's own

@@ -12,9 +12,9 @@ pub struct Options {
     pub threads: usize,
     /// A change of up to this many rows joins a group commit. A larger one is prepared to the side.
     pub small_rows: usize,
-    /// For how long the values are kept that clients overwrite or delete. With 0, none are.
+    /// For how long the history keeps a change. With 0, there is none.
     pub history_days: u32,
-    /// The most that those may come to. By default, a twentieth of the disk.
+    /// The most that it may come to. By default, a twentieth of the disk.
     pub history_bytes: Option<u64>,
     /// A [cut](crate::Cuts) is made after about this many rows.
     pub cut_rows: u64,

@@ -38,6 +38,7 @@ use crate::write::evolution::BusyTables;
 use crate::write::merge::Written;
 use crate::write::outbox;
 use crate::write::row_ids::RowIds;
+use crate::write::recording::Steps;
 use crate::write::shared::{CommitLock, Shared, Writers};
 use crate::write::undecided::Undecided;
 use crate::write::unsynced::UnsyncedCommits;
@@ -241,8 +242,7 @@ impl Store {
             )?),
             cutter: Mutex::new(Cutter::load(&snapshot, &options)?),
             deferred_compaction: DeferredCompaction::default(),
-            history_numbers: AtomicU64::new(snapshot.next_history_number()?),
-            history_overdraft: AtomicU64::new(0),
+            steps: Steps::load(&snapshot)?,
             current: RwLock::new(snapshot),
             engine,
             options,

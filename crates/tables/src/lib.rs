@@ -32,12 +32,13 @@ mod sequences;
 mod time;
 
 pub use conflicts::lost_updates::{LostUpdateQuery, count_lost_updates};
-pub use conflicts::{Conflict, HistoryRow, HistoryRows};
+pub use conflicts::{Conflict, Feed, FeedRow, HistoryRow, HistoryRows, MassDelete, mass_deletes, parse_transaction_id};
 pub use database::Database;
 pub use database::connection::Connection;
 pub use database::locks::{AdvisoryKey, ListedLock, LockedThing, RowLock, TableLock, Wait};
 pub use database::moving::ClosedTable;
-pub use database::transaction::{
+pub use read::last_write::LastWrite;
+pub use database::transaction::{unknown_transaction, 
     Attachment, Copying, Flow, Isolation, Locked, LockedRow, PendingChecks, Savepoint, SetColumns,
     Showing, Transaction, Using,
 };

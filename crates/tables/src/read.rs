@@ -3,6 +3,7 @@
 pub(crate) mod blobs;
 pub(crate) mod doubts;
 pub(crate) mod heirs;
+pub(crate) mod last_write;
 pub(crate) mod locator;
 pub(crate) mod parentage;
 pub(crate) mod sample;

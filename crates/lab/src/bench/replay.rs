@@ -17,7 +17,7 @@ use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use siding_fleet::{Fleet, Usage};
-use siding_store::{Packed, Publication, Store};
+use siding_store::{HistoryKeeper, Packed, Publication, Store};
 use siding_tables::Database;
 
 use super::{Options, Report, site, stopped_node};
@@ -140,6 +140,7 @@ fn merge_all(
     }
     let time = started.elapsed();
     let after_merging = cpu()?;
+    HistoryKeeper::default().tidy(store)?;
     // A node, too, looks for conflicts only once compaction is done.
     let after_compacting = site::cpu_when_quiet(cpu)?;
     database.settle()?;

@@ -14,6 +14,9 @@ use crate::plan::{AggregateCall, Slot, TableSlots, Window};
 /// The hidden column that every table has.
 pub const ROW_ID: &str = "_row_id";
 
+/// Those that tell of a row's latest write. Each is a call of the function in `siding` that has its name but for the `_`.
+const WRITE_COLUMNS: [&str; 2] = ["_written_at", "_written_by"];
+
 /// The hidden column that holds a relation's own OID.
 const TABLE_OID: &str = "tableoid";
 
@@ -244,6 +247,11 @@ impl Binder<'_> {
             [] => self.unqualified_column(name)?,
             _ => self.qualified_column(qualifiers, name)?,
         };
+        // A table may have had a column of its own with such a name before there were any.
+        let column = match column {
+            None if WRITE_COLUMNS.contains(&name.as_str()) => self.write_column(qualifiers, name)?,
+            column => column,
+        };
         match (column, self.variable(names)) {
             (Some(_), Some(Ok(_))) if self.parameters.on_ambiguity == OnAmbiguity::Fail => {
                 Err(ambiguous(&names.join("."))
@@ -277,6 +285,31 @@ impl Binder<'_> {
                 None => Err(self.missing_item(qualifiers)),
             },
         }
+    }
+
+    /// One of [`WRITE_COLUMNS`], of the table whose `_row_id` the same qualifiers would mean.
+    fn write_column(&mut self, qualifiers: &[String], name: &str) -> Result<Option<Column>> {
+        let row_id = match qualifiers {
+            [] => self.unqualified_column(&ROW_ID.to_owned()),
+            _ => self.qualified_column(qualifiers, ROW_ID),
+        };
+        let row_id = row_id.map_err(|_| ambiguous(name))?.map(|it| it.expr);
+        let slot = row_id.as_ref().and_then(Expr::as_column);
+        let found = self.levels.iter().find_map(|level| {
+            let table = level.tables().find(|it| Some(it.row_id()) == slot)?;
+            Some((table.table.oid, level.place.name == "RETURNING"))
+        });
+        let (Some(row_id), Some((table, is_returned))) = (row_id, found) else {
+            return Ok(None);
+        };
+        let arguments = vec![
+            row_id,
+            Expr::constant(table, Type::REGCLASS),
+            Expr::constant(is_returned, Type::BOOL),
+        ];
+        let function = ast::Name::qualified("siding", &name[1..]);
+        let call = self.resolve_call(&function, arguments.into())?;
+        Ok(Some(Column::new(name, call)))
     }
 
     /// `t.f` can mean `f(t)`, if that is a plain function.

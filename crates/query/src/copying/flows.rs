@@ -95,7 +95,7 @@ impl Flows {
                     ExprKind::Parameter(index) => _ = found.parameters.insert(*index),
                     ExprKind::Call { function, .. } if function.schema == "siding" => {
                         found.has_listed_row |=
-                            part.ty.is(&Type::JSONB) || part.ty.is(&Type::BYTEA);
+                            part.ty.is(&Type::JSONB) || part.ty.is(&Type::BYTEA) || function.name == "changes";
                     }
                     _ => {}
                 }

@@ -1,11 +1,18 @@
-//! `siding.history`, which can be far larger than the memory, and so is read as the query goes.
+//! `siding.history`, and what rests on it: undo, the feed, and who last wrote a row.
+//!
+//! The history and the feed can be far larger than the memory, and so are read as the query goes.
 
 use siding_query::{VirtualCursor, VirtualRead};
-use siding_store::{HistorySearch, HybridTimestamp, Version, WriterId};
-use siding_tables::{HistoryRow, RowId, Snapshot};
-use siding_values::{Result, Value};
+use siding_store::{FeedPosition, HistorySearch};
+use siding_tables::{
+    HistoryRow, LastWrite, RowId, Snapshot, parse_transaction_id, unknown_transaction,
+};
+use siding_values::{Call, Library, Result, Rows, Value, bail, timestamp_from_unix_micros};
 
-use super::row_id;
+use super::relations::count;
+use super::{administrator, row_argument, row_id};
+use crate::functions::runner;
+use crate::runner::Runner;
 
 pub const COLUMNS: &str = "transaction_id text, applied_at timestamptz, written_at timestamptz, written_by text, \
     table_name text, row_id uuid, operation text, old_data jsonb, new_data jsonb, has_won bool";
@@ -13,25 +20,61 @@ pub const COLUMNS: &str = "transaction_id text, applied_at timestamptz, written_
 /// The positions of some of those.
 const TRANSACTION_ID: usize = 0;
 const ROW_ID: usize = 5;
-const DATA: [usize; 2] = [7, 8];
+const OLD_DATA: usize = 7;
+const NEW_DATA: usize = 8;
+
+pub const MASS_DELETE_COLUMNS: &str = "transaction_id text, applied_at timestamptz, written_by text, \
+    table_name text, rows int8, rows_before int8, is_undone bool";
+
+pub(super) fn declare(library: &mut Library) {
+    library
+        .scalar("siding.undo(transaction_id text) -> int8", undo)
+        .volatile()
+        .accepts_null();
+    library
+        .scalar("siding.feed_position() -> text", |call| {
+            let snapshot = runner(call)?.statement_snapshot();
+            Ok(snapshot.feed_position()?.to_string().into())
+        })
+        .stable();
+    let columns = "position text, table_name text, row_id uuid, row_data jsonb";
+    library
+        .set(&format!("siding.changes(after text) -> ({columns})"), changes)
+        .stable()
+        .accepts_null();
+    // The hidden columns are calls of these.
+    let row = "row_id uuid, table_name regclass, is_returned bool";
+    library
+        .scalar(&format!("siding.written_at({row}) -> timestamptz"), |call| {
+            last_write(call, |write| Ok(write.time()))
+        })
+        .stable();
+    library
+        .scalar(&format!("siding.written_by({row}) -> text"), |call| {
+            last_write(call, |write| Ok(write.author()?.into()))
+        })
+        .stable();
+}
 
 pub fn open(snapshot: &Snapshot, read: &VirtualRead) -> Result<VirtualCursor> {
-    let mut search = HistorySearch::default();
+    let mut search = HistorySearch {
+        wants_inserted_values: read.wanted.contains(&NEW_DATA),
+        ..HistorySearch::default()
+    };
     if let Some(Value::Uuid(row)) = (read.required_value)(ROW_ID)? {
         search.row = Some(RowId(u128::from_be_bytes(row)));
     }
     if let Some(Value::Text(id)) = &(read.required_value)(TRANSACTION_ID)? {
         search.transaction = parse_transaction_id(id);
     }
-    let wants_data = DATA.iter().any(|it| read.wanted.contains(it));
+    let wants_data = search.wants_inserted_values || read.wanted.contains(&OLD_DATA);
     let mut rows = snapshot.history(search, wants_data)?;
     Ok(Box::new(move || Ok(rows.advance()?.map(values))))
 }
 
 fn values(row: HistoryRow) -> Vec<Value> {
-    let Version { time, author } = row.transaction;
     vec![
-        format!("{:x}-{:016x}", time.micros, author.0).into(),
+        row.transaction_id.into(),
         row.applied_at,
         row.written_at,
         row.written_by.into(),
@@ -45,10 +88,61 @@ fn values(row: HistoryRow) -> Vec<Value> {
     ]
 }
 
-fn parse_transaction_id(id: &str) -> Option<Version> {
-    let (micros, author) = id.split_once('-')?;
-    Some(Version {
-        time: HybridTimestamp::at(u64::from_str_radix(micros, 16).ok()?),
-        author: WriterId(u64::from_str_radix(author, 16).ok()?),
-    })
+/// The rows of `siding.mass_deletes`.
+pub fn mass_deletes(_: &Runner, snapshot: &Snapshot) -> Result<Vec<Vec<Value>>> {
+    let values = |delete: siding_tables::MassDelete| {
+        vec![
+            delete.transaction_id.into(),
+            Value::TimestampTz(timestamp_from_unix_micros(delete.applied_at as i64)),
+            delete.written_by.into(),
+            delete.table_name.into(),
+            count(delete.rows),
+            count(delete.rows_before),
+            delete.is_undone.into(),
+        ]
+    };
+    Ok(snapshot.mass_deletes()?.into_iter().map(values).collect())
+}
+
+fn undo(call: &Call) -> Result<Value> {
+    let (runner, id) = (administrator(call)?, call.text(0));
+    runner.transaction.hold_schema()?;
+    let transaction = parse_transaction_id(id).ok_or_else(|| unknown_transaction(id))?;
+    runner.transaction.undo(transaction, call.context).map(count)
+}
+
+fn changes(call: &Call) -> Result<Rows> {
+    let runner = runner(call)?;
+    // No rows would pass for no changes.
+    let Some(after) = call.value(0).as_str() else {
+        bail!(
+            NULL_VALUE_NOT_ALLOWED,
+            "argument \"after\" of siding.changes() cannot be null"
+        );
+    };
+    let Some(after) = FeedPosition::parse(after) else {
+        bail!(
+            INVALID_PARAMETER_VALUE,
+            "\"{after}\" is not a position that siding.feed_position() gives"
+        );
+    };
+    let snapshot = runner.statement_snapshot();
+    let position = Value::from(snapshot.feed_position()?.to_string());
+    let feed = snapshot.changes(after)?;
+    for table in feed.tables_with_rows() {
+        runner.trace_listed_row(table)?;
+    }
+    let ty = call.result.clone();
+    Ok(Box::new(feed.into_rows().map(move |row| {
+        let row = row?;
+        let (table, id) = (row.table_name.into(), row.row_id.map(row_id).into());
+        Ok(Value::record(ty.clone(), vec![position.clone(), table, id, row.row_data]))
+    })))
+}
+
+fn last_write(call: &Call, read: fn(&LastWrite) -> Result<Value>) -> Result<Value> {
+    let runner = runner(call)?;
+    let (snapshot, table) = (runner.statement_snapshot(), runner.table(call.oid(1))?);
+    let write = snapshot.last_write(&table, row_argument(call)?, call.bool(2))?;
+    write.as_ref().map_or(Ok(Value::Null), read)
 }

@@ -1,10 +1,12 @@
 //! Carrying the history over to a new database, from a backup or from one that is damaged.
 
-use siding_crdt::RowKey;
+use std::sync::atomic::{AtomicU64, Ordering};
+
 use siding_crdt::bytes::Reader;
 use siding_disk::Result;
 
-use crate::history::{PAGES, Step, blob_key, damaged, page, window_key};
+use crate::history::page::read_entries;
+use crate::history::{PAGE, PAGES, Step, blob_key, damaged};
 use crate::keys::Sink;
 use crate::read::snapshot::{Cursor, Snapshot};
 use crate::rocks::engine::{Engine, Writes};
@@ -18,9 +20,11 @@ impl Snapshot {
     }
 }
 
-/// Writes steps and their pages, and derives the other keys from them.
+/// Writes steps and their pages, and derives the other keys from them. The index is made anew later.
 pub struct HistoryLoader<'a> {
     engine: &'a Engine,
+    /// The counter of numbers and positions, if a store has the database open.
+    numbers: Option<&'a AtomicU64>,
     writes: Writes,
     bytes: usize,
     /// The number of the last step.
@@ -28,9 +32,10 @@ pub struct HistoryLoader<'a> {
 }
 
 impl<'a> HistoryLoader<'a> {
-    pub(crate) fn new(engine: &'a Engine) -> Self {
+    pub(crate) fn new(engine: &'a Engine, numbers: Option<&'a AtomicU64>) -> Self {
         Self {
             engine,
+            numbers,
             writes: Writes::default(),
             bytes: 0,
             step: None,
@@ -47,14 +52,17 @@ impl<'a> HistoryLoader<'a> {
             let step = Step::decode(value)?;
             step.write(&mut self.writes);
             self.step = Some(step.number);
+            if let Some(numbers) = self.numbers {
+                numbers.fetch_max(step.position.saturating_add(1), Ordering::Relaxed);
+            }
         } else if self.step == Some(number) {
-            let first = RowKey::from_bytes(parts.0).ok_or_else(damaged)?;
-            for entry in page::decode(first.table, value)? {
-                for id in entry.blobs() {
-                    self.writes.put(&blob_key(&id, number), &[]);
+            if parts.array() == Some([PAGE]) {
+                for entry in read_entries(value) {
+                    for id in entry?.blobs() {
+                        self.writes.put(&blob_key(&id, number), &[]);
+                    }
                 }
             }
-            self.writes.put(&window_key(first, number), &[]);
             self.writes.put(key, value);
         }
         self.bytes += key.len() + value.len();

@@ -1,117 +1,135 @@
-//! Reading the history, a page at a time.
+//! Reading the history's entries, in bounded memory.
 
-use siding_crdt::bytes::Reader;
-use siding_crdt::{RowId, RowKey, ScopeId, ScopeSet, TableId, Version};
+use std::collections::VecDeque;
+
+use foldhash::HashSet;
+use siding_crdt::{RowId, ScopeId, ScopeSet, Version};
 use siding_disk::Result;
 
-use crate::history::page::{self, HistoryEntry};
-use crate::history::{Step, WINDOWS, damaged, page_key, step_key, window_of};
-use crate::keys::Direction;
-use crate::read::snapshot::{Cursor, Snapshot, row_key};
+use crate::history::Coverage;
+use crate::history::index::Term;
+use crate::history::inserts::Replaced;
+use crate::history::page::{HistoryEntry, Operation, StoredEntry};
+use crate::history::pages::Pages;
+use crate::read::snapshot::Snapshot;
+
+/// The values of a batch's inserts take one search. So batches grow, for as long as they stay under these.
+const BATCH_ENTRIES: usize = 64 << 10;
+const BATCH_BYTES: usize = 4 << 20;
 
 /// Which entries are wanted. `None` is any.
 #[derive(Clone, Debug, Default)]
 pub struct HistorySearch {
-    /// These are found without reading the rest of the history.
+    /// The entries of one row, or of one transaction, are found without reading the rest of the history.
     pub row: Option<RowId>,
     pub transaction: Option<Version>,
+    /// Without this, inserts have no values.
+    pub wants_inserted_values: bool,
 }
 
-/// A step, and the first and the last row whose pages are to be read.
-type Stretch = (Step, RowKey, RowKey);
+/// The atomic change that an entry came with.
+#[derive(Clone, Copy, Debug)]
+pub struct Applied {
+    /// In microseconds since 1970.
+    pub at: u64,
+    /// False if it changed rows that have no entry.
+    pub is_whole: bool,
+}
 
 /// The entries of the scopes that a snapshot shows, in the order in which they were applied.
 pub struct History {
     snapshot: Snapshot,
     scopes: ScopeSet,
     search: HistorySearch,
-    stretches: Box<dyn Iterator<Item = Result<Stretch>> + Send>,
-    /// Of the current step.
-    applied_at: u64,
-    pages: Option<Cursor>,
-    entries: std::vec::IntoIter<HistoryEntry>,
+    pages: Pages,
+    batch: VecDeque<(HistoryEntry<Box<[u8]>>, Applied)>,
+    /// How many entries the next batch is to have at least.
+    batch_len: usize,
+    replaced: Replaced,
 }
 
 impl Snapshot {
-    /// What this node's commits have overwritten or deleted, as far as it is still kept.
+    /// As much as is still kept of what this node has applied.
     pub fn history(&self, search: HistorySearch) -> Result<History> {
-        let first = RowKey::new(TableId(0), RowId(0));
-        let last = RowKey::new(TableId(u32::MAX), RowId(u128::MAX));
-        let whole = move |step: Result<Step>| Ok((step?, first, last));
+        let pages = match (search.row, search.transaction) {
+            (Some(row), _) => self.pages_with(&HashSet::from_iter([Term::of_row(row)]), 0)?,
+            (_, Some(it)) => self.pages_with(&HashSet::from_iter(Term::of_transaction(it)), 0)?,
+            (None, None) => Pages::starting_at(self, (0, 0)),
+        };
         Ok(History {
             snapshot: self.clone(),
             scopes: self.shown_scopes(),
-            stretches: match search.row {
-                Some(row) => Box::new(self.stretches_near(row)?.into_iter().map(Ok)),
-                None => Box::new(self.steps(0, Direction::Forward).map(whole)),
-            },
             search,
-            applied_at: 0,
-            pages: None,
-            entries: Default::default(),
+            pages,
+            batch: VecDeque::new(),
+            batch_len: 1,
+            replaced: Replaced::default(),
         })
-    }
-
-    /// The steps that have a page of the row's window, in order.
-    fn stretches_near(&self, row: RowId) -> Result<Vec<Stretch>> {
-        let (first, last) = window_of(row);
-        let prefix = [WINDOWS, &first.0.to_be_bytes()].concat();
-        let (mut found, mut stretches) = (self.scan_prefix(&prefix, prefix.len()), Vec::new());
-        while let Some((key, _)) = found.advance()? {
-            let mut key = Reader(key);
-            let (table, number) = key.array().zip(key.u64()).ok_or_else(damaged)?;
-            let table = TableId(u32::from_be_bytes(table));
-            // A large step is removed in parts, and this key goes first.
-            if let Some(step) = self.read(&step_key(number), Step::decode)? {
-                stretches.push((step?, RowKey::new(table, first), RowKey::new(table, last)));
-            }
-        }
-        stretches.sort_by_key(|(step, ..)| step.position);
-        Ok(stretches)
     }
 }
 
 impl History {
-    /// The next entry, and when it was applied, in microseconds since 1970.
-    pub fn advance(&mut self) -> Result<Option<(HistoryEntry, u64)>> {
-        let HistorySearch { row, transaction } = self.search;
-        loop {
-            let is_wanted = |entry: &HistoryEntry| {
-                entry.is_within(&self.scopes)
-                    && !is_of_unknown_scope(&self.snapshot, entry)
-                    && row.is_none_or(|it| it == entry.key.row)
-                    && transaction.is_none_or(|it| it == entry.transaction)
+    pub fn advance(&mut self) -> Result<Option<(HistoryEntry, Applied)>> {
+        if self.batch.is_empty() {
+            self.read_batch()?;
+        }
+        let Some((stored, applied)) = self.batch.pop_front() else {
+            return Ok(None);
+        };
+        let mut entry = stored.with_values(&*stored.values).decode()?;
+        if entry.operation == Operation::Insert && self.search.wants_inserted_values {
+            self.replaced.fill(&self.snapshot, &mut entry)?;
+        }
+        Ok(Some((entry, applied)))
+    }
+
+    fn read_batch(&mut self) -> Result<()> {
+        let (mut bytes, mut first_position) = (0, None);
+        while self.batch.len() < self.batch_len
+            && bytes < BATCH_BYTES
+            && let Some(page) = self.pages.advance()?
+        {
+            let step = &page.of.step;
+            let applied = Applied {
+                at: step.applied_at,
+                is_whole: step.coverage == Coverage::Whole,
             };
-            if let Some(entry) = self.entries.find(is_wanted) {
-                return Ok(Some((entry, self.applied_at)));
-            }
-            if let Some(pages) = &mut self.pages
-                && let Some((key, page)) = pages.advance()?
-            {
-                self.entries = page::decode(row_key(key)?.table, page)?.into_iter();
-                continue;
-            }
-            let Some((step, first, last)) = self.stretches.next().transpose()? else {
-                return Ok(None);
-            };
-            let written = step.written.0..=step.written.1;
-            self.applied_at = step.applied_at;
-            self.pages = None;
-            if transaction.is_none_or(|it| written.contains(&it.time.micros))
-                && self
-                    .snapshot
-                    .read(&step_key(step.number), |_| ())?
-                    .is_some()
-            {
-                let (first, last) = (page_key(step.number, first), page_key(step.number, last));
-                self.pages = Some(self.snapshot.scan_between(&first, &last));
+            for entry in page.entries() {
+                let entry = entry?;
+                if self.is_wanted(&entry) {
+                    first_position.get_or_insert(step.position);
+                    bytes += entry.values.len();
+                    let entry = entry.with_values(entry.values.into());
+                    self.batch.push_back((entry, applied));
+                }
             }
         }
+        if let Some(position) = first_position.filter(|_| self.search.wants_inserted_values) {
+            let entries = self.batch.iter().map(|(entry, _)| entry);
+            let inserts = entries.filter(|entry| entry.operation == Operation::Insert);
+            let rows = HashSet::from_iter(inserts.map(|entry| entry.key));
+            self.replaced = Replaced::find(&self.snapshot, &self.scopes, &rows, position)?;
+            self.batch_len = if self.replaced.bytes < BATCH_BYTES {
+                (2 * self.batch.len()).min(BATCH_ENTRIES)
+            } else {
+                self.batch.len().div_ceil(2)
+            };
+        }
+        Ok(())
+    }
+
+    fn is_wanted(&self, entry: &StoredEntry) -> bool {
+        let search = &self.search;
+        search.row.is_none_or(|it| it == entry.key.row)
+            && search.transaction.is_none_or(|it| it == entry.transaction)
+            && entry.operation != Operation::Passage
+            && entry.is_within(&self.scopes)
+            && !is_of_unknown_scope(&self.snapshot, entry)
     }
 }
 
 /// Whether the entry is from before its table was given scopes, so that it may now belong to one which the node lacks.
-fn is_of_unknown_scope(now: &Snapshot, entry: &HistoryEntry) -> bool {
+fn is_of_unknown_scope(now: &Snapshot, entry: &StoredEntry) -> bool {
     entry.scopes.1 == ScopeId::GLOBAL
         && *now.holdings() != ScopeSet::Everything
         && now.schema().was_last_scoped(entry.key.table)

@@ -134,6 +134,19 @@ impl Snapshot {
         Ok(found.map(|(head, _)| head.origin.node))
     }
 
+    /// The node of a writer that has written in some scope that is held, and probably in `scope`.
+    pub fn node_of(&self, writer: WriterId, scope: ScopeId) -> Result<Option<NodeId>> {
+        if let Some(head) = self.head(scope, writer)? {
+            return Ok(Some(head.origin.node));
+        }
+        for scope in self.scopes()? {
+            if let Some(head) = self.head(scope, writer)? {
+                return Ok(Some(head.origin.node));
+            }
+        }
+        Ok(None)
+    }
+
     /// Whether `cell` was committed in this very folder, which is that of `node`.
     ///
     /// A merge can bring writes under the node's own key too: a clone's, those that a restore had lost, and a refused

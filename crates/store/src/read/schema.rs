@@ -44,6 +44,11 @@ pub trait Schema: Any + Send + Sync {
         Some(Vec::new())
     }
 
+    /// The tables whose unchanged rows read differently than under `earlier`, the new and the dropped ones among them.
+    fn reshaped_tables(&self, _earlier: &dyn Schema) -> Vec<TableId> {
+        Vec::new()
+    }
+
     /// Whether some nodes are not to have all rows of `table`, or were not when it was dropped.
     fn was_last_scoped(&self, _table: TableId) -> bool {
         false

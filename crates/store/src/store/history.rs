@@ -1,81 +1,166 @@
-//! Removing from the history what is too old, what is over the limit, and what belongs to scopes that the node has given up.
+//! Looking after the history: where it begins, its index, and removing what is too old, over the limit or of other scopes.
 
-use siding_crdt::RowKey;
-use siding_crdt::bytes::Reader;
+use std::sync::atomic::Ordering;
+
+use parking_lot::MutexGuard;
 use siding_disk::{Result, disk_size};
 
+use crate::borders::MovedHeads;
 use crate::history::copy::HistoryLoader;
-use crate::history::page::{self, Page};
+use crate::history::index::{Segment, segment_size};
+use crate::history::page::{Page, read_entries};
+use crate::history::pages::Pages;
 use crate::history::{
-    PAGES, SCOPES, Step, blob_key, damaged, limit, log_key, step_key, window_key,
+    Contents, Coverage, REGIONAL, SCOPES, Step, blob_key, limit, log_key, mass_delete_key,
+    page_key, step_key, voids_prefix,
 };
-use crate::keys::Direction;
+use crate::keys::{Direction, Sink};
 use crate::read::snapshot::Snapshot;
+use crate::rocks::engine::Writes;
 use crate::store::Store;
+use crate::write::shared::CommitLock;
 use crate::write::write_set::WriteSet;
 
 const DAY_MICROS: u64 = 24 * 3_600_000_000;
-/// So much is removed in one group commit, which keeps clients' commits waiting.
+/// So much is written in one group commit, which keeps clients' commits waiting.
 const COMMIT_BYTES: usize = 64 << 10;
 
-/// Keeps one store's history within its limits. It remembers what it has counted, so that a call with nothing to do is cheap.
+/// Keeps one store's history indexed and within its limits. It remembers what it has counted, so that a call with nothing
+/// to do is cheap.
 #[derive(Default)]
-pub struct HistoryTrimmer {
-    /// The steps from this position on, and before `end`, come to `bytes`. There are no earlier ones.
+pub struct HistoryKeeper {
+    /// The steps from this position on, and before `end`, come to `bytes`. There are no earlier ones but `marker`.
     start: u64,
     end: u64,
     bytes: u64,
+    /// The newest step that has expired.
+    marker: Option<Step>,
+    /// The pages and the entries that no segment has, or more.
+    unindexed: (u64, u64),
 }
 
-impl HistoryTrimmer {
-    /// Removes all that is due, the oldest first.
-    pub fn trim(&mut self, store: &Store) -> Result<()> {
+impl HistoryKeeper {
+    /// Removes all that is due, the oldest first, and indexes what is new.
+    pub fn tidy(&mut self, store: &Store) -> Result<()> {
         // After an error it is not known what was removed, so the count starts again.
-        let mut count = std::mem::take(self);
-        let (now, options) = (store.snapshot(), store.options());
-        for step in now.steps(count.end, Direction::Forward) {
-            let step = step?;
-            count.bytes = count.bytes.saturating_add(step.bytes);
-            count.end = step.position.saturating_add(1);
+        let mut keeper = std::mem::take(self);
+        let now = store.snapshot();
+        for step in now.steps(keeper.end, Direction::Forward) {
+            let Step {
+                position, contents, ..
+            } = step?;
+            keeper.bytes = keeper.bytes.saturating_add(contents.bytes);
+            keeper.end = position.saturating_add(1);
+            keeper.unindexed.0 += u64::from(contents.pages);
+            keeper.unindexed.1 = keeper.unindexed.1.saturating_add(contents.entries);
         }
+        keeper.trim(store, &now)?;
+        keeper.index(store)?;
+        *self = keeper;
+        remove_other_scopes(store)
+    }
 
+    fn trim(&mut self, store: &Store, now: &Snapshot) -> Result<()> {
+        let options = store.options();
         let limit = limit(options, disk_size(store.folder()).map(|(_, size)| size));
-        let (time, life) = (
-            (options.clock)(),
-            u64::from(options.history_days).saturating_mul(DAY_MICROS),
-        );
+        let life = u64::from(options.history_days).saturating_mul(DAY_MICROS);
+        let (time, start) = ((options.clock)(), self.start);
         let mut edits = Edits::new(store);
-        for step in now.steps(count.start, Direction::Forward) {
+        for step in now.steps(start, Direction::Forward) {
             let step = step?;
-            if count.bytes <= limit && time.saturating_sub(step.applied_at) < life {
+            let is_due = self.bytes > limit || time.saturating_sub(step.applied_at) >= life;
+            if !is_due && step.coverage != Coverage::Expired {
                 break;
             }
-            remove_step(&now, &step, &mut edits)?;
-            count.bytes = count.bytes.saturating_sub(step.bytes);
-            count.start = step.position.saturating_add(1);
+            self.bytes = self.bytes.saturating_sub(step.contents.bytes);
+            self.start = step.position.saturating_add(1);
+            if let Some(earlier) = self.marker.take() {
+                edits.set(step_key(earlier.number), None)?;
+                edits.set(log_key(earlier.position), None)?;
+            }
+            self.marker = Some(expire(now, step, &mut edits)?);
         }
-        edits.commit()?;
-        *self = count;
-        remove_other_scopes(store)
+        if self.start > start {
+            for segment in now.segments(Direction::Forward) {
+                let segment = segment?;
+                if segment.end().0 >= self.start {
+                    break;
+                }
+                segment.keys().try_for_each(|key| edits.set(key, None))?;
+            }
+        }
+        edits.commit()
+    }
+
+    fn index(&mut self, store: &Store) -> Result<()> {
+        let (pages_max, entries_max) = segment_size(store.options());
+        while self.unindexed.0 >= pages_max || self.unindexed.1 >= entries_max {
+            let now = store.snapshot();
+            let Some(segment) = Segment::next(&now, store.options())? else {
+                // Some were indexed in an earlier run, or have expired.
+                self.unindexed = count_unindexed(&now, self.end)?;
+                return Ok(());
+            };
+            let (pages, entries) = segment.size();
+            let mut edits = Edits::new(store);
+            for (key, value) in segment.into_writes() {
+                edits.set(key, Some(value))?;
+            }
+            edits.commit()?;
+            self.unindexed.0 = self.unindexed.0.saturating_sub(pages);
+            self.unindexed.1 = self.unindexed.1.saturating_sub(entries);
+        }
+        Ok(())
     }
 }
 
-/// Readers lose the whole step with its first key. Its place in the log goes last, so that the work is taken up after a crash.
-fn remove_step(now: &Snapshot, step: &Step, edits: &mut Edits) -> Result<()> {
-    let prefix = step_key(step.number);
-    let mut stored = now.scan_prefix(&prefix, 0);
-    while let Some((key, page)) = stored.advance()? {
-        if let Some(first) = RowKey::from_bytes(&key[prefix.len()..]) {
-            for entry in page::decode(first.table, page)? {
-                for id in entry.blobs() {
+/// The pages and the entries that no segment has, of the steps before `end`.
+fn count_unindexed(now: &Snapshot, end: u64) -> Result<(u64, u64)> {
+    let first = now.last_segment()?.map_or((0, 0), |last| last.end());
+    let (mut pages, mut count) = (Pages::starting_at(now, first), (0, 0));
+    while let Some(page) = pages.advance()?.filter(|page| page.id().0 < end) {
+        count = (count.0 + 1, count.1 + page.entries().count() as u64);
+    }
+    Ok(count)
+}
+
+/// Readers lose the whole step with its first key. That goes on saying what is to be removed, until all of it has been, so
+/// that the work is taken up after a crash.
+fn expire(now: &Snapshot, step: Step, edits: &mut Edits) -> Result<Step> {
+    let mut expired = Step {
+        coverage: Coverage::Expired,
+        ..step.clone()
+    };
+    if step.coverage == Coverage::Expired && step.contents == Contents::default() {
+        return Ok(expired);
+    }
+    edits.set(log_key(step.position), Some(expired.encode()))?;
+    edits.set(step_key(step.number), Some(expired.encode()))?;
+    if !step.contents.mass_deletes.is_empty() {
+        edits.set(mass_delete_key(step.position), None)?;
+    }
+    for serial in 0..step.contents.pages {
+        let key = page_key(step.number, serial);
+        if step.contents.has_blobs {
+            let page = now.read(&key, <[u8]>::to_vec)?.unwrap_or_default();
+            for entry in read_entries(&page) {
+                for id in entry?.blobs() {
                     edits.set(blob_key(&id, step.number), None)?;
                 }
             }
-            edits.set(window_key(first, step.number), None)?;
         }
-        edits.set(key.to_vec(), None)?;
+        edits.set(key, None)?;
     }
-    edits.set(log_key(step.position), None)
+    if step.contents.has_voids {
+        let mut voids = now.scan_prefix(&voids_prefix(step.number), 0);
+        while let Some((key, _)) = voids.advance()? {
+            edits.set(key.to_vec(), None)?;
+        }
+    }
+    expired.contents = Contents::default();
+    edits.set(step_key(step.number), Some(expired.encode()))?;
+    edits.set(log_key(step.position), Some(expired.encode()))?;
+    Ok(expired)
 }
 
 /// If the node's scopes have changed, writes the pages again without the entries of those that it no longer holds.
@@ -85,18 +170,14 @@ fn remove_other_scopes(store: &Store) -> Result<()> {
     if now.read(SCOPES, |it| it == holdings)? == Some(true) {
         return Ok(());
     }
-    let (mut stored, mut edits) = (now.scan_prefix(PAGES, 0), Edits::new(store));
+    let (mut pages, mut edits) = (Pages::starting_at(&now, (0, 0)), Edits::new(store));
     let mut has_pages = false;
-    while let Some((key, page)) = stored.advance()? {
-        let mut parts = Reader(&key[PAGES.len()..]);
-        let number = parts.u64().ok_or_else(damaged)?;
-        let Some(first) = RowKey::from_bytes(parts.0) else {
-            continue;
-        };
+    while let Some(page) = pages.advance()? {
         has_pages = true;
-        // Even an empty page stays, since its key leads to its window's.
-        let mut kept = Page::default();
-        for entry in page::decode(first.table, page)? {
+        let (number, mut kept) = (page.of.step.number, Page::default());
+        // Void entries have values too.
+        for entry in read_entries(&page.bytes) {
+            let entry = entry?;
             if entry.is_within(now.holdings()) {
                 kept.push(&entry);
                 continue;
@@ -105,8 +186,8 @@ fn remove_other_scopes(store: &Store) -> Result<()> {
                 edits.set(blob_key(&id, number), None)?;
             }
         }
-        if kept.bytes != page {
-            edits.set(key.to_vec(), Some(kept.bytes))?;
+        if kept.bytes != page.bytes {
+            edits.set(page_key(number, page.serial), Some(kept.bytes))?;
         }
     }
     if has_pages {
@@ -148,8 +229,58 @@ impl<'a> Edits<'a> {
 }
 
 impl Store {
-    /// For a new store, which must be opened again before a client uses it.
+    /// For a new store.
     pub fn history_loader(&self) -> HistoryLoader<'_> {
-        HistoryLoader::new(&self.shared.engine)
+        HistoryLoader::new(&self.shared.engine, Some(&self.shared.steps.numbers))
+    }
+
+    /// Whether the history has all that the node applies, as a depot's does, and so can feed others.
+    pub fn records_everything(&self) -> bool {
+        self.shared.records_everything(self.snapshot().holdings())
+    }
+
+    /// To be called at a start, before any row is written. A feed needs a step to begin from, and must not go on from an
+    /// earlier one past a run that kept no history.
+    pub fn begin_history(&self) -> Result<()> {
+        let is_needed = match self.snapshot().last_step()? {
+            None => self.records_everything(),
+            Some(_) => self.options().history_days == 0,
+        };
+        if is_needed {
+            drop(self.write_gap(|_| ())?);
+        }
+        Ok(())
+    }
+
+    /// Says whether the node is a depot with scopes. That is kept over a restart.
+    pub fn set_regional_depot(&self, is_one: bool) -> Result<()> {
+        let known = &self.shared.steps.is_regional_depot;
+        if known.load(Ordering::Relaxed) == is_one {
+            return Ok(());
+        }
+        let _lock = self.write_gap(|writes| {
+            if is_one {
+                writes.put(REGIONAL, &[]);
+            } else {
+                writes.delete(REGIONAL);
+            }
+        })?;
+        known.store(is_one, Ordering::Relaxed);
+        Ok(())
+    }
+
+    /// Returns the commit lock.
+    fn write_gap(
+        &self,
+        write_more: impl FnOnce(&mut Writes),
+    ) -> Result<MutexGuard<'_, CommitLock>> {
+        let (lock, mut writes) = (self.shared.commit_lock.lock(), Writes::default());
+        self.shared.new_step(None, Coverage::Gap).write(&mut writes);
+        write_more(&mut writes);
+        self.shared.engine.write(writes)?;
+        let mut facts = self.snapshot().facts().clone();
+        facts.sequence += 1;
+        self.shared.install(&lock, facts, MovedHeads::default());
+        Ok(lock)
     }
 }

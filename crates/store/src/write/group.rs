@@ -9,10 +9,11 @@
 //! One request can fail by itself: it may meet a damaged row, or be too large for what is left of the disk. Nothing of the
 //! group has been written then, so its requests are tried again one by one.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
+use siding_crdt::ScopeSet;
 use siding_disk::{Error, Result};
 
 use crate::gc::forget::without_hidden;
@@ -23,6 +24,8 @@ use crate::write::commit_hook::Receipt;
 use crate::write::cutter::Change;
 use crate::write::live_set::Sieve;
 use crate::write::placer::Placer;
+use crate::write::recorder::Recorder;
+use crate::write::recording::Recording;
 use crate::write::rehearsal::Rehearsal;
 use crate::write::rewrite::Rewriter;
 use crate::write::round::Round;
@@ -186,7 +189,7 @@ fn write_together(
     let (mut accepted, mut outcomes, mut wants_notes) = (Vec::new(), Vec::new(), false);
     // The tables that clients wrote to, and those that anybody else did.
     let (mut by_clients, mut by_others) = (BTreeSet::new(), None::<BTreeSet<_>>);
-    let mut rehearsals = Vec::new();
+    let (mut rehearsals, mut clients) = (Vec::new(), foldhash::HashMap::default());
     let shown = without_hidden(now.holdings(), now.hidden_scopes());
     let basis = now.clone();
     let mut writes = Writes::knowing_packs(Box::new(move |window, key| {
@@ -220,27 +223,18 @@ fn write_together(
         tables.extend(changes.iter().map(|(key, _)| key.table));
         terms.begin(&mut placer);
         let mut sieve = Sieve::new(&now, terms.mends, terms.drafted_at.as_ref());
-        let (history, mut replaced) = (terms.record(shared), BTreeMap::new());
         for (key, change) in changes {
-            if history.is_some() && !replaced.contains_key(key) {
-                replaced.insert(*key, round.document(*key)?.clone());
-            }
             round.admit(*key, change.clone(), &mut sieve, &mut placer)?;
         }
-        if let Some(history) = &history {
-            let mut recorder = history.recorder(&now);
-            for (key, old) in replaced {
-                recorder.add(key, &old, round.document(key)?, &mut writes);
-            }
-            recorder.finish(&mut writes);
-            history.finish(&mut writes);
+        if let Some(version) = terms.clients_version() {
+            clients.extend(changes.iter().map(|(key, _)| (*key, version)));
         }
         round.follow(&mut placer, usize::MAX)?;
         let reach = placer.end_transaction(shared, &now, &shown)?;
         outcomes.push(Ok(Some(Receipt {
             reach: reach.clone(),
             sequence: facts.sequence,
-            lacks_history: history.is_some_and(|it| !it.is_whole()),
+            lacks_history: false,
         })));
         accepted.push((terms, reach));
     }
@@ -256,10 +250,20 @@ fn write_together(
     );
     rewriter.rehearsals = rehearsals;
     rewriter.keeper = shared.cutter.lock().keeper(&now, Size::Small);
+    let history = Recording::begin(shared, &now);
+    if let Some(history) = &history {
+        rewriter.recorder = Recorder::new(history, ScopeSet::clone(&shown), clients);
+    }
     let rows = round.write(&mut rewriter);
     placer.add_records(shared, &now, &shown)?;
     let heads = placer.write(&now, &[], &mut rewriter)?;
     let (mut writes, mut totals) = rewriter.finish();
+    if let Some(history) = &history {
+        history.finish(&now, (now.schema(), now.holdings(), &shown), &mut writes);
+        for receipt in outcomes.iter_mut().flatten().flatten() {
+            receipt.lacks_history = history.lacks_clients_values();
+        }
+    }
     let may_repair = accepted.iter().any(|(terms, _)| terms.is_behind_heads);
     let change = Change {
         now: &now,

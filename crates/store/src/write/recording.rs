@@ -1,23 +1,27 @@
-//! Writing a commit's history, from each row as it was stored and as the commit leaves it.
+//! Writing the step that one atomic change leaves in the history. `recorder.rs` makes its entries.
 //!
-//! History never makes a commit fail for lack of room, since a delete may be what frees the disk. A step that reaches its
-//! allowance leaves out the rest of its entries, and the commit's receipt says so.
+//! History never makes a change fail for lack of room, since a delete may be what frees the disk. A step that reaches its
+//! allowance leaves out the rest of its entries, and a commit's receipt says so.
 
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
-use siding_crdt::{CellValue, ColumnId, Document, RowKey, ScopeId, TableId, Version};
-use siding_disk::{disk_size, is_nearly_full};
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use siding_crdt::{BlobId, RowKey, ScopeId, ScopeSet, TableId, Version, WriterId};
+use siding_disk::{Result, disk_size, is_nearly_full};
 
-use crate::history::page::{HistoryEntry, HistoryValue, Operation, Page};
-use crate::history::{Step, blob_key, limit, page_key, window_key, window_of};
+use crate::history::index::POSTING_BYTES;
+use crate::history::page::Page;
+use crate::history::{
+    Contents, Coverage, MassDelete, REGIONAL, Step, blob_key, limit, page_key, void_key,
+};
 use crate::keys::Sink;
 use crate::read::schema::Schema;
 use crate::read::snapshot::Snapshot;
 use crate::rocks::tuning::Room;
 use crate::write::shared::Shared;
 
-const PAGE_BYTES: usize = 64 << 10;
 /// What the keys of a step count for, and those of a page or of a large value.
 const STEP_OVERHEAD: u64 = 128;
 const KEY_OVERHEAD: u64 = 64;
@@ -27,239 +31,252 @@ const SHARE_OF_FREE_ROOM: u64 = 8;
 /// none of it back, since a trimmed page stays on the disk until compaction gets to it.
 const SHARE_OF_NEEDED_ROOM: u64 = 64;
 
+/// What all steps of one run share.
+pub(crate) struct Steps {
+    /// It gives both numbers and positions.
+    pub numbers: AtomicU64,
+    /// How much this run has added since the disk last had room to spare.
+    overdraft: AtomicU64,
+    /// It changes only under the commit lock.
+    pub is_regional_depot: AtomicBool,
+}
+
+impl Steps {
+    pub fn load(snapshot: &Snapshot) -> Result<Self> {
+        let last = snapshot.last_step()?;
+        Ok(Self {
+            numbers: last.map_or(0, |it| it.position.saturating_add(1)).into(),
+            overdraft: AtomicU64::new(0),
+            is_regional_depot: snapshot.read(REGIONAL, |_| ())?.is_some().into(),
+        })
+    }
+
+    fn next_number(&self) -> u64 {
+        self.numbers.fetch_add(1, Ordering::Relaxed)
+    }
+}
+
+impl Shared {
+    /// Whether the node records all that it applies, while it has these `holdings`.
+    pub(crate) fn records_everything(&self, holdings: &ScopeSet) -> bool {
+        let is_regional_depot = self.steps.is_regional_depot.load(Ordering::Relaxed);
+        self.options.history_days > 0 && (is_regional_depot || *holdings == ScopeSet::Everything)
+    }
+
+    /// A step that has no entries yet, for the holder of the commit lock.
+    pub(crate) fn new_step(&self, number: Option<u64>, coverage: Coverage) -> Step {
+        Step {
+            number: number.unwrap_or_else(|| self.steps.next_number()),
+            position: self.steps.next_number(),
+            run: self.writers.read().ids[0],
+            applied_at: (self.options.clock)(),
+            coverage,
+            contents: Contents::default(),
+        }
+    }
+}
+
 /// A step that is being written, perhaps by several threads.
 pub(crate) struct Recording<'a> {
     shared: &'a Shared,
     number: u64,
-    transaction: Version,
-    /// The most that `bytes` may come to. The disk is looked at only once there is an entry.
-    allowance: OnceLock<u64>,
-    /// Of its entries, and of the first that did not fit.
-    bytes: AtomicU64,
-    /// Of those that did.
-    kept_bytes: AtomicU64,
-    /// Whether its allowance is of room that compaction may need.
-    is_overdrawing: AtomicBool,
+    /// Otherwise only what clients replace has entries.
+    pub(super) is_of_everything: bool,
+    /// The schema that the change is applied to.
+    pub(super) schema_before: Arc<dyn Schema>,
+    /// The transaction, if all of the change is one client's.
+    pub(super) client: OnceLock<Version>,
+    is_first_copy: AtomicBool,
+    /// Whether it has left an entry out for lack of room, and whether one of those had what a client replaced.
+    is_full: AtomicBool,
+    lacks_clients_values: AtomicBool,
+    written: Mutex<Written>,
+}
+
+#[derive(Default)]
+struct Written {
+    contents: Contents,
+    /// The disk is looked at only once there is an entry.
+    allowance: Option<Allowance>,
+    /// How many rows each of the peers' transactions has deleted.
+    deletes: HashMap<(Version, TableId), u64>,
+}
+
+/// The most that a step may come to.
+#[derive(Default)]
+struct Allowance {
+    bytes: u64,
+    /// Whether it is of room that compaction may need.
+    is_overdraft: bool,
 }
 
 impl<'a> Recording<'a> {
-    /// For a client's transaction, unless the node keeps no history.
-    pub fn begin(shared: &'a Shared, transaction: Version) -> Option<Self> {
-        (shared.options.history_days > 0).then(|| Self {
-            shared,
-            number: shared.history_numbers.fetch_add(1, Ordering::Relaxed),
-            transaction: transaction.transaction(),
-            allowance: OnceLock::new(),
-            bytes: AtomicU64::new(0),
-            kept_bytes: AtomicU64::new(0),
-            is_overdrawing: AtomicBool::new(false),
+    /// For a change to the snapshot `before`, unless the node keeps no history.
+    pub fn begin(shared: &'a Shared, before: &Snapshot) -> Option<Arc<Self>> {
+        (shared.options.history_days > 0).then(|| {
+            Arc::new(Self {
+                shared,
+                number: shared.steps.next_number(),
+                is_of_everything: shared.records_everything(before.holdings()),
+                schema_before: before.schema().clone(),
+                client: OnceLock::new(),
+                is_first_copy: AtomicBool::new(false),
+                is_full: AtomicBool::new(false),
+                lacks_clients_values: AtomicBool::new(false),
+                written: Mutex::default(),
+            })
         })
     }
 
-    /// For one thread. `before` is the snapshot that the commit is applied to.
-    pub fn recorder<'r>(&'r self, before: &'r Snapshot) -> Recorder<'r> {
-        Recorder {
-            recording: self,
-            schema: &**before.schema(),
-            table: None,
-            page: None,
+    /// Takes in that all of the change is this transaction of a client's.
+    pub fn attribute_to(&self, client: Version) {
+        assert!(self.client.set(client).is_ok(), "a change is one commit");
+    }
+
+    /// Takes in that the change is a merge into `before`. One that fills an empty store leaves no entries.
+    pub fn note_merge(&self, before: &Snapshot) -> Result<()> {
+        let mut heads = before.heads(ScopeId::GLOBAL, WriterId::MIN..=WriterId::MAX);
+        let is_empty = heads.next().transpose()?.is_none();
+        self.is_first_copy.store(is_empty, Ordering::Relaxed);
+        Ok(())
+    }
+
+    pub(super) fn is_first_copy(&self) -> bool {
+        self.is_first_copy.load(Ordering::Relaxed)
+    }
+
+    /// Whether it has had no room for something that a client has overwritten or deleted.
+    pub fn lacks_clients_values(&self) -> bool {
+        self.lacks_clients_values.load(Ordering::Relaxed)
+    }
+
+    pub(super) fn note_lack_of_clients_values(&self) {
+        self.lacks_clients_values.store(true, Ordering::Relaxed);
+    }
+
+    /// The serial of the next page.
+    pub(super) fn next_serial(&self) -> u32 {
+        self.written.lock().contents.pages
+    }
+
+    /// What a large value counts for.
+    pub(super) fn cost_of(&self, blob: &BlobId) -> u64 {
+        let is_here = self.shared.engine.blobs.has(blob);
+        KEY_OVERHEAD + if is_here { blob.length.into() } else { 0 }
+    }
+
+    /// Adds a page, whose old values refer to `blobs` of this cost. False if there is no room for it.
+    pub(super) fn add_page(
+        &self,
+        page: &Page,
+        (blobs, cost_of_blobs): (&[BlobId], u64),
+        sink: &mut impl Sink,
+    ) -> bool {
+        let index_bytes = page.entries * POSTING_BYTES as u64;
+        let bytes = KEY_OVERHEAD + page.bytes.len() as u64 + index_bytes + cost_of_blobs;
+        let mut written = self.written.lock();
+        let allowance = written.allowance.get_or_insert_with(|| self.allowance()).bytes;
+        if written.contents.bytes + bytes > allowance {
+            self.is_full.store(true, Ordering::Relaxed);
+            return false;
+        }
+        let contents = &mut written.contents;
+        let serial = contents.pages;
+        contents.pages += 1;
+        contents.bytes += bytes;
+        contents.entries += page.entries;
+        contents.has_blobs |= !blobs.is_empty();
+        drop(written);
+
+        sink.put(&page_key(self.number, serial), &page.bytes);
+        for blob in blobs {
+            sink.put(&blob_key(blob, self.number), &[]);
+        }
+        true
+    }
+
+    /// Takes back the row's entries in the pages before `first_valid`.
+    pub(super) fn void(&self, row: RowKey, first_valid: u32, sink: &mut impl Sink) {
+        if first_valid > 0 {
+            sink.put(&void_key(self.number, row), &first_valid.to_be_bytes());
+            let contents = &mut self.written.lock().contents;
+            contents.has_voids = true;
+            contents.bytes += KEY_OVERHEAD;
         }
     }
 
-    /// Whether it has had room for all entries so far.
-    pub fn is_whole(&self) -> bool {
-        let bytes = self.bytes.load(Ordering::Relaxed);
-        self.allowance.get().is_none_or(|it| bytes <= *it)
+    pub(super) fn add_deletes(&self, deletes: HashMap<(Version, TableId), u64>) {
+        let known = &mut self.written.lock().deletes;
+        for (delete, rows) in deletes {
+            *known.entry(delete).or_default() += rows;
+        }
     }
 
-    /// To be called under the commit lock, once its recorders have finished.
-    pub fn finish(&self, sink: &mut impl Sink) {
-        if self.bytes.load(Ordering::Relaxed) == 0 {
+    /// To be called under the commit lock, once its recorders have finished. The change takes the snapshot `now` to one that
+    /// has `schema` and `holdings`, and that shows the scopes `shown`.
+    pub fn finish(
+        &self,
+        now: &Snapshot,
+        (schema, holdings, shown): (&Arc<dyn Schema>, &ScopeSet, &ScopeSet),
+        sink: &mut impl Sink,
+    ) {
+        let written = std::mem::take(&mut *self.written.lock());
+        let (mut contents, mut has_gap) = (written.contents, self.is_full.load(Ordering::Relaxed));
+        // A feed must hear of every change, if only that it does not know what that was.
+        if self.shared.records_everything(holdings) {
+            has_gap |= self.is_first_copy() || !self.is_of_everything;
+            has_gap |= *shown != now.shown_scopes();
+            if !Arc::ptr_eq(schema, now.schema()) {
+                contents.reshaped = schema.reshaped_tables(&**now.schema());
+            }
+        }
+        let deletes = written.deletes.into_iter();
+        let deletes = deletes.map(|((transaction, table), rows)| MassDelete {
+            transaction,
+            table,
+            rows,
+            rows_before: now.row_count(table),
+        });
+        contents.mass_deletes = deletes.filter(MassDelete::is_notable).collect();
+        (contents.mass_deletes).sort_by_key(|it| (it.transaction, it.table));
+        if !has_gap && contents == Contents::default() {
             return;
         }
-        let micros = self.transaction.time.micros;
-        let step = Step {
-            number: self.number,
-            position: self.shared.history_numbers.fetch_add(1, Ordering::Relaxed),
-            run: self.transaction.author,
-            applied_at: (self.shared.options.clock)(),
-            written: (micros, micros),
-            bytes: STEP_OVERHEAD + self.kept_bytes.load(Ordering::Relaxed),
-            is_whole: self.is_whole(),
-        };
-        step.write(sink);
-        let overdraft = &self.shared.history_overdraft;
-        if self.is_overdrawing.load(Ordering::Relaxed) {
-            overdraft.fetch_add(step.bytes, Ordering::Relaxed);
+
+        contents.bytes += STEP_OVERHEAD;
+        if written.allowance.is_some_and(|it| it.is_overdraft) {
+            let overdraft = &self.shared.steps.overdraft;
+            overdraft.fetch_add(contents.bytes, Ordering::Relaxed);
         }
+        let coverage = if has_gap {
+            Coverage::Gap
+        } else {
+            Coverage::Whole
+        };
+        let step = self.shared.new_step(Some(self.number), coverage);
+        Step { contents, ..step }.write(sink);
     }
 
-    /// The most that a step which begins now may take.
-    fn room(&self) -> u64 {
-        let (engine, overdraft) = (&self.shared.engine, &self.shared.history_overdraft);
+    /// For a step that begins now.
+    fn allowance(&self) -> Allowance {
+        let (engine, overdraft) = (&self.shared.engine, &self.shared.steps.overdraft);
         if is_nearly_full(engine.folder.path()) {
-            return 0;
+            return Allowance::default();
         }
         let (free, size) = disk_size(engine.folder.path()).unzip();
         let disk = Room {
             used: engine.lasting_bytes.load(Ordering::Relaxed),
             free: free.unwrap_or(u64::MAX),
         };
-        let room = if disk.has_none_to_spare() {
-            self.is_overdrawing.store(true, Ordering::Relaxed);
+        let is_overdraft = disk.has_none_to_spare();
+        let room = if is_overdraft {
             (disk.free / SHARE_OF_NEEDED_ROOM).saturating_sub(overdraft.load(Ordering::Relaxed))
         } else {
             overdraft.store(0, Ordering::Relaxed);
             disk.free / SHARE_OF_FREE_ROOM
         };
         // With the whole limit, one step would push out all others, and then be pushed out by the next.
-        room.min(limit(&self.shared.options, size) / 2)
+        let bytes = room.min(limit(&self.shared.options, size) / 2);
+        Allowance { bytes, is_overdraft }
     }
-
-    /// Tells whether there is room for this much more.
-    fn reserve(&self, bytes: u64) -> bool {
-        let allowance = *self.allowance.get_or_init(|| self.room());
-        let fits = self.bytes.fetch_add(bytes, Ordering::Relaxed) + bytes <= allowance;
-        if fits {
-            self.kept_bytes.fetch_add(bytes, Ordering::Relaxed);
-        }
-        fits
-    }
-}
-
-/// What the schema says of the table whose rows are being recorded.
-struct Columns {
-    table: TableId,
-    /// `None` if it has no history.
-    all: Option<Vec<ColumnId>>,
-    key: Vec<ColumnId>,
-}
-
-/// Fills pages with the rows that one thread writes. Each row comes once, and neighbours should come together.
-pub(crate) struct Recorder<'r> {
-    recording: &'r Recording<'r>,
-    schema: &'r dyn Schema,
-    table: Option<Columns>,
-    /// With its first row.
-    page: Option<(RowKey, Page)>,
-}
-
-impl Recorder<'_> {
-    /// Takes in that the commit takes a row from `old` to `new`.
-    pub fn add(&mut self, key: RowKey, old: &Document, new: &Document, sink: &mut impl Sink) {
-        // An insert destroys nothing.
-        if key.table < TableId::FIRST_USER || old.is_empty() || !self.recording.is_whole() {
-            return;
-        }
-        // Nor does the delete of a row that is inserted anew.
-        if new.successor(key).is_none()
-            && let Some(entry) = self.entry(key, old, new)
-        {
-            self.push(&entry, sink);
-        }
-    }
-
-    /// Writes the last page.
-    pub fn finish(mut self, sink: &mut impl Sink) {
-        self.close_page(sink);
-    }
-
-    fn entry(&mut self, key: RowKey, old: &Document, new: &Document) -> Option<HistoryEntry> {
-        self.table.take_if(|it| it.table != key.table);
-        let columns = self.table.get_or_insert_with(|| Columns {
-            table: key.table,
-            all: self.schema.history_columns(key.table),
-            key: self.schema.key_columns(key.table),
-        });
-        let all = columns.all.as_ref()?;
-        let is_delete = new.is_deleted() && !old.is_deleted();
-
-        let mut values = Vec::new();
-        let added = new.columns().filter(|it| old.cell(it.column).is_none());
-        for column in old.columns().chain(added).map(|it| it.column) {
-            let (was, is) = (live_value(old, column), live_value(new, column));
-            if was != is || is_delete && was.is_some() {
-                let (old, new) = (was.cloned(), is.filter(|_| !is_delete).cloned());
-                values.push(HistoryValue { column, old, new });
-            }
-        }
-        // All that a deleted row can lose is the updates that were listed for it.
-        let is_loss = |it: &HistoryValue| !old.is_deleted() || it.old.is_some();
-        if !is_delete && !values.iter().any(is_loss) {
-            return None;
-        }
-        // A column with no cell has its default. Only now is it known which columns the row has.
-        for &column in if is_delete { all } else { &columns.key } {
-            if values.iter().all(|it| it.column != column) {
-                let old = old.cell(column).map(|it| it.value.clone());
-                let new = old.clone().filter(|_| !is_delete);
-                values.push(HistoryValue { column, old, new });
-            }
-        }
-        Some(HistoryEntry {
-            key,
-            transaction: self.recording.transaction,
-            author: self.recording.shared.key.id(),
-            operation: if new.is_deleted() {
-                Operation::Delete
-            } else {
-                Operation::Update
-            },
-            has_won: true,
-            scopes: (held_in(old)?, held_in(new)?),
-            values,
-        })
-    }
-
-    fn push(&mut self, entry: &HistoryEntry, sink: &mut impl Sink) {
-        let (key, recording) = (entry.key, self.recording);
-        let window = |key: RowKey| (key.table, window_of(key.row));
-        if let Some((first, page)) = &self.page
-            && (window(*first) != window(key) || page.bytes.len() >= PAGE_BYTES)
-        {
-            self.close_page(sink);
-        }
-        let (_, page) = self.page.get_or_insert_with(|| (key, Page::default()));
-        let start = page.bytes.len();
-        page.push(entry);
-
-        let mut bytes = (page.bytes.len() - start) as u64;
-        if start == 0 {
-            bytes += KEY_OVERHEAD;
-        }
-        for id in entry.blobs() {
-            bytes += KEY_OVERHEAD;
-            if recording.shared.engine.blobs.has(&id) {
-                bytes += u64::from(id.length);
-            }
-        }
-        if !recording.reserve(bytes) {
-            page.bytes.truncate(start);
-            return;
-        }
-        for id in entry.blobs() {
-            sink.put(&blob_key(&id, recording.number), &[]);
-        }
-    }
-
-    fn close_page(&mut self, sink: &mut impl Sink) {
-        if let Some((first, page)) = self.page.take()
-            && !page.bytes.is_empty()
-        {
-            sink.put(&page_key(self.recording.number, first), &page.bytes);
-            sink.put(&window_key(first, self.recording.number), &[]);
-        }
-    }
-}
-
-/// A row can leave the node's scopes between a statement and its commit. Its values here are then those of the scope that it left.
-fn held_in(row: &Document) -> Option<ScopeId> {
-    match row.location_cell() {
-        Some(pointer) if !row.is_here() => Some(pointer.scope),
-        _ => row.scope(),
-    }
-}
-
-fn live_value(row: &Document, column: ColumnId) -> Option<&CellValue> {
-    row.cell(column).filter(|it| !it.erased).map(|it| &it.value)
 }

@@ -393,6 +393,9 @@ impl<'a> Round<'a> {
                     out.sums(key, &document, &base);
                     out.sums(key, &stored, &new);
                     out.keep(key, &stored, &new);
+                    if let Some(recorder) = &mut out.recorder {
+                        recorder.row_again(schema, (key, &stored, &new), &mut out.sink);
+                    }
                 }
             }
             written.push(key);

@@ -19,6 +19,7 @@ use crate::write::brake::Brake;
 use crate::write::cutter::{Change, Cutter, Outcome};
 use crate::write::evolution::BusyTables;
 use crate::write::merge::Written;
+use crate::write::recording::Steps;
 use crate::write::terms::Terms;
 use crate::write::unsynced::{OwnWrites, Uncounted, UnsyncedCommits};
 
@@ -72,9 +73,7 @@ pub(crate) struct Shared {
     pub(crate) large_merges: RwLock<()>,
     pub(crate) brake: Brake,
     pub(crate) note_numbers: AtomicU64,
-    pub(crate) history_numbers: AtomicU64,
-    /// How much this run has added to the history since the disk last had room to spare.
-    pub(crate) history_overdraft: AtomicU64,
+    pub(crate) steps: Steps,
     /// Since the footprints were last trimmed.
     pub(crate) outbox_bytes_added: AtomicU64,
     pub(crate) tally: Mutex<UnsyncedCommits>,

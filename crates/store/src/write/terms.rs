@@ -8,8 +8,7 @@ use siding_disk::{Error, Result};
 
 use crate::read::snapshot::Snapshot;
 use crate::write::placer::Placer;
-use crate::write::recording::Recording;
-use crate::write::shared::{CommitLock, Shared};
+use crate::write::shared::CommitLock;
 use crate::write::undecided::Ticket;
 use crate::write::write_set::LocalWrites;
 
@@ -73,10 +72,10 @@ impl Terms {
         )
     }
 
-    /// Begins the history of this change, if it is to have one.
-    pub(crate) fn record<'a>(&self, shared: &'a Shared) -> Option<Recording<'a>> {
+    /// The version of a client's transaction.
+    pub(crate) fn clients_version(&self) -> Option<Version> {
         match self.source {
-            Source::Local { version, .. } if self.is_clients() => Recording::begin(shared, version),
+            Source::Local { version, .. } if self.is_clients() => Some(version.transaction()),
             _ => None,
         }
     }

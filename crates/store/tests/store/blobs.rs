@@ -179,7 +179,7 @@ fn damage_is_never_read_as_data_and_is_mended_from_a_peer() {
 
 fn let_history_expire(node: &Node) {
     node.skew.store(31 * 86_400_000_000, Ordering::Relaxed);
-    HistoryTrimmer::default().trim(&node.store).unwrap();
+    HistoryKeeper::default().tidy(&node.store).unwrap();
 }
 
 #[test]
@@ -201,15 +201,15 @@ fn the_history_keeps_a_deleted_blob_until_it_expires_or_its_scope_is_given_up() 
         let stored = node.store.snapshot().stored_history();
         stored.decoded(|_, it| Ok(has_hash(it))).any(Result::unwrap)
     };
-    let mut trimmer = HistoryTrimmer::default();
-    trimmer.trim(&node.store).unwrap();
+    let mut trimmer = HistoryKeeper::default();
+    trimmer.tidy(&node.store).unwrap();
     assert_eq!(node.store.collect_blobs().unwrap(), 0);
     assert!(is_in_a_page(scoped));
 
     let (keep, delivered) = (ScopeSet::only([]), node.store.snapshot());
     node.store.drop_scopes(&keep, &delivered).unwrap();
     drop(delivered);
-    trimmer.trim(&node.store).unwrap();
+    trimmer.tidy(&node.store).unwrap();
     assert_eq!(node.store.collect_blobs().unwrap(), 1);
     assert!(node.store.blobs().has(&global) && is_in_a_page(global) && !is_in_a_page(scoped));
 

@@ -1,15 +1,16 @@
 //! Making the entries of `siding.conflicts` for rows that are known to be in conflict.
 
+pub(super) mod feed;
 pub(super) mod history;
 mod lost_updates;
+pub(super) mod mass_deletes;
 
 use std::borrow::Cow;
-use std::collections::hash_map::Entry;
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashSet;
 use siding_members::Roster;
 use siding_store::{
-    BlobId, BlobRef, Cell, CellValue, ColumnId, Document, NodeId, RowId, RowKey, TableId,
+    BlobId, BlobRef, Cell, CellValue, ColumnId, Document, NodeId, RowId, RowKey, ScopeId, TableId, WriterId,
 };
 use siding_values::{BlobSource, Context, Json, LargeValue, NoSession, Result, Type, Value, cell};
 
@@ -35,7 +36,6 @@ pub(crate) struct Describer<'a> {
     snapshot: &'a Snapshot,
     catalog: &'a Catalog,
     hearing: Hearing<'a>,
-    names: HashMap<NodeId, String>,
     /// The rows whose flaws have been added.
     flawed: HashSet<RowKey>,
     pub conflicts: Vec<Conflict>,
@@ -101,12 +101,11 @@ impl Subject {
 
 impl<'a> Describer<'a> {
     pub fn new(snapshot: &'a Snapshot) -> Self {
-        let (names, flawed, conflicts) = Default::default();
+        let (flawed, conflicts) = Default::default();
         Self {
             snapshot,
             catalog: snapshot.catalog(),
             hearing: Hearing::new(snapshot),
-            names,
             flawed,
             conflicts,
         }
@@ -593,25 +592,19 @@ impl<'a> Describer<'a> {
         Ok(())
     }
 
-    fn author(&mut self, document: &Document, cell: &Cell) -> Result<Option<String>> {
+    fn author(&self, document: &Document, cell: &Cell) -> Result<Option<String>> {
         let node = self.snapshot.stored.written_by(document, cell);
         self.name(node.map_err(from_store)?)
     }
 
-    fn name(&mut self, node: Option<NodeId>) -> Result<Option<String>> {
-        let Some(node) = node else {
-            return Ok(None);
-        };
-        Ok(Some(match self.names.entry(node) {
-            Entry::Occupied(known) => known.get().clone(),
-            Entry::Vacant(new) => new
-                .insert(
-                    Roster::new(&self.snapshot.stored)
-                        .name(node)
-                        .map_err(from_members)?,
-                )
-                .clone(),
-        }))
+    fn name(&self, node: Option<NodeId>) -> Result<Option<String>> {
+        node.map(|node| self.snapshot.name_of(node)).transpose()
+    }
+
+    /// The name of a writer's node. It has probably written in `scope`.
+    fn name_of_writer(&self, writer: WriterId, scope: ScopeId) -> Result<Option<String>> {
+        let node = self.snapshot.stored.node_of(writer, scope);
+        self.name(node.map_err(from_store)?)
     }
 
     /// An entry for writes that a node's salvage could not read.

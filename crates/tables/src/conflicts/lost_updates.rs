@@ -209,7 +209,7 @@ impl Snapshot {
     }
 
     /// All tables, dropped ones too, by name.
-    fn tables_ever(&self) -> Vec<Oid> {
+    pub(super) fn tables_ever(&self) -> Vec<Oid> {
         let tables = self.catalog().objects.tables();
         let mut tables = Vec::from_iter(tables.map(|table| (&table.name, table.oid)));
         tables.sort_unstable();

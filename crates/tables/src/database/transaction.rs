@@ -30,6 +30,7 @@ mod rows;
 mod schema_right;
 mod shared_copies;
 mod twins;
+mod undo;
 mod unique;
 mod validate;
 
@@ -47,6 +48,7 @@ pub use copies::{Copying, Flow, Showing};
 pub use locking::{Locked, LockedRow};
 pub(crate) use merges::LocalCommits;
 pub use rows::SetColumns;
+pub use undo::unknown_transaction;
 
 use self::commit::Sweep;
 use self::constraints::{Check, Timing};
@@ -125,6 +127,8 @@ struct State {
     sweeps: Vec<(Tick, Sweep)>,
     rescoping: rescoping::Rescoping,
     dismissed: Vec<(Tick, Dismissal)>,
+    /// The records of what it has [undone](crate::derive::undone).
+    undone: Vec<(Tick, siding_store::RowKey)>,
     /// Those whose state the commit must take to other nodes.
     sequences: BTreeSet<Oid>,
     restarts: Vec<(Tick, Oid, Restart)>,
@@ -367,6 +371,7 @@ impl Transaction {
         state.ddl_statements.retain(|ticks| ticks.end <= tick);
         state.sweeps.retain(|(at, _)| *at < tick);
         state.dismissed.retain(|(at, _)| *at < tick);
+        state.undone.retain(|(at, _)| *at < tick);
         self.reader.dismissed_updates.lock().roll_back(tick);
         state.restarts.retain(|(at, ..)| *at < tick);
         state.timing = savepoint.timing.clone();
@@ -394,6 +399,7 @@ impl Transaction {
         }
         self.connection.0.end_transaction();
         self.reader.first_uses.lock().clear();
+        self.reader.names.lock().clear();
         self.reader.dismissed_updates.lock().roll_back(0);
         let mut state = self.state.lock();
         *state = State {

@@ -59,6 +59,7 @@ pub(crate) struct Reader {
     /// The tables that the transaction has locked other writers out of.
     pub lockouts: Mutex<Vec<Lockout>>,
     pub dismissed_updates: Mutex<DismissedUpdates>,
+    pub names: Mutex<BTreeMap<siding_store::NodeId, String>>,
 }
 
 /// What a snapshot asks of the database that it was taken from.

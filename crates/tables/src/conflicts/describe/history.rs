@@ -2,28 +2,30 @@
 //!
 //! A value has the name and the type that its column has now, or had when it was dropped, so that SQL can put it back.
 
+use std::collections::hash_map::Entry;
+
 use foldhash::HashMap;
-use siding_members::Roster;
 use siding_store::{
-    ColumnId, HistoryEntry, HistorySearch, HistoryValue, NodeId, Operation, RowId, RowKey, TableId,
-    Version,
+    ColumnId, HistoryEntry, HistorySearch, HistoryValue, HybridTimestamp, Operation, RowId, RowKey, TableId,
+    Version, WriterId,
 };
 use siding_values::{Json, Result, Value};
 
 use super::{Describer, to_json};
-use crate::errors::{from_members, from_store};
+use crate::errors::from_store;
 use crate::read::snapshot::Snapshot;
 use crate::schema::catalog::{Column, Oid};
 use crate::time::timestamp;
 
 /// One row of `siding.history`.
 pub struct HistoryRow {
-    pub transaction: Version,
+    /// `None` for what a peer's DDL has erased or converted.
+    pub transaction_id: Option<String>,
     /// timestamptz.
     pub applied_at: Value,
-    /// timestamptz.
+    /// timestamptz, or NULL if there is no id.
     pub written_at: Value,
-    pub written_by: String,
+    pub written_by: Option<String>,
     pub table: Oid,
     pub table_name: Option<String>,
     pub row_id: RowId,
@@ -35,6 +37,21 @@ pub struct HistoryRow {
     pub has_won: bool,
 }
 
+/// How users name a transaction.
+pub(crate) fn transaction_id(Version { time, author }: Version) -> String {
+    format!("{:x}-{:016x}", time.micros, author.0)
+}
+
+/// The transaction that an id names, if it is well formed.
+pub fn parse_transaction_id(id: &str) -> Option<Version> {
+    let (micros, author) = id.split_once('-')?;
+    let micros = u64::from_str_radix(micros, 16).ok().filter(|it| *it != 0)?;
+    Some(Version {
+        time: HybridTimestamp::at(micros),
+        author: WriterId(u64::from_str_radix(author, 16).ok()?),
+    })
+}
+
 /// Reads the history in bounded memory, however long it is.
 pub struct HistoryRows {
     snapshot: Snapshot,
@@ -42,7 +59,7 @@ pub struct HistoryRows {
     wants_data: bool,
     /// `None` for the cells that are no column's values, such as the marks that migrations leave.
     columns: HashMap<(TableId, ColumnId), Option<Column>>,
-    authors: HashMap<NodeId, String>,
+    authors: HashMap<WriterId, Option<String>>,
 }
 
 impl Snapshot {
@@ -61,7 +78,7 @@ impl Snapshot {
 impl HistoryRows {
     /// The next row, in the order of applying.
     pub fn advance(&mut self) -> Result<Option<HistoryRow>> {
-        while let Some((mut entry, applied_at)) = self.entries.advance().map_err(from_store)? {
+        while let Some((mut entry, applied)) = self.entries.advance().map_err(from_store)? {
             self.snapshot.reader.interrupt.check()?;
             let table = entry.key.table;
             entry.values.retain(|value| {
@@ -73,46 +90,58 @@ impl HistoryRows {
                 column.or_insert_with(find).is_some()
             });
             let is_changed = |value: &HistoryValue| value.old != value.new;
-            if entry.operation != Operation::Update || entry.values.iter().any(is_changed) {
-                return self.row(&entry, applied_at).map(Some);
-            }
+            let has_change = entry.values.iter().any(is_changed);
+            let operation = match entry.operation {
+                Operation::Insert => "insert",
+                Operation::Delete => "delete",
+                Operation::Dismissal if has_change => "delete",
+                Operation::Update | Operation::LostUpdate if has_change => "update",
+                _ => continue,
+            };
+            return self.row(&entry, operation, applied.at).map(Some);
         }
         Ok(None)
     }
 
-    fn row(&mut self, entry: &HistoryEntry, applied_at: u64) -> Result<HistoryRow> {
-        if !self.authors.contains_key(&entry.author) {
-            let name = Roster::new(&self.snapshot.stored).name(entry.author);
-            self.authors
-                .insert(entry.author, name.map_err(from_members)?);
+    fn row(
+        &mut self,
+        entry: &HistoryEntry,
+        operation: &'static str,
+        applied_at: u64,
+    ) -> Result<HistoryRow> {
+        let (describer, writer) = (Describer::new(&self.snapshot), entry.transaction.author);
+        if let Entry::Vacant(name) = self.authors.entry(writer) {
+            name.insert(describer.name_of_writer(writer, entry.scopes.1)?);
         }
-        let describer = Describer::new(&self.snapshot);
+        let has_won = entry.operation != Operation::LostUpdate;
         let (mut old_data, mut new_data) = (Value::Null, Value::Null);
-        if self.wants_data && entry.operation != Operation::Insert {
-            let old = entry.values.iter().map(|it| (it.column, it.old.as_deref()));
+        if self.wants_data && operation != "insert" {
+            // Otherwise a missing value is unknown, and not the column's default.
+            let knows_old = has_won && !(entry.is_partial && operation == "update");
+            let old = entry.values.iter().filter(|it| knows_old || it.old.is_some());
+            let old = old.map(|it| (it.column, it.old.as_deref()));
             old_data = self.data(&describer, entry.key, old.collect());
         }
-        if self.wants_data && entry.operation != Operation::Delete {
-            let written = entry.values.iter().filter(|it| it.new.is_some());
-            let new = written.map(|it| (it.column, it.new.as_deref()));
+        if self.wants_data && operation != "delete" {
+            let is_written = |value: &&HistoryValue| value.new.is_some() || operation == "insert";
+            let new = entry.values.iter().filter(is_written);
+            let new = new.map(|it| (it.column, it.new.as_deref()));
             new_data = self.data(&describer, entry.key, new.collect());
         }
+        let transaction = entry.transaction_id();
+        let time = |micros| Value::TimestampTz(timestamp(micros));
         Ok(HistoryRow {
-            transaction: entry.transaction,
-            applied_at: Value::TimestampTz(timestamp(applied_at)),
-            written_at: Value::TimestampTz(timestamp(entry.transaction.time.micros)),
-            written_by: self.authors[&entry.author].clone(),
+            transaction_id: transaction.map(transaction_id),
+            applied_at: time(applied_at),
+            written_at: transaction.map(|it| time(it.time.micros)).into(),
+            written_by: self.authors[&writer].clone(),
             table: entry.key.table.0,
             table_name: describer.table_name(entry.key.table.0),
             row_id: entry.key.row,
-            operation: match entry.operation {
-                Operation::Insert => "insert",
-                Operation::Update => "update",
-                Operation::Delete => "delete",
-            },
+            operation,
             old_data,
             new_data,
-            has_won: entry.has_won,
+            has_won,
         })
     }
 

@@ -315,6 +315,9 @@ impl Transaction {
             definitions.entry(*oid).or_default().push(change);
         }
         let (mut sweeps, dismissed) = (state.sweeps.clone(), state.dismissed.clone());
+        for (_, record) in &state.undone {
+            crate::derive::undone::write(*record, &mut draft)?;
+        }
         let may_leave_orphans = state.keeps_notes;
         let answered = state.rescoping.answered.clone();
         if !answered.is_empty() {

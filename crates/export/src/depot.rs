@@ -1,0 +1,68 @@
+//! Reading a depot: its tables, and what has changed in one snapshot.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::Result;
+use postgres::error::SqlState;
+use postgres::fallible_iterator::FallibleIterator;
+use postgres::{Client, Transaction};
+
+use crate::table::Table;
+
+/// PostgreSQL may lack a type that is not built in, so its values go as text. An attachment's bytes can be days behind
+/// its row, and nothing must wait for them.
+const TABLES: &str = "
+    SELECT c.oid, n.nspname::text, c.relname::text,
+           coalesce(array_agg(a.name ORDER BY a.number) FILTER (WHERE a.name IS NOT NULL), '{}'),
+           coalesce(array_agg(a.type ORDER BY a.number) FILTER (WHERE a.name IS NOT NULL), '{}')
+    FROM pg_class c
+    JOIN pg_namespace n ON n.oid = c.relnamespace
+    LEFT JOIN (
+        SELECT a.attrelid, a.attnum AS number, a.attname::text AS name,
+               CASE WHEN base.typnamespace = 'pg_catalog'::regnamespace AND base.typname !~ '^_?reg'
+                    THEN format_type(base.oid, CASE WHEN base.oid = t.oid THEN a.atttypmod ELSE t.typtypmod END)
+                    WHEN base.typcategory = 'A' THEN 'text[]'
+                    ELSE 'text' END AS type
+        FROM pg_attribute a
+        JOIN pg_type t ON t.oid = a.atttypid
+        JOIN pg_type base ON base.oid = CASE WHEN t.typtype = 'd' THEN t.typbasetype ELSE t.oid END
+        WHERE a.attnum > 0 AND NOT a.attisdropped AND (a.attrelid, a.attname::text) NOT IN (
+            SELECT objoid, rule ->> 1 FROM pg_seclabel, jsonb_array_elements(label::jsonb) rule
+            WHERE provider = 'siding' AND rule ->> 0 = 'attachment')
+    ) a ON a.attrelid = c.oid
+    WHERE c.relkind = 'r' AND c.relpersistence <> 't' AND n.nspname NOT IN ('pg_catalog', 'information_schema', 'siding')
+    GROUP BY 1, 2, 3 ORDER BY 1";
+
+pub(crate) fn tables(depot: &mut Client) -> Result<Vec<Table>> {
+    let rows = depot.query(TABLES, &[])?;
+    Ok(rows.iter().map(Table::from_row).collect::<Result<_, _>>()?)
+}
+
+/// What has changed since some position, by the [labels](Table::label) of tables.
+#[derive(Default)]
+pub(crate) struct Changes {
+    pub whole_tables: BTreeSet<String>,
+    pub rows: BTreeMap<String, Vec<String>>,
+}
+
+/// `None` if the depot cannot go on from `after`.
+pub(crate) fn changes(snapshot: &mut Transaction, after: &str) -> Result<Option<Changes>> {
+    let mut read = || -> Result<Changes, postgres::Error> {
+        let (mut attempt, mut changes) = (snapshot.transaction()?, Changes::default());
+        let query = "SELECT table_name, row_id::text FROM siding.changes($1)";
+        let mut rows = attempt.query_raw(query, [after])?;
+        while let Some(row) = rows.next()? {
+            match (row.try_get(0)?, row.try_get(1)?) {
+                (table, Some(id)) => changes.rows.entry(table).or_default().push(id),
+                (table, None) => _ = changes.whole_tables.insert(table),
+            }
+        }
+        drop(rows);
+        attempt.commit()?;
+        Ok(changes)
+    };
+    match read() {
+        Err(error) if error.code() == Some(&SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE) => Ok(None),
+        outcome => Ok(Some(outcome?)),
+    }
+}

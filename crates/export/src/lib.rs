@@ -1,0 +1,163 @@
+//! Keeps a PostgreSQL database up to date with a depot, as a client of both.
+//!
+//! Each *round* takes PostgreSQL from one snapshot of the depot to a later one, in one transaction that also stores the feed's
+//! position. So it never shows half of a transaction, and whatever stops, the next round begins where the last one ended.
+//!
+//! The feed only names the rows. Their values go through COPY, which unlike JSON keeps every type's text as it is.
+
+mod depot;
+mod replica;
+mod table;
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use postgres::{Client, Config, IsolationLevel, NoTls, Transaction};
+
+use crate::table::{Table, has_id};
+
+/// So many changed rows are named in one statement.
+const ROWS_AT_ONCE: usize = 10_000;
+/// A server that has been silent for this long is connected to again.
+const PATIENCE: Duration = Duration::from_secs(30);
+
+/// With these, either side reads the text of a value as the other meant it.
+const SETTINGS: &str = "SET search_path = pg_catalog; SET DateStyle = ISO; SET IntervalStyle = postgres; \
+    SET extra_float_digits = 3; SET statement_timeout = 0; SET idle_in_transaction_session_timeout = 0";
+
+/// A session on each side.
+pub struct Export {
+    depot: Client,
+    replica: Client,
+    /// The depot's, as they were before the next round's snapshot.
+    tables: Vec<Table>,
+}
+
+/// How a round has ended.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Round {
+    /// PostgreSQL has all that the depot had when it began.
+    Done {
+        /// The tables that were copied whole.
+        tables: usize,
+        /// The rows that were copied.
+        rows: u64,
+        /// Whether the depot could not go on from PostgreSQL's position.
+        was_lost: bool,
+    },
+    /// It has written nothing, since the schema changed meanwhile or another export passed it.
+    Overtaken,
+}
+
+impl Export {
+    pub fn connect(depot: &Config, replica: &Config) -> Result<Self> {
+        let mut depot = connect(depot).context("could not connect to the depot")?;
+        let has_feed = depot.execute("SELECT siding.feed_position()", &[]);
+        has_feed.context("--from is not a depot with a feed")?;
+        let mut replica = connect(replica).context("could not connect to PostgreSQL")?;
+        replica::prepare(&mut replica).context("could not make the schema siding_export")?;
+        Ok(Self {
+            tables: depot::tables(&mut depot)?,
+            depot,
+            replica,
+        })
+    }
+
+    pub fn round(&mut self) -> Result<Round> {
+        let after = replica::position(&mut self.replica)?;
+        let snapshot = self.depot.build_transaction().read_only(true);
+        let mut snapshot = (snapshot.isolation_level(IsolationLevel::RepeatableRead)).start()?;
+        let position = snapshot.query_one("SELECT siding.feed_position()", &[])?;
+        let position: String = position.try_get(0)?;
+        let (mut tables, mut rows) = (0, 0);
+        if after.as_ref() == Some(&position) {
+            let was_lost = false;
+            return Ok(Round::Done {
+                tables,
+                rows,
+                was_lost,
+            });
+        }
+
+        let mut round = self.replica.transaction()?;
+        if !replica::advance(&mut round, after.as_deref(), &position)? {
+            return Ok(Round::Overtaken);
+        }
+        let changes = after.as_ref().map(|it| depot::changes(&mut snapshot, it));
+        let changes = changes.transpose()?.flatten();
+        let mut copy_all = || -> Result<()> {
+            let reshaped = replica::reshape(&mut round, &self.tables)?;
+            for table in &self.tables {
+                let (label, is_new) = (table.label(), reshaped.contains(&table));
+                let known = changes.as_ref();
+                let known = known.filter(|it| !is_new && !it.whole_tables.contains(&label));
+                let Some(known) = known else {
+                    rows += copy(&mut snapshot, &mut round, table, "true")?;
+                    tables += 1;
+                    continue;
+                };
+                for ids in known.rows.get(&label).iter().flat_map(|it| it.chunks(ROWS_AT_ONCE)) {
+                    rows += copy(&mut snapshot, &mut round, table, &has_id(ids))?;
+                }
+            }
+            Ok(())
+        };
+        let copied = copy_all();
+        snapshot.rollback()?;
+
+        // As in PostgreSQL, the catalogs are in no snapshot. If they were the same before it and afterwards, they were its own.
+        let tables_now = depot::tables(&mut self.depot)?;
+        if std::mem::replace(&mut self.tables, tables_now) != self.tables {
+            return Ok(Round::Overtaken);
+        }
+        copied?;
+        round.commit()?;
+        Ok(Round::Done {
+            tables,
+            rows,
+            was_lost: after.is_some() && changes.is_none(),
+        })
+    }
+}
+
+/// Whether trying again cannot help, since a server has refused a login or a statement for what it is.
+pub fn is_lasting(error: &anyhow::Error) -> bool {
+    // Data, constraints, logins, dependent objects, databases, names and rights, and an object's state.
+    const CLASSES: [&str; 8] = ["0A", "22", "23", "28", "2B", "3D", "42", "55000"];
+    let mut causes = error.chain().filter_map(|it| it.downcast_ref::<postgres::Error>());
+    let state = causes.find_map(postgres::Error::code);
+    state.is_some_and(|state| CLASSES.iter().any(|it| state.code().starts_with(it)))
+}
+
+fn connect(config: &Config) -> Result<Client> {
+    let mut config = config.clone();
+    config
+        .application_name("siding export")
+        .connect_timeout(PATIENCE)
+        .tcp_user_timeout(PATIENCE)
+        .keepalives_idle(PATIENCE / 3)
+        .keepalives_interval(PATIENCE / 6);
+    let mut client = config.connect(NoTls)?;
+    client.batch_execute(SETTINGS)?;
+    Ok(client)
+}
+
+/// Makes the rows that meet `condition` the same as in `snapshot`, and tells how many that has.
+fn copy(
+    snapshot: &mut Transaction,
+    round: &mut Transaction,
+    table: &Table,
+    condition: &str,
+) -> Result<u64> {
+    let (name, columns) = (table.sql_name(), table.sql_columns());
+    let mut copy = || -> Result<u64> {
+        // TRUNCATE would show an empty table to a query whose snapshot is older.
+        round.batch_execute(&format!("DELETE FROM {name} WHERE {condition}"))?;
+        let query = format!("COPY (SELECT {columns} FROM {name} WHERE {condition}) TO STDOUT");
+        let mut reader = snapshot.copy_out(&query)?;
+        let mut writer = round.copy_in(&format!("COPY {name} ({columns}) FROM STDIN"))?;
+        std::io::copy(&mut reader, &mut writer)?;
+        Ok(writer.finish()?)
+    };
+    copy().with_context(|| format!("could not copy the rows of {}", table.label()))
+}

@@ -1,0 +1,93 @@
+//! Writing to PostgreSQL: the copies of the tables, and the schema `siding_export`, which says how far they have come.
+
+use anyhow::{Context, Result};
+use postgres::{Client, Transaction};
+use postgres_protocol::escape::escape_identifier;
+
+use crate::table::Table;
+
+const STATE: &str = "
+    CREATE SCHEMA siding_export;
+    CREATE TABLE siding_export.progress (position text, exported_at timestamptz);
+    INSERT INTO siding_export.progress VALUES (NULL, NULL);
+    CREATE TABLE siding_export.tables (
+        depots_oid oid NOT NULL, schema_name text, table_name text, columns text[] NOT NULL, types text[] NOT NULL,
+        PRIMARY KEY (schema_name, table_name))";
+
+/// Makes the schema `siding_export`, unless it is there.
+pub(crate) fn prepare(client: &mut Client) -> Result<()> {
+    let query = "SELECT to_regclass('siding_export.progress') IS NULL";
+    if client.query_one(query, &[])?.try_get(0)? {
+        client.batch_execute(STATE)?;
+    }
+    Ok(())
+}
+
+/// `None` before the first copy.
+pub(crate) fn position(client: &mut Client) -> Result<Option<String>> {
+    let row = client.query_one("SELECT position FROM siding_export.progress", &[])?;
+    Ok(row.try_get(0)?)
+}
+
+/// False if it is no longer at `from`, since another export has moved it.
+pub(crate) fn advance(round: &mut Transaction, from: Option<&str>, to: &str) -> Result<bool> {
+    let update = "UPDATE siding_export.progress SET position = $2, exported_at = now() WHERE position IS NOT DISTINCT FROM $1";
+    Ok(round.execute(update, &[&from, &to])? == 1)
+}
+
+/// Creates, alters and drops the export's own tables, until they are `wanted`. Gives those whose rows must all be copied.
+pub(crate) fn reshape<'t>(round: &mut Transaction, wanted: &'t [Table]) -> Result<Vec<&'t Table>> {
+    let rows = round.query("TABLE siding_export.tables", &[])?;
+    let present: Vec<_> = rows.iter().map(Table::from_row).collect::<Result<_, _>>()?;
+    let has_name_of = |one: &Table, other: &Table| one.sql_name() == other.sql_name();
+    for table in present.iter().filter(|it| !wanted.contains(it)) {
+        let forget = "DELETE FROM siding_export.tables WHERE (schema_name, table_name) = ($1, $2)";
+        round.execute(forget, &[&table.schema, &table.name])?;
+        if !wanted.iter().any(|it| has_name_of(it, table)) {
+            round.batch_execute(&format!("DROP TABLE IF EXISTS {}", table.sql_name()))?;
+        }
+    }
+    let changed = Vec::from_iter(wanted.iter().filter(|it| !present.contains(it)));
+    for table in &changed {
+        let earlier = present.iter().find(|it| has_name_of(it, table));
+        let defined = define(round, earlier, table);
+        defined.with_context(|| format!("could not make the table {}", table.label()))?;
+    }
+    Ok(changed)
+}
+
+/// A table that is there is altered, so that it keeps the indexes, views and grants that somebody has given it.
+fn define(round: &mut Transaction, earlier: Option<&Table>, table: &Table) -> Result<()> {
+    let name = table.sql_name();
+    if earlier.is_none() {
+        // To create a schema takes a right, even if it is there.
+        let schema = escape_identifier(&table.schema);
+        let query = "SELECT to_regnamespace($1) IS NULL";
+        if round.query_one(query, &[&schema])?.try_get(0)? {
+            round.batch_execute(&format!("CREATE SCHEMA {schema}"))?;
+        }
+        round.batch_execute(&format!("CREATE TABLE {name} (_row_id uuid PRIMARY KEY)"))?;
+    }
+    let had = Vec::from_iter(earlier.into_iter().flat_map(Table::definitions));
+    let has = Vec::from_iter(table.definitions());
+    let mut actions = Vec::new();
+    for (column, _) in had.iter().filter(|it| !has.contains(it)) {
+        actions.push(format!("DROP {}", escape_identifier(column)));
+    }
+    for (column, data_type) in has.iter().filter(|it| !had.contains(it)) {
+        actions.push(format!("ADD {} {data_type}", escape_identifier(column)));
+    }
+    if !actions.is_empty() {
+        round.batch_execute(&format!("ALTER TABLE {name} {}", actions.join(", ")))?;
+    }
+    let Table {
+        oid,
+        schema,
+        name,
+        columns,
+        types,
+    } = table;
+    let insert = "INSERT INTO siding_export.tables VALUES ($1, $2, $3, $4, $5)";
+    round.execute(insert, &[oid, schema, name, columns, types])?;
+    Ok(())
+}

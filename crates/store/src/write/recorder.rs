@@ -1,0 +1,490 @@
+//! Making the history's entries, from each row as it was stored and as a change leaves it.
+//!
+//! Every change to a row comes through here, so none can be missed. A cell says which transaction wrote it. An erasure or a
+//! conversion keeps the version of the write that it is about, and so is known to be a transaction's only on that one's own node.
+
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use siding_crdt::{
+    BlobId, BlobRef, Cell, ColumnId, Document, HybridTimestamp, Location, RowKey, ScopeId,
+    ScopeSet, TableId, Version,
+};
+use smallvec::SmallVec;
+
+use crate::history::page::{HistoryEntry, HistoryValue, Operation, Page};
+use crate::keys::Sink;
+use crate::read::schema::Schema;
+use crate::write::recording::Recording;
+
+/// A search reads whole pages.
+const PAGE_BYTES: u64 = 16 << 10;
+
+/// What the schema says of the table whose rows are being recorded.
+struct Columns {
+    table: TableId,
+    /// `None` if it has no history.
+    all: Option<Vec<ColumnId>>,
+    key: Vec<ColumnId>,
+}
+
+/// A row on its way from `old` to `new`.
+#[derive(Clone, Copy)]
+struct Row<'r> {
+    key: RowKey,
+    old: &'r Document,
+    new: &'r Document,
+    scopes: (ScopeId, ScopeId),
+    /// The transaction of this node's client that writes it, if any.
+    client: Option<Version>,
+}
+
+/// One column that one transaction has changed.
+struct Write<'r> {
+    operation: Operation,
+    transaction: Version,
+    column: ColumnId,
+    old: Option<&'r Cell>,
+    new: Option<&'r Cell>,
+}
+
+type Writes<'r> = SmallVec<[Write<'r>; 8]>;
+
+/// Fills pages with the rows that one thread writes. Each row comes once, and neighbours should come together.
+pub(crate) struct Recorder<'a> {
+    recording: Arc<Recording<'a>>,
+    /// Those that the node shows both before and after the change. The rows of any other only come or go.
+    scopes: ScopeSet,
+    /// In a group commit, the rows that clients write, each with its transaction.
+    clients: HashMap<RowKey, Version>,
+    /// No page of this recorder's has a lower serial.
+    first_serial: u32,
+    columns: Option<Columns>,
+    page: Page,
+    /// The old large values in `page`, and what they count for.
+    blobs: Vec<BlobId>,
+    cost_of_blobs: u64,
+    has_clients_values: bool,
+    /// Of the entry that is being made.
+    values: Vec<u8>,
+    deletes: HashMap<(Version, TableId), u64>,
+}
+
+impl<'a> Recorder<'a> {
+    /// `None` if it would record nothing.
+    pub fn new(
+        recording: &Arc<Recording<'a>>,
+        scopes: ScopeSet,
+        clients: HashMap<RowKey, Version>,
+    ) -> Option<Self> {
+        let has_client = recording.client.get().is_some() || !clients.is_empty();
+        let is_needed = (recording.is_of_everything || has_client) && !recording.is_first_copy();
+        is_needed.then(|| Self {
+            first_serial: recording.next_serial(),
+            recording: Arc::clone(recording),
+            scopes,
+            clients,
+            columns: None,
+            page: Page::default(),
+            blobs: Vec::new(),
+            cost_of_blobs: 0,
+            has_clients_values: false,
+            values: Vec::new(),
+            deletes: HashMap::default(),
+        })
+    }
+
+    /// Takes in that the row `key` goes from `old` to `new`, under `schema`.
+    pub fn row(
+        &mut self,
+        schema: &dyn Schema,
+        (key, old, new): (RowKey, &Document, &Document),
+        sink: &mut impl Sink,
+    ) {
+        if old.is_empty()
+            && let Some(root) = plain_insert(key, new)
+        {
+            return self.insert(schema, key, root.scope, root.version, sink);
+        }
+        let client = self.recording.client.get();
+        let client = client.or_else(|| self.clients.get(&key)).copied();
+        let is_wanted = self.recording.is_of_everything || (client.is_some() && !old.is_empty());
+        let (before, after) = (held_in(old), held_in(new));
+        let Some(scopes) = before.or(after).zip(after.or(before)) else {
+            return;
+        };
+        let is_shown = self.scopes.contains(scopes.0) && self.scopes.contains(scopes.1);
+        if !is_wanted || !is_shown || !self.look_at_table(schema, key.table) {
+            return;
+        }
+        let row = Row {
+            key,
+            old,
+            new,
+            scopes,
+            client,
+        };
+        if old.is_empty() {
+            self.arrival(row);
+        } else {
+            self.change(row);
+        }
+        self.close_page_if_full(sink);
+    }
+
+    /// The same for a new row that is all as the transaction `version` inserted it.
+    #[inline]
+    pub fn insert(
+        &mut self,
+        schema: &dyn Schema,
+        key: RowKey,
+        scope: ScopeId,
+        version: Version,
+        sink: &mut impl Sink,
+    ) {
+        if self.recording.is_of_everything
+            && self.scopes.contains(scope)
+            && self.look_at_table(schema, key.table)
+        {
+            self.page.push(&HistoryEntry {
+                key,
+                transaction: version,
+                operation: Operation::Insert,
+                is_partial: false,
+                scopes: (scope, scope),
+                values: &[],
+            });
+            self.close_page_if_full(sink);
+        }
+    }
+
+    /// The same as [`Self::row`] for one that an earlier recorder of the step may have had.
+    pub fn row_again(
+        &mut self,
+        schema: &dyn Schema,
+        row: (RowKey, &Document, &Document),
+        sink: &mut impl Sink,
+    ) {
+        self.recording.void(row.0, self.first_serial, sink);
+        let counted = std::mem::take(&mut self.deletes);
+        self.row(schema, row, sink);
+        self.deletes = counted;
+    }
+
+    /// Writes the last page.
+    pub fn finish(mut self, sink: &mut impl Sink) {
+        self.close_page(sink);
+        self.recording.add_deletes(self.deletes);
+    }
+
+    /// Tells whether the table has a history.
+    #[inline]
+    fn look_at_table(&mut self, schema: &dyn Schema, table: TableId) -> bool {
+        if table < TableId::FIRST_USER {
+            return false;
+        }
+        self.columns.take_if(|it| it.table != table);
+        let columns = self.columns.get_or_insert_with(|| {
+            // The change may drop the table, or create it.
+            let before = &*self.recording.schema_before;
+            let is_new = before.history_columns(table).is_some_and(|it| it.is_empty());
+            let schema = if is_new { schema } else { before };
+            Columns {
+                table,
+                all: schema.history_columns(table),
+                key: schema.key_columns(table),
+            }
+        });
+        columns.all.is_some()
+    }
+
+    /// A row that the node has never had, and that has changed since its insert.
+    fn arrival(&mut self, row: Row) {
+        let new = row.new;
+        if new.is_deleted() {
+            if new.has_root() && new.successor(row.key).is_none() {
+                self.push(row, Operation::DeleteOfUnknownRow, row.deleter(), true);
+            }
+            return self.push_writes(row, row.writes(true));
+        }
+        let Some(root) = new.cell(ColumnId::LOCATION).filter(|_| new.is_here()) else {
+            return;
+        };
+        let birthplace = Location::decode(&root.value).map_or(root.scope, |it| it.scope);
+        if !self.scopes.contains(birthplace) || is_successor(root, new) {
+            return self.push(row, Operation::Passage, root.version, false);
+        }
+        let scopes = (birthplace, row.scopes.1);
+        self.push(Row { scopes, ..row }, Operation::Insert, root.version, false);
+        let mut writes = row.writes(false);
+        writes.retain(|it| it.transaction != root.version && it.transaction.time.micros != 0);
+        self.push_writes(row, writes);
+    }
+
+    fn change(&mut self, row: Row) {
+        let (old, new) = (row.old, row.new);
+        // A live set takes a row away with no word of its delete.
+        let (was_deleted, is_deleted) = (old.is_deleted(), new.is_deleted() || new.is_empty());
+        let was_visible = !was_deleted && old.is_here();
+        let is_visible = !is_deleted && new.is_here();
+        // A row that is inserted anew loses nothing.
+        let has_successor = is_deleted && !was_deleted && new.successor(row.key).is_some();
+        let is_delete = is_deleted && !was_deleted && (was_visible || row.client.is_some());
+        if is_delete && !has_successor {
+            self.delete(row);
+        } else if was_visible != is_visible {
+            self.push(row, Operation::Passage, Version::PENDING, false);
+        }
+
+        let mut writes = row.writes(is_deleted);
+        writes.retain(|write| match write.operation {
+            Operation::LostUpdate => self.recording.is_of_everything,
+            Operation::Dismissal => was_deleted && row.client.is_some(),
+            _ => true,
+        });
+        self.push_writes(row, writes);
+    }
+
+    fn delete(&mut self, row: Row) {
+        let (deleter, root) = (row.deleter(), root_of(row.old));
+        if Some(deleter) != row.client && deleter.time.micros != 0 {
+            *self.deletes.entry((deleter, row.key.table)).or_default() += 1;
+        }
+        for cell in row.old.columns().filter(|cell| !cell.erased) {
+            self.add_value(row.key, cell.column, (Some(cell), None), root);
+        }
+        // A column with no cell has its default. Only now is it known which columns the row has.
+        let columns = self.columns.take().expect(LOOKED_AT);
+        for column in columns.all.iter().flatten() {
+            if row.old.cell(*column).is_none() {
+                self.add_value(row.key, *column, (None, None), root);
+            }
+        }
+        self.columns = Some(columns);
+
+        let was_never_here = |erasure: &Cell| {
+            let time = |cell: &Cell| cell.version.time;
+            erasure.erased
+                && erasure.column < ColumnId::SUCCESSOR
+                && row.old.cell(erasure.column).map(time) != Some(time(erasure))
+        };
+        let is_partial = row.client.is_none() && row.new.columns().any(was_never_here);
+        self.push(row, Operation::Delete, deleter, is_partial);
+    }
+
+    /// Adds an entry for each transaction among `writes`.
+    fn push_writes(&mut self, row: Row, mut writes: Writes) {
+        if writes.is_empty() {
+            return;
+        }
+        // Of a row that came with later writes, nobody knows what those replaced.
+        let is_partial = row.old.is_empty();
+        let (root, known) = (root_of(row.old), if is_partial { row.new } else { row.old });
+        let columns = self.columns.take().expect(LOOKED_AT);
+        let entry = |write: &Write| (write.transaction, write.operation);
+        writes.sort_by_key(entry);
+        for writes in writes.chunk_by(|one, next| entry(one) == entry(next)) {
+            let (transaction, operation) = entry(&writes[0]);
+            for write in writes {
+                let root = root.filter(|_| operation == Operation::Update);
+                self.add_value(row.key, write.column, (write.old, write.new), root);
+            }
+            for &column in &columns.key {
+                if writes.iter().all(|write| write.column != column) {
+                    let cell = known.cell(column);
+                    let new = cell.filter(|_| operation != Operation::Dismissal);
+                    self.add_value(row.key, column, (cell, new), None);
+                }
+            }
+            self.push(row, operation, transaction, is_partial);
+        }
+        self.columns = Some(columns);
+    }
+
+    /// `root` is the row's insert, if `old` may be as that left it.
+    #[inline]
+    fn add_value(
+        &mut self,
+        key: RowKey,
+        column: ColumnId,
+        (old, new): (Option<&Cell>, Option<&Cell>),
+        root: Option<Version>,
+    ) {
+        if let Some(reference) = old.and_then(|cell| BlobRef::decode(&cell.value)) {
+            let blob = reference.id(key);
+            self.cost_of_blobs += self.recording.cost_of(&blob);
+            self.blobs.push(blob);
+        }
+        let value = HistoryValue {
+            column,
+            old: old.map(|cell| &cell.value[..]),
+            new: new.map(|cell| &cell.value[..]),
+            was_inserted: root.is_some_and(|root| old.is_none_or(|cell| cell.version == root)),
+        };
+        value.encode(&mut self.values);
+    }
+
+    /// Adds an entry, with the values that have been added since the last.
+    fn push(&mut self, row: Row, operation: Operation, transaction: Version, is_partial: bool) {
+        self.has_clients_values |= row.client == Some(transaction) && !self.values.is_empty();
+        self.page.push(&HistoryEntry {
+            key: row.key,
+            transaction,
+            operation,
+            is_partial,
+            scopes: row.scopes,
+            values: &self.values,
+        });
+        self.values.clear();
+    }
+
+    #[inline]
+    fn close_page_if_full(&mut self, sink: &mut impl Sink) {
+        if self.page.bytes.len() as u64 + self.cost_of_blobs >= PAGE_BYTES {
+            self.close_page(sink);
+        }
+    }
+
+    fn close_page(&mut self, sink: &mut impl Sink) {
+        let blobs = (&self.blobs[..], self.cost_of_blobs);
+        let is_kept = self.page.entries == 0 || self.recording.add_page(&self.page, blobs, sink);
+        if !is_kept && self.has_clients_values {
+            self.recording.note_lack_of_clients_values();
+        }
+        self.page.clear();
+        self.blobs.clear();
+        (self.cost_of_blobs, self.has_clients_values) = (0, false);
+    }
+}
+
+const LOOKED_AT: &str = "a row's table is looked at first";
+
+impl<'r> Row<'r> {
+    /// Each value that the row gains or loses, or that has arrived beaten.
+    fn writes(&self, is_deleted: bool) -> Writes<'r> {
+        let mut writes = Writes::new();
+        let mut old_cells = self.old.columns().peekable();
+        for cell in self.new.columns() {
+            while old_cells.next_if(|it| it.column < cell.column).is_some() {}
+            let old = old_cells.next_if(|it| it.column == cell.column);
+            let (old, new) = (old.filter(|it| !it.erased), (!cell.erased).then_some(cell));
+            if old.map(|it| it.version) == new.map(|it| it.version) {
+                continue;
+            }
+            let operation = match new {
+                _ if !is_deleted => Operation::Update,
+                Some(_) => Operation::LostUpdate,
+                None => Operation::Dismissal,
+            };
+            writes.push(Write {
+                operation,
+                transaction: self.author_of(cell),
+                column: cell.column,
+                old: old.filter(|_| operation != Operation::LostUpdate),
+                new,
+            });
+        }
+
+        // Both lists have one order, so the search for a rival that is not new ends at once.
+        let mut old_rivals = self.old.rivals();
+        for cell in self.new.rivals().iter().filter(|cell| cell.is_change()) {
+            let is_same = |it: &Cell| (it.column, it.version) == (cell.column, cell.version);
+            if let Some(place) = old_rivals.iter().position(is_same) {
+                old_rivals = &old_rivals[place + 1..];
+            } else if self.is_new_loser(cell, &writes) {
+                writes.push(Write {
+                    operation: Operation::LostUpdate,
+                    transaction: self.author_of(cell),
+                    column: cell.column,
+                    old: None,
+                    new: Some(cell),
+                });
+            }
+        }
+        writes
+    }
+
+    /// A rival may have won until now, or be a copy that a move has made.
+    fn is_new_loser(&self, rival: &Cell, writes: &Writes) -> bool {
+        let is_same = |it: &Cell| (it.column, it.version) == (rival.column, rival.version);
+        self.new.has_fragment(rival.scope)
+            && !self.old.all_cells().any(is_same)
+            && !writes.iter().filter_map(|write| write.new).any(is_same)
+    }
+
+    fn deleter(&self) -> Version {
+        let delete = self.new.cell(ColumnId::DELETED);
+        delete.map_or(Version::PENDING, |cell| self.author_of(cell))
+    }
+
+    /// The transaction that has made `cell` what it is. If that is not known, it has no time.
+    #[inline]
+    fn author_of(&self, cell: &Cell) -> Version {
+        if !cell.erased && cell.version.author == cell.place.writer {
+            return cell.version.transaction();
+        }
+        self.client.unwrap_or_else(|| {
+            if cell.erased || is_derived(cell, self.new) {
+                Version {
+                    time: HybridTimestamp::at(0),
+                    author: cell.place.writer,
+                }
+            } else {
+                cell.version.transaction()
+            }
+        })
+    }
+}
+
+/// The location of a row that is all as its insert left it.
+#[inline]
+fn plain_insert(key: RowKey, row: &Document) -> Option<&Cell> {
+    let (root, values) = row.cells().split_first()?;
+    let is_inserted = |cell: &Cell| {
+        cell.place == root.place
+            && cell.scope == root.scope
+            && cell.version == root.version
+            && cell.column.is_user()
+            && !cell.erased
+    };
+    let is_plain = root.column == ColumnId::LOCATION
+        && row.rivals().is_empty()
+        && values.iter().all(is_inserted)
+        && key.row.is_born_in(root.scope);
+    is_plain.then_some(root)
+}
+
+fn root_of(row: &Document) -> Option<Version> {
+    row.cell(ColumnId::LOCATION).map(|root| root.version)
+}
+
+/// Whether `cell` is no transaction's own write: a default that was filled in, a yielding delete, or a conversion.
+fn is_derived(cell: &Cell, row: &Document) -> bool {
+    let Version { time, author } = cell.version;
+    let is_relative = |other: &Cell| {
+        let is_near = author.0.abs_diff(other.version.author.0) <= Version::CONVERSIONS_MAX as u64;
+        other.version.time == time && other.version.author != author && is_near
+    };
+    time <= Version::YIELDING.time
+        || (cell.version.sources().skip(1)).any(|it| it.author == cell.place.writer)
+        || row.all_cells().any(|other| is_relative(other) && (other.erased || other.version < cell.version))
+}
+
+/// Whether the row was inserted with another's values, which keep their versions.
+fn is_successor(root: &Cell, row: &Document) -> bool {
+    let is_copy = |cell: &Cell| {
+        cell.place == root.place && cell.version != root.version && !is_derived(cell, row)
+    };
+    root.version.author == root.place.writer && row.columns().any(is_copy)
+}
+
+/// A row can leave the node's scopes between a statement and its commit. Its values here are then those of the scope that it left.
+fn held_in(row: &Document) -> Option<ScopeId> {
+    match row.cells().first() {
+        Some(cell) if !row.has_fragments() => Some(cell.scope),
+        _ => match row.location_cell() {
+            Some(pointer) if !row.is_here() => Some(pointer.scope),
+            _ => row.scope(),
+        },
+    }
+}

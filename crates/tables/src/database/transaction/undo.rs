@@ -1,0 +1,337 @@
+//! `siding.undo`: taking back what one transaction did, by ordinary writes that its entries in the history call for.
+//!
+//! A value is taken back only if it is still that transaction's, or if another undo has put it back. So transactions can be
+//! undone one after another, the latest first. A deleted row is inserted anew, since nothing undoes a delete.
+
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use siding_store::{
+    Attempt, BlobRef, CellValue, HistoryEntry, HistorySearch, HistoryValue, Operation, RowKey,
+    ScopeId, Version,
+};
+use siding_values::{Context, Error, Result, Value, error};
+
+use super::{Locked, LockedRow, Transaction};
+use crate::conflicts::transaction_id;
+use crate::database::locks::{RowLock, Subject, TableLock, Wait};
+use crate::derive::undone;
+use crate::errors::from_store;
+use crate::read::snapshot::Snapshot;
+use crate::schema::catalog::{Catalog, Oid, Table};
+use crate::schema::large;
+use crate::schema::late_defaults::FILLED_AT;
+use crate::schema::layout::Decoder;
+use crate::schema::row_version::{RowVersion, push_change};
+
+/// One transaction that is being undone.
+struct Undo<'a> {
+    by: &'a Transaction,
+    context: &'a dyn Context,
+    transaction: Version,
+    undoers: BTreeSet<Version>,
+    /// What the client is to be warned of, each with the number of rows.
+    shortfalls: BTreeMap<Shortfall, u64>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Shortfall {
+    NeverHere,
+    DroppedTable,
+    MissingBytes,
+}
+
+impl Shortfall {
+    fn warning(self, rows: u64) -> String {
+        let reason = match self {
+            Self::NeverHere => {
+                "had values that never reached this depot, and that are only in siding.history of the node which replaced them"
+            }
+            Self::DroppedTable => "are of a table that has been dropped, and stay as they are",
+            Self::MissingBytes => "had a large value that this depot lacks, and have NULL for it",
+        };
+        format!("{rows} of the transaction's rows {reason}")
+    }
+}
+
+impl Transaction {
+    /// `siding.undo`. Tells how many rows it has written.
+    pub fn undo(&self, transaction: Version, context: &dyn Context) -> Result<u64> {
+        self.hold_schema()?;
+        self.note_attempt(Attempt::Rows);
+        // The sessions of one depot share its right.
+        let record = undone::key(transaction, None);
+        self.acquire(Subject::Row(record.row), RowLock::Update, Wait::Block)?;
+        let entries = self.entries_to_undo(transaction)?;
+        let scopes = BTreeSet::from_iter(entries.iter().map(|entry| Some(entry.scopes.0)));
+
+        let mut undo = Undo {
+            by: self,
+            context,
+            transaction,
+            undoers: undone::undoers(&self.latest().stored)?,
+            shortfalls: BTreeMap::new(),
+        };
+        let checks = self.start_writing();
+        let rows = undo.take_back(entries)?;
+        self.check_constraints(checks)?;
+
+        let shortfalls = undo.shortfalls.into_iter();
+        let warnings = shortfalls.map(|(shortfall, rows)| shortfall.warning(rows));
+        self.state.lock().warnings.extend(warnings);
+        if rows > 0 {
+            let tick = self.connection.0.take_tick(0);
+            for scope in scopes.into_iter().chain([None]) {
+                let key = undone::key(transaction, scope);
+                if !self.has_undone(key)? {
+                    self.state.lock().undone.push((tick, key));
+                }
+            }
+        }
+        Ok(rows)
+    }
+
+    fn has_undone(&self, record: RowKey) -> Result<bool> {
+        let is_own = self.state.lock().undone.iter().any(|it| it.1 == record);
+        Ok(is_own || undone::has(&self.latest().stored, record)?)
+    }
+
+    /// Those of the scopes in which the transaction has not been undone.
+    fn entries_to_undo(&self, transaction: Version) -> Result<Vec<HistoryEntry>> {
+        let search = HistorySearch {
+            row: None,
+            transaction: Some(transaction),
+            wants_inserted_values: true,
+        };
+        let mut history = self.latest().stored.history(search).map_err(from_store)?;
+        let (mut entries, mut is_whole) = (Vec::new(), true);
+        let mut is_done_in = BTreeMap::<ScopeId, bool>::new();
+        while let Some((entry, applied)) = history.advance().map_err(from_store)? {
+            self.reader.interrupt.check()?;
+            let scope = entry.scopes.0;
+            if let Entry::Vacant(is_done) = is_done_in.entry(scope) {
+                is_done.insert(self.has_undone(undone::key(transaction, Some(scope)))?);
+            }
+            if !is_done_in[&scope] {
+                is_whole &= applied.is_whole;
+                entries.push(entry);
+            }
+        }
+        if is_done_in.is_empty() && !self.has_undone(undone::key(transaction, None))? {
+            return Err(unknown_transaction(&transaction_id(transaction)));
+        }
+        if !is_whole {
+            let warning = "siding.history may lack some of the transaction's rows, which then stay as they are";
+            self.state.lock().warnings.push(warning.to_owned());
+        }
+        Ok(entries)
+    }
+}
+
+/// The error for an id that is not in the history.
+pub fn unknown_transaction(id: &str) -> Error {
+    let error = error!(
+        UNDEFINED_OBJECT,
+        "transaction \"{id}\" is not in this depot's history"
+    );
+    error.with_hint("The ids are in siding.history.transaction_id.")
+}
+
+impl Undo<'_> {
+    fn take_back(&mut self, mut entries: Vec<HistoryEntry>) -> Result<u64> {
+        let mut depths = BTreeMap::new();
+        for table in BTreeSet::from_iter(entries.iter().map(|entry| entry.key.table.0)) {
+            (self.by).lock_table(table, TableLock::RowExclusive, Wait::Block)?;
+            depth_of(&self.by.catalog(), table, &mut depths);
+        }
+        // Keys are freed before they are taken, and a row comes after the parent that it takes its scope from.
+        entries.sort_by_key(|it| (it.operation, depths[&it.key.table.0], it.key));
+        entries.dedup_by_key(|it| (it.operation, it.key));
+
+        let (catalog, snapshot, mut rows) = (self.by.catalog(), self.by.snapshot(), 0);
+        for entry in entries {
+            self.by.reader.interrupt.check()?;
+            let Some(table) = catalog.table(entry.key.table.0) else {
+                self.note(Shortfall::DroppedTable);
+                continue;
+            };
+            if entry.is_partial && entry.operation != Operation::LostUpdate {
+                self.note(Shortfall::NeverHere);
+            }
+            rows += u64::from(match entry.operation {
+                Operation::Insert => self.delete_again(&snapshot, table, &entry)?,
+                Operation::Update if !entry.is_partial => self.revert(&snapshot, table, &entry)?,
+                Operation::Delete => self.insert_again(table, &entry)?,
+                _ => false,
+            });
+        }
+        Ok(rows)
+    }
+
+    fn note(&mut self, shortfall: Shortfall) {
+        *self.shortfalls.entry(shortfall).or_default() += 1;
+    }
+
+    fn delete_again(
+        &mut self,
+        snapshot: &Snapshot,
+        table: &Arc<Table>,
+        insert: &HistoryEntry,
+    ) -> Result<bool> {
+        let Some(row) = self.lock(snapshot, table, insert, RowLock::Update)? else {
+            return Ok(false);
+        };
+        let is_unchanged = self.columns_as_left(&row, insert)?.len() == table.layout.cells.len();
+        if is_unchanged {
+            self.by.delete(table, &row)?;
+        }
+        Ok(is_unchanged)
+    }
+
+    fn revert(
+        &mut self,
+        snapshot: &Snapshot,
+        table: &Arc<Table>,
+        update: &HistoryEntry,
+    ) -> Result<bool> {
+        let Some(row) = self.lock(snapshot, table, update, RowLock::NoKeyUpdate)? else {
+            return Ok(false);
+        };
+        let mut old = self.old_values(table, update)?;
+        let (mut values, mut is_changed) = (row.values.clone(), false);
+        for position in self.columns_as_left(&row, update)? {
+            let cell = table.columns[position].storage.cell;
+            if (update.values.iter()).any(|it| it.column == cell && it.old != it.new) {
+                values[position] = std::mem::take(&mut old[position]);
+                is_changed = true;
+            }
+        }
+        if is_changed {
+            self.by.update(table, &row, &mut values, self.context)?;
+        }
+        Ok(is_changed)
+    }
+
+    fn insert_again(&mut self, table: &Arc<Table>, delete: &HistoryEntry) -> Result<bool> {
+        let mut values = self.old_values(table, delete)?;
+        self.by.insert(table, &mut values, self.context)?;
+        Ok(true)
+    }
+
+    /// `None` if the row has been deleted since.
+    fn lock(
+        &self,
+        snapshot: &Snapshot,
+        table: &Arc<Table>,
+        entry: &HistoryEntry,
+        mode: RowLock,
+    ) -> Result<Option<LockedRow>> {
+        let row = entry.key.row;
+        if snapshot.version(table, row)?.is_none() {
+            return Ok(None);
+        }
+        Ok(
+            match self.by.lock_row(snapshot, table, row, mode, Wait::Block)? {
+                Locked::Same(row) | Locked::Changed(row) => Some(row),
+                Locked::Deleted | Locked::WrittenHere | Locked::Skipped => None,
+            },
+        )
+    }
+
+    /// The positions of the columns that have not changed since the entry's transaction. Only the entry's own are sure to be right.
+    fn columns_as_left(&self, row: &LockedRow, entry: &HistoryEntry) -> Result<Vec<usize>> {
+        let (table, stored) = (&row.table, row.version.seen()?);
+        let (mut written, mut positions) = (None, Vec::new());
+        let is_its = |version: Version| {
+            let mut sources = version.sources().map(Version::transaction);
+            version.time == FILLED_AT || sources.any(|it| it == self.transaction)
+        };
+        for &(column, position) in &table.layout.cells {
+            let version = stored.cell(column).map(|cell| cell.version);
+            let is_undoers = |it: Version| !is_its(it) && self.undoers.contains(&it.transaction());
+            let may_be_put_back =
+                row.version.change(column).is_some() || version.is_some_and(is_undoers);
+            let is_as_left = if may_be_put_back {
+                if written.is_none() {
+                    written = Some(decode(table, entry, |value| value.new.as_ref())?);
+                }
+                (written.as_ref()).is_some_and(|it| it[position].is_identical(&row.values[position]))
+            } else {
+                version.is_none_or(is_its)
+            };
+            if is_as_left {
+                positions.push(position);
+            }
+        }
+        Ok(positions)
+    }
+
+    /// A row with the entry's old values, as its table reads them now.
+    fn old_values(&mut self, table: &Arc<Table>, entry: &HistoryEntry) -> Result<Vec<Value>> {
+        let old = |cell| {
+            let value = entry.values.iter().find(|it| it.column == cell);
+            value.and_then(|it| it.old.as_deref())
+        };
+        for column in &table.columns {
+            let mut cells = column.storage.history.cells(column.oid);
+            let fits = match old(column.storage.cell) {
+                Some(bytes) => BlobRef::decode(bytes).is_some() || column.try_read(bytes).is_ok(),
+                None => cells.all(|(former, _)| old(former).is_none()),
+            };
+            if !fits {
+                let error = error!(
+                    OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "column \"{}\" of relation \"{}\" has changed its type, and cannot take its old value",
+                    column.name,
+                    table.name
+                );
+                return Err(error.with_hint("Put the values of siding.history back with SQL."));
+            }
+        }
+        let mut values = decode(table, entry, |value| value.old.as_ref())?;
+        let mut lacks_bytes = false;
+        for (value, column) in values.iter_mut().zip(&table.columns) {
+            if column.generated.is_some() {
+                *value = Value::Null;
+            } else if matches!(value, Value::Large(large) if !large::is_local(large)) {
+                (*value, lacks_bytes) = (Value::Null, true);
+            }
+        }
+        if lacks_bytes {
+            self.note(Shortfall::MissingBytes);
+        }
+        Ok(values)
+    }
+}
+
+/// The row that has one side of an entry's values, and no other cells.
+fn decode(
+    table: &Arc<Table>,
+    entry: &HistoryEntry,
+    side: fn(&HistoryValue) -> Option<&CellValue>,
+) -> Result<Vec<Value>> {
+    let mut cells = Vec::new();
+    for value in &entry.values {
+        if let Some(bytes) = side(value) {
+            push_change(&mut cells, value.column, |out| out.extend_from_slice(bytes));
+        }
+    }
+    let mut decoder = Decoder::all(table);
+    decoder.make_lazy();
+    decoder.row(entry.key.row, &RowVersion::default().changed(&mut cells))
+}
+
+/// How long the longest chain of foreign keys from a table is. A cycle ends where it closes.
+fn depth_of(catalog: &Catalog, oid: Oid, depths: &mut BTreeMap<Oid, usize>) -> usize {
+    if let Some(depth) = depths.get(&oid) {
+        return *depth;
+    }
+    depths.insert(oid, 0);
+    let mut depth = 0;
+    for (_, key) in catalog.table(oid).iter().flat_map(|it| it.foreign_keys()) {
+        depth = depth.max(1 + depth_of(catalog, key.parent, depths));
+    }
+    depths.insert(oid, depth);
+    depth
+}
