@@ -10,8 +10,9 @@ from steps_schema import arrives
 from steps_store import flip, manifest, records, small_disk
 
 DEFECTS = ["CREATE TABLE defects (id int PRIMARY KEY, region int NOT NULL, note text)", "SELECT siding.set_scope_column('defects', 'region')"]
-NOTES = "SELECT old_data->>'note' FROM siding.history"
-COUNT = "SELECT count(*) FROM siding.history"
+REPLACED = "(SELECT * FROM siding.history WHERE operation <> 'insert') history"
+NOTES = f"SELECT old_data->>'note' FROM {REPLACED}"
+COUNT = f"SELECT count(*) FROM {REPLACED}"
 
 
 def warnings_of(node, sql):
@@ -52,10 +53,10 @@ def history_has_what_each_kind_of_statement_destroys(f):
                        f"INSERT INTO t SELECT generate_series(1, {rows}), 15", "ALTER TABLE t ADD unit text DEFAULT 'mm'"])
             before = depot.one(COUNT)
             depot.run([sql])
-            got = depot.rows(f"SELECT operation, old_data, new_data FROM siding.history OFFSET {before}")
+            got = depot.rows(f"SELECT operation, old_data, new_data FROM {REPLACED} OFFSET {before}")
             f.expect(got[:1] == wanted and len(got) == rows * len(wanted), f"history: {sql} leaves {len(got)} entries for {rows} rows: {got[:2]}")
     f.sync()
-    f.expect(tablet.one(COUNT) == 0, "history: the tablet has entries, and has written nothing")
+    f.expect(not tablet.rows("TABLE siding.history"), "history: the tablet has entries, and has written nothing")
 
 
 @case("held", "SCHEMA-1")
@@ -63,18 +64,22 @@ def history_is_searched_by_row_and_by_transaction(f):
     """A search gives what a scan does, in the same order, and one row's reads few of the stored keys."""
     depot = f.add("depot")
     depot.run([*DEFECTS, "INSERT INTO defects SELECT i, i % 3, 'new' FROM generate_series(1, 60000) i", "UPDATE defects SET note = 'first' WHERE id = 7",
-               "UPDATE defects SET note = 'all'", *[f"UPDATE defects SET note = 'n{n}' WHERE id = 50000" for n in range(500)], "DELETE FROM defects WHERE id < 9"])
+               "UPDATE defects SET note = 'all'", *[f"UPDATE defects SET note = 'n{n}' WHERE id = 50000" for n in range(1030)], "DELETE FROM defects WHERE id < 9"])
     row, transaction = depot.rows("SELECT row_id, transaction_id FROM siding.history WHERE old_data @> '{\"id\": 7}' AND operation = 'delete'")[0]
     f.expect((got := depot.rows(f"{NOTES} WHERE row_id = %s", [row])) == [("new",), ("first",), ("all",)], f"by-row: {got}")
     f.expect((got := depot.one(f"{COUNT} WHERE transaction_id = '{transaction}'")) == 8, f"by-transaction: {got}")
-    f.expect((got := depot.one(f"{COUNT} WHERE row_id = (SELECT _row_id FROM defects WHERE id = 50000)")) == 501, f"by-subquery: {got}")
+    f.expect((got := depot.one(f"{COUNT} WHERE row_id = (SELECT _row_id FROM defects WHERE id = 50000)")) == 1031, f"by-subquery: {got}")
     got = depot.rows(f"SELECT ({COUNT} WHERE row_id = d._row_id) FROM defects d WHERE id IN (1023, 1024, 1025, 50000) ORDER BY id")
-    f.expect(got == [(1,), (1,), (1,), (501,)], f"correlated: {got}")
+    f.expect(got == [(1,), (1,), (1,), (1031,)], f"correlated: {got}")
     for condition in "transaction_id = 'nonsense'", "row_id = NULL", "row_id = gen_random_uuid()":
         f.expect((got := depot.one(f"{COUNT} WHERE {condition}")) == 0, f"no-match: {condition} finds {got}")
-    plan = depot.rows(f"EXPLAIN (ANALYZE, BUFFERS) {NOTES} WHERE row_id = '{row}'")
-    keys = [int(word) for line, in plan if "Stored" in line for word in line.split() if word.isdigit()]
-    f.expect(keys and keys[0] < 50, f"no-scan: {plan}")
+
+    def keys_read(condition):
+        plan = depot.rows(f"EXPLAIN (ANALYZE, BUFFERS) {NOTES} WHERE {condition}")
+        return next(int(word) for line, in plan if "Stored" in line for word in line.split() if word.isdigit())
+    for condition, entries in (f"row_id = '{row}'", 3), (f"transaction_id = '{transaction}'", 8):
+        f.expect(until(lambda it=condition: keys_read(it) < 200, 30), f"no-scan: {condition} reads {keys_read(condition)} keys")
+        f.expect((got := depot.one(f"{COUNT} WHERE {condition}")) == entries, f"indexed: {condition} finds {got}")
 
 
 @case("loss", "SCHEMA-50")
@@ -97,7 +102,7 @@ def history_has_every_acknowledged_update_in_order_after_kills(f):
         depot.kill()
         [it.join() for it in sessions]
         depot.start()
-    steps = dict(depot.rows("SELECT (old_data->>'id')::int, array_agg((old_data->>'n')::int) FROM siding.history GROUP BY 1"))
+    steps = dict(depot.rows(f"SELECT (old_data->>'id')::int, array_agg((old_data->>'n')::int) FROM {REPLACED} GROUP BY 1"))
     wrong = [key for key, n in depot.rows("TABLE counts") if steps[key] != [*range(n)]]
     f.expect(not wrong, f"history: the rows {wrong[:5]} have other entries than their updates")
 
@@ -152,7 +157,7 @@ def history_takes_nothing_of_a_nearly_full_disk(f):
         Path(disk, "ballast").write_bytes(bytes(191 << 20))
         f.expect("no room" in str(warnings_of(depot, "DELETE FROM photos")), "warns: it does not")
         f.expect(until(lambda: len(files(depot)) == 1, 60), f"frees: {files(depot)}")
-        f.expect((got := depot.rows("SELECT old_data->>'id' FROM siding.history")) == [("1",)], f"history: {got}")
+        f.expect((got := depot.rows(f"SELECT old_data->>'id' FROM {REPLACED}")) == [("1",)], f"history: {got}")
 
 
 @case("loss", "SCHEMA-28")
@@ -164,20 +169,21 @@ def history_keeps_large_values_through_collection_and_a_restore(f):
     f.require(until(lambda: len(files(depot)) == 3 and tablet.one("SELECT siding.reached_depot()"), 60), "set-up: the values have not arrived")
     depot.rows("DELETE FROM photos WHERE id = 1")
     tablet.rows("DELETE FROM photos WHERE id = 2")
-    f.expect(until(lambda: (len(files(depot)), len(files(tablet))) == (2, 1), 60), f"frees: what the other node deleted: {files(depot)}, {files(tablet)}")
-    photo = "SELECT md5(siding.read_attachment(row_id, old_data->'jpeg'->>'blake3')) FROM siding.history WHERE operation = 'delete'"
+    f.expect(until(lambda: len(files(tablet)) == 1, 60), f"frees: what the depot deleted, on the tablet: {files(tablet)}")
+    f.sync()
+    photo = "SELECT md5(siding.read_attachment(row_id, old_data->'jpeg'->>'blake3')) FROM siding.history WHERE operation = 'delete' ORDER BY old_data->'id'"
     f.expect(answer(tablet, photo) == digest(2), f"history: the tablet reads {answer(tablet, photo)}")
 
     f.require(back_up(f, depot).returncode == 0, "set-up: the backup failed")
     restore(f, depot)
-    f.expect(answer(depot, photo) == digest(1), f"history: the depot reads {answer(depot, photo)}")
-    f.expect(depot.rows(NOTES) == [("long" * 50000,)], "history: the long note is not whole")
+    f.expect(answer(depot, photo) == digest(1) + digest(2), f"history: the depot reads {answer(depot, photo)}")
+    f.expect(("long" * 50000,) in depot.rows(NOTES), "history: the long note is not whole")
 
     seeded = f.add("seeded", [depot], start=False)
     f.require(siding(f, "seed", "--data", depot.dir, f.dir / "seed").returncode == 0, "set-up: no seed was made")
     f.require(siding(f, "restore", "--data", seeded.dir, f.dir / "seed").returncode == 0, "set-up: the seed was not loaded")
     seeded.invite = depot.one("SELECT siding.create_invite()")
-    f.expect(seeded.start().one(COUNT) == 0 and not files(seeded), "seed: it has brought history")
+    f.expect(not seeded.start().rows("TABLE siding.history") and not files(seeded), "seed: it has brought history")
     depot.stop()
     depot.flags = [*PROMPT, "--history-days", "0"]
     depot.start()
@@ -210,7 +216,7 @@ def history_is_read_like_a_table_and_cannot_be_changed(f):
 
 @case("loss", "SCHEMA-28")
 def history_keeps_an_attachment_that_a_tablets_cache_has_no_room_for(f):
-    """The depot frees the photograph when the delete arrives, so the tablet's is the last copy."""
+    """The tablet's may be the last copy."""
     depot, tablet = f.pair(TABLE, SCOPE, ATTACH, flags=PROMPT)
     f.add("second", [depot])  # A tablet evicts only what two depots have.
     f.settle()

@@ -232,8 +232,9 @@ class Checker:
             if table in TABLES and operation == "delete":
                 kept[old["uid"], "deleted"] = old
             for column in new.keys() & set(COLUMNS) if table in TABLES and new else ():
-                kept[new["uid"], column, new[column]] = old[column]
-                if self.committed.get(new[column], {}).get("node") != node:
+                kept[new["uid"], column, new[column]] = old.get(column)
+                # A depot has its peers' transactions too.
+                if self.nodes[node]["scopes"] and self.committed.get(new[column], {}).get("node") != node:
                     self.broke("D57", f"the history of {node} has {self.name(new[column])}")
         undone = [(folder["copy"]["t"], folder["t"]) for folder in self.of["folder"] if folder["node"] == node]
         for t in (t for t in self.committed.values() if t["node"] == node and t["outcome"] == "yes"):

@@ -226,7 +226,7 @@ def snapshot(run, sql, rng, is_final=False):
         event["listed"] = sql(LOST) + sql(CONFLICTS)
         event["rules"] = sql("SELECT object, rule, value FROM siding.rules")
         event["turn"] = sql(TURN)[0][0]
-        event["history"] = sql("SELECT table_name, operation, old_data, new_data FROM siding.history")
+        event["history"] = sql("SELECT table_name, operation, old_data, new_data FROM siding.history WHERE operation <> 'insert' AND has_won")
     sql("ROLLBACK")
     run.log({**event, "t1": clock(), "receipts": [*receipts - sql.node.receipts], "no_receipts": [*sql.node.receipts - receipts]})
     sql.node.receipts = receipts

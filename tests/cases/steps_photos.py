@@ -157,6 +157,13 @@ def lose_depot_after_undo(f, key):
 @contextmanager
 def postgres():
     """A scratch PostgreSQL, as its URL and a connection."""
+    with postgres_server() as (url, _), psycopg.connect(url, autocommit=True) as conn:
+        yield url, conn
+
+
+@contextmanager
+def postgres_server():
+    """The same as its URL, and a function that has it crash and recover."""
     if not POSTGRES.exists():
         raise Skip("PostgreSQL 15 is not installed")
     user, port = "postgres" if os.geteuid() == 0 else None, fleet.free_port()
@@ -168,10 +175,9 @@ def postgres():
             subprocess.run([POSTGRES / program, "-D", f"{folder}/data", *words], user=user, cwd=folder, check=True, stdout=subprocess.DEVNULL)
 
         run("initdb", "-U", "postgres", "-A", "trust", "--locale=C.UTF-8", "--no-sync")
-        run("pg_ctl", "-w", "-l", f"{folder}/log", "-o", f"-p {port} -k {folder} -c listen_addresses=127.0.0.1 -c timezone=UTC", "start")
+        options = ["-w", "-l", f"{folder}/log", "-o", f"-p {port} -k {folder} -c listen_addresses=127.0.0.1 -c timezone=UTC"]
+        run("pg_ctl", *options, "start")
         try:
-            url = f"postgresql://postgres@127.0.0.1:{port}/postgres"
-            with psycopg.connect(url, autocommit=True) as conn:
-                yield url, conn
+            yield f"postgresql://postgres@127.0.0.1:{port}/postgres", lambda: run("pg_ctl", *options, "-m", "immediate", "restart")
         finally:
             run("pg_ctl", "-m", "immediate", "stop")

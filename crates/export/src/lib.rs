@@ -96,7 +96,12 @@ impl Export {
                     tables += 1;
                     continue;
                 };
-                for ids in known.rows.get(&label).iter().flat_map(|it| it.chunks(ROWS_AT_ONCE)) {
+                for ids in known
+                    .rows
+                    .get(&label)
+                    .iter()
+                    .flat_map(|it| it.chunks(ROWS_AT_ONCE))
+                {
                     rows += copy(&mut snapshot, &mut round, table, &has_id(ids))?;
                 }
             }
@@ -124,7 +129,9 @@ impl Export {
 pub fn is_lasting(error: &anyhow::Error) -> bool {
     // Data, constraints, logins, dependent objects, databases, names and rights, and an object's state.
     const CLASSES: [&str; 8] = ["0A", "22", "23", "28", "2B", "3D", "42", "55000"];
-    let mut causes = error.chain().filter_map(|it| it.downcast_ref::<postgres::Error>());
+    let mut causes = error
+        .chain()
+        .filter_map(|it| it.downcast_ref::<postgres::Error>());
     let state = causes.find_map(postgres::Error::code);
     state.is_some_and(|state| CLASSES.iter().any(|it| state.code().starts_with(it)))
 }

@@ -90,7 +90,13 @@ pub const HISTORY: Target = Target {
     name: "history",
     seeds: |_| {
         // An update of one column that moves its row, and the insert of the next row by the same transaction.
-        let update = [&[113, 64][..], &[7; 28], &[2, 0], &[7; 8], &[9, 5, 16, 5, b'a', 3, b'b']];
+        let update = [
+            &[113, 64][..],
+            &[7; 28],
+            &[2, 0],
+            &[7; 8],
+            &[9, 5, 16, 5, b'a', 3, b'b'],
+        ];
         vec![[&update.concat()[..], &[0, 2]].concat()]
     },
     run: |_, input| {

@@ -222,6 +222,16 @@ pub struct CommonScan {
     pub outer: Vec<Slot>,
 }
 
+/// Whether it is a call that can give any table's values, as one of `siding.row_data` does.
+pub(crate) fn gives_listed_rows(call: &Expr) -> bool {
+    let siding_values::ExprKind::Call { function, .. } = &call.kind else {
+        return false;
+    };
+    let has_values = |ty: &Type| ty.is(&Type::JSONB) || ty.is(&Type::BYTEA);
+    let mut fields = call.ty.fields().into_iter().flatten();
+    function.schema == "siding" && (has_values(&call.ty) || fields.any(|it| has_values(&it.ty)))
+}
+
 /// Functions that run side by side; those that end early are padded with NULL.
 #[derive(Clone, Debug)]
 pub struct Expand {

@@ -67,10 +67,14 @@ fn follow(mut export: Export, options: &Options, last_failure: &mut Option<Strin
             continue;
         };
         if was_lost {
-            eprintln!("The depot could not go on from where PostgreSQL was, so all was copied again.");
+            eprintln!(
+                "The depot could not go on from where PostgreSQL was, so all was copied again."
+            );
         }
         if std::mem::take(&mut is_first) || tables > 0 {
-            eprintln!("PostgreSQL is up to date, after copying {rows} rows and {tables} whole tables.");
+            eprintln!(
+                "PostgreSQL is up to date, after copying {rows} rows and {tables} whole tables."
+            );
         }
         *last_failure = None;
         if options.once {

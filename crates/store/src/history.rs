@@ -253,7 +253,9 @@ mod tests {
                 mass_deletes: vec![delete],
             },
         };
-        let stored = [1, 2, 3, 4, 1, 5, 6, 7, 1, 0, 1, 8, 1, 0, 0, 9, 10, 11, 12, 13];
+        let stored = [
+            1, 2, 3, 4, 1, 5, 6, 7, 1, 0, 1, 8, 1, 0, 0, 9, 10, 11, 12, 13,
+        ];
         assert_eq!(Step::decode(&stored).unwrap(), step);
     }
 }

@@ -27,8 +27,8 @@ use siding_values::{Error, Json, Result, Value};
 
 pub(crate) use self::describe::Describer;
 pub use self::describe::feed::{Feed, FeedRow};
-pub use self::describe::history::{HistoryRow, HistoryRows, parse_transaction_id};
 pub(crate) use self::describe::history::transaction_id;
+pub use self::describe::history::{HistoryRow, HistoryRows, parse_transaction_id};
 pub use self::describe::mass_deletes::{MassDelete, mass_deletes};
 use crate::errors::{from_members, from_store};
 use crate::ownership::casualties;

@@ -32,20 +32,23 @@ mod sequences;
 mod time;
 
 pub use conflicts::lost_updates::{LostUpdateQuery, count_lost_updates};
-pub use conflicts::{Conflict, Feed, FeedRow, HistoryRow, HistoryRows, MassDelete, mass_deletes, parse_transaction_id};
+pub use conflicts::{
+    Conflict, Feed, FeedRow, HistoryRow, HistoryRows, MassDelete, mass_deletes,
+    parse_transaction_id,
+};
 pub use database::Database;
 pub use database::connection::Connection;
 pub use database::locks::{AdvisoryKey, ListedLock, LockedThing, RowLock, TableLock, Wait};
 pub use database::moving::ClosedTable;
-pub use read::last_write::LastWrite;
-pub use database::transaction::{unknown_transaction, 
+pub use database::transaction::{
     Attachment, Copying, Flow, Isolation, Locked, LockedRow, PendingChecks, Savepoint, SetColumns,
-    Showing, Transaction, Using,
+    Showing, Transaction, Using, unknown_transaction,
 };
 pub use errors::{from_coded, from_members, from_store};
 pub use interpreter::{Interpreter, Judge};
 pub use interrupt::Interrupt;
 pub use ownership::casualties::Casualty;
+pub use read::last_write::LastWrite;
 pub use read::sample::{ColumnSample, Sample};
 pub use read::scan::Scan;
 pub use read::snapshot::{Disagreement, Snapshot};

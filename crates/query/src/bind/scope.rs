@@ -249,7 +249,9 @@ impl Binder<'_> {
         };
         // A table may have had a column of its own with such a name before there were any.
         let column = match column {
-            None if WRITE_COLUMNS.contains(&name.as_str()) => self.write_column(qualifiers, name)?,
+            None if WRITE_COLUMNS.contains(&name.as_str()) => {
+                self.write_column(qualifiers, name)?
+            }
             column => column,
         };
         match (column, self.variable(names)) {

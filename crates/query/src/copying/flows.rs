@@ -91,14 +91,10 @@ impl Flows {
         let ingredients = |values: Vec<&'a Expr>| {
             let mut found = Ingredients::default();
             let (columns, slots) = origins.trace(values, |part| {
-                match &part.kind {
-                    ExprKind::Parameter(index) => _ = found.parameters.insert(*index),
-                    ExprKind::Call { function, .. } if function.schema == "siding" => {
-                        found.has_listed_row |=
-                            part.ty.is(&Type::JSONB) || part.ty.is(&Type::BYTEA) || function.name == "changes";
-                    }
-                    _ => {}
+                if let ExprKind::Parameter(index) = part.kind {
+                    found.parameters.insert(index);
                 }
+                found.has_listed_row |= crate::plan::gives_listed_rows(part);
                 found.has_call |= users_function(part).is_some();
             });
             found.has_listed_row |= listed.iter().any(|it| slots.contains(it));

@@ -39,15 +39,19 @@ pub(super) fn declare(library: &mut Library) {
         .stable();
     let columns = "position text, table_name text, row_id uuid, row_data jsonb";
     library
-        .set(&format!("siding.changes(after text) -> ({columns})"), changes)
+        .set(
+            &format!("siding.changes(after text) -> ({columns})"),
+            changes,
+        )
         .stable()
         .accepts_null();
     // The hidden columns are calls of these.
     let row = "row_id uuid, table_name regclass, is_returned bool";
     library
-        .scalar(&format!("siding.written_at({row}) -> timestamptz"), |call| {
-            last_write(call, |write| Ok(write.time()))
-        })
+        .scalar(
+            &format!("siding.written_at({row}) -> timestamptz"),
+            |call| last_write(call, |write| Ok(write.time())),
+        )
         .stable();
     library
         .scalar(&format!("siding.written_by({row}) -> text"), |call| {
@@ -108,7 +112,10 @@ fn undo(call: &Call) -> Result<Value> {
     let (runner, id) = (administrator(call)?, call.text(0));
     runner.transaction.hold_schema()?;
     let transaction = parse_transaction_id(id).ok_or_else(|| unknown_transaction(id))?;
-    runner.transaction.undo(transaction, call.context).map(count)
+    runner
+        .transaction
+        .undo(transaction, call.context)
+        .map(count)
 }
 
 fn changes(call: &Call) -> Result<Rows> {
@@ -136,13 +143,19 @@ fn changes(call: &Call) -> Result<Rows> {
     Ok(Box::new(feed.into_rows().map(move |row| {
         let row = row?;
         let (table, id) = (row.table_name.into(), row.row_id.map(row_id).into());
-        Ok(Value::record(ty.clone(), vec![position.clone(), table, id, row.row_data]))
+        Ok(Value::record(
+            ty.clone(),
+            vec![position.clone(), table, id, row.row_data],
+        ))
     })))
 }
 
 fn last_write(call: &Call, read: fn(&LastWrite) -> Result<Value>) -> Result<Value> {
     let runner = runner(call)?;
     let (snapshot, table) = (runner.statement_snapshot(), runner.table(call.oid(1))?);
-    let write = snapshot.last_write(&table, row_argument(call)?, call.bool(2))?;
+    let (row, is_returned) = (row_argument(call)?, call.bool(2));
+    // RETURNING sees what its own statement has written.
+    let is_own = is_returned && runner.transaction.snapshot().has_own_changes(&table, row);
+    let write = snapshot.last_write(&table, row, is_own)?;
     write.as_ref().map_or(Ok(Value::Null), read)
 }

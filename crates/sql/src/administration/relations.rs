@@ -76,7 +76,11 @@ const RELATIONS: &[(&str, &str, Reader)] = &[
         STRICT_COPY_COLUMNS,
         interrupted_commits,
     ),
-    ("mass_deletes", history::MASS_DELETE_COLUMNS, history::mass_deletes),
+    (
+        "mass_deletes",
+        history::MASS_DELETE_COLUMNS,
+        history::mass_deletes,
+    ),
 ];
 
 /// The same for those that are too large to be read at once. Their OIDs follow the others'.

@@ -41,7 +41,10 @@ impl Term {
     /// A page that has the transaction has one of these.
     pub fn of_transaction(transaction: Version) -> [Self; 2] {
         let number = u128::from(transaction.time.micros) << 64 | u128::from(transaction.author.0);
-        [Self::of_row(RowId(number)), Self::of_writer(transaction.author)]
+        [
+            Self::of_row(RowId(number)),
+            Self::of_writer(transaction.author),
+        ]
     }
 
     fn of_writer(writer: WriterId) -> Self {
@@ -208,7 +211,9 @@ impl Snapshot {
                 continue;
             };
             let pages = directory?.pages;
-            let pages = of_segment.iter().filter_map(|it| pages.get(usize::from(it.1)));
+            let pages = of_segment
+                .iter()
+                .filter_map(|it| pages.get(usize::from(it.1)));
             chosen.extend(pages.filter(|page| page.0 >= position));
         }
         Ok(Pages::new(self, chosen, last.end()))

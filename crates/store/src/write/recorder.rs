@@ -187,7 +187,9 @@ impl<'a> Recorder<'a> {
         let columns = self.columns.get_or_insert_with(|| {
             // The change may drop the table, or create it.
             let before = &*self.recording.schema_before;
-            let is_new = before.history_columns(table).is_some_and(|it| it.is_empty());
+            let is_new = before
+                .history_columns(table)
+                .is_some_and(|it| it.is_empty());
             let schema = if is_new { schema } else { before };
             Columns {
                 table,
@@ -215,7 +217,12 @@ impl<'a> Recorder<'a> {
             return self.push(row, Operation::Passage, root.version, false);
         }
         let scopes = (birthplace, row.scopes.1);
-        self.push(Row { scopes, ..row }, Operation::Insert, root.version, false);
+        self.push(
+            Row { scopes, ..row },
+            Operation::Insert,
+            root.version,
+            false,
+        );
         let mut writes = row.writes(false);
         writes.retain(|it| it.transaction != root.version && it.transaction.time.micros != 0);
         self.push_writes(row, writes);
@@ -467,7 +474,9 @@ fn is_derived(cell: &Cell, row: &Document) -> bool {
     };
     time <= Version::YIELDING.time
         || (cell.version.sources().skip(1)).any(|it| it.author == cell.place.writer)
-        || row.all_cells().any(|other| is_relative(other) && (other.erased || other.version < cell.version))
+        || row
+            .all_cells()
+            .any(|other| is_relative(other) && (other.erased || other.version < cell.version))
 }
 
 /// Whether the row was inserted with another's values, which keep their versions.

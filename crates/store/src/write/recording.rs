@@ -175,7 +175,10 @@ impl<'a> Recording<'a> {
         let index_bytes = page.entries * POSTING_BYTES as u64;
         let bytes = KEY_OVERHEAD + page.bytes.len() as u64 + index_bytes + cost_of_blobs;
         let mut written = self.written.lock();
-        let allowance = written.allowance.get_or_insert_with(|| self.allowance()).bytes;
+        let allowance = written
+            .allowance
+            .get_or_insert_with(|| self.allowance())
+            .bytes;
         if written.contents.bytes + bytes > allowance {
             self.is_full.store(true, Ordering::Relaxed);
             return false;
@@ -277,6 +280,9 @@ impl<'a> Recording<'a> {
         };
         // With the whole limit, one step would push out all others, and then be pushed out by the next.
         let bytes = room.min(limit(&self.shared.options, size) / 2);
-        Allowance { bytes, is_overdraft }
+        Allowance {
+            bytes,
+            is_overdraft,
+        }
     }
 }

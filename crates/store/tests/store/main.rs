@@ -5,6 +5,7 @@ mod clocks;
 mod commits;
 mod cuts;
 mod damage;
+mod history;
 mod late_writes;
 mod lost_updates;
 mod moves;

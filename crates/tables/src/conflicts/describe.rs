@@ -10,7 +10,8 @@ use std::borrow::Cow;
 use foldhash::HashSet;
 use siding_members::Roster;
 use siding_store::{
-    BlobId, BlobRef, Cell, CellValue, ColumnId, Document, NodeId, RowId, RowKey, ScopeId, TableId, WriterId,
+    BlobId, BlobRef, Cell, CellValue, ColumnId, Document, NodeId, RowId, RowKey, ScopeId, TableId,
+    WriterId,
 };
 use siding_values::{BlobSource, Context, Json, LargeValue, NoSession, Result, Type, Value, cell};
 

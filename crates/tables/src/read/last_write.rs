@@ -5,7 +5,6 @@ use siding_store::{Cell, ColumnId, Document, NodeId, RowId};
 use siding_values::{Result, Value};
 
 use super::snapshot::Snapshot;
-use super::writes::Tick;
 use crate::errors::{from_members, from_store};
 use crate::schema::catalog::Table;
 use crate::schema::late_defaults::FILLED_AT;
@@ -19,20 +18,18 @@ pub struct LastWrite<'a> {
 }
 
 impl Snapshot {
-    /// `None` if there is no such row. With `is_returned`, the running statement's own write of it counts.
+    /// `None` if there is no such row. With `is_own`, the transaction has written it after this snapshot.
     pub fn last_write(
         &self,
         table: &Table,
         row: RowId,
-        is_returned: bool,
+        is_own: bool,
     ) -> Result<Option<LastWrite<'_>>> {
         let found = |stored| LastWrite {
             snapshot: self,
             stored,
         };
-        let tick = if is_returned { Tick::MAX } else { self.tick };
-        let own = self.log(table).and_then(|log| log.lock().get(row, tick).cloned());
-        if own.is_some_and(|write| write.version.changes.is_some()) {
+        if is_own || self.has_own_changes(table, row) {
             return Ok(Some(found(None)));
         }
         let document = self.stored.with_row(table.key(row), |it| it.document());
@@ -49,6 +46,12 @@ impl Snapshot {
             .or(document.cell(ColumnId::LOCATION))
             .cloned();
         Ok(latest.map(|cell| found(Some((document, cell)))))
+    }
+
+    /// Whether the transaction has given the row values.
+    pub fn has_own_changes(&self, table: &Table, row: RowId) -> bool {
+        let write = self.own_write(table, row);
+        write.is_some_and(|write| write.version.changes.is_some())
     }
 
     /// A node's name. It is looked up once in a transaction.

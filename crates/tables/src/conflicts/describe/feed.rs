@@ -59,7 +59,11 @@ impl Snapshot {
                 tables.extend(whole_tables.into_iter().map(|table| (table.0, None)));
             }
         }
-        tables.retain(|oid, _| catalog.table(*oid).is_none_or(|it| it.materialized.is_none()));
+        tables.retain(|oid, _| {
+            catalog
+                .table(*oid)
+                .is_none_or(|it| it.materialized.is_none())
+        });
         for table in tables.keys().filter_map(|oid| catalog.table(*oid)) {
             if doubts::is_in_doubt(&self.stored, table.oid) {
                 return Err(doubts::unreadable(table, self.is_pinned));

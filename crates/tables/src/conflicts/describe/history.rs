@@ -6,8 +6,8 @@ use std::collections::hash_map::Entry;
 
 use foldhash::HashMap;
 use siding_store::{
-    ColumnId, HistoryEntry, HistorySearch, HistoryValue, HybridTimestamp, Operation, RowId, RowKey, TableId,
-    Version, WriterId,
+    ColumnId, HistoryEntry, HistorySearch, HistoryValue, HybridTimestamp, Operation, RowId, RowKey,
+    TableId, Version, WriterId,
 };
 use siding_values::{Json, Result, Value};
 
@@ -118,7 +118,10 @@ impl HistoryRows {
         if self.wants_data && operation != "insert" {
             // Otherwise a missing value is unknown, and not the column's default.
             let knows_old = has_won && !(entry.is_partial && operation == "update");
-            let old = entry.values.iter().filter(|it| knows_old || it.old.is_some());
+            let old = entry
+                .values
+                .iter()
+                .filter(|it| knows_old || it.old.is_some());
             let old = old.map(|it| (it.column, it.old.as_deref()));
             old_data = self.data(&describer, entry.key, old.collect());
         }

@@ -256,7 +256,8 @@ impl Undo<'_> {
                 if written.is_none() {
                     written = Some(decode(table, entry, |value| value.new.as_ref())?);
                 }
-                (written.as_ref()).is_some_and(|it| it[position].is_identical(&row.values[position]))
+                (written.as_ref())
+                    .is_some_and(|it| it[position].is_identical(&row.values[position]))
             } else {
                 version.is_none_or(is_its)
             };
