@@ -178,8 +178,8 @@ def deleted_photos_are_freed_over_live_connections(f):
     """What the fault run no longer checks: the files go although no connection ends and no week passes."""
     first = f.add("first", flags=NO_HISTORY)
     first.run([*SITES, *PHOTOS, "INSERT INTO sites VALUES (1, 1, 'old')"])
-    second = f.add("second", [first])
-    third = f.add("third", [first, second])
+    second = f.add("second", [first], flags=NO_HISTORY)
+    third = f.add("third", [first, second], flags=NO_HISTORY)
     tablets = [f.add(f"tablet{region}", [second, third], (region,)) for region in (1, 2)]
     f.settle()
     for key in range(20):

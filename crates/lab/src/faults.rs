@@ -11,6 +11,7 @@
 
 mod check;
 mod clients;
+mod export;
 pub mod hardware;
 mod machines;
 mod photos;
@@ -143,6 +144,13 @@ fn run_own_fleet(options: &Options, seed: u64, folder: &Path, recorder: Recorder
             }
             Ok(())
         });
+        // The other runs keep no history, and so have no feed.
+        let exporter = (!fleet.style.collects_promptly).then(|| {
+            let depot = fleet.machines[0].lock().node.url();
+            let (is_over, recorder) = (&is_over, &clients.recorder);
+            let limit = Duration::from_secs(options.limit_seconds);
+            scope.spawn(move || export::follow(&depot, is_over, limit, recorder))
+        });
         let outcome = trouble::cause(
             &fleet,
             &clients,
@@ -159,6 +167,7 @@ fn run_own_fleet(options: &Options, seed: u64, folder: &Path, recorder: Recorder
         is_over.store(true, Ordering::Relaxed);
         outcome
             .and(freed)
+            .and(exporter.map_or(Ok(()), |it| it.join().expect("the export panicked")))
             .and(supervisor.join().expect("the supervisor panicked"))
     })?;
 

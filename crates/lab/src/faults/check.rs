@@ -49,6 +49,7 @@ enum Promise {
     PhotosFreed,
     Convergence,
     KeepsRunning,
+    Export,
 }
 
 /// What a run did, and the promises that it broke.
@@ -421,6 +422,12 @@ fn check_health(history: &History<'_>, verdict: &mut Verdict) {
                     Promise::KeepsRunning,
                     format!("{}: {line}", history.members[*node].name),
                 );
+            }
+            Event::Exported { rounds, problems } => {
+                verdict.tally("export-rounds", *rounds);
+                for problem in problems {
+                    verdict.violate(Promise::Export, problem.clone());
+                }
             }
             Event::Stuck(what) => verdict.violate(Promise::KeepsRunning, what.clone()),
             _ => {}

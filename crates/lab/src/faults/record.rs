@@ -158,6 +158,11 @@ pub enum Event {
         node: usize,
         line: String,
     },
+    /// The export has ended, after so many rounds that copied rows.
+    Exported {
+        rounds: u64,
+        problems: Vec<String>,
+    },
     /// Something that should have happened did not.
     Stuck(String),
     /// The nodes were last read this long after the last write.

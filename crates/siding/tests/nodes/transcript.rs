@@ -77,6 +77,11 @@ fn the_examples_of_the_guide_to_history() {
     run_examples(include_str!("../../../../docs/history.md"));
 }
 
+#[test]
+fn the_examples_of_the_guide_to_the_feed() {
+    run_examples(include_str!("../../../../docs/feed.md"));
+}
+
 fn run_examples(guide: &str) {
     let blocks = guide.split("```sql").skip(1);
     run_on_a_fleet(
