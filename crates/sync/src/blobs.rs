@@ -29,6 +29,7 @@ mod channel;
 mod custody;
 mod excused;
 mod fetch;
+mod hurry;
 mod keeping;
 mod link;
 mod losses;
@@ -66,6 +67,7 @@ pub(crate) use reference::may_withdraw;
 use crate::authority::Authority;
 use crate::quota::Quotas;
 use custody::Custody;
+use hurry::Hurried;
 use link::{Link, LinkId};
 use message::{Control, Role};
 use tend::Chores;
@@ -116,6 +118,7 @@ struct State {
     scopes: ScopeSet,
     links: BTreeMap<LinkId, Link>,
     wants: BTreeMap<BlobId, Want>,
+    hurried: Hurried,
     /// Its copies count the rows' values that are being fetched.
     turn: Arc<()>,
     /// The blobs of strict commits and of held batches that no row refers to yet, and who may read each.
@@ -127,7 +130,7 @@ struct State {
     denied: BTreeSet<BlobId>,
     /// What [`Exchange::tend`] has yet to look into.
     events: VecDeque<Event>,
-    /// Numbers links, wants and searches. It starts at random, so that searches' ids are unique.
+    /// Numbers links, wants and searches. It starts at random, so that searches' ids are unique, and above every [rank](Hurried).
     counter: u64,
     /// Set when the disk has refused a slice. Nothing is read in the background until then.
     full_until: Option<Instant>,
@@ -186,13 +189,14 @@ impl Exchange {
             scopes: ScopeSet::only([]),
             links: BTreeMap::new(),
             wants: BTreeMap::new(),
+            hurried: Hurried::default(),
             turn: Arc::default(),
             lent: BTreeSet::new(),
             custody: Custody::default(),
             excused: BTreeMap::new(),
             denied: BTreeSet::new(),
             events: VecDeque::new(),
-            counter: store.writers()[0].0 >> 1,
+            counter: store.writers()[0].0 >> 1 | 1 << 61,
             full_until: None,
             is_nearly_full: false,
             is_shut_out: false,

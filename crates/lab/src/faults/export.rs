@@ -40,12 +40,17 @@ pub fn follow(
             ended_at.get_or_insert_with(Instant::now);
         }
         let mut try_round = || -> Result<bool> {
-            let mut session = export.take().map_or_else(|| Export::connect(&depot, &replica), Ok)?;
+            let mut session = export
+                .take()
+                .map_or_else(|| Export::connect(&depot, &replica), Ok)?;
             let round = session.round()?;
             export = Some(session);
             rounds += u64::from(matches!(round, Round::Done { rows: 1.., .. }));
             for torn in reader.query(TORN_LOADS, &[])? {
-                problems.push(format!("PostgreSQL has a part of load {}", torn.get::<_, &str>(0)));
+                problems.push(format!(
+                    "PostgreSQL has a part of load {}",
+                    torn.get::<_, &str>(0)
+                ));
             }
             if ended_at.is_some() {
                 compare(&mut depot.connect(NoTls)?, &mut reader)?;
