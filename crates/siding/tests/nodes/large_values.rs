@@ -715,7 +715,7 @@ fn a_sort_that_goes_to_disk_keeps_each_large_value_with_its_row() {
 fn a_value_that_has_moved_between_scopes_is_freed_everywhere_once_its_row_is_deleted() {
     for kind in KINDS {
         let fleet = fleet();
-        let depot = found(&fleet, &kind.schema());
+        let depot = without_history(found(&fleet, &kind.schema()));
         depot.run("SELECT siding.set_scope_column('photos', 'region')");
         let (first, _link) = enrol(&fleet, "first", &depot, &["1"]);
         let (second, _link) = enrol(&fleet, "second", &depot, &["2"]);
