@@ -76,6 +76,11 @@ const RELATIONS: &[(&str, &str, Reader)] = &[
         STRICT_COPY_COLUMNS,
         interrupted_commits,
     ),
+    (
+        "mass_deletes",
+        history::MASS_DELETE_COLUMNS,
+        history::mass_deletes,
+    ),
     ("placement", "scope text, depot text, state text", placement),
 ];
 
