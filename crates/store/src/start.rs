@@ -37,7 +37,9 @@ use crate::write::cutter::Cutter;
 use crate::write::evolution::BusyTables;
 use crate::write::footprint;
 use crate::write::merge::Written;
+use crate::write::recording::Steps;
 use crate::write::row_ids::RowIds;
+use crate::write::run::Scratch;
 use crate::write::shared::{CommitLock, Shared, Writers};
 use crate::write::undecided::Undecided;
 use crate::write::unsynced::UnsyncedCommits;
@@ -241,9 +243,9 @@ impl Store {
             )?),
             cutter: Mutex::new(Cutter::load(&snapshot, &options)?),
             deferred_compaction: DeferredCompaction::default(),
-            history_numbers: AtomicU64::new(snapshot.next_history_number()?),
-            history_overdraft: AtomicU64::new(0),
+            steps: Steps::load(&snapshot)?,
             current: RwLock::new(snapshot),
+            scratch: Scratch::new(engine.scratch(), options.run_bytes()),
             engine,
             options,
             key,

@@ -19,6 +19,8 @@ use crate::write::brake::Brake;
 use crate::write::cutter::{Change, Cutter, Outcome};
 use crate::write::evolution::BusyTables;
 use crate::write::merge::Written;
+use crate::write::recording::Steps;
+use crate::write::run::Scratch;
 use crate::write::terms::Terms;
 use crate::write::unsynced::{OwnWrites, Uncounted, UnsyncedCommits};
 
@@ -59,6 +61,7 @@ impl Writers {
 pub(crate) struct Shared {
     pub(crate) engine: Arc<Engine>,
     pub(crate) options: Options,
+    pub(crate) scratch: Arc<Scratch>,
     pub(crate) key: NodeKey,
     pub(crate) writers: RwLock<Writers>,
     pub(crate) commit_lock: Mutex<CommitLock>,
@@ -72,9 +75,7 @@ pub(crate) struct Shared {
     pub(crate) large_merges: RwLock<()>,
     pub(crate) brake: Brake,
     pub(crate) note_numbers: AtomicU64,
-    pub(crate) history_numbers: AtomicU64,
-    /// How much this run has added to the history since the disk last had room to spare.
-    pub(crate) history_overdraft: AtomicU64,
+    pub(crate) steps: Steps,
     /// Since the footprints were last trimmed.
     pub(crate) outbox_bytes_added: AtomicU64,
     pub(crate) tally: Mutex<UnsyncedCommits>,
