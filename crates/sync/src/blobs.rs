@@ -39,6 +39,7 @@ mod outdated;
 mod records;
 mod reference;
 mod searches;
+mod similar;
 mod spared;
 mod successors;
 mod tend;
@@ -119,6 +120,7 @@ struct State {
     links: BTreeMap<LinkId, Link>,
     wants: BTreeMap<BlobId, Want>,
     hurried: Hurried,
+    bases: similar::Bases,
     /// Its copies count the rows' values that are being fetched.
     turn: Arc<()>,
     /// The blobs of strict commits and of held batches that no row refers to yet, and who may read each.
@@ -186,6 +188,7 @@ impl Exchange {
                 ..Role::default()
             },
             is_depot: false,
+            bases: similar::Bases::default(),
             scopes: ScopeSet::only([]),
             links: BTreeMap::new(),
             wants: BTreeMap::new(),

@@ -13,6 +13,7 @@ use super::message::{
     Ask, Control, Data, Denial, MAX_HOPS, MAX_READ_BYTES, News, Read, Reply, Role, decode, encode,
 };
 use super::reference::{Reference, is_superseded, may_read};
+use super::similar::{MAX_SUMS, NO_SUCH_BLOCK, Sum};
 use super::spared::is_withheld;
 use super::wants::{Answer, MAX_READS, Waiter};
 use super::{Event, Exchange, State, Wake};
@@ -103,11 +104,15 @@ impl BlobChannel {
     pub fn next_control(&self, now: Instant) -> Option<Bytes> {
         let mut state = self.exchange.state.lock();
         // Reads go first, so that a query does not wait behind thousands of questions.
-        let message = match state.next_read(self.id, now) {
-            Some(read) => Control::Read(read),
-            None => state.link(self.id).unsent.pop_front()?,
+        let Some(read) = state.next_read(self.id, now) else {
+            return Some(encode(&state.link(self.id).unsent.pop_front()?));
         };
-        Some(encode(&message))
+        let Some(base) = state.bases.get(read.blob, self.peer) else {
+            return Some(encode(&Control::Read(read)));
+        };
+        state.link(self.id).bases.insert(read.number, base.clone());
+        drop(state);
+        Some(encode(&Control::ReadSimilar(read, base.sums(&read))))
     }
 
     /// Takes a frame from the peer's control stream. It may look a row up.
@@ -150,7 +155,8 @@ impl BlobChannel {
                     state.note_answer(blob, self.id, Answer::Lacks);
                 }
             }
-            Control::Read(read) => self.queue(read)?,
+            Control::Read(read) => self.queue(read, Vec::new())?,
+            Control::ReadSimilar(read, sums) => self.queue(read, sums)?,
             Control::Offer(offer) => self.exchange.state.lock().receive_offer(self.id, offer),
             Control::Receipt(receipt) => self.exchange.receive_receipt(receipt)?,
             Control::Denial(denial) => self.receive_denial(denial),
@@ -238,10 +244,11 @@ impl BlobChannel {
         }
     }
 
-    fn queue(&self, read: Read) -> Result<()> {
+    fn queue(&self, read: Read, sums: Vec<Sum>) -> Result<()> {
         let blob_length = u64::from(read.blob.length);
         let end = read.offset.saturating_add(read.length);
         let is_sound = (1..=MAX_READ_BYTES).contains(&read.length)
+            && sums.len() <= MAX_SUMS
             && read.offset.is_multiple_of(BLOB_BLOCK_BYTES)
             && (end == blob_length || (end < blob_length && end.is_multiple_of(BLOB_BLOCK_BYTES)));
         if !is_sound {
@@ -251,6 +258,9 @@ impl BlobChannel {
         let link = state.link(self.id);
         if link.urgent_requests.len() + link.background_requests.len() >= MAX_READS {
             return Err(Error::Malformed("it asks and does not listen"));
+        }
+        if !sums.is_empty() {
+            link.sums.insert(read.number, sums);
         }
         link.backlogs[0] = Some(read.bytes_to_follow);
         if read.is_background {
@@ -304,11 +314,12 @@ impl BlobChannel {
         let Some(read) = next else {
             return Ok(None);
         };
+        let sums = link.sums.remove(&read.number).unwrap_or_default();
         drop(state);
         let reply = if read.is_background && is_rows_only {
             Reply::Lacks
         } else {
-            self.serve(&read, unacknowledged, now)?
+            self.serve(&read, &sums, unacknowledged, now)?
         };
         let number = read.number;
         Ok(Some(encode(&Data::Reply { number, reply })))
@@ -317,6 +328,7 @@ impl BlobChannel {
     fn serve(
         &self,
         read: &Read,
+        sums: &[Sum],
         unacknowledged: &dyn Fn() -> Vec<Snapshot>,
         now: Instant,
     ) -> Result<Reply<'static>> {
@@ -354,7 +366,8 @@ impl BlobChannel {
             } else if let Some(relayed) = link.relayed.get_mut(&id) {
                 relayed.idle_reviews = 0;
             }
-            return Ok(Reply::of_slice(slice));
+            drop(state);
+            return Ok(Reply::of_slice(id, slice, sums));
         }
 
         let reference = Reference::find(&snapshot, id)?;
@@ -449,11 +462,13 @@ impl BlobChannel {
         };
         link.replied_at = Some(now);
         (link.wake)();
-        let (is_compressed, bytes) = match reply {
+        let base = link.bases.remove(&number);
+        let (reuses, is_compressed, bytes) = match reply {
             Reply::Slice {
+                reuses,
                 is_compressed,
                 bytes,
-            } => (is_compressed, bytes),
+            } => (reuses, is_compressed, bytes),
             Reply::Lacks => {
                 state.note_answer(read.blob, self.id, Answer::Lacks);
                 return Ok(None);
@@ -480,7 +495,12 @@ impl BlobChannel {
             link.is_out_of_credit = self.exchange.is_out_of_credit(link, now);
         }
         drop(state);
-        let slice = read.slice(is_compressed, bytes)?;
+        let mut slice = read.slice(is_compressed, bytes)?;
+        if !reuses.is_empty() {
+            slice.bytes = base
+                .ok_or(NO_SUCH_BLOCK)?
+                .put_back(&read, &reuses, &slice.bytes)?;
+        }
         if read.offset + read.length == u64::from(read.blob.length) {
             return Ok(Some(LastSlice { read, slice }));
         }

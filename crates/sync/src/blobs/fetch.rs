@@ -68,6 +68,7 @@ pub struct Fetch {
 #[derive(Default)]
 struct Progress {
     holds: Vec<Hold>,
+    bases: Vec<Arc<super::similar::Base>>,
     /// Those that are being fetched, with the bytes that are still to come of each.
     missing: BTreeMap<BlobId, u64>,
     /// Those that wait for their turns, as places in `holds`.
@@ -372,6 +373,10 @@ impl Exchange {
                     Some(rights) => !may_read(&snapshot, id, &rights.write)?,
                     None => true,
                 };
+            }
+            if let (Some(write), Some(rights), false) = (write, &rights, is_here) {
+                let base = self.find_base(&snapshot, (peer, &rights.read), id, write.column)?;
+                fetch.progress.lock().bases.extend(base);
             }
             let mut state = self.state.lock();
             if !needs_proof && !state.blobs.has(&id) {

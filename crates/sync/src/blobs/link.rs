@@ -11,6 +11,7 @@ use super::fetch::{Fetch, Priority};
 use super::message::{Control, News, Offer, Read, Role};
 use super::offers::HeldOffers;
 use super::searches::Search;
+use super::similar::{Base, Sum};
 use super::window::{Departure, Window};
 
 /// When a peer has answered no read for this long, another may take its blobs over. Nothing fails
@@ -48,6 +49,8 @@ pub(super) struct Link {
     pub queue: BTreeSet<(Priority, u64, BlobId)>,
     /// The reads that have no reply yet, by their numbers.
     pub reads: BTreeMap<u64, (Read, Departure)>,
+    /// Those of them that went with sums.
+    pub bases: BTreeMap<u64, Arc<Base>>,
     pub reads_sent: u64,
     pub window: Window,
     /// When it last replied, or was first asked after a pause.
@@ -58,6 +61,8 @@ pub(super) struct Link {
     // As the one who is asked.
     pub urgent_requests: VecDeque<Read>,
     pub background_requests: VecDeque<Read>,
+    /// Those that came with some of these, by their numbers.
+    pub sums: BTreeMap<u64, Vec<Sum>>,
     /// The blobs that are being fetched for the peer, or wait for it to read them.
     pub relayed: BTreeMap<BlobId, Relayed>,
     pub news: VecDeque<(BlobId, News)>,
@@ -102,6 +107,8 @@ impl Link {
             backlogs: [None; 2],
             queue: BTreeSet::new(),
             reads: BTreeMap::new(),
+            bases: BTreeMap::new(),
+            sums: BTreeMap::new(),
             reads_sent: 0,
             window: Window::default(),
             replied_at: None,

@@ -11,6 +11,7 @@ use siding_store::{
     BlobId, BlobSlice, ColumnId, Dependency, FleetId, NodeId, Signature, Store, Version,
 };
 
+use super::similar::{Reuse, Sum, leave_out};
 use crate::error::{Error, Result};
 
 /// The most that one [`Read`] may ask for.
@@ -51,6 +52,8 @@ pub(super) enum Control {
     Offer(Offer),
     Receipt(Receipt),
     Denial(Denial),
+    /// A read with the sums of blocks that the asker has, and that the reply may leave out.
+    ReadSimilar(Read, Vec<Sum>),
 }
 
 /// Can you supply this blob?
@@ -205,6 +208,7 @@ pub(super) enum Data<'a> {
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Reply<'a> {
     Slice {
+        reuses: Vec<Reuse>,
         is_compressed: bool,
         #[serde(borrow, serialize_with = "as_bytes")]
         bytes: Cow<'a, [u8]>,
@@ -232,13 +236,16 @@ fn as_bytes<S: serde::Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, 
 
 impl Reply<'_> {
     /// A photograph does not shrink, and zstd finds that out at about the speed of a copy.
-    pub(super) fn of_slice(slice: BlobSlice) -> Self {
+    pub(super) fn of_slice(blob: BlobId, mut slice: BlobSlice, sums: &[Sum]) -> Self {
+        let reuses = leave_out(blob, &mut slice.bytes, sums);
         match zstd::bulk::compress(&slice.bytes, 3) {
             Ok(compressed) if compressed.len() < slice.bytes.len() => Self::Slice {
+                reuses,
                 is_compressed: true,
                 bytes: compressed.into(),
             },
             _ => Self::Slice {
+                reuses,
                 is_compressed: false,
                 bytes: slice.bytes.into(),
             },

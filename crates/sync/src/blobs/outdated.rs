@@ -21,7 +21,7 @@ use crate::error::Result;
 #[derive(Clone, Copy)]
 pub(crate) struct StagedWrite {
     scope: ScopeId,
-    column: ColumnId,
+    pub(super) column: ColumnId,
     version: Version,
     place: Dot,
     edit: Option<Edit>,

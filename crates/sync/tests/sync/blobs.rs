@@ -173,6 +173,51 @@ fn a_row_is_not_shown_before_its_large_value_and_is_not_called_held_back() {
 }
 
 #[test]
+fn a_small_edit_of_a_large_value_costs_little_of_it() {
+    let mut fleet = fleet(&["all", "a", "a"]);
+    let mut bytes = noise(0, 140_000);
+    let row = fleet.photograph(1, 'a', &bytes, ORDINARY).row;
+    fleet.sync(1, 0);
+    fleet.sync(2, 0);
+    // Each is some ranges that are replaced by so many bytes, and the most that this may cost.
+    let edits: [(&[_], usize); 6] = [
+        (&[(70_000..70_010, 10)], 9_000),
+        (&[(5..5, 33)], 10_000),
+        (&[(30_000..50_000, 0)], 10_000),
+        (&[(120_033..120_033, 20_000)], 30_000),
+        (
+            &[(9..9, 7), (60_000..60_000, 100), (130_000..130_500, 0)],
+            22_000,
+        ),
+        (&[(0..139_640, 140_000)], 147_000),
+    ];
+    for (seed, (changes, most)) in (1..).zip(edits) {
+        for (range, length) in changes {
+            bytes.splice(range.clone(), noise(seed, *length));
+        }
+        fleet.pass(Duration::from_millis(1));
+        let id = write_photo(
+            fleet.store(1),
+            row,
+            Location::of(scope('a')),
+            &bytes,
+            ORDINARY,
+        );
+        for (from, to) in [(1, 0), (0, 2)] {
+            // The holder needs no copy of the old value.
+            fleet.collect_blobs(from);
+            let sent = fleet.sync(from.max(to), 0).ends.map(|it| it.blob_bytes);
+            assert!(sent[0] + sent[1] < most, "{sent:?} for {changes:?}");
+            assert!(fleet.shows(to, id));
+            assert_eq!(
+                fleet.store(to).blobs().read_local(&id).unwrap().as_ref(),
+                Some(&bytes)
+            );
+        }
+    }
+}
+
+#[test]
 fn a_value_goes_on_from_where_it_broke_off_after_a_restart_and_from_another_peer() {
     let mut fleet = fleet(&["all", "a", "a"]);
     let mut ids = Vec::from_iter((0..5).map(|n| fleet.photograph(1, 'a', &noise(n, MB), ORDINARY)));

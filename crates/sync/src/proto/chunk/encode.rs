@@ -39,7 +39,9 @@ pub(crate) struct Builder {
     transactions: Vec<Transaction>,
     /// Each with its number of cells.
     entries: Vec<(Entry, usize)>,
-    cells: Vec<Slot>,
+    cells: Cells,
+    /// Those of the last item.
+    last_cells: Vec<Slot>,
     /// In the order of their first items.
     tables: Vec<Table>,
     table_numbers: HashMap<u32, usize>,
@@ -155,23 +157,25 @@ impl Builder {
         if !cells.is_sorted_by_key(|cell| cell.column) {
             cells.sort_by_key(|cell| cell.column);
         }
+        self.last_cells.clear();
         for (index, cell) in cells.iter().enumerate() {
             let mut slot = self.pools.take_apart(cell, version, &cells);
             let has_more = cells
                 .get(index + 1)
                 .is_some_and(|next| next.column == cell.column);
             slot.stamp = slot.stamp.with(Stamp::HAS_MORE, has_more);
-            self.cells.push(slot);
+            self.cells.push(&slot);
+            self.last_cells.push(slot);
             self.value_bytes += cell.value.len() + cell.seal.as_ref().map_or(0, |_| SEAL_BYTES);
             self.long_value_bytes += cell.value.len().saturating_sub(SHORT_VALUE_BYTES);
         }
-        self.count_columns(entry, cells.len());
+        self.count_columns(entry);
     }
 
-    /// Takes in the columns of the last item, which has so many cells.
-    fn count_columns(&mut self, entry: Entry, cells: usize) {
+    /// Takes in the columns of the last item.
+    fn count_columns(&mut self, entry: Entry) {
         let (table, kind) = (&mut self.tables[entry.table], entry.kind as usize);
-        let slots = &self.cells[self.cells.len() - cells..];
+        let slots = &self.last_cells;
         let link = |slot: &Slot, layout| {
             (slot.form.layout() == layout).then(|| self.pools.pools.links[slot.value as usize])
         };
@@ -259,14 +263,14 @@ impl Builder {
         walk.tables(coder, outlines)?;
         walk.count(coder, MAX_ITEMS, self.lanes.len())?;
         let (mut transactions, mut entries) = (self.transactions.iter(), self.entries.iter());
-        let (mut cells, mut slots) = (&self.cells[..], Vec::new());
+        let (mut cells, mut slots) = (self.cells.iter(), Vec::new());
         for &(lane, count) in &self.lanes {
             walk.lane(coder, (lane, count))?;
             for transaction in transactions.by_ref().take(count) {
                 walk.transaction(coder, *transaction)?;
                 for (entry, count) in entries.by_ref().take(transaction.items) {
                     slots.clear();
-                    slots.extend_from_slice(cells.split_off(..*count)?);
+                    slots.extend(cells.by_ref().take(*count));
                     walk.item(coder, *entry, &mut slots)?;
                 }
             }
@@ -365,6 +369,47 @@ impl Table {
             ..Outline::default()
         };
         self.columns.iter().map(outline).collect()
+    }
+}
+
+/// Slots in half the memory, since most are of inserts and have only a value.
+#[derive(Default)]
+struct Cells {
+    all: Vec<(u32, Stamp, Form, i64)>,
+    /// The other numbers of those whose stamps are not plain.
+    details: Vec<[u32; 5]>,
+}
+
+impl Cells {
+    fn push(&mut self, slot: &Slot) {
+        self.all
+            .push((slot.column, slot.stamp, slot.form, slot.value));
+        if slot.stamp != Stamp::default() {
+            self.details
+                .push([slot.older, slot.author, slot.first, slot.last, slot.seal]);
+        }
+    }
+
+    fn iter(&self) -> impl Iterator<Item = Slot> {
+        let mut details = self.details.iter().copied();
+        self.all.iter().map(move |&(column, stamp, form, value)| {
+            let own = (stamp != Stamp::default())
+                .then(|| details.next())
+                .flatten();
+            let [older, author, first, last, seal] = own.unwrap_or_default();
+            Slot {
+                column,
+                index: 0,
+                stamp,
+                form,
+                value,
+                older,
+                author,
+                first,
+                last,
+                seal,
+            }
+        })
     }
 }
 
