@@ -177,6 +177,9 @@ The simulation found these, in this order. Each number is a seed of the version 
 - **Live rows were deleted** (850, 981), twice. At first a node deleted a collected row afresh, in order to list its late writes or to hide a
   late move, and then did so only after a GC epoch. Both mistook a row that one node had lost for a collected one. Now nothing is ever erased
   on the strength of an absence. The key is announced again, with a mark that the root is gone, and whoever has the root takes the mark back.
+- **That take-back was final** (2021735 of the salvages, much later), since the mark was to come with any live set that would take the root. But a salvage had cost a depot
+  its horizon, so the mark came first. The mover took it back and then lost its root, and tablets of the new scope alone showed the row for good. Marks now go in rounds:
+  a node that loses its root speaks above the last take-back, and one that has the root above the last mark.
 - **A released half of a move brought a row back** (2818), because the copy of the root passed for the real one.
 - **A move that was being committed while its row was collected left no link** (205), and depots took it for smuggling.
 - **Settling a strict copy brought its row back** (1755), after the writer's own insert had been deleted and collected. A horizon now has the

@@ -5,36 +5,87 @@
 //! is gone. And it has digests of the writes that the delete saw, so that only the late ones are listed.
 //!
 //! Nothing is erased, because the root may only have been lost on one node. Whoever has the row alive then takes the mark
-//! back for good, since a row that has moved is never taken for collected without a death record.
+//! back. That node may only be behind, though, and lose its own root to a later live set. It then says so in the next *round*.
+//! So the last word is a take-back if any node keeps the root, and an epitaph if none does.
 
 use crate::document::location::Location;
 use crate::document::{Cell, CellValue, Document};
 use crate::ids::{ColumnId, ScopeId, WriterId};
 use crate::stamp::{Dot, HybridTimestamp, Version};
 
-/// Each beats those before it.
-#[derive(Clone, Copy, PartialEq)]
+/// So many rounds are counted. A mark that claims more is forged, and to beat it could take a time that no peer accepts.
+const ROUNDS_MAX: u64 = 256;
+
+/// Each beats those before it, and all of earlier rounds. Rounds count from 0.
+#[derive(Clone, Copy, Debug, PartialEq)]
 enum Word {
     /// From a node that has only the late writes and the copies.
-    Inferred = 1,
+    Inferred,
     /// From a node that had the row.
-    Known,
-    TakenBack,
+    Known {
+        round: u64,
+    },
+    TakenBack {
+        round: u64,
+    },
+}
+
+impl Word {
+    /// `None` if `mark` is forged.
+    fn of(mark: &Cell) -> Option<Self> {
+        let micros = mark.version.time.micros;
+        match (micros / 2).checked_sub(1) {
+            None => Some(Self::Inferred),
+            Some(ROUNDS_MAX..) => None,
+            Some(round) if micros.is_multiple_of(2) => Some(Self::Known { round }),
+            Some(round) => Some(Self::TakenBack { round }),
+        }
+    }
+
+    fn on(document: &Document) -> Option<Self> {
+        Self::of(document.cell(ColumnId::ROOTLESS)?)
+    }
+
+    /// The time of its mark.
+    fn micros(self) -> u64 {
+        match self {
+            Self::Inferred => 1,
+            Self::Known { round } => 2 * round + 2,
+            Self::TakenBack { round } => 2 * round + 3,
+        }
+    }
+
+    /// The round of an epitaph that is to stand, when `last` has been said.
+    fn open_round(last: Option<Self>) -> u64 {
+        match last {
+            None | Some(Self::Inferred) => 0,
+            Some(Self::Known { round }) => round,
+            Some(Self::TakenBack { round }) => (round + 1).min(ROUNDS_MAX - 1),
+        }
+    }
+
+    /// What a node says that had the row, and has heard all that `parts` say of it.
+    fn known_after(parts: &[&Document]) -> Self {
+        let rounds = parts.iter().map(|part| Self::open_round(Self::on(part)));
+        Self::Known {
+            round: rounds.max().unwrap_or(0),
+        }
+    }
 }
 
 /// `scope` is that of the insert.
 fn mark(scope: ScopeId, word: Word, digests: CellValue) -> Cell {
     // Of two nodes that had the row, the one that knows more writes wins. See `join_epitaphs`.
-    let rank = if word == Word::Known {
+    let rank = if matches!(word, Word::Known { .. }) {
         digests.len()
     } else {
         0
     };
     let version = Version {
-        time: HybridTimestamp::at(word as u64),
+        time: HybridTimestamp::at(word.micros()),
         author: WriterId(rank as u64),
     };
-    let (column, erased) = (ColumnId::ROOTLESS, word == Word::TakenBack);
+    let (column, erased) = (ColumnId::ROOTLESS, matches!(word, Word::TakenBack { .. }));
     Cell {
         scope,
         column,
@@ -66,7 +117,7 @@ pub fn epitaph(gone: &Document, late: &Document, key_columns: &[ColumnId]) -> Do
     let said_before = known_digests(late).unwrap_or_default();
     cells.push(mark(
         root.scope,
-        Word::Known,
+        Word::known_after(&[gone, late]),
         union(&gone.digests(), said_before),
     ));
     // A move's copy of a write is not overwritten if what overwrites it comes in one step with the live set.
@@ -86,12 +137,17 @@ pub fn epitaph(gone: &Document, late: &Document, key_columns: &[ColumnId]) -> Do
 }
 
 /// Nodes may have had the row at different times. If `change` and `stored` each have the word of one, this is a mark that
-/// says all that both do, unless one of them does already.
+/// says all that both do, unless the winner does already.
 pub fn join_epitaphs(stored: &Document, change: &Document) -> Option<Cell> {
     let (theirs, ours) = (known_digests(change)?, known_digests(stored)?);
     let both = union(ours, theirs);
-    let scope = change.cell(ColumnId::ROOTLESS)?.scope;
-    (both.len() > ours.len().max(theirs.len())).then(|| mark(scope, Word::Known, both))
+    let (one, other) = (
+        change.cell(ColumnId::ROOTLESS)?,
+        stored.cell(ColumnId::ROOTLESS)?,
+    );
+    let winner = if one.beats(other) { one } else { other };
+    let word = Word::known_after(&[stored, change]);
+    (both.len() > winner.value.len()).then(|| mark(one.scope, word, both))
 }
 
 /// A mark that adds the `ended` writes to the row's epitaph, unless it has them all.
@@ -100,7 +156,7 @@ pub fn extend_epitaph(document: &Document, ended: &[Version]) -> Option<Cell> {
     let digests = Vec::from_iter(ended.iter().flat_map(|version| version.digest()));
     let all = union(known, &digests);
     let scope = document.cell(ColumnId::ROOTLESS)?.scope;
-    (all.len() > known.len()).then(|| mark(scope, Word::Known, all))
+    (all.len() > known.len()).then(|| mark(scope, Word::known_after(&[document]), all))
 }
 
 fn known_digests(document: &Document) -> Option<&[u8]> {
@@ -120,12 +176,11 @@ fn union(digests: &[u8], others: &[u8]) -> CellValue {
 
 /// Whether a node that had the row has said that it was collected, and nobody has taken that back.
 pub fn has_epitaph(document: &Document) -> bool {
-    let mark = document.cell(ColumnId::ROOTLESS);
-    mark.is_some_and(|mark| mark.version.time.micros == Word::Known as u64)
+    matches!(Word::on(document), Some(Word::Known { .. }))
 }
 
-/// The mark that a row which has moved needs, if any. Only one in the scope of the insert is taken back, because that comes
-/// with any live set that would take the root away.
+/// The mark that a row which has moved needs, if any. Only one in the scope of the insert is taken back, because that
+/// nearly always comes with any live set that would take the root away. After a salvage it may come first.
 pub fn word_on_root(document: &Document) -> Option<Cell> {
     // The delete says all that a mark could, and knows better which writes it saw.
     if document.cell(ColumnId::DELETED).is_some() {
@@ -142,7 +197,12 @@ pub fn word_on_root(document: &Document) -> Option<Cell> {
             mere_copies(document).digests(),
         )),
         (Some(_), Some(word)) if !word.erased && !document.is_deleted() => {
-            Some(mark(birthplace, Word::TakenBack, CellValue::new()))
+            let round = Word::open_round(Word::of(word));
+            Some(mark(
+                birthplace,
+                Word::TakenBack { round },
+                CellValue::new(),
+            ))
         }
         _ => None,
     }

@@ -817,3 +817,42 @@ fn an_unproven_cell_stays_so_beside_a_proven_one_of_its_write() {
     document.encode(&mut stored);
     assert_eq!(stored, bytes);
 }
+
+/// A salvage can leave a depot with no horizon by which to tell that the mover needs a live set.
+#[test]
+fn the_last_word_on_a_late_move_of_a_collected_row_is_of_whoever_keeps_its_root() {
+    for small_rows in [0, 512] {
+        let [depot, mover, mate] = [(); 3].map(|()| Node::new(ScopeSet::Everything, small_rows));
+        let in_b = Node::new(ScopeSet::only([B]), small_rows);
+        let key = depot.insert(Location::of(A), 1)[0];
+        mover.pull(&depot);
+        mate.pull(&depot);
+        depot.delete(key);
+        let cutoffs = depot.store.snapshot().cutoffs().unwrap();
+        assert_eq!(depot.store.collect(&cutoffs).unwrap().collected, 1);
+        let send_live_set = |to: &Node| {
+            let mut publication = to.fetch(&depot);
+            publication.live_sets = vec![depot.store.snapshot().live_set(A).unwrap()];
+            to.store.publish(publication).unwrap();
+        };
+        let is_shown_in_b_after = |speaker: &Node| {
+            depot.pull(speaker);
+            in_b.pull(&depot);
+            in_b.rows().contains_key(&key)
+        };
+
+        mover.relocate(key, Location::of(B));
+        assert!(!is_shown_in_b_after(&mover));
+        for keeper in [&mover, &mate] {
+            keeper.pull(&depot);
+            assert!(is_shown_in_b_after(keeper), "it has the root");
+            send_live_set(keeper);
+            assert!(!is_shown_in_b_after(keeper), "it has lost the root");
+        }
+        for node in [&depot, &mover, &mate, &in_b] {
+            node.pull(&depot);
+            assert!(node.rows().is_empty());
+            node.assert_sound();
+        }
+    }
+}
