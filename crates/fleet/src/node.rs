@@ -272,6 +272,12 @@ impl Node {
         Ok(row.try_get(0)?)
     }
 
+    /// An invite for a regional depot with these scopes.
+    pub fn invite_depot(&self, scopes: &[String]) -> Result<String> {
+        let query = "SELECT siding.create_invite($1::text[], may_invite => true)";
+        Ok(self.connect()?.query_one(query, &[&scopes])?.try_get(0)?)
+    }
+
     /// Waits until this node and its peers show all that either has now.
     pub fn wait_for_sync(&self) -> Result<()> {
         let seconds = self.settings.patience.as_secs();

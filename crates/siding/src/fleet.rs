@@ -1,13 +1,14 @@
 //! `siding fleet`: a fleet of real processes on one machine, to try things on.
 //!
-//! Every depot is linked to every other. Tablets are dealt out over the depots and over the scopes `1`, `2` and so on.
+//! Every depot is linked to every other. Tablets are dealt out over the scopes `1`, `2` and so on, and over the depots.
+//! With regional depots, the scopes are dealt out over those, two copies of each, and no tablet calls a full depot.
 //! The folder can be started again, with the same data and new ports.
 
 pub mod control;
 
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::value_parser;
 use siding_fleet::{Fleet, Link, Node, Profile};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
@@ -26,6 +27,9 @@ pub struct Options {
     /// How many nodes hold everything.
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = value_parser!(u16).range(1..))]
     depots: u16,
+    /// How many depots hold only some scopes. The others are then the head office.
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    regional_depots: u16,
     /// How many nodes hold one scope each.
     #[arg(long, value_name = "N", default_value_t = 2)]
     tablets: u16,
@@ -37,7 +41,29 @@ pub struct Options {
     scopes: u16,
 }
 
+impl Options {
+    /// The scopes of the regional depot at this position: its own, and a second copy of the next one's.
+    fn scopes_of(&self, regional_depot: u16) -> Vec<String> {
+        let owners = [regional_depot, (regional_depot + 1) % self.regional_depots];
+        let held =
+            (0..self.scopes).filter(|scope| owners.contains(&(scope % self.regional_depots)));
+        held.map(|scope| (scope + 1).to_string()).collect()
+    }
+
+    /// The position among all depots of the one that this tablet calls.
+    fn depot_of(&self, tablet: u16) -> usize {
+        match self.regional_depots {
+            0 => usize::from(tablet % self.depots),
+            regional => usize::from(self.depots) + usize::from(tablet % regional),
+        }
+    }
+}
+
 pub fn run(options: &Options) -> Result<()> {
+    ensure!(
+        options.regional_depots <= options.scopes,
+        "each regional depot needs a scope; raise --scopes"
+    );
     let fleet = Fleet::at(std::env::current_exe()?, &options.dir)?;
     let control = Control::claim(&options.dir)?;
     let (mut nodes, mut links) = (Vec::new(), Vec::new());
@@ -71,11 +97,20 @@ fn start_depots(
     } else {
         Profile::BACKBONE
     };
-    for number in 1..=options.depots {
-        let name = format!("depot-{number}");
+    let full = (1..=options.depots).map(|number| (format!("depot-{number}"), None));
+    let regional = (0..options.regional_depots).map(|number| {
+        (
+            format!("regional-{}", number + 1),
+            Some(options.scopes_of(number)),
+        )
+    });
+    for (name, scopes) in full.chain(regional) {
         let mut depot = fleet.node(&name).status_page();
         if let Some(founder) = nodes.first() {
-            depot = depot.join(founder.invite(&[])?);
+            depot = depot.join(match &scopes {
+                Some(scopes) => founder.invite_depot(scopes)?,
+                None => founder.invite(&[])?,
+            });
         }
         for older in nodes.iter() {
             let link = Link::start(older.sync_address(), profile, links.len() as u64)?;
@@ -85,7 +120,10 @@ fn start_depots(
                 link,
             });
         }
-        nodes.push(announce(depot.start()?, "everything"));
+        let role = scopes.map_or("everything".to_owned(), |it| {
+            format!("scopes {}", it.join(", "))
+        });
+        nodes.push(announce(depot.start()?, &role));
     }
     Ok(())
 }
@@ -101,7 +139,13 @@ fn start_tablets(
             format!("tablet-{}", number + 1),
             (number % options.scopes + 1).to_string(),
         );
-        let depot = &nodes[usize::from(number % options.depots)];
+        let depot = &nodes[options.depot_of(number)];
+        // A regional depot invites only to its own scopes.
+        let inviter = if options.regional_depots > 0 {
+            &nodes[0]
+        } else {
+            depot
+        };
         // Tablets are enrolled in the workshop, and meet their poor links afterwards.
         let link = Link::start(depot.sync_address(), Profile::PERFECT, links.len() as u64)?;
         let tablet = fleet
@@ -114,7 +158,7 @@ fn start_tablets(
             tablet
         };
         let tablet = tablet
-            .join(depot.invite(&[&scope])?)
+            .join(inviter.invite(&[&scope])?)
             .peer(link.address())
             .start()?;
         link.set_profile(options.link);

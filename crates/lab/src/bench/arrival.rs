@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use postgres::Client;
-use siding_fleet::Node;
+use siding_fleet::{Node, wait_until};
 
 use super::{PATIENCE, site};
 use crate::harrowgate::{Dataset, Digest, Record, Region, UNSCOPED};
@@ -153,4 +153,19 @@ pub(super) fn wait_for_row(client: &mut Client, query: &str, interval: Duration)
         std::thread::sleep(interval);
     }
     Ok(())
+}
+
+/// Waits until a quarter of the `awaited` queries have found their rows.
+pub(super) fn wait_for_a_quarter(depot: &Node, mut awaited: Vec<String>) -> Result<()> {
+    let mut client = depot.connect()?;
+    let left = awaited.len() - awaited.len().div_ceil(4);
+    wait_until("the depot shows a quarter of the work", PATIENCE, || {
+        for query in std::mem::take(&mut awaited) {
+            awaited.extend(
+                (client.query_one(&query, &[])?.try_get::<_, i64>(0)? == 0).then_some(query),
+            );
+        }
+        std::thread::sleep(4 * POLL_INTERVAL);
+        Ok(awaited.len() <= left)
+    })
 }

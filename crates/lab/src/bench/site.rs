@@ -346,7 +346,7 @@ pub(super) fn link(
     Ok(Link::start(target, profile, link_seed(options, number))?)
 }
 
-fn link_seed(options: &Options, number: usize) -> u64 {
+pub(super) fn link_seed(options: &Options, number: usize) -> u64 {
     (options.seed << 20) + number as u64
 }
 

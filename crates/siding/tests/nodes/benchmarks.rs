@@ -336,6 +336,20 @@ fn a_split_fleet_heals() {
 }
 
 #[test]
+fn on_a_monday_every_tablet_is_served_and_uploads_about_once() {
+    on_two_hosts(|hosts| {
+        let monday = bench::MondayOptions {
+            depth: 0.02,
+            spread: 2,
+            hosts,
+        };
+        let report = bench::monday(&options(0.003, 0.1), &monday)?;
+        assert_at_most(&report, "rows uploaded / rows written", 2.0);
+        Ok(report)
+    });
+}
+
+#[test]
 fn the_application_gets_the_answers_that_postgresql_gives() {
     bench::local(
         &options(0.01, 0.005),

@@ -17,20 +17,13 @@ impl Drop for Running {
     }
 }
 
-/// Connects to two depots and two tablets, by the lines that the command prints.
-fn start(folder: &Path) -> (Running, Vec<Client>) {
+/// Connects to each node, by the lines that the command prints.
+fn start(folder: &Path, options: &str) -> (Running, Vec<Client>) {
     let mut command = Command::new(BINARY);
     command
-        .args([
-            "fleet",
-            "--depots",
-            "2",
-            "--tablets",
-            "2",
-            "--link",
-            "yard",
-            "--dir",
-        ])
+        .arg("fleet")
+        .args(options.split(' '))
+        .arg("--dir")
         .arg(folder);
     let mut running = Running(command.stdout(Stdio::piped()).spawn().unwrap());
     let lines = BufReader::new(running.0.stdout.take().unwrap())
@@ -62,6 +55,7 @@ fn is_in_sync(client: &mut Client, seconds: f64) -> bool {
 
 #[test]
 fn a_change_crosses_a_cut_and_healed_link_and_survives_a_restart_of_the_fleet() {
+    const OPTIONS: &str = "--depots 2 --tablets 2 --link yard";
     let folder = tempfile::tempdir().unwrap();
     let link = |node, action| {
         Command::new(BINARY)
@@ -78,7 +72,7 @@ fn a_change_crosses_a_cut_and_healed_link_and_survives_a_restart_of_the_fleet() 
             .unwrap()
             .get::<_, i64>(0)
     };
-    let (mut running, mut clients) = start(folder.path());
+    let (mut running, mut clients) = start(folder.path(), OPTIONS);
     assert_eq!(clients.len(), 4);
     clients[0].batch_execute("CREATE TABLE t (n int)").unwrap();
     assert!(clients.iter_mut().all(|client| is_in_sync(client, 120.0)));
@@ -98,6 +92,30 @@ fn a_change_crosses_a_cut_and_healed_link_and_survives_a_restart_of_the_fleet() 
 
     rustix::process::kill_process(Pid::from_child(&running.0), Signal::TERM).unwrap();
     assert!(running.0.wait().unwrap().success());
-    let (_running, mut clients) = start(folder.path());
+    let (_running, mut clients) = start(folder.path(), OPTIONS);
     assert_eq!(clients.iter_mut().map(count).collect::<Vec<_>>(), [1; 4]);
+}
+
+#[test]
+fn a_visitor_of_a_regional_fleet_reaches_its_mate() {
+    let folder = tempfile::tempdir().unwrap();
+    // The last tablet has the first one's scope, and calls the one regional depot that lacks it.
+    let (_running, mut clients) =
+        start(folder.path(), "--regional-depots 3 --scopes 4 --tablets 5");
+    let schema =
+        "CREATE TABLE t (region int NOT NULL); SELECT siding.set_scope_column('t', 'region')";
+    clients[0].batch_execute(schema).unwrap();
+    assert!(clients.iter_mut().all(|client| is_in_sync(client, 120.0)));
+
+    clients[8]
+        .batch_execute("INSERT INTO t VALUES (1)")
+        .unwrap();
+    for node in [8, 1, 3, 4] {
+        assert!(is_in_sync(&mut clients[node], 120.0));
+    }
+    let has_row = |client: &mut Client| !client.query("SELECT FROM t", &[]).unwrap().is_empty();
+    assert_eq!(
+        [2, 4].map(|node| has_row(&mut clients[node])),
+        [false, true]
+    );
 }

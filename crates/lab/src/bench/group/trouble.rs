@@ -4,13 +4,13 @@ use std::time::Duration;
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
-use siding_fleet::{Link, Node, wait_until};
+use siding_fleet::{Link, Node};
 
 use super::outcome::{self, Outcome};
+use crate::bench::Report;
 use crate::bench::arrival::{self, POLL_INTERVAL};
 use crate::bench::hosts::Hosts;
 use crate::bench::site::Share;
-use crate::bench::{PATIENCE, Report};
 use crate::harrowgate::Region;
 
 /// How to tell that a tablet's work has arrived.
@@ -56,7 +56,9 @@ impl Trouble {
         arrivals: &[Arrival],
     ) -> Result<()> {
         if let Some(victim) = victim {
-            wait_for_a_quarter(victim, arrivals)?;
+            // Each query finds one of a tablet's last rows, so one stands for all its work.
+            let queries = arrivals.iter().filter_map(|it| it.queries.first());
+            arrival::wait_for_a_quarter(victim, queries.cloned().collect())?;
             victim.kill();
         }
         for (number, depot) in depots.iter().filter(|_| self == Self::Split) {
@@ -86,20 +88,4 @@ impl Trouble {
             Self::Kill => report.seconds("killed at", moment),
         }
     }
-}
-
-fn wait_for_a_quarter(depot: &Node, arrivals: &[Arrival]) -> Result<()> {
-    let mut client = depot.connect()?;
-    // Each query finds one of a tablet's last rows, so one stands for all its work.
-    let mut awaited = Vec::from_iter(arrivals.iter().filter_map(|it| it.queries.first()));
-    let left = awaited.len() - awaited.len().div_ceil(4);
-    wait_until("the depot shows a quarter of the work", PATIENCE, || {
-        for query in std::mem::take(&mut awaited) {
-            awaited.extend(
-                (client.query_one(query, &[])?.try_get::<_, i64>(0)? == 0).then_some(query),
-            );
-        }
-        std::thread::sleep(4 * POLL_INTERVAL);
-        Ok(awaited.len() <= left)
-    })
 }
