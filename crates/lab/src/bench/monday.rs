@@ -89,7 +89,10 @@ pub fn monday(options: &Options, monday: &MondayOptions) -> Result<Report> {
     report.count("depots", depots as u64);
     report.count("tablets", tablets as u64);
     report.count("regions", plan.regions.into());
-    report.count("changed rows", digest.writes);
+    report.count(
+        "changed rows",
+        plan.tablets.iter().map(|it| it.changed_rows).sum(),
+    );
     let mut victim = nodes.depots.remove(&plan.busiest_depot());
     let morning = Morning {
         hosts,
@@ -282,24 +285,29 @@ impl Morning<'_> {
             .map(|(after, before)| after - before);
         report.seconds("most depot cpu", longest(used.collect())?);
 
-        let pulses = hosts.gather(pulses?)?;
-        let sent = parallel::map(&nodes.tablets, parallel::connections(), |tablet| {
-            let query = "SELECT sum(rows_sent)::int8 FROM siding.peers";
-            Ok(tablet
-                .node
-                .connect()?
-                .query_one(query, &[])?
-                .try_get::<_, i64>(0)?)
+        let pulses = pulses?;
+        self.report_uploads(&pulses, report)?;
+        hosts.gather(pulses)
+    }
+
+    /// A row whose columns were changed at different times goes in as many parts, so one copy counts a little over 1.
+    fn report_uploads(&self, pulses: &[(Region, i64)], report: &mut Report) -> Result<()> {
+        let tablets = self.nodes.tablets.iter().zip(pulses);
+        let counts = parallel::map(tablets, parallel::connections(), |(tablet, (_, pulses))| {
+            let query = "SELECT sum(rows_sent)::float8 FROM siding.peers";
+            let sent: f64 = tablet.node.connect()?.query_one(query, &[])?.try_get(0)?;
+            let changed = self.plan.tablets[tablet.number].changed_rows as f64;
+            Ok([sent, changed + *pulses as f64])
         })?;
-        let written =
-            self.digest.writes as i64 + pulses.iter().map(|(_, count)| count).sum::<i64>();
-        let sent: i64 = hosts.gather(sent)?.into_iter().sum();
-        report.add(
-            "rows uploaded / rows written",
-            sent as f64 / written as f64,
-            "x",
-        );
-        Ok(pulses)
+        let counts = self.hosts.gather(counts)?;
+        let [sent, changed] = [0, 1].map(|it| counts.iter().map(|count| count[it]).sum::<f64>());
+        report.add("rows uploaded / rows changed", sent / changed, "x");
+        let most = counts
+            .iter()
+            .map(|[sent, changed]| sent / changed)
+            .fold(0.0, f64::max);
+        report.add("the same on the worst tablet", most, "x");
+        Ok(())
     }
 
     fn link_up(&self, start: Instant) {
@@ -394,6 +402,15 @@ impl Morning<'_> {
         report.seconds(
             "longest link floor",
             radio.time_to_send(busiest_way.unwrap_or(0)),
+        );
+        let over_floor = |it: &Outcome| {
+            it.time
+                .div_duration_f64(radio.time_to_send(it.bytes[0].max(it.bytes[1])))
+        };
+        report.add(
+            "most time / own link floor",
+            outcomes.iter().map(over_floor).fold(0.0, f64::max),
+            "x",
         );
         report.count("bytes up", outcomes.iter().map(|it| it.bytes[0]).sum());
         report.count("bytes down", outcomes.iter().map(|it| it.bytes[1]).sum());

@@ -344,7 +344,7 @@ fn on_a_monday_every_tablet_is_served_and_uploads_about_once() {
             hosts,
         };
         let report = bench::monday(&options(0.003, 0.1), &monday)?;
-        assert_at_most(&report, "rows uploaded / rows written", 2.0);
+        assert_at_most(&report, "rows uploaded / rows changed", 2.0);
         Ok(report)
     });
 }
