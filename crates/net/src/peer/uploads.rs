@@ -11,10 +11,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use siding_store::{NodeId, ScopeSet};
 use siding_sync::Status;
 
 use crate::node::Node;
 use crate::peer::connection::Connection;
+use crate::peer::holders::preference;
 
 /// How often a waiting connection looks again.
 pub(crate) const WAITING_INTERVAL: Duration = Duration::from_millis(100);
@@ -24,9 +26,13 @@ const LEAST_PROGRESS_BYTES: u64 = 32 << 10;
 /// After an upload, its depot has this share of the time that it took to pass the end of it on.
 const HANDING_ON_SHARE: f64 = 0.25;
 const LONGEST_HANDING_ON: Duration = Duration::from_secs(10);
-/// How long a connection waits for an earlier `--peer` that is about to be ready. A crew's tablets then upload to one
-/// depot, which relays their work to each other.
-const COURTESY: Duration = Duration::from_secs(2);
+/// How long a new connection waits for a better one that is about to be ready, and round trips besides.
+const COURTESY: Duration = Duration::from_millis(100);
+const COURTESY_ROUND_TRIPS: u32 = 4;
+/// One link is plainly better than another if that one's round trip is twice its own, and this much more.
+const ROUND_TRIP_SLACK: Duration = Duration::from_millis(20);
+/// An upload that waits for its merge sends nothing. Its depot is asked this often whether it is still there.
+const ASKING_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Where one connection stands in the queue.
 pub(crate) struct Turn(Mutex<Stage>);
@@ -57,6 +63,22 @@ impl Turn {
         }))
     }
 
+    /// Takes in the session's newest status.
+    pub fn observe(&self, status: &Status) {
+        let mut stage = self.0.lock();
+        let Stage::Uploading(upload) = *stage else {
+            return;
+        };
+        let is_refused =
+            status.peer_holds_back || status.peer_out_of_room || status.over_peers_quota;
+        if is_refused {
+            *stage = Stage::Free(None);
+        } else if status.in_sync || status.peer_applied >= Some(upload.sequence) {
+            let handing_on = upload.started.elapsed().mul_f64(HANDING_ON_SHARE);
+            *stage = Stage::Free(Some(Instant::now() + handing_on.min(LONGEST_HANDING_ON)));
+        }
+    }
+
     fn is_waiting(&self) -> bool {
         matches!(*self.0.lock(), Stage::Waiting)
     }
@@ -64,7 +86,7 @@ impl Turn {
 
 impl Node {
     /// Whether a connection to `peer` takes turns with others. Strict commits cannot wait for that.
-    pub fn takes_turns_with(&self, peer: siding_store::NodeId) -> bool {
+    pub fn takes_turns_with(&self, peer: NodeId) -> bool {
         self.strict.is_none() && !self.is_depot(self.id) && self.is_depot(peer)
     }
 
@@ -110,26 +132,42 @@ impl Node {
             return false;
         }
         let peers = self.peers.lock();
-        let place = peers
-            .dials
-            .iter()
-            .position(|it| it.node == Some(connection.peer));
-        let earlier = &peers.dials[..place.unwrap_or(0)];
-        let is_courteous = connection.age() < COURTESY;
-        if is_courteous && earlier.iter().any(|it| it.greeting) {
-            return true;
-        }
-        let earlier = Vec::from_iter(earlier.iter().filter_map(|it| it.node));
+        let greeting = peers.dials.iter().filter(|it| it.greeting);
+        let greeting = Vec::from_iter(greeting.filter_map(|it| it.node));
         let others = peers
             .kept_connections()
             .filter(|it| it.peer != connection.peer);
         let others = Vec::from_iter(others.cloned());
         drop(peers);
+
+        let round_trip = connection.line.reading().round_trip;
+        let is_courteous = connection.age() < COURTESY + COURTESY_ROUND_TRIPS * round_trip;
+        let goes_first = |other: NodeId| self.is_preferred(other, connection.peer);
+        if is_courteous && greeting.into_iter().any(goes_first) {
+            return true;
+        }
+        let is_better = |other: &Connection| match other.line.reading().round_trip {
+            theirs if 2 * theirs + ROUND_TRIP_SLACK < round_trip => true,
+            theirs if 2 * round_trip + ROUND_TRIP_SLACK < theirs => false,
+            _ => goes_first(other.peer),
+        };
         others.iter().any(|other| {
-            let is_next = is_courteous && earlier.contains(&other.peer) && other.turn.is_waiting();
-            let is_ahead = (is_next && !other.line.is_silent()) || self.is_uploading(other);
+            let is_ready = other.turn.is_waiting() && !other.line.is_silent();
+            let is_ahead =
+                (is_courteous && is_ready && is_better(other)) || self.is_uploading(other);
             is_ahead && self.can_pass_on(other, connection)
         })
+    }
+
+    /// A crew's tablets then upload to one depot, which relays their work to each other, and its visitors come there too.
+    /// Crews are spread over the depots, so that the loss of one costs only some of them a second upload.
+    fn is_preferred(&self, one: NodeId, other: NodeId) -> bool {
+        let snapshot = self.store.snapshot();
+        let ScopeSet::Only(scopes) = snapshot.holdings() else {
+            return false;
+        };
+        let rank = |depot| Some(preference(&*self.authority.member(depot)?, scopes));
+        self.is_depot(one) && rank(one) < rank(other)
     }
 
     /// Whether the depot of `first` holds all of this tablet's scopes that the depot of `second` does.
@@ -139,7 +177,7 @@ impl Node {
             return false;
         };
         let shared = second.intersection(self.store.snapshot().holdings());
-        first.union(&shared) == first
+        first.includes(&shared)
     }
 
     fn is_uploading(&self, connection: &Arc<Connection>) -> bool {
@@ -155,6 +193,9 @@ impl Node {
             Stage::Waiting | Stage::Free(None) => false,
             Stage::Free(Some(until)) => now < *until,
             Stage::Uploading(Upload { advanced, .. }) => {
+                if reading.heard_at.elapsed() > ASKING_INTERVAL && !connection.line.is_silent() {
+                    connection.line.probe();
+                }
                 // Time in an outage is not held against it.
                 if reading.bytes_sent >= advanced.1 + LEAST_PROGRESS_BYTES
                     || connection.line.is_silent()
@@ -163,24 +204,6 @@ impl Node {
                 }
                 now < advanced.0 + PATIENCE
             }
-        }
-    }
-}
-
-impl Turn {
-    /// Takes in the session's newest status.
-    pub fn observe(&self, status: &Status) {
-        let mut stage = self.0.lock();
-        let Stage::Uploading(upload) = *stage else {
-            return;
-        };
-        let is_refused =
-            status.peer_holds_back || status.peer_out_of_room || status.over_peers_quota;
-        if is_refused {
-            *stage = Stage::Free(None);
-        } else if status.in_sync || status.peer_applied >= Some(upload.sequence) {
-            let handing_on = upload.started.elapsed().mul_f64(HANDING_ON_SHARE);
-            *stage = Stage::Free(Some(Instant::now() + handing_on.min(LONGEST_HANDING_ON)));
         }
     }
 }
