@@ -211,7 +211,7 @@ def update_from_an_earlier_transactions_copy_undoes_a_late_update(f):
     write_back = "UPDATE readings t SET mm = s.mm * 10 FROM scratch s WHERE s.id = t.id"
     depot = merged_during(f, ["CREATE TABLE scratch AS TABLE readings"], ["BEGIN", write_back], True)
     f.require((got := depot.one("SELECT mm FROM readings WHERE id = 1")) == 100, f"set-up: the copy was not written back: {got}")
-    depot.rows("UPDATE readings t SET mm = (old_data->>'mm')::int * 10 FROM siding.history WHERE row_id = t._row_id")
+    depot.rows("UPDATE readings t SET mm = (old_data->>'mm')::int * 10 FROM siding.history WHERE row_id = t._row_id AND (written_by, operation) = ('depot', 'update')")
     arrives(f, f.nodes[1], "SELECT mm FROM readings ORDER BY id", [("70020",), ("7001",)])
 
 
@@ -371,7 +371,7 @@ def trigger_that_keeps_nothing_hides_what_an_export_missed(f):
 def delete_destroys_what_an_earlier_transactions_export_missed(f):
     """The same where the export and the DELETE are two transactions. Both writes are in the history, and can be put back."""
     depot = merged_during(f, ["TABLE readings", "BEGIN"], ["DELETE FROM readings"], True)
-    depot.rows("INSERT INTO readings SELECT r.* FROM siding.history, jsonb_populate_record(NULL::readings, old_data) r")
+    depot.rows("INSERT INTO readings SELECT r.* FROM siding.history, jsonb_populate_record(NULL::readings, old_data) r WHERE operation = 'delete'")
     arrives(f, f.nodes[1], "SELECT * FROM readings ORDER BY id", [("1", "7002"), ("2", "7001")])
 
 
