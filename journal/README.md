@@ -46,6 +46,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [Sharing a bottleneck, and the main job through the real kernel](congestion.md)
 - [A mesh that does not drown](mesh.md)
 - [A silent peer delays nobody](silent-peers.md)
+- [Any depot serves any tablet](roaming.md)
 - [A backlog that shows in steps](steps.md)
 - [Passing a crew's work on before merging it](relays.md)
 - [Membership without agreement](membership.md)
