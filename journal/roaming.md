@@ -38,7 +38,7 @@ One copy is about 3.13 MB, which is half of the first row: `week-end` was not ru
 | --- | --- | --- | --- | --- |
 | Both at once, as before | 6.21, 6.23, 6.23 | 8.8, 9.9, 8.7 | 22.2, 20.9, 20.9 | 6.26 |
 | The first `--peer` first | 4.98, 4.97, 5.16 | 17.3, 17.1, 17.7 | 23.8, 22.7, 21.9 | 3.40 |
-| **By each crew's lot, and the uploading depot is probed** | 3.73, 3.99 | 15.8, 17.7 | 20.3, 22.1 | 3.36 |
+| **By each crew's lot, and the uploading depot is probed** | 3.73, 3.99, 3.92 | 15.8, 17.7, 17.3 | 20.3, 22.1, 21.4 | 3.36 |
 
 A wrong guess: that a death costs only what is in flight. It costs all that the dead depot had staged and not yet passed on, and with the first `--peer` first that was every tablet's.
 With the lot it is half of the crews'. The last row has two changes, which were not measured apart. Without the probes, a tablet that only waited for its merge could take 22 s to notice the death.

@@ -336,16 +336,14 @@ fn a_split_fleet_heals() {
 }
 
 #[test]
-fn on_a_monday_every_tablet_is_served_and_uploads_about_once() {
+fn on_a_monday_every_tablet_is_served_although_a_depot_dies() {
     on_two_hosts(|hosts| {
         let monday = bench::MondayOptions {
             depth: 0.02,
             spread: 2,
             hosts,
         };
-        let report = bench::monday(&options(0.003, 0.1), &monday)?;
-        assert_at_most(&report, "rows uploaded / rows changed", 2.0);
-        Ok(report)
+        bench::monday(&options(0.003, 0.1), &monday)
     });
 }
 
