@@ -39,6 +39,7 @@ use crate::write::footprint;
 use crate::write::merge::Written;
 use crate::write::recording::Steps;
 use crate::write::row_ids::RowIds;
+use crate::write::run::Scratch;
 use crate::write::shared::{CommitLock, Shared, Writers};
 use crate::write::undecided::Undecided;
 use crate::write::unsynced::UnsyncedCommits;
@@ -244,6 +245,7 @@ impl Store {
             deferred_compaction: DeferredCompaction::default(),
             steps: Steps::load(&snapshot)?,
             current: RwLock::new(snapshot),
+            scratch: Scratch::new(engine.scratch(), options.run_bytes()),
             engine,
             options,
             key,
