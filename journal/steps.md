@@ -39,9 +39,14 @@ One tablet's week of 300,000 rows, up the `poor` link (`siding-lab week-end --ta
 A dozen steps overlap the merge with the transfer, and lose all of that gain to their bytes. So a good link gets few (`sync/src/session/pace.rs`). The price is that a depot passes on no smaller step than it was sent.
 It could keep finer cuts only if the sender put the overwritten cells in, which are the very bytes that were saved.
 
+Keeping costs a tablet 10 to 15% more CPU in updates of 200,000 rows that it has just written, 3 to 9% in single such updates, and nothing measurable in inserts. That is from three pairs of runs side by side, with
+keeping and without. An update of an older value keeps nothing.
+
+In `siding-lab windows --table-scale 0.05`, the most that had crossed and did not show was 1.1 s of the link on the way up, and 13.3 s on the way down. The windows took 1.28 times the bytes of a steady link.
+
 ## Wrong guesses
 
-- **Steps cost 6% more bytes.** They cost 15%. Two thirds of that is more items, and the rest is worse compression.
+- **Steps cost 6% more bytes.** They cost 15%. There are 11% more items, and they compress a little worse.
 - **Receipts tell the link's rate.** A busy receiver sends them late, so a good link was given many small steps, which made the receiver busier. The transport's own rate now decides whether a link is good.
-- **A promise is kept once its last batch has been sent.** That batch can be lost as it arrives, and the next promise was then refused as malformed. One seed in some hundreds found it.
+- **A promise is kept once its last batch has been sent.** That batch can be broken off at the receiver, and the next promise was then refused as malformed. One seed in some hundreds found it.
 - **Resuming is free.** After the broken step, the lanes that are left are compared and promised again. With 200 lanes of a few rows each that was 10% more bytes.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use siding_store::{ColumnId, Location, RowKey};
 
-use crate::collection::delete;
+use crate::collection::{delete, relocate, relocate_all};
 use crate::fleet::{Fleet, TABLE, Tuning, VALUE, scope};
 use crate::ledger::lost_updates;
 
@@ -1235,5 +1235,30 @@ fn a_tablet_waits_for_a_move_that_lost_to_its_own_write_only_if_it_was_of_that_r
         fleet.sync(tablet, FIRST);
         assert!(shows(&fleet, tablet, unscoped, b"both"));
         assert_eq!(shows(&fleet, tablet, keys[0], b"both"), moved == 0);
+    }
+}
+
+/// The redone old half says nothing of the first row, which the redoer has never seen in scope b.
+#[test]
+fn a_row_does_not_arrive_where_another_has_left_with_it() {
+    let (in_a, redoer, reader, stale) = (1, 2, 3, 4);
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "a", "ab", "b", "bc"]);
+    let keys = fleet.insert(stale, "cb", 1);
+    fleet.sync(stale, FIRST);
+    (in_a..=stale).for_each(|node| _ = fleet.sync(node, FIRST));
+    relocate(&mut fleet, FIRST, keys[0], 'b');
+    fleet.sync(stale, FIRST);
+    relocate_all(&mut fleet, FIRST, &keys, 'a');
+    for (one, other) in [
+        (in_a, FIRST),
+        (redoer, in_a),
+        (reader, redoer),
+        (reader, stale),
+    ] {
+        fleet.sync(one, other);
+    }
+    let snapshot = fleet.store(reader).snapshot();
+    for key in keys {
+        assert!(!snapshot.document(key).unwrap().is_visible());
     }
 }
