@@ -18,6 +18,7 @@ pub(crate) mod merge;
 pub(crate) mod outbox;
 pub(crate) mod packer;
 pub(crate) mod placer;
+mod positions;
 mod recorder;
 pub(crate) mod recording;
 mod rehearsal;
