@@ -148,6 +148,11 @@ impl Replica {
         }))
     }
 
+    /// Whether the node has had urgent transactions of late, its own or others'.
+    pub fn has_parcels(&self) -> bool {
+        self.packer.is_due(&self.store) || self.shelf.newest() > 0
+    }
+
     /// The node's dealings in large values.
     pub fn blobs(&self) -> &Arc<Exchange> {
         &self.blobs

@@ -35,7 +35,7 @@ use s2n_quic::provider::congestion_controller::{
 
 use crate::black_hole::BlackHole;
 use crate::carrier::Transport;
-use crate::route::Route;
+use crate::route::{Route, State};
 use crate::router::Router;
 use ceiling::Ceiling;
 use overflow::OverflowDetector;
@@ -47,6 +47,10 @@ const FIRST_WINDOW: f64 = 48.0 * PACKET;
 /// window shrinks with the square of the excess, since on a slow one it would be a minute's queue.
 const SLOW_HANDSHAKE: Duration = Duration::from_millis(700);
 const SLOW_FIRST_WINDOW: f64 = 6.0 * PACKET;
+/// Where a first window overflows a queue, all that is sent next waits until its losses are made good. On a path this
+/// long that takes seconds, so a connection that [starts gently](crate::Line::start_gently) has a smaller one there.
+const LONG_PATH: Duration = Duration::from_millis(300);
+const GENTLE_FIRST_WINDOW: f64 = 12.0 * PACKET;
 /// A receiver acknowledges every tenth packet at once. A smaller window would wait for its timer.
 const LEAST_WINDOW: f64 = 12.0 * PACKET;
 const ACK_DELAY: Duration = Duration::from_millis(25);
@@ -677,8 +681,17 @@ impl CongestionController for Controller {
             None => self.start_with(trip),
         }
         self.is_queue_long = trip > self.padded_round_trip().mul_f64(SLOW_TRIP);
-        if let Some(route) = &self.route {
-            route.with(|state| state.liveness.measure(trip));
+        let measure = |state: &mut State| {
+            state.liveness.measure(trip);
+            state.starts_gently
+        };
+        if (self.route.as_ref()).is_some_and(|route| route.with(measure))
+            && matches!(self.phase, Phase::Starting { .. })
+            && self.round_trip >= Some(LONG_PATH)
+            && self.first_window > GENTLE_FIRST_WINDOW
+        {
+            self.first_window = GENTLE_FIRST_WINDOW;
+            self.window = self.window.min(GENTLE_FIRST_WINDOW);
         }
     }
 

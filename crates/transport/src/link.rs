@@ -226,6 +226,11 @@ impl Line {
         self.route.update(|state| state.liveness.hurry());
     }
 
+    /// Gives up a round trip or two of a long path's rate, so that no short message waits behind a first window's losses.
+    pub fn start_gently(&self) {
+        self.route.with(|state| state.starts_gently = true);
+    }
+
     /// The peer is admitted, so the connection's bytes no longer count as dialling.
     pub fn end_dialling(&self) {
         self.route.with(|state| state.end_dialling());

@@ -119,6 +119,8 @@ pub struct State {
     pub first_destination: Vec<u8>,
     /// What a dialler's probe has measured, before QUIC has.
     pub probed_round_trip: Option<Duration>,
+    /// See [`Line::start_gently`](crate::Line::start_gently).
+    pub starts_gently: bool,
     /// For pings. Weak, so that dropping the last `Line` closes the connection.
     pub handle: Weak<Handle>,
     /// Until the peer is admitted, bytes count for dialling too.
@@ -222,6 +224,7 @@ impl Route {
             handle: Weak::new(),
             dialling: target.as_ref().map(|target| target.bytes.clone()),
             bytes_sent: 0,
+            starts_gently: false,
             bytes_received: 0,
             armed: None,
         };

@@ -37,6 +37,9 @@ pub(crate) async fn serve(
     connection: &Arc<Connection>,
     link: &mut Link,
 ) -> Ending {
+    if node.replica.has_parcels() {
+        connection.line.start_gently();
+    }
     tokio::select! {
         ending = hear(node, connection, link) => ending,
         ending = handle(node, connection) => ending,
