@@ -45,6 +45,7 @@ To hold them back, the sender would have to know how much of one stream is unsen
 - **Reads outside the row.** Tracking what a subquery or a trigger read would make every scan pay.
 - **Others' work passing a batch that is held between depots** (SYNC-500). Only an author has its footprints.
 
-## Can the simulation fail?
+## The simulation
 
 `simulation/urgent.rs` runs 13 of the other kinds of run with a tenth, three tenths or all of their transactions urgent, and with a schema that changes. Parcels often cross several hops while no batch moves.
+It has not been shown to catch a broken rule of parcels. `sync/tests/sync/urgent.rs` has directed tests of what one waits for.

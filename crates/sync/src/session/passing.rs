@@ -102,7 +102,7 @@ impl Passer {
         Ok(())
     }
 
-    /// Whether it is time to call [`Passer::news`] and [`Passer::parcels`].
+    /// Whether it is time to call [`Passer::news`] and [`Passer::bundles`].
     pub(crate) fn take_turn(&mut self, now: Instant) -> bool {
         let wants = &self.replica.wants;
         let is_quiet = self.told.is_empty() && wants.are_none();
@@ -148,19 +148,19 @@ impl Passer {
     }
 
     /// The transfers that the peer waits for and has not been sent. It may be sent `scopes`.
-    pub(crate) fn parcels(&mut self, scopes: &ScopeSet) -> Result<Vec<Parcel>> {
+    pub(crate) fn bundles(&mut self, scopes: &ScopeSet) -> Result<Vec<Bundle>> {
         let heard = self.replica.wants.heard.lock().get(&self.number).cloned();
         let view = self.replica.view();
         let mut wants = heard.map_or_else(Vec::new, |(_, wants)| wants);
         wants.extend(self.doubted_spans(&view, scopes));
-        let mut parcels = Vec::new();
+        let mut bundles = Vec::new();
         for transfer in choose(&view, &*self.replica.authority, &wants, scopes)? {
             if transfer.peer != self.peer && self.passed.insert(transfer.id) {
-                parcels.push(Parcel::new(transfer, &view, scopes)?);
+                bundles.push(Bundle::new(transfer, &view, scopes)?);
             }
         }
         self.passed.retain(|id| view.transfers.get(*id).is_some());
-        Ok(parcels)
+        Ok(bundles)
     }
 
     /// What is held back for a row that has moved, as if the peer wanted it, if the peer is a depot that can take it further. Only a
@@ -293,7 +293,7 @@ fn brings(transfer: &Transfer, lane: Lane, from: Seq, to: Seq) -> bool {
 }
 
 /// A transfer that is to be passed on.
-pub(crate) struct Parcel {
+pub(crate) struct Bundle {
     /// The peer must first be sent this node's own rows as of this sequence.
     sequence: u64,
     id: TransferId,
@@ -302,7 +302,7 @@ pub(crate) struct Parcel {
     narrowing: Option<Narrowing>,
 }
 
-impl Parcel {
+impl Bundle {
     fn new(transfer: &Transfer, view: &InboxView, scopes: &ScopeSet) -> Result<Self> {
         let mut conditions = Vec::new();
         let earlier = view.transfers.heads_before(transfer);
@@ -338,15 +338,15 @@ impl Parcel {
     }
 }
 
-/// The parcels of one round.
+/// The bundles of one round.
 #[derive(Default)]
-pub(crate) struct Parcels {
-    pub queue: VecDeque<Parcel>,
+pub(crate) struct Bundles {
+    pub queue: VecDeque<Bundle>,
     /// They let the peer fetch the large values of those that were sent, while those are staged here.
     loans: Arc<Mutex<Vec<(TransferId, Loan)>>>,
 }
 
-impl Parcels {
+impl Bundles {
     /// Begins the next, if `may_follow` says that the peer has been sent the rows of its sequence.
     pub(crate) fn begin_next(
         &mut self,
@@ -354,7 +354,7 @@ impl Parcels {
         (peer, round): (NodeId, u64),
         may_follow: impl Fn(u64) -> bool,
     ) -> Option<Passing> {
-        while let Some(parcel) = self.queue.pop_front_if(|it| may_follow(it.sequence)) {
+        while let Some(bundle) = self.queue.pop_front_if(|it| may_follow(it.sequence)) {
             let inbox = replica.inbox.lock();
             let transfers = inbox.transfers.clone();
             drop(inbox);
@@ -362,12 +362,12 @@ impl Parcels {
                 .lock()
                 .retain(|(id, _)| transfers.get(*id).is_some());
             // If it is gone, it has been applied and goes as this node's own, or it will come again.
-            let Some(transfer) = transfers.get(parcel.id) else {
+            let Some(transfer) = transfers.get(bundle.id) else {
                 continue;
             };
             let frames = match &transfer.only_frame {
                 Some(frame) => Frames::Kept(frame.clone()),
-                None => match OpenFile::open(&replica.config().staging_directory, parcel.id) {
+                None => match OpenFile::open(&replica.config().staging_directory, bundle.id) {
                     Ok(file) => Frames::Staged(file.first_frame, file),
                     Err(_) => continue,
                 },
@@ -376,19 +376,19 @@ impl Parcels {
             let lend = move |blobs: &[BlobId]| {
                 if !blobs.is_empty() {
                     let loan = exchange.lend(blobs, peer);
-                    loans.lock().push((parcel.id, loan));
+                    loans.lock().push((bundle.id, loan));
                 }
             };
-            if parcel.narrowing.is_none() {
+            if bundle.narrowing.is_none() {
                 let fetches = transfer.requirements.blobs.iter();
                 lend(&Vec::from_iter(fetches.flat_map(|fetch| fetch.ids())));
             }
             return Some(Passing {
-                made: VecDeque::from([Frame::heading(round, &parcel.manifest)]),
+                made: VecDeque::from([Frame::heading(round, &bundle.manifest)]),
                 is_all_made: false,
-                manifest: parcel.manifest,
+                manifest: bundle.manifest,
                 frames,
-                narrowing: parcel.narrowing,
+                narrowing: bundle.narrowing,
                 lend: Box::new(lend),
             });
         }
@@ -396,14 +396,14 @@ impl Parcels {
     }
 }
 
-/// The frames of a parcel that are yet to be sent.
+/// The frames of a bundle that are yet to be sent.
 pub(crate) struct Passing {
     made: VecDeque<Bytes>,
     is_all_made: bool,
     manifest: Manifest,
     frames: Frames,
     narrowing: Option<Narrowing>,
-    /// A narrowed parcel lends only the large values of the rows that are left in it.
+    /// A narrowed bundle lends only the large values of the rows that are left in it.
     lend: Lend,
 }
 

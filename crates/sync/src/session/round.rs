@@ -615,9 +615,9 @@ impl Round {
             return Ok(None);
         }
         if sender.is_live() {
-            let parcels = self.passer.parcels(&sender.scopes)?;
-            if !parcels.is_empty() {
-                sender.parcels.queue.extend(parcels);
+            let bundles = self.passer.bundles(&sender.scopes)?;
+            if !bundles.is_empty() {
+                sender.bundles.queue.extend(bundles);
                 (self.setting.replica.wake)();
             }
         }
