@@ -338,6 +338,18 @@ fn a_split_fleet_heals() {
 }
 
 #[test]
+fn on_a_monday_every_tablet_is_served_although_a_depot_dies() {
+    on_two_hosts(|hosts| {
+        let monday = bench::MondayOptions {
+            depth: 0.02,
+            spread: 2,
+            hosts,
+        };
+        bench::monday(&options(0.003, 0.1), &monday)
+    });
+}
+
+#[test]
 fn the_application_gets_the_answers_that_postgresql_gives() {
     bench::local(
         &options(0.01, 0.005),
