@@ -38,6 +38,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [Work that passes a held batch, and what a transaction comes with](overtaking.md)
 - [Urgent transactions](urgent.md)
 - [The transfer format](transfer-format.md)
+- [A small edit of a large value](edited-large-values.md)
 - [Staging a transfer, and resuming it at the byte](resuming.md)
 - [The transport: filling a poor link](transport.md)
 - [Outages, new addresses, and keeping quiet](outages-and-quiet.md)

@@ -726,3 +726,19 @@ def query_waits_for_an_attachment_that_a_mates_dead_peer_offered(f):
         f.require(False, "set-up: the depot has the attachment")
     except psycopg.Error as error:
         f.expect("no connected peer can supply it" in str(error), f"at-once: {error}")
+
+
+@case("held")
+def one_key_of_a_large_document_costs_little_of_it(f):
+    """The document has 4,000 keys, whose values are hashes and take 64 kB however they are compressed."""
+    depot, tablet = f.pair("CREATE TABLE forms (id int PRIMARY KEY, body jsonb)",
+                           "INSERT INTO forms SELECT 1, jsonb_object_agg('k' || n, md5(n::text)) FROM generate_series(1, 4000) n")
+    sent = "SELECT sum(bytes_sent + bytes_received)::int FROM siding.peers"
+    before = tablet.one(sent)
+    tablet.rows("""UPDATE forms SET body = jsonb_set(body, '{k500}', '"cracked"')""")
+    f.sync()
+    cost = tablet.one(sent) - before
+    f.note(cost, "bytes")
+    f.expect(cost < 32_000, f"small: it took {cost} bytes")
+    f.agree([depot, tablet], ["SELECT md5(body::text), body ->> 'k500' FROM forms"])
+    f.sound()
