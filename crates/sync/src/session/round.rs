@@ -22,6 +22,7 @@ use crate::reconcile::reconciler::{Point, Reconciler, Turn};
 use crate::reconcile::sets::{HeadSet, SharedSnapshot, head_point, is_within};
 use crate::replica::Replica;
 use crate::replica::task::ScopeDrop;
+use crate::session::job::{Demand, Job, Work};
 use crate::session::overtaking::Requester;
 use crate::session::passing::{self, Passer};
 use crate::session::questions::{Questions, Ticket};
@@ -239,6 +240,10 @@ impl Round {
         (receiver.counted_on, receiver.setbacks) = (counted_on, setbacks);
         let pending = resumed.as_ref().map_or(&[][..], |it| &it.manifest.spans);
         let applies = Some(permissions.reads.intersection(&scopes)).filter(|it| *it != reads);
+        let takes_steps =
+            is_within(&reads, &inbox_view.shown_scopes) && !replica.store.needs_salvage();
+        // On a disk that takes no writes, the next round tries again.
+        _ = replica.store.keep_cuts();
         let heads = HeadSet::new(SharedSnapshot::new(inbox_view.snapshot, &scopes)?, pending)?;
         Ok(Self {
             number,
@@ -248,6 +253,7 @@ impl Round {
                 applies,
                 follows: *follows,
                 is_alone: *is_alone,
+                takes_steps,
                 has_room: setting.has_room,
                 is_over_quota: setting.is_over_quota,
                 staged,
@@ -361,7 +367,8 @@ impl Round {
                     holds_back,
                 },
                 Some(sender),
-            ) => sender.acknowledge(batches, holds_back)?,
+            ) => sender.acknowledge(batches, holds_back, now)?,
+            (Body::Received { batches }, Some(sender)) => sender.pace.note_received(batches, now),
             (Body::Take { lengths }, Some(sender)) => sender.receive_take(&lengths)?,
             (Body::Overtake(request), Some(sender)) => sender.responder.receive(request)?,
             (Body::Awaits { wants }, _) => self.passer.hear(wants, &self.scopes)?,
@@ -418,6 +425,7 @@ impl Round {
                 applies,
                 follows,
                 is_alone,
+                takes_steps,
                 has_room,
                 mut staged,
                 ..
@@ -438,6 +446,7 @@ impl Round {
                     .scopes_to_send(&applies.unwrap_or(reads.clone()).intersection(&reads)),
                 is_followed: follows,
                 is_peer_alone: is_alone,
+                takes_steps,
                 has_peer_room: has_room,
                 compared: shared.snapshot,
                 owed,
@@ -491,6 +500,15 @@ impl Round {
         let snapshot = &comparison.set().shared.snapshot;
         let scopes = self.scopes_to_send(&terms.reads);
         Resumption::plan(batch, point, self.number, snapshot, &scopes)
+    }
+
+    /// The rest of the batch that is resumed, if the comparison is not over yet.
+    pub(crate) fn resume_early(&mut self) -> Option<Job> {
+        let frames = std::mem::take(&mut self.resumption.as_mut()?.frames);
+        (!frames.is_empty()).then(|| Job {
+            demand: Demand::default(),
+            work: Work::Made(frames, None),
+        })
     }
 
     /// Those of the scopes `wanted` that the peer may be sent.
@@ -629,6 +647,9 @@ impl Round {
             self.setting.replica.repairs.fetch_add(1, Ordering::Relaxed);
             (self.setting.replica.wake)();
             return Some(Body::Repaired);
+        }
+        if let Some(batches) = self.receiver.next_receipt() {
+            return Some(Body::Received { batches });
         }
         let (mut batches, holds_back) = (self.receiver.applied, self.receiver.is_holding_back());
         // The peer would take its ordinary values to be here too.
