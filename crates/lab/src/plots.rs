@@ -136,6 +136,7 @@ impl Plot {
                         stall: false,
                         latecomer: false,
                         stragglers: false,
+                        regions: None,
                         hosts,
                     },
                 )

@@ -14,8 +14,8 @@ use siding_fleet::{Node, Profile};
 use super::arrival::{self, Watcher};
 use super::hosts::{HostOptions, Hosts};
 use super::site::{self, CREWS, Plan, Share, Sharing, Tablet};
-use super::{Options, Report, WEEK, steady_writer};
-use crate::harrowgate::{Crew, Dataset, Digest, Lane, Record, UNSCOPED};
+use super::{Options, REGIONS, Report, WEEK, steady_writer};
+use crate::harrowgate::{Crew, Dataset, Digest, Lane, Record, Region, UNSCOPED};
 use crate::parallel;
 use outcome::Outcome;
 use stragglers::Pace;
@@ -29,6 +29,9 @@ pub struct GroupOptions {
     /// How many tablets. They are dealt out over the ten regions.
     #[arg(long, default_value_t = 75, value_parser = clap::value_parser!(u16).range(1..900))]
     pub tablets: u16,
+    /// Run only the tablets of the first so many regions, so that a small machine has crews of the full size.
+    #[arg(long)]
+    pub regions: Option<Region>,
     /// Each tablet's link.
     #[arg(long, value_name = "PROFILE", default_value = "poor")]
     pub link: Profile,
@@ -130,6 +133,7 @@ impl<'a> Run<'a> {
     ) -> Self {
         let plan = Plan {
             has_latecomer: group.latecomer,
+            regions: group.regions.unwrap_or(REGIONS),
             ..Plan::one_depot(group.tablets.into(), group.link)
         };
         Self {
@@ -256,6 +260,7 @@ impl<'a> Run<'a> {
         let Plan {
             depots,
             tablets,
+            regions,
             has_spare,
             has_latecomer,
             ..
@@ -263,7 +268,7 @@ impl<'a> Run<'a> {
         let spare = if has_spare { "-spare" } else { "" };
         let latecomer = if has_latecomer { "-latecomer" } else { "" };
         format!(
-            "depots-{depots}{spare}-tablets-{tablets}{latecomer}-changed-{}",
+            "depots-{depots}{spare}-tablets-{tablets}-regions-{regions}{latecomer}-changed-{}",
             self.rows_each
         )
     }
@@ -289,6 +294,9 @@ impl<'a> Run<'a> {
         report.count("depots", self.plan.depots as u64);
         report.count("depot rows", dataset.size(&dataset.regions()));
         report.count("tablets", self.plan.tablets as u64);
+        if self.plan.regions < REGIONS {
+            report.count("regions whose tablets run", self.plan.regions as u64);
+        }
         report.count("changed rows on each tablet", self.rows_each);
         report
     }

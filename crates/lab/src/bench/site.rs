@@ -14,7 +14,7 @@ use serde::de::DeserializeOwned;
 use siding_fleet::{Fleet, Link, Node, NodeBuilder, Profile, wait_until};
 
 use super::hosts::Hosts;
-use super::{Options, PATIENCE};
+use super::{Options, PATIENCE, REGIONS};
 use crate::harrowgate::{Crew, Dataset, Lane, Record, Region};
 use crate::parallel;
 use crate::progress::Progress;
@@ -66,6 +66,8 @@ pub(super) enum Sharing {
 pub(super) struct Plan {
     pub(super) depots: usize,
     pub(super) tablets: usize,
+    /// The tablets of any further regions are left out.
+    pub(super) regions: Region,
     /// Each tablet's.
     pub(super) link: Profile,
     pub(super) sharing: Sharing,
@@ -79,6 +81,7 @@ impl Plan {
         Self {
             depots: 1,
             tablets,
+            regions: REGIONS,
             link,
             sharing: Sharing::None,
             has_spare: false,
@@ -112,8 +115,9 @@ impl Plan {
                 .checked_rem(for_tablets)
                 .map(|it| it + 1)
         };
-        let tablets =
-            (0..self.tablets).filter(|&tablet| tablet_host(tablet).unwrap_or(0) == hosts.own);
+        let tablets = (0..self.tablets)
+            .filter(|&tablet| region_of(dataset, tablet) <= self.regions)
+            .filter(|&tablet| tablet_host(tablet).unwrap_or(0) == hosts.own);
         let latecomer = (self.has_latecomer && hosts.is_first()).then_some(LATECOMER);
         (
             (0..self.depots)

@@ -256,6 +256,7 @@ fn small_group(hosts: HostOptions) -> GroupOptions {
         stall: false,
         latecomer: false,
         stragglers: false,
+        regions: None,
         hosts,
     }
 }
