@@ -61,7 +61,7 @@ pub(crate) use message::check_frame;
 pub(crate) use outdated::StagedWrite;
 pub use records::{forget_backups, note_backed_up};
 pub(crate) use records::{hold, release_holds};
-pub(crate) use reference::may_withdraw;
+pub(crate) use reference::{may_read, may_withdraw};
 
 use crate::authority::Authority;
 use crate::quota::Quotas;

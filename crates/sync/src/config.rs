@@ -11,6 +11,8 @@ pub struct Config {
     /// Where large batches wait. It is made if it is missing, and must be copied or restored with
     /// the store.
     pub staging_directory: PathBuf,
+    /// Where tablets' batches are kept for other peers. It must be on the same file system, and is emptied at each start.
+    pub relay_directory: PathBuf,
     /// What one peer's unapplied changes may take up whatever its quota says, and how far it may
     /// run into debt.
     pub staging_bytes_per_peer: u64,
@@ -30,6 +32,7 @@ impl Config {
     /// The usual limits.
     pub fn new(staging_directory: PathBuf) -> Self {
         Self {
+            relay_directory: staging_directory.with_file_name("relays"),
             staging_directory,
             staging_bytes_per_peer: 32 << 30,
             daily_bytes_per_scope: 4 << 30,

@@ -61,6 +61,7 @@ pub struct Replica {
     pub(crate) collector: Collector,
     /// How many repairs have been applied since the start.
     pub(crate) repairs: AtomicU64,
+    pub(crate) rows_encoded: AtomicU64,
     pub(crate) wake: Arc<dyn Fn() + Send + Sync>,
     config: Config,
     is_alone: AtomicBool,
@@ -126,18 +127,24 @@ impl Replica {
             schedule: Mutex::default(),
             shortages: Shortages::default(),
             chunks: ChunkCache::new(config.chunk_cache_bytes),
-            relays: Mutex::default(),
+            relays: Mutex::new(Relays::new(&config, now)),
             offer_slots: OfferSlots::default(),
             wants: Wants::default(),
             reissuers: Arc::default(),
             collector: Collector::open(store.clone(), authority.clone(), wake.clone())?,
             repairs: AtomicU64::new(0),
+            rows_encoded: AtomicU64::new(0),
             is_alone: AtomicBool::new(false),
             store,
             authority,
             wake,
             config,
         }))
+    }
+
+    /// How many items it has read and encoded for peers since the start. Those that it has relayed, or found cached, do not count.
+    pub fn rows_encoded(&self) -> u64 {
+        self.rows_encoded.load(Ordering::Relaxed)
     }
 
     /// The node's dealings in large values.
@@ -194,6 +201,7 @@ impl Replica {
         let mut schedule = self.schedule.lock();
         self.inbox.lock().tidy(now);
         self.retention.tidy(now);
+        self.relays.lock().tidy(now);
         match self.next_work(&mut schedule, now) {
             Ok(next) => {
                 let (work, turn) = next?;
@@ -249,11 +257,14 @@ impl Replica {
         };
         self.finish_unsupplied(&view, schedule);
         let some_finished = self.finish_needless(&mut view)?;
-        let (authority, directory) = (&*self.authority, &self.config.staging_directory);
-        let has_new_relays = self.relays.lock().review(&view, authority, directory)?;
-
+        let (authority, staging) = (&*self.authority, &self.config.staging_directory);
         let judge = Judge::new(&view, authority);
         let ready = judge.largest_gaining_group()?;
+        let mut has_new_relays = false;
+        if !self.is_alone() && ready.scopes == *judge.held_scopes() {
+            let mut relays = self.relays.lock();
+            has_new_relays = relays.review((&view, &ready), authority, staging, now)?;
+        }
         let mut inbox = self.inbox.lock();
         let blocked_changed = inbox.mark_blocked(&view, &ready.left_out);
         let is_any_held = inbox.transfers.iter().any(Transfer::is_held_back);
@@ -505,17 +516,23 @@ impl Replica {
             .set_scope_groups(members.map(|(_, scopes)| scopes))
     }
 
+    /// For when the store does not follow from its earlier snapshots: rows were repaired, or scopes dropped.
+    pub(crate) fn forget_encoded_rows(&self) {
+        self.chunks.clear(self.store.snapshot().sequence());
+        self.relays.lock().clear();
+    }
+
     /// [`Store::salvage`], which may change rows behind the heads.
     pub fn salvage(&self, writable: &ScopeSet) -> siding_store::Result<()> {
         let salvaged = self.store.salvage(writable);
-        self.chunks.clear(self.store.snapshot().sequence());
+        self.forget_encoded_rows();
         salvaged.map(drop)
     }
 
     /// The same for [`Store::salvage_on_trial`].
     pub fn salvage_on_trial(&self) -> siding_store::Result<()> {
         let salvaged = self.store.salvage_on_trial();
-        self.chunks.clear(self.store.snapshot().sequence());
+        self.forget_encoded_rows();
         salvaged
     }
 
@@ -551,6 +568,7 @@ impl Replica {
 
     /// Throws `batches` away, and takes nothing more from their peers until there is room.
     pub(crate) fn wait_for_room(&self, batches: &[Unfitting], error: &siding_store::Error) {
+        self.relays.lock().clear();
         self.shortages
             .wait_for_room(&self.inbox, &self.store, batches, error);
         (self.wake)();

@@ -231,6 +231,7 @@ fn every_tablet_of_a_group_gets_its_mates_work() {
                 stall: true,
                 latecomer: true,
                 stragglers: false,
+                regions: None,
                 hosts,
             },
         )

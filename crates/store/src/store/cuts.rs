@@ -32,6 +32,13 @@ impl Store {
         cutter.cuts.back().is_some_and(|it| it.sequence > sequence)
     }
 
+    /// The first cut that has all of the snapshot numbered `sequence`, if one has been made.
+    pub fn first_cut_from(&self, sequence: u64) -> Option<u64> {
+        let cuts = &self.shared.cutter.lock().cuts;
+        let first = cuts.get(cuts.partition_point(|it| it.sequence < sequence));
+        first.map(|it| it.sequence)
+    }
+
     /// About how much is stored for cuts, before compression.
     pub fn cut_bytes(&self) -> u64 {
         self.shared.cutter.lock().bytes

@@ -129,7 +129,7 @@ pub(crate) fn may_withdraw(item: &Item) -> bool {
 /// An ordinary value goes wherever its cell does, or the batch could not be applied. Whoever put
 /// the reference there had to supply the bytes. Anybody can refer to an attachment without having
 /// it, so that goes only to the scope where its row lives now.
-pub(super) fn may_read(snapshot: &Snapshot, id: BlobId, scopes: &ScopeSet) -> Result<bool> {
+pub(crate) fn may_read(snapshot: &Snapshot, id: BlobId, scopes: &ScopeSet) -> Result<bool> {
     if *scopes == ScopeSet::Everything {
         return Ok(true);
     }

@@ -1,125 +1,153 @@
-//! Passing a tablet's batch on to its peer tablets before merging it.
+//! Passing a tablet's batches on just as they came, so that a depot reads and encodes nothing for its mates.
 //!
-//! When a crew returns together, the depot merges for far longer than the links take. If the peer
-//! tablets were sent only what is applied, they would start late, finish well after the depot, and
-//! have it read and encode every row again. So a whole staged batch is sent on just as it came,
-//! straight from its file.
+//! Each large batch of a tablet's own rows becomes a *relay* once it is whole and could be applied. Its file is kept, also
+//! after the merge. So the depot's work follows the rows that come in, however many peers fetch them, and however late.
 //!
-//! That is safe because the depot's snapshot joined with the batch is a state that the depot could
-//! apply. The peer tablet is sent all of that snapshot first, and then gets what it would have got
-//! by syncing with the tablet directly; it checks the batch just as it would then. It does not take
-//! the depot to have applied those rows. So it offers them back, the depot trims them all, and the
-//! peer tablet's own later commits wait there until they are applied. For that reason only the
-//! *crowd* is relayed to: the tablets that brought a large batch to this backlog, and are waiting
-//! in any case.
+//! A batch leaves out what the depot had, which is its [`Footing`]. A peer that has been sent the footing gets from the relay what it
+//! would have got by syncing with the tablet directly. That is all that safety needs. There are two ways to send one:
 //!
-//! A tablet's steps are relayed one by one, each once it is whole. A step may rest on earlier ones that
-//! the depot has yet to merge, and then goes only to a peer tablet that has been sent those.
+//! - Once it is applied here, it goes as a step of a backlog, in place of rows that would be read (`session/backlog.rs`).
+//! - Before that it goes *early*, as a batch of its own (`session/relays.rs`). The peer checks it as if it had come directly, and
+//!   does not take the depot to have applied it. So it offers those rows back, the depot trims them all, and the peer's later
+//!   commits wait there until they are applied. For that reason only the *crowd* is sent relays early: the tablets that brought a
+//!   large batch to this backlog, and are waiting in any case.
 //!
-//! Any other batch that is arriving quickly is passed on frame by frame, or the peer tablets' links would
-//! be idle for as long as an upload takes. Its last frame is kept back until the whole has been
-//! judged. A peer tablet may get the rest elsewhere and apply it sooner, so the sender's earlier
-//! batches must be in the snapshot from the start. If the batch stalls or fails a check, it is
-//! *abandoned*, and each session that was sending it opens a new round.
+//! Nothing is lost with a relay, since the store has its rows. The oldest go when they pass a bound, and all go at a restart.
 
-use std::collections::BTreeSet;
-use std::path::Path;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::fs;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
-use parking_lot::Mutex;
-use siding_store::{Dependency, Error as StoreError, NodeId, ScopeSet, Snapshot};
+use siding_store::{BlobId, Dependency, NodeId, ScopeSet, Snapshot, free_bytes};
 
 use crate::apply::merge::check_rights;
-use crate::apply::readiness::Judge;
+use crate::apply::readiness::Group;
 use crate::authority::Authority;
+use crate::config::Config;
 use crate::error::Result;
-use crate::proto::frame::Frame;
-use crate::proto::manifest::{Manifest, Part};
-use crate::reconcile::sets::is_within;
-use crate::staging::files::OpenFile;
-use crate::staging::transfer::{Transfer, TransferId};
+use crate::proto::manifest::{Manifest, Span};
+use crate::staging::files::{OpenFile, StagingFile};
+use crate::staging::footing::Footing;
+use crate::staging::inbox::ABANDON_AFTER;
+use crate::staging::transfer::{Transfer, TransferHandle, TransferId};
 use crate::staging::view::InboxView;
 
-/// Each keeps a file open, and its room on the disk taken, until it has been sent to all that want
-/// it.
-pub(crate) const MAX_RELAYS: usize = 2048;
+/// The bounds on what is kept: so many files, and this fraction of the disk's free room.
+const RELAYS_MAX: usize = 16_384;
+const FREE_BYTES_FOR_EACH_KEPT: u64 = 64;
+/// A tablet's own work has few lanes, and each relay keeps their names in memory.
+const LANES_MAX: usize = 512;
+const ROOM_LOOK_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Nothing else goes to a peer while a batch does. So one that is arriving is passed on only if it
-/// should be whole within this time. It is abandoned after twice that, or if it pauses for [`STALL`].
-const ARRIVING_TIME_MAX: Duration = Duration::from_secs(10);
-const STALL: Duration = Duration::from_secs(3);
-
-/// A staged batch that can be passed on. It outlives its transfer.
+/// A batch that can be passed on. It outlives its transfer.
 pub(crate) struct Relay {
-    /// These count up in the order of the snapshots.
+    /// These count up in the order in which the relays could be applied.
     pub number: u64,
-    pub peer: NodeId,
-    pub manifest: Manifest,
+    transfer: TransferHandle,
     pub scopes: ScopeSet,
-    /// The heads of its sender's earlier batches.
-    pub conditions: Arc<[Dependency]>,
-    /// Once the batch is whole, it could be applied on top of this and its sender's earlier relays.
-    pub snapshot: Snapshot,
-    file: OpenFile,
-    /// When it must be whole.
-    time_limit: Instant,
-    state: Mutex<RelayState>,
+    /// A peer must first be sent this node's snapshot of this sequence or a later one, and these heads. Both are besides what the
+    /// spans say.
+    pub sequence: u64,
+    pub conditions: Vec<Dependency>,
+    /// The ordinary large values that it refers to. A peer can fetch them only once they are in the store.
+    pub blobs: Vec<BlobId>,
+    pub items: u64,
+    path: PathBuf,
+    bytes: u64,
+    made_at: Instant,
+    is_withdrawn: AtomicBool,
 }
 
-/// How much of a relay may be sent.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum RelayState {
-    /// Its file up to `released`. More is due by `due`.
-    Arriving {
-        released: u64,
-        due: Instant,
-    },
-    Whole {
-        items: u64,
-    },
-    Abandoned,
+impl Relay {
+    /// The node whose work it is.
+    pub(crate) fn author(&self) -> NodeId {
+        self.transfer.peer
+    }
+
+    pub(crate) fn spans(&self) -> &[Span] {
+        &self.transfer.manifest.spans
+    }
+
+    /// A manifest that its frames fit, and that says nothing else.
+    pub(crate) fn manifest(&self) -> Manifest {
+        Manifest {
+            spans: self.spans().to_vec(),
+            ..Manifest::default()
+        }
+    }
+
+    pub(crate) fn is_applied(&self) -> bool {
+        self.transfer.is_applied()
+    }
+
+    pub(crate) fn is_withdrawn(&self) -> bool {
+        self.is_withdrawn.load(Ordering::Relaxed)
+    }
+
+    /// Has no session begin to send it any more.
+    pub(crate) fn withdraw(&self) {
+        if !self.is_withdrawn.swap(true, Ordering::Relaxed) {
+            // What stays by mistake goes at the next start.
+            _ = fs::remove_file(&self.path);
+        }
+    }
+
+    /// Its frames, unless it has been withdrawn.
+    pub(crate) fn open(&self) -> Option<OpenFile> {
+        let file = OpenFile::open(&self.path);
+        file.inspect_err(|_| self.withdraw()).ok()
+    }
 }
 
 /// What a node has to pass on, and to whom.
-#[derive(Default)]
 pub(crate) struct Relays {
-    /// With the ids of their transfers, which are still in the inbox.
-    ready: Vec<(TransferId, Arc<Relay>)>,
-    /// The transfers whose relays were abandoned, until they are whole. They are not begun again before that.
-    abandoned: BTreeSet<TransferId>,
+    directory: PathBuf,
+    /// In the order of their numbers.
+    kept: VecDeque<Arc<Relay>>,
+    bytes: u64,
+    /// The transfers that were ready at the last review, each with its relay if it can have one.
+    reviewed: BTreeMap<TransferId, Option<Arc<Relay>>>,
     made: u64,
     crowd: BTreeSet<NodeId>,
+    next_room_look: Instant,
 }
 
 impl Relays {
-    /// Brings the relays up to date with the transfers, whose files are in `directory`. Says
-    /// whether a session may have something new to send.
+    /// Removes the files of the last run, whose footings are not known any more.
+    pub(crate) fn new(config: &Config, now: Instant) -> Self {
+        _ = fs::remove_dir_all(&config.relay_directory);
+        Self {
+            directory: config.relay_directory.clone(),
+            kept: VecDeque::new(),
+            bytes: 0,
+            reviewed: BTreeMap::new(),
+            made: 0,
+            crowd: BTreeSet::new(),
+            next_room_look: now,
+        }
+    }
+
+    /// Brings the relays up to date with the transfers that are `ready`, whose files are in `staging`. Says whether a session may
+    /// have something new to send.
     pub(crate) fn review(
         &mut self,
-        view: &InboxView,
+        (view, ready): (&InboxView, &Group),
         authority: &dyn Authority,
-        directory: &Path,
+        staging: &Path,
+        now: Instant,
     ) -> Result<bool> {
         let (made_before, crowd_before) = (self.made, self.crowd.len());
-        let mut has_moved = false;
-        for (id, relay) in &self.ready {
-            has_moved |= relay.follow(view.transfers.get(*id), view, authority)?;
+        let no_longer_ready = self.reviewed.extract_if(.., |id, _| !ready.contains(*id));
+        let mut failed = Vec::from_iter(no_longer_ready.filter_map(|(_, relay)| relay));
+        failed.retain(|relay| !relay.is_applied());
+        if !failed.is_empty() {
+            failed.iter().for_each(|relay| relay.withdraw());
+            self.kept.retain(|relay| !relay.is_withdrawn());
+            self.bytes = self.kept.iter().map(|relay| relay.bytes).sum();
         }
-        // A relay has a snapshot, which keeps deleted rows and files. An interrupted transfer can
-        // stay for weeks, and a whole one for ever if it comes to be held back.
-        self.ready.retain(|(id, relay)| {
-            if relay.is_abandoned() {
-                self.abandoned.insert(*id);
-                return false;
-            }
-            view.transfers.get(*id).is_some_and(|it| !it.is_held_back())
-        });
-        let is_unfinished =
-            |id: &TransferId| view.transfers.get(*id).is_some_and(|it| !it.has_last_frame);
-        self.abandoned.retain(is_unfinished);
 
         let mut backlog = Vec::from_iter(view.transfers.iter());
         backlog.retain(|it| it.is_large && !it.is_interrupted() && !it.is_held_back());
@@ -127,281 +155,128 @@ impl Relays {
         if backlog.is_empty() {
             self.crowd.clear();
         }
-        backlog.retain(|transfer| !authority.role(&transfer.peer).is_depot());
+        backlog.retain(|transfer| !transfer.is_from_depot);
         self.crowd
             .extend(backlog.iter().map(|transfer| transfer.peer));
 
-        let known = BTreeSet::from_iter(self.ready.iter().map(|(id, _)| *id));
-        for transfer in backlog {
-            let is_wanted = self.crowd.len() > 1 && self.ready.len() < MAX_RELAYS;
-            let is_known = known.contains(&transfer.id);
-            if !is_wanted || is_known || self.abandoned.contains(&transfer.id) {
+        for &transfer in &ready.transfers {
+            let is_whole = transfer.is_large && transfer.has_last_frame;
+            if !is_whole || transfer.is_from_depot || self.reviewed.contains_key(&transfer.id) {
                 continue;
             }
-            let may_go_early = transfer.manifest.part == Part::Whole;
-            if !(transfer.has_last_frame || may_go_early && is_promising(transfer, view)?) {
-                continue;
+            let mut relay = None;
+            if may_be_relayed(transfer, view, authority)? {
+                relay = self.keep(transfer, &view.snapshot, staging, now);
             }
-            let time_limit = transfer.timing.last_arrival + 2 * ARRIVING_TIME_MAX;
-            let earlier = self.whole_before(transfer, view);
-            let state = judge((earlier, transfer), view, authority, time_limit)?;
-            // Its file is gone if it has been applied since the view was taken.
-            if state != RelayState::Abandoned
-                && let Ok(file) = OpenFile::open(directory, transfer.id)
-            {
-                self.made += 1;
-                let spans = transfer.manifest.spans.clone();
-                let relay = Relay {
-                    number: self.made,
-                    peer: transfer.peer,
-                    scopes: ScopeSet::only(spans.iter().map(|span| span.lane.0)),
-                    manifest: Manifest {
-                        spans,
-                        is_relayed: true,
-                        ..Manifest::default()
-                    },
-                    conditions: transfer.conditions.clone(),
-                    snapshot: view.snapshot.clone(),
-                    file,
-                    time_limit,
-                    state: Mutex::new(state),
-                };
-                self.ready.push((transfer.id, Arc::new(relay)));
-            }
+            self.reviewed.insert(transfer.id, relay);
         }
-        Ok(has_moved || self.made > made_before || self.crowd.len() > crowd_before)
+        Ok(self.made > made_before || self.crowd.len() > crowd_before)
     }
 
-    /// The earlier steps of the peer of `transfer` that are relayed and not applied, in order.
-    fn whole_before<'a>(&self, transfer: &Transfer, view: &'a InboxView) -> Vec<&'a Transfer> {
-        let relays = self.ready.iter();
-        let theirs = relays.filter(|(id, relay)| relay.peer == transfer.peer && *id < transfer.id);
-        let mut steps = Vec::from_iter(theirs.filter_map(|(id, _)| view.transfers.get(*id)));
-        steps.retain(|it| it.manifest.is_step());
-        steps.sort_unstable_by_key(|it| it.id);
-        steps
-    }
-
-    /// Those after the one numbered `seen` that are for `peer`, which is sent `scopes`.
-    pub(crate) fn after(
-        &self,
-        seen: u64,
-        peer: NodeId,
-        scopes: &ScopeSet,
-    ) -> impl Iterator<Item = &Arc<Relay>> {
-        let ready = if self.crowd.contains(&peer) {
-            &self.ready[..]
-        } else {
-            &[]
-        };
-        let relays = ready.iter().map(|(_, relay)| relay);
-        relays.filter(move |relay| {
-            relay.number > seen && relay.peer != peer && is_within(&relay.scopes, scopes)
-        })
-    }
-}
-
-/// Whether all of `transfer` is the work of the peer that sent it, and will not be refused.
-fn is_senders_own(transfer: &Transfer, snapshot: &Snapshot, authority: &dyn Authority) -> bool {
-    let mut writers = transfer.requirements.writers.iter();
-    writers.all(|(node, _)| *node == transfer.peer)
-        && authority.rights(&transfer.peer).is_some()
-        && check_rights(
-            snapshot,
-            authority,
-            &*authority.review(&[]),
-            transfer,
-            &[transfer],
-        )
-        .is_ok()
-}
-
-/// Whether a transfer that is arriving will soon be whole, and seems to need only the snapshot.
-fn is_promising(transfer: &Transfer, view: &InboxView) -> Result<bool> {
-    let timing = &transfer.timing;
-    let done = transfer
-        .positions_done
-        .saturating_sub(timing.positions_before);
-    let left = transfer.positions.saturating_sub(transfer.positions_done);
-    let elapsed = timing.last_arrival.saturating_duration_since(timing.began);
-    if done == 0 || transfer.file_length == 0 {
-        return Ok(false);
-    }
-    let seconds_left = elapsed.as_secs_f64() * left as f64 / done as f64;
-    let follows_another = transfer
-        .after
-        .and_then(|id| view.transfers.get(id))
-        .is_some();
-    if seconds_left > ARRIVING_TIME_MAX.as_secs_f64()
-        || follows_another
-        || !transfer.sources.is_empty()
-    {
-        return Ok(false);
-    }
-    for span in &transfer.manifest.spans {
-        if view.applied(span.lane)? < span.from {
-            return Ok(false);
-        }
-    }
-    // These stand for the sender's earlier batches, and the peer tablets are not told of them.
-    for condition in transfer.conditions.iter() {
-        if view.applied((condition.scope, condition.writer))? < condition.position {
-            return Ok(false);
-        }
-    }
-    Ok(true)
-}
-
-/// How much of `transfer` may be passed on to a peer that has been sent the view's snapshot, and the `earlier` steps.
-fn judge<'a>(
-    (mut earlier, transfer): (Vec<&'a Transfer>, &'a Transfer),
-    view: &'a InboxView,
-    authority: &'a dyn Authority,
-    time_limit: Instant,
-) -> Result<RelayState> {
-    if !transfer.is_plain() || !is_senders_own(transfer, &view.snapshot, authority) {
-        return Ok(RelayState::Abandoned);
-    }
-    if transfer.is_receiving() {
-        return Ok(RelayState::Arriving {
-            released: transfer.file_length,
-            due: time_limit.min(transfer.timing.last_arrival + STALL),
+    /// `None` if its file is gone, or the disk has no room for another name.
+    fn keep(
+        &mut self,
+        transfer: &Transfer,
+        snapshot: &Snapshot,
+        staging: &Path,
+        now: Instant,
+    ) -> Option<Arc<Relay>> {
+        let (spans, requirements) = (&transfer.manifest.spans, &transfer.requirements);
+        let mut footing = transfer.footing.as_deref().cloned().unwrap_or_else(|| {
+            // Whatever it follows is applied by now, or among its conditions.
+            Footing::new(snapshot.sequence(), transfer.conditions.iter().copied())
         });
+        // Without these the peer would hold it back, and all that follows it.
+        footing.add(requirements.dependencies.iter().copied());
+        let mut conditions = Vec::from_iter(footing.heads());
+        conditions.retain(|head| {
+            let own = transfer.manifest.find(head.lane());
+            own.is_none_or(|index| spans[index].to < head.position)
+        });
+        if spans.len() + conditions.len() > LANES_MAX {
+            return None;
+        }
+
+        let path = self.directory.join((self.made + 1).to_string());
+        fs::create_dir_all(&self.directory).ok()?;
+        StagingFile::link(staging, transfer.id, &path).ok()?;
+        self.made += 1;
+        let relay = Arc::new(Relay {
+            number: self.made,
+            transfer: transfer.handle(),
+            scopes: ScopeSet::only(spans.iter().map(|span| span.lane.0)),
+            sequence: footing.sequence,
+            conditions,
+            blobs: requirements.blobs.iter().flat_map(|it| it.ids()).collect(),
+            items: transfer.items,
+            path,
+            bytes: transfer.file_length,
+            made_at: now,
+            is_withdrawn: AtomicBool::new(false),
+        });
+        self.bytes += relay.bytes;
+        self.kept.push_back(relay.clone());
+        Some(relay)
     }
-    if transfer.has_last_frame {
-        earlier.push(transfer);
-        let group = Judge::new(view, authority).largest_group(earlier)?;
-        if group.contains(transfer.id) {
-            return Ok(RelayState::Whole {
-                items: transfer.items,
-            });
+
+    /// Gives up the oldest, for as long as a bound is passed.
+    pub(crate) fn tidy(&mut self, now: Instant) {
+        if self.kept.is_empty() || now < self.next_room_look {
+            return;
+        }
+        self.next_room_look = now + ROOM_LOOK_INTERVAL;
+        let room = free_bytes(&self.directory).unwrap_or(u64::MAX) / FREE_BYTES_FOR_EACH_KEPT;
+        while let Some(oldest) = self.kept.front() {
+            // Until it is applied, its file is staged in any case.
+            let takes_room = self.bytes > room && oldest.is_applied();
+            let is_old = now.saturating_duration_since(oldest.made_at) > ABANDON_AFTER;
+            if !takes_room && !is_old && self.kept.len() <= RELAYS_MAX {
+                break;
+            }
+            oldest.withdraw();
+            self.bytes -= oldest.bytes;
+            self.kept.pop_front();
         }
     }
-    Ok(RelayState::Abandoned)
+
+    /// For when the store no longer follows from what it merged, or the disk is full.
+    pub(crate) fn clear(&mut self) {
+        for relay in self.kept.drain(..) {
+            relay.withdraw();
+        }
+        self.bytes = 0;
+    }
+
+    /// Those after the one numbered `seen`.
+    pub(crate) fn after(&self, seen: u64) -> impl Iterator<Item = &Arc<Relay>> {
+        let first = self.kept.partition_point(|relay| relay.number <= seen);
+        self.kept.range(first..)
+    }
+
+    pub(crate) fn is_in_crowd(&self, peer: NodeId) -> bool {
+        self.crowd.contains(&peer)
+    }
 }
 
-impl Relay {
-    /// Whether a session could begin to send it.
-    pub(crate) fn is_usable(&self, now: Instant) -> bool {
-        match *self.state.lock() {
-            RelayState::Arriving { due, .. } => now < due,
-            RelayState::Whole { .. } => true,
-            RelayState::Abandoned => false,
-        }
+/// Whether `transfer` has only ordinary rows, which are its sender's own, are all news, and will not be refused.
+fn may_be_relayed(
+    transfer: &Transfer,
+    view: &InboxView,
+    authority: &dyn Authority,
+) -> Result<bool> {
+    let (manifest, mut writers) = (&transfer.manifest, transfer.requirements.writers.iter());
+    let is_senders_own = writers.all(|(node, _)| *node == transfer.peer);
+    let is_first_hand = manifest.is_numbered() && !manifest.is_relayed;
+    if !is_senders_own || !is_first_hand || !transfer.is_plain() || transfer.positions == 0 {
+        return Ok(false);
     }
-
-    pub(crate) fn is_abandoned(&self) -> bool {
-        *self.state.lock() == RelayState::Abandoned
-    }
-
-    /// Takes in what has become of its transfer, and tells whether that is news.
-    fn follow(
-        &self,
-        transfer: Option<&Transfer>,
-        view: &InboxView,
-        authority: &dyn Authority,
-    ) -> Result<bool> {
-        let before = *self.state.lock();
-        if !matches!(before, RelayState::Arriving { .. }) {
+    // The large values of rows that had come from elsewhere were not fetched.
+    for span in manifest.spans.iter().filter(|span| span.len() > 0) {
+        if view.applied(span.lane)? > span.from {
             return Ok(false);
         }
-        let after = match transfer {
-            Some(transfer) => judge(
-                (Vec::new(), transfer),
-                &view.at(&self.snapshot),
-                authority,
-                self.time_limit,
-            )?,
-            None => RelayState::Abandoned,
-        };
-        *self.state.lock() = after;
-        Ok(after != before)
     }
-}
-
-/// A relay that one session is sending, after a frame that has its manifest.
-pub(crate) struct Relaying {
-    relay: Arc<Relay>,
-    /// How much of the file has been given to jobs.
-    offset: u64,
-}
-
-/// What a session is to do about the relay that it is sending.
-pub(crate) enum RelayStep {
-    /// Send these frames. More will follow.
-    Send(Replay),
-    /// Send these, which are the last.
-    Finish(Replay),
-    Wait,
-    /// The rest will not come, or not soon.
-    Abandon,
-}
-
-impl Relaying {
-    pub(crate) fn new(relay: Arc<Relay>) -> Self {
-        Self {
-            offset: relay.file.first_frame,
-            relay,
-        }
-    }
-
-    pub(crate) fn step(&mut self, rows_sent: &Arc<AtomicU64>, now: Instant) -> RelayStep {
-        let replay = |end, items| Replay {
-            relay: self.relay.clone(),
-            offset: self.offset,
-            end,
-            items,
-            rows_sent: rows_sent.clone(),
-        };
-        let state = *self.relay.state.lock();
-        match state {
-            RelayState::Whole { items } => RelayStep::Finish(replay(u64::MAX, items)),
-            RelayState::Arriving { released, .. } if self.offset < released => {
-                let step = RelayStep::Send(replay(released, 0));
-                self.offset = released;
-                step
-            }
-            RelayState::Arriving { due, .. } if now < due => RelayStep::Wait,
-            RelayState::Arriving { .. } | RelayState::Abandoned => RelayStep::Abandon,
-        }
-    }
-
-    /// When it is to be abandoned if no more has arrived.
-    pub(crate) fn deadline(&self) -> Option<Instant> {
-        match *self.relay.state.lock() {
-            RelayState::Arriving { due, .. } => Some(due),
-            RelayState::Whole { .. } | RelayState::Abandoned => None,
-        }
-    }
-}
-
-/// Some frames of a relay's file: those from `offset` to `end`, or to the last of the batch.
-pub(crate) struct Replay {
-    relay: Arc<Relay>,
-    offset: u64,
-    end: u64,
-    /// What the last frame of the batch adds to `rows_sent`.
-    items: u64,
-    rows_sent: Arc<AtomicU64>,
-}
-
-impl Replay {
-    /// The next frame, and the rest if there are more.
-    pub(crate) fn next(mut self) -> Result<(Bytes, Option<Self>)> {
-        let damaged = || StoreError::Damaged("a staging file has changed".into());
-        let bytes = self.relay.file.read_frame(&mut self.offset)?;
-        let frame = Frame::decode(&bytes).map_err(|_| damaged())?;
-        let is_last = frame.reach.is_none();
-        let stripped = frame
-            .beginning
-            .is_some()
-            .then(|| Frame::encode(None, &[], frame.reach, &frame.heads, frame.chunk));
-        if is_last {
-            self.rows_sent.fetch_add(self.items, Ordering::Relaxed);
-        }
-        Ok((
-            stripped.unwrap_or_else(|| bytes.into()),
-            (!is_last && self.offset < self.end).then_some(self),
-        ))
-    }
+    let (snapshot, membership) = (&view.snapshot, authority.review(&[]));
+    Ok(authority.rights(&transfer.peer).is_some()
+        && check_rights(snapshot, authority, &*membership, transfer, &[transfer]).is_ok())
 }

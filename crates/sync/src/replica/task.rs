@@ -114,7 +114,7 @@ fn apply(
     }
 
     let last_merge = store.snapshot().last_merge();
-    let clear_cache = || replica.chunks.clear(store.snapshot().sequence());
+    let clear_cache = || replica.forget_encoded_rows();
     let may_withdraw = transfers.iter().any(|it| it.requirements.may_withdraw);
     // Without an outcome, the batch would be tried again for ever, and `siding.peers` would not say why.
     let attempt =
@@ -127,6 +127,7 @@ fn apply(
     };
     if let Some(error) = merged.as_ref().err().and_then(Error::of_bad_disk) {
         let group = std::mem::take(claimed);
+        replica.relays.lock().clear();
         replica.shortages.abandon_merge(inbox, store, group, error);
         return Ok(());
     }
@@ -177,7 +178,7 @@ fn drop_scopes(replica: &Replica, scopes: &ScopeDrop) -> Result<()> {
         let drop_rows = || Ok(replica.store.drop_scopes(keep, delivered)?);
         replica.blobs.keep_through_drop(delivered, keep, drop_rows)
     });
-    replica.chunks.clear(replica.store.snapshot().sequence());
+    replica.forget_encoded_rows();
     // Dropping scopes takes room too. Without a wait, each new round would hand them over and fail
     // again.
     if let Some(error) = dropped.as_ref().err().and_then(Error::of_bad_disk) {

@@ -13,18 +13,26 @@
 //! A step is an ordinary batch of an earlier snapshot, so nothing here bears on safety but the store's word that it still has
 //! that snapshot. Its size is chosen only when its turn comes (`session/pace.rs`). The promise lets the receiver deal with the
 //! whole backlog at once, so that no step waits for an answer (`session/promise.rs`).
+//!
+//! Where the rows of a cut came from tablets, their own batches go as steps instead, just as they came (`fanout/relay.rs`). Such a
+//! step is the join of a cut and a tablet's snapshot.
 
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
-use siding_store::{CutMark, Cuts, Dependency, Seq, Snapshot};
+use siding_store::{CutMark, Cuts, Dependency, ScopeSet, Seq, Snapshot, Store};
 
+use crate::blobs::may_read;
 use crate::error::Result;
+use crate::fanout::relay::Relay;
 use crate::proto::manifest::{Lane, Manifest, Part, Span};
+use crate::staging::files::OpenFile;
 
 /// Planning reads each lane. With more lanes than this, that pays only if they have this many positions each.
 const FEW_LANES: u64 = 64;
 const POSITIONS_FOR_EACH_LANE: u64 = 16;
+const ROWS_FOR_EACH_SENT_AGAIN: u64 = 16;
 
 /// All that one snapshot has and the peer lacks, less the steps that have been taken.
 pub(crate) struct Backlog {
@@ -41,11 +49,13 @@ pub(crate) struct Backlog {
     bulk_after: Vec<u64>,
     /// The cuts at which no step may end, ordered by their starts.
     voids: Vec<RangeInclusive<u64>>,
+    /// Those that can still be steps, each with the cut that must go first, or 0.
+    relays: Vec<(Arc<Relay>, u64)>,
 }
 
 /// A batch that is taken from a backlog.
 pub(crate) struct Step {
-    /// The cut that it ends at, unless it is the last.
+    /// The cut that it ends at, unless it is a relay or the last.
     pub cut: Option<(Cuts, u64)>,
     pub manifest: Manifest,
     /// How far the peer and the earlier batches have each of its lanes.
@@ -107,7 +117,108 @@ impl Backlog {
             marks: marks.into(),
             bulk_after: lanes.iter().map(|lane| lane.bulk_after).collect(),
             voids,
+            relays: Vec::new(),
         }))
+    }
+
+    /// Has it use `relays`, which its snapshot has applied. The peer is sent `scopes`, and has been sent the snapshot `sent` of `store`.
+    pub(crate) fn use_relays(
+        &mut self,
+        relays: Vec<Arc<Relay>>,
+        (store, sent): (&Store, Option<u64>),
+        scopes: &ScopeSet,
+    ) -> Result<()> {
+        'relays: for relay in relays {
+            let cut = match sent {
+                Some(sent) if sent >= relay.sequence => Some(0),
+                _ => store.first_cut_from(relay.sequence),
+            };
+            let cut = cut.filter(|cut| *cut <= self.snapshot.sequence());
+            let Some(cut) = cut.filter(|_| self.is_wanted(&relay)) else {
+                continue;
+            };
+            // The peer would wait in vain for a value that has been overwritten.
+            for id in &relay.blobs {
+                if !self.snapshot.refers_to(id)? || !may_read(&self.snapshot, *id, scopes)? {
+                    continue 'relays;
+                }
+            }
+            self.relays.push((relay, cut));
+        }
+        Ok(())
+    }
+
+    /// Whether the peer lacks all of `relay` but a few rows, which cost less to send again than the rest would to encode.
+    fn is_wanted(&self, relay: &Relay) -> bool {
+        let (mut lacking, mut had) = (0u64, 0u64);
+        for span in relay.spans() {
+            let own = self.manifest.find(span.lane);
+            let from = own.map_or(span.to, |index| self.manifest.spans[index].from);
+            let from = from.clamp(span.from, span.to);
+            lacking = lacking.saturating_add(span.to - from);
+            had = had.saturating_add(from - span.from);
+        }
+        had < lacking / ROWS_FOR_EACH_SENT_AGAIN + u64::from(lacking > 0) && !relay.is_withdrawn()
+    }
+
+    /// Whether all that `relay` rests on has gone, if that includes the `cut`.
+    fn is_next(&self, relay: &Relay, cut: u64) -> bool {
+        // The peer has all that the snapshot has of any other lane, or does not hold its scope.
+        let index_of = |lane| self.manifest.find(lane);
+        let is_covered = |head: &Dependency| {
+            index_of(head.lane()).is_none_or(|index| self.covered[index] >= head.position)
+        };
+        // What another transfer brings before a span is a condition of that span by itself.
+        let continues = |span: &Span| {
+            index_of(span.lane).is_none_or(|index| self.manifest.spans[index].from >= span.from)
+        };
+        self.marks.front().is_none_or(|(mark, _)| mark.cut > cut)
+            && relay.spans().iter().all(continues)
+            && relay.conditions.iter().all(is_covered)
+    }
+
+    /// Takes a relay as the next step, if it is the turn of one.
+    pub(crate) fn take_relay(&mut self) -> Option<(Step, Arc<Relay>, OpenFile)> {
+        let mut relays = std::mem::take(&mut self.relays);
+        relays.retain(|(relay, _)| self.is_wanted(relay));
+        self.relays = relays;
+        let is_covered = |(mark, span): &mut (CutMark, usize)| mark.to <= self.covered[*span];
+        while self.marks.pop_front_if(is_covered).is_some() {}
+
+        let mut relays = self.relays.iter();
+        let next = relays.position(|(relay, cut)| self.is_next(relay, *cut))?;
+        let (relay, _) = self.relays.remove(next);
+        let file = relay.open()?;
+        let mut starts = Vec::new();
+        for span in relay.spans() {
+            if let Some(index) = self.manifest.find(span.lane)
+                && self.covered[index] < span.to
+            {
+                let start = std::mem::replace(&mut self.covered[index], span.to);
+                starts.push((span.lane, start));
+                let rest = &mut self.manifest.spans[index];
+                rest.from = rest.from.max(span.to);
+            }
+        }
+        let manifest = Manifest {
+            part: Part::Step,
+            snapshot_id: self.manifest.snapshot_id,
+            ..relay.manifest()
+        };
+        let step = Step {
+            cut: None,
+            rows: manifest.positions(),
+            manifest,
+            starts,
+        };
+        Some((step, relay, file))
+    }
+
+    /// Whether a relay has some of the rows of a mark.
+    fn is_relayed(&self, (mark, span): &(CutMark, usize)) -> bool {
+        let Span { lane, from, .. } = self.manifest.spans[*span];
+        let mut spans = self.relays.iter().flat_map(|(relay, _)| relay.spans());
+        spans.any(|it| it.lane == lane && it.from.max(mark.from).max(from) < it.to.min(mark.to))
     }
 
     /// What goes before the steps.
@@ -121,7 +232,7 @@ impl Backlog {
 
     /// Whether steps of about `size` rows would divide it.
     pub(crate) fn has_steps(&self, size: u64) -> bool {
-        self.next_cut(size).is_some()
+        !self.relays.is_empty() || self.next_cut(size).is_some()
     }
 
     /// Takes about `size` rows. If that is no step, the backlog is over.
@@ -166,18 +277,24 @@ impl Backlog {
     }
 
     /// The cut that comes nearest to `size` rows, and how many it has. `None` if it is best to send all that is left.
+    ///
+    /// It stops short of the rows of a relay, unless it is that very cut which the relay waits for.
     fn next_cut(&self, size: u64) -> Option<(u64, u64)> {
         let left = self.rows_left();
         let (mut best, mut rows) = (None::<(u64, u64)>, 0u64);
         let (mut voids, mut void_until) = (self.voids.iter().peekable(), None);
-        let mut marks = self.marks.iter().peekable();
+        let (mut marks, mut is_at_relay) = (self.marks.iter().peekable(), false);
         while let Some(next @ (CutMark { cut, .. }, _)) = marks.next() {
+            is_at_relay = is_at_relay || self.is_relayed(next);
+            if is_at_relay && best.is_some() {
+                break;
+            }
             rows = rows.saturating_add(self.rows_of(next));
             while let Some(void) = voids.next_if(|void| void.start() <= cut) {
                 void_until = void_until.max(Some(void.end()));
             }
             let is_whole = marks.peek().is_none_or(|(mark, _)| mark.cut != *cut);
-            if !is_whole || rows == 0 || void_until >= Some(cut) {
+            if !is_whole || (rows == 0 && self.relays.is_empty()) || void_until >= Some(cut) {
                 continue;
             }
             if rows == left || best.is_some_and(|(_, it)| it.abs_diff(size) < rows.abs_diff(size)) {
@@ -186,7 +303,7 @@ impl Backlog {
             best = Some((*cut, rows));
         }
         // A last batch that is far smaller than a step would only compress badly.
-        best.filter(|_| left > size.saturating_add(size / 4))
+        best.filter(|_| !self.relays.is_empty() || left > size.saturating_add(size / 4))
     }
 
     fn rows_of(&self, (mark, span): &(CutMark, usize)) -> u64 {

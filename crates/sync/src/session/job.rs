@@ -8,9 +8,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use bytes::Bytes;
 
 use crate::error::Result;
-use crate::fanout::relay::Replay;
 use crate::session::overtaking::Search;
 use crate::session::passing::Passing;
+use crate::session::relays::Replay;
 use crate::session::upload::{FramePlan, Source};
 
 /// Whether the peer still wants a job's frame. One that it does not want need not be sent, nor any
@@ -41,7 +41,7 @@ pub(crate) enum Work {
     Rows(FramePlan),
     /// Frames that are made already, and the rows that are to follow them. There is at least one.
     Made(VecDeque<Bytes>, Option<FramePlan>),
-    Replay(Replay),
+    Replay(Box<Replay>),
     Pass(Box<Passing>),
     /// Finds the early transactions of a snapshot, and sends them.
     Early(Search, Box<Source>),

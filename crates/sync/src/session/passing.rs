@@ -367,8 +367,8 @@ impl Parcels {
             };
             let frames = match &transfer.only_frame {
                 Some(frame) => Frames::Kept(frame.clone()),
-                None => match OpenFile::open(&replica.config().staging_directory, parcel.id) {
-                    Ok(file) => Frames::Staged(file.first_frame, file),
+                None => match OpenFile::staged(&replica.config().staging_directory, parcel.id) {
+                    Ok(file) => Frames::Staged(file),
                     Err(_) => continue,
                 },
             };
@@ -411,8 +411,7 @@ type Lend = Box<dyn Fn(&[BlobId]) + Send + Sync>;
 
 enum Frames {
     Kept(Bytes),
-    /// With the offset of the next.
-    Staged(u64, OpenFile),
+    Staged(OpenFile),
 }
 
 impl Passing {
@@ -435,7 +434,7 @@ impl Passing {
     fn make_frames(&mut self) -> Result<()> {
         let bytes = match &mut self.frames {
             Frames::Kept(frame) => frame.clone(),
-            Frames::Staged(offset, file) => file.read_frame(offset)?.into(),
+            Frames::Staged(file) => file.read_frame()?.into(),
         };
         let damaged = |_| StoreError::Damaged("a staging file has changed".into());
         let frame = Frame::decode(&bytes).map_err(damaged)?;

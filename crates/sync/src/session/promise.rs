@@ -4,11 +4,16 @@
 //! as the steps do. So other peers' offers are trimmed by it, and it is raced and challenged, just as if the backlog were one
 //! batch (`fanout/sharing.rs`).
 
+use std::sync::Arc;
 use std::time::Instant;
 
-use crate::proto::manifest::Progress;
+use crate::proto::manifest::{Progress, Span};
+use crate::staging::footing::Footing;
 use crate::staging::inbox::Inbox;
 use crate::staging::transfer::TransferHandle;
+
+/// Each step has a copy of the footing, so one that outgrows this is given up.
+const FOOTING_LANES_MAX: usize = 256;
 
 pub(crate) struct Promise {
     pub transfer: TransferHandle,
@@ -19,10 +24,16 @@ pub(crate) struct Promise {
     pub last: Option<TransferHandle>,
     /// Whether all of that has arrived.
     pub is_kept: bool,
+    /// That of the next part, if the backlog is a tablet's.
+    footing: Option<Footing>,
 }
 
 impl Promise {
-    pub(crate) fn new(transfer: TransferHandle, is_offered: bool) -> Self {
+    pub(crate) fn new(
+        transfer: TransferHandle,
+        is_offered: bool,
+        footing: Option<Footing>,
+    ) -> Self {
         Self {
             progress: Progress {
                 done: 0,
@@ -32,7 +43,21 @@ impl Promise {
             is_offered,
             last: None,
             is_kept: false,
+            footing,
         }
+    }
+
+    /// Takes in that `part` of the backlog has begun. It rests on what the promise did, and on the earlier parts.
+    pub(crate) fn note_part(&mut self, part: &TransferHandle, inbox: &mut Inbox) {
+        self.footing
+            .take_if(|it| it.heads().len() > FOOTING_LANES_MAX);
+        let Some(footing) = &mut self.footing else {
+            return;
+        };
+        if let Some(transfer) = inbox.transfers.get_mut(part.id) {
+            transfer.footing = Some(Arc::new(footing.clone()));
+        }
+        footing.add(part.manifest.spans.iter().map(Span::dependency));
     }
 
     /// Takes in that more of a step has arrived, with so many `positions` in whole frames.

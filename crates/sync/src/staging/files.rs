@@ -24,7 +24,6 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use parking_lot::Mutex;
 use siding_store::{Dependency, NodeId, check_scratch_room};
 
 use crate::error::Result;
@@ -120,6 +119,12 @@ impl StagingFile {
         file.append(&header).inspect_err(|_| file.remove())?;
         file.pass(&header);
         Ok(file)
+    }
+
+    /// Gives the file of a transfer a second name, under which it outlives the transfer.
+    pub(crate) fn link(directory: &Path, id: TransferId, name: &Path) -> io::Result<()> {
+        assert_unlocked();
+        fs::hard_link(Self::at(directory, id).path, name)
     }
 
     /// The files in `directory`, oldest first.
@@ -325,29 +330,24 @@ impl Records {
     }
 }
 
-/// A file whose checked frames several threads can read. It stays readable after it is removed.
-pub(crate) struct OpenFile {
-    file: Mutex<File>,
-    pub first_frame: u64,
-}
+/// The file of a transfer that is whole. It stays readable after it is removed.
+pub(crate) struct OpenFile(File);
 
 impl OpenFile {
-    pub(crate) fn open(directory: &Path, id: TransferId) -> Result<Self> {
-        let mut file = StagingFile::at(directory, id).open_at(0)?;
-        read_record(&mut file)?;
-        Ok(Self {
-            first_frame: file.stream_position()?,
-            file: Mutex::new(file),
-        })
+    pub(crate) fn staged(directory: &Path, id: TransferId) -> Result<Self> {
+        Self::open(&StagingFile::at(directory, id).path)
     }
 
-    /// Reads the frame of the record at `offset`, and moves that past it.
-    pub(crate) fn read_frame(&self, offset: &mut u64) -> Result<Vec<u8>> {
-        let mut file = self.file.lock();
-        file.seek(SeekFrom::Start(*offset))?;
-        let frame = read_record(&mut *file)?.frame;
-        *offset += PREFIX_BYTES + frame.len() as u64;
-        Ok(frame)
+    pub(crate) fn open(path: &Path) -> Result<Self> {
+        assert_unlocked();
+        let mut file = File::open(path)?;
+        read_record(&mut file)?;
+        Ok(Self(file))
+    }
+
+    /// The next frame.
+    pub(crate) fn read_frame(&mut self) -> Result<Vec<u8>> {
+        Ok(read_record(&mut self.0)?.frame)
     }
 }
 

@@ -27,7 +27,7 @@ use crate::staging::view::{InboxView, PositionCache};
 const SHELVE_AFTER: Duration = Duration::from_secs(120);
 /// An interrupted transfer that nobody has gone on with for this long is given up. A crew can be
 /// out of reach for a week. A blocked one never is.
-pub(super) const ABANDON_AFTER: Duration = Duration::from_secs(14 * 24 * 3600);
+pub(crate) const ABANDON_AFTER: Duration = Duration::from_secs(14 * 24 * 3600);
 /// The same for one whose rows have all been applied from elsewhere.
 const ABANDON_OVERTAKEN_AFTER: Duration = Duration::from_secs(24 * 3600);
 /// Well above a sender's window, so only batches that are held back for long come to this.

@@ -26,6 +26,7 @@ use crate::authority::Authority;
 use crate::blobs::{Exchange, Failure, Fetch, StagedWrite};
 use crate::error::{Error, Result};
 use crate::proto::manifest::{Cursor, Lane, Manifest, Span};
+use crate::staging::footing::Footing;
 use crate::staging::late_edits::LateEdits;
 use crate::staging::moves::Signers;
 
@@ -289,6 +290,8 @@ pub(crate) struct Transfer {
     /// heads as `conditions`.
     pub after: Option<TransferId>,
     pub conditions: Arc<[Dependency]>,
+    /// For a part of a tablet's backlog, until a restart.
+    pub footing: Option<Arc<Footing>>,
     pub requirements: Arc<Requirements>,
     /// The transfers that bring what was trimmed from it or from the batches before it, and their
     /// own sources.
@@ -344,6 +347,7 @@ impl Transfer {
             scopes,
             after: None,
             conditions: Arc::default(),
+            footing: None,
             requirements: Arc::default(),
             sources: Vec::new(),
             is_large: false,
@@ -545,12 +549,9 @@ impl Transfer {
         Some(self.manifest.part_before(index, self.cursor))
     }
 
-    /// Whether it has brought nothing but ordinary rows.
+    /// Whether it has brought nothing but rows of users' tables.
     pub(crate) fn is_plain(&self) -> bool {
-        self.requirements.catalog.is_empty()
-            && self.requirements.blobs.is_empty()
-            && !self.has_live_set
-            && !self.manifest.is_repair()
+        self.requirements.catalog.is_empty() && !self.has_live_set && !self.manifest.is_repair()
     }
 
     /// About how many rows or heads applying it writes.

@@ -38,19 +38,6 @@ pub(crate) struct InboxView {
 }
 
 impl InboxView {
-    /// The same transfers, as if the store had not moved on from an `earlier` snapshot.
-    pub(crate) fn at(&self, earlier: &Snapshot) -> Self {
-        Self {
-            transfers: self.transfers.clone(),
-            called_off: self.called_off.clone(),
-            snapshot: earlier.clone(),
-            borders: self.borders.clone(),
-            shown_scopes: earlier.shown_scopes(),
-            epoch: self.epoch,
-            positions: PositionCache::default(),
-        }
-    }
-
     /// How far the snapshot covers a lane.
     pub(crate) fn applied(&self, lane: Lane) -> Result<Seq> {
         let mut cache = self.positions.lock();

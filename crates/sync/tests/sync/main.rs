@@ -7,6 +7,7 @@ mod fleet;
 mod forwarding;
 mod hold_back;
 mod hostile;
+mod late_mates;
 mod ledger;
 mod link;
 mod membership;

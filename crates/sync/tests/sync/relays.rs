@@ -1,7 +1,5 @@
 //! A crew returns together, and its depot passes each tablet's batch on before merging it.
 
-use std::time::Duration;
-
 use siding_sync::ApplyTask;
 
 use crate::fleet::{Fleet, Tuning};
@@ -104,29 +102,12 @@ fn crew_with_an_upload_under_way() -> (Fleet, [usize; 2], Vec<ApplyTask>) {
 }
 
 #[test]
-fn a_batch_is_passed_on_while_it_arrives_and_applied_only_when_it_is_whole() {
-    let (mut fleet, links, _merging) = crew_with_an_upload_under_way();
-    let arrived = fleet.link(links[1]).ends[0].bulk_bytes;
-    assert!(fleet.link(links[0]).ends[1].bulk_bytes > arrived * 3 / 4);
-    assert_eq!(fleet.rows(1), ROWS);
-
-    fleet.link(links[1]).is_silent = false;
-    settle_but_for(&mut fleet, &[0]);
-    assert_eq!(
-        [0, 1, 2].map(|node| fleet.rows(node)),
-        [0, 2 * ROWS, 2 * ROWS]
-    );
-    assert_eq!(fleet.status(links[0], 1).rows_sent, ROWS);
-}
-
-#[test]
-fn an_upload_that_stalls_holds_up_its_mates_only_for_seconds() {
+fn an_upload_that_stalls_holds_up_none_of_its_mates() {
     let (mut fleet, links, merging) = crew_with_an_upload_under_way();
     for task in merging {
         task.run().unwrap();
     }
     fleet.insert(0, "a", 1);
-    fleet.now += Duration::from_secs(3);
     settle_but_for(&mut fleet, &[]);
     assert_eq!(fleet.rows(1), ROWS + 1);
 

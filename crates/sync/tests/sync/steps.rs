@@ -13,17 +13,17 @@ const DEPOT: usize = 0;
 const TABLET: usize = 1;
 
 /// Steps of 16 to 256 rows.
-const STEPS: Tuning = Tuning {
+pub const STEPS: Tuning = Tuning {
     chunk_positions: 256,
     cut_rows: 16,
     ..Tuning::REAL
 };
 
 /// Each transaction inserts so many rows.
-const ROWS: u64 = 9;
+pub const ROWS: u64 = 9;
 
 /// Commits `count` transactions, which each insert some rows and set `counter` to how many rows there are.
-fn work(fleet: &mut Fleet, node: usize, counter: RowKey, count: u64) {
+pub fn work(fleet: &mut Fleet, node: usize, counter: RowKey, count: u64) {
     for _ in 0..count {
         fleet.pass(Duration::from_secs(3));
         let (store, snapshot) = (fleet.store(node), fleet.store(node).snapshot());
@@ -52,7 +52,7 @@ fn acquainted(tuning: Tuning, scopes: &[&str]) -> Fleet {
 }
 
 /// A fleet that is in sync, after which `author` has committed `count` transactions.
-fn after_work(scopes: &[&str], author: usize, count: u64) -> (Fleet, RowKey) {
+pub fn after_work(scopes: &[&str], author: usize, count: u64) -> (Fleet, RowKey) {
     let mut fleet = Fleet::new(STEPS, scopes);
     let counter = fleet.insert(DEPOT, "a", 1)[0];
     fleet.update(DEPOT, &[counter], &1u64.to_be_bytes());
@@ -71,7 +71,7 @@ fn whole_rows(fleet: &Fleet, node: usize, counter: RowKey) -> u64 {
 }
 
 /// Lets one frame of rows cross each link each way, at so much `time` a byte, and all else happen at once.
-fn carry_one_frame(fleet: &mut Fleet, time: Duration) -> bool {
+pub fn carry_one_frame(fleet: &mut Fleet, time: Duration) -> bool {
     let ends = fleet.links.values().flat_map(|link| &link.ends);
     let longest = ends.filter_map(|end| Some(end.bulk.front()?.len())).max();
     fleet.pass(time * longest.unwrap_or(0) as u32);
@@ -99,7 +99,7 @@ fn carry_one_frame(fleet: &mut Fleet, time: Duration) -> bool {
 }
 
 /// The numbers of rows that `node` shows until the links are quiet.
-fn watch(fleet: &mut Fleet, node: usize, counter: RowKey, time: Duration) -> BTreeSet<u64> {
+pub fn watch(fleet: &mut Fleet, node: usize, counter: RowKey, time: Duration) -> BTreeSet<u64> {
     let mut seen = BTreeSet::new();
     while carry_one_frame(fleet, time) {
         seen.insert(whole_rows(fleet, node, counter));
@@ -108,7 +108,7 @@ fn watch(fleet: &mut Fleet, node: usize, counter: RowKey, time: Duration) -> BTr
 }
 
 const SLOW: Duration = Duration::from_millis(5);
-const QUICK: Duration = Duration::from_micros(10);
+pub const QUICK: Duration = Duration::from_micros(10);
 
 #[test]
 fn a_backlog_shows_in_steps_up_down_and_between_depots_although_its_rows_are_overwritten() {

@@ -1,0 +1,181 @@
+//! One sender's side of the relays (`fanout/relay.rs`): those that its peer has yet to be sent, and the sending of one.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bytes::Bytes;
+use siding_store::{Error as StoreError, NodeId, ScopeSet, Seq, Snapshot};
+
+use crate::error::Result;
+use crate::fanout::relay::{Relay, Relays};
+use crate::proto::frame::Frame;
+use crate::proto::manifest::{Cursor, Lane, Manifest};
+use crate::reconcile::sets::{is_within, position};
+use crate::staging::files::OpenFile;
+use crate::staging::retained::{Retained, Serial};
+
+/// The relays that are for one peer, and are in no snapshot that it has been sent.
+#[derive(Default)]
+pub(crate) struct RelayQueue {
+    waiting: Vec<Arc<Relay>>,
+    /// The number of the last that was considered.
+    seen: u64,
+    is_in_crowd: bool,
+}
+
+impl RelayQueue {
+    /// Takes in the new ones for `peer`, which is sent `scopes`.
+    pub(crate) fn collect(&mut self, relays: &Relays, peer: NodeId, scopes: &ScopeSet) {
+        self.is_in_crowd = relays.is_in_crowd(peer);
+        self.waiting.retain(|relay| !relay.is_withdrawn());
+        for relay in relays.after(self.seen) {
+            self.seen = relay.number;
+            if relay.author() != peer && is_within(&relay.scopes, scopes) {
+                self.waiting.push(relay.clone());
+            }
+        }
+    }
+
+    /// Whether one of them waits for a later snapshot than `basis` to be sent.
+    pub(crate) fn calls_for_batch(&self, basis: &Snapshot) -> bool {
+        let mut relays = self.waiting.iter();
+        relays.any(|relay| relay.is_applied() || relay.sequence > basis.sequence())
+    }
+
+    /// Takes those that are applied in `snapshot`.
+    pub(crate) fn take_applied(&mut self, snapshot: &Snapshot) -> Result<Vec<Arc<Relay>>> {
+        let (mut applied, mut positions) = (Vec::new(), Positions::of(snapshot));
+        for relay in std::mem::take(&mut self.waiting) {
+            let mut is_applied = true;
+            for span in relay.spans() {
+                is_applied &= positions.get(span.lane)? >= span.to;
+            }
+            if is_applied {
+                applied.push(relay);
+            } else {
+                self.waiting.push(relay);
+            }
+        }
+        Ok(applied)
+    }
+
+    /// Takes one that can go early to a peer which has been sent `scopes` of `basis`, and has or has been sent the positions `beyond`
+    /// that. It then counts among those, so that later batches leave it out.
+    pub(crate) fn take_early(
+        &mut self,
+        (basis, scopes): (&Snapshot, &ScopeSet),
+        beyond: &mut BTreeMap<Lane, Seq>,
+    ) -> Result<Option<(Arc<Relay>, OpenFile)>> {
+        if !self.is_in_crowd {
+            return Ok(None);
+        }
+        let mut positions = Positions::of(basis);
+        'relays: for (index, relay) in self.waiting.iter().enumerate() {
+            if relay.sequence > basis.sequence() || !relay.blobs.is_empty() {
+                continue;
+            }
+            let mut sent = |lane| {
+                let position = positions.get(lane)?;
+                Result::<Seq>::Ok(position.max(beyond.get(&lane).copied().unwrap_or(0)))
+            };
+            // The peer must have none of it, and all that comes before it.
+            for span in relay.spans() {
+                let sent = sent(span.lane)?;
+                if sent < span.from || (sent > span.from && span.len() > 0) {
+                    continue 'relays;
+                }
+            }
+            for head in &relay.conditions {
+                if scopes.contains(head.scope) && sent(head.lane())? < head.position {
+                    continue 'relays;
+                }
+            }
+            if let Some(file) = relay.open() {
+                let brought = relay.spans().iter().filter(|span| span.len() > 0);
+                beyond.extend(brought.map(|span| (span.lane, span.to)));
+                return Ok(Some((self.waiting.remove(index), file)));
+            }
+        }
+        Ok(None)
+    }
+}
+
+/// Reads each lane of a snapshot once.
+struct Positions<'a> {
+    snapshot: &'a Snapshot,
+    known: BTreeMap<Lane, Seq>,
+}
+
+impl<'a> Positions<'a> {
+    fn of(snapshot: &'a Snapshot) -> Self {
+        Self {
+            snapshot,
+            known: BTreeMap::new(),
+        }
+    }
+
+    fn get(&mut self, lane: Lane) -> Result<Seq> {
+        Ok(match self.known.entry(lane) {
+            Entry::Occupied(known) => *known.get(),
+            Entry::Vacant(slot) => *slot.insert(position(self.snapshot, lane)?),
+        })
+    }
+}
+
+/// The frames of a relay that are yet to be sent.
+pub(crate) struct Replay {
+    /// The frame with the manifest, unless that has gone.
+    pub heading: Option<Bytes>,
+    /// For a batch that can be resumed inside a frame: where its frames are kept, and as which.
+    pub retained: Option<(Arc<Retained>, Serial, Manifest)>,
+    relay: Arc<Relay>,
+    file: OpenFile,
+    cursor: Cursor,
+    rows_sent: Arc<AtomicU64>,
+}
+
+impl Replay {
+    pub(crate) fn new(relay: Arc<Relay>, file: OpenFile, rows_sent: Arc<AtomicU64>) -> Box<Self> {
+        Box::new(Self {
+            heading: None,
+            retained: None,
+            relay,
+            file,
+            cursor: Cursor::default(),
+            rows_sent,
+        })
+    }
+
+    /// The next frame, and the rest if there are more.
+    pub(crate) fn next(mut self: Box<Self>) -> Result<(Bytes, Option<Box<Self>>)> {
+        if let Some(heading) = self.heading.take() {
+            return Ok((heading, Some(self)));
+        }
+        // The next round then reads those rows from the store.
+        let (bytes, reach) = self.read().inspect_err(|_| self.relay.withdraw())?;
+        if let Some((retained, serial, manifest)) = &self.retained {
+            retained.keep(*serial, manifest, self.cursor, bytes.clone());
+        }
+        let Some(reach) = reach else {
+            self.rows_sent
+                .fetch_add(self.relay.items, Ordering::Relaxed);
+            return Ok((bytes, None));
+        };
+        self.cursor = reach;
+        Ok((bytes, Some(self)))
+    }
+
+    /// The next frame without its author's manifest, and how far it takes the batch.
+    fn read(&mut self) -> Result<(Bytes, Option<Cursor>)> {
+        let bytes = Bytes::from(self.file.read_frame()?);
+        let damaged = |_| StoreError::Damaged("a staging file has changed".into());
+        let frame = Frame::decode(&bytes).map_err(damaged)?;
+        let stripped = match frame.beginning {
+            Some(_) => Frame::encode(None, &[], frame.reach, &frame.heads, frame.chunk),
+            None => bytes.clone(),
+        };
+        Ok((stripped, frame.reach))
+    }
+}
