@@ -39,6 +39,7 @@ pub(crate) struct Backlog {
     pub snapshot: Snapshot,
     /// Each span starts where the next step will.
     pub manifest: Manifest,
+    pub rows_taken: u64,
     cuts: Cuts,
     /// For each span, how far the peer and the earlier batches have its lane. What lies between there and the span comes from
     /// other transfers, and a step must name it as a condition.
@@ -112,6 +113,7 @@ impl Backlog {
         Ok(Some(Self {
             snapshot: snapshot.clone(),
             manifest: manifest.clone(),
+            rows_taken: 0,
             cuts,
             covered: starts.iter().map(|(_, start)| *start).collect(),
             marks: marks.into(),
@@ -211,6 +213,7 @@ impl Backlog {
             manifest,
             starts,
         };
+        self.rows_taken = self.rows_taken.saturating_add(step.rows);
         Some((step, relay, file))
     }
 
@@ -239,6 +242,7 @@ impl Backlog {
     pub(crate) fn take(&mut self, size: u64) -> Step {
         let chosen = self.next_cut(size);
         let rows = chosen.map_or_else(|| self.rows_left(), |(_, rows)| rows);
+        self.rows_taken = self.rows_taken.saturating_add(rows);
         let mut ends = Vec::from_iter(self.manifest.spans.iter().map(|span| span.to));
         let mut manifest = Manifest {
             spans: Vec::new(),
@@ -303,7 +307,7 @@ impl Backlog {
             best = Some((*cut, rows));
         }
         // A last batch that is far smaller than a step would only compress badly.
-        best.filter(|_| !self.relays.is_empty() || left > size.saturating_add(size / 4))
+        best.filter(|_| !self.relays.is_empty() || left > size.saturating_add(size / 8))
     }
 
     fn rows_of(&self, (mark, span): &(CutMark, usize)) -> u64 {
@@ -316,18 +320,23 @@ impl Backlog {
     }
 
     fn rows_left(&self) -> u64 {
-        let spans = &self.manifest.spans;
-        let mut rows = self.manifest.positions();
+        let (positions, bulk) = self.left();
+        positions.saturating_add(bulk)
+    }
+
+    /// Its positions, and its bulk.
+    pub(crate) fn left(&self) -> (u64, u64) {
+        let (spans, mut bulk) = (&self.manifest.spans, 0);
         for (mark, span) in &self.marks {
             if spans[*span].from < mark.to {
-                rows = rows.saturating_add(mark.bulk);
+                bulk += mark.bulk;
             }
         }
-        for (span, bulk) in spans.iter().zip(&self.bulk_after) {
+        for (span, bulk_after) in spans.iter().zip(&self.bulk_after) {
             if span.len() > 0 {
-                rows = rows.saturating_add(*bulk);
+                bulk += bulk_after;
             }
         }
-        rows
+        (self.manifest.positions(), bulk)
     }
 }
