@@ -482,9 +482,11 @@ pub(crate) fn apply(
 ) -> bool {
     let mut concerned = live_sets;
     let mut reports = Vec::new();
+    // An interrupted batch can have brought nothing of the row but a mark.
+    let first_scope = document.all_cells().next().map(|cell| cell.scope);
     if document.has_moved() {
         reports.extend(live_sets.iter().filter(|it| it.deaths.contains(key)));
-    } else if let Some(scope) = document.cells().first().map(|cell| cell.scope) {
+    } else if let Some(scope) = first_scope {
         // A depot's first copy has hundreds, and only one scope's can concern this row.
         let start = live_sets.partition_point(|it| it.scope < scope);
         concerned = &live_sets[start..live_sets.partition_point(|it| it.scope <= scope)];

@@ -168,6 +168,8 @@ impl Relays {
             if may_be_relayed(transfer, view, authority)? {
                 relay = self.keep(transfer, &view.snapshot, staging, now);
             }
+            let (peer, positions) = (transfer.peer, transfer.positions);
+            tracing::debug!(%peer, positions, is_relayed = relay.is_some(), "a large batch is ready");
             self.reviewed.insert(transfer.id, relay);
         }
         Ok(self.made > made_before || self.crowd.len() > crowd_before)
@@ -241,6 +243,7 @@ impl Relays {
 
     /// For when the store no longer follows from what it merged, or the disk is full.
     pub(crate) fn clear(&mut self) {
+        tracing::debug!(relays = self.kept.len(), "the relays are given up");
         for relay in self.kept.drain(..) {
             relay.withdraw();
         }
