@@ -16,6 +16,7 @@ mod idle;
 mod idle_session;
 mod kernel_path;
 mod large_writer;
+mod live;
 mod local;
 mod logical_replication;
 mod photos;
@@ -44,6 +45,7 @@ pub use group::{FailoverOptions, GroupOptions, failover, shift_end, split_depots
 pub use hosts::HostOptions;
 pub use idle::idle;
 pub use kernel_path::PathFault;
+pub use live::live;
 pub use local::{LocalOptions, ReadsOptions, ScanOptions, local, reads, scan};
 pub use photos::{PhotoPatchyOptions, PhotoWeekOptions, photo_patchy, photo_week};
 pub use quiet::quiet;

@@ -73,6 +73,8 @@ enum Command {
     WeekEnd(Scenario<GroupOptions>),
     /// The same over one link that the whole group shares.
     Yard(Scenario<GroupOptions>),
+    /// A depot commits 50 times a second, and each commit goes to 75 tablets.
+    Live(Options),
     /// The merges of `week-end` are replayed from a recording, on one machine.
     Replay(Scenario<bench::ReplayOptions>),
     /// Three depots are split from each other while their tablets bring a shift, and are healed.
@@ -194,6 +196,7 @@ fn main() -> Result<()> {
         Command::Aged(Scenario { options, own }) => print!("{}", bench::aged(&options, &own)?),
         Command::Idle(options) => print!("{}", bench::idle(&options)?),
         Command::Regress(options) => print!("{}", regress::run(&options)?),
+        Command::Live(options) => print!("{}", bench::live(&options)?),
         Command::Quiet(options) => print!("{}", bench::quiet(&options)?),
         Command::Repair(options) => print!("{}", bench::repair(&options)?),
         Command::Strict(options) => print!("{}", bench::strict(&options)?),

@@ -23,6 +23,7 @@ use crate::blobs::{Exchange, Failure};
 use crate::config::Config;
 use crate::error::{Error, Result};
 use crate::fanout::cache::ChunkCache;
+use crate::fanout::live::LiveBatches;
 use crate::fanout::offers::OfferSlots;
 use crate::fanout::relay::Relays;
 use crate::gc::collector::{Collection, Collector};
@@ -54,6 +55,7 @@ pub struct Replica {
     pub(crate) quotas: Arc<Quotas>,
     pub(crate) shortages: Shortages,
     pub(crate) chunks: ChunkCache,
+    pub(crate) live: LiveBatches,
     pub(crate) relays: Mutex<Relays>,
     pub(crate) offer_slots: OfferSlots,
     pub(crate) wants: Wants,
@@ -127,6 +129,7 @@ impl Replica {
             schedule: Mutex::default(),
             shortages: Shortages::default(),
             chunks: ChunkCache::new(config.chunk_cache_bytes),
+            live: LiveBatches::default(),
             relays: Mutex::new(Relays::new(&config, now)),
             offer_slots: OfferSlots::default(),
             wants: Wants::default(),
@@ -175,6 +178,12 @@ impl Replica {
         if self.is_alone.swap(is_alone, Ordering::Relaxed) != is_alone {
             (self.wake)();
         }
+    }
+
+    /// With `true`, tablets that have begun to follow this node are sent the store as it is now and nothing later, until the next call.
+    /// They then share one batch for many commits. Wake the sessions after any call, unless the store has not changed.
+    pub fn gather_commits(&self, gathers: bool) {
+        *self.live.gathered.lock() = gathers.then(|| self.store.snapshot());
     }
 
     pub(crate) fn is_alone(&self) -> bool {
@@ -518,8 +527,15 @@ impl Replica {
 
     /// For when the store does not follow from its earlier snapshots: rows were repaired, or scopes dropped.
     pub(crate) fn forget_encoded_rows(&self) {
-        self.chunks.clear(self.store.snapshot().sequence());
+        self.forget_chunks();
         self.relays.lock().clear();
+    }
+
+    /// A collection calls for no more than this. A peer that lacks what was collected is sent no steps, and so no relay that has it.
+    fn forget_chunks(&self) {
+        let sequence = self.store.snapshot().sequence();
+        self.chunks.clear(sequence);
+        self.live.clear(sequence);
     }
 
     /// [`Store::salvage`], which may change rows behind the heads.
@@ -539,8 +555,7 @@ impl Replica {
     /// Collects the tombstones that are due, and says how many. Call it once in each `interval`,
     /// from one thread. On a node where nothing changes it reads nothing.
     pub fn collect(&self, interval: Duration) -> Result<u64> {
-        let clear_cache = || self.chunks.clear(self.store.snapshot().sequence());
-        self.collector.collect(interval, clear_cache)
+        self.collector.collect(interval, || self.forget_chunks())
     }
 
     /// Whether [`Replica::collect`] may find something to do merely because time has passed.

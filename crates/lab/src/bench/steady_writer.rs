@@ -11,7 +11,7 @@ use super::Report;
 use crate::harrowgate::{Crew, Record};
 
 /// 50 transactions a second.
-const INTERVAL: Duration = Duration::from_millis(20);
+pub(super) const INTERVAL: Duration = Duration::from_millis(20);
 /// How long the writers run beforehand, to find their usual latency.
 const LEAD_IN: Duration = Duration::from_secs(4);
 const ROWS: u64 = 3;

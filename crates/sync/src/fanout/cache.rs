@@ -24,6 +24,13 @@ pub(crate) struct Encoded {
     pub needs_blobs: bool,
 }
 
+impl Encoded {
+    /// Whether it can serve for a later snapshot too.
+    pub(crate) fn may_stand_in(&self) -> bool {
+        self.cut_short_at.is_none() && !self.needs_blobs
+    }
+}
+
 /// The sequences of a snapshot and of the one that it was read from, and its chunk.
 /// Locked while that is made, so that others wait rather
 /// than make it too.
@@ -77,7 +84,7 @@ impl ChunkCache {
         *slot = encoded
             .clone()
             .ok()
-            .filter(|encoded| encoded.cut_short_at.is_none() && !encoded.needs_blobs)
+            .filter(Encoded::may_stand_in)
             .map(|encoded| (sequence, read_at, encoded));
         self.account(
             span,

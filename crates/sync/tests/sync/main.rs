@@ -10,6 +10,7 @@ mod hostile;
 mod late_mates;
 mod ledger;
 mod link;
+mod live_commits;
 mod membership;
 mod overtaking;
 mod passing;
