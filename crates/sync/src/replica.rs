@@ -3,7 +3,9 @@
 //! Locks are taken in this order: a session's, the schedule, the relays or the shortages, and last
 //! the inbox.
 
+mod packer;
 pub(crate) mod reissue;
+pub(crate) mod shelf;
 pub(crate) mod task;
 pub(crate) mod wants;
 
@@ -31,8 +33,11 @@ use crate::proto::chunk::MAX_ITEMS;
 use crate::quota::Quotas;
 use crate::reconcile::hand_over::Bookmark;
 use crate::reconcile::sets::{is_within, position};
+use crate::reconcile::takeovers::{ScopeDrop, Takeovers};
+use crate::replica::packer::Packer;
 use crate::replica::reissue::Reissuers;
-use crate::replica::task::{ApplyTask, ScopeDrop, Work};
+use crate::replica::shelf::Shelf;
+use crate::replica::task::{ApplyTask, Work};
 use crate::replica::wants::Wants;
 use crate::staging::inbox::SharedInbox;
 use crate::staging::recovery::recover_inbox;
@@ -60,6 +65,8 @@ pub struct Replica {
     pub(crate) offer_slots: OfferSlots,
     pub(crate) wants: Wants,
     pub(crate) reissuers: Arc<Reissuers>,
+    pub(crate) packer: Packer,
+    pub(crate) shelf: Shelf,
     pub(crate) collector: Collector,
     /// How many repairs have been applied since the start.
     pub(crate) repairs: AtomicU64,
@@ -73,6 +80,8 @@ pub struct Replica {
 #[derive(Default)]
 pub(crate) struct Schedule {
     scheduler: Scheduler,
+    /// The peers that have taken scopes over, while that is not enough.
+    pub takeovers: Takeovers,
     /// Scopes that have been handed over, and are to be dropped.
     pub scope_drop: Option<ScopeDrop>,
     /// Scopes that cannot be handed over yet, and are to be hidden.
@@ -124,6 +133,8 @@ impl Replica {
         Ok(Arc::new(Self {
             inbox: recover_inbox(&store, &*authority, &blobs, &config, now)?,
             quotas: blobs.row_quotas.clone(),
+            packer: Packer::open(&store, now)?,
+            shelf: Shelf::open(store.clone(), blobs.clone())?,
             blobs,
             retention: Retention::open(&config.staging_directory, now)?,
             schedule: Mutex::default(),
@@ -199,6 +210,14 @@ impl Replica {
         }
     }
 
+    /// Has the scopes dropped that enough peers have taken over.
+    pub(crate) fn review_takeovers(&self, schedule: &mut Schedule) -> Result<()> {
+        if let Some(due) = (schedule.takeovers).take_due(self.store.node(), &*self.authority)? {
+            schedule.scope_drop = Some(due);
+        }
+        Ok(())
+    }
+
     /// The transfers and the store as they are now.
     pub(crate) fn view(&self) -> InboxView {
         self.inbox.lock().view(&self.store)
@@ -235,6 +254,7 @@ impl Replica {
         schedule: &mut Schedule,
         now: Instant,
     ) -> Result<Option<(Work, ApplyTurn)>> {
+        self.review_takeovers(schedule)?;
         if schedule.scope_drop.is_some() {
             let due = schedule
                 .scope_drop
@@ -555,6 +575,7 @@ impl Replica {
     /// Collects the tombstones that are due, and says how many. Call it once in each `interval`,
     /// from one thread. On a node where nothing changes it reads nothing.
     pub fn collect(&self, interval: Duration) -> Result<u64> {
+        self.shelf.tidy()?;
         self.collector.collect(interval, || self.forget_chunks())
     }
 

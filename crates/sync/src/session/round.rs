@@ -21,8 +21,9 @@ use crate::reconcile::audit::Audit;
 use crate::reconcile::hand_over::{self, HandOver};
 use crate::reconcile::reconciler::{Point, Reconciler, Turn};
 use crate::reconcile::sets::{HeadSet, SharedSnapshot, head_point, is_within};
+use crate::reconcile::takeovers::ScopeDrop;
 use crate::replica::Replica;
-use crate::replica::task::ScopeDrop;
+use crate::session::courier::Courier;
 use crate::session::job::{Demand, Job, Work};
 use crate::session::overtaking::Requester;
 use crate::session::passing::{self, Passer};
@@ -174,6 +175,7 @@ pub(crate) struct Round {
     pub audit: Audit,
     pub requester: Requester,
     pub passer: Passer,
+    pub courier: Courier,
     announcer: EpochAnnouncer,
     /// What the peer was last told of its batches.
     acknowledged: (u64, bool),
@@ -182,6 +184,8 @@ pub(crate) struct Round {
     pub began: Instant,
     hand_over: Option<HandOver>,
     has_handed_over: bool,
+    /// The peer's word counts for as long as this is kept.
+    takeover: Option<Arc<ScopeDrop>>,
 }
 
 impl Round {
@@ -200,7 +204,10 @@ impl Round {
             is_alone,
             ..
         } = &setting;
-        let reads = permissions.fetches.intersection(&scopes);
+        let (reads, courier) = (
+            permissions.fetches.intersection(&scopes),
+            Courier::new(replica),
+        );
         // An earlier connection may be half way through checking a frame, which is then not asked
         // for again.
         let mut inbox = replica.inbox.lock_after_loans(|_, sender| sender == *peer);
@@ -270,6 +277,7 @@ impl Round {
             audit: Audit::default(),
             requester: Requester::default(),
             passer: Passer::new(replica.clone(), *peer),
+            courier,
             announcer: EpochAnnouncer::default(),
             acknowledged: (0, false),
             is_over_peers_quota: false,
@@ -277,6 +285,7 @@ impl Round {
             began: now,
             hand_over: None,
             has_handed_over: false,
+            takeover: None,
             scopes,
             setting,
         })
@@ -470,6 +479,7 @@ impl Round {
                     bookmark,
                 )?;
             }
+            self.courier.open(replica, *peer, &opening);
             self.sender = Some(Sender::new(
                 replica.clone(),
                 *peer,
@@ -691,11 +701,13 @@ impl Round {
             to_hide.extend(shown.into_iter().filter(|it| !hand_over.keep.contains(*it)));
         }
         if to_hide.is_empty() {
-            replica.schedule.lock().scope_drop = Some(ScopeDrop {
+            let schedule = &mut *replica.schedule.lock();
+            self.takeover = Some(schedule.takeovers.add(ScopeDrop {
                 peer: self.setting.peer,
                 keep: hand_over.keep.clone(),
                 delivered: hand_over.delivered.clone(),
-            });
+            }));
+            replica.review_takeovers(schedule)?;
         } else {
             // Nothing would look again at the end of a pause, and this round waits for the hiding.
             replica.schedule.lock().hide_after = None;

@@ -22,6 +22,8 @@ use crate::membership::{Grants, Membership, Roll};
 
 pub const FLEET: FleetId = FleetId([7; 32]);
 pub const TABLE: TableId = TableId::FIRST_USER;
+/// The one table whose key is unique.
+pub const UNIQUE_TABLE: TableId = TableId(TABLE.0 + 7);
 pub const VALUE: ColumnId = ColumnId::FIRST_USER;
 
 /// Scopes are named by a letter, and `*` is the global one.
@@ -60,6 +62,10 @@ impl Schema for Keyed {
 
     fn key_columns(&self, _: TableId) -> Vec<ColumnId> {
         vec![VALUE]
+    }
+
+    fn unique_keys(&self, table: TableId) -> Vec<Vec<ColumnId>> {
+        Vec::from_iter((table == UNIQUE_TABLE).then(|| vec![VALUE]))
     }
 }
 
@@ -237,6 +243,7 @@ impl Fleet {
             granted: self.granted.clone(),
             regional_depots: self.regional_depots.clone(),
             regional_depot: Mutex::new(None),
+            census: Mutex::new(None),
         });
         let staging_directory = self.folder(node).join("staging");
         let config = Config {
@@ -315,6 +322,15 @@ impl Fleet {
         };
         let granted = rights.write.clone();
         self.granted.lock().insert(self.id(node), granted);
+    }
+
+    /// Takes in the rights that a node has given itself, by placement.
+    pub fn grant(&mut self, node: usize, rights: Rights) {
+        let mut granted = self.granted.lock();
+        let ever = granted.get_mut(&self.id(node)).unwrap();
+        *ever = ever.union(&rights.write);
+        let write = ever.clone();
+        self.roll.insert(self.id(node), Rights { write, ..rights });
     }
 
     pub fn make_regional_depot(&self, node: usize) {
