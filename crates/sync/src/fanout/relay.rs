@@ -54,6 +54,9 @@ pub(crate) struct Relay {
     pub conditions: Vec<Dependency>,
     /// The ordinary large values that it refers to. A peer can fetch them only once they are in the store.
     pub blobs: Vec<BlobId>,
+    /// Whether it moves rows between scopes. It then goes only early, and is checked, since a peer takes a step's moves on this
+    /// node's word, and the merge may have refused or completed them.
+    pub has_moves: bool,
     pub items: u64,
     path: PathBuf,
     bytes: u64,
@@ -210,6 +213,7 @@ impl Relays {
             sequence: footing.sequence,
             conditions,
             blobs: requirements.blobs.iter().flat_map(|it| it.ids()).collect(),
+            has_moves: !requirements.signers.is_empty() || !requirements.late_edits.is_empty(),
             items: transfer.items,
             path,
             bytes: transfer.file_length,

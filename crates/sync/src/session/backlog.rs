@@ -136,7 +136,7 @@ impl Backlog {
                 _ => store.first_cut_from(relay.sequence),
             };
             let cut = cut.filter(|cut| *cut <= self.snapshot.sequence());
-            let Some(cut) = cut.filter(|_| self.is_wanted(&relay)) else {
+            let Some(cut) = cut.filter(|_| !relay.has_moves && self.is_wanted(&relay)) else {
                 continue;
             };
             // The peer would wait in vain for a value that has been overwritten.
