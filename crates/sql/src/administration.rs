@@ -34,6 +34,7 @@ const MOST_INVITES: i64 = siding_members::SLOTS as i64;
 const ALL_SCOPES: &str = "[0:0]={everything}";
 
 pub fn declare(library: &mut Library) {
+    history::declare(library);
     lost_updates::declare(library);
     priority::declare(library);
     let terms = format!(
