@@ -161,6 +161,11 @@ impl Replica {
         self.rows_encoded.load(Ordering::Relaxed)
     }
 
+    /// Whether the node has had urgent transactions of late, its own or others'.
+    pub fn has_parcels(&self) -> bool {
+        self.packer.is_due(&self.store) || self.shelf.newest() > 0
+    }
+
     /// The node's dealings in large values.
     pub fn blobs(&self) -> &Arc<Exchange> {
         &self.blobs
