@@ -73,3 +73,26 @@ def a_visitors_unscoped_half_stops_no_region(f):
     visitor.heal()
     visitor.start()
     comes_to(f, "converges", west, "SELECT id FROM notes", [("1",)])
+
+
+@case("stuck", "SYNC-500")
+def a_crews_work_passes_half_a_transaction_to_the_second_depot(f):
+    """A tablet delivers one half while the depot with both regions is out of reach, and goes away."""
+    office = founder(f, *DEFECTS, name="office")
+    narrow = regional_depot(f, "narrow", office, [], (1,))
+    wide = regional_depot(f, "wide", office, [narrow], (1, 2))
+    author, crew = f.add("author", [office, narrow], (1, 2)), f.add("crew", [narrow], (1,))
+    f.settle()
+    office.kill()
+    wide.stop()
+    author.rows("INSERT INTO defects VALUES (1, 1, 'half'), (2, 2, 'half')")
+    comes_to(f, "set-up", crew, "SELECT id FROM defects", [("1",)])
+    author.stop()
+    wide.start()
+    for number in 3, 4:
+        crew.rows(f"INSERT INTO defects VALUES ({number}, 1, 'later')")
+        comes_to(f, "flows", wide, "SELECT min(id), max(id) FROM defects", [("3", str(number))])
+        f.expect(crew.sync(30), f"waits: {errors(crew)}")
+    author.start()
+    comes_to(f, "converges", wide, "SELECT count(*) FROM defects", [("4",)])
+    f.expect(until(lambda: not crew.one("SELECT count(*) FROM siding.peers WHERE connected AND transport = 'tunnel'"), 60), "ends: the detour stays")

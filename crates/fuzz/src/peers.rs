@@ -47,6 +47,7 @@ pub const GREETINGS: Target = Target {
         let notice = postcard::to_stdvec(&Notice::Neighbours(siding_net::greeting::Neighbours {
             hubs: [1, 2].into(),
             contacts: [2].into(),
+            holding_back: [1].into(),
         }))
         .unwrap();
         vec![

@@ -148,6 +148,8 @@ pub struct Neighbours {
     pub hubs: BTreeSet<u64>,
     /// All that answer it. Only depots tell each other this.
     pub contacts: BTreeSet<u64>,
+    /// The regional depots that hold its batches back, and have a scope of the receiver's. Only a depot tells a tablet this.
+    pub holding_back: BTreeSet<u64>,
 }
 
 /// The last time that a node was heard from.

@@ -5,6 +5,7 @@ pub(crate) mod backlogs;
 pub(crate) mod barrier;
 pub(crate) mod calls;
 pub(crate) mod connection;
+pub(crate) mod detours;
 pub(crate) mod dialling;
 pub(crate) mod discovery;
 pub(crate) mod fallback;

@@ -126,7 +126,9 @@ impl Node {
         }
         let peers = self.peers.lock();
         let answering = peers.connections().filter(|it| !it.line.is_silent());
-        let tunnelled = answering.filter(|it| it.line.is_tunnelled);
+        // A depot at the end of a detour holds this tablet's batches back too, perhaps for a week.
+        let tunnelled =
+            answering.filter(|it| it.line.is_tunnelled && !self.search.detours.lead_to(it.peer));
         let stand_in = peers.stand_in().map(|it| Target::StandIn(it.peer));
         Vec::from_iter(tunnelled.map(|it| Target::Holder(it.peer)).chain(stand_in))
     }

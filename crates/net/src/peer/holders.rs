@@ -2,7 +2,8 @@
 //!
 //! A *holder* of a scope is a depot that has it. A tablet asks the depots that it is connected to for tunnels to
 //! holders, until each of its scopes has one that answers. If some regional depot holds all of its scopes, it wants
-//! that one too, since only there is a transaction of two of them whole. It drops a tunnel that others have made needless.
+//! that one too, since only there is a transaction of two of them whole. It also makes [detours](super::detours).
+//! It drops a tunnel that others have made needless.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -20,6 +21,7 @@ use crate::greeting::short_id;
 use crate::node::Node;
 use crate::peer::calls::greet_unnamed;
 use crate::peer::connection::Connection;
+use crate::peer::detours::Detours;
 use crate::peer::tunnels::{MOST_TUNNELS, Tunnel};
 
 /// The pause before the same depot is asked for the same holder again. It doubles.
@@ -40,6 +42,7 @@ pub(crate) struct Search {
     is_over: AtomicBool,
     /// Why the last tunnel came to nothing.
     obstacle: Mutex<Option<String>>,
+    pub detours: Detours,
 }
 
 impl Search {
@@ -86,6 +89,8 @@ struct Needs {
     own: Scopes,
     unheld: Scopes,
     has_holder_of_all: bool,
+    /// The short ids of the depots that are worth a detour.
+    detours: BTreeSet<u64>,
 }
 
 impl Needs {
@@ -103,6 +108,7 @@ impl Needs {
         Some(Self {
             unheld: all.clone(),
             has_holder_of_all: own.is_empty(),
+            detours: node.search.detours.due(Instant::now()),
             all,
             own,
         })
@@ -117,7 +123,7 @@ impl Needs {
     }
 
     fn are_met(&self) -> bool {
-        self.unheld.is_empty() && self.has_holder_of_all
+        self.unheld.is_empty() && self.has_holder_of_all && self.detours.is_empty()
     }
 
     /// Those of the tablet's scopes that `depot` is to hold.
@@ -130,6 +136,7 @@ impl Needs {
         let holds = |scope: &ScopeId| depot.holdings.contains(*scope);
         let is_regional = depot.role() == NodeRole::RegionalDepot;
         self.unheld.iter().any(holds)
+            || self.detours.contains(&short_id(depot.node))
             || (!self.has_holder_of_all && is_regional && self.own.iter().all(holds))
     }
 }
@@ -191,8 +198,18 @@ impl Seeker {
         if go_betweens.is_empty() {
             return !node.catch_up.is_joining() || self.is_listed();
         }
+        let mut depots = node.connections();
+        depots.retain(|it| node.is_depot(it.peer));
+        if let Some(time) = node.search.detours.review(&depots, Instant::now()) {
+            self.review_by(time);
+        }
         self.drop_needless(&go_betweens);
+        needs.detours = node.search.detours.due(Instant::now());
+        for attempt in &self.attempts {
+            needs.detours.remove(&short_id(attempt.way.1));
+        }
         for connection in &go_betweens {
+            needs.detours.remove(&short_id(connection.peer));
             needs.count_on(&self.expected_of(connection, &needs));
         }
         let mut is_opening = false;
@@ -222,6 +239,7 @@ impl Seeker {
             && let Some((go_between, holder)) = self.choose(&needs, &go_betweens)
         {
             needs.count_on(&needs.meant_for(&holder));
+            needs.detours.remove(&short_id(holder.node));
             self.open(go_between, holder.node);
             is_opening = true;
         }

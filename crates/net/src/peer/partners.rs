@@ -139,12 +139,16 @@ impl Node {
             return;
         };
         let (mut contacts, mut hubs) = (BTreeSet::new(), BTreeMap::new());
+        let mut holding_back = Vec::new();
         for connection in connections {
             let peer = self.authority.member(connection.peer);
             if let Some(depot) =
                 peer.filter(|it| it.role().is_depot() && !connection.line.is_silent())
             {
                 contacts.insert(short_id(depot.node));
+                if depot.role() == NodeRole::RegionalDepot && connection.status().peer_holds_back {
+                    holding_back.push(depot.clone());
+                }
                 // A strict node names no hubs, because its commits cannot wait for a way round.
                 if is_sound(connection) && self.strict.is_none() {
                     hubs.insert(short_id(depot.node), depot);
@@ -168,6 +172,11 @@ impl Node {
             }
             if own.role().is_depot() && peer.role().is_depot() {
                 ours.contacts.clone_from(&contacts);
+            } else if own.role().is_depot() {
+                let concerned = holding_back
+                    .iter()
+                    .filter(|it| it.holdings.intersection(&shared) != ScopeSet::only([]));
+                ours.holding_back = concerned.map(|it| short_id(it.node)).collect();
             }
             let theirs = connection.neighbours();
             let common = ours.hubs.intersection(&theirs.hubs);
