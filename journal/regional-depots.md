@@ -21,6 +21,15 @@ Links of regional depots outrank those of full ones. Otherwise two holders would
 Depots ask nothing, a tablet asks only if some scope of its own has no connected depot, and an enquiry goes to the holders of its scopes. With no holder in reach it goes only to a depot that is connected to
 one that this one is not, which in a full mesh is none.
 
+| depots | 10 | 20 | 40 |
+| --- | --- | --- | --- |
+| Bytes between depots for one reconnection, in 0.3.0 | 332 kB | 2.4 MB | 18.8 MB |
+| Now: in the five seconds or more of a reconnection and a commit | 11 kB | 25 kB | 31 kB |
+| Now: in five idle seconds | 2 kB | 12 kB | 32 kB |
+
+Those are single runs on a busy machine (`a_tablets_return_costs_the_backbone_the_same_however_many_depots_there_are`), and 0.3.0's were of a ring with two copies of each region.
+The reconnection is lost in the idle traffic, which does grow, since each depot is connected to every other.
+
 A commit of two scopes counted only once one peer had all of it, which without a depot of both meant the head office. Marks are now also kept for each scope.
 
 ## Half a transaction

@@ -695,7 +695,8 @@ impl Membership {
         let rights_ever = history
             .warrants()
             .fold(own.rights, |all, warrant| all.union(warrant.rights()));
-        let has_lost = own.ever_held != own.holdings || rights_ever != own.rights;
+        let has_lost = own.ever_held != *own.placeable.as_ref().unwrap_or(&own.holdings)
+            || rights_ever != own.rights;
         if !has_lost || own.holdings.union(roster.snapshot.holdings()) != own.holdings {
             return Ok(());
         }

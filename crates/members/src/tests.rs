@@ -210,3 +210,35 @@ fn a_tablet_may_give_up_only_its_own_places() {
     assert!(!may_give_up(3, other, own, other));
     assert!(!may_give_up(4, own, own, other));
 }
+
+#[test]
+fn a_scope_that_was_placed_on_a_depot_stays_writable_whatever_it_states_later() {
+    let founder = Node::founder();
+    let terms = Terms {
+        may_invite: true,
+        ..Terms::new(Scopes::only(["1"]))
+    };
+    let depot = Node::with(&founder.membership.create_invites(&terms, 1).unwrap()[0]);
+    let scope = ScopeId::named("2");
+    for (placed, is_held) in [(vec!["2".to_owned()], true), (Vec::new(), false)] {
+        let placed = placed.into_iter().collect();
+        let state = Some(crate::DepotState {
+            placed,
+            ..Default::default()
+        });
+        let statements = crate::Statements {
+            state,
+            marks: Vec::new(),
+        };
+        depot.membership.state(&statements).unwrap();
+        depot.membership.relinquish().unwrap();
+        let mut own = depot.membership.roster().local().unwrap().unwrap();
+        assert_eq!(
+            (own.holdings.contains(scope), own.lapses_at),
+            (is_held, None)
+        );
+        // As after a change of its own scopes.
+        own.lapses_at = Some(0);
+        assert!(own.ever_held.contains(scope) && own.writable(1).contains(scope));
+    }
+}

@@ -290,7 +290,7 @@ impl siding_sync::Authority for Authority {
     fn has_lapsed(&self, peer: &NodeId, scopes: &ScopeSet) -> bool {
         self.member(*peer).is_some_and(|member| {
             let keeps_them =
-                member.shut_out.is_none() && member.holdings.union(scopes) == member.holdings;
+                member.shut_out.is_none() && member.writable(self.now()).includes(scopes);
             member.has_lapsed(self.now()) && !keeps_them
         })
     }
