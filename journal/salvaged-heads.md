@@ -32,6 +32,7 @@ A damaged log makes every key doubtful, and an overwritten place looks like a ho
 | 90 | Cells under new places had lost their dependencies in scopes that the node lacks, so a peer showed half a transaction. | The salvage's commit inherits them. If the head that had them is unreadable, a loss is listed. |
 | 204 | "The heads from before a lost write are sound" was a wrong guess: a row from before it was gone in every form, probably because a later write had replaced its pack. | An item whose row cannot be read at all is a hole at any age. |
 | 230 | A moved row's delete kept its place, and its link got a new one. The merge discards cells that come before their proof. | Such a row is announced whole. |
+| 6, later | That left the row's items in the commit too, and a small commit merges its changes one by one. A depot saw the row leave the global scope before its link, and parked it in the depots' scope. | Such a row is announced only whole. |
 | 344 | A delete was collected before other nodes had it, and its only head was then lost. A live set removed the row from a peer, and it came back there before it was deleted anew. | None. It takes a collection that overlooked members, and a loss is listed. |
 | 240 | Two late writes, in two scopes, of a collected row that had left the global scope. A tablet lists one as `update_delete`, and the depot as a lost update. | None here. Both list the value. |
 
