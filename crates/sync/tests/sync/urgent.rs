@@ -5,7 +5,7 @@ use std::time::Duration;
 use siding_store::{Assignment, BlobId, ColumnId, Location, RowKey, TableId, WriteSet};
 
 use crate::blobs::{PHOTOS, draft_photo, noise};
-use crate::collection::delete;
+use crate::collection::{collect_hastily, delete};
 use crate::fleet::{Fleet, TABLE, Tuning, UNIQUE_TABLE, VALUE, scope};
 use crate::link::Step;
 
@@ -403,4 +403,25 @@ fn its_attachment_is_the_next_to_reach_each_depot() {
         fleet.trickle_until(|fleet| fleet.has(depot, id));
         assert!(count(&fleet, depot) < 10, "{}", count(&fleet, depot));
     }
+}
+
+/// Open bug: SYNC-600.
+#[test]
+#[should_panic(expected = "a value that the delete saw is listed")]
+fn its_value_is_not_listed_if_the_row_is_deleted_and_collected_before_the_backlog_comes() {
+    let (mut fleet, old) = fleet_of(&["all", "a"]);
+    fleet.urgently(TABLET, |it, draft| it.note(TABLET, draft, old[0], b"seen"));
+    fleet.connect_all();
+    assert_eq!(fleet.note_of(DEPOT, old[0]).unwrap(), "seen");
+    fleet.links.clear();
+    delete(&mut fleet, DEPOT, &old[..1]);
+    collect_hastily(&fleet, DEPOT);
+    fleet.connect(TABLET, DEPOT);
+    fleet.assert_all_agree_in_the_end();
+    let row = fleet.store(DEPOT).snapshot().document(old[0]).unwrap();
+    assert!(!row.is_visible());
+    assert!(
+        row.unshown_edits().is_empty(),
+        "a value that the delete saw is listed"
+    );
 }

@@ -118,7 +118,9 @@ impl Simulation {
         let mut unrelated = BTreeSet::new();
         for (version, rows) in &written {
             let is_present = authors[version].is_some_and(|node| present.contains(&node));
-            if is_present && !rows.iter().any(is_collectable) && !self.lacks_schema(DEPOT, *version)
+            if is_present
+                && !rows.iter().any(is_collectable)
+                && !self.has_more_schema(authors[version].unwrap(), DEPOT)
             {
                 unrelated.insert(*version);
             }

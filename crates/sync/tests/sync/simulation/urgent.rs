@@ -88,12 +88,18 @@ impl Simulation {
     }
 
     /// Whether `node` lacks some of the schema that the transaction `version` was written under.
-    pub(super) fn lacks_schema(&self, node: usize, version: Version) -> bool {
+    fn lacks_schema(&self, node: usize, version: Version) -> bool {
         let needed = self
             .urgency
             .as_ref()
             .and_then(|it| it.schemas.get(&version));
         needed > Some(&self.fleet.store(node).snapshot().row_count(DEFINITIONS))
+    }
+
+    /// Nothing overtakes a held batch that has a change of the schema.
+    pub(super) fn has_more_schema(&self, node: usize, other: usize) -> bool {
+        let count = |node| self.fleet.store(node).snapshot().row_count(DEFINITIONS);
+        self.urgency.is_some() && count(node) > count(other)
     }
 
     /// No transaction shows without the schema that it was written under.
