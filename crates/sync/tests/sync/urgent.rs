@@ -409,13 +409,15 @@ fn its_attachment_is_the_next_to_reach_each_depot() {
 #[test]
 #[should_panic(expected = "a value that the delete saw is listed")]
 fn its_value_is_not_listed_if_the_row_is_deleted_and_collected_before_the_backlog_comes() {
-    let (mut fleet, old) = fleet_of(&["all", "a"]);
+    let (mut fleet, old) = fleet_of(&["all", "a", "a"]);
     fleet.urgently(TABLET, |it, draft| it.note(TABLET, draft, old[0], b"seen"));
     fleet.connect_all();
-    assert_eq!(fleet.note_of(DEPOT, old[0]).unwrap(), "seen");
+    assert_eq!(fleet.note_of(MATE, old[0]).unwrap(), "seen");
     fleet.links.clear();
-    delete(&mut fleet, DEPOT, &old[..1]);
-    collect_hastily(&fleet, DEPOT);
+    delete(&mut fleet, MATE, &old[..1]);
+    collect_hastily(&fleet, MATE);
+    fleet.connect(MATE, DEPOT);
+    fleet.settle();
     fleet.connect(TABLET, DEPOT);
     fleet.assert_all_agree_in_the_end();
     let row = fleet.store(DEPOT).snapshot().document(old[0]).unwrap();
