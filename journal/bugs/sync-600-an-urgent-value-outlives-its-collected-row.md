@@ -7,4 +7,4 @@ The value is now listed as a late write to a deleted row, until it is dismissed.
 
 **Option** (not built). The author keeps which of its places it has reissued, and takes a cell for collected if either place is covered.
 
-Seeds 1002 and 1004 of the urgent simulation show the same symptom. Until it is fixed, `ledger/edits.rs` lets a deleted row list an ended value in runs that collect and have urgent transactions. Open.
+Seed 1004 of the urgent simulation shows the same symptom. Until it is fixed, `ledger/edits.rs` lets a deleted row list an ended value in runs that collect and have urgent transactions. Open.

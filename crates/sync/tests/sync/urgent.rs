@@ -7,6 +7,7 @@ use siding_store::{Assignment, BlobId, ColumnId, Location, RowKey, TableId, Writ
 use crate::blobs::{PHOTOS, draft_photo, noise};
 use crate::collection::{collect_hastily, delete};
 use crate::fleet::{Fleet, TABLE, Tuning, UNIQUE_TABLE, VALUE, scope};
+use crate::ledger::lost_updates;
 use crate::link::Step;
 
 const DEPOT: usize = 0;
@@ -409,21 +410,28 @@ fn its_attachment_is_the_next_to_reach_each_depot() {
 #[test]
 #[should_panic(expected = "a value that the delete saw is listed")]
 fn its_value_is_not_listed_if_the_row_is_deleted_and_collected_before_the_backlog_comes() {
-    let (mut fleet, old) = fleet_of(&["all", "a", "a"]);
-    fleet.urgently(TABLET, |it, draft| it.note(TABLET, draft, old[0], b"seen"));
-    fleet.connect_all();
-    assert_eq!(fleet.note_of(MATE, old[0]).unwrap(), "seen");
-    fleet.links.clear();
-    delete(&mut fleet, MATE, &old[..1]);
-    collect_hastily(&fleet, MATE);
-    fleet.connect(MATE, DEPOT);
-    fleet.settle();
-    fleet.connect(TABLET, DEPOT);
-    fleet.assert_all_agree_in_the_end();
-    let row = fleet.store(DEPOT).snapshot().document(old[0]).unwrap();
-    assert!(!row.is_visible());
-    assert!(
-        row.unshown_edits().is_empty(),
+    let listed_after = |deliver: fn(&mut Fleet)| {
+        let (mut fleet, old) = fleet_of(&["all", "a", "a"]);
+        fleet.urgently(TABLET, |it, draft| it.note(TABLET, draft, old[0], b"seen"));
+        fleet.connect_all();
+        deliver(&mut fleet);
+        assert_eq!(fleet.note_of(MATE, old[0]).unwrap(), "seen");
+        fleet.links.clear();
+        delete(&mut fleet, MATE, &old[..1]);
+        collect_hastily(&fleet, MATE);
+        for tablet in [MATE, TABLET] {
+            fleet.connect(tablet, DEPOT);
+            fleet.settle();
+        }
+        fleet.assert_all_agree_in_the_end();
+        let row = fleet.store(DEPOT).snapshot().document(old[0]).unwrap();
+        assert!(!row.is_visible());
+        lost_updates(&row).filter(|it| it.column == NOTE).count()
+    };
+    assert_eq!(listed_after(Fleet::settle), 0);
+    assert_eq!(
+        listed_after(Fleet::pass_backlogs),
+        0,
         "a value that the delete saw is listed"
     );
 }
