@@ -231,6 +231,7 @@ fn every_tablet_of_a_group_gets_its_mates_work() {
                 stall: true,
                 latecomer: true,
                 stragglers: false,
+                regions: None,
                 hosts,
             },
         )
@@ -258,6 +259,7 @@ fn small_group(hosts: HostOptions) -> GroupOptions {
         stall: false,
         latecomer: false,
         stragglers: false,
+        regions: None,
         hosts,
     }
 }
@@ -334,6 +336,18 @@ fn a_split_fleet_heals() {
                 hosts,
             },
         )
+    });
+}
+
+#[test]
+fn on_a_monday_every_tablet_is_served_although_a_depot_dies() {
+    on_two_hosts(|hosts| {
+        let monday = bench::MondayOptions {
+            depth: 0.02,
+            spread: 2,
+            hosts,
+        };
+        bench::monday(&options(0.003, 0.1), &monday)
     });
 }
 
