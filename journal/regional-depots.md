@@ -21,6 +21,15 @@ Links of regional depots outrank those of full ones. Otherwise two holders would
 Depots ask nothing, a tablet asks only if some scope of its own has no connected depot, and an enquiry goes to the holders of its scopes. With no holder in reach it goes only to a depot that is connected to
 one that this one is not, which in a full mesh is none.
 
+| depots | 10 | 20 | 40 |
+| --- | --- | --- | --- |
+| Bytes between depots for one reconnection, in 0.3.0 | 332 kB | 2.4 MB | 18.8 MB |
+| Now: in the five seconds or more of a reconnection and a commit | 11 kB | 25 kB | 31 kB |
+| Now: in five idle seconds | 2 kB | 12 kB | 32 kB |
+
+Those are single runs on a busy machine (`a_tablets_return_costs_the_backbone_the_same_however_many_depots_there_are`), and 0.3.0's were of a ring with two copies of each region.
+The reconnection is lost in the idle traffic, which does grow, since each depot is connected to every other.
+
 A commit of two scopes counted only once one peer had all of it, which without a depot of both meant the head office. Marks are now also kept for each scope.
 
 ## Half a transaction
@@ -31,11 +40,12 @@ A depot ignores a dependency in a scope that it lacks, so it applies half a tran
 | --- | --- |
 | A regional depot holds back a *visitor's* batch that depends on the visitor's own scopes | Built. An unscoped half used to stop every batch to the visitor's home depots. Holding it costs nothing, since it comes from there with the rest. |
 | A tablet follows, and uploads to, a depot that has all of its scopes | Built, and placement provides two such depots. |
+| A depot names those that hold its batches back, and its tablets deliver there too, by a tunnel | Built (`detours.rs`). A tablet has the footprints that a depot lacks, so its own work overtakes the half. |
 | Any depot holds back a half if some other has both scopes | Reasoned. While that other is down, crews would wait although both halves had a depot. |
 | Depots overtake lane by lane | Reasoned. A depot has no footprints, so it cannot tell which lanes rest on the held one, or have lost cells to it. The lanes of one crew share rows anyway. |
 | The depot with both applies the half, and its statements wait | Reasoned. They would wait for a week. |
 
-So [SYNC-500](bugs/sync-500-a-half-stops-a-scope-between-depots.md) is left: a half that is delivered while no depot of the other scope is in reach, or whose other half dies with its depot.
+So [SYNC-500](bugs/sync-500-a-half-stops-a-scope-between-depots.md) is left, for the work of tablets that have gone again, behind a half that is delivered while no depot of the other scope is in reach, or whose other half dies with its depot.
 
 The visitor's rule first failed 4 of 36 seeds of the simulation. Other peers left out what the visitor's held batch had, and so waited behind it for good. An ordinary held batch is safe to count on,
 because a peer whose snapshot covers it also brings what it waits for.

@@ -25,6 +25,7 @@ use crate::blobs::{Exchange, Failure};
 use crate::config::Config;
 use crate::error::{Error, Result};
 use crate::fanout::cache::ChunkCache;
+use crate::fanout::live::LiveBatches;
 use crate::fanout::offers::OfferSlots;
 use crate::fanout::relay::Relays;
 use crate::gc::collector::{Collection, Collector};
@@ -59,6 +60,7 @@ pub struct Replica {
     pub(crate) quotas: Arc<Quotas>,
     pub(crate) shortages: Shortages,
     pub(crate) chunks: ChunkCache,
+    pub(crate) live: LiveBatches,
     pub(crate) relays: Mutex<Relays>,
     pub(crate) offer_slots: OfferSlots,
     pub(crate) wants: Wants,
@@ -68,6 +70,7 @@ pub struct Replica {
     pub(crate) collector: Collector,
     /// How many repairs have been applied since the start.
     pub(crate) repairs: AtomicU64,
+    pub(crate) rows_encoded: AtomicU64,
     pub(crate) wake: Arc<dyn Fn() + Send + Sync>,
     config: Config,
     is_alone: AtomicBool,
@@ -137,18 +140,25 @@ impl Replica {
             schedule: Mutex::default(),
             shortages: Shortages::default(),
             chunks: ChunkCache::new(config.chunk_cache_bytes),
-            relays: Mutex::default(),
+            live: LiveBatches::default(),
+            relays: Mutex::new(Relays::new(&config, now)),
             offer_slots: OfferSlots::default(),
             wants: Wants::default(),
             reissuers: Arc::default(),
             collector: Collector::open(store.clone(), authority.clone(), wake.clone())?,
             repairs: AtomicU64::new(0),
+            rows_encoded: AtomicU64::new(0),
             is_alone: AtomicBool::new(false),
             store,
             authority,
             wake,
             config,
         }))
+    }
+
+    /// How many items it has read and encoded for peers since the start. Those that it has relayed, or found cached, do not count.
+    pub fn rows_encoded(&self) -> u64 {
+        self.rows_encoded.load(Ordering::Relaxed)
     }
 
     /// Whether the node has had urgent transactions of late, its own or others'.
@@ -186,6 +196,12 @@ impl Replica {
         }
     }
 
+    /// With `true`, tablets that have begun to follow this node are sent the store as it is now and nothing later, until the next call.
+    /// They then share one batch for many commits. Wake the sessions after any call, unless the store has not changed.
+    pub fn gather_commits(&self, gathers: bool) {
+        *self.live.gathered.lock() = gathers.then(|| self.store.snapshot());
+    }
+
     pub(crate) fn is_alone(&self) -> bool {
         self.is_alone.load(Ordering::Relaxed)
     }
@@ -218,6 +234,7 @@ impl Replica {
         let mut schedule = self.schedule.lock();
         self.inbox.lock().tidy(now);
         self.retention.tidy(now);
+        self.relays.lock().tidy(now);
         match self.next_work(&mut schedule, now) {
             Ok(next) => {
                 let (work, turn) = next?;
@@ -274,11 +291,14 @@ impl Replica {
         };
         self.finish_unsupplied(&view, schedule);
         let some_finished = self.finish_needless(&mut view)?;
-        let (authority, directory) = (&*self.authority, &self.config.staging_directory);
-        let has_new_relays = self.relays.lock().review(&view, authority, directory)?;
-
+        let (authority, staging) = (&*self.authority, &self.config.staging_directory);
         let judge = Judge::new(&view, authority);
         let ready = judge.largest_gaining_group()?;
+        let mut has_new_relays = false;
+        if !self.is_alone() && ready.scopes == *judge.held_scopes() {
+            let mut relays = self.relays.lock();
+            has_new_relays = relays.review((&view, &ready), authority, staging, now)?;
+        }
         let mut inbox = self.inbox.lock();
         let blocked_changed = inbox.mark_blocked(&view, &ready.left_out);
         let is_any_held = inbox.transfers.iter().any(Transfer::is_held_back);
@@ -530,26 +550,38 @@ impl Replica {
             .set_scope_groups(members.map(|(_, scopes)| scopes))
     }
 
+    /// For when the store does not follow from its earlier snapshots: rows were repaired, or scopes dropped.
+    pub(crate) fn forget_encoded_rows(&self) {
+        self.forget_chunks();
+        self.relays.lock().clear();
+    }
+
+    /// A collection calls for no more than this. A peer that lacks what was collected is sent no steps, and so no relay that has it.
+    fn forget_chunks(&self) {
+        let sequence = self.store.snapshot().sequence();
+        self.chunks.clear(sequence);
+        self.live.clear(sequence);
+    }
+
     /// [`Store::salvage`], which may change rows behind the heads.
     pub fn salvage(&self, writable: &ScopeSet) -> siding_store::Result<()> {
         let salvaged = self.store.salvage(writable);
-        self.chunks.clear(self.store.snapshot().sequence());
+        self.forget_encoded_rows();
         salvaged.map(drop)
     }
 
     /// The same for [`Store::salvage_on_trial`].
     pub fn salvage_on_trial(&self) -> siding_store::Result<()> {
         let salvaged = self.store.salvage_on_trial();
-        self.chunks.clear(self.store.snapshot().sequence());
+        self.forget_encoded_rows();
         salvaged
     }
 
     /// Collects the tombstones that are due, and says how many. Call it once in each `interval`,
     /// from one thread. On a node where nothing changes it reads nothing.
     pub fn collect(&self, interval: Duration) -> Result<u64> {
-        let clear_cache = || self.chunks.clear(self.store.snapshot().sequence());
         self.shelf.tidy()?;
-        self.collector.collect(interval, clear_cache)
+        self.collector.collect(interval, || self.forget_chunks())
     }
 
     /// Whether [`Replica::collect`] may find something to do merely because time has passed.
@@ -577,6 +609,7 @@ impl Replica {
 
     /// Throws `batches` away, and takes nothing more from their peers until there is room.
     pub(crate) fn wait_for_room(&self, batches: &[Unfitting], error: &siding_store::Error) {
+        self.relays.lock().clear();
         self.shortages
             .wait_for_room(&self.inbox, &self.store, batches, error);
         (self.wake)();

@@ -231,6 +231,7 @@ fn every_tablet_of_a_group_gets_its_mates_work() {
                 stall: true,
                 latecomer: true,
                 stragglers: false,
+                regions: None,
                 hosts,
             },
         )
@@ -258,6 +259,7 @@ fn small_group(hosts: HostOptions) -> GroupOptions {
         stall: false,
         latecomer: false,
         stragglers: false,
+        regions: None,
         hosts,
     }
 }
