@@ -104,6 +104,9 @@ Microseconds an item, before and after, in chunks of 32,768. Each is the best of
 
 Over all sizes and runs, decoding Harrowgate took 1.1 to 1.7 in either format. Encoding is 15 to 45% dearer, for the second walk.
 
+On real nodes, `return --table-scale 0.1 --no-pinning` took 17.22 bytes for each changed row before, and after it 12.74, and 13.38 with a seed that nothing was tuned to. These are single runs.
+Steps on a good link were made larger in between, so only the tables above say what the format gains by itself. Tables of the full size have dearer row ids, and fewer rows that are written twice.
+
 ### What each part gains
 
 Bytes an item that Harrowgate takes more without that part alone:
