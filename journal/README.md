@@ -12,6 +12,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [What Harrowgate's full size showed](scale.md)
 - [What a row costs a depot](depot-throughput.md)
 - [A week for 75 tablets in 60 seconds](week-end.md)
+- [The CPU of merging](merge-cpu.md)
 
 ## Rows and storage
 

@@ -242,7 +242,7 @@ fn every_tablet_of_a_group_gets_its_mates_work() {
 fn recorded_uploads_replay_to_the_right_rows() {
     let replay = bench::ReplayOptions {
         regions: 10,
-        step: Some(100),
+        step: Some(600),
         uploads: 12,
         tablet: false,
         together: 5,
