@@ -9,7 +9,7 @@ Each run began from a copy of one restored folder. Rows were checked in one run 
 
 ## Results
 
-"Before" is `5bdfa5ea`, the first commit with steps. "After" is `874907f1`, which also has others' changes, among them the depot's history of merges. Each pair is of one time.
+"Before" is `5bdfa5ea`, the first commit with steps. "After" is `874907f1`, which also has others' changes, among them the depot's history of merges. The runs of a row are in pairs, by their order.
 
 | CPU until quiet | before | after | bytes written for each item |
 | --- | --- | --- | --- |
