@@ -252,6 +252,12 @@ fn recorded_uploads_replay_to_the_right_rows() {
     assert_eq!(report.figure("uploads"), Some(12.0));
 }
 
+#[test]
+fn live() {
+    let report = bench::live(&options(0.08, 0.0002)).unwrap();
+    assert_eq!(report.figure("tablets"), Some(6.0));
+}
+
 fn small_group(hosts: HostOptions) -> GroupOptions {
     GroupOptions {
         tablets: 4,

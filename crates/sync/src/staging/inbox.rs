@@ -196,7 +196,7 @@ impl Drop for PayloadLoan<'_> {
         transfer.is_lent = false;
         transfer.partial_bytes = payload.partial_bytes();
         if let Some((addition, now)) = self.addition.take() {
-            transfer.add(addition, now);
+            inbox.transfers.add_to(self.id, addition, now);
         }
         inbox.payloads.insert(self.id, payload);
     }

@@ -567,33 +567,49 @@ impl Transfer {
 
 /// The transfers that have not ended. A copy shares each of them until one side changes it.
 #[derive(Clone, Default)]
-pub(crate) struct Transfers(BTreeMap<TransferId, Arc<Transfer>>);
+pub(crate) struct Transfers {
+    all: BTreeMap<TransferId, Arc<Transfer>>,
+    /// Those that refer to ordinary large values. A rush has a thousand transfers, and each session asks about these at every turn.
+    with_blobs: BTreeSet<TransferId>,
+}
 
 impl Transfers {
     /// In the order of their arrival.
     pub(crate) fn iter(&self) -> impl DoubleEndedIterator<Item = &Transfer> {
-        self.0.values().map(Arc::as_ref)
+        self.all.values().map(Arc::as_ref)
     }
 
     pub(crate) fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.all.is_empty()
     }
 
     pub(crate) fn get(&self, id: TransferId) -> Option<&Transfer> {
-        self.0.get(&id).map(Arc::as_ref)
+        self.all.get(&id).map(Arc::as_ref)
     }
 
     pub(crate) fn get_mut(&mut self, id: TransferId) -> Option<&mut Transfer> {
-        self.0.get_mut(&id).map(Arc::make_mut)
+        self.all.get_mut(&id).map(Arc::make_mut)
     }
 
     pub(crate) fn insert(&mut self, transfer: Transfer) {
-        let replaced = self.0.insert(transfer.id, Arc::new(transfer));
+        if !transfer.requirements.blobs.is_empty() {
+            self.with_blobs.insert(transfer.id);
+        }
+        let replaced = self.all.insert(transfer.id, Arc::new(transfer));
         assert!(replaced.is_none(), "two transfers have one id");
     }
 
+    /// [`Transfer::add`], for one that is here.
+    pub(crate) fn add_to(&mut self, id: TransferId, addition: Addition, now: Instant) {
+        if !addition.requirements.blobs.is_empty() {
+            self.with_blobs.insert(id);
+        }
+        self.get_mut(id).expect("it is here").add(addition, now);
+    }
+
     pub(crate) fn remove(&mut self, id: TransferId) -> Option<Transfer> {
-        self.0.remove(&id).map(Arc::unwrap_or_clone)
+        self.with_blobs.remove(&id);
+        self.all.remove(&id).map(Arc::unwrap_or_clone)
     }
 
     /// The ids of those that pass `test`.
@@ -648,7 +664,7 @@ impl Transfers {
             true => TransferId::MAX,
             false => transfer.id,
         };
-        let mut so_far = self.0.range(..=last).map(|(_, it)| it);
+        let mut so_far = self.with_blobs.range(..=last).map(|id| &self.all[id]);
         let may_lead = |it: &Transfer| it.manifest.is_numbered() || it.id == transfer.id;
         !is_ready && so_far.any(|it| it.peer == transfer.peer && may_lead(it) && it.lacks_blobs())
     }
