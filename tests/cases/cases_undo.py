@@ -153,6 +153,22 @@ def late_work_meets_rows_that_an_undo_has_put_back(f):
         arrives(f, node, "SELECT kind, row_data->>'note' FROM siding.conflicts", [("update_delete", "late")])
 
 
+@case("wrong")
+def row_that_two_nodes_deleted_comes_back_once(f):
+    """Each depot hears of its own delete first. The table has no key that would refuse a second copy."""
+    depot = f.add("depot")
+    depot.run(["CREATE TABLE notes AS SELECT generate_series(1, 3) AS n"])
+    second = f.add("second", [depot])
+    f.settle()
+    go_offline(second)
+    earlier, later = run(depot, "DELETE FROM notes WHERE n <= 2"), run(second, "DELETE FROM notes WHERE n >= 2")
+    second.heal()
+    f.sync()
+    for transaction, rows, notes in (earlier, 1, [(1,)]), (later, 2, [(1,), (2,), (3,)]):
+        got = undo(depot, transaction), undo(second, transaction), second.rows("TABLE notes ORDER BY n")
+        f.expect(got == ((rows, []), (0, []), notes), f"once: {got}")
+
+
 @case("loss")
 def undo_brings_large_values_back(f):
     depot, tablet = f.pair(TABLE, SCOPE, ATTACH, flags=PROMPT)

@@ -40,6 +40,9 @@ pub struct ReplayOptions {
     /// Take the uploads one region after another, rather than a region each in turn.
     #[arg(long)]
     pub by_region: bool,
+    /// Keep no history, to show what that costs.
+    #[arg(long)]
+    pub no_history: bool,
 }
 
 impl ReplayOptions {
@@ -64,11 +67,14 @@ pub fn replay(options: &Options, replay: &ReplayOptions) -> Result<Report> {
         ("depot", site::depot_settings(&fleet, 0), dataset.regions())
     };
     let mut node = settings.stopped()?;
-    let store_options = siding_store::Options {
+    let mut store_options = siding_store::Options {
         cache_bytes: replay.cache_bytes(),
         threads: if replay.tablet { 2 } else { 8 },
         ..Default::default()
     };
+    if replay.no_history {
+        store_options.history_days = 0;
+    }
     let mut report = Report::new(format!("replay into a {name}, seed {}", options.seed));
     report.count("rows beforehand", dataset.size(&regions));
 

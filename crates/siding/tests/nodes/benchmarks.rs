@@ -244,6 +244,7 @@ fn recorded_uploads_replay_to_the_right_rows() {
         tablet: false,
         together: 5,
         by_region: true,
+        no_history: false,
     };
     let report = bench::replay(&options(0.005, 0.0002), &replay).unwrap();
     assert_eq!(report.figure("uploads"), Some(12.0));

@@ -15,7 +15,7 @@ use std::collections::BTreeSet;
 
 use foldhash::HashSet;
 use siding_crdt::bytes::Reader;
-use siding_crdt::{RowId, Version, WriterId};
+use siding_crdt::{RowId, RowKey, Version, WriterId};
 use siding_disk::Result;
 
 use crate::history::pages::{PageId, Pages, StoredPage};
@@ -178,6 +178,13 @@ impl Snapshot {
 
     pub(crate) fn last_segment(&self) -> Result<Option<Directory>> {
         self.segments(Direction::Backward).next().transpose()
+    }
+
+    /// The same as [`Self::pages_with`], for the entries of these rows.
+    pub(crate) fn pages_with_rows(&self, rows: &HashSet<RowKey>, position: u64) -> Result<Pages> {
+        let terms = HashSet::from_iter(rows.iter().map(|key| Term::of_row(key.row)));
+        let first = if rows.is_empty() { u64::MAX } else { position };
+        self.pages_with(&terms, first)
     }
 
     /// All pages from the step at `position` on that have one of `terms`, and some others.

@@ -8,7 +8,6 @@ use foldhash::{HashMap, HashSet};
 use siding_crdt::{CellValue, ColumnId, RowKey, ScopeSet};
 use siding_disk::Result;
 
-use crate::history::index::Term;
 use crate::history::page::{HistoryEntry, HistoryValue, read_values};
 use crate::read::snapshot::Snapshot;
 
@@ -28,11 +27,7 @@ impl Replaced {
         position: u64,
     ) -> Result<Self> {
         let mut replaced = Self::default();
-        if rows.is_empty() {
-            return Ok(replaced);
-        }
-        let terms = HashSet::from_iter(rows.iter().map(|key| Term::of_row(key.row)));
-        let mut pages = snapshot.pages_with(&terms, position)?;
+        let mut pages = snapshot.pages_with_rows(rows, position)?;
         while let Some(page) = pages.advance()? {
             for entry in page.entries() {
                 let entry = entry?;

@@ -43,10 +43,12 @@ pub enum Operation {
     DeleteOfUnknownRow = 5,
     /// The row came or went with no write of its values: it changed scope, or was given a new id.
     Passage = 6,
+    /// It deleted a row that an earlier transaction, which it had not seen, had deleted here already.
+    RepeatedDelete = 7,
 }
 
 impl Operation {
-    const ALL: [Self; 7] = [
+    const ALL: [Self; 8] = [
         Self::Insert,
         Self::Update,
         Self::Delete,
@@ -54,10 +56,11 @@ impl Operation {
         Self::Dismissal,
         Self::DeleteOfUnknownRow,
         Self::Passage,
+        Self::RepeatedDelete,
     ];
 
     fn stores_values(self) -> bool {
-        (Self::Update..=Self::Dismissal).contains(&self)
+        (Self::Update..=Self::Dismissal).contains(&self) || self == Self::RepeatedDelete
     }
 
     /// Whether it changed what queries return.

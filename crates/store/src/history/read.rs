@@ -2,8 +2,8 @@
 
 use std::collections::VecDeque;
 
-use foldhash::HashSet;
-use siding_crdt::{RowId, ScopeId, ScopeSet, Version};
+use foldhash::{HashMap, HashSet};
+use siding_crdt::{RowId, RowKey, ScopeId, ScopeSet, Version};
 use siding_disk::Result;
 
 use crate::history::Coverage;
@@ -65,6 +65,30 @@ impl Snapshot {
             batch_len: 1,
             replaced: Replaced::default(),
         })
+    }
+}
+
+impl Snapshot {
+    /// For each of `rows` whose delete is in the history: the entry with its values, under the latest transaction that deleted it.
+    pub fn last_deletes(&self, rows: impl Iterator<Item = RowKey>) -> Result<Vec<HistoryEntry>> {
+        let rows = HashSet::from_iter(rows);
+        let mut deletes = HashMap::<RowKey, HistoryEntry>::default();
+        let mut pages = self.pages_with_rows(&rows, 0)?;
+        while let Some(page) = pages.advance()? {
+            for entry in page.entries() {
+                let entry = entry?;
+                match (entry.operation, deletes.get_mut(&entry.key)) {
+                    (Operation::Delete, None) if rows.contains(&entry.key) => {
+                        deletes.insert(entry.key, entry.decode()?);
+                    }
+                    (Operation::Delete | Operation::RepeatedDelete, Some(first)) => {
+                        first.transaction = first.transaction.max(entry.transaction);
+                    }
+                    _ => {}
+                }
+            }
+        }
+        Ok(deletes.into_values().collect())
     }
 }
 

@@ -206,6 +206,8 @@ impl<'a> Recorder<'a> {
         if new.is_deleted() {
             if new.has_root() && new.successor(row.key).is_none() {
                 self.push(row, Operation::DeleteOfUnknownRow, row.deleter(), true);
+            } else {
+                self.repeated_delete(row);
             }
             return self.push_writes(row, row.writes(true));
         }
@@ -241,6 +243,8 @@ impl<'a> Recorder<'a> {
             self.delete(row);
         } else if was_visible != is_visible {
             self.push(row, Operation::Passage, Version::PENDING, false);
+        } else if was_deleted {
+            self.repeated_delete(row);
         }
 
         let mut writes = row.writes(is_deleted);
@@ -277,6 +281,23 @@ impl<'a> Recorder<'a> {
         };
         let is_partial = row.client.is_none() && row.new.columns().any(was_never_here);
         self.push(row, Operation::Delete, deleter, is_partial);
+    }
+
+    /// Of two deletes of a row the later stands, so that all depots agree on which can be undone.
+    fn repeated_delete(&mut self, row: Row) {
+        let deleter = row.deleter();
+        let earlier = row.old.cell(ColumnId::DELETED);
+        let is_new = earlier.is_none_or(|it| it.version.transaction() != deleter);
+        let is_real =
+            (row.new.cell(ColumnId::DELETED)).is_some_and(|it| it.version > Version::YIELDING);
+        if !is_new || !is_real || !self.recording.is_of_everything {
+            return;
+        }
+        let key = self.columns.as_ref().expect(LOOKED_AT).key.clone();
+        for cell in key.into_iter().filter_map(|column| row.new.cell(column)) {
+            self.add_value(row.key, cell.column, (Some(cell), None), None);
+        }
+        self.push(row, Operation::RepeatedDelete, deleter, false);
     }
 
     /// Adds an entry for each transaction among `writes`.
@@ -372,10 +393,13 @@ impl<'r> Row<'r> {
         let mut writes = Writes::new();
         let mut old_cells = self.old.columns().peekable();
         for cell in self.new.columns() {
-            while old_cells.next_if(|it| it.column < cell.column).is_some() {}
+            while let Some(gone) = old_cells.next_if(|it| it.column < cell.column) {
+                writes.extend(loss_of(gone).filter(|_| !is_deleted));
+            }
             let old = old_cells.next_if(|it| it.column == cell.column);
             let (old, new) = (old.filter(|it| !it.erased), (!cell.erased).then_some(cell));
-            if old.map(|it| it.version) == new.map(|it| it.version) {
+            // Two nodes' conversions of one write have one version.
+            if old.map(|it| (it.version, &it.value)) == new.map(|it| (it.version, &it.value)) {
                 continue;
             }
             let operation = match new {
@@ -391,6 +415,7 @@ impl<'r> Row<'r> {
                 new,
             });
         }
+        writes.extend(old_cells.filter(|_| !is_deleted).filter_map(loss_of));
 
         // Both lists have one order, so the search for a rival that is not new ends at once.
         let mut old_rivals = self.old.rivals();
@@ -459,6 +484,17 @@ fn plain_insert(key: RowKey, row: &Document) -> Option<&Cell> {
         && values.iter().all(is_inserted)
         && key.row.is_born_in(root.scope);
     is_plain.then_some(root)
+}
+
+/// A cell has gone with nothing in its place, which only a repair can bring about.
+fn loss_of(cell: &Cell) -> Option<Write<'_>> {
+    (!cell.erased).then_some(Write {
+        operation: Operation::Update,
+        transaction: Version::PENDING,
+        column: cell.column,
+        old: Some(cell),
+        new: None,
+    })
 }
 
 fn root_of(row: &Document) -> Option<Version> {

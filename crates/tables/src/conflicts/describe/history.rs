@@ -93,7 +93,7 @@ impl HistoryRows {
             let has_change = entry.values.iter().any(is_changed);
             let operation = match entry.operation {
                 Operation::Insert => "insert",
-                Operation::Delete => "delete",
+                Operation::Delete | Operation::RepeatedDelete => "delete",
                 Operation::Dismissal if has_change => "delete",
                 Operation::Update | Operation::LostUpdate if has_change => "update",
                 _ => continue,
@@ -113,7 +113,8 @@ impl HistoryRows {
         if let Entry::Vacant(name) = self.authors.entry(writer) {
             name.insert(describer.name_of_writer(writer, entry.scopes.1)?);
         }
-        let has_won = entry.operation != Operation::LostUpdate;
+        let has_won =
+            ![Operation::LostUpdate, Operation::RepeatedDelete].contains(&entry.operation);
         let (mut old_data, mut new_data) = (Value::Null, Value::Null);
         if self.wants_data && operation != "insert" {
             // Otherwise a missing value is unknown, and not the column's default.

@@ -121,6 +121,17 @@ impl Transaction {
         if is_done_in.is_empty() && !self.has_undone(undone::key(transaction, None))? {
             return Err(unknown_transaction(&transaction_id(transaction)));
         }
+        // A row that another node has deleted too is for the later of the two to put back.
+        let is_delete = |it: &mut HistoryEntry| {
+            matches!(it.operation, Operation::Delete | Operation::RepeatedDelete)
+        };
+        let deleted = entries.extract_if(.., is_delete).map(|it| it.key);
+        let deletes = (self.latest().stored.last_deletes(deleted)).map_err(from_store)?;
+        entries.extend(
+            deletes
+                .into_iter()
+                .filter(|it| it.transaction == transaction),
+        );
         if !is_whole {
             let warning = "siding.history may lack some of the transaction's rows, which then stay as they are";
             self.state.lock().warnings.push(warning.to_owned());
