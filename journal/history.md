@@ -27,6 +27,8 @@ the delete is listed. Migrations by trigger found [one more loss](bugs/default-5
 
 ## Rule B: a node keeps what its own commits destroy
 
+The layout has changed since, and depots keep more: see [the history of merges](history-of-merges.md).
+
 This needs no guess, so it covers the copies that the node cannot notice. It does not list them: SCHEMA-1, 28 and 50 remain as limits.
 
 **Where to take the old values.** In the store, from the row before and after the commit is merged into it. Each kind of statement is then covered by construction, and nothing is read twice.
