@@ -48,6 +48,7 @@ The catalogs are in no snapshot, so it reads them before and after each round, a
 
 - `INSERT INTO unscoped SELECT row_data FROM siding.changes(...)` sent a scoped table's values to every tablet. A statement that names one table was taken to copy nothing.
 - `_written_by` in `RETURNING` named the previous writer, since a statement's snapshot lacks its own writes.
+- A row that a scope rule gives a new id was taken for an insert, and its values for their old writes made again. It was known by having its cells at one dot, which a group commit does not give it. `scripts/promises crossed --seed 2` showed it.
 - Two cases expected a tablet's offline work to arrive merged, and got each transaction. Cutting a link for a second ends no connection.
 
 ## Cost

@@ -119,3 +119,18 @@ def rows_say_who_last_wrote_them(f):
         conn.execute("COMMIT")
         f.expect((got := reader.execute(first).fetchone()) == ("tablet", False), f"snapshot: {got}")
     arrives(f, tablet, first, [("depot", "f")])
+
+
+@case("wrong")
+def rows_that_get_new_ids_leave_no_entry(f):
+    """Their values keep their versions, and must not pass for those writes made again. One row joins a group commit, and 3,000 do not."""
+    depot = f.add("depot")
+    second = f.add("second", [depot])
+    for table, rows in ("few", 1), ("many", 3000):
+        depot.run([f"CREATE TABLE {table} AS SELECT generate_series(1, {rows}) AS id, 1 AS region, 'old' AS note", f"UPDATE {table} SET note = 'new'"])
+        f.sync()
+        before, position = second.rows(ENTRIES), second.one("SELECT siding.feed_position()")
+        depot.rows(f"SELECT siding.set_scope_column('{table}', 'region')")
+        arrives(f, second, f"SELECT count(*), count(row_data) FROM siding.changes('{position}')", [(str(2 * rows), str(rows))])
+        for node in depot, second:
+            f.expect((got := node.rows(ENTRIES)) == before, f"history: {node.name} has {[it for it in got if it not in before][:3]}")

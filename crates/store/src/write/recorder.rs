@@ -515,10 +515,12 @@ fn is_derived(cell: &Cell, row: &Document) -> bool {
             .any(|other| is_relative(other) && (other.erased || other.version < cell.version))
 }
 
-/// Whether the row was inserted with another's values, which keep their versions.
+/// Whether the row was inserted with another's values, which keep their versions. Any other write follows the insert.
 fn is_successor(root: &Cell, row: &Document) -> bool {
     let is_copy = |cell: &Cell| {
-        cell.place == root.place && cell.version != root.version && !is_derived(cell, row)
+        let is_no_later = (cell.scope, cell.place.writer) == (root.scope, root.place.writer)
+            && cell.place.position <= root.place.position;
+        is_no_later && cell.version != root.version && !is_derived(cell, row)
     };
     root.version.author == root.place.writer && row.columns().any(is_copy)
 }
