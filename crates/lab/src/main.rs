@@ -73,6 +73,8 @@ enum Command {
     WeekEnd(Scenario<GroupOptions>),
     /// The same over one link that the whole group shares.
     Yard(Scenario<GroupOptions>),
+    /// A depot commits 50 times a second, and each commit goes to 75 tablets.
+    Live(Options),
     /// The merges of `week-end` are replayed from a recording, on one machine.
     Replay(Scenario<bench::ReplayOptions>),
     /// Three depots are split from each other while their tablets bring a shift, and are healed.
@@ -81,6 +83,8 @@ enum Command {
     Failover(Scenario<FailoverOptions>),
     /// A whole fleet writes, is split, and heals.
     Fleet(Scenario<FleetOptions>),
+    /// Every tablet of a fleet of regional depots brings a week, with the head office down, and a depot dies.
+    Monday(Scenario<bench::MondayOptions>),
     /// A depot and its tablets insert and delete for a long time. Fails if memory or disk keeps growing.
     Soak(Scenario<SoakOptions>),
     /// Run a scenario at several sizes, record its figures, and draw their plot.
@@ -194,6 +198,7 @@ fn main() -> Result<()> {
         Command::Aged(Scenario { options, own }) => print!("{}", bench::aged(&options, &own)?),
         Command::Idle(options) => print!("{}", bench::idle(&options)?),
         Command::Regress(options) => print!("{}", regress::run(&options)?),
+        Command::Live(options) => print!("{}", bench::live(&options)?),
         Command::Quiet(options) => print!("{}", bench::quiet(&options)?),
         Command::Repair(options) => print!("{}", bench::repair(&options)?),
         Command::Strict(options) => print!("{}", bench::strict(&options)?),
@@ -224,6 +229,7 @@ fn main() -> Result<()> {
         Command::Local(Scenario { options, own }) => print!("{}", bench::local(&options, &own)?),
         Command::Scan(Scenario { options, own }) => print!("{}", bench::scan(&options, &own)?),
         Command::Reads(Scenario { options, own }) => print!("{}", bench::reads(&options, &own)?),
+        Command::Monday(Scenario { options, own }) => print!("{}", bench::monday(&options, &own)?),
         Command::Fleet(Scenario { options, own }) => print!("{}", bench::fleet(&options, &own)?),
     }
     Ok(())
