@@ -66,7 +66,8 @@ All on three cores of a machine with a load of about 100, in tmpfs, with an incr
 The means differ by 4.5%, which is within the noise. In a profile, the recorder's and the indexer's own functions had 1.5% of the samples, or 0.3 µs an item. Compacting their pages comes on top.
 Nothing more is sent. **On disk an item costs 32 bytes, half as much again as its row gains**, for 30 days. An update's new values and key could be found by name as an insert's are, which was not tried.
 
-TENTH
+In `ten_weeks_of_seven_mates`, run once each way at the same time, the depot took 26.2 s of CPU with no history and 26.9 s with it. The last five weeks took 15.9 and 16.4 s.
+Both have the lost updates, whose [own cost](lost-updates.md#cost) in those weeks is far over 10%.
 
 One node took 40M rows in 80 transactions, and then 908 updates. One row's history took 29 to 69 ms, and 125 ms for the row with 909 entries. One transaction's took 56 ms, and one row's lost updates 1 to 25 ms, in a table that had none.
 
