@@ -59,3 +59,6 @@ depot holds them as a tablet does, until two keepers have signed.
 
 `simulation/placement.rs` runs the real `Placer` on four regional depots, with its statements as rows, and with deaths, partitions, old and empty disks, moves and photographs.
 `no_work_is_lost_or_torn_while_depots_fail_under_load` does the like on 14 real nodes.
+
+With both guards of a drop switched off, the first form of that simulation passed all 15 seeds: its depots came back connected to everybody, and caught up before anything was dropped. Now one returns with a single link,
+and at least 5 of 24 seeds fail without the guards. Either guard alone passes them all, so only the pair is tested.

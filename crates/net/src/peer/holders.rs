@@ -144,11 +144,21 @@ impl Needs {
 /// Lower is better, as a holder of `scopes`. Tablets with the same scopes come to the same order, so a crew meets at
 /// one depot. A full depot is last, since it may be far behind.
 pub(super) fn preference(depot: &Member, scopes: &Scopes) -> (bool, usize, u64) {
-    let lacking = scopes.iter().filter(|it| !depot.holdings.contains(**it));
+    // A scope that it is still copying counts as half lacking.
+    let is_complete = |scope| {
+        depot
+            .depot
+            .as_ref()
+            .is_some_and(|it| it.is_complete_in(scope))
+    };
+    let halves = |&scope: &ScopeId| {
+        usize::from(!depot.holdings.contains(scope)) + usize::from(!is_complete(scope))
+    };
+    let lacking = scopes.iter().map(halves).sum();
     let first = scopes.first().map_or(0, |scope| scope.0);
     let hash = blake3::hash(&(short_id(depot.node) ^ first).to_be_bytes());
     let lot = u64::from_be_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"));
-    (depot.role() == NodeRole::FullDepot, lacking.count(), lot)
+    (depot.role() == NodeRole::FullDepot, lacking, lot)
 }
 
 /// Keeps the tunnels in line with the connections and the membership, for ever.

@@ -57,6 +57,8 @@ struct Placing<'a> {
     down: BTreeSet<usize>,
     /// The nodes on one side of a partition.
     apart: BTreeSet<usize>,
+    /// The pairs that cannot connect besides, each in order.
+    cut: BTreeSet<(usize, usize)>,
     /// What each depot held when it was last looked at.
     held: BTreeMap<usize, (ScopeSet, Positions)>,
 }
@@ -84,6 +86,7 @@ impl Simulation {
             runs: BTreeMap::new(),
             down: BTreeSet::new(),
             apart: BTreeSet::new(),
+            cut: BTreeSet::new(),
             held: BTreeMap::new(),
         };
         (0..FLEET.len()).for_each(|node| placing.start(node, false));
@@ -205,6 +208,7 @@ impl Placing<'_> {
             for caller in called + 1..FLEET.len() {
                 let is_possible = !self.down.contains(&caller)
                     && !self.down.contains(&called)
+                    && !self.cut.contains(&(called, caller))
                     && self.apart.contains(&caller) == self.apart.contains(&called);
                 if is_possible
                     && !fleet
@@ -479,7 +483,24 @@ impl Placing<'_> {
         self.come_to_rest();
         self.sound_copies();
 
-        self.down.clear();
+        // It returns with only one link, so it answers its mark and yet stays behind in some scopes.
+        let mut living = Vec::from(DEPOTS);
+        living.retain(|node| *node != dead);
+        // A move between two further scopes would rightly change the plan.
+        self.simulation.troubles.moves = false;
+        for node in living.repeat(4) {
+            self.simulation.commit(node);
+        }
+        self.come_to_rest();
+        let friend = *living.choose(&mut self.simulation.random).unwrap();
+        let others = (0..FLEET.len()).filter(|node| *node != friend);
+        self.cut = others
+            .map(|node| (node.min(dead), node.max(dead)))
+            .collect();
+        self.down.remove(&dead);
+        self.come_to_rest();
+
+        (self.down, self.cut) = Default::default();
         self.come_to_rest();
         assert_eq!(self.sound_copies(), before);
     }
