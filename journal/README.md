@@ -38,6 +38,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [Work that passes a held batch, and what a transaction comes with](overtaking.md)
 - [Urgent transactions](urgent.md)
 - [The transfer format](transfer-format.md)
+- [A small edit of a large value](edited-large-values.md)
 - [Staging a transfer, and resuming it at the byte](resuming.md)
 - [The transport: filling a poor link](transport.md)
 - [Outages, new addresses, and keeping quiet](outages-and-quiet.md)
@@ -60,6 +61,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [Transactions on one node](transactions.md)
 - [A schema that merges](schema-changes.md)
 - [No excuses for a late write, and a history of what is removed](history.md)
+- [A history of all that a depot applies, undo, and the feed](history-of-merges.md)
 - [One change of the schema at a time](schema-ownership.md)
 - [The check after a fork](schema-forks.md)
 - [Who may change the schema](schema-rights.md)
