@@ -48,4 +48,4 @@ To hold them back, the sender would have to know how much of one stream is unsen
 ## The simulation
 
 `simulation/urgent.rs` runs 13 of the other kinds of run with a tenth, three tenths or all of their transactions urgent, and with a schema that changes. Parcels often cross several hops while no batch moves.
-Fresh seeds found [SYNC-600](bugs/sync-600-an-urgent-value-outlives-its-collected-row.md). It has not been shown to catch a broken rule of parcels. `sync/tests/sync/urgent.rs` has directed tests of what one waits for.
+Fresh seeds found [SYNC-600](bugs/sync-600-an-urgent-value-outlives-its-collected-row.md). Seed 231691 found a deadlock: urgent attachments, which wait for rows, had filled the window of the urgent values that those rows waited for. It has not been shown to catch a broken rule of parcels. `sync/tests/sync/urgent.rs` has directed tests of what one waits for.

@@ -559,7 +559,9 @@ impl State {
                 return link.in_flight(is_background);
             }
             let reads = link.reads.values().map(|(read, _)| read);
-            let hurried = reads.filter(|read| self.hurried.contains(&read.blob));
+            // Those in the background wait for rows, which may be waiting for this blob.
+            let alike = reads.filter(|read| read.is_background == is_background);
+            let hurried = alike.filter(|read| self.hurried.contains(&read.blob));
             hurried.map(|read| read.length).sum()
         };
         if priority != Priority::Background {
