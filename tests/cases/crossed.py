@@ -48,12 +48,6 @@ FLEET = [
 ]
 
 
-def can_suffer(node, fault):
-    if fault in ("die_with_the_right", "lose_head_office", "fork"):
-        return not node.scopes
-    return {"die_in_a_merge": node.sync_port, "new_scopes": node.name == "roamer"}.get(fault, True)
-
-
 def receipts(node):
     return set(node.one(record.RECEIPTS).split())
 
@@ -65,26 +59,37 @@ class Run(record.Faults):
         self.opts, self.fleet, self.file, self.nodes = opts, nodes, file, {}
         self.numbers, self.is_over, self.cuts, self.links = itertools.count(1), threading.Event(), defaultdict(list), {}
         self.log_lock, self.link_lock, self.restoring = threading.Lock(), threading.Lock(), threading.Lock()
-        rng = random.Random(opts.seed)
+        rng, self.faults_at_once = random.Random(opts.seed), 1 + opts.seed % 2
         self.faults, self.writes, self.ddl = ({kind: weight * rng.choice([0.2, 1, 1, 3]) for kind, weight in kinds.items()} for kinds in (FAULTS, load.WRITES, load.DDL))
         for option, faults in FURTHER_FAULTS.items():
-            if getattr(opts, option):
+            if getattr(opts, option, False):
                 self.faults |= faults
 
     def add(self, name, role, peers, scopes):
+        return self.prepare(name, role, peers, scopes).start()
+
+    def prepare(self, name, role, peers, scopes):
         flags = ["--collect-every-ms", 200 if self.opts.seed % 3 else 5000, "--log", "info,siding_sync=debug"] + ["--strict"] * (role == "strict")
         node = self.fleet.add(name, [self.nodes[peer] for peer in peers], scopes, flags, start=False)
+        node.role, node.has_changing_scopes = role, name == "roamer"
         node.__dict__.update(life=0, skew=0, receipts=set(), committing=set(), may_commit=True, is_hurt=False, is_strict=role == "strict")
         node.dir.mkdir()
         if role == "regional":
             node.sync_port = fleet.free_port()
         if peers:
-            terms = f"ARRAY{[str(scope) for scope in scopes]}, may_invite => {role == 'regional'}, " if scopes else ""
-            node.invite = self.nodes["depot1"].one(f"SELECT siding.create_invite({terms}valid_for => '1 year')")
+            node.invite = self.invite_for(role, scopes)
         self.nodes[name] = node
         self.links.update({link: (name, peer) for peer, link in node.links.items()})
         self.log({"e": "node", "node": name, "role": role, "scopes": scopes})
-        return node.start()
+        return node
+
+    def invite_for(self, role, scopes):
+        terms = f"ARRAY{[str(scope) for scope in scopes]}, may_invite => {role == 'regional'}, " if scopes else ""
+        return self.nodes["depot1"].one(f"SELECT siding.create_invite({terms}valid_for => '1 year')")
+
+    def look_further(self, sql, is_final):
+        """More of what a snapshot shows, for its record."""
+        return {}
 
     def set_up(self):
         depot = self.add("depot1", "full", [], None)
@@ -150,12 +155,17 @@ class Run(record.Faults):
         node.env = rig.skewed(rng.choice([3, -3, 3600, -3600]))
         self.up(node)
 
+    def can_suffer(self, node, fault):
+        if fault in ("die_with_the_right", "lose_head_office", "fork"):
+            return not node.scopes
+        return {"die_in_a_merge": node.sync_port, "new_scopes": node.name == "roamer"}.get(fault, True)
+
     def hurt(self, number):
         rng = random.Random(f"{self.opts.seed} faults {number}")
         while not self.is_over.wait(rng.uniform(0.5, 5)):
             fault = rng.choices([*self.faults], [*self.faults.values()])[0]
             with self.link_lock:
-                fit = [node for node in self.nodes.values() if not node.is_hurt and can_suffer(node, fault)]
+                fit = [node for node in self.nodes.values() if not node.is_hurt and self.can_suffer(node, fault)]
                 fit += [node for node in fit if fault == "restore" and not node.scopes] * 2
                 if not fit:
                     continue
@@ -171,14 +181,17 @@ class Run(record.Faults):
             self.log({**event, "t1": clock()})
             node.is_hurt = False
 
-    def load(self):
+    def clients(self):
         clients = []
         for node in self.nodes.values():
             clients += [(node, "writer", partial(load.request, self, self.writes), 0.1), (node, "reader", partial(load.snapshot, self), 0.3)]
             if not node.scopes:
                 clients.append((node, "ddl", partial(load.request, self, self.ddl), 1))
-        threads = [threading.Thread(target=self.each, args=args, name=f"{args[0].name} {args[1]}", daemon=True) for args in clients]
-        threads += [threading.Thread(target=self.hurt, args=(number,), daemon=True) for number in range(1 + self.opts.seed % 2)]
+        return clients
+
+    def load(self):
+        threads = [threading.Thread(target=self.each, args=args, name=f"{args[0].name} {args[1]}", daemon=True) for args in self.clients()]
+        threads += [threading.Thread(target=self.hurt, args=(number,), daemon=True) for number in range(self.faults_at_once)]
         for thread in threads:
             thread.start()
         time.sleep(self.opts.seconds)
@@ -234,6 +247,9 @@ class Run(record.Faults):
         self.add("new_depot", "full", ["depot2"], None)
         self.add("new_tablet", "tablet", ["west"], (2, 3))
         self.wait_for("agreed after a crash of all, with two new nodes", "B11 D20", self.disagreements)
+        self.take_last_snapshots()
+
+    def take_last_snapshots(self):
         for node in self.nodes.values():
             with Client(node) as sql:
                 load.snapshot(self, sql, random.Random(0), is_final=True)
@@ -242,8 +258,8 @@ class Run(record.Faults):
                 self.log({"e": "exited", "node": node.name, "status": log[log.find("panicked"):][:400]})
 
 
-def judge(path):
-    checker = Checker(map(json.loads, Path(path).read_text().splitlines()))
+def judge(path, checker_type):
+    checker = checker_type(map(json.loads, Path(path).read_text().splitlines()))
     print("faults:", dict(Counter(fault["fault"] for fault in checker.of["fault"])))
     print("figures:", {name: n for name, n in sorted(checker.figures.items()) if n})
     counts = Counter()
@@ -256,24 +272,24 @@ def judge(path):
     return record.broken(checker.problems.values())
 
 
-def unnoticed(path):
+def unnoticed(path, checker_type, spoilers):
     """The ways of spoiling this record that the checker does not notice."""
     lines = Path(path).read_text().splitlines()
-    known, missed = set(Checker(map(json.loads, lines)).problems.values()), []
-    for spoil, promise in SPOILERS.items():
+    known, missed = set(checker_type(map(json.loads, lines)).problems.values()), []
+    for spoil, promise in spoilers.items():
         spoil(events := [*map(json.loads, lines)])
-        if promise not in record.broken(set(Checker(events).problems.values()) - known):
+        if promise not in record.broken(set(checker_type(events).problems.values()) - known):
             missed.append(f"(not noticed: {spoil.__name__})")
     return missed
 
 
-def run_and_judge(opts):
+def run_and_judge(opts, run_type, checker_type):
     opts.bin, opts.scale, opts.size, opts.tablet_cache_mb = str(Path(opts.bin).resolve()), 0, 0, "128"
     rig.use_ports(*map(int, opts.ports.split("-")))
     with rig.Rig(opts, fleet.Report()) as nodes:
         was_asked_to_keep, opts.keep = opts.keep, True  # Also if the checker breaks down.
         with open(nodes.dir / "record.jsonl", "w") as file:
-            run = Run(opts, nodes, file)
+            run = run_type(opts, nodes, file)
             try:
                 run.set_up()
                 run.load()
@@ -281,30 +297,38 @@ def run_and_judge(opts):
             except Exception:
                 run.log({"e": "rig", "error": traceback.format_exc()})
             run.is_over.set()
-        failed = judge(file.name)
+        failed = judge(file.name, checker_type)
         opts.keep = was_asked_to_keep or bool(failed)
     return failed
 
 
-def main():
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+def common_options(description):
+    parser = argparse.ArgumentParser(description=description, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--bin", default="target/release/siding")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--seconds", type=float, default=60, help="of load and faults")
-    parser.add_argument("--restores", action="store_true", help="also restore nodes, and take the head office away")
-    parser.add_argument("--forks", action="store_true", help="also fork the schema")
-    parser.add_argument("--roaming", action="store_true", help="also change a tablet's scopes, and set clocks wrong")
     parser.add_argument("--ports", default="16384-31999")
     parser.add_argument("--dir", help="where the scratch folders go")
     parser.add_argument("--keep", action="store_true", help="keep the folders and the record")
     parser.add_argument("--check", metavar="FILE", help="judge this record, and run nothing")
     parser.add_argument("--corrupt", action="store_true", help="with --check, show that the checker notices a spoilt record")
-    opts = parser.parse_args()
-    failed = judge(opts.check) if opts.check else run_and_judge(opts)
+    return parser
+
+
+def verdict(opts, run_type, checker_type, spoilers):
+    failed = judge(opts.check, checker_type) if opts.check else run_and_judge(opts, run_type, checker_type)
     if opts.check and opts.corrupt:
-        failed += unnoticed(opts.check)
+        failed += unnoticed(opts.check, checker_type, spoilers)
     print(f"FAIL {' '.join(failed)}" if failed else "PASS")
     return bool(failed)
+
+
+def main():
+    parser = common_options(__doc__)
+    parser.add_argument("--restores", action="store_true", help="also restore nodes, and take the head office away")
+    parser.add_argument("--forks", action="store_true", help="also fork the schema")
+    parser.add_argument("--roaming", action="store_true", help="also change a tablet's scopes, and set clocks wrong")
+    return verdict(parser.parse_args(), Run, Checker, SPOILERS)
 
 
 if __name__ == "__main__":

@@ -215,7 +215,7 @@ def snapshot(run, sql, rng, is_final=False):
     event = {"e": "snapshot", **sql.who(), "t0": clock(), "final": is_final}
     sql("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY")
     event["rows"] = {table: sql(scan(table)) for table in rng.sample(TABLES, len(TABLES))}
-    if sql.node.name == "roamer":
+    if sql.node.has_changing_scopes:
         event["scopes"] = sorted(region for uid, region, _, _ in event["rows"]["sites"] if uid < 0) or [-1]
         sql.node.scopes = tuple(scope for scope in event["scopes"] if scope > 0) or sql.node.scopes
     receipts = set(map(int, (sql(RECEIPTS)[0][0] or "").split()))
@@ -227,6 +227,7 @@ def snapshot(run, sql, rng, is_final=False):
         event["rules"] = sql("SELECT object, rule, value FROM siding.rules")
         event["turn"] = sql(TURN)[0][0]
         event["history"] = sql("SELECT table_name, operation, old_data, new_data, written_by FROM siding.history WHERE operation <> 'insert' AND has_won")
+    event |= run.look_further(sql, is_final)
     sql("ROLLBACK")
     run.log({**event, "t1": clock(), "receipts": [*receipts - sql.node.receipts], "no_receipts": [*sql.node.receipts - receipts]})
     sql.node.receipts = receipts
