@@ -69,6 +69,21 @@ def visitor_syncs_with_its_home_depot_through_the_depot_that_it_calls(f):
     f.sound()
 
 
+@case("stuck", "PROM-400")
+def new_tablet_joins_through_a_depot_that_lacks_its_scope(f):
+    office, east, west = regions(f, east=[1], west=[2])
+    # The tablet cannot show the unscoped half, nor the list of members beside it, until a holder has sent the other.
+    office.rows("INSERT INTO notices VALUES ('see job'); INSERT INTO jobs VALUES (1, 'see notice')")
+    f.settle()
+    tablet = f.add("tablet", [west], (1,), start=False)
+    tablet.dir.mkdir()
+    tablet.invite = office.one("SELECT siding.create_invite(ARRAY['1'])")
+    office.stop()
+    tablet.start()
+    f.expect((jobs(tablet), tablet.one("SELECT count(*) FROM notices")) == (2, 1), f"first copy: {jobs(tablet)} jobs")
+    f.sound()
+
+
 @case("held")
 def visitor_is_passed_on_by_tcp_to_a_depot_that_called_the_visited_one(f):
     office, west, east = regions(f, advertise=False, west=[2], east=[1])

@@ -17,7 +17,7 @@ class Checker(crossed_check.Checker):
             self.made |= {row_id: (kit, t) for kit, _, row_id in t.get("made", ())}
             for _, _, row_id in t.get("scrapped", ()):
                 self.scrapped[row_id].append(t)
-            if "undone" in t and (t["undone"][0] <= PIECES or t["undone"][1] or len(t["made"]) != 1):
+            if "undone" in t and (t["undone"][0] != PIECES + 2 or t["undone"][1] or len(t["made"]) != 1):
                 self.broke("D68", f"{self.name(t['id'])} undid {t['undone']} rows in two calls, and then found the kits {t['made']}")
         self.shown = {node: [*self.with_receipts(node)] for node in self.nodes}
         for snapshots in self.shown.values():

@@ -70,6 +70,10 @@ def undo(t):
     t.run.undone.add(row_id)
     t.event["undone"] = [t.sql("SELECT siding.undo(%s)", [transaction])[0][0] for _ in range(2)]
     t.event["made"] = t.sql(f"{KITS} WHERE kit = {kit}")
+    # That has also deleted the scrapping's receipt, which is to stay.
+    for table in "receipts", "global_receipts":
+        t.sql(f"""INSERT INTO {table} SELECT old.* FROM siding.history, jsonb_populate_record(NULL::{table}, new_data) old
+                  WHERE transaction_id = %s AND table_name = '{table}'""", [transaction])
 
 
 def change_priority(t):

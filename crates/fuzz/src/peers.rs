@@ -48,6 +48,7 @@ pub const GREETINGS: Target = Target {
             hubs: [1, 2].into(),
             contacts: [2].into(),
             holding_back: [1].into(),
+            holders: vec![NodeId([3; 32])],
         }))
         .unwrap();
         vec![

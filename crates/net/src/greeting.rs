@@ -150,6 +150,9 @@ pub struct Neighbours {
     pub contacts: BTreeSet<u64>,
     /// The regional depots that hold its batches back, and have a scope of the receiver's. Only a depot tells a tablet this.
     pub holding_back: BTreeSet<u64>,
+    /// Those with a scope of the receiver's, by their whole ids and the best first. Only a depot tells this, to a tablet
+    /// that is joining and so may have no list of members.
+    pub holders: Vec<NodeId>,
 }
 
 /// The last time that a node was heard from.

@@ -4,6 +4,9 @@
 //! holders, until each of its scopes has one that answers. If some regional depot holds all of its scopes, it wants
 //! that one too, since only there is a transaction of two of them whole. It also makes [detours](super::detours).
 //! It drops a tunnel that others have made needless.
+//!
+//! A new tablet knows no depot until its first batch is applied, and that may be held back for the other half of a
+//! transaction, which only a holder has. So its depot [introduces](introductions) the holders.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -151,6 +154,21 @@ pub(super) fn preference(depot: &Member, scopes: &Scopes) -> (bool, usize, u64) 
     (depot.role() == NodeRole::FullDepot, lacking.count(), lot)
 }
 
+/// Those of `depots` that have a scope of `tablet`'s, the best first.
+pub(super) fn introductions(tablet: &Member, depots: &[Arc<Member>]) -> Vec<NodeId> {
+    let ScopeSet::Only(scopes) = &tablet.holdings else {
+        return Vec::new();
+    };
+    let is_holder = |depot: &&Arc<Member>| scopes.iter().any(|it| depot.holdings.contains(*it));
+    let mut holders = Vec::from_iter(depots.iter().filter(is_holder));
+    holders.sort_by_cached_key(|it| preference(it, scopes));
+    holders
+        .iter()
+        .take(MOST_TUNNELS)
+        .map(|it| it.node)
+        .collect()
+}
+
 /// Keeps the tunnels in line with the connections and the membership, for ever.
 pub(crate) async fn keep_holders(node: Arc<Node>) {
     let mut seeker = Seeker {
@@ -203,7 +221,10 @@ impl Seeker {
         if let Some(time) = node.search.detours.review(&depots, Instant::now()) {
             self.review_by(time);
         }
-        self.drop_needless(&go_betweens);
+        let is_listed = self.is_listed();
+        if is_listed {
+            self.drop_needless(&go_betweens);
+        }
         needs.detours = node.search.detours.due(Instant::now());
         for attempt in &self.attempts {
             needs.detours.remove(&short_id(attempt.way.1));
@@ -223,6 +244,7 @@ impl Seeker {
                     is_opening = true;
                     needs.count_on(&needs.meant_for(&holder));
                 }
+                (Stage::Opening, None) => is_opening = true,
                 _ => {}
             }
         }
@@ -233,7 +255,12 @@ impl Seeker {
             self.review_by(time);
             return false;
         }
-        let is_listed = self.is_listed();
+        if !is_listed {
+            if !is_opening && let Some((go_between, holder)) = self.introduced(&go_betweens) {
+                self.open(go_between, holder);
+            }
+            return false;
+        }
         self.list_depots().await;
         while self.attempts.len() < MOST_TUNNELS
             && let Some((go_between, holder)) = self.choose(&needs, &go_betweens)
@@ -243,7 +270,7 @@ impl Seeker {
             self.open(go_between, holder.node);
             is_opening = true;
         }
-        is_listed && !is_opening
+        !is_opening
     }
 
     /// Whether the list of members has come, which a new tablet starts without.
@@ -359,6 +386,34 @@ impl Seeker {
         self.listed = Some((sequence, started + LISTING_SHARE * started.elapsed()));
     }
 
+    /// The next holder to try that a depot has introduced, if the tablet holds that depot's batch back.
+    fn introduced(&mut self, go_betweens: &[Arc<Connection>]) -> Option<(Arc<Connection>, NodeId)> {
+        let mut ways = Vec::new();
+        for go_between in go_betweens.iter().filter(|it| it.status().holding_back) {
+            for holder in go_between.neighbours().holders {
+                if self.node.peers.lock().connection_to(holder).is_none()
+                    && let Some(pause) = self.pause_before((go_between.peer, holder))
+                {
+                    ways.push((pause, go_between.clone(), holder));
+                }
+            }
+        }
+        let (_, go_between, holder) = ways.into_iter().min_by_key(|(pause, ..)| *pause)?;
+        (self.attempts.len() < MOST_TUNNELS).then_some((go_between, holder))
+    }
+
+    /// The pause that its last failure has cost a way, or `None` if it may not be tried now.
+    fn pause_before(&mut self, way: Way) -> Option<Duration> {
+        match self.failures.get(&way).copied() {
+            _ if self.attempts.iter().any(|it| it.way == way) => None,
+            Some((retry_at, _)) if retry_at > Instant::now() => {
+                self.review_by(retry_at);
+                None
+            }
+            failure => Some(failure.map_or(Duration::ZERO, |(_, pause)| pause)),
+        }
+    }
+
     /// The best way to meet some of the `needs`, of those that may be tried now.
     fn choose(
         &mut self,
@@ -382,11 +437,8 @@ impl Seeker {
         let mut ways = Vec::new();
         for holder in &holders {
             for go_between in go_betweens {
-                let way = (go_between.peer, holder.node);
-                match self.failures.get(&way).copied() {
-                    _ if self.attempts.iter().any(|it| it.way == way) => {}
-                    Some((retry_at, _)) if retry_at > Instant::now() => self.review_by(retry_at),
-                    failure => ways.push((failure.map(|(_, pause)| pause), go_between, holder)),
+                if let Some(pause) = self.pause_before((go_between.peer, holder.node)) {
+                    ways.push((pause, go_between, holder));
                 }
             }
         }

@@ -19,6 +19,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use rand::seq::IteratorRandom;
@@ -28,6 +29,7 @@ use siding_store::{NodeRole, ScopeSet};
 use crate::greeting::{Neighbours, short_id};
 use crate::node::Node;
 use crate::peer::connection::Connection;
+use crate::peer::holders;
 
 /// How often a node syncs over one of its resting links, on average. Each such sync brings again whatever is just then
 /// on its way round, so it is once for the node and not once for each link.
@@ -139,13 +141,14 @@ impl Node {
             return;
         };
         let (mut contacts, mut hubs) = (BTreeSet::new(), BTreeMap::new());
-        let mut holding_back = Vec::new();
+        let (mut answering, mut holding_back) = (Vec::new(), Vec::new());
         for connection in connections {
             let peer = self.authority.member(connection.peer);
             if let Some(depot) =
                 peer.filter(|it| it.role().is_depot() && !connection.line.is_silent())
             {
                 contacts.insert(short_id(depot.node));
+                answering.push(depot.clone());
                 if depot.role() == NodeRole::RegionalDepot && connection.status().peer_holds_back {
                     holding_back.push(depot.clone());
                 }
@@ -177,6 +180,9 @@ impl Node {
                     .iter()
                     .filter(|it| it.holdings.intersection(&shared) != ScopeSet::only([]));
                 ours.holding_back = concerned.map(|it| short_id(it.node)).collect();
+                if !connection.peer_has_joined.load(Ordering::Relaxed) {
+                    ours.holders = holders::introductions(&peer, &answering);
+                }
             }
             let theirs = connection.neighbours();
             let common = ours.hubs.intersection(&theirs.hubs);
