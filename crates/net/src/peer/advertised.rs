@@ -223,7 +223,14 @@ impl Caller {
             return [*holder].into();
         }
         let in_turn = |depots: &[NodeId]| Some(depots[turn.checked_rem(depots.len())?]);
-        let mut chosen = BTreeSet::from_iter(in_turn(&holders));
+        // Turns stop once there is a stand-in, perhaps at a holder that is dead. One that a tunnel reaches is not.
+        let is_alive = |depot: &NodeId| {
+            peers
+                .connection_to(*depot)
+                .is_some_and(|it| !it.line.is_silent())
+        };
+        let holder = holders.iter().copied().find(is_alive).or(in_turn(&holders));
+        let mut chosen = BTreeSet::from_iter(holder);
         if let Some(other) = others.iter().find(answers) {
             chosen.insert(*other);
         } else {
