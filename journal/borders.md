@@ -30,6 +30,7 @@ A merge of 300 scopes now names all of its sources in each head, which took its 
 - **Giving a scope up only removes doubts.** A crossing into that scope starts to count.
 - **A delete's copy may drop the head's need of the original's scope.** An earlier transaction had needed it too.
 - **To name more crossings than needed is safe.** A named crossing also says that its move was seen ([SYNC-320](bugs/sync-320-early-transactions-name-a-move-that-stays-behind.md)).
+- **A writer that knows a row to have left writes it no more.** The row may come back ([SYNC-800](bugs/sync-800-a-row-that-came-back-was-still-said-to-have-left.md)).
 
 Publishing used to be safe in any order. Now a client's move can make a judged merge unsafe. To leave the tablet in doubt would make a table unreadable for as long as it is offline, so the merge is called off.
 

@@ -6,7 +6,7 @@ import psycopg
 
 from rig import answer, case, connect, errors, until
 from steps_strict import commit_unconfirmed
-from steps_sync import CONTROL, DEFECTS, TWO_DEFECTS, back_up, comes_to, founder, leave, listening, restore
+from steps_sync import CONTROL, DEFECTS, NOTES, TWO_DEFECTS, back_up, comes_to, founder, leave, listening, restore
 
 
 @case("wrong", "SYNC-17")
@@ -242,3 +242,25 @@ def settled_move_takes_a_row_back_without_its_half_of_a_transaction(f):
     f.expect((state := keeper.state(query)) == "55P03", f"whole: the mate answers {state or keeper.rows(query)}")
     keeper.heal()
     comes_to(f, "converges", keeper, query, [("1", "closed"), ("2", "closed")])
+
+
+@case("wrong", "SYNC-800")
+def move_that_beats_a_rows_return_shows_half_a_transaction(f):
+    """A depot takes a defect back to region 3, and closes it together with a note. A tablet that has not heard moves it from region 2 to 1, and meets a mate."""
+    depot = founder(f, *DEFECTS, NOTES, "INSERT INTO defects VALUES (1, 3, 'open')", "INSERT INTO notes VALUES (1, 'open')", "UPDATE defects SET region = 2")
+    mate = listening(f, "mate", [depot], (1, 2))
+    tablet = f.add("tablet", [depot, mate], (1, 2))
+    f.settle()
+    leave(tablet, depot, mate)
+    depot.run(["UPDATE defects SET region = 3", "UPDATE defects SET note = 'closed'; UPDATE notes SET note = 'closed'"])
+    f.require(until(lambda: mate.one("SELECT note FROM notes") == "closed", 60), "set-up: the mate did not get the note")
+    leave(mate, depot)
+    tablet.rows("UPDATE defects SET region = 1")
+    tablet.links["mate"].heal()
+    query = "SELECT defects.note, notes.note FROM defects, notes"
+    until(lambda: tablet.rows(query) != [("open", "open")] or "moved from" in str(errors(tablet)), 60)
+    f.expect(tablet.rows(query) == [("open", "open")], f"whole: the tablet shows {tablet.rows(query)}")
+    f.expect("to scope 1, from a node that holds both" in str(errors(tablet)), f"named: the tablet says {errors(tablet)}")
+    tablet.heal(), mate.heal()
+    for node in tablet, mate:
+        comes_to(f, "converges", node, query, [("closed", "closed")])

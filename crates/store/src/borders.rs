@@ -12,7 +12,7 @@
 //! two records must say that the rows lack nothing from there:**
 //!
 //! - a `Clearance`, by a node that had both, and so has forwarded whatever was late; or
-//! - an `Awareness`, by which the writer says that it knew by then that the rows had left.
+//! - an `Awareness`, by which the writer says that it knew by then that the rows had left, and has written none since, even if one came back.
 //!
 //! A pair with neither is a [`Doubt`](crate::Doubt). Sync holds a batch back on a tablet if it would bring one. A depot applies the batch, since
 //! depots that waited for each other would wait for ever, and its statements that read such rows wait instead. Any node that holds

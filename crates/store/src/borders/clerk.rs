@@ -32,10 +32,20 @@ pub(crate) struct Findings {
     pub(crate) merged: BTreeSet<(ScopeId, ScopeId)>,
     /// The scopes in which the writer's new positions may stand for a write to a row that had left.
     pub(crate) written_late: BTreeSet<ScopeId>,
+    /// The pairs among the arrivals whose rows a transaction has written.
+    pub(crate) written: BTreeSet<(ScopeId, ScopeId)>,
     /// As in a [`Publication`](crate::Publication).
     pub(crate) must_bring_no_doubt: bool,
     /// Whether it has a client's transaction.
     pub(crate) is_clients: bool,
+}
+
+impl Findings {
+    /// Whether the writer's new positions in `scope` may stand for a write to a row that once left it by `exit`. Such a row is still
+    /// away, or has come back, and has then lived in the exit's scope.
+    fn may_write_row_of(&self, scope: ScopeId, (entered, _): Lane) -> bool {
+        self.written_late.contains(&scope) || self.written.contains(&(entered, scope))
+    }
 }
 
 /// One change, just before it is written.
@@ -75,7 +85,7 @@ impl Change<'_> {
             findings.arrivals.absorb(unrecorded.clone());
         }
         if borders.has_moves {
-            self.note_departures(borders, &findings.written_late)?;
+            self.note_departures(borders, &findings)?;
         }
         let heads = Vec::from_iter(self.heads.iter().map(|(lane, head)| (*lane, head)));
         let mut previews = borders.preview(&heads, end_review || are_scopes_new);
@@ -84,6 +94,13 @@ impl Change<'_> {
             borders.add_to_previews(&mut previews, &heads);
             for (origin, _) in findings.arrivals.0.keys() {
                 borders.preview_of(&mut previews, *origin);
+            }
+            // What the writer has said of a scope must be put right even if no head names this write yet.
+            for (_, home) in &findings.written {
+                let border = borders.by_origin.get(home);
+                if border.is_some_and(|it| it.awareness.contains_key(&self.origin.writer())) {
+                    borders.preview_of(&mut previews, *home);
+                }
             }
         }
         let must_stay_whole = findings.must_bring_no_doubt && self.now.tables_in_doubt().is_empty();
@@ -123,23 +140,21 @@ impl Change<'_> {
         Ok(Records { heads, end_review })
     }
 
-    /// Notes how far the writer's lanes had come when their scopes were told of each departure.
-    fn note_departures(&self, borders: &mut Borders, late: &BTreeSet<ScopeId>) -> Result<()> {
+    /// Notes how far the writer's lanes had come when their scopes were told of each departure, or when it last wrote a row of that.
+    fn note_departures(&self, borders: &mut Borders, findings: &Findings) -> Result<()> {
         let own = self.origin.writer();
         for &lane @ (scope, _) in self.heads.keys().filter(|(_, writer)| *writer == own) {
             let border = borders.by_origin.get(&scope);
             let Some(border) = border.filter(|it| !it.departures.is_empty()) else {
                 continue;
             };
-            let is_late = late.contains(&scope);
-            let since = match is_late {
-                true => self.position(lane)?,
-                false => self.stored_position(lane)?,
-            };
+            let (before, after) = (self.stored_position(lane)?, self.position(lane)?);
             let learned = borders.learned.entry(lane).or_default();
             for (exit, &position) in &border.departures {
-                if is_late || learned.get(exit).is_none_or(|(known, _)| *known < position) {
-                    learned.insert(*exit, (position, since));
+                if findings.may_write_row_of(scope, *exit) {
+                    learned.insert(*exit, (position, after));
+                } else if learned.get(exit).is_none_or(|(known, _)| *known < position) {
+                    learned.insert(*exit, (position, before));
                 }
             }
         }
@@ -491,10 +506,10 @@ impl Clerk<'_> {
         let earlier = border.awareness.get(&writer);
         let earlier = earlier.map_or(&[][..], |(_, awareness)| &awareness.exits);
         let mut exits = BTreeMap::from_iter(earlier.iter().map(|it| (it.0.lane(), *it)));
-        // After a late write, what it has said before is no longer true.
-        let is_late = self.findings.written_late.contains(&scope);
         for (&exit, &(position, since)) in learned {
-            if readers.contains(exit.0) || (is_late && exits.contains_key(&exit)) {
+            let is_no_longer_true =
+                exits.contains_key(&exit) && self.findings.may_write_row_of(scope, exit);
+            if readers.contains(exit.0) || is_no_longer_true {
                 exits.insert(exit, (Dependency::at(exit, position), since));
             }
         }

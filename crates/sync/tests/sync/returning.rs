@@ -152,3 +152,93 @@ fn a_clients_commit_takes_no_row_back() {
         assert!(matches!(outcome, Err(Error::RowHasLeft)), "{other_rows}");
     }
 }
+
+/// A row goes from c to `by_way_of` and back. The `writer` then updates or deletes it, and updates a row of the scope `beside` with
+/// that. The `mover` has not heard of the return, moves the row on to a, and wins.
+#[derive(Clone, Copy, Debug)]
+struct BeatenReturn {
+    by_way_of: char,
+    beside: &'static str,
+    writer: usize,
+    mover: usize,
+    is_delete: bool,
+    /// Whether the writer has said, before the return, that it knows the row to have left.
+    has_spoken: bool,
+}
+
+impl BeatenReturn {
+    fn tears(self) -> bool {
+        let Self { writer, mover, .. } = self;
+        let mut fleet = Fleet::new(Tuning::REAL, &["all", "ab", "ac", "ab"]);
+        let [row, other, stays] = ["c", self.beside, "c"].map(|it| fleet.insert(DEPOT, it, 1)[0]);
+        let catch_up = |fleet: &mut Fleet| _ = (writer != DEPOT).then(|| fleet.sync(writer, DEPOT));
+        scatter(&fleet, DEPOT, &[(row, self.by_way_of)]);
+        if self.has_spoken {
+            catch_up(&mut fleet);
+            fleet.update(writer, &[stays, other], b"early");
+            catch_up(&mut fleet);
+        }
+        for node in [TABLET, MOVER] {
+            fleet.sync(node, DEPOT);
+        }
+        scatter(&fleet, DEPOT, &[(row, 'c')]);
+        catch_up(&mut fleet);
+        self.write(&mut fleet, [row, other]);
+        catch_up(&mut fleet);
+        fleet.pass(Duration::from_secs(5));
+        scatter(&fleet, mover, &[(row, 'a')]);
+
+        // The write comes by way of a node that cannot forward it.
+        let go_between = if mover == MOVER { TABLET } else { MOVER };
+        fleet.sync(go_between, DEPOT);
+        assert!(shows(&fleet, go_between, other, b"both"), "{self:?}");
+        fleet.sync(TABLET, MOVER);
+        let was_torn = is_torn(&fleet, row, other);
+
+        for (node, peer) in [(TABLET, DEPOT), (MOVER, DEPOT), (TABLET, MOVER)] {
+            fleet.connect(node, peer);
+        }
+        for _ in 0..5 {
+            fleet.settle();
+            fleet.pass(Duration::from_secs(5));
+        }
+        for node in [TABLET, MOVER] {
+            assert!(shows(&fleet, node, other, b"both"), "{self:?}");
+            assert_eq!(shows(&fleet, node, row, b"both"), !self.is_delete);
+            assert!(fleet.agree(node, DEPOT, "*ab"), "{self:?}");
+        }
+        was_torn
+    }
+
+    fn write(self, fleet: &mut Fleet, keys @ [row, other]: [RowKey; 2]) {
+        if !self.is_delete {
+            return fleet.update(self.writer, &keys, b"both");
+        }
+        let store = fleet.store(self.writer);
+        let snapshot = store.snapshot();
+        let mut draft = store.draft(&snapshot);
+        let [doomed, seen] = keys.map(|key| snapshot.document(key).unwrap());
+        draft.delete(row, &doomed, &[]).unwrap();
+        draft
+            .update(other, &seen, seen.location().unwrap(), [(VALUE, b"both")])
+            .unwrap();
+        store.commit(draft).unwrap();
+    }
+}
+
+#[test]
+fn a_move_that_beats_a_rows_return_shows_no_half_of_what_was_written_after_that() {
+    let races = (0..64).map(|bits: usize| {
+        let choice = |bit: usize| (bits >> bit) & 1;
+        BeatenReturn {
+            by_way_of: ['*', 'b'][choice(0)],
+            beside: ["*", "a"][choice(1)],
+            writer: [DEPOT, IN_A][choice(2)],
+            mover: [TABLET, MOVER][choice(3)],
+            is_delete: choice(4) == 1,
+            has_spoken: choice(5) == 1,
+        }
+    });
+    let torn = Vec::from_iter(races.filter(|race| race.tears()));
+    assert!(torn.is_empty(), "{torn:?}");
+}
