@@ -69,19 +69,32 @@ def visitor_syncs_with_its_home_depot_through_the_depot_that_it_calls(f):
     f.sound()
 
 
-@case("stuck", "PROM-400")
-def new_tablet_joins_through_a_depot_that_lacks_its_scope(f):
-    office, east, west = regions(f, east=[1], west=[2])
+def join_as_a_visitor(f, office, west, link):
     # The tablet cannot show the unscoped half, nor the list of members beside it, until a holder has sent the other.
     office.rows("INSERT INTO notices VALUES ('see job'); INSERT INTO jobs VALUES (1, 'see notice')")
     f.settle()
     tablet = f.add("tablet", [west], (1,), start=False)
     tablet.dir.mkdir()
+    tablet.heal(link)
     tablet.invite = office.one("SELECT siding.create_invite(ARRAY['1'])")
+    wanted = office.one("SELECT count(*) FROM jobs WHERE region = 1")
     office.stop()
     tablet.start()
-    f.expect((jobs(tablet), tablet.one("SELECT count(*) FROM notices")) == (2, 1), f"first copy: {jobs(tablet)} jobs")
+    f.expect((jobs(tablet), tablet.one("SELECT count(*) FROM notices")) == (wanted, 1), f"first copy: {jobs(tablet)} jobs")
     f.sound()
+
+
+@case("stuck", "PROM-400")
+def new_tablet_joins_through_a_depot_that_lacks_its_scope(f):
+    office, _, west = regions(f, east=[1], west=[2])
+    join_as_a_visitor(f, office, west, LAN)
+
+
+@case("stuck", "PROM-401")
+def first_copy_comes_from_a_holder_whose_further_scope_is_in_a_held_batch(f):
+    office, _, west = regions(f, east=[1], west=[2])
+    office.run(["SELECT siding.set_scopes('east', ARRAY['1', '3'])", WEEK])
+    join_as_a_visitor(f, office, west, Profile(50, 100, 0))
 
 
 @case("held")

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Sends backlogs through a fleet of regional depots that fail, and checks the clients' record against docs/promises.md.
 
-    scripts/promises regional --seed 1 --seconds 60 [--lose depots|tablets]
+    scripts/promises regional --seed 1 --seconds 60 [--lose depots|tablets] [--roaming]
     scripts/promises regional --check FILE [--corrupt]
 
 It has the clients and the checks of crossed.py. Beside them, tablets go away and return with backlogs over slow links that break, a fifth of
@@ -31,6 +31,7 @@ WRITING_DEPOT = "north"  # It keeps its folder. The other regional depots have n
 DEPOTS = {"east": (1,), "west": (2,), "south": (3,), WRITING_DEPOT: (1,)}
 TABLETS = {
     "home1": (["east"], (1,)),
+    "mate1": (["home1"], (1,)),
     "visitor1": (["south"], (1,)),
     "home2": (["west", "north"], (2,)),
     "visitor3": (["east"], (3,)),
@@ -43,12 +44,17 @@ SLOW_LINKS = [Profile(0.25, 300, 0.01, 1000), Profile(1, 100, 0.02), Profile(5, 
 class Run(crossed.Run):
     def __init__(self, opts, nodes, file):
         super().__init__(opts, nodes, file)
-        self.faults, self.faults_at_once = FAULTS | LOSSES.get(opts.lose, {}), 3
+        self.faults, self.faults_at_once = FAULTS | LOSSES.get(opts.lose, {}), 4
+        if opts.roaming:
+            self.faults |= crossed.FURTHER_FAULTS["roaming"]
         self.is_advertised, self.undone, self.lost_keys = opts.seed % 2 == 0, set(), []
 
     def prepare(self, name, role, peers, scopes):
         node = super().prepare(name, role, peers, scopes)
-        node.has_changing_scopes, node.invited_scopes = role == "regional", scopes
+        node.has_changing_scopes |= role == "regional"
+        node.invited_scopes = scopes
+        if name == "home1":
+            node.sync_port = rig.fleet.free_port()
         node.undelivered, node.follower = deque(), load.Follower()
         if role == "regional" and self.is_advertised:
             node.flags += ["--advertise", f"127.0.0.1:{node.sync_port}"]
@@ -67,6 +73,8 @@ class Run(crossed.Run):
         office.rows("SELECT siding.set_copies(2, '4 seconds')")
         for name, (peers, scopes) in TABLETS.items():
             self.add(name, "tablet", peers, scopes)
+        if self.opts.roaming:
+            self.add("roamer", "tablet", ["west"], (2,))
         self.fleet.settle()
 
     def has_writers(self, node):
@@ -80,12 +88,15 @@ class Run(crossed.Run):
                 clients.append((node, "writer", partial(load.request, self, load.WRITES), 0.25))
             if node.role == "tablet":
                 clients.append((node, "asker", partial(load.ask_what_has_reached_a_depot, self), 0.2))
+                clients.append((node, "waiter", partial(load.wait_for_sync, self), 2))
         return clients
 
     def can_suffer(self, node, fault):
         if fault in LOSSES["depots"]:
             return not self.has_writers(node)
-        return {"return_with_a_backlog": node.role == "tablet", "replace_tablet": node.role == "tablet", "stay_down": node.role != "tablet"}.get(fault, True)
+        if fault in ("return_with_a_backlog", "replace_tablet"):
+            return node.role == "tablet" and (fault != "replace_tablet" or node.name != "roamer")
+        return {"stay_down": node.role != "tablet", "new_scopes": node.name == "roamer"}.get(fault, True)
 
     def set_links(self, node, profile):
         for link in node.links.values():
@@ -210,6 +221,7 @@ class Run(crossed.Run):
 def main():
     parser = crossed.common_options(__doc__)
     parser.add_argument("--lose", choices=LOSSES, help="also restore and empty regional depots, or empty tablets once their work has reached a depot")
+    parser.add_argument("--roaming", action="store_true", help="also change a tablet's scopes, and set clocks wrong")
     return crossed.verdict(parser.parse_args(), Run, Checker, SPOILERS)
 
 

@@ -93,9 +93,9 @@ class Checker(crossed_check.Checker):
             self.figures["snapshots with urgent work ahead"] += any("is_urgent" in t and self.is_shown(t, receipts) and t["id"] > missing[0]["id"] for t in held if missing)
 
     def deliveries(self):
-        """Once reached_depot() is true, the next snapshot of some depot has the commit, unless a depot has lost a folder or a scope."""
+        """Once reached_depot() or wait_for_sync() is true, the next snapshot of some depot has the commit, unless a depot has lost a folder or a scope."""
         depots = {node: [s["t0"] for s, _ in self.shown[node]] for node in self.nodes if self.nodes[node]["role"] != "tablet"}
-        for e in self.of["reached"]:
+        for e in self.of["reached"] + self.of["synced"]:
             places = {node: bisect_left(times, e["t"]) for node, times in depots.items()}
             if not all(0 < place < len(depots[node]) for node, place in places.items()):
                 continue
@@ -104,10 +104,11 @@ class Checker(crossed_check.Checker):
             for t in map(self.txns.get, e["txns"]):
                 if any(folder["node"] in depots and t["t0"] < folder["t"] < end for folder in self.of["folder"]):
                     continue
-                self.figures["commits that had reached a depot"] += 1
-                self.figures["of those, before later ones"] += bool(e["left"])
+                self.figures[f"commits that had {e['e']}"] += 1
+                self.figures["commits that had reached before later ones"] += bool(e["left"])
                 if not any(self.is_shown(t, receipts) for pair in pairs for _, receipts in pair):
-                    self.broke("D7 D65", f"reached_depot() was true of {self.name(t['id'])} at {e['t']:.2f}, and no depot then showed it", (e["node"], e["t"]))
+                    promises, call = ("D7 D65", "reached_depot") if e["e"] == "reached" else ("D8 D70", "wait_for_sync")
+                    self.broke(promises, f"{call}() was true of {self.name(t['id'])} at {e['t']:.2f}, and no depot then showed it", (e["node"], e["t"]))
 
     def nothing_lost(self, s, receipts):
         node, scopes = s["node"], self.scopes(s)

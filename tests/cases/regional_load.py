@@ -110,6 +110,13 @@ def ask_what_has_reached_a_depot(run, sql, rng):
         run.log({"e": "reached", **sql.who(), "t": clock(), "txns": reached, "left": len(undelivered)})
 
 
+def wait_for_sync(run, sql, rng):
+    """A tablet that calls only depots has then delivered its rows, to whichever of them hold its scopes."""
+    txns = [txn for life, _, txn in sql.node.undelivered.copy() if life == sql.life]
+    if txns and all(peer.role != "tablet" for peer in sql.node.peers) and sql("SELECT siding.wait_for_sync('3 seconds')")[0][0]:
+        run.log({"e": "synced", **sql.who(), "t": clock(), "txns": txns, "left": 0})
+
+
 class Follower:
     """A copy of a depot's tables, kept by its feed."""
 

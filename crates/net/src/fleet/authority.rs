@@ -414,7 +414,9 @@ impl siding_sync::Authority for Authority {
         let (mut foreseen, mut grants) = (None, HashMap::new());
         if let Some(roster) = review.as_ref().map(Review::roster) {
             foreseen = roster.local().ok().flatten().map(|own| own.holdings);
-            for &sender in senders {
+            // A grant begins a new round, which can end the very transfer that made its peer a sender.
+            let granted = BTreeSet::from_iter(self.foreseen_grants.lock().keys().copied());
+            for &sender in senders.union(&granted) {
                 if let Some(granted) = self.wider_grant(sender, roster) {
                     grants.insert(sender, granted);
                 }
