@@ -92,6 +92,18 @@ def undo_takes_back_only_what_nothing_has_changed_since(f):
     f.expect(got == [(1, 0)] and depot.rows(NOTES) == [(1, "second", 5)], f"twice-in-one: {got}")
 
 
+@case("stuck")
+def undo_puts_back_keys_that_were_swapped(f):
+    depot = f.add("depot")
+    depot.run(["CREATE TABLE c (id int PRIMARY KEY, u text UNIQUE)", "CREATE TABLE d (c int REFERENCES c ON UPDATE CASCADE, n int)", "INSERT INTO c VALUES (1, 'x'), (2, 'y')", "INSERT INTO d VALUES (1, 1), (2, 2)"])
+    for swap, rows in [("UPDATE c SET u = 't' WHERE id = 1; UPDATE c SET u = 'x' WHERE id = 2; UPDATE c SET u = 'y' WHERE id = 1", 2), ("UPDATE c SET id = -id; UPDATE c SET id = 3 + id", 4)]:
+        f.expect((got := undo(depot, run(depot, swap))) == (rows, []), f"count: {got}")
+        f.expect((got := depot.rows("SELECT id, u, n FROM c JOIN d ON d.c = id ORDER BY id")) == [(1, "x", 1), (2, "y", 2)], f"rows: {got}")
+    freed = run(depot, "UPDATE c SET u = 'z' WHERE id = 1")
+    depot.rows("UPDATE c SET u = 'x' WHERE id = 2")
+    f.expect((got := depot.state(f"SELECT siding.undo('{freed}')")) == "23505", f"refuses: a key that is taken, with {got}")
+
+
 @case("held")
 def undo_checks_constraints_and_rights(f):
     depot, tablet = f.pair(*RAIL, "CREATE USER clerk")

@@ -114,6 +114,8 @@ struct State {
     /// Tables that no other transaction can write, so their rows and keys need no locks. With the place in `locks`.
     exclusive: Vec<(Oid, usize)>,
     checks: Vec<Check>,
+    /// While there is a list, new unique keys go there unchecked: each row with its table and the index.
+    postponed_keys: Option<Vec<(Arc<crate::Table>, Oid, siding_store::RowId)>>,
     timing: Timing,
     definitions: Vec<(Tick, Oid, Cells)>,
     schema_right: SchemaRight,

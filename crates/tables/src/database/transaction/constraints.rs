@@ -314,7 +314,7 @@ impl Transaction {
                     self.check_parent(catalog, link, *row, &mut buffers)?;
                     self.acknowledge_parent(link, *row)?;
                 }
-                (Demand::Row(row), None) => self.check_key(table, constraint, *row)?,
+                (Demand::Row(row), None) => self.check_key(table, constraint.index(), *row)?,
                 (Demand::NoChildren { referenced, action }, Some(link)) => {
                     self.check_children(catalog, link, referenced, *action)?
                 }
@@ -328,8 +328,13 @@ impl Transaction {
         Ok(())
     }
 
-    fn check_key(&self, table: &Arc<Table>, constraint: &Constraint, row: RowId) -> Result<()> {
-        let Some(index) = constraint.index().and_then(|index| table.index(index)) else {
+    pub(super) fn check_key(
+        &self,
+        table: &Arc<Table>,
+        index: Option<Oid>,
+        row: RowId,
+    ) -> Result<()> {
+        let Some(index) = index.and_then(|index| table.index(index)) else {
             return Ok(());
         };
         let Some(write) = self.own_write(table, row).filter(|write| !write.deleted) else {

@@ -74,7 +74,7 @@ impl Transaction {
             shortfalls: BTreeMap::new(),
         };
         let checks = self.start_writing();
-        let rows = undo.take_back(entries)?;
+        let rows = self.checking_keys_afterwards(|| undo.take_back(entries))?;
         self.check_constraints(checks)?;
 
         let shortfalls = undo.shortfalls.into_iter();
@@ -156,7 +156,7 @@ impl Undo<'_> {
             (self.by).lock_table(table, TableLock::RowExclusive, Wait::Block)?;
             depth_of(&self.by.catalog(), table, &mut depths);
         }
-        // Keys are freed before they are taken, and a row comes after the parent that it takes its scope from.
+        // A row comes after the parent that it takes its scope from.
         entries.sort_by_key(|it| (it.operation, depths[&it.key.table.0], it.key));
         entries.dedup_by_key(|it| (it.operation, it.key));
 

@@ -85,8 +85,35 @@ impl Transaction {
     pub(super) fn claim_keys(&self, change: Change, context: &dyn Context) -> Result<()> {
         change.new_keys(|index, key| match change.table.deferrable(index) {
             Some(_) => Ok(()),
+            None if self.postpone_key(change, index) => Ok(()),
             None => self.require_unique(change, index, key, context),
         })
+    }
+
+    /// Runs `write`, and only then checks the keys that it has given rows, so that they can swap theirs.
+    pub(super) fn checking_keys_afterwards<T>(
+        &self,
+        write: impl FnOnce() -> Result<T>,
+    ) -> Result<T> {
+        let outer = self.state.lock().postponed_keys.replace(Vec::new());
+        let outcome = write();
+        let postponed = std::mem::replace(&mut self.state.lock().postponed_keys, outer);
+        let outcome = outcome?;
+        for (table, index, row) in postponed.into_iter().flatten() {
+            self.reader.interrupt.check()?;
+            self.check_key(&table, Some(index), row)?;
+        }
+        Ok(outcome)
+    }
+
+    /// False if the key is to be checked now.
+    fn postpone_key(&self, change: Change, index: &Index) -> bool {
+        let mut state = self.state.lock();
+        let Some(postponed) = &mut state.postponed_keys else {
+            return false;
+        };
+        postponed.push((Arc::clone(change.table), index.oid, change.row));
+        true
     }
 
     pub(super) fn require_unique(
