@@ -294,6 +294,9 @@ pub struct WriterId(pub u64);
 
 impl WriterId {
     pub const MIN: Self = Self(0);
+    /// No greater one reissues transactions. Of two dots of an erased cell the greater is kept, so a reissuer's nearly always
+    /// loses. Where it does not, repair brings the two nodes into line.
+    pub const LAST_REISSUER: Self = Self((u64::MAX >> 12) - 1);
     pub const MAX: Self = Self(u64::MAX);
 }
 

@@ -116,6 +116,17 @@ impl Head {
         }
     }
 
+    /// If its writer only reissues transactions, the time up to which those may have been committed. It has none of its own, so
+    /// it lists that time as one that it does not cover.
+    pub fn reissued_from(&self) -> Option<u64> {
+        self.undecided.first().copied().filter(|_| self.latest == 0)
+    }
+
+    /// Takes in that it reissues some of the transactions that `original` covers.
+    pub fn note_reissue(&mut self, original: &Self) {
+        self.undecided = vec![original.latest.max(self.reissued_from().unwrap_or(0))];
+    }
+
     /// Adds to the head's needs.
     pub fn require(&mut self, need: Dependency) {
         require(&mut self.needs, need);

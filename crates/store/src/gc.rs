@@ -1,5 +1,6 @@
 //! Removing what is no longer needed: tombstones, and scopes that this node has given up.
 
+pub(crate) mod ahead;
 pub(crate) mod deaths;
 pub(crate) mod forget;
 pub(crate) mod last_writes;

@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 
 use siding_crdt::tombstone::awaiting;
-use siding_crdt::{Cell, ColumnId, Document, Horizon, Location, RowKey, ScopeId, ScopeSet};
+use siding_crdt::{Cell, ColumnId, Document, Horizon, Location, NodeId, RowKey, ScopeId, ScopeSet};
 use siding_disk::Result;
 
+use crate::gc::ahead::Backlogs;
 use crate::gc::deaths;
 use crate::gc::last_writes::{self, PERIOD, PERIOD_MICROS, PERIODS_KEPT, period};
 use crate::gc::tombstone::Cutoff;
@@ -48,12 +49,23 @@ pub struct Sweep {
 impl Store {
     /// Removes the tombstones that `cutoffs` mark off, while commits go on.
     pub fn collect(&self, cutoffs: &BTreeMap<ScopeId, Cutoff>) -> Result<Sweep> {
+        self.collect_answered(cutoffs, |node, _| node == self.node())
+    }
+
+    /// The same after a roll call. All that a node had written in a scope is here if it `has_answered` for that.
+    pub fn collect_answered(
+        &self,
+        cutoffs: &BTreeMap<ScopeId, Cutoff>,
+        has_answered: impl Fn(NodeId, ScopeId) -> bool,
+    ) -> Result<Sweep> {
         let (snapshot, mut sweep) = (self.snapshot(), Sweep::default());
         for (&scope, cutoff) in cutoffs {
+            let now = (self.options().clock)();
+            let backlogs = Backlogs::find(&snapshot, scope, |it| has_answered(it, scope), now)?;
             snapshot.visit_tombstones(scope, |tombstones| {
                 let (mut due, mut places) = (Vec::new(), CollectedPlaces::default());
                 for (key, document) in tombstones {
-                    if is_due(scope, cutoff, key, &document) {
+                    if is_due(scope, cutoff, key, &document) && !backlogs.may_need(&document) {
                         due.push(key);
                         places.add(&snapshot, scope, &document)?;
                     } else {

@@ -228,7 +228,11 @@ impl Collector {
         if due.is_empty() {
             return Ok(0);
         }
-        let sweep = self.store.collect(&due)?;
+        let was_awaited = |node, scope| {
+            let rights = self.authority.rights(&node);
+            rights.is_some_and(|it| it.read.contains(scope))
+        };
+        let sweep = self.store.collect_answered(&due, was_awaited)?;
         if sweep.collected > 0 {
             history_changed();
         }

@@ -27,9 +27,6 @@ use crate::reconcile::sets::position;
 
 /// Each writer leaves its heads for good, so this many are kept for later rounds.
 const IDLE_MAX: usize = 8;
-/// Of two dots of an erased cell the greater is kept. A reissuer's id is below this, so that it
-/// nearly always loses. Where it does not, repair brings the two nodes into line.
-const WRITER_ID_LIMIT: u64 = u64::MAX >> 12;
 
 /// This run's reissuing writers.
 #[derive(Default)]
@@ -92,7 +89,7 @@ impl Reissuers {
                 // The generation itself is the nonce of the store's next writer.
                 nonce: generation.0.wrapping_add(tried + 1),
             };
-            if origin.writer().0 < WRITER_ID_LIMIT {
+            if origin.writer() <= WriterId::LAST_REISSUER {
                 return Writer { origin, generation };
             }
         }
@@ -169,6 +166,9 @@ impl Reissuer {
                     })
                 }
             };
+            if let Some(original) = newest.head(scope, author)? {
+                lane.head.note_reissue(&original);
+            }
             let original = Span {
                 lane: (scope, author),
                 from,

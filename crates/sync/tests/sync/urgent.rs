@@ -9,6 +9,7 @@ use crate::collection::{collect_hastily, delete};
 use crate::fleet::{Fleet, TABLE, Tuning, UNIQUE_TABLE, VALUE, scope};
 use crate::ledger::lost_updates;
 use crate::link::Step;
+use crate::undertaker::tombstones;
 
 const DEPOT: usize = 0;
 const TABLET: usize = 1;
@@ -406,32 +407,33 @@ fn its_attachment_is_the_next_to_reach_each_depot() {
     }
 }
 
-/// Open bug: SYNC-600.
 #[test]
-#[should_panic(expected = "a value that the delete saw is listed")]
-fn its_value_is_not_listed_if_the_row_is_deleted_and_collected_before_the_backlog_comes() {
-    let listed_after = |deliver: fn(&mut Fleet)| {
+fn a_tombstone_that_has_ended_its_value_stays_until_the_backlog_has_come() {
+    for is_overwritten in [false, true] {
         let (mut fleet, old) = fleet_of(&["all", "a", "a"]);
         fleet.urgently(TABLET, |it, draft| it.note(TABLET, draft, old[0], b"seen"));
         fleet.connect_all();
-        deliver(&mut fleet);
         assert_eq!(fleet.note_of(MATE, old[0]).unwrap(), "seen");
         fleet.links.clear();
-        delete(&mut fleet, MATE, &old[..1]);
+        if is_overwritten {
+            fleet.commit_with(MATE, |it, draft| it.note(MATE, draft, old[0], b"later"));
+        }
+        // Neither a row that nobody has edited nor a newer one has to stay.
+        let newer = fleet.insert(MATE, "a", 1)[0];
+        fleet.commit_with(MATE, |it, draft| it.note(MATE, draft, newer, b"new"));
+        delete(&mut fleet, MATE, &[old[0], old[1], newer]);
         collect_hastily(&fleet, MATE);
+        assert_eq!(tombstones(&fleet), 1);
+
         for tablet in [MATE, TABLET] {
             fleet.connect(tablet, DEPOT);
             fleet.settle();
         }
         fleet.assert_all_agree_in_the_end();
         let row = fleet.store(DEPOT).snapshot().document(old[0]).unwrap();
-        assert!(!row.is_visible());
-        lost_updates(&row).filter(|it| it.column == NOTE).count()
-    };
-    assert_eq!(listed_after(Fleet::settle), 0);
-    assert_eq!(
-        listed_after(Fleet::pass_backlogs),
-        0,
-        "a value that the delete saw is listed"
-    );
+        assert!(!row.is_visible() && row.unshown_edits().is_empty());
+        assert_eq!(lost_updates(&row).next(), None);
+        (0..3).for_each(|node| collect_hastily(&fleet, node));
+        assert_eq!(tombstones(&fleet), 0);
+    }
 }

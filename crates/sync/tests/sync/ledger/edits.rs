@@ -200,10 +200,7 @@ impl Ledger {
             let is_lost = !is_shown && !ended.contains(given);
             // A node that has missed a dropped mark can take a replaced value to another scope.
             let may_lack_marks = row.has_moved() && self.edits.has_dropped_marks;
-            // Open bug: SYNC-600.
-            let may_be_here_twice =
-                self.urgent_share > 0.0 && self.is_collecting && self.was_deleted(key);
-            if (may_lack_marks || may_be_here_twice) && !is_lost {
+            if may_lack_marks && !is_lost {
                 continue;
             }
             assert_eq!(

@@ -1,0 +1,59 @@
+//! Keeping the tombstones that a transaction may need, which has gone ahead of a backlog that has yet to come.
+//!
+//! Its edits come again with that backlog, at their own dots. If one was replaced or deleted meanwhile, only its row can
+//! say so. A roll call brings the backlog of each node that answers it, so this matters only if the author was not waited for.
+//!
+//! A mark does not say which node's edit it ends. So all edited rows stay that are old enough for the author to have written.
+
+use std::collections::BTreeMap;
+
+use siding_crdt::{ColumnId, Document, NodeId, ScopeId, WriterId};
+use siding_disk::Result;
+
+use crate::gc::last_writes::{PERIOD_MICROS, PERIODS_KEPT};
+use crate::read::snapshot::Snapshot;
+
+/// The author may never return.
+const PATIENCE_MICROS: u64 = PERIODS_KEPT as u64 * PERIOD_MICROS;
+
+/// How far the backlogs reach that are still to come in one scope, in microseconds. It is 0 if there are none.
+#[derive(Clone, Copy)]
+pub(crate) struct Backlogs(u64);
+
+impl Backlogs {
+    pub(crate) fn find(
+        snapshot: &Snapshot,
+        scope: ScopeId,
+        has_answered: impl Fn(NodeId) -> bool,
+        now: u64,
+    ) -> Result<Self> {
+        let mut by_author = BTreeMap::<NodeId, u64>::new();
+        for found in snapshot.heads(scope, WriterId::MIN..=WriterId::LAST_REISSUER) {
+            let (_, head) = found?;
+            if let Some(time) = head.reissued_from()
+                && time.saturating_add(PATIENCE_MICROS) > now
+                && !has_answered(head.origin.node)
+            {
+                let newest = by_author.entry(head.origin.node).or_default();
+                *newest = time.max(*newest);
+            }
+        }
+        if !by_author.is_empty() {
+            for found in snapshot.heads(scope, WriterId::MIN..=WriterId::MAX) {
+                let (_, head) = found?;
+                let author = head.origin.node;
+                if by_author.get(&author).is_some_and(|it| *it <= head.latest) {
+                    by_author.remove(&author);
+                }
+            }
+        }
+        Ok(Self(by_author.into_values().max().unwrap_or(0)))
+    }
+
+    pub(crate) fn may_need(self, tombstone: &Document) -> bool {
+        let root = tombstone.cell(ColumnId::LOCATION);
+        self.0 > 0
+            && root.is_none_or(|it| it.version.time.micros <= self.0)
+            && tombstone.all_cells().any(|cell| cell.edit.is_some())
+    }
+}
