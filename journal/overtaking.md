@@ -102,3 +102,11 @@ pass, or reading cannot count.
 
 Our first wording of the first part was too strong as well. A row that moves takes its values to a scope where the rest of their transactions is not
 owed, which seed 1708 pointed out.
+
+## A scope that is hidden during the search
+
+Seed 109 of the photographs' simulation, at 95806036, left a narrowed tablet with a table in doubt. The first guess was its own client's move, which was wrong.
+A backtrace showed the reissue: the search had read a snapshot from before the scope was hidden, and the new heads were stored after. A head in a shown scope then named
+a position in the hidden one, which the tablet could no longer clear. Urgent parcels had the same race.
+
+Checking the newest snapshot first would only narrow the gap, so the store refuses such heads under its lock, as it does a commit. The transactions then go with the backlog.

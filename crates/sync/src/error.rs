@@ -67,6 +67,11 @@ impl Error {
             _ => None,
         }
     }
+
+    /// Whether a write was refused because this node has hidden or dropped its scope since it was prepared.
+    pub(crate) fn is_of_lost_scope(&self) -> bool {
+        matches!(self, Self::Store(siding_store::Error::OutOfScope(_)))
+    }
 }
 
 /// A row's id as SQL shows it.

@@ -52,11 +52,12 @@ fn number(bytes: &[u8]) -> Result<u64> {
 }
 
 impl Store {
-    /// Writes all of `writes` in one step.
+    /// Writes all of `writes` in one step, or nothing if one of the heads is in a scope that the node no longer shows.
     pub fn store_parcels(&self, writes: ParcelWrites) -> Result<()> {
         let mut heads = writes.own_heads.values();
         assert!(heads.all(|head| head.origin.node == self.node()));
         let mut publication = Publication::new(Vec::new(), writes.own_heads);
+        publication.is_reissue = true;
         for (number, bytes) in writes.parcels {
             let key = [keys::PARCELS, &number.to_be_bytes()].concat();
             publication.local.set(key, bytes);

@@ -23,6 +23,7 @@ pub(crate) struct Terms {
     /// Whether its rows may lie behind the heads, as those of a repair or a salvage do.
     pub(crate) is_behind_heads: bool,
     pub(crate) must_bring_no_doubt: bool,
+    pub(crate) is_reissue: bool,
     /// For a local commit, the newest snapshot when its draft was begun.
     pub(crate) drafted_at: Option<Snapshot>,
     pub(crate) local: LocalWrites,
@@ -91,9 +92,13 @@ impl Terms {
         holdings: &ScopeSet,
         hidden: &BTreeSet<ScopeId>,
     ) -> Result<()> {
-        let is_writable = |scope| lock.writable.contains(scope) && !hidden.contains(&scope);
-        let is_allowed =
-            |scope| holdings.contains(scope) && (self.is_merge() || is_writable(scope));
+        // The node clears nothing for a hidden scope, so a position that it named there would leave it in doubt.
+        let takes_positions = !self.is_merge() || self.is_reissue;
+        let is_allowed = |scope| {
+            holdings.contains(scope)
+                && (self.is_merge() || lock.writable.contains(scope))
+                && !(takes_positions && hidden.contains(&scope))
+        };
         self.scopes
             .iter()
             .find(|scope| !is_allowed(**scope))

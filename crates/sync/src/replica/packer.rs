@@ -83,6 +83,7 @@ impl Packer {
         let after = self.packed_through.fetch_max(last, Ordering::AcqRel);
         if after < last
             && let Err(error) = state.pack(replica, &snapshot, (after, last), now)
+            && !error.is_of_lost_scope()
         {
             tracing::warn!(%error, hint = "check the disk", "urgent transactions go with the other work");
         }

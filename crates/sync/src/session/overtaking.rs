@@ -564,7 +564,7 @@ impl Search {
                 Ok(reissue) => Some(reissue),
                 // The connection is still good for all else. They are found again at the next
                 // request.
-                Err(error) if error.of_bad_disk().is_some() => {
+                Err(error) if error.of_bad_disk().is_some() || error.is_of_lost_scope() => {
                     return Ok(answer(source, Early::default()));
                 }
                 Err(error) => return Err(error),

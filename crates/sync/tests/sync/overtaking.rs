@@ -7,6 +7,7 @@ use siding_store::{Location, RowKey, TableId};
 use crate::blobs::{noise, write_photo};
 use crate::collection::{collect_hastily, delete};
 use crate::fleet::{Fleet, TABLE, Tuning, VALUE, scope};
+use crate::link::Step;
 use crate::membership::release;
 
 const DEPOT: usize = 0;
@@ -354,4 +355,42 @@ fn a_tablet_that_comes_and_goes_while_it_is_held_back_leaves_no_more_heads_each_
     assert_eq!(counts, [counts[0]; 5]);
     // Sequences would take that for the work of a clone, and skip values.
     assert_eq!(fleet.store(TABLET).own_merges(), 0);
+}
+
+#[test]
+fn a_scope_that_is_hidden_while_work_is_sent_ahead_leaves_no_table_in_doubt() {
+    const ROUNDS: usize = 16;
+    for hidden_in in 0..ROUNDS {
+        let (mut fleet, _) = fleet_with_backup(Tuning::REAL, "ac");
+        let moved = fleet.insert(DEPOT, "c", 1)[0];
+        let (store, snapshot) = (fleet.store(DEPOT), fleet.store(DEPOT).snapshot());
+        let (mut draft, seen) = (store.draft(&snapshot), snapshot.document(moved).unwrap());
+        draft
+            .update::<&[u8]>(moved, &seen, Location::of(scope('a')), [])
+            .unwrap();
+        store.commit(draft).unwrap();
+        drop(snapshot);
+        fleet.back_up(DEPOT);
+        write_across_and_restore(&mut fleet, &[]);
+        fleet.insert(TABLET, "ac", 1);
+
+        let link = fleet.connect(TABLET, DEPOT);
+        for round in 0..ROUNDS {
+            for (end, step) in [0, 1]
+                .into_iter()
+                .flat_map(|end| Step::SYNC.map(|it| (end, it)))
+            {
+                if round == hidden_in && matches!((end, step), (0, Step::RunJob)) {
+                    let hidden = [scope('c')].into();
+                    fleet.store(TABLET).hide_scopes(&hidden).unwrap();
+                }
+                let now = fleet.now;
+                while fleet.link(link).step(end, step, now).unwrap() {}
+            }
+            while fleet.publish() {}
+            fleet.pass(Duration::from_secs(1));
+            let snapshot = fleet.store(TABLET).snapshot();
+            assert_eq!(snapshot.tables_in_doubt().first(), None, "{hidden_in}");
+        }
+    }
 }
