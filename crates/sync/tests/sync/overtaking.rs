@@ -150,7 +150,7 @@ fn work_that_builds_on_the_half_waits_and_holds_up_nothing_else() {
 
 /// The tablet's snapshot has only one of the two rows as that transaction wrote it.
 #[test]
-fn a_transaction_that_the_half_has_partly_overwritten_waits_with_it() {
+fn a_transaction_that_the_half_has_partly_overwritten_arrives_as_it_was_committed() {
     let (mut fleet, old) = fleet_with_backup(Tuning::REAL, "a");
     fleet.update(TABLET, &old[..2], b"both");
     write_across_and_restore(&mut fleet, &old[..1]);
@@ -159,7 +159,9 @@ fn a_transaction_that_the_half_has_partly_overwritten_waits_with_it() {
     fleet.connect(MATE, DEPOT);
     wait(&mut fleet);
     assert_arrived(&fleet, &later);
-    assert_ne!(value(&fleet, DEPOT, old[1]).unwrap(), b"both");
+    for row in &old[..2] {
+        assert_eq!(value(&fleet, DEPOT, *row).unwrap(), b"both");
+    }
     assert_all_agree_once_the_rest_arrives(&mut fleet);
 }
 
