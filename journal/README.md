@@ -46,9 +46,11 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [Sharing a bottleneck, and the main job through the real kernel](congestion.md)
 - [A mesh that does not drown](mesh.md)
 - [A silent peer delays nobody](silent-peers.md)
+- [Any depot serves any tablet](roaming.md)
 - [A backlog that shows in steps](steps.md)
 - [Passing a crew's work on before merging it](relays.md)
 - [Membership without agreement](membership.md)
+- [Regional depots without a head office](regional-depots.md), and [placing their copies](placement.md)
 - [Moving large values](moving-large-values.md)
 - [Strict mode](strict-mode.md)
 - [Hardening: resumed transfers, fuzzing, slots and grants](hardening.md)

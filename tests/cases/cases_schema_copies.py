@@ -573,7 +573,7 @@ def drop_destroys_what_an_unknown_copy_missed(f):
         tablet.rows("UPDATE readings SET mm = 7002 WHERE id = 1")
         f.sync()
         admin.execute("DROP TABLE readings")
-    depot.rows("UPDATE rebuilt r SET mm = (old_data->>'mm')::int FROM siding.history WHERE table_name = 'readings' AND (old_data->>'id')::int = r.id")
+    depot.rows("UPDATE rebuilt r SET mm = (old_data->>'mm')::int FROM siding.history WHERE (table_name, operation) = ('readings', 'delete') AND (old_data->>'id')::int = r.id")
     arrives(f, tablet, "SELECT * FROM rebuilt WHERE mm IS DISTINCT FROM 10", [("1", "7002")])
 
 

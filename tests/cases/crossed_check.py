@@ -228,13 +228,15 @@ class Checker:
 
     def history(self, node):
         kept = {}
-        for table, operation, old, new in self.finals[node]["history"]:
+        for table, operation, old, new, author in self.finals[node]["history"]:
             if table in TABLES and operation == "delete":
                 kept[old["uid"], "deleted"] = old
             for column in new.keys() & set(COLUMNS) if table in TABLES and new else ():
-                kept[new["uid"], column, new[column]] = old[column]
-                if self.committed.get(new[column], {}).get("node") != node:
-                    self.broke("D57", f"the history of {node} has {self.name(new[column])}")
+                kept[new["uid"], column, new[column]] = old.get(column)
+                # A depot has its peers' transactions too. A regional one may not know who wrote in another scope.
+                writer, role = self.committed.get(new[column], {}).get("node"), self.nodes[node]["role"]
+                if (author != writer and (author or role != "regional")) or (writer != node and role not in ("full", "regional")):
+                    self.broke("D57", f"the history of {node} has {self.name(new[column])}, by {author}")
         undone = [(folder["copy"]["t"], folder["t"]) for folder in self.of["folder"] if folder["node"] == node]
         for t in (t for t in self.committed.values() if t["node"] == node and t["outcome"] == "yes"):
             if any(backed_up < t["t1"] and t["t0"] < restored for backed_up, restored in undone):

@@ -5,7 +5,9 @@ use std::fmt::Write;
 
 use crate::collection::Awaited;
 use crate::nodes::{Node, RunningTransfer};
+use crate::placement::{Placement, Scope};
 use crate::report::{Report, Unsynced};
+use crate::survey::MassDelete;
 
 /// A name, its help, and how it is read from a `T`.
 type Metric<T> = (&'static str, &'static str, fn(&T) -> Option<f64>);
@@ -82,10 +84,45 @@ const NODE: &[Metric<Report>] = &[
     ),
 ];
 
+const PLACEMENT: &[Metric<Placement>] = &[
+    (
+        "scopes_lacking_copies",
+        "Scopes with too few complete copies on regional depots.",
+        |it| count(it.lacking as u64),
+    ),
+    (
+        "absent_depots",
+        "Regional depots that are out of sight.",
+        |it| count(it.depots.iter().filter(|depot| depot.is_absent).count() as u64),
+    ),
+    (
+        "head_office_in_sight",
+        "Whether a full depot is connected to this depot, or to one that is.",
+        |it| flag(it.has_head_office_in_sight),
+    ),
+];
+
+const SCOPE: &[Metric<Scope>] = &[
+    (
+        "scope_copies",
+        "The scope's complete copies on regional depots.",
+        |it| count(it.complete as u64),
+    ),
+    ("scope_copies_wanted", "How many it should have.", |it| {
+        count(it.wanted as u64)
+    }),
+];
+
 const AWAITED: &[Metric<Awaited>] = &[(
     "collection_waiting_timestamp_seconds",
     "Since when collection has waited for it.",
     |node| count(node.since),
+)];
+
+const MASS_DELETE: &[Metric<MassDelete>] = &[(
+    "mass_delete_rows",
+    "The rows of one table that a peer's transaction has deleted in the last day, if they were many and it is not undone.",
+    |delete| count(delete.rows),
 )];
 
 const UNSYNCED: &[Metric<Unsynced>] = &[
@@ -205,6 +242,15 @@ pub(crate) fn render(report: &Report) -> String {
             .iter()
             .map(|node| (labels(&[("peer", &node.name)]), node)),
     );
+    if let Some(placement) = &report.placement {
+        write(&mut text, PLACEMENT, [(String::new(), placement)]);
+        let scopes = placement.scopes.iter();
+        write(
+            &mut text,
+            SCOPE,
+            scopes.map(|it| (labels(&[("scope", &it.name)]), it)),
+        );
+    }
     let awaited = report
         .survey
         .iter()
@@ -214,6 +260,16 @@ pub(crate) fn render(report: &Report) -> String {
         AWAITED,
         awaited.map(|node| (labels(&[("peer", &node.name)]), node)),
     );
+    let mass_deletes = report.survey.iter().flat_map(|it| &it.mass_deletes);
+    let mass_deletes = mass_deletes.map(|it| {
+        let names = [
+            ("peer", &*it.peer),
+            ("table", &*it.table_name),
+            ("transaction_id", &*it.transaction_id),
+        ];
+        (labels(&names), it)
+    });
+    write(&mut text, MASS_DELETE, mass_deletes);
     let transfer_labels =
         |it: &RunningTransfer| labels(&[("peer", &it.peer), ("direction", it.direction)]);
     write(

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::SystemTime;
 
 use serde::Serialize;
-use siding_members::Member;
+use siding_members::{Member, listed};
 use siding_net::{Outdated, PeerReport};
 use siding_sql::Login;
 use siding_store::{Reached, ScopeSet};
@@ -12,13 +12,14 @@ use siding_store::{Reached, ScopeSet};
 use crate::conflicts::{self, Conflict, Pages};
 use crate::lost_updates::{self, LostUpdate};
 use crate::nodes::{self, Listing, RunningTransfer, seconds};
+use crate::placement::Placement;
 use crate::sql::{self, PAGE_ROWS};
 use crate::survey::Survey;
 use crate::{Selection, Sources, Watcher};
 
 /// The same as the log's.
 const NOTABLE_SKEW_MICROS: u64 = 5_000_000;
-/// A warning names no more nodes than this.
+/// No more shared names than this get a warning.
 const NAMES_MAX: usize = 5;
 
 /// Who a report is for.
@@ -40,6 +41,8 @@ pub(crate) struct Report {
     pub on_no_depot: Unsynced,
     pub attachments_on_no_depot: Undelivered,
     pub transfers: Vec<RunningTransfer>,
+    /// `None` but on a depot of a fleet with regional depots.
+    pub placement: Option<Placement>,
     /// `None` while the node is catching up, or the first is being taken.
     #[serde(flatten)]
     pub survey: Option<Survey>,
@@ -138,6 +141,16 @@ impl Watcher {
                     .ok()
             });
         warnings.extend(warnings_about(&peers, survey.as_ref()));
+        let mut placement = None;
+        if node.ready && own.is_some_and(|own| own.role().is_depot()) {
+            match network.coverage() {
+                Ok(coverage) => {
+                    warnings.extend(coverage.warnings());
+                    placement = Placement::new(coverage);
+                }
+                Err(error) => warnings.push(format!("The copies cannot be counted: {error}.")),
+            }
+        }
         let unsynced = |reached| {
             let found = network.unsynced(reached);
             found.map(|it| Unsynced {
@@ -162,6 +175,7 @@ impl Watcher {
             on_no_depot: unsynced(Reached::Depot).unwrap_or_default(),
             attachments_on_no_depot: undelivered.unwrap_or_default(),
             transfers: nodes::transfers(&peers),
+            placement,
             survey,
             rows: Vec::new(),
             lost_rows: Vec::new(),
@@ -217,18 +231,6 @@ impl Watcher {
     }
 }
 
-/// The first few of `names`, if there are any.
-fn listed(names: impl Iterator<Item = String>) -> Option<String> {
-    let names = Vec::from_iter(names);
-    let (named, others) = names.split_at(names.len().min(NAMES_MAX));
-    let others = if others.is_empty() {
-        String::new()
-    } else {
-        format!(" and {} more", others.len())
-    };
-    (!named.is_empty()).then(|| named.join(", ") + &others)
-}
-
 fn warnings_about(peers: &[PeerReport], survey: Option<&Survey>) -> impl Iterator<Item = String> {
     let names = |is_meant: fn(&PeerReport) -> bool| {
         listed(peers.iter().filter(|peer| is_meant(peer)).map(nodes::name))
@@ -270,9 +272,17 @@ fn warnings_about(peers: &[PeerReport], survey: Option<&Survey>) -> impl Iterato
             survey.in_doubt
         )
     });
+    let mass_deletes = survey.into_iter().flat_map(|survey| &survey.mass_deletes);
+    let mass_deletes = Vec::from_iter(mass_deletes.map(|it| {
+        format!(
+            "One transaction of {} has deleted {} rows of {}. If that was a mistake, call siding.undo('{}') on a full depot.",
+            it.peer, it.rows, it.table_name, it.transaction_id
+        )
+    }));
     [refusing, newer, older, cloned, held_back, skewed, in_doubt]
         .into_iter()
         .flatten()
+        .chain(mass_deletes)
 }
 
 /// Files come and go meanwhile, and those that cannot be read count for nothing.

@@ -240,6 +240,8 @@ fn every_tablet_of_a_group_gets_its_mates_work() {
 #[test]
 fn recorded_uploads_replay_to_the_right_rows() {
     let replay = bench::ReplayOptions {
+        regions: 10,
+        step: Some(100),
         uploads: 12,
         tablet: false,
         together: 5,
@@ -332,6 +334,18 @@ fn a_split_fleet_heals() {
                 hosts,
             },
         )
+    });
+}
+
+#[test]
+fn on_a_monday_every_tablet_is_served_although_a_depot_dies() {
+    on_two_hosts(|hosts| {
+        let monday = bench::MondayOptions {
+            depth: 0.02,
+            spread: 2,
+            hosts,
+        };
+        bench::monday(&options(0.003, 0.1), &monday)
     });
 }
 
