@@ -12,6 +12,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [What Harrowgate's full size showed](scale.md)
 - [What a row costs a depot](depot-throughput.md)
 - [A week for 75 tablets in 60 seconds](week-end.md)
+- [The CPU of merging](merge-cpu.md)
 
 ## Rows and storage
 
@@ -49,7 +50,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [A silent peer delays nobody](silent-peers.md)
 - [Any depot serves any tablet](roaming.md)
 - [A backlog that shows in steps](steps.md)
-- [Passing a crew's work on before merging it](relays.md)
+- [Passing a crew's work on as it came, and live commits](relays.md)
 - [Membership without agreement](membership.md)
 - [Regional depots without a head office](regional-depots.md), and [placing their copies](placement.md)
 - [Moving large values](moving-large-values.md)
@@ -61,6 +62,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [Transactions on one node](transactions.md)
 - [A schema that merges](schema-changes.md)
 - [No excuses for a late write, and a history of what is removed](history.md)
+- [A history of all that a depot applies, undo, and the feed](history-of-merges.md)
 - [One change of the schema at a time](schema-ownership.md)
 - [The check after a fork](schema-forks.md)
 - [Who may change the schema](schema-rights.md)

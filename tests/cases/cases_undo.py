@@ -92,6 +92,18 @@ def undo_takes_back_only_what_nothing_has_changed_since(f):
     f.expect(got == [(1, 0)] and depot.rows(NOTES) == [(1, "second", 5)], f"twice-in-one: {got}")
 
 
+@case("stuck")
+def undo_puts_back_keys_that_were_swapped(f):
+    depot = f.add("depot")
+    depot.run(["CREATE TABLE c (id int PRIMARY KEY, u text UNIQUE)", "CREATE TABLE d (c int REFERENCES c ON UPDATE CASCADE, n int)", "INSERT INTO c VALUES (1, 'x'), (2, 'y')", "INSERT INTO d VALUES (1, 1), (2, 2)"])
+    for swap, rows in [("UPDATE c SET u = 't' WHERE id = 1; UPDATE c SET u = 'x' WHERE id = 2; UPDATE c SET u = 'y' WHERE id = 1", 2), ("UPDATE c SET id = -id; UPDATE c SET id = 3 + id", 4)]:
+        f.expect((got := undo(depot, run(depot, swap))) == (rows, []), f"count: {got}")
+        f.expect((got := depot.rows("SELECT id, u, n FROM c JOIN d ON d.c = id ORDER BY id")) == [(1, "x", 1), (2, "y", 2)], f"rows: {got}")
+    freed = run(depot, "UPDATE c SET u = 'z' WHERE id = 1")
+    depot.rows("UPDATE c SET u = 'x' WHERE id = 2")
+    f.expect((got := depot.state(f"SELECT siding.undo('{freed}')")) == "23505", f"refuses: a key that is taken, with {got}")
+
+
 @case("held")
 def undo_checks_constraints_and_rights(f):
     depot, tablet = f.pair(*RAIL, "CREATE USER clerk")
@@ -151,6 +163,22 @@ def late_work_meets_rows_that_an_undo_has_put_back(f):
     for node in f.nodes:
         arrives(f, node, "SELECT s.note, v.note FROM sites s LEFT JOIN visits v ON site = s.id ORDER BY s.id", [("one", "late"), ("two", None)])
         arrives(f, node, "SELECT kind, row_data->>'note' FROM siding.conflicts", [("update_delete", "late")])
+
+
+@case("wrong")
+def row_that_two_nodes_deleted_comes_back_once(f):
+    """Each depot hears of its own delete first. The table has no key that would refuse a second copy."""
+    depot = f.add("depot")
+    depot.run(["CREATE TABLE notes AS SELECT generate_series(1, 3) AS n"])
+    second = f.add("second", [depot])
+    f.settle()
+    go_offline(second)
+    earlier, later = run(depot, "DELETE FROM notes WHERE n <= 2"), run(second, "DELETE FROM notes WHERE n >= 2")
+    second.heal()
+    f.sync()
+    for transaction, rows, notes in (earlier, 1, [(1,)]), (later, 2, [(1,), (2,), (3,)]):
+        got = undo(depot, transaction), undo(second, transaction), second.rows("TABLE notes ORDER BY n")
+        f.expect(got == ((rows, []), (0, []), notes), f"once: {got}")
 
 
 @case("loss")

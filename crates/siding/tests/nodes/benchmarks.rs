@@ -242,14 +242,21 @@ fn every_tablet_of_a_group_gets_its_mates_work() {
 fn recorded_uploads_replay_to_the_right_rows() {
     let replay = bench::ReplayOptions {
         regions: 10,
-        step: Some(100),
+        step: Some(600),
         uploads: 12,
         tablet: false,
         together: 5,
         by_region: true,
+        no_history: false,
     };
     let report = bench::replay(&options(0.005, 0.0002), &replay).unwrap();
     assert_eq!(report.figure("uploads"), Some(12.0));
+}
+
+#[test]
+fn live() {
+    let report = bench::live(&options(0.08, 0.0002)).unwrap();
+    assert_eq!(report.figure("tablets"), Some(6.0));
 }
 
 fn small_group(hosts: HostOptions) -> GroupOptions {

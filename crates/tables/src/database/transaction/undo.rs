@@ -74,7 +74,7 @@ impl Transaction {
             shortfalls: BTreeMap::new(),
         };
         let checks = self.start_writing();
-        let rows = undo.take_back(entries)?;
+        let rows = self.checking_keys_afterwards(|| undo.take_back(entries))?;
         self.check_constraints(checks)?;
 
         let shortfalls = undo.shortfalls.into_iter();
@@ -121,6 +121,17 @@ impl Transaction {
         if is_done_in.is_empty() && !self.has_undone(undone::key(transaction, None))? {
             return Err(unknown_transaction(&transaction_id(transaction)));
         }
+        // A row that another node has deleted too is for the later of the two to put back.
+        let is_delete = |it: &mut HistoryEntry| {
+            matches!(it.operation, Operation::Delete | Operation::RepeatedDelete)
+        };
+        let deleted = entries.extract_if(.., is_delete).map(|it| it.key);
+        let deletes = (self.latest().stored.last_deletes(deleted)).map_err(from_store)?;
+        entries.extend(
+            deletes
+                .into_iter()
+                .filter(|it| it.transaction == transaction),
+        );
         if !is_whole {
             let warning = "siding.history may lack some of the transaction's rows, which then stay as they are";
             self.state.lock().warnings.push(warning.to_owned());
@@ -145,7 +156,7 @@ impl Undo<'_> {
             (self.by).lock_table(table, TableLock::RowExclusive, Wait::Block)?;
             depth_of(&self.by.catalog(), table, &mut depths);
         }
-        // Keys are freed before they are taken, and a row comes after the parent that it takes its scope from.
+        // A row comes after the parent that it takes its scope from.
         entries.sort_by_key(|it| (it.operation, depths[&it.key.table.0], it.key));
         entries.dedup_by_key(|it| (it.operation, it.key));
 
