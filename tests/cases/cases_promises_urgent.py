@@ -1,5 +1,5 @@
 """An urgent transaction of a row that has left a node's scopes, while that node has yet to hear that it has."""
-from rig import Profile, case, errors, expected_failure, until
+from rig import Profile, case, errors, until
 from steps_sync import DEFECTS, bulk, founder
 
 SIGNED_OFF = "CREATE TABLE signatures (region int NOT NULL); SELECT siding.set_scope_column('signatures', 'region')"
@@ -26,7 +26,6 @@ def urgent_write_of_a_moved_row_waits_for_the_move(f):
     never_shows_the_signature_beside_the_old_row(f, depot, tablet, "defects")
 
 
-@expected_failure
 @case("wrong", "PROM-402")
 def urgent_write_of_a_newly_scoped_row_waits_for_its_move(f):
     depot = founder(f, *DEFECTS, SIGNED_OFF, "CREATE TABLE sites AS SELECT 1 AS id, 2 AS region, 'cracked' AS note")

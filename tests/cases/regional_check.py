@@ -17,8 +17,7 @@ class Checker(crossed_check.Checker):
             self.made |= {row_id: (kit, t) for kit, _, row_id in t.get("made", ())}
             for _, _, row_id in t.get("scrapped", ()):
                 self.scrapped[row_id].append(t)
-            if "undone" in t and (t["undone"][0] != PIECES + 2 or t["undone"][1] or len(t["made"]) != 1):
-                self.broke("D68", f"{self.name(t['id'])} undid {t['undone']} rows in two calls, and then found the kits {t['made']}")
+        self.undoings()
         self.shown = {node: [*self.with_receipts(node)] for node in self.nodes}
         for snapshots in self.shown.values():
             for s, receipts in snapshots:
@@ -49,6 +48,14 @@ class Checker(crossed_check.Checker):
         """A regional depot removes the entries of each scope that it gives up, and a lost folder takes all along."""
         if self.nodes[node]["role"] != "regional" and not self.finals[node]["life"]:
             super().history(node)
+
+    def undoings(self):
+        """An undo writes the kit, its pieces and a receipt. It writes only the receipt if a later delete of the kit has just come."""
+        for t in (t for t in self.committed.values() if "undone" in t):
+            is_overtaken = (t["undone"], t["made"]) == ([1, 0], []) and len(self.scrapped[t["of_row"]]) > 1
+            self.figures["undos that a second delete overtook"] += is_overtaken
+            if not is_overtaken and (t["undone"], len(t["made"])) != ([PIECES + 2, 0], 1):
+                self.broke("D68", f"{self.name(t['id'])} undid {t['undone']} rows in two calls, and then found the kits {t['made']}")
 
     def strays(self, s, at, receipts):
         regions = {receipt % 4 for receipt in receipts} | {row[1] for row in s["kits"] + s["logbook"]}

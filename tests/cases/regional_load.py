@@ -61,13 +61,14 @@ def scrap_kit(t):
 
 
 def undo(t):
-    """Takes back the scrapping of a kit, twice."""
-    scrapped = t.sql("""SELECT transaction_id, (old_data ->> 'kit')::bigint, row_id::text FROM siding.history
-                        WHERE table_name = 'kits' AND operation = 'delete' AND has_won AND transaction_id IS NOT NULL""")
+    """Takes back the latest scrapping of a kit, twice."""
+    scrapped = t.sql("""SELECT DISTINCT ON (row_id) transaction_id, (old_data ->> 'kit')::bigint, row_id::text FROM siding.history
+                        WHERE table_name = 'kits' AND operation = 'delete' AND transaction_id IS NOT NULL ORDER BY row_id, written_at DESC""")
     if not (scrapped := [entry for entry in scrapped if entry[2] not in t.run.undone]):
         raise Nothing
     transaction, kit, row_id = t.rng.choice(scrapped)
     t.run.undone.add(row_id)
+    t.event["of_row"] = row_id
     t.event["undone"] = [t.sql("SELECT siding.undo(%s)", [transaction])[0][0] for _ in range(2)]
     t.event["made"] = t.sql(f"{KITS} WHERE kit = {kit}")
     # That has also deleted the scrapping's receipt, which is to stay.

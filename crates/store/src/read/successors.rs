@@ -1,7 +1,7 @@
 //! Finding the [successor](crate::Successor) of a row, and the large values that it took over.
 
 use siding_crdt::successor::STEPS_SEARCHED;
-use siding_crdt::{BlobId, ColumnId, RowKey, ScopeId, Successor};
+use siding_crdt::{BlobId, ColumnId, Dot, RowKey, ScopeId, Successor};
 use siding_disk::Result;
 
 use crate::read::snapshot::Snapshot;
@@ -42,6 +42,20 @@ impl Snapshot {
             }
         }
         Ok(None)
+    }
+
+    /// The places of the deletes of the rows whose successor the row `key` is. One that has been collected is on every node.
+    pub(crate) fn deletes_of_predecessors(&self, key: RowKey) -> Result<Vec<(ScopeId, Dot)>> {
+        let mut deletes = Vec::new();
+        for steps in 0..STEPS_SEARCHED {
+            let ids = key.row.range_after(steps.wrapping_neg());
+            for grave in self.graves_in(key.table, ids).documents() {
+                let (found, row) = grave?;
+                let sign = row.cell(ColumnId::SUCCESSOR).filter(|_| found != key);
+                deletes.extend(sign.map(|it| (it.scope, it.place)));
+            }
+        }
+        Ok(deletes)
     }
 
     /// The blob with the same bytes that a successor of its row refers to. The old row may have been collected.

@@ -7,6 +7,7 @@
 //! A [`Parcel`] is some such transactions, and its *conditions* are the dots that they rest on and that do not go with them:
 //!
 //! - the locations of their rows, and the cells that they locked or made their values from;
+//! - the deletes of their rows under earlier ids, if a rule has taken those out of the global scope;
 //! - the keys of the rows that they refer to, and what may have freed their own keys (`vacancies.rs`);
 //! - the definitions that their rows rest on;
 //! - all that their rows have now, if some cell of theirs is neither there nor kept. One of those has replaced it.
@@ -601,6 +602,10 @@ impl<'a> Search<'a> {
             // Rivals count too, since one may have taken the place of the transaction's mark.
             if !changes.are_whole {
                 dots.extend(row.proven_cells().map(|cell| (cell.scope, cell.place)));
+            }
+            // A node that lacks the row's scope may still show it under its old id.
+            if !key.row.is_born_in(ScopeId::GLOBAL) {
+                dots.extend(snapshot.deletes_of_predecessors(*key)?);
             }
             written.push(changes.of_keys(snapshot, *key, &row));
         }
