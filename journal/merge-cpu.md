@@ -23,6 +23,9 @@ Each run began from a copy of one restored folder. Rows were checked in one run 
 
 Each of the tablet's figures includes one compaction of its whole database, about 4 µs and 270 bytes an item. A restore leaves tiers of equal size, and the week tips them over.
 
+A crew of eight real tablets with half a week each (`week-end --regions 1 --scale 0.5 --table-scale 0.03`) ran once, with all nine nodes on the three cores. Every answer was right.
+The largest tablet took 334 MB, and until quiet the depot spent 20 µs on each row and the busiest tablet 27 on each of its mates'. In `return` the tablet's peak rose from 302 to 352 MB, in one run each. We did not find which change did that.
+
 ## What each change gained
 
 A change of 1% cannot be timed on such a machine. These are shares of the profile before and after, and only the first four changes were also timed by themselves, together.
