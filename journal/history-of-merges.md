@@ -49,6 +49,7 @@ The catalogs are in no snapshot, so it reads them before and after each round, a
 - `INSERT INTO unscoped SELECT row_data FROM siding.changes(...)` sent a scoped table's values to every tablet. A statement that names one table was taken to copy nothing.
 - `_written_by` in `RETURNING` named the previous writer, since a statement's snapshot lacks its own writes.
 - A row that a scope rule gives a new id was taken for an insert, and its values for their old writes made again. It was known by having its cells at one dot, which a group commit does not give it. `scripts/promises crossed --seed 2` showed it.
+- Undo checked each unique key as it wrote the row, and so refused to take back a swap.
 - Two cases expected a tablet's offline work to arrive merged, and got each transaction. Cutting a link for a second ends no connection.
 
 ## Cost
@@ -65,6 +66,8 @@ All on three cores of a machine with a load of about 100, in tmpfs, with an incr
 
 The means differ by 4.5%, which is within the noise. In a profile, the recorder's and the indexer's own functions had 1.5% of the samples, or 0.3 µs an item. Compacting their pages comes on top.
 Nothing more is sent. **On disk an item costs 32 bytes, half as much again as its row gains**, for 30 days. An update's new values and key could be found by name as an insert's are, which was not tried.
+
+`return --scale 0.1 --table-scale 0.01` took 1.68, 1.50 and 1.60 s of both nodes' CPU with no history, and 1.76, 1.58 and 1.54 s with it, in turn. Each run sent 14.4 to 14.5 bytes a row.
 
 In `ten_weeks_of_seven_mates`, run once each way at the same time, the depot took 26.2 s of CPU with no history and 26.9 s with it. The last five weeks took 15.9 and 16.4 s.
 Both have the lost updates, whose [own cost](lost-updates.md#cost) in those weeks is far over 10%.
