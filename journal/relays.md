@@ -87,7 +87,23 @@ any large batch that is not applied now narrows the window to six.
 - A late mate is sent cells that other mates have since overwritten, as the crowd always was.
 - A depot's restart loses its relays, since sequences start anew.
 - A mate that reconnects in the middle of a large relay, with over a sixteenth of it, gets the rest from the store. Skipping its whole frames would need their cursors rewritten.
+- A backlog that came in one piece to an idle depot has no cut between its footing and its own merge. A late mate gets it from the store, through the chunk cache.
 - A second depot has no relays of what it got from the first, and encodes that for its own tablets.
+
+### Seventy-five tablets
+
+Reading the code for that size showed a second cliff. Each session asked, at every turn and under the inbox's lock, whether any source of any of its batches waited for large values, and each answer went through all
+transfers. A rush has a thousand. Those with large values now have an index. That was not measured by itself.
+
+`yard --scale 0.05 --table-scale 0.005 --latecomer` has all 75 on one link of 100 Mbit/s, with 1.1M changed rows. All nodes shared seven busy cores, which set the times. Every answer was right.
+
+| | depot's CPU | slowest tablet (floor) | overflow | a latecomer's row: p50, slowest |
+| --- | --- | --- | --- | --- |
+| With relays after the merge | 58 s | 102 s (11.7) | 7% | 2.0, 6.7 s |
+| With that index, and other changes to steps, chunks and merges, on a quieter machine | 23, 23 s | 33, 34 s (8.1) | 15, 13% | 1.2, 2.4 s; 1.1, 5.9 s |
+
+In the last run each tablet's backlog came as one batch, and all 75 became relays. The steps that were read from the store had 192,000 rows, of which 174,000 went to one tablet, probably the latecomer, which keeps reconnecting.
+Nothing was done for `yard` itself, and its targets are not shown.
 
 ### What the simulation found
 
