@@ -1,4 +1,5 @@
 //! The thread that indexes the history, keeps it within `--history-days` and `--history-mb`, and logs mass deletes.
+//! It also keeps the cuts for steps within their limits.
 
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
@@ -30,6 +31,9 @@ pub fn start(store: &Arc<Store>) -> Result<()> {
             }
             if let Err(error) = keeper.tidy(&store) {
                 tracing::debug!(%error, "could not tidy the history");
+            }
+            if let Err(error) = store.trim_cuts() {
+                tracing::debug!(%error, "could not trim the cuts");
             }
             std::thread::sleep(PAUSE);
             _ = changes.recv_timeout(IDLE_PAUSE);

@@ -103,6 +103,7 @@ impl Store {
         self.shared.engine.write(writes)?;
         cutter.lock().expire(due.len(), bases);
         drop(locks);
+        tracing::debug!(cuts = due.len(), "the oldest cuts have expired");
         self.remove_kept_cells(generation, &expired)
     }
 
