@@ -25,7 +25,8 @@
 //! ```
 //!
 //! Some changes make a snapshot that does not follow from the earlier ones, such as a repair or a change of scopes. They begin
-//! a new *generation*, which forgets all cuts in one write. `write/cutter.rs` does the writing.
+//! a new *generation*, which forgets all cuts in one write. So does taking a row that they have out of the global scope.
+//! `write/cutter.rs` does the writing.
 
 pub(crate) mod items;
 

@@ -19,7 +19,7 @@ const BULK_BYTES: u64 = 64;
 #[derive(Default)]
 pub(crate) struct Kept {
     pub(crate) bytes: u64,
-    /// Whether there was no room for some cells.
+    /// Whether some cells were not kept, so that no cut can be sent any more.
     pub(crate) is_short: bool,
     /// See [`CutMark::bulk`](crate::CutMark::bulk).
     pub(crate) bulk: HashMap<Lane, u64>,
@@ -72,6 +72,8 @@ impl Keeper {
                     *kept.bulk.entry(lane).or_default() += excess / BULK_BYTES;
                 }
             } else if self.bases.get(&lane).is_some_and(|it| *it < dot.position) {
+                // The row is leaving the global scope, and a node that joins later has no right to what it had there.
+                kept.is_short |= new.successor(key).is_some() && old.successor(key).is_none();
                 let gone = before.filter(|cell| after.clone().all(|other| other != *cell));
                 let gone = Vec::from_iter(gone.cloned());
                 self.write(key, (lane, dot.position), gone, kept, sink);
