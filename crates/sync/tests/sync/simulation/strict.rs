@@ -36,18 +36,10 @@ impl Simulation {
 
     pub(super) fn settle_a_copy(&mut self, node: usize) {
         self.trace(|| format!("settling on {node}"));
+        let before = self.fleet.store(node).snapshot();
         self.strictness
             .settle(&self.fleet, node, &self.ledger, &mut self.random);
-        // A copy that takes a row back from another scope can be neither refused nor vouched for.
-        if !self
-            .fleet
-            .store(node)
-            .snapshot()
-            .tables_in_doubt()
-            .is_empty()
-        {
-            self.may_be_in_doubt.insert(node);
-        }
+        self.excuse_fetched_rows(node, &before);
         self.check_whole(node);
     }
 
