@@ -17,8 +17,7 @@ class Checker(crossed_check.Checker):
             self.made |= {row_id: (kit, t) for kit, _, row_id in t.get("made", ())}
             for _, _, row_id in t.get("scrapped", ()):
                 self.scrapped[row_id].append(t)
-            if "undone" in t and (t["undone"][0] != PIECES + 2 or t["undone"][1] or len(t["made"]) != 1):
-                self.broke("D68", f"{self.name(t['id'])} undid {t['undone']} rows in two calls, and then found the kits {t['made']}")
+        self.undoings()
         self.shown = {node: [*self.with_receipts(node)] for node in self.nodes}
         for snapshots in self.shown.values():
             for s, receipts in snapshots:
@@ -49,6 +48,14 @@ class Checker(crossed_check.Checker):
         """A regional depot removes the entries of each scope that it gives up, and a lost folder takes all along."""
         if self.nodes[node]["role"] != "regional" and not self.finals[node]["life"]:
             super().history(node)
+
+    def undoings(self):
+        """An undo writes the kit, its pieces and a receipt. It writes only the receipt if a later delete of the kit has just come."""
+        for t in (t for t in self.committed.values() if "undone" in t):
+            is_overtaken = (t["undone"], t["made"]) == ([1, 0], []) and len(self.scrapped[t["of_row"]]) > 1
+            self.figures["undos that a second delete overtook"] += is_overtaken
+            if not is_overtaken and (t["undone"], len(t["made"])) != ([PIECES + 2, 0], 1):
+                self.broke("D68", f"{self.name(t['id'])} undid {t['undone']} rows in two calls, and then found the kits {t['made']}")
 
     def strays(self, s, at, receipts):
         regions = {receipt % 4 for receipt in receipts} | {row[1] for row in s["kits"] + s["logbook"]}
@@ -93,9 +100,9 @@ class Checker(crossed_check.Checker):
             self.figures["snapshots with urgent work ahead"] += any("is_urgent" in t and self.is_shown(t, receipts) and t["id"] > missing[0]["id"] for t in held if missing)
 
     def deliveries(self):
-        """Once reached_depot() is true, the next snapshot of some depot has the commit, unless a depot has lost a folder or a scope."""
+        """Once reached_depot() or wait_for_sync() is true, the next snapshot of some depot has the commit, unless a depot has lost a folder or a scope."""
         depots = {node: [s["t0"] for s, _ in self.shown[node]] for node in self.nodes if self.nodes[node]["role"] != "tablet"}
-        for e in self.of["reached"]:
+        for e in self.of["reached"] + self.of["synced"]:
             places = {node: bisect_left(times, e["t"]) for node, times in depots.items()}
             if not all(0 < place < len(depots[node]) for node, place in places.items()):
                 continue
@@ -104,10 +111,11 @@ class Checker(crossed_check.Checker):
             for t in map(self.txns.get, e["txns"]):
                 if any(folder["node"] in depots and t["t0"] < folder["t"] < end for folder in self.of["folder"]):
                     continue
-                self.figures["commits that had reached a depot"] += 1
-                self.figures["of those, before later ones"] += bool(e["left"])
+                self.figures[f"commits that had {e['e']}"] += 1
+                self.figures["commits that had reached before later ones"] += bool(e["left"])
                 if not any(self.is_shown(t, receipts) for pair in pairs for _, receipts in pair):
-                    self.broke("D7 D65", f"reached_depot() was true of {self.name(t['id'])} at {e['t']:.2f}, and no depot then showed it", (e["node"], e["t"]))
+                    promises, call = ("D7 D65", "reached_depot") if e["e"] == "reached" else ("D8 D70", "wait_for_sync")
+                    self.broke(promises, f"{call}() was true of {self.name(t['id'])} at {e['t']:.2f}, and no depot then showed it", (e["node"], e["t"]))
 
     def nothing_lost(self, s, receipts):
         node, scopes = s["node"], self.scopes(s)
