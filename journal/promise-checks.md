@@ -42,3 +42,34 @@ The seeds of `crossed.py` from 101 had `--restores`, those from 201 `--forks`, t
 | 1100006 | A lost update kept its file in the scope that its row had left. | See PHOTO-22 |
 | 1100011 | [PROM-302](bugs/prom-302-archived-entry-outlasts-its-replacement.md) | See its page |
 | 1100013 | One depot and one tablet kept the files of three values that had never moved and were not listed. The load was about 200. | [PHOTO-201](bugs/photo-201-a-staged-batch-kept-outdated-values.md) |
+
+## A regional fleet with backlogs
+
+Steps, urgent transactions, undo, the feed, placement and tunnels came next, again side by side. `regional.py` builds on `crossed.py`, and so keeps its exact checks of lost updates, moves and closed rows.
+It has a head office, four regional depots with `set_copies(2)`, and seven or eight tablets, three of them visitors and one behind a mate. Up to four faults run at once.
+
+| to check | the record has |
+| --- | --- |
+| Steps, and what urgent work waits for | A row that counts each author's transactions. A snapshot must have just those up to the count that it shows. |
+| `reached_depot()` and `wait_for_sync()` | Each depot's next snapshot. With `--lose tablets` the folder also goes at the moment of the answer. |
+| Cascades, moves, undo and attachments | Parents with six children and a photograph, which are all there or all gone. |
+| The feed | A copy of six tables for each depot, compared in every snapshot. |
+
+Only one regional depot has writers. So the others can be restored or emptied at any moment, and every value can still be asked for. The checker notices all 8 ways in which `--corrupt` spoils a record.
+A run of 60 to 75 s has 1,400 to 2,000 snapshots. Each of the seeds 9 and 11 to 16 saw a part of a backlog at least 87 times, and urgent work ahead of one at least 54 times.
+
+| build | passed | failed |
+| --- | --- | --- |
+| 874907f1 | 2; `record.py` 9101 | 1 and 3: [PROM-400](bugs/prom-400-new-visitor-never-joins.md). 1, with tablets enrolled at the head office: the client had not expected an undo to take back a receipt. |
+| 380fd907, with that fixed | 3 | 5 to 7, and `crossed.py` 801: rows with new ids had entries in the history, which 1fa45a81 had just fixed. 8: [PROM-401](bugs/prom-401-foreseen-grant-came-and-went.md). |
+| 59d51b6e | | 9: [PROM-402](bugs/prom-402-urgent-write-passes-a-rules-move.md). 10: an enrolled visitor could not deliver, with the same pairs of rounds as in PROM-401. |
+| 9ab09138 | | 8 and 10: the client undid the first of two deletes of a row. Only the later puts it back, so it now undoes that. |
+| 2ed13779, with PROM-402 fixed | 9; `crossed.py` 801 | |
+| 081b8dbf | 11 to 14; `crossed.py` 802; `record.py` 9102 | |
+| 14459316 | 8, 10, 15, 16; `crossed.py` 803 | |
+
+Seed 1 had no option. Seeds 2, 5, 7, 9, 10, 12, 13 and 15 had `--lose depots`, the others `--lose tablets`, and 7 to 9, 11, 12 and 15 also `--roaming`. A seed was run again only after a fix of the node or the client.
+The machine's load was 1 to 3 times its cores. Every fleet that was not stuck agreed within 12 s.
+
+It does not check that urgent work or an upload is quick, or that nothing waits for the head office. It never restores the head office or a depot that has writers, and does not run `siding export`.
+Depots that advertise call each other past the emulator, so only odd seeds cut them off from each other.
