@@ -100,7 +100,7 @@ The 78 usual seeds of `settled_late` and of `any_mixture` pass. It was not count
 | The simulation makes cuts in six seeds of seven. | A pinned seed may no longer reach the state that it was pinned for. Nobody has checked which still do. | No check has changed. Only a scripted test keeps such a state. |
 | `ledger/causes.rs` | In runs with urgent transactions, no reissued one need come with what it overwrote. That takes in those which only passed a held batch, and which must. | All other runs still demand it. Inserts and locks are demanded in all. |
 | `simulation/restored.rs` | In the same runs, none of a tablet's work must arrive if it has more of the schema than the depot. | That is the limit in docs/backups.md. |
-| `assert_no_value_outlives_its_row` and custody, in `simulation/photos.rs` | With a regional keeper, any node may keep an overwritten attachment of a row that has left it. | Only the new variant has one. docs/regional-depots.md states the limit for depots, and the excuse is wider than that. |
+| `assert_deleted_photos_are_freed` in `simulation/photos.rs` | With a regional keeper, any node may keep an overwritten attachment of a row that has left it. | Only the new variant has one. docs/regional-depots.md states the limit for depots, and the excuse is wider than that. |
 | "no-scan" in `history_is_searched_by_row_and_by_transaction` | A search may read 200 keys and not 50, and only once the index has caught up. | The index is now made later. A search by transaction is bounded too. |
 | Cases of freeing, with `--history-days 0` on every depot | That a peer's deleted value is freed by default. | It is now kept for undo. `history_keeps_large_values_through_collection_and_a_restore` reads it back. |
 | D57 in `crossed_check.py` | It reads no inserts and no beaten values. A regional depot may name no author. | Each entry must now name its author, and a tablet still has only its own. |
