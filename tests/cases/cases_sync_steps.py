@@ -1,4 +1,4 @@
-"""What a node keeps to send a backlog in steps."""
+"""What a node keeps of earlier snapshots for its peers: the cuts for steps, and cached chunks."""
 from pathlib import Path
 
 from link import Profile, skewed
@@ -44,24 +44,45 @@ def overwritten_values_are_kept_for_steps_for_14_days(f):
     f.sound()
 
 
+def give_notes_scopes(f, depot):
+    depot.rows("SELECT siding.set_scope_column('notes', 'region')")
+    f.require(until(lambda: not depot.rows("SELECT 1 FROM siding.rules WHERE rule = 'closed_rows'"), 60), "set-up: the rows must move")
+
+
+def expect_no_notes_sent(f, tablet):
+    """Each takes 16 bytes however it is compressed, and its delete about one."""
+    sent = tablet.one("SELECT sum(bytes_received)::int FROM siding.peers")
+    f.expect(sent < 3 * COMMITS * ROWS, f"private: {sent} bytes were sent, so the notes were among them")
+    f.sound()
+
+
 @case("hole", "SYNC-701")
 def no_step_has_rows_that_have_since_left_the_global_scope(f):
-    """A tablet of another region joins after the rule, from a seed that is older than the rows. Each note takes 16 bytes however it is compressed."""
+    """A tablet of another region joins after the rule, from a seed that is older than the rows."""
     depot = f.add("depot", flags=["--collect-every-ms", 3_600_000])
     depot.rows(NOTES)
     f.add("second", [depot])
     f.settle()
     siding(f, "seed", "--data", depot.dir, "--scopes", "1", f.dir / "seed")
     write_old_notes(depot)
-    depot.rows("SELECT siding.set_scope_column('notes', 'region')")
-    f.require(until(lambda: not depot.rows("SELECT 1 FROM siding.rules WHERE rule = 'closed_rows'"), 60), "set-up: the rows must move")
+    give_notes_scopes(f, depot)
 
     tablet = f.add("tablet", [depot], (1,), start=False)
     siding(f, "restore", "--data", tablet.dir, f.dir / "seed")
     tablet.invite = depot.one("SELECT siding.create_invite(ARRAY['1'])")
     tablet.heal(SLOW)
     f.sync(tablet.start())
-    sent = tablet.one("SELECT sum(bytes_received)::int FROM siding.peers")
-    f.note(sent, "bytes")
-    f.expect(sent < 6 * COMMITS * ROWS, f"private: {sent} bytes were sent, so the notes were among them")
-    f.sound()
+    expect_no_notes_sent(f, tablet)
+
+
+@case("hole", "SYNC-702")
+def no_first_copy_has_rows_that_have_since_left_the_global_scope(f):
+    """One tablet's copy leaves the rows among the depot's cached chunks. Another joins after the rule."""
+    depot = f.add("depot", flags=["--collect-every-ms", 3_600_000])
+    depot.rows(NOTES)
+    write_old_notes(depot)
+    f.add("earlier", [depot], (1,))
+    f.settle()
+    give_notes_scopes(f, depot)
+    f.sync(tablet := f.add("tablet", [depot], (1,)))
+    expect_no_notes_sent(f, tablet)

@@ -72,6 +72,7 @@ pub(crate) fn load(
         last_merge: 0,
         last_collection: 0,
         last_backfill: 0,
+        last_succession: 0,
         schema: schema.with_blobs(&engine.blobs).unwrap_or(schema),
         holdings,
         hidden: Arc::default(),

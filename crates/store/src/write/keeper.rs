@@ -72,8 +72,8 @@ impl Keeper {
                     *kept.bulk.entry(lane).or_default() += excess / BULK_BYTES;
                 }
             } else if self.bases.get(&lane).is_some_and(|it| *it < dot.position) {
-                // The row is leaving the global scope, and a node that joins later has no right to what it had there.
-                kept.is_short |= new.successor(key).is_some() && old.successor(key).is_none();
+                // A node that joins later has no right to what the row had in the global scope.
+                kept.is_short |= gains_successor(key, old, new);
                 let gone = before.filter(|cell| after.clone().all(|other| other != *cell));
                 let gone = Vec::from_iter(gone.cloned());
                 self.write(key, (lane, dot.position), gone, kept, sink);
@@ -105,6 +105,11 @@ impl Keeper {
         sink.put(&key(KEPT), &value);
         kept.bytes += (key(KEPT).len() + value.len()) as u64;
     }
+}
+
+/// Whether the row leaves the global scope as it goes from `old` to `new`.
+pub(crate) fn gains_successor(key: RowKey, old: &Document, new: &Document) -> bool {
+    new.successor(key).is_some() && old.successor(key).is_none()
 }
 
 /// The length of the ordinary large value that `cell` refers to, if any. An attachment does not go with its row.

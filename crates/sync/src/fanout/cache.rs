@@ -102,6 +102,12 @@ impl ChunkCache {
         };
     }
 
+    /// Has no chunk of a snapshot before the one numbered `sequence` stand in any more.
+    pub(crate) fn forget_before(&self, sequence: u64) {
+        let oldest = &mut self.contents.lock().oldest_sequence;
+        *oldest = sequence.max(*oldest);
+    }
+
     fn account(&self, span: Span, bytes: usize) {
         let mut contents = self.contents.lock();
         contents.order.push_back((span, bytes));
