@@ -152,3 +152,31 @@ fn a_clients_commit_takes_no_row_back() {
         assert!(matches!(outcome, Err(Error::RowHasLeft)), "{other_rows}");
     }
 }
+
+#[test]
+fn a_tablet_that_got_a_move_from_a_damaged_mate_goes_on_and_is_repaired() {
+    let (second_depot, damaged) = (2, 3);
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "ab", "all", "b"]);
+    let row = fleet.insert(DEPOT, "a", 1)[0];
+    scatter(&fleet, DEPOT, &[(row, 'z')]);
+    fleet.update(DEPOT, &[row], b"in z");
+    fleet.sync(TABLET, DEPOT);
+    fleet.sync(second_depot, DEPOT);
+    scatter(&fleet, DEPOT, &[(row, 'b')]);
+    fleet.sync(damaged, DEPOT);
+    // It gets only the half in b, and so tells a where the row has gone.
+    fleet.sync(second_depot, damaged);
+    fleet.sync(second_depot, DEPOT);
+    fleet.store(damaged).lose_rows([row].into()).unwrap();
+    fleet.restart(damaged);
+    fleet.sync(TABLET, damaged);
+
+    fleet.connect(TABLET, DEPOT);
+    for _ in 0..5 {
+        fleet.settle();
+        assert!(fleet.store(TABLET).snapshot().tables_in_doubt().is_empty());
+        fleet.pass(Duration::from_secs(5));
+    }
+    assert!(shows(&fleet, TABLET, row, b"in z"));
+    assert!(fleet.agree(TABLET, DEPOT, "*ab"));
+}
