@@ -144,3 +144,22 @@ The journal's entries name other costs, most of them unmeasured.
 Lost updates, the history, closed rows and the records of moves were all in it, and were not measured apart. Nothing was profiled, since wrong answers were still open.
 
 `week-end --scale 0.2 --table-scale 0.05 --stall` followed each of those runs. With its loading it had not ended on either commit when the run was stopped after four minutes, so it gave no figure.
+
+## What the fixes cost, before steps and the new chunks
+
+`siding-lab return --table-scale 0.05 --seed 71` brings a whole week's 400,000 changed rows, between tables of a twentieth of the full size. It ran three times on each commit, in turn, on a virtual machine with 32 cores
+and nothing else to do. Its host was busy during the first run of `e53701a9`. Every answer was right.
+
+| | 0.3.0 | `e53701a9`, with lost updates and history |
+| --- | --- | --- |
+| Seconds until in sync, with a link floor of 7.0 to 7.1 | 9.20, 9.69, 9.12 | 10.36, 9.16, 9.91 |
+| Bytes for each changed row | 14.81, 14.79, 14.79 | 15.00, 14.95, 14.95 |
+| The depot's CPU seconds | 6.2, 5.6, 6.0 | **8.0, 7.1, 7.5** |
+| The tablet's CPU seconds | 5.2, 5.5, 5.7 | **7.5, 8.3, 7.7** |
+| The depot's peak memory, MB | 783, 760, 808 | 813, 775, 906 |
+
+Those two features were to cost at most 10% in CPU. The return of 75 tablets has not been measured with them.
+
+## Setting up a group
+
+`week-end --regions 1` twice failed to start within four minutes on a disk with slow fsyncs. A region's tablets write their weeks one after the other, so that the record knows the latest write, and each took a minute. Give `--keep` a folder in memory.
