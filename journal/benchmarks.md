@@ -140,7 +140,7 @@ The journal's entries name other costs, most of them unmeasured.
 
 ## What the rules of 0.4.0 cost
 
-[The manual](../docs/benchmarks.md#what-the-fixes-cost) has the runs of `return` at `e53701a9`: a third more CPU than 0.3.0, where a run of a tenth of that size on a busy machine had shown 6 to 14%.
+A later section has the runs of `return` at `e53701a9`: a third more CPU than 0.3.0, where a run of a tenth of that size on a busy machine had shown 6 to 14%.
 Lost updates, the history, closed rows and the records of moves were all in it, and were not measured apart. Nothing was profiled, since wrong answers were still open.
 
 `week-end --scale 0.2 --table-scale 0.05 --stall` followed each of those runs. With its loading it had not ended on either commit when the run was stopped after four minutes, so it gave no figure.
