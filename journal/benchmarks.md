@@ -162,4 +162,5 @@ Those two features were to cost at most 10% in CPU. The return of 75 tablets has
 
 ## Setting up a group
 
-`week-end --regions 1` twice failed to start within four minutes on a disk with slow fsyncs. A region's tablets write their weeks one after the other, so that the record knows the latest write, and each took a minute. Give `--keep` a folder in memory.
+`week-end --regions 1` needs over eight minutes to start. A region's tablets write their weeks one after the other, so that the record knows the latest write, and each takes a minute.
+We blamed fsync, but a folder in memory was no faster, though that machine was busy. With `--keep` it is paid once.
