@@ -10,12 +10,12 @@
 
 use std::collections::HashSet;
 use std::ffi::OsString;
-use std::fs::{self, DirBuilder, File};
+use std::fs;
 use std::io::Write;
-use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use siding_platform::files::{create_private_directory, sync_directory};
 use siding_store::BlobId;
 use tempfile::NamedTempFile;
 
@@ -85,8 +85,8 @@ impl BlobDirectory {
     /// Makes the values durable. The backup's file must not appear before that.
     pub fn sync(&self) -> Result<()> {
         if !self.listed.is_empty() {
-            File::open(&self.path)?.sync_all()?;
-            File::open(self.path.join(".."))?.sync_all()?;
+            sync_directory(&self.path)?;
+            sync_directory(self.path.join(".."))?;
         }
         Ok(())
     }
@@ -104,8 +104,7 @@ impl BlobDirectory {
     }
 
     fn make(&self) -> Result<()> {
-        let mut builder = DirBuilder::new();
-        let made = builder.recursive(true).mode(0o700).create(&self.path);
+        let made = create_private_directory(&self.path);
         made.with_context(|| format!("could not make {}", self.path.display()))
     }
 

@@ -31,6 +31,7 @@ use std::sync::{Arc, Weak};
 use parking_lot::{Mutex, RwLock};
 use siding_crdt::BlobId;
 use siding_disk::{Error, Result};
+use siding_platform::files::sync_directory;
 
 use crate::file::{self, BlobSlice};
 use crate::references::BlobReferrer;
@@ -386,14 +387,14 @@ impl Blobs {
     fn sync_directories(&self, directories: impl IntoIterator<Item = PathBuf>) -> Result<()> {
         let mut new_directories = Vec::new();
         for directory in directories {
-            File::open(&directory)?.sync_all()?;
+            sync_directory(&directory)?;
             if !self.durable_directories.lock().contains(&directory) {
                 new_directories.push(directory);
             }
         }
         if !new_directories.is_empty() {
-            File::open(&self.root)?.sync_all()?;
-            File::open(self.root.join(".."))?.sync_all()?;
+            sync_directory(&self.root)?;
+            sync_directory(self.root.join(".."))?;
             self.durable_directories.lock().extend(new_directories);
         }
         Ok(())

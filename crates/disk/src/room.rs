@@ -2,6 +2,8 @@
 
 use std::path::Path;
 
+use siding_platform::files::disk;
+
 use crate::error::{Error, Result};
 
 /// Left free by the files that a change is prepared in, so that small commits go on when a large one does not fit.
@@ -37,16 +39,12 @@ pub fn is_nearly_full(path: &Path) -> bool {
     if inodes(path).is_some_and(are_few) {
         return true;
     }
-    rustix::fs::statvfs(path).is_ok_and(|disk| {
-        let free_bytes = disk.f_bavail.saturating_mul(disk.f_frsize);
-        disk.f_bavail < disk.f_blocks / 20 && free_bytes < 1 << 30
-    })
+    disk_size(path).is_some_and(|(free, all)| free < (all / 20).min(1 << 30))
 }
 
 /// How many more files can be made, and how many in all. `None` if there is no such limit.
 fn inodes(path: &Path) -> Option<(u64, u64)> {
-    let disk = rustix::fs::statvfs(path).ok()?;
-    (disk.f_files > 0).then_some((disk.f_favail, disk.f_files))
+    disk(path).ok()?.files
 }
 
 pub fn free_bytes(path: &Path) -> Option<u64> {
@@ -55,9 +53,5 @@ pub fn free_bytes(path: &Path) -> Option<u64> {
 
 /// How many bytes are free, and how many there are in all. Some file systems have no size, and say that they are full.
 pub fn disk_size(path: &Path) -> Option<(u64, u64)> {
-    let disk = rustix::fs::statvfs(path)
-        .ok()
-        .filter(|disk| disk.f_blocks > 0)?;
-    let bytes = |blocks: u64| blocks.saturating_mul(disk.f_frsize);
-    Some((bytes(disk.f_bavail), bytes(disk.f_blocks)))
+    disk(path).ok()?.bytes
 }

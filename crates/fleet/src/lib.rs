@@ -39,8 +39,9 @@ pub use namespace::{Family, Hop, Host, Hotspot, QueueCounts, RoutedPath, TcpFlow
 pub use node::{Fleet, Node, NodeBuilder, PASSWORD};
 pub use port::Port;
 pub use postgresql::Postgres;
-pub use process::{Usage, WakeUps, raise_open_file_limit, wait_until};
+pub use process::{Usage, WakeUps, wait_until};
 pub use proxy::Proxy;
+pub use siding_platform::process::raise_open_file_limit;
 pub use small_disk::SmallDisk;
 pub use throttle::Throttle;
 pub use virtual_machine::VirtualMachine;

@@ -9,7 +9,7 @@ use std::sync::{LazyLock, mpsc};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-use rustix::process::{Pid, Resource, Rlimit, Signal};
+use rustix::process::{Pid, Signal};
 
 type Job = Box<dyn FnOnce() + Send>;
 
@@ -198,19 +198,6 @@ impl Usage {
             private: bytes("RssAnon:")?,
         })
     }
-}
-
-/// Lets this process and its children open as many files as the system allows. A large fleet takes several sockets
-/// for each node.
-pub fn raise_open_file_limit() -> io::Result<()> {
-    let maximum = rustix::process::getrlimit(Resource::Nofile).maximum;
-    Ok(rustix::process::setrlimit(
-        Resource::Nofile,
-        Rlimit {
-            current: maximum,
-            maximum,
-        },
-    )?)
 }
 
 /// Asks `condition` until it holds or fails. `what` completes the sentence "waited until ...".

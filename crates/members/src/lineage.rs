@@ -8,9 +8,7 @@
 //!
 //! A snapshot of a whole disk keeps both. Against that there is only chance, and repair afterwards.
 
-use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::time::UNIX_EPOCH;
 use std::{fs, io};
 
 use parking_lot::Mutex;
@@ -164,17 +162,10 @@ impl Lineage {
 
 impl Identity {
     fn of(path: &Path) -> io::Result<Self> {
-        let file = path.metadata()?;
-        let born = file
-            .created()
-            .ok()
-            .and_then(|at| at.duration_since(UNIX_EPOCH).ok());
+        let file = siding_platform::files::identity(&fs::File::open(path)?)?;
         Ok(Self {
-            inode: file.ino(),
-            born_at: match born {
-                Some(born) => (born.as_secs() as i64, born.subsec_nanos().into()),
-                None => (file.ctime(), file.ctime_nsec()),
-            },
+            inode: file.number,
+            born_at: file.born_at,
         })
     }
 }

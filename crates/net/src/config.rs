@@ -25,6 +25,8 @@ pub struct Config {
     pub join: Option<String>,
     /// Whether an empty store with no invite and no peer founds a fleet, rather than being refused.
     pub may_found: bool,
+    /// Whether to start [suspended](crate::Network::set_suspended).
+    pub is_suspended: bool,
     /// Each is `host:port`, or a `ws://` or `wss://` URL. Names are looked up again whenever a peer
     /// does not answer.
     pub peers: Vec<String>,
@@ -59,6 +61,7 @@ impl Config {
             most_tcp_callers: 512,
             join: None,
             may_found: true,
+            is_suspended: false,
             peers: Vec::new(),
             advertise: None,
             proxy: None,

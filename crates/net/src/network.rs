@@ -285,6 +285,11 @@ impl Network {
         self.node.set_sync_mode(mode)
     }
 
+    /// Pauses sync whatever the mode, or goes back to the mode. A restart forgets it.
+    pub fn set_suspended(&self, is_suspended: bool) {
+        self.node.set_suspended(is_suspended);
+    }
+
     /// Whether the store is damaged, and a new copy could be had now.
     pub fn can_be_mended(&self) -> bool {
         self.node.store.is_damaged()

@@ -1,25 +1,19 @@
 //! `siding backup`, `siding seed` and `siding restore`.
 
 use std::cell::RefCell;
-use std::ffi::OsStr;
-use std::fs::{File, Metadata, TryLockError};
+use std::fs::{File, TryLockError};
 use std::io::{self, IsTerminal, Read};
-use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt, lchown};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use rustix::fs::OFlags;
-use siding_backup::{
-    BlobDirectory, BlobsApart, Contents, EarlierFile, Loaded, Purpose, Shelf, Values,
-};
-use siding_members::Scopes;
-use siding_net::Network;
-use siding_store::{BlobId, Store};
+use siding_backup::{BlobDirectory, BlobsApart, EarlierFile, Loaded, Purpose, Shelf};
+use siding_node::control::{self, Destination, Request};
+use siding_node::describe_missing;
+use siding_platform::files::{follow_no_link, give_to_owner, identity, sync_directory};
+use siding_store::BlobId;
 use tempfile::NamedTempFile;
 
-use crate::control::{self, Answer, Destination, Request};
-use crate::opening::keep_files_private;
+use crate::privacy::keep_files_private;
 use crate::progress::Progress;
 use crate::settings::Folder;
 
@@ -129,7 +123,7 @@ impl Destination for Files {
         // If there is no file, its directory may be that of a backup which was renamed without it.
         let overwrites = self.path.exists();
         file.persist(&self.path)?;
-        File::open(self.path.parent().unwrap_or(&self.path))?.sync_all()?;
+        sync_directory(self.path.parent().unwrap_or(&self.path))?;
         if overwrites {
             self.blobs.remove_unlisted()?;
         }
@@ -137,7 +131,7 @@ impl Destination for Files {
     }
 }
 
-const LOCK_PREFIX: &[u8] = b".siding-lock-";
+const LOCK_PREFIX: &str = ".siding-lock-";
 /// How much of a backup's name fits in that of its lock file.
 const LOCK_NAME_BYTES: usize = 255 - LOCK_PREFIX.len();
 
@@ -151,15 +145,14 @@ struct Claim {
 impl Claim {
     fn take(backup: &Path) -> Result<Self> {
         let parent = backup.parent().unwrap_or(backup);
-        let name = backup.file_name().unwrap_or_default().as_bytes();
-        let name = [LOCK_PREFIX, &name[..name.len().min(LOCK_NAME_BYTES)]].concat();
-        let path = parent.join(OsStr::from_bytes(&name));
+        let name = backup.file_name().unwrap_or_default().to_string_lossy();
+        let name = &name[..name.floor_char_boundary(LOCK_NAME_BYTES)];
+        let path = parent.join([LOCK_PREFIX, name].concat());
         // Others may write in that directory, and must not be able to lead this to another file.
         let open = |may_write| {
             let mut options = File::options();
             options.read(true).write(may_write).create(may_write);
-            options.custom_flags(OFlags::NOFOLLOW.bits() as i32);
-            options.open(&path)
+            follow_no_link(&mut options).open(&path)
         };
         loop {
             // One that another user's backup left when it was killed can still be read, and so locked.
@@ -177,8 +170,8 @@ impl Claim {
                 }
             }
             // Its last holder may have removed the file after it was opened here.
-            let inode = file.metadata()?.ino();
-            if path.metadata().is_ok_and(|named| named.ino() == inode) {
+            let (locked, named) = (identity(&file)?, open(false).and_then(|it| identity(&it)));
+            if named.is_ok_and(|named| named.number == locked.number) {
                 return Ok(Self {
                     path,
                     _locked: file,
@@ -253,85 +246,6 @@ impl Seed {
     }
 }
 
-/// The node's side of a backup, or of a seed with these scopes.
-pub fn answer(
-    store: &Store,
-    network: &Network,
-    seed: Option<Vec<String>>,
-    has_blobs_apart: bool,
-    answer: Answer,
-) -> Result<()> {
-    network.readiness().map_err(anyhow::Error::msg)?;
-    let name = network.membership().roster().name(store.node())?;
-    let is_backup = seed.is_none();
-    let kind = if is_backup { "backup" } else { "seed" };
-    let contents = seed.map_or(Contents::Backup, |scopes| {
-        Contents::Seed((!scopes.is_empty()).then(|| Scopes::only(scopes).holdings()))
-    });
-    let save = || {
-        let mut shelf = answer;
-        let values = Values {
-            exchange: network.blobs(),
-            shelf: has_blobs_apart.then_some(&mut shelf as &mut dyn Shelf),
-            recall: &mut |id, is_needed| answer.recall(id, is_needed),
-        };
-        let progress = &mut |done, total| answer.progress(done, total);
-        let saved = siding_backup::save(store, &name, contents, answer, values, progress)?;
-        // Authors let go of an attachment on the word of a backup, so one into a pipe does not count.
-        if answer.keep()? && is_backup {
-            let has_blob = |id| !saved.lacking.contains(&id);
-            // A full disk is no reason to fail a backup. The authors only keep their copies longer.
-            if let Err(error) = siding_net::note_backed_up(store, &saved.snapshot, &has_blob) {
-                tracing::warn!(%error, hint = "check the disk", "could not record which attachments are backed up");
-            }
-            if let Err(error) = network.note_backup() {
-                tracing::warn!(%error, hint = "check the disk", "could not record that a backup was made");
-            }
-        }
-        anyhow::Ok((saved.lacking.len(), saved.missing))
-    };
-    match save() {
-        Ok((large_values_elsewhere, missing)) => {
-            tracing::info!(
-                kind,
-                large_values_elsewhere,
-                "wrote a file of this node's rows"
-            );
-            if large_values_elsewhere > 0 {
-                answer.warn(format!("{large_values_elsewhere} large values are left out, since they are not on this node or are damaged. siding.attachments and siding.check() show which."))?;
-            }
-            ensure!(
-                missing.is_empty(),
-                "the {kind} was written and can be restored, but {} No earlier backup beside it and no connected peer had a sound copy. \
-                 Connect a node that has them, write them again, or overwrite them.",
-                describe_missing(&missing)
-            );
-            Ok(())
-        }
-        Err(error) => {
-            tracing::warn!(kind, %error, "could not write a file of this node's rows; run the command again");
-            Err(error)
-        }
-    }
-}
-
-/// The end of a sentence about a file that lacks these large values.
-fn describe_missing(missing: &[BlobId]) -> String {
-    const NAMED_MAX: usize = 5;
-    let row_id = |id: &BlobId| format!("{:032x}", id.row.row.0);
-    let rows = Vec::from_iter(missing.iter().take(NAMED_MAX).map(row_id));
-    let more = if missing.len() > NAMED_MAX {
-        ", ..."
-    } else {
-        ""
-    };
-    format!(
-        "it lacks {} large values that the node should have had, which were missing or damaged (_row_id {}{more}).",
-        missing.len(),
-        rows.join(", ")
-    )
-}
-
 impl Restore {
     pub fn run(&self) -> Result<()> {
         let (input, length): (Box<dyn Read>, _) = if self.file == Path::new("-") {
@@ -364,7 +278,7 @@ impl Restore {
             directory: (!is_stream).then(|| BlobDirectory::beside(&path)),
             may_be_missing: self.skip_missing,
         };
-        keep_files_private();
+        keep_files_private(&self.data)?;
         let Loaded { header, missing } =
             siding_backup::load(input, &apart, &self.data, options, purpose, || {
                 progress.take();
@@ -372,11 +286,8 @@ impl Restore {
                     "Building the tables and their indexes, which takes a few times as long..."
                 );
             })?;
-        let owner = self.data.metadata()?;
-        if rustix::process::geteuid().is_root() && owner.uid() != 0 {
-            hand_over(&self.data, &owner)
-                .context("could not give the files to the folder's owner")?;
-        }
+        // A service could not read what root has restored into its folder.
+        give_to_owner(&self.data).context("could not give the files to the folder's owner")?;
         if !missing.is_empty() {
             eprintln!(
                 "Warning: {} Reading them fails until a peer supplies them.",
@@ -395,18 +306,6 @@ impl Restore {
         }
         Ok(())
     }
-}
-
-/// A service could not read what root has restored into its folder.
-fn hand_over(folder: &Path, owner: &Metadata) -> io::Result<()> {
-    for entry in std::fs::read_dir(folder)? {
-        let entry = entry?;
-        if entry.file_type()?.is_dir() {
-            hand_over(&entry.path(), owner)?;
-        }
-        lchown(entry.path(), Some(owner.uid()), Some(owner.gid()))?;
-    }
-    Ok(())
 }
 
 /// Shows how much of the input has been read.

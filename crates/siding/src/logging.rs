@@ -1,12 +1,12 @@
-//! The log: one line for each event, on standard error, with its facts as named fields.
+//! The log: one line for each event, with its facts as named fields.
 
 use tracing_subscriber::prelude::*;
 
-use crate::settings::{LogFormat, Settings};
+use crate::settings::{LogFormat, Options};
 
-pub fn start(settings: &Settings) {
+pub fn start(settings: &Options) {
     let lines = tracing_subscriber::fmt::layer()
-        .with_writer(std::io::stderr)
+        .with_writer(siding_platform::process::log)
         .log_internal_errors(false);
     let lines = match settings.log_format {
         LogFormat::Text => lines.boxed(),

@@ -1,19 +1,16 @@
-//! The `siding` binary: reads the command line, and wires the other crates together.
+//! The `siding` binary: its command line.
 
+#[cfg(unix)]
 mod allocator;
 mod backup;
-mod control;
-mod damage;
 mod export;
+#[cfg(unix)]
 mod fleet;
-mod history;
 mod import;
 mod logging;
-mod memory;
-mod opening;
-mod packing;
-mod page_cache;
+mod privacy;
 mod progress;
+mod salvage;
 mod serve;
 mod settings;
 mod status;
@@ -35,7 +32,7 @@ Getting started:
 #[command(name = "siding", version, after_help = GETTING_STARTED)]
 enum Command {
     /// Run a node.
-    Serve(Box<settings::Settings>),
+    Serve(Box<settings::Options>),
     /// Show how a running node stands: its peers, transfers, unsynced commits and conflicts.
     Status(status::Options),
     /// Copy a running PostgreSQL database into a running depot.
@@ -49,14 +46,17 @@ enum Command {
     /// Make a node's folder from a backup or a seed.
     Restore(backup::Restore),
     /// Run a whole fleet of nodes on this machine, with emulated links between them.
+    #[cfg(unix)]
     Fleet(fleet::Options),
     /// Cut, heal or change a link of a running `siding fleet`.
+    #[cfg(unix)]
     Link(fleet::control::Request),
     /// Keep what can be read of a stopped node's damaged database, when no peer or backup has a sound copy.
-    Salvage(damage::Options),
+    Salvage(salvage::Options),
 }
 
 fn main() {
+    #[cfg(unix)]
     allocator::share_one_malloc_arena();
     // Opening a store reads its schema.
     let thread = std::thread::Builder::new()
@@ -70,23 +70,25 @@ fn main() {
     });
     let outcome = outcome.inspect_err(|error| eprintln!("siding: {error:#}"));
     // An ordinary exit would destroy RocksDB's globals under any session that has not yet looked up from its work.
-    signal_hook::low_level::exit(outcome.is_err().into());
+    siding_platform::process::exit_at_once(outcome.is_err().into());
 }
 
 fn run() -> Result<()> {
     let matches = settings::with_file_defaults(Command::command())?.get_matches();
     // A node works within the usual limit too, until it has very many clients or files.
-    let _ = siding_fleet::raise_open_file_limit();
+    let _ = siding_platform::process::raise_open_file_limit();
     match Command::from_arg_matches(&matches)? {
-        Command::Serve(settings) => serve::run(&settings),
+        Command::Serve(options) => serve::run(*options),
         Command::Status(options) => status::run(&options),
         Command::Import(options) => import::run(options),
         Command::Export(options) => export::run(&options),
         Command::Backup(command) => command.run(),
         Command::Seed(command) => command.run(),
         Command::Restore(command) => command.run(),
+        #[cfg(unix)]
         Command::Fleet(options) => fleet::run(&options),
+        #[cfg(unix)]
         Command::Link(request) => request.send(),
-        Command::Salvage(options) => damage::salvage(&options),
+        Command::Salvage(options) => salvage::run(&options),
     }
 }

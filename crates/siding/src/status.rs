@@ -1,9 +1,9 @@
 //! `siding status`.
 
 use anyhow::{Result, bail};
+use siding_node::control::{self, Request};
 use siding_status::{Selection, Show};
 
-use crate::control::{self, Request};
 use crate::settings::Folder;
 
 #[derive(clap::Args)]

@@ -32,7 +32,7 @@ use siding_store::Store;
 use siding_wire::Server;
 
 use conflicts::Pages;
-pub use listener::serve;
+pub use listener::{Serving, serve};
 pub use nodes::{Selection, Show};
 
 /// The parts of a running node that are reported on.

@@ -15,6 +15,7 @@ use hyper_util::service::TowerToHyperService;
 use siding_wire::Tls;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
@@ -28,12 +29,17 @@ const CONNECTIONS_MAX: usize = 128;
 const REQUEST_TIME: Duration = Duration::from_secs(10);
 const TLS_HANDSHAKE: u8 = 0x16;
 
-/// Serves the status page, `/metrics` and `/healthz` for as long as the process runs.
+/// The HTTP port is served until this is dropped.
+pub struct Serving {
+    _stop: oneshot::Sender<()>,
+}
+
+/// Serves the status page, `/metrics` and `/healthz`.
 pub fn serve(
     listener: std::net::TcpListener,
     watcher: Arc<Watcher>,
     tls: Option<Tls>,
-) -> io::Result<()> {
+) -> io::Result<Serving> {
     let runtime = tokio::runtime::Builder::new_current_thread()
         .max_blocking_threads(THREADS)
         .thread_name("http")
@@ -43,10 +49,17 @@ pub fn serve(
     listener.set_nonblocking(true)?;
     let router = routes::router(watcher, listener.local_addr()?.port());
     let listener = runtime.block_on(async { TcpListener::from_std(listener) })?;
+    let (_stop, stopped) = oneshot::channel();
+    let until_stopped = async move {
+        tokio::select! {
+            () = accept(listener, router, tls) => {}
+            _ = stopped => {}
+        }
+    };
     std::thread::Builder::new()
         .name("http".into())
-        .spawn(move || runtime.block_on(accept(listener, router, tls)))?;
-    Ok(())
+        .spawn(move || runtime.block_on(until_stopped))?;
+    Ok(Serving { _stop })
 }
 
 async fn accept(listener: TcpListener, router: Router, tls: Option<Tls>) {

@@ -206,7 +206,7 @@ impl Store {
     pub fn open(folder: &Path, options: Options, schema: Arc<dyn Schema>) -> Result<Self> {
         upgrade_folder(folder, &options, &schema)?;
         for remedy in [LIMPING, CONDEMNED] {
-            match Self::open_as_it_is(folder, options.clone(), schema.clone()) {
+            match Self::open_as_it_is(Folder::open(folder)?, options.clone(), schema.clone()) {
                 Err(Error::Damaged(reason)) => {
                     tracing::error!(%reason, remedy, "the database is damaged");
                     Folder::open(folder)?.mark(remedy)?;
@@ -214,18 +214,18 @@ impl Store {
                 opened => return opened,
             }
         }
-        Self::open_as_it_is(folder, options, schema)
+        Self::open_as_it_is(Folder::open(folder)?, options, schema)
     }
 
     pub(crate) fn open_as_it_is(
-        folder: &Path,
+        folder: Folder,
         options: Options,
         schema: Arc<dyn Schema>,
     ) -> Result<Self> {
         let mut random = options
             .seed
             .map_or_else(StdRng::from_os_rng, StdRng::seed_from_u64);
-        let engine = Arc::new(salvage::open_or_replace(Folder::open(folder)?, &options)?);
+        let engine = Arc::new(salvage::open_or_replace(folder, &options)?);
         let Loaded {
             key,
             facts,
@@ -280,6 +280,7 @@ impl Store {
             survey_turn: Mutex::default(),
             salvage_turn,
             salvage_lacked_room: AtomicBool::new(false),
+            is_closed: false.into(),
         };
         survey_after_crash(&store);
         if let Err(error) = store.list_end_in_doubt() {

@@ -5,8 +5,8 @@
     reason = "reaches into pg_raw_parse, whose version is pinned"
 )]
 
+use std::ffi::c_void;
 use std::ptr::NonNull;
-use std::sync::Mutex;
 
 use pg_raw_parse::error::CError;
 use pg_raw_parse::list::NodeList;
@@ -34,44 +34,25 @@ const STATES: &[(&str, SqlState)] = &[
     ("cannot be marked", SqlState::FEATURE_NOT_SUPPORTED),
 ];
 
-/// The C library's memory for one thread.
-///
-/// Left alone, the library makes a new thread-specific key for each thread, to free that memory by, and never deletes it. A
-/// process has 1,024 keys. So the key is deleted at once, and the memory is freed when this is dropped.
-struct ThreadMemory;
+/// The C library's memory for one thread. `thread_memory.c` says why the library is not left to make and free it.
+struct ThreadMemory(*mut c_void);
 
 unsafe extern "C" {
-    fn pg_query_exit();
-}
-
-impl ThreadMemory {
-    /// `None` if the key was not found, and so still does its job.
-    fn take_over() -> Option<Self> {
-        // The library keeps its newest key in one variable for all threads.
-        static TURN: Mutex<()> = Mutex::new(());
-        let (_turn, mut key) = (TURN.lock(), 0);
-        // SAFETY: a key is deleted only if we made it, or if it has a value on this thread, which only the library can have
-        // given it in between. The next key to be made is the one that was deleted last, unless another thread takes it.
-        unsafe {
-            (libc::pthread_key_create(&mut key, None) == 0)
-                .then(|| libc::pthread_key_delete(key))?;
-            raw::pg_query_init();
-            (!libc::pthread_getspecific(key).is_null()).then(|| libc::pthread_key_delete(key))?;
-        }
-        Some(Self)
-    }
+    fn siding_make_parser_memory() -> *mut c_void;
+    fn pg_query_free_top_memory_context(memory: *mut c_void);
 }
 
 impl Drop for ThreadMemory {
     fn drop(&mut self) {
         // SAFETY: the thread is ending, and no tree outlives the call that parsed it.
-        unsafe { pg_query_exit() }
+        unsafe { pg_query_free_top_memory_context(self.0) }
     }
 }
 
 /// Parses a text into the grammar's own tree.
 pub fn parse(text: &str) -> Result<ParseResult> {
-    thread_local!(static MEMORY: Option<ThreadMemory> = ThreadMemory::take_over());
+    // SAFETY: this runs once for each thread, before any other call into the library.
+    thread_local!(static MEMORY: ThreadMemory = ThreadMemory(unsafe { siding_make_parser_memory() }));
     MEMORY.with(|_| ());
     pg_raw_parse::parse(text).map_err(|error| match error {
         pg_raw_parse::Error::Parse(error) => syntax_error(&error),

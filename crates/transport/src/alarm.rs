@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tokio::time::{Sleep, sleep_until};
 
-use crate::platform;
 use crate::probe::{TICK, next_multiple};
+use siding_platform::events;
 
 /// Each ring has every route looked at, so a depot's thousands share their deadlines.
 const GRAIN: Duration = Duration::from_millis(32);
@@ -50,14 +50,14 @@ pub struct Bell {
 }
 
 enum Timer {
-    Precise(platform::Timer),
+    Precise(events::Timer),
     Tokio(Pin<Box<Sleep>>),
 }
 
 impl Bell {
     /// A precise one saves wake-ups, and costs a file descriptor. Must be called inside a runtime.
     pub fn new(is_precise: bool) -> Bell {
-        let timer = match is_precise.then(platform::Timer::new) {
+        let timer = match is_precise.then(events::Timer::new) {
             Some(Ok(timer)) => Timer::Precise(timer),
             _ => Timer::Tokio(Box::pin(sleep_until(Instant::now().into()))),
         };

@@ -14,6 +14,7 @@ use s2n_quic::provider::io::Provider;
 use s2n_quic::provider::limits::{ConnectionInfo, Limiter, Limits};
 use s2n_quic::provider::tls::rustls as quic_tls;
 use s2n_quic::{Client, Server};
+use siding_platform::sockets;
 use socket2::{Domain, Socket, Type};
 
 use crate::carrier::Transport;
@@ -213,10 +214,7 @@ const RECEIVE_BUFFER_BYTES: usize = 4 << 20;
 
 /// Says so if the system grants less than [`RECEIVE_BUFFER_BYTES`], which it does without an error.
 fn check_receive_buffer(socket: &UdpSocket) -> io::Result<()> {
-    let socket = socket2::SockRef::from(socket);
-    socket.set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
-    // Linux doubles what it grants, for its own bookkeeping.
-    let granted = socket.recv_buffer_size()? / 2;
+    let granted = sockets::ask_for_receive_buffer(socket, RECEIVE_BUFFER_BYTES)?;
     if granted < RECEIVE_BUFFER_BYTES {
         tracing::info!(target: crate::LOG,
             granted,
@@ -232,6 +230,7 @@ fn io_for(
     queue_bytes: usize,
     router: &Router,
 ) -> io::Result<s2n_quic::provider::io::Default> {
+    sockets::ignore_refusals(&socket)?;
     if socket.local_addr()?.is_ipv6() {
         router.use_ipv6_socket();
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use crate::platform::Timer;
+use siding_platform::events::Timer;
 
 /// The time was up first.
 #[derive(Debug)]

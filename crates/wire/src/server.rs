@@ -9,13 +9,13 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
-use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
-use rustix::process::{Resource, getrlimit};
+use siding_platform::accept_until_woken;
+use siding_platform::sockets::{Waker, share_of_descriptors_below};
 use siding_sql::{Engine, Startup};
 use siding_values::{Result, SqlState, error};
 
@@ -60,6 +60,7 @@ pub struct Statistics {
 /// A node's PostgreSQL port.
 pub struct Server {
     listener: TcpListener,
+    stop_accepting: Waker,
     engine: Arc<Engine>,
     tls: Option<Tls>,
     limits: Limits,
@@ -99,6 +100,7 @@ impl Server {
         let (connections, connection_ended) = Default::default();
         let server = Arc::new(Self {
             listener,
+            stop_accepting: Waker::new()?,
             engine,
             tls,
             limits,
@@ -125,8 +127,7 @@ impl Server {
     /// Stops accepting, and ends every session. Their open transactions roll back.
     pub fn shut_down(&self) {
         self.connections.lock().closed = true;
-        // This makes the blocked `accept` return.
-        let _ = rustix::net::shutdown(&self.listener, rustix::net::Shutdown::Both);
+        self.stop_accepting.wake();
         self.engine.shut_down();
         let mut connections = self.connections.lock();
         connections.logging_in.values().for_each(close);
@@ -142,11 +143,7 @@ impl Server {
 
     fn accept(self: Arc<Self>) {
         while !self.connections.lock().closed {
-            let accepted = self
-                .listener
-                .accept()
-                .and_then(|(stream, address)| self.spawn(Arc::new(stream), address));
-            if let Err(error) = accepted
+            if let Err(error) = self.accept_one()
                 && !self.connections.lock().closed
             {
                 tracing::warn!(%error, hint = "raise the limit on open files, or lower --max-connections", "could not accept a SQL connection");
@@ -156,10 +153,16 @@ impl Server {
         }
     }
 
-    fn spawn(self: &Arc<Self>, stream: Arc<TcpStream>, address: SocketAddr) -> io::Result<()> {
+    fn accept_one(self: &Arc<Self>) -> io::Result<()> {
+        let accepted =
+            accept_until_woken(&self.listener, TcpListener::accept, &self.stop_accepting);
+        let Some((stream, address)) = accepted? else {
+            return Ok(());
+        };
+        let stream = Arc::new(stream);
         if share_of_descriptors_below(&stream) > DESCRIPTORS_FOR_LOGINS {
             self.connections.lock().close_oldest_login();
-            return Err(rustix::io::Errno::MFILE.into());
+            return Err(io::Error::other("Too many open files"));
         }
         let mut channel = Channel::new(Socket::new(stream.clone())?);
         let connection = Connection::register(self, stream, address);
@@ -193,6 +196,9 @@ impl Connection {
         let (number, server_address) = (connections.accepted, stream.local_addr().ok());
         let is_short_of_descriptors =
             share_of_descriptors_below(&stream) > DESCRIPTORS_FOR_SESSIONS;
+        if connections.closed {
+            close(&stream);
+        }
         connections.logging_in.insert(number, stream);
         if connections.logging_in.len() > server.limits.connections {
             connections.close_oldest_login();
@@ -294,10 +300,4 @@ impl Drop for Connection {
 
 fn close(stream: &Arc<TcpStream>) {
     let _ = stream.shutdown(Shutdown::Both);
-}
-
-/// The share of the process's file descriptors that must have been in use when `stream` was accepted.
-fn share_of_descriptors_below(stream: &TcpStream) -> f64 {
-    let limit = getrlimit(Resource::Nofile).current;
-    limit.map_or(0.0, |limit| f64::from(stream.as_raw_fd()) / limit as f64)
 }

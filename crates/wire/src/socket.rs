@@ -2,28 +2,13 @@
 
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{Shutdown, TcpStream};
-use std::os::fd::OwnedFd;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
-use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec};
-use rustix::net::SendFlags;
 use rustls::{ServerConfig, ServerConnection};
-
-/// Lets any thread interrupt a connection's wait. A wake-up that comes while it is busy ends its next wait.
-pub(crate) struct Waker(OwnedFd);
-
-impl Waker {
-    pub(crate) fn wake(&self) {
-        // This fails only when so many wake-ups are pending that one more makes no difference.
-        let _ = rustix::io::write(&self.0, &1_u64.to_ne_bytes());
-    }
-
-    fn reset(&self) {
-        let _ = rustix::io::read(&self.0, &mut [0; 8]);
-    }
-}
+use siding_platform::Waited;
+use siding_platform::sockets::{Waker, send_without_waiting};
 
 /// What may end a wait, besides input.
 #[derive(Clone, Copy)]
@@ -69,11 +54,8 @@ impl Socket {
     pub(crate) fn new(stream: Arc<TcpStream>) -> io::Result<Self> {
         stream.set_nodelay(true)?;
         // A client whose machine vanished must not hold its row locks for ever.
-        rustix::net::sockopt::set_socket_keepalive(&stream, true)?;
-        let waker = Waker(rustix::event::eventfd(
-            0,
-            EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK,
-        )?);
+        socket2::SockRef::from(&*stream).set_keepalive(true)?;
+        let waker = Waker::new()?;
         AWAKE.fetch_add(1, Ordering::Relaxed);
         Ok(Self {
             stream,
@@ -146,11 +128,7 @@ impl Socket {
 
     /// Waits until more can be written, but no longer than `patience`.
     pub(crate) fn wait_for_room(&self, patience: Duration) {
-        // A failure shows in the next write.
-        let _ = rustix::event::poll(
-            &mut [PollFd::new(&self.stream, PollFlags::OUT)],
-            patience.try_into().ok().as_ref(),
-        );
+        siding_platform::wait_for_room(&*self.stream, patience);
     }
 
     fn receive_tls_records(&mut self) -> io::Result<()> {
@@ -186,28 +164,11 @@ impl Socket {
     }
 
     fn sleep_until_input(&self, wait: Wait) -> Result<(), Interruption> {
-        loop {
-            let left = wait
-                .deadline
-                .map(|deadline| deadline.saturating_duration_since(Instant::now()));
-            let timeout = left.and_then(|left| Timespec::try_from(left).ok());
-            let mut watched = [
-                PollFd::new(&self.stream, PollFlags::IN),
-                PollFd::new(&self.waker.0, PollFlags::IN),
-            ];
-            match rustix::event::poll(
-                &mut watched[..if wait.wakeable { 2 } else { 1 }],
-                timeout.as_ref(),
-            ) {
-                Ok(0) => return Err(Interruption::TimedOut),
-                Ok(_) if watched[1].revents().is_empty() => return Ok(()),
-                Ok(_) => {
-                    self.waker.reset();
-                    return Err(Interruption::Woken);
-                }
-                Err(rustix::io::Errno::INTR) => {}
-                Err(error) => return Err(io::Error::from(error).into()),
-            }
+        let waker = wait.wakeable.then_some(&*self.waker);
+        match siding_platform::wait_for_input(&*self.stream, waker, wait.deadline)? {
+            Waited::Input => Ok(()),
+            Waited::Woken => Err(Interruption::Woken),
+            Waited::TimedOut => Err(Interruption::TimedOut),
         }
     }
 }
@@ -227,11 +188,7 @@ struct Impatient<'a>(&'a TcpStream);
 
 impl Write for Impatient<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        Ok(rustix::net::send(
-            self.0,
-            bytes,
-            SendFlags::DONTWAIT | SendFlags::NOSIGNAL,
-        )?)
+        send_without_waiting(self.0, bytes)
     }
 
     fn flush(&mut self) -> io::Result<()> {

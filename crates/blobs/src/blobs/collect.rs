@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use siding_crdt::BlobId;
 use siding_disk::Result;
+use siding_platform::files::sync_directory;
 
 use crate::blobs::{Blobs, Form, remove_if_present};
 use crate::references::{BlobReferrer, ReferredFrom};
@@ -120,7 +121,7 @@ impl Blobs {
             }
         }
         if directory.exists() {
-            fs::File::open(directory)?.sync_all()?;
+            sync_directory(directory)?;
         }
         self.keep(&awaited)
     }

@@ -57,15 +57,32 @@ impl FromStr for SyncMode {
 
 /// The sync mode, and the signal to dial at once.
 pub(crate) struct Schedule {
+    /// The mode that is in force.
     mode: watch::Sender<SyncMode>,
     hurry: watch::Sender<()>,
     /// Held while the mode changes, so that the disk and memory agree on the last change.
-    changing: Mutex<()>,
+    wishes: Mutex<Wishes>,
+}
+
+struct Wishes {
+    mode: SyncMode,
+    /// Whether the application that the node runs in has suspended it. That is not kept across restarts.
+    is_suspended: bool,
+}
+
+impl Wishes {
+    fn in_force(&self) -> SyncMode {
+        if self.is_suspended {
+            SyncMode::Paused
+        } else {
+            self.mode
+        }
+    }
 }
 
 impl Schedule {
     /// A node without its first copy takes no logins, so nobody could end a pause. It syncs.
-    pub fn load(store: &Store, is_joining: bool) -> Result<Self> {
+    pub fn load(store: &Store, is_joining: bool, is_suspended: bool) -> Result<Self> {
         let mut mode = local::read(store, local::SYNC_MODE)?.unwrap_or_default();
         // What was read from a damaged database may be an earlier mode.
         if let Some(spare) = store.spare(SPARE_MODE)
@@ -77,10 +94,11 @@ impl Schedule {
         if is_joining && mode == SyncMode::Paused {
             mode = SyncMode::Rows;
         }
+        let wishes = Wishes { mode, is_suspended };
         Ok(Self {
-            mode: watch::Sender::new(mode),
+            mode: watch::Sender::new(wishes.in_force()),
             hurry: watch::Sender::new(()),
-            changing: Mutex::new(()),
+            wishes: Mutex::new(wishes),
         })
     }
 
@@ -117,17 +135,29 @@ impl Schedule {
 impl Node {
     /// Returns once the mode is on disk.
     pub fn set_sync_mode(&self, mode: SyncMode) -> Result<()> {
-        let _changing = self.dialling.changing.lock();
+        let mut wishes = self.dialling.wishes.lock();
         let spare = postcard::to_stdvec(&mode).expect("modes serialise");
         self.store.keep_spare(SPARE_MODE, &spare)?;
         local::write(&self.store, local::SYNC_MODE, &mode)?;
+        wishes.mode = mode;
+        self.follow_wishes(&wishes);
+        Ok(())
+    }
+
+    pub fn set_suspended(&self, is_suspended: bool) {
+        let mut wishes = self.dialling.wishes.lock();
+        wishes.is_suspended = is_suspended;
+        self.follow_wishes(&wishes);
+    }
+
+    fn follow_wishes(&self, wishes: &Wishes) {
+        let mode = wishes.in_force();
         if self.dialling.mode.send_replace(mode) != mode {
             tracing::info!(mode = mode.name(), "the sync mode has changed");
         }
         self.follow_sync_mode();
         self.pause_routers();
         self.wakers.wake_all();
-        Ok(())
     }
 
     /// Keeps the sockets from answering anybody while sync is paused.

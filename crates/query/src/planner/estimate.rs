@@ -67,7 +67,7 @@ impl Goal {
 }
 
 pub fn sort_cost(rows: f64) -> f64 {
-    rows * (HASH_BUILD + OPERATION * rows.max(2.0).log2())
+    rows * (HASH_BUILD + OPERATION * libm::log2(rows.max(2.0)))
 }
 
 impl Planner<'_> {

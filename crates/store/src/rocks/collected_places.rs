@@ -29,6 +29,7 @@ use roaring::RoaringTreemap;
 use siding_crdt::bytes::{Reader, put_sized, put_varint};
 use siding_crdt::{Document, Dot, DotSet, ScopeId, ScopeSet, Seq, WriterId};
 use siding_disk::Result;
+use siding_platform::files::sync_directory;
 
 use crate::rocks::data_directory::Folder;
 use crate::rocks::log_files::read_around_bad_sectors;
@@ -283,7 +284,7 @@ impl CollectionNote {
     pub(crate) fn begin_repair(&mut self, folder: &Folder) -> Result<()> {
         if self.unsurveyed_repairs == 0 {
             File::create(folder.rows().join(UNSURVEYED))?;
-            File::open(folder.rows())?.sync_all()?;
+            sync_directory(folder.rows())?;
         }
         self.unsurveyed_repairs += 1;
         Ok(())
@@ -364,5 +365,5 @@ fn replace(rows: &Path, name: &str, record: &[u8]) -> Result<()> {
     file.write_all(record)?;
     file.sync_data()?;
     fs::rename(new, rows.join(name))?;
-    Ok(File::open(rows)?.sync_all()?)
+    Ok(sync_directory(rows)?)
 }

@@ -11,12 +11,13 @@
 //!
 //! The layers above keep files of their own beside these, and so do `repair/salvage.rs` and `start/upgrade.rs`.
 
-use std::fs::{self, DirBuilder, File, TryLockError};
+use std::fs::{self, File, TryLockError};
 use std::io::{ErrorKind, Write};
-use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, Weak};
 
 use siding_disk::{Error, Result};
+use siding_platform::files::{create_private_directory, sync_directory};
 
 /// Changes, once for a release, whenever an older Siding could misread the folder. `upgrade.rs` reads the earlier ones.
 pub const FORMAT: u32 = 8;
@@ -31,7 +32,19 @@ pub(crate) const DAMAGED: &str = "damaged";
 
 pub(crate) struct Folder {
     path: PathBuf,
+    blobs: PathBuf,
     lock: File,
+    /// Last, so that it goes only once the lock has.
+    hold: Arc<()>,
+}
+
+/// Tells when a store and all of its snapshots are gone, so that its folder can be opened again.
+pub struct FolderHold(Weak<()>);
+
+impl FolderHold {
+    pub fn is_released(&self) -> bool {
+        self.0.strong_count() == 0
+    }
 }
 
 impl Drop for Folder {
@@ -45,14 +58,11 @@ impl Folder {
     /// Takes the folder for this process alone, making it if need be. Its format may be any.
     pub(crate) fn lock(path: &Path) -> Result<Self> {
         let in_context = |error: std::io::Error| Error::Io(format!("{}: {error}", path.display()));
-        DirBuilder::new()
-            .recursive(true)
-            .mode(0o700)
-            .create(path)
-            .map_err(in_context)?;
+        create_private_directory(path).map_err(in_context)?;
         let lock = File::options()
             .create(true)
-            .append(true)
+            .truncate(false)
+            .write(true)
             .open(path.join("LOCK"))
             .map_err(in_context)?;
         match lock.try_lock() {
@@ -61,8 +71,19 @@ impl Folder {
         }
         Ok(Self {
             path: path.to_owned(),
+            blobs: path.join("blobs"),
             lock,
+            hold: Arc::default(),
         })
+    }
+
+    pub(crate) fn with_blobs_of(mut self, other: &Self) -> Self {
+        self.blobs = other.blobs();
+        self
+    }
+
+    pub(crate) fn hold(&self) -> FolderHold {
+        FolderHold(Arc::downgrade(&self.hold))
     }
 
     /// [Locks](Self::lock) a folder that is new or of the present format, and makes it ready for use.
@@ -100,7 +121,7 @@ impl Folder {
     }
 
     pub(crate) fn blobs(&self) -> PathBuf {
-        self.path.join("blobs")
+        self.blobs.clone()
     }
 
     pub(crate) fn scratch(&self) -> PathBuf {
@@ -109,12 +130,12 @@ impl Folder {
 
     /// Makes the folder's entries, and its own entry in its parent, survive a power cut.
     pub(crate) fn sync(&self) -> Result<()> {
-        File::open(&self.path)?.sync_all()?;
+        sync_directory(&self.path)?;
         // A parent that we may not read was not made by us either.
-        if let Ok(parent) = File::open(self.path.join("..")) {
-            parent.sync_all()?;
+        match sync_directory(self.path.join("..")) {
+            Err(error) if error.kind() == ErrorKind::PermissionDenied => Ok(()),
+            synced => Ok(synced?),
         }
-        Ok(())
     }
 
     /// Makes an empty file whose presence is what matters.

@@ -4,14 +4,13 @@
 //! of room again, and over anything else only by being opened anew. So a write that would not fit is refused before RocksDB
 //! sees it. If one fails all the same, reads go on, and [`Store::try_writing`](crate::Store::try_writing) tells when opening the store again would help.
 
-use std::collections::HashMap;
 use std::fs;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
-use rustix::process::{Resource, getrlimit};
 use siding_disk::{Error, Result, check_free, free_bytes};
+use siding_platform::files::unnamed_bytes;
+use siding_platform::machine::file_size_limit;
 
 use crate::rocks::log_files::logs;
 use crate::rocks::tuning::Room;
@@ -83,9 +82,8 @@ impl Health {
 pub(crate) fn check_room(rows: &Path, bytes: u64) -> Result<()> {
     check_free(rows, bytes + RESERVED_BYTES)?;
     let newest_log = || bytes_in(logs(rows).pop());
-    let is_log_full = getrlimit(Resource::Fsize)
-        .current
-        .is_some_and(|limit| limit < newest_log() + bytes + bytes / 64 + 64);
+    let is_log_full =
+        file_size_limit().is_some_and(|limit| limit < newest_log() + bytes + bytes / 64 + 64);
     if is_log_full {
         Err(Error::DiskFull)
     } else {
@@ -109,18 +107,8 @@ pub(crate) fn room_for(rows: &Path) -> Room {
 
 /// The size of the files in `scratch`, and of those on its disk that this process has open and that have no name.
 pub(crate) fn scratch_bytes(scratch: &Path) -> u64 {
-    let files_in = |folder: &Path| {
-        let entries = fs::read_dir(folder).into_iter().flatten().flatten();
-        entries.map(|entry| entry.path())
-    };
-    let disk = fs::metadata(scratch).map(|folder| folder.dev()).ok();
-    let mut unnamed = HashMap::new();
-    for file in files_in(Path::new("/proc/self/fd")).flat_map(fs::metadata) {
-        if file.is_file() && file.nlink() == 0 && Some(file.dev()) == disk {
-            unnamed.insert(file.ino(), file.len());
-        }
-    }
-    bytes_in(files_in(scratch)) + unnamed.values().sum::<u64>()
+    let files = fs::read_dir(scratch).into_iter().flatten().flatten();
+    bytes_in(files.map(|file| file.path())) + unnamed_bytes(scratch)
 }
 
 pub(crate) fn bytes_in(files: impl IntoIterator<Item = PathBuf>) -> u64 {

@@ -14,11 +14,10 @@
 
 use std::fs;
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use rustix::io::Errno;
 use siding_disk::{Error, Result};
+use siding_platform::files::{FileExt, is_bad_sector, sync_file};
 
 use crate::rocks::watermark::{Level, current_list, is_spoilt_with_a_record};
 
@@ -55,7 +54,7 @@ pub(crate) fn sync(rows: &Path) -> std::io::Result<()> {
     logs(rows)
         .into_iter()
         .chain([current_list(rows)?.1])
-        .try_for_each(|file| fs::File::open(file)?.sync_data())
+        .try_for_each(sync_file)
 }
 
 /// The logs in a database's folder, oldest first.
@@ -111,8 +110,7 @@ pub(crate) fn is_list_damaged(rows: &Path) -> Result<bool> {
 
 /// Whether a file is missing, makes no sense or is on a sector that the disk cannot read.
 fn is_about_the_file(error: &io::Error) -> bool {
-    matches!(error.kind(), ErrorKind::NotFound | ErrorKind::InvalidData)
-        || Errno::from_io_error(error) == Some(Errno::IO)
+    matches!(error.kind(), ErrorKind::NotFound | ErrorKind::InvalidData) || is_bad_sector(error)
 }
 
 /// The bytes of a file, with zeros for any sector that the disk cannot read.

@@ -15,11 +15,12 @@
 use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use siding_crdt::bytes::Reader;
 use siding_crdt::{ScopeId, ScopeSet, Seq, WriterId};
+use siding_platform::files::FileExt;
+use siding_platform::machine::boot_id;
 
 use crate::rocks::watermark::{LEVEL_BYTES, Level};
 
@@ -86,7 +87,7 @@ impl Header {
 
     /// Whether no power cut can have taken a later header away.
     pub(crate) fn is_the_last(self) -> bool {
-        self.boot == CLOSED || Some(self.boot) == current_boot()
+        self.boot == CLOSED || Some(self.boot) == boot_id()
     }
 
     fn decode(bytes: &[u8]) -> Option<Self> {
@@ -113,7 +114,7 @@ impl OwnHeads {
             path: rows.join(OWN_HEADS),
             ..Self::default()
         };
-        (note.header.level, note.header.boot) = (level, current_boot().unwrap_or(0));
+        (note.header.level, note.header.boot) = (level, boot_id().unwrap_or(0));
         note.note_heads(heads);
         // Or a power cut could bring back the last run's note, which may say that it was closed.
         note.sync();
@@ -215,12 +216,6 @@ impl OwnHeads {
         let has_all_records = sum.wrapping_sub(header.sum).cast_signed() >= 0;
         (has_all_records && header.level.covers(Level::read(rows))).then_some(heads)
     }
-}
-
-/// The number that Linux draws at each boot.
-fn current_boot() -> Option<u128> {
-    let id = fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
-    u128::from_str_radix(&id.trim_end().replace('-', ""), 16).ok()
 }
 
 fn with_checksum(mut bytes: Vec<u8>) -> Vec<u8> {

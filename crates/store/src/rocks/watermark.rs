@@ -17,11 +17,10 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::FileExt;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use siding_crdt::bytes::Reader;
+use siding_platform::files::{FileExt, may_be_deleted, open_to_sync};
 
 use crate::rocks::log_files::{has_flaw, sound_end};
 use crate::rocks::own_heads::{Header, OwnHeads};
@@ -172,8 +171,8 @@ impl Watermark {
     fn record(&mut self, note: &mut OwnHeads) -> io::Result<Files> {
         let mut files = self.files.take().map_or_else(|| self.open(), Ok)?;
         let mut metadata = files.list.metadata()?;
-        if metadata.nlink() == 0 {
-            // RocksDB has gone on to another list.
+        if may_be_deleted(&metadata) {
+            // RocksDB may have gone on to another list.
             files = self.open()?;
             metadata = files.list.metadata()?;
         }
@@ -222,7 +221,7 @@ impl Watermark {
         };
         Ok(Files {
             own: create(WATERMARK)?,
-            list: File::open(list)?,
+            list: open_to_sync(list)?,
             spare_list: create(SPARE_LIST)?,
         })
     }

@@ -1,29 +1,40 @@
 //! Telling how far an upgrade has come: in the log, and in a file for `siding status`, which no node answers yet.
 
 use std::fs::{self, File};
-use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use siding_disk::Result;
+use siding_platform::files::FileExt;
 
 use crate::repair::check::Step;
 use crate::start::upgrade::WORK;
 
 const FILE: &str = "PROGRESS";
+/// A file of its own, since on Windows nobody else can read one that is locked.
+const LOCK_FILE: &str = "RUNNING";
 const INTERVAL: Duration = Duration::from_secs(2);
 
 /// What the upgrade of this folder is doing, if one is running.
 pub fn upgrade_progress(folder: &Path) -> Option<String> {
-    let path = folder.join(WORK).join(FILE);
+    let work = folder.join(WORK);
     // One that was killed has left the file, but not its lock.
-    File::open(&path).ok()?.try_lock_shared().err()?;
-    Some(fs::read_to_string(path).ok()?.trim_end().to_owned())
+    File::open(work.join(LOCK_FILE))
+        .ok()?
+        .try_lock_shared()
+        .err()?;
+    Some(
+        fs::read_to_string(work.join(FILE))
+            .ok()?
+            .trim_end()
+            .to_owned(),
+    )
 }
 
 pub(crate) struct Progress {
     file: File,
+    lock: File,
     shown_at: Mutex<Instant>,
 }
 
@@ -31,10 +42,11 @@ impl Progress {
     pub(crate) fn start(work: &Path) -> Result<Self> {
         let progress = Self {
             file: File::create(work.join(FILE))?,
+            lock: File::create(work.join(LOCK_FILE))?,
             shown_at: Mutex::new(Instant::now()),
         };
         progress.write("reading the database");
-        progress.file.lock()?;
+        progress.lock.lock()?;
         Ok(progress)
     }
 

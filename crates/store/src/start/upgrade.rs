@@ -10,7 +10,7 @@
 //!
 //! A database that is too damaged for that is set aside as it is, with a `FORMAT` of its own by which the salvage reads it.
 
-use std::fs::{self, File};
+use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::Path;
 use std::sync::Arc;
@@ -18,6 +18,7 @@ use std::time::Instant;
 
 use siding_crdt::VersionVector;
 use siding_disk::{Error, Result};
+use siding_platform::files::{sync_directory, sync_file};
 
 use crate::keys::{self, Sink};
 use crate::options::Options;
@@ -114,22 +115,22 @@ fn make_twin(
         return Err(Error::Damaged("it was being mended".to_owned()));
     }
     let path = folder.path().join(WORK);
-    let work = Folder::open(&path)?;
+    // Indexes may read large values.
+    let open_work = || Folder::open(&path).map(|work| work.with_blobs_of(folder));
+    let work = open_work()?;
     let progress = Progress::start(&path)?;
     for name in [KEY_FILE, LIMPING] {
         if let Some(bytes) = folder.read(name)? {
             work.write(name, &bytes)?;
         }
     }
-    // Indexes may read large values.
-    std::os::unix::fs::symlink(std::path::absolute(folder.blobs())?, work.blobs())?;
     if folder.rows().exists() {
         mirror(&folder.rows(), &work.rows())?;
     }
     rewrite_records(&salvage::open_or_replace(work, options)?, format)?;
 
     // Opening it also shows that this release can start on it, while there is still a way back.
-    let store = Store::open_as_it_is(&path, options.clone(), schema.clone())?;
+    let store = Store::open_as_it_is(open_work()?, options.clone(), schema.clone())?;
     store.shared.engine.read_only.clone().map_or(Ok(()), Err)?;
     store.check_definitions()?;
     if format.has_other_derived_keys() {
@@ -139,7 +140,7 @@ fn make_twin(
     store.close();
     drop(store);
     fs::rename(path.join("rows"), folder.path().join(FINISHED))?;
-    File::open(path)?.sync_all()?;
+    sync_directory(path)?;
     folder.sync()
 }
 
@@ -155,10 +156,10 @@ fn mirror(from: &Path, to: &Path) -> io::Result<()> {
         }
         if !is_table(&from) || fs::hard_link(&from, &to).is_err() {
             fs::copy(&from, &to)?;
-            File::open(&to)?.sync_all()?;
+            sync_file(&to)?;
         }
     }
-    File::open(to)?.sync_all()
+    sync_directory(to)
 }
 
 /// Rewrites the heads and the local records that the present format has otherwise.
@@ -214,7 +215,7 @@ fn leave_to_salvage(folder: &Folder, number: u32) -> Result<()> {
         &format!("{database}/{FORMAT_FILE}"),
         format!("{number}\n").as_bytes(),
     )?;
-    File::open(path)?.sync_all()?;
+    sync_directory(path)?;
     folder.unmark(MENDING)?;
     folder.mark(CONDEMNED)?;
     folder.write_format()

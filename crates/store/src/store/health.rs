@@ -1,9 +1,10 @@
 //! Asking what is wrong with the disk, and finding out whether it has passed. `rocks/health.rs` keeps the state.
 
 use std::io::Write;
+use std::sync::atomic::Ordering;
 
-use rustix::process::{Resource, getrlimit};
 use siding_disk::{Error, Result, free_bytes, is_nearly_full};
+use siding_platform::machine::file_size_limit;
 
 use crate::keys::{self, Sink};
 use crate::rocks::data_directory::LIMPING;
@@ -89,7 +90,7 @@ impl Store {
             return 0;
         }
         let free = free_bytes(&rows).unwrap_or(u64::MAX);
-        let largest_file = getrlimit(Resource::Fsize).current.unwrap_or(u64::MAX);
+        let largest_file = file_size_limit().unwrap_or(u64::MAX);
         free.saturating_sub(RESERVED_BYTES).min(largest_file)
     }
 
@@ -105,6 +106,9 @@ impl Store {
     pub fn read_through(&self) -> Result<()> {
         let mut start = Vec::new();
         while let Some(next) = self.read_piece(&start)? {
+            if self.is_closed.load(Ordering::Relaxed) {
+                return Err(Error::Io("the store has been closed".to_owned()));
+            }
             start = next;
         }
         Ok(())
@@ -140,6 +144,7 @@ impl Store {
 
     /// For a clean stop. If the log has been spoilt or removed meanwhile, what it held is still in memory, and is saved.
     pub fn close(&self) {
+        self.is_closed.store(true, Ordering::Relaxed);
         let (engine, _lock) = (&self.shared.engine, self.shared.commit_lock.lock());
         if self.is_read_only() {
             return;

@@ -15,13 +15,13 @@ use std::cmp::Ordering;
 use std::collections::binary_heap::{BinaryHeap, PeekMut};
 use std::fs::File;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use siding_crdt::bytes::{Reader, put_sized, put_varint};
 use siding_disk::{Error, Result, check_scratch_room};
+use siding_platform::files::FileExt;
 
 const BLOCK_BYTES: usize = 16 << 10;
 /// An index's key can be a whole large value, so only this much of one is kept in memory.

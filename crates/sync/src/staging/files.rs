@@ -24,6 +24,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use siding_platform::files::sync_directory;
 use siding_store::{Dependency, NodeId, check_scratch_room};
 
 use crate::error::Result;
@@ -297,7 +298,7 @@ impl StagingFile {
         for (_, file) in Self::list(directory)? {
             remove_if_present(&file.path)?;
         }
-        Ok(flush_directory(directory)?)
+        Ok(sync_directory(directory)?)
     }
 }
 
@@ -311,7 +312,7 @@ impl UnflushedFile {
         let directory = self.0.parent().expect("it is in a directory");
         let opened = File::options().write(true).open(&self.0);
         let flushed = opened.and_then(|file| file.sync_data());
-        if let Err(error) = flushed.and_then(|()| flush_directory(directory)) {
+        if let Err(error) = flushed.and_then(|()| sync_directory(directory)) {
             tracing::debug!(path = %self.0.display(), %error, "could not flush a staging file");
         }
     }
@@ -380,8 +381,4 @@ pub(crate) fn remove_if_present(path: &Path) -> io::Result<()> {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
         outcome => outcome,
     }
-}
-
-pub(crate) fn flush_directory(directory: &Path) -> io::Result<()> {
-    File::open(directory)?.sync_all()
 }

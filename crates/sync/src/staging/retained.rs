@@ -21,12 +21,13 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use siding_platform::files::sync_directory;
 use siding_store::{NodeId, check_scratch_room};
 
 use crate::error::Result;
 use crate::proto::codec::{ByteReader, Put, seal, unseal};
 use crate::proto::manifest::{Cursor, Manifest, Token};
-use crate::staging::files::{flush_directory, remove_if_present};
+use crate::staging::files::remove_if_present;
 use crate::staging::inbox::ABANDON_AFTER;
 
 const EXTENSION: &str = "sent";
@@ -316,7 +317,7 @@ impl Retained {
         check_scratch_room(&self.path, 0, bytes.len())?;
         file.write_all(&bytes)?;
         file.sync_data()?;
-        Ok(flush_directory(
+        Ok(sync_directory(
             self.path.parent().expect("it is in a directory"),
         )?)
     }

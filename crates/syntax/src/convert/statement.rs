@@ -244,9 +244,15 @@ fn fetch(fetch: &nodes::FetchStmt) -> Statement {
         nodes::FetchDirection::FETCH_ABSOLUTE => FetchDirection::Absolute,
         _ => FetchDirection::Relative,
     };
+    // ALL is the largest `long`, which has 32 bits on Windows.
+    #[allow(clippy::useless_conversion, reason = "it is of use on Windows")]
+    let count = match fetch.how_many {
+        std::ffi::c_long::MAX => i64::MAX,
+        count => count.into(),
+    };
     Statement::Fetch {
         cursor: text(fetch.portalname()),
-        direction: direction(fetch.how_many),
+        direction: direction(count),
         discard: fetch.ismove,
     }
 }

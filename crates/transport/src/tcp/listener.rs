@@ -7,12 +7,11 @@
 use std::collections::{HashMap, VecDeque};
 use std::io;
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
-use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use rustix::process::{Resource, getrlimit};
+use siding_platform::sockets::share_of_descriptors_below;
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
@@ -105,9 +104,8 @@ struct Acceptor {
 
 /// Whether `stream` has one of the last eighth of the process's file descriptors, which are for the store. Callers and
 /// SQL clients are each kept well below that, but not the two together.
-fn takes_spare_descriptor(stream: &impl AsRawFd) -> bool {
-    let limit = getrlimit(Resource::Nofile).current;
-    limit.is_some_and(|limit| stream.as_raw_fd() as u64 >= limit - limit / 8)
+fn takes_spare_descriptor(stream: &tokio::net::TcpStream) -> bool {
+    share_of_descriptors_below(stream) >= 7.0 / 8.0
 }
 
 impl Acceptor {

@@ -187,13 +187,13 @@ impl Numeric {
     fn ln_estimate(&self) -> Result<f64> {
         let offset = self.abs().subtract(&Self::ONE)?.to_f64();
         if offset.abs() < 0.5 {
-            return Ok(offset.ln_1p());
+            return Ok(libm::log1p(offset));
         }
         let digits = self.digits();
         let leading: f64 = format!("0.{}", &digits[..digits.len().min(17)])
             .parse()
             .expect("digits make a float");
-        Ok(leading.ln() + f64::from(self.exponent() + 1) * LN_10)
+        Ok(libm::log(leading) + f64::from(self.exponent() + 1) * LN_10)
     }
 
     /// About the power of ten of the logarithm's first digit.
@@ -201,7 +201,7 @@ impl Numeric {
         if (Self::new(9, 1)..=Self::new(11, 1)).contains(self) {
             return Ok(self.subtract(&Self::ONE)?.exponent());
         }
-        Ok(self.ln_estimate()?.abs().log10() as i32)
+        Ok(libm::log10(self.ln_estimate()?.abs()) as i32)
     }
 
     pub(crate) fn power(&self, exponent: &Self) -> Result<Self> {
@@ -218,7 +218,7 @@ impl Numeric {
             );
         }
         if !self.is_finite() || !exponent.is_finite() {
-            return Self::from_float(self.to_f64().powf(exponent.to_f64()), 1);
+            return Self::from_float(libm::pow(self.to_f64(), exponent.to_f64()), 1);
         }
         let whole = exponent
             .to_i64()

@@ -1,12 +1,14 @@
 //! The thread that indexes the history, keeps it within `--history-days` and `--history-mb`, and logs mass deletes.
 //! It also keeps the cuts for steps within their limits.
 
-use std::sync::{Arc, mpsc};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
 use siding_store::{HistoryKeeper, Store};
 use siding_tables::MassDelete;
+
+use crate::chore::Chore;
 
 /// How long the thread waits after it has looked, which bounds how often it wakes.
 const PAUSE: Duration = Duration::from_secs(1);
@@ -14,36 +16,29 @@ const PAUSE: Duration = Duration::from_secs(1);
 const IDLE_PAUSE: Duration = Duration::from_secs(3600);
 
 /// Starts the thread. No row may have been written in this run.
-pub fn start(store: &Arc<Store>) -> Result<()> {
+pub fn start(store: &Arc<Store>) -> Result<Chore> {
     // A full or damaged disk is reported by the store itself.
     if let Err(error) = store.begin_history() {
         tracing::debug!(%error, "could not begin the history");
     }
-    let (wake, changes) = mpsc::sync_channel(1);
-    store.listen(move |_| _ = wake.try_send(()));
-    let (store, earlier) = (store.clone(), store.snapshot().mass_deletes());
-    let work = move || {
+    let earlier = store.snapshot().mass_deletes();
+    Chore::follow_changes("history", store, move |store, bell| {
         let mut keeper = HistoryKeeper::default();
         let mut logged = earlier.clone().unwrap_or_default();
-        loop {
-            if let Err(error) = log_mass_deletes(&store, &mut logged) {
+        while !bell.is_stopped() {
+            if let Err(error) = log_mass_deletes(store, &mut logged) {
                 tracing::debug!(%error, "could not look for mass deletes");
             }
-            if let Err(error) = keeper.tidy(&store) {
+            if let Err(error) = keeper.tidy(store) {
                 tracing::debug!(%error, "could not tidy the history");
             }
             if let Err(error) = store.trim_cuts() {
                 tracing::debug!(%error, "could not trim the cuts");
             }
-            std::thread::sleep(PAUSE);
-            _ = changes.recv_timeout(IDLE_PAUSE);
+            bell.pause(PAUSE);
+            bell.wait(IDLE_PAUSE);
         }
-    };
-    std::thread::Builder::new()
-        .name("history".into())
-        .stack_size(siding_store::STACK_BYTES)
-        .spawn(move || siding_store::restart_after_panics(&work))?;
-    Ok(())
+    })
 }
 
 fn log_mass_deletes(

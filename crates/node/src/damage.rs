@@ -8,23 +8,16 @@
 //! While writes fail, reads go on. If they still fail once the disk is good, the node restarts too, as PostgreSQL does after a
 //! failed fsync: only the files can then tell what was written. So it does, once, if compaction is about to fill the disk.
 
-use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
-use std::process::Command;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, mpsc};
+use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use siding_members::Membership;
 use siding_net::{CopyProgress, Network};
 use siding_store::{Error, Store, Writing};
-use signal_hook::iterator::Handle;
 
-use crate::opening::open_store;
+use crate::chore::{Bell, Chore};
 
-const SALVAGE_CACHE_BYTES: usize = 256 << 20;
 /// A database up to this size is read through at every start, in under a second. A larger one waits for the daily scrub.
 const READ_AT_START_BYTES: u64 = 64 << 20;
 const TROUBLE_INTERVAL: Duration = Duration::from_millis(100);
@@ -40,25 +33,19 @@ const ANSWER_TIME: Duration = Duration::from_millis(500);
 const FIRST_RECHECK_PAUSE: Duration = Duration::from_secs(5);
 const LONGEST_RECHECK_PAUSE: Duration = Duration::from_secs(24 * 3600);
 
-#[derive(clap::Args)]
-pub struct Options {
-    /// The node's folder.
-    #[arg(long, env = "SIDING_DATA")]
-    data: PathBuf,
-}
-
-/// Closes `stop` when the node should restart, for a new copy or to take writes again. The flag tells that from other reasons to stop.
-pub fn watch(store: &Arc<Store>, network: &Arc<Network>, stop: Handle) -> Result<Arc<AtomicBool>> {
-    let should_restart = Arc::new(AtomicBool::new(false));
-    let (store, network, flag) = (store.clone(), network.clone(), should_restart.clone());
-    std::thread::Builder::new()
-        .name("damage".into())
-        .spawn(move || {
-            siding_store::restart_after_panics(|| wait_until_a_restart_helps(&store, &network));
-            flag.store(true, Ordering::SeqCst);
-            stop.close();
-        })?;
-    Ok(should_restart)
+/// Calls `restart` when the node should restart, for a new copy or to take writes again.
+pub fn watch(
+    store: &Arc<Store>,
+    network: &Arc<Network>,
+    restart: impl Fn() + Send + 'static,
+) -> Result<Chore> {
+    let (store, network) = (store.clone(), network.clone());
+    Chore::start("damage", move |bell| {
+        wait_until_a_restart_helps(&store, &network, bell);
+        if !bell.is_stopped() {
+            restart();
+        }
+    })
 }
 
 /// Looks now and then whether damage was only a read that failed once. The pauses double, since each look may read everything.
@@ -127,9 +114,9 @@ impl CopyWatch {
     }
 }
 
-fn wait_until_a_restart_helps(store: &Arc<Store>, network: &Network) {
-    let (started, (alarm, alarms)) = (Instant::now(), mpsc::channel());
-    store.on_trouble(move || _ = alarm.send(()));
+fn wait_until_a_restart_helps(store: &Arc<Store>, network: &Network, bell: &Bell) {
+    let (started, alarm) = (Instant::now(), bell.clone());
+    store.on_trouble(move || alarm.ring());
     if store.bytes_on_disk() <= READ_AT_START_BYTES {
         // The store itself takes notice of what these find.
         _ = store.recheck_damage();
@@ -139,7 +126,7 @@ fn wait_until_a_restart_helps(store: &Arc<Store>, network: &Network) {
     let mut copy = CopyWatch::new();
     let mut has_tried_alone = false;
     let (mut has_told, mut stuck_since) = (false, None);
-    loop {
+    while !bell.is_stopped() {
         if store.is_damaged() && !std::mem::replace(&mut has_told, true) {
             tracing::error!(
                 "a file of the database is damaged. The node will fetch a new copy as soon as a peer with all of its scopes is \
@@ -197,11 +184,11 @@ fn wait_until_a_restart_helps(store: &Arc<Store>, network: &Network) {
                 stuck_since = None;
                 if !store.is_damaged() && !is_mending && !may_be_whole {
                     has_told = false;
-                    _ = alarms.recv();
+                    bell.wait(Duration::MAX);
                 }
             }
         }
-        std::thread::sleep(TROUBLE_INTERVAL);
+        bell.pause(TROUBLE_INTERVAL);
     }
 }
 
@@ -217,80 +204,17 @@ fn offer_salvage(store: &Store, network: &Network) {
     }
 }
 
-/// A node that cannot even start for damage has nothing to lose by setting its database aside. Returns any other error.
-pub fn after_failed_start(store: &Store, error: anyhow::Error) -> anyhow::Error {
+/// A node that cannot even start for damage has nothing to lose by setting its database aside. Returns `error` unless another start may help.
+pub fn prepare_another_start(store: &Store, error: anyhow::Error) -> Result<()> {
     if !store.is_damaged()
         || !format!("{error:#}").contains(&Error::Damaged(String::new()).to_string())
     {
-        return error;
+        return Err(error);
     }
     tracing::error!("{error:#}");
     if store.is_newly_damaged() {
         // The start may not need the damaged part at all. The next one has compaction off, and will show that.
-        return restart();
+        return Ok(());
     }
-    store.condemn().map_or(error, |()| restart())
-}
-
-/// Starts this program again in the same process, so that whoever supervises it sees no exit. Returns only if it cannot.
-pub fn restart() -> anyhow::Error {
-    tracing::info!("restarting, to open the database anew");
-    let mut arguments = std::env::args_os();
-    // After an upgrade the running program's file is gone, and the name that it was started by leads to the new one.
-    let name = arguments.next().unwrap_or_default();
-    let program = std::env::current_exe()
-        .ok()
-        .filter(|program| program.exists())
-        .unwrap_or_else(|| name.clone().into());
-    anyhow::Error::from(Command::new(program).arg0(name).args(arguments).exec())
-        .context("could not restart; start the node again")
-}
-
-/// `siding salvage`.
-pub fn salvage(options: &Options) -> Result<()> {
-    ensure!(
-        options.data.join("LOCK").exists() || options.data.join("rows").exists(),
-        "{} is not a node's folder",
-        options.data.display()
-    );
-    let store_options = siding_store::Options {
-        cache_bytes: SALVAGE_CACHE_BYTES,
-        ..Default::default()
-    };
-    let mut store = open_store(&options.data, store_options.clone())?;
-    if !store.needs_salvage() {
-        eprintln!("Reading every row...");
-        let checked = store.check(&store.snapshot(), |_| ());
-        if !matches!(checked, Err(Error::Damaged(_))) {
-            checked?;
-            store.recheck_damage()?;
-            match store.scrub_blobs()? {
-                0 => println!("No file is damaged, and nothing was changed."),
-                count => println!(
-                    "Every row is sound, but {count} large values are damaged. The node fetches them from any peer \
-                     that has them, and siding.check() lists them. What is left of them is in blobs/*/*.damaged."
-                ),
-            }
-            return Ok(());
-        }
-        store.condemn()?;
-        drop(store);
-        store = open_store(&options.data, store_options.clone())?;
-    }
-    eprintln!("Copying what can be read...");
-    // A store that has lost its settings is in no fleet, and takes itself for a depot.
-    Membership::new(Arc::clone(&store)).restore_enrolment()?;
-    siding_net::note_salvaged(&store)?;
-    let salvaged = store.salvage_alone()?;
-    println!(
-        "Kept {} rows. At least {} could not be read.",
-        salvaged.rows, salvaged.unreadable
-    );
-    if salvaged.has_losses {
-        println!("What is or may be lost is listed in siding.conflicts as incomplete.");
-    }
-    println!(
-        "The damaged files are still in the folder, under salvaged-*. Delete them when you are content."
-    );
-    Ok(())
+    store.condemn().map_err(|_| error)
 }

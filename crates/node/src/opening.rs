@@ -4,7 +4,6 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use rustix::fs::Mode;
 use siding_store::Store;
 use siding_tables::Database;
 
@@ -14,15 +13,9 @@ pub fn open_store(folder: &Path, options: siding_store::Options) -> Result<Arc<S
         "the restore into {} did not finish; run it again",
         folder.display()
     );
-    keep_files_private();
     Ok(Arc::new(Store::open(
         folder,
         options,
         Database::empty_schema(),
     )?))
-}
-
-/// A node's folder may have been made by someone else, and open to all. The logins are among its rows.
-pub fn keep_files_private() {
-    rustix::process::umask(Mode::RWXG | Mode::RWXO);
 }

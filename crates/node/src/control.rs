@@ -1,8 +1,6 @@
 //! How `siding status`, `backup` and `seed` reach the node that is running in a folder.
 //!
-//! It is a Unix socket, so it needs no password and works while the node refuses logins. Only the node's own user and root
-//! are answered, and they could read the folder anyway. The socket has an abstract name, made from the folder's inode: a
-//! file would be left behind by a crash, and trip up the programs that copy a folder.
+//! The channel needs no password, and works while the node refuses logins. Only those who could read the folder anyway are answered.
 //!
 //! ```text
 //! to the node     | a Request in JSON | newline |
@@ -11,18 +9,18 @@
 //! ```
 
 use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
-use std::os::linux::net::SocketAddrExt;
-use std::os::unix::fs::MetadataExt;
-use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
+use std::net::Shutdown;
 use std::path::Path;
-use std::sync::Arc;
-use std::thread;
+use std::sync::{Arc, Weak};
+use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
-use rustix::net::sockopt::socket_peercred;
+use anyhow::{Context, Result, anyhow, bail};
 use serde::{Deserialize, Serialize};
 use siding_backup::Shelf;
+use siding_platform::control::{Listener, Socket, Stream, connect};
+use siding_platform::sockets::Waker;
+use siding_platform::{Unreached, accept_until_woken};
 use siding_store::BlobId;
 
 /// A reader that takes nothing for this long is given up, since a backup keeps old data on disk while it runs.
@@ -68,7 +66,7 @@ enum Reply {
 
 /// The node's end of one request. What is written to it is the output.
 #[derive(Clone, Copy)]
-pub struct Answer<'a>(&'a UnixStream);
+pub(crate) struct Answer<'a>(&'a Stream);
 
 impl Answer<'_> {
     pub fn progress(self, done: u64, total: u64) -> Result<()> {
@@ -148,45 +146,57 @@ fn line(message: &impl Serialize) -> Vec<u8> {
     line
 }
 
-fn address(folder: &Path) -> io::Result<SocketAddr> {
-    let found = folder.metadata()?;
-    SocketAddr::from_abstract_name(format!("siding/{}/{}", found.dev(), found.ino()))
+type Answerer = dyn Fn(Request, Answer) -> Result<()> + Send + Sync;
+
+/// Requests are answered until this is dropped, which cuts off those that are under way.
+pub(crate) struct Listening {
+    stop: Arc<Waker>,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl Drop for Listening {
+    fn drop(&mut self) {
+        self.stop.wake();
+        _ = self.thread.take().map(JoinHandle::join);
+    }
 }
 
 /// Answers each request on a thread of its own.
-pub fn listen(
-    folder: &Path,
-    answer: impl Fn(Request, Answer) -> Result<()> + Send + Sync + 'static,
-) -> Result<()> {
-    let (listener, answer) = (
-        UnixListener::bind_addr(&address(folder)?)?,
-        Arc::new(answer),
-    );
-    thread::Builder::new()
-        .name("control".into())
-        .spawn(move || {
-            loop {
-                let Ok((stream, _)) = listener.accept() else {
-                    thread::sleep(Duration::from_millis(100));
-                    continue;
-                };
-                if socket_peercred(&stream).is_ok_and(|caller| {
-                    caller.uid.is_root() || caller.uid == rustix::process::geteuid()
-                }) {
-                    let answer = answer.clone();
-                    let worker = thread::Builder::new()
-                        .name("control".into())
-                        .stack_size(siding_store::STACK_BYTES);
-                    _ = worker.spawn(move || serve(&stream, &*answer));
-                }
-            }
-        })?;
-    Ok(())
+pub(crate) fn listen(folder: &Path, answer: Arc<Answerer>) -> Result<Listening> {
+    let (listener, stop) = (Arc::new(Listener::bind(folder)?), Arc::new(Waker::new()?));
+    let (thread, stopped) = (thread::Builder::new().name("control".into()), stop.clone());
+    let thread = Some(thread.spawn(move || accept(&listener, &answer, &stopped))?);
+    Ok(Listening { stop, thread })
 }
 
-fn serve(stream: &UnixStream, answer: &dyn Fn(Request, Answer) -> Result<()>) -> io::Result<()> {
+fn accept(listener: &Arc<Listener>, answer: &Arc<Answerer>, stop: &Waker) {
+    let mut open = Vec::<Weak<Stream>>::new();
+    while let Some(accepted) =
+        accept_until_woken(&listener.socket, Socket::accept, stop).transpose()
+    {
+        let Ok((stream, _)) = accepted else {
+            thread::sleep(Duration::from_millis(100));
+            continue;
+        };
+        let (listener, stream, answer) = (listener.clone(), Arc::new(stream), answer.clone());
+        open.retain(|stream| stream.strong_count() > 0);
+        open.push(Arc::downgrade(&stream));
+        let worker = thread::Builder::new()
+            .name("control".into())
+            .stack_size(siding_store::STACK_BYTES);
+        _ = worker.spawn(move || serve(listener, &stream, &*answer));
+    }
+    for stream in open.iter().filter_map(Weak::upgrade) {
+        _ = stream.shutdown(Shutdown::Both);
+    }
+}
+
+fn serve(listener: Arc<Listener>, stream: &Stream, answer: &Answerer) -> io::Result<()> {
     stream.set_read_timeout(Some(PATIENCE))?;
     stream.set_write_timeout(Some(PATIENCE))?;
+    if !listener.admits(stream) {
+        return Ok(());
+    }
     let mut request = String::new();
     BufReader::new(stream).read_line(&mut request)?;
     let request = serde_json::from_str(&request)
@@ -204,20 +214,15 @@ pub fn ask(
     mut progress: impl FnMut(u64, u64),
 ) -> Result<()> {
     let place = folder.display();
-    let address = address(folder)
-        .with_context(|| format!("could not look at {place}; --data names a node's folder"))?;
-    let mut stream = UnixStream::connect_addr(&address)
-        .map_err(|_| anyhow!("no node is running in {place}; start it, or check --data"))?;
-    // Anybody can take an abstract name, and must not get to pass their own bytes off as a backup.
-    let (node, own) = (socket_peercred(&stream)?.uid, rustix::process::geteuid());
-    ensure!(
-        node.is_root() || node.as_raw() == folder.metadata()?.uid() || node == own,
-        "no node is running in {place}"
-    );
-    ensure!(
-        own.is_root() || own == node,
-        "the node in {place} answers only its own user and root; try sudo"
-    );
+    let mut stream = connect(folder).map_err(|reason| match reason {
+        Unreached::NoFolder(error) => {
+            anyhow!("could not look at {place}; --data names a node's folder: {error}")
+        }
+        Unreached::NoNode => anyhow!("no node is running in {place}; start it, or check --data"),
+        Unreached::OtherUser => {
+            anyhow!("the node in {place} answers only its own user and root; try sudo")
+        }
+    })?;
     stream.write_all(&line(request))?;
 
     let (mut replies, mut out) = (BufReader::new(stream), BufWriter::new(out));

@@ -1,0 +1,88 @@
+//! The node's side of `siding backup` and `siding seed`.
+
+use anyhow::{Result, ensure};
+use siding_backup::{Contents, Shelf, Values};
+use siding_members::Scopes;
+use siding_net::Network;
+use siding_store::{BlobId, Store};
+
+use crate::control::Answer;
+
+/// Writes a backup, or a seed with these scopes.
+pub fn answer(
+    store: &Store,
+    network: &Network,
+    seed: Option<Vec<String>>,
+    has_blobs_apart: bool,
+    answer: Answer,
+) -> Result<()> {
+    network.readiness().map_err(anyhow::Error::msg)?;
+    let name = network.membership().roster().name(store.node())?;
+    let is_backup = seed.is_none();
+    let kind = if is_backup { "backup" } else { "seed" };
+    let contents = seed.map_or(Contents::Backup, |scopes| {
+        Contents::Seed((!scopes.is_empty()).then(|| Scopes::only(scopes).holdings()))
+    });
+    let save = || {
+        let mut shelf = answer;
+        let values = Values {
+            exchange: network.blobs(),
+            shelf: has_blobs_apart.then_some(&mut shelf as &mut dyn Shelf),
+            recall: &mut |id, is_needed| answer.recall(id, is_needed),
+        };
+        let progress = &mut |done, total| answer.progress(done, total);
+        let saved = siding_backup::save(store, &name, contents, answer, values, progress)?;
+        // Authors let go of an attachment on the word of a backup, so one into a pipe does not count.
+        if answer.keep()? && is_backup {
+            let has_blob = |id| !saved.lacking.contains(&id);
+            // A full disk is no reason to fail a backup. The authors only keep their copies longer.
+            if let Err(error) = siding_net::note_backed_up(store, &saved.snapshot, &has_blob) {
+                tracing::warn!(%error, hint = "check the disk", "could not record which attachments are backed up");
+            }
+            if let Err(error) = network.note_backup() {
+                tracing::warn!(%error, hint = "check the disk", "could not record that a backup was made");
+            }
+        }
+        anyhow::Ok((saved.lacking.len(), saved.missing))
+    };
+    match save() {
+        Ok((large_values_elsewhere, missing)) => {
+            tracing::info!(
+                kind,
+                large_values_elsewhere,
+                "wrote a file of this node's rows"
+            );
+            if large_values_elsewhere > 0 {
+                answer.warn(format!("{large_values_elsewhere} large values are left out, since they are not on this node or are damaged. siding.attachments and siding.check() show which."))?;
+            }
+            ensure!(
+                missing.is_empty(),
+                "the {kind} was written and can be restored, but {} No earlier backup beside it and no connected peer had a sound copy. \
+                 Connect a node that has them, write them again, or overwrite them.",
+                describe_missing(&missing)
+            );
+            Ok(())
+        }
+        Err(error) => {
+            tracing::warn!(kind, %error, "could not write a file of this node's rows; run the command again");
+            Err(error)
+        }
+    }
+}
+
+/// The end of a sentence about a file that lacks these large values.
+pub fn describe_missing(missing: &[BlobId]) -> String {
+    const NAMED_MAX: usize = 5;
+    let row_id = |id: &BlobId| format!("{:032x}", id.row.row.0);
+    let rows = Vec::from_iter(missing.iter().take(NAMED_MAX).map(row_id));
+    let more = if missing.len() > NAMED_MAX {
+        ", ..."
+    } else {
+        ""
+    };
+    format!(
+        "it lacks {} large values that the node should have had, which were missing or damaged (_row_id {}{more}).",
+        missing.len(),
+        rows.join(", ")
+    )
+}

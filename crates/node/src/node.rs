@@ -1,0 +1,190 @@
+//! A node's life: one run after another, each on a store that is opened anew.
+//!
+//! A run ends when the node is stopped, when it fails, or when `damage.rs` finds that a restart would help. The next can begin only
+//! once every thread of the last has let go of the store, since that is what frees the folder.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail};
+use parking_lot::{Condvar, Mutex};
+use siding_net::Network;
+use siding_store::Store;
+
+use crate::configuration::{check_tls_options, network_config, store_options};
+use crate::damage;
+use crate::login::Password;
+use crate::opening::open_store;
+use crate::parts::{Parts, Ports};
+use crate::settings::Settings;
+
+const RELEASE_INTERVAL: Duration = Duration::from_millis(2);
+const RELEASE_PATIENCE: Duration = Duration::from_secs(10);
+
+/// One thread [runs](Node::run) it, and any other may steer it.
+pub struct Node {
+    settings: Settings,
+    password: Password,
+    shared: Arc<Shared>,
+}
+
+#[derive(Default)]
+struct Shared {
+    state: Mutex<State>,
+    changed: Condvar,
+}
+
+#[derive(Default)]
+struct State {
+    should_stop: bool,
+    /// The process is about to end, which frees the folder at once.
+    is_exiting: bool,
+    should_restart: bool,
+    failure: Option<String>,
+    is_suspended: bool,
+    /// That of the present run.
+    network: Option<Arc<Network>>,
+}
+
+impl Shared {
+    fn change(&self, change: impl FnOnce(&mut State)) {
+        change(&mut self.state.lock());
+        self.changed.notify_all();
+    }
+}
+
+impl Node {
+    pub fn new(settings: Settings, password: Password) -> Self {
+        Self {
+            settings,
+            password,
+            shared: Arc::default(),
+        }
+    }
+
+    /// Runs the node until it is stopped or fails. The thread needs a stack of [`STACK_BYTES`](crate::STACK_BYTES).
+    ///
+    /// `on_start` is given the address for SQL clients each time that the node has started. It may still be catching up then.
+    pub fn run(&self, on_start: impl Fn(SocketAddr)) -> Result<()> {
+        // Whatever can be refused without touching the folder comes first.
+        network_config(&self.settings)?.check()?;
+        check_tls_options(&self.settings)?;
+        let ports = Ports::bind(&self.settings)?;
+        loop {
+            let store = open_store(&self.settings.data, store_options(&self.settings))?;
+            let outcome = match self.start(&store, &ports) {
+                Ok(parts) => {
+                    let outcome = self.serve(&store, &parts, ports.sql.local_addr()?, &on_start);
+                    drop(parts);
+                    store.close();
+                    outcome
+                }
+                Err(error) => damage::prepare_another_start(&store, error),
+            };
+            self.release(store);
+            outcome?;
+            if self.shared.state.lock().should_stop {
+                tracing::info!("stopped");
+                return Ok(());
+            }
+            tracing::info!("restarting, to open the database anew");
+        }
+    }
+
+    /// Has [`Node::run`] return once the folder is free. A large merge that is under way is finished first.
+    pub fn stop(&self) {
+        self.shared.change(|state| state.should_stop = true);
+    }
+
+    /// Has [`Node::run`] return without waiting for that. Threads may still be at work then, so the process must end at once.
+    pub fn stop_for_exit(&self) {
+        self.shared
+            .change(|state| (state.should_stop, state.is_exiting) = (true, true));
+    }
+
+    /// While it is suspended, a node neither calls nor answers peers. It serves SQL as ever.
+    pub fn set_suspended(&self, is_suspended: bool) {
+        let mut state = self.shared.state.lock();
+        state.is_suspended = is_suspended;
+        if let Some(network) = &state.network {
+            network.set_suspended(is_suspended);
+        }
+    }
+
+    /// Calls every absent peer at once.
+    pub fn sync_now(&self) {
+        if let Some(network) = &self.shared.state.lock().network {
+            network.sync_now();
+        }
+    }
+
+    fn start(&self, store: &Arc<Store>, ports: &Ports) -> Result<Parts> {
+        let mut config = network_config(&self.settings)?;
+        config.is_suspended = self.shared.state.lock().is_suspended;
+        Parts::start(store, config, &self.settings, &self.password, ports)
+    }
+
+    /// Returns when this run should end.
+    fn serve(
+        &self,
+        store: &Arc<Store>,
+        parts: &Parts,
+        sql: SocketAddr,
+        on_start: impl Fn(SocketAddr),
+    ) -> Result<()> {
+        let (network, settings) = (&parts.network, &self.settings);
+        let give_up = |prefix: &'static str| {
+            let shared = self.shared.clone();
+            move |reason| {
+                shared.change(|state| _ = state.failure.get_or_insert(format!("{prefix}{reason}")))
+            }
+        };
+        network.on_failed_join(give_up("could not join the fleet: "));
+        network.on_breakdown(give_up(""));
+        let shared = self.shared.clone();
+        let restart = move || shared.change(|state| state.should_restart = true);
+        let _watch = damage::watch(store, network, restart)?;
+        self.shared.change(|state| {
+            // It may have changed during the start.
+            network.set_suspended(state.is_suspended);
+            state.network = Some(network.clone());
+        });
+
+        let sync = network.local_address().map(tracing::field::display);
+        let version = env!("CARGO_PKG_VERSION");
+        tracing::info!(version, name = settings.name, data = %settings.data.display(), %sql, sync, "started");
+        on_start(sql);
+
+        let mut state = self.shared.state.lock();
+        let goes_on =
+            |it: &mut State| !it.should_stop && !it.should_restart && it.failure.is_none();
+        self.shared.changed.wait_while(&mut state, goes_on);
+        (state.network, state.should_restart) = (None, false);
+        let failure = state.failure.take();
+        drop(state);
+        tracing::info!("stopping");
+        match failure {
+            Some(reason) => bail!(reason),
+            None => Ok(()),
+        }
+    }
+
+    /// Waits until the folder is free, unless the process is ending.
+    fn release(&self, store: Arc<Store>) {
+        if self.shared.state.lock().is_exiting {
+            // Dropping it would wait for RocksDB's threads.
+            return std::mem::forget(store);
+        }
+        let (hold, mut warn_at) = (store.hold(), Some(Instant::now() + RELEASE_PATIENCE));
+        drop(store);
+        while !hold.is_released() && !self.shared.state.lock().is_exiting {
+            if warn_at.take_if(|at| *at < Instant::now()).is_some() {
+                tracing::warn!(
+                    "waiting for work that is under way to end, in order to close the database"
+                );
+            }
+            std::thread::sleep(RELEASE_INTERVAL);
+        }
+    }
+}

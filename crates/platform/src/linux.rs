@@ -1,0 +1,9 @@
+//! Linux.
+
+pub mod control;
+pub mod events;
+pub mod files;
+pub mod machine;
+mod page_cache;
+pub mod process;
+pub mod sockets;

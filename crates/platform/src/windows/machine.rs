@@ -1,0 +1,47 @@
+//! Facts about the machine.
+
+use windows_sys::Win32::System::SystemInformation::{
+    ComputerNameDnsHostname, GetComputerNameExW, GlobalMemoryStatusEx, MEMORYSTATUSEX,
+};
+
+use super::checked;
+
+/// For a system that does not say how much memory it has.
+const IF_UNKNOWN: usize = 4 << 30;
+
+pub fn host_name() -> String {
+    let (mut name, mut length) = ([0; 256], 256);
+    // SAFETY: `length` is that of `name`.
+    let found = checked(unsafe {
+        GetComputerNameExW(ComputerNameDnsHostname, name.as_mut_ptr(), &mut length)
+    });
+    found.map_or("localhost".into(), |()| {
+        String::from_utf16_lossy(&name[..length as usize])
+    })
+}
+
+/// Windows documents none, so every crash counts as a power cut.
+pub fn boot_id() -> Option<u128> {
+    None
+}
+
+pub fn open_file_limit() -> Option<u64> {
+    None
+}
+
+pub fn file_size_limit() -> Option<u64> {
+    None
+}
+
+pub fn memory() -> usize {
+    let mut status = MEMORYSTATUSEX {
+        dwLength: size_of::<MEMORYSTATUSEX>() as u32,
+        ..Default::default()
+    };
+    // SAFETY: `status` has its own length, and outlives the call.
+    checked(unsafe { GlobalMemoryStatusEx(&mut status) })
+        .map_or(IF_UNKNOWN, |()| status.ullTotalPhys as usize)
+}
+
+/// Windows interrupts no thread.
+pub fn block_signals_on_this_thread() {}
