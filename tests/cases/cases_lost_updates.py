@@ -315,6 +315,80 @@ def archived_entries_are_ended_by_a_node_that_is_months_late(f):
     f.expect((got := answer(depot, notes)) == expected, f"kept: {got}")
 
 
+ITEMS = "SELECT split_part(siding.fingerprint('1'), '-', 2)::int"
+TOMBSTONES = "SELECT coalesce(max(tombstones), 0)::int FROM siding.collection"
+
+
+def clutter(f, tablet, ids):
+    """Leaves enough marks in these rows that they will be dropped."""
+    for run in range(20):
+        tablet.stop()
+        tablet.start().rows(f"UPDATE defects SET note = 'run {run}' WHERE id IN ({ids})")
+    f.sync(tablet)
+
+
+def tidied_until(depot, condition):
+    """A depot tidies only after a write."""
+    return until(lambda: depot.rows("UPDATE defects SET safe = NOT safe WHERE id = 3 RETURNING id") and condition(), 90, 0.5)
+
+
+@case("wrong", "PROM-304")
+def restored_depot_archives_entries_that_had_been_ended(f):
+    """The mark that ended one has been dropped, and another's row collected. The depot first meets a tablet that has missed as much."""
+    depot, tablet = f.pair(*DEFECTS, "INSERT INTO defects SELECT generate_series(4, 5), 1", flags=["--collect-every-ms", "100"])
+    elsewhere = f.add("elsewhere", [depot], (3,))
+    race(f, depot, tablet, "UPDATE defects SET note = 'typo'", "UPDATE defects SET note = 'ok'")
+    back_up(f, depot)
+    tablet.run(["SELECT siding.dismiss_update(_row_id) FROM defects WHERE id = 1", "DELETE FROM defects WHERE id = 4"])
+    clutter(f, tablet, 1)
+    comes_to(f, "set-up", tablet, TOMBSTONES, [("0",)])
+    days_later(31, depot, tablet, elsewhere)
+    f.require(tidied_until(depot, lambda: tablet.one(ITEMS) < 10 and not answer(tablet, LOST)), "set-up: the marks were not dropped")
+
+    tablet.stop()
+    restore(f, depot)
+    before = depot.one("SELECT siding.fingerprint('1')")
+    f.require(tidied_until(depot, lambda: depot.one("SELECT siding.fingerprint('1')") != before), "set-up: nothing was archived")
+    tablet.start()
+    f.sync()
+    comes_to(f, "exact", depot, LOST_IDS, [("5",)], 30)
+    status = subprocess.run([f.opts.bin, "status", "--json", "--data", depot.dir], capture_output=True, check=True)
+    f.expect(json.loads(status.stdout)["lost_updates"] == 1, "counted: the status has other entries than the list")
+    f.agree([depot, tablet], ["SELECT siding.fingerprint('1')"])
+
+
+@case("held")
+def entries_that_a_restored_depot_archives_again_stay_listed(f):
+    """Their stubs have been dropped or collected, so the tablet cannot tell them from those that were ended. The other depot can."""
+    flags = ["--collect-every-ms", "100"]
+    depot, tablet = f.pair(*DEFECTS, "INSERT INTO defects SELECT generate_series(4, 5), 1", flags=flags)
+    other, elsewhere = f.add("other", [depot], flags=flags), f.add("elsewhere", [depot], (3,))
+    race(f, depot, tablet, "UPDATE defects SET note = 'typo'", "UPDATE defects SET note = 'ok'")
+    back_up(f, depot)
+    tablet.rows("SELECT siding.dismiss_update(_row_id) FROM defects WHERE id = 5")
+    clutter(f, tablet, "1, 5")
+    days_later(31, depot, tablet, other, elsewhere)
+    comes_to(f, "set-up", tablet, LOST, [])
+    clutter(f, tablet, 1)
+    tablet.rows("DELETE FROM defects WHERE id = 4")
+    days_later(70, depot, tablet, other, elsewhere)
+    is_forgotten = tidied_until(depot, lambda: tablet.one(ITEMS) <= 6 and not any(it.one(TOMBSTONES) for it in (tablet, other)))
+    f.require(is_forgotten, f"set-up: {tablet.one(ITEMS)} items")
+    f.sync()
+
+    for node in tablet, other:
+        node.stop()
+    restore(f, depot)
+    before = depot.one("SELECT siding.fingerprint('1')")
+    f.require(tidied_until(depot, lambda: depot.one("SELECT siding.fingerprint('1')") != before), "set-up: nothing was archived")
+    tablet.start()
+    comes_to(f, "withdrawn", depot, LOST, [], 30)
+    other.start()
+    for node in depot, other:
+        comes_to(f, "kept", node, LOST_IDS, [("1 4",)], 30)
+    f.agree([depot, other], ["SELECT siding.fingerprint()", LOST])
+
+
 @by_hand("it only measures, for a comparison with another --bin")
 @case("held")
 def ten_weeks_of_seven_mates(f):

@@ -16,8 +16,16 @@
 //! ```
 //!
 //! The number sees to it that no author uses one twice.
+//!
+//! A depot that has missed the end of a value may archive it, and cannot know. So a stub says where its value was, and
+//! any node that has had that dot and has no trace of it answers that the stub is [stale](stale_stubs).
+//!
+//! ```text
+//! | the tag of the value's scope: 2 | its dot's writer, xor its author: varint | its position: varint |
+//! ```
 
-use crate::document::edit::Role;
+use crate::bytes::{Reader, put_varint};
+use crate::document::edit::{Edit, Role, ScopeTag};
 use crate::document::{Cell, CellValue, Document, find};
 use crate::ids::{ColumnId, ScopeId, WriterId, digest};
 use crate::stamp::{Dot, HybridTimestamp, Version};
@@ -52,6 +60,24 @@ impl Document {
             }
         }
         sum
+    }
+
+    /// The stubs of `old`, an earlier state of this row, that have since been dropped or collected. Both wait for every
+    /// member, so none of those found them stale.
+    pub fn stubs_upheld_since<'a>(&self, old: &'a Self) -> impl Iterator<Item = &'a Cell> {
+        old.rivals().iter().filter(|stub| {
+            let scope = stub.scope;
+            let has_gone = || {
+                let mut cells = self.all_cells_in(scope);
+                !cells.any(|it| it.column == stub.column && it.compare_edits(stub).is_some())
+            };
+            // A dropper that had no stub waited for nobody.
+            let has_waited = || {
+                self.dropped_stubs(scope) != old.dropped_stubs(scope)
+                    || self.cell_in(scope, ColumnId::LOCATION).is_none()
+            };
+            stub.role() == Some(Role::Archived) && has_waited() && has_gone()
+        })
     }
 
     /// Whether `cell` is a mark that the fragment in `scope` would drop.
@@ -158,19 +184,91 @@ pub fn renewed_marks<E>(
             }
         }
     }
-    let renew = |mark: &Cell| {
-        let cells = stored.cells().iter().chain(change.cells());
-        let latest = cells.map(|it| it.version.time.peak()).fold(0, u64::max);
-        Cell {
-            version: Version {
-                time: HybridTimestamp::at(latest.saturating_add(1)),
-                author: WriterId::MIN,
-            },
-            place: Dot::PENDING,
-            ..mark.clone()
-        }
-    };
+    let renew = |mark| renewed(mark, stored, change);
     Ok(unheard.into_iter().map(renew).collect())
+}
+
+/// A form of `mark` that is too late for either document to drop.
+fn renewed(mark: &Cell, stored: &Document, change: &Document) -> Cell {
+    let cells = stored.cells().iter().chain(change.cells());
+    let latest = cells.map(|it| it.version.time.peak()).fold(0, u64::max);
+    Cell {
+        version: Version {
+            time: HybridTimestamp::at(latest.saturating_add(1)),
+            author: WriterId::MIN,
+        },
+        place: Dot::PENDING,
+        ..mark.clone()
+    }
+}
+
+/// The value of the stub of `edit`.
+pub fn stub_value(edit: &Cell) -> CellValue {
+    let author = edit.edit.expect("only edits are archived").author;
+    let mut bytes = ScopeTag::of(edit.scope).0.get().to_be_bytes().to_vec();
+    put_varint(&mut bytes, edit.place.writer.0 ^ author.0);
+    put_varint(&mut bytes, edit.place.position);
+    CellValue::from_slice(&bytes)
+}
+
+/// The dot of the value that `stub` stands for, unless that was in another scope.
+fn dot_of_archived(stub: &Cell) -> Option<Dot> {
+    let author = stub.edit.filter(|it| it.role == Role::Archived)?.author;
+    let tag = ScopeTag::of(stub.scope).0.get().to_be_bytes();
+    let mut reader = Reader(stub.value.strip_prefix(&tag)?);
+    let writer = WriterId(reader.varint()? ^ author.0);
+    Some(Dot::new(writer, reader.varint()?))
+}
+
+/// The [stale](Role::Stale) forms of the new stubs in `change` whose edits this node has had, and has since forgotten:
+/// the mark or stub that replaced each has been dropped, or its row has been collected. `has_had` tells the dots that this
+/// node's heads cover.
+pub fn stale_stubs<E>(
+    stored: &Document,
+    change: &Document,
+    mut has_had: impl FnMut(ScopeId, Dot) -> Result<bool, E>,
+) -> Result<Vec<Cell>, E> {
+    let mut stale = Vec::new();
+    for stub in change.rivals() {
+        let (scope, Some(dot)) = (stub.scope, dot_of_archived(stub)) else {
+            continue;
+        };
+        let may_have_forgotten = stored.marks_dropped_until(scope).is_some()
+            || stored.cell_in(scope, ColumnId::LOCATION).is_none();
+        if may_have_forgotten
+            && !has_trace_of(stored, stub)
+            && has_had(scope, dot)?
+            && !has_had(scope, stub.place)?
+        {
+            let role = Role::Stale;
+            stale.push(Cell {
+                value: CellValue::new(),
+                edit: stub.edit.map(|edit| Edit { role, ..edit }),
+                ..renewed(stub, stored, change)
+            });
+        }
+    }
+    Ok(stale)
+}
+
+/// Whether `row` has the edit that `stub` stands for, or knows what became of it. The erasure by which repair takes a
+/// forgotten value from a peer is no such knowledge.
+fn has_trace_of(row: &Document, stub: &Cell) -> bool {
+    let may_be_repairs = |cell: &Cell| {
+        let delete = row.cell_in(cell.scope, ColumnId::DELETED);
+        let is_its_conversion =
+            |it: &Cell| it.version.sources().skip(1).any(|it| it == cell.version);
+        cell.erased
+            && !cell.is_mark()
+            && !row.is_withdrawal(cell)
+            && delete.is_none_or(|it| it.place != cell.place)
+            && !row
+                .proven_cells()
+                .any(|it| it.is_edit_with_value() && is_its_conversion(it))
+    };
+    row.all_cells().any(|cell| {
+        cell.column == stub.column && cell.compare_edits(stub).is_some() && !may_be_repairs(cell)
+    })
 }
 
 /// Erasures of the edits in `change` that a dropped mark of `stored` had ended. `has_had` tells the cells that this node's

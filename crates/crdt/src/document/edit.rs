@@ -36,6 +36,9 @@ pub enum Role {
     /// A *stub*: the mark of one lost value that the depots keep apart from its row. It has that edit's own range, and is
     /// ended by whatever would have ended the edit.
     Archived = 4,
+    /// A stub that a node got after it had [forgotten](crate::marks::stale_stubs) the edit. So the value had been ended
+    /// before this archiving, or else archived once already.
+    Stale = 5,
 }
 
 impl Role {
@@ -47,6 +50,7 @@ impl Role {
             Self::LostRepeat,
             Self::Mark,
             Self::Archived,
+            Self::Stale,
         ];
         roles.get(usize::from(number)).copied()
     }
@@ -159,13 +163,19 @@ impl Cell {
     /// Whether it only ends other edits.
     #[inline]
     pub fn is_mark(&self) -> bool {
-        matches!(self.role(), Some(Role::Mark | Role::Archived))
+        matches!(self.role(), Some(Role::Mark | Role::Archived | Role::Stale))
     }
 
-    /// See [`Role::Archived`].
+    /// See [`Role::Archived`] and [`Role::Stale`].
     #[inline]
     pub fn is_stub(&self) -> bool {
-        self.role() == Some(Role::Archived)
+        matches!(self.role(), Some(Role::Archived | Role::Stale))
+    }
+
+    /// Whether the two are one edit, be it as its value, its erasure or its stub.
+    pub fn is_form_of(&self, other: &Self) -> bool {
+        let range = |cell: &Self| cell.edit.map(|it| (it.author, it.first, it.last));
+        self.column == other.column && range(self) == range(other)
     }
 
     /// Whether it is an edit that still has its value.

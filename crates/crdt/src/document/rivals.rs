@@ -204,9 +204,8 @@ impl Document {
     }
 
     fn stubs_of(&self, edit: &Cell) -> impl Iterator<Item = &Cell> {
-        let range = |cell: &Cell| cell.edit.map(|it| (it.author, it.first, it.last));
-        let is_its = move |it: &&Cell| it.column == edit.column && range(it) == range(edit);
-        self.proven_cells().filter(|it| it.is_stub()).filter(is_its)
+        self.proven_cells()
+            .filter(|it| it.role() == Some(Role::Archived) && it.is_form_of(edit))
     }
 
     /// Whether somebody has ended the `archived` edit before hearing that it had left this row.

@@ -96,7 +96,9 @@ impl Store {
         let (_turns, lock) = shared.lock_all();
         let now = shared.snapshot();
         let mut placer = Placer::new(shared.writers.read().origin(Size::Small), now.clone());
-        let (mut out, mut count) = (Rewriter::new(Writes::default(), now.fleet(), None), 0);
+        // The schema notes the stubs that go with their rows.
+        let notes = Some(&shared.note_numbers);
+        let (mut out, mut count) = (Rewriter::new(Writes::default(), now.fleet(), notes), 0);
         let period = last_writes::period(&now)?;
         let mut plainly_deleted = Vec::new();
         // They are read again, since a late update may have come.

@@ -1,6 +1,7 @@
 //! Giving a local update its [edits](Edit), and the marks that end what it has knowingly replaced.
 
-use siding_crdt::{Cell, Document, Edit, Role, ScopeTag, WriterId};
+use siding_crdt::marks::stub_value;
+use siding_crdt::{Cell, CellValue, Document, Edit, Role, ScopeTag, WriterId};
 use smallvec::SmallVec;
 
 /// How an update gives a cell its value.
@@ -134,6 +135,10 @@ impl<'a> Editor<'a> {
             }
             cells.push(Cell {
                 column: run[0].column,
+                value: match role {
+                    Role::Archived => stub_value(run[0]),
+                    _ => CellValue::new(),
+                },
                 edit: Some(Edit {
                     last: edit(run[run.len() - 1]).last,
                     role,

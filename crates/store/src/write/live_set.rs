@@ -682,13 +682,15 @@ impl<'a> Sieve<'a> {
         change: &mut Document,
     ) -> Result<()> {
         self.sift_cells(key, stored, change)?;
+        for stub in marks::stale_stubs(stored, change, |scope, dot| self.has_had(scope, dot))? {
+            change.join_cell(stub);
+        }
         last_writes::judge_late_writes(self.snapshot, key, stored, change)?;
         last_writes::judge_late_delete(self.snapshot, key, stored, change)?;
         if let Some(mark) = join_epitaphs(stored, change) {
             change.join_cell(mark);
         }
-        let has_had =
-            |cell: &Cell| -> Result<bool> { Ok(!self.is_new(cell)? && !self.may_be_in_hole(cell)) };
+        let has_had = |cell: &Cell| self.has_had(cell.scope, cell.place);
         for erasure in marks::erasures_of_replaced(stored, change, has_had)? {
             change.join_cell(erasure);
         }
@@ -771,10 +773,14 @@ impl<'a> Sieve<'a> {
         self.expose_copy(change)
     }
 
-    /// Whether a salvage may have lost this cell, here or where this node had its rows from.
-    fn may_be_in_hole(&self, cell: &Cell) -> bool {
-        let holes = self.snapshot.holes(cell.scope);
-        holes.map_or(true, |holes| holes.contains(cell.scope, cell.place))
+    /// Whether this node has had what was at `dot`, or something that replaced it. A salvage may have lost what is in a
+    /// hole, here or where this node had its rows from.
+    fn has_had(&mut self, scope: ScopeId, dot: Dot) -> Result<bool> {
+        if dot == Dot::PENDING || dot.position > self.head(scope, dot.writer)?.0 {
+            return Ok(false);
+        }
+        let holes = self.snapshot.holes(scope);
+        Ok(holes.is_ok_and(|holes| !holes.contains(scope, dot)))
     }
 
     /// What lists the late writes of a collected row with its key, if `change` has the row as it was.

@@ -6,9 +6,14 @@
 //! Each value leaves a [stub](Role::Archived) in its row. A node that has not heard of that may still replace or dismiss the
 //! value, and the row then [says so](Document::has_ended_archived).
 //!
+//! A depot that has missed the end of a value archives it all the same, and some node then finds its stub
+//! [stale](Role::Stale). That node cannot tell whether the value was ended, or archived once before. So the archive records
+//! which values have had a stub that every member let stand, and withdraws a stale value unless it is one of those.
+//!
 //! ```text
 //! each lost value's own cell    its bytes, or none once it has been ended
 //! HEADER                        a `Header`, in postcard's format
+//! a `Verdict` | a value's cell   one byte, if some stub of that value has had that verdict
 //! ```
 
 use serde::{Deserialize, Serialize};
@@ -30,6 +35,20 @@ pub(crate) const TABLE: TableId = TableId(28);
 /// No column is stored in this cell.
 const HEADER: ColumnId = ColumnId(1 << 28);
 const LOCATION: Location = Location::of(ScopeId::DEPOTS);
+
+/// What has become of a value's stub. The numbers are stored.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Verdict {
+    /// See [`Document::stubs_upheld_since`].
+    Upheld = 1,
+    Stale = 2,
+}
+
+impl Verdict {
+    fn column_for(self, value: &Cell) -> ColumnId {
+        ColumnId(HEADER.0 * self as u32 + value.column.0)
+    }
+}
 
 #[derive(Serialize, Deserialize)]
 struct Header {
@@ -59,9 +78,15 @@ impl Header {
     }
 }
 
-/// The user's row that a row of the archive is about, unless its entry has been ended.
-pub(crate) fn subject(document: &Document) -> Option<RowKey> {
-    Some(Header::of(document)?.row)
+/// The user's row that the archive's row `key` is about, unless its entry has been ended, and whether that is withdrawn.
+pub(crate) fn subject(key: RowKey, document: &Document) -> Option<(RowKey, bool)> {
+    let entry = Archived {
+        key,
+        header: Header::of(document)?,
+        document: document.clone(),
+    };
+    let is_withdrawn = entry.cells().next().is_none();
+    Some((entry.header.row, is_withdrawn))
 }
 
 /// Adds one of the entries of `row`, unless the archive has had it.
@@ -119,6 +144,30 @@ pub(crate) fn end_outdated(
     Ok(())
 }
 
+/// Records the `verdict` on these `stubs` of `row`.
+pub(crate) fn record(
+    stored: &siding_store::Snapshot,
+    (row, verdict): (RowKey, Verdict),
+    stubs: &[Cell],
+    draft: &mut WriteSet,
+) -> Result<()> {
+    for archived in Archived::all(stored, Part::Row(row)) {
+        let entry = archived?;
+        let mut cells = Vec::new();
+        for value in entry.unended() {
+            if stubs.iter().any(|it| it.is_form_of(&value)) && !entry.has(verdict, &value) {
+                cells.push((verdict.column_for(&value), [1]));
+            }
+        }
+        if !cells.is_empty() {
+            draft
+                .update(entry.key, &entry.document, LOCATION, cells)
+                .map_err(from_store)?;
+        }
+    }
+    Ok(())
+}
+
 /// Gives the entries of `table` the new ids of their rows, once those have been inserted anew.
 pub(crate) fn follow_successors(store: &Store, table: Oid) -> Result<()> {
     let stored = store.snapshot();
@@ -159,7 +208,9 @@ impl Archived {
     /// Those that a part of the index leads to.
     pub fn all(stored: &siding_store::Snapshot, part: Part) -> impl Iterator<Item = Result<Self>> {
         index::read(stored, part).filter_map(|pointer| match pointer {
-            Ok((_, Pointer::Archived(key))) => Self::read(stored, key).transpose(),
+            Ok((_, Pointer::Archived(key) | Pointer::Withdrawn(key))) => {
+                Self::read(stored, key).transpose()
+            }
             Ok((_, Pointer::InRow(_))) => None,
             Err(error) => Some(Err(error)),
         })
@@ -175,6 +226,17 @@ impl Archived {
 
     /// The lost values, as edits with the entry's [id](EntryId::of).
     pub fn cells(&self) -> impl Iterator<Item = Cell> {
+        self.unended()
+            .filter(|value| self.has(Verdict::Upheld, value) || !self.has(Verdict::Stale, value))
+    }
+
+    fn has(&self, verdict: Verdict, value: &Cell) -> bool {
+        let bytes = self.document.value(verdict.column_for(value));
+        bytes.is_some_and(|it| !it.is_empty())
+    }
+
+    /// The lost values and the withdrawn ones, which another depot may yet turn out to have upheld.
+    fn unended(&self) -> impl Iterator<Item = Cell> {
         let role = match self.header.is_repeat {
             true => Role::LostRepeat,
             false => Role::Change,
@@ -198,14 +260,16 @@ impl Archived {
 
     /// Ends the values that `is_ended` picks.
     pub fn end(&self, is_ended: impl Fn(&Cell) -> bool, draft: &mut WriteSet) -> Result<()> {
-        let (ended, kept): (Vec<_>, Vec<_>) = self.cells().partition(is_ended);
+        let (ended, kept): (Vec<_>, Vec<_>) = self.unended().partition(is_ended);
         if ended.is_empty() {
             return Ok(());
         }
         let outcome = if kept.is_empty() {
             draft.delete(self.key, &self.document, &[])
         } else {
-            let values = ended.iter().map(|cell| (cell.column, []));
+            // A depot that has missed this may write the value again, and then it must not count as upheld.
+            let columns = |cell: &Cell| [cell.column, Verdict::Upheld.column_for(cell)];
+            let values = ended.iter().flat_map(columns).map(|column| (column, []));
             draft.update(self.key, &self.document, LOCATION, values)
         };
         outcome.map_err(from_store)

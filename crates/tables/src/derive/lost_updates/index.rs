@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! a row:              | PREFIX | table's OID: 4 | row id: 16 |                    | entries: 4 | review: 1 | untidy since: 8 |
-//! an archived entry:  | PREFIX | table's OID: 4 | row id: 16 | its own id: 16 |   -
+//! an archived entry:  | PREFIX | table's OID: 4 | row id: 16 | its own id: 16 |   nothing, or WITHDRAWN
 //! ```
 
 use siding_store::{Derived, Direction, Document, RowId, RowKey};
@@ -67,6 +67,8 @@ pub(crate) enum Pointer {
     InRow(Summary),
     /// The key of a row of the archive.
     Archived(RowKey),
+    /// The same for one whose values had been ended before they were archived.
+    Withdrawn(RowKey),
 }
 
 impl Pointer {
@@ -75,6 +77,7 @@ impl Pointer {
         match self {
             Self::InRow(summary) => summary.entries.into(),
             Self::Archived(_) => 1,
+            Self::Withdrawn(_) => 0,
         }
     }
 }
@@ -103,17 +106,17 @@ pub(crate) fn derive(
 
 /// The same for a row of the archive.
 pub(crate) fn derive_archived(key: RowKey, old: &Document, new: &Document, out: &mut Derived) {
-    let key_for = |document| {
-        let row = archive::subject(document)?;
-        Some([&key_of(row)[..], &key.row.0.to_be_bytes()].concat())
-    };
-    if let Some(key) = key_for(old) {
-        out.delete(&key);
+    let key_for = |row| [&key_of(row)[..], &key.row.0.to_be_bytes()].concat();
+    if let Some((row, _)) = archive::subject(key, old) {
+        out.delete(&key_for(row));
     }
-    if let Some(key) = key_for(new) {
-        out.put(&key, &[]);
+    if let Some((row, is_withdrawn)) = archive::subject(key, new) {
+        out.put(&key_for(row), if is_withdrawn { WITHDRAWN } else { &[] });
     }
 }
+
+/// What the index has for an archived entry whose values are all withdrawn.
+const WITHDRAWN: &[u8] = &[0];
 
 /// The part of the index to read.
 #[derive(Clone, Copy)]
@@ -149,8 +152,10 @@ pub(crate) fn read(
 
 fn decode(key: &[u8], value: &[u8]) -> Option<(RowKey, Pointer)> {
     let (row, archived) = key.get(PREFIX.len()..)?.split_at_checked(RowKey::LEN)?;
+    let in_archive = |id| RowKey::new(archive::TABLE, RowId(u128::from_be_bytes(id)));
     let pointer = match archived.try_into() {
-        Ok(id) => Pointer::Archived(RowKey::new(archive::TABLE, RowId(u128::from_be_bytes(id)))),
+        Ok(id) if value == WITHDRAWN => Pointer::Withdrawn(in_archive(id)),
+        Ok(id) => Pointer::Archived(in_archive(id)),
         Err(_) => Pointer::InRow(Summary::decode(value)?),
     };
     Some((RowKey::from_bytes(row)?, pointer))

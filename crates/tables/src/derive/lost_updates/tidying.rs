@@ -22,6 +22,7 @@ use siding_store::{
 };
 use siding_values::Result;
 
+use super::archive::Verdict;
 use super::index::{self, Part, Pointer};
 use super::{Columns, EntryId, archive, entries};
 use crate::derive::{catalog_of, closing};
@@ -188,12 +189,50 @@ pub(crate) fn note_ended(key: RowKey, old: &Document, new: &Document, out: &mut 
             ..cell.clone()
         });
     }
-    let mut note = [ENDED_TAG, &key.to_bytes()].concat();
+    note_cells(ENDED_TAG, key, cells, out);
+}
+
+/// Each is followed by a row's key, and a record of the stubs with that verdict.
+const UPHELD_TAG: &[u8] = b"h";
+const STALE_TAG: &[u8] = b"z";
+
+/// Notes the stubs that get a verdict as a row goes from `old` to `new`.
+#[inline]
+pub(crate) fn note_verdicts(key: RowKey, old: &Document, new: &Document, out: &mut Derived) {
+    let is_newly_stale =
+        |cell: &&Cell| cell.role() == Some(Role::Stale) && !old.rivals().contains(cell);
+    let stale = Vec::from_iter(new.rivals().iter().filter(is_newly_stale).cloned());
+    let upheld = Vec::from_iter(new.stubs_upheld_since(old).cloned());
+    for (tag, stubs) in [(STALE_TAG, stale), (UPHELD_TAG, upheld)] {
+        if !stubs.is_empty() {
+            note_cells(tag, key, stubs, out);
+        }
+    }
+}
+
+fn note_cells(tag: &[u8], key: RowKey, cells: Vec<Cell>, out: &mut Derived) {
+    let mut note = [tag, &key.to_bytes()].concat();
     Document::from_cells(cells).encode(&mut note);
     out.note(&note);
 }
 
-/// On a full depot, archives and ends the values that `pages` note, unless that has been done.
+/// The cells that `pages` note under `tag`, by row.
+fn noted_cells(pages: &[NotePage], tag: &[u8]) -> Result<BTreeMap<RowKey, Document>> {
+    let mut rows = BTreeMap::<RowKey, Document>::new();
+    for note in pages.iter().flat_map(NotePage::notes) {
+        let parts = note.strip_prefix(tag);
+        if let Some((key, record)) = parts.and_then(|it| it.split_at_checked(RowKey::LEN))
+            && let Some(key) = RowKey::from_bytes(key)
+        {
+            rows.entry(key)
+                .or_default()
+                .join(Document::decode(record).map_err(from_store)?);
+        }
+    }
+    Ok(rows)
+}
+
+/// On a full depot, archives, judges and ends the values that `pages` note, unless that has been done.
 pub(crate) fn archive_noted(store: &Store, pages: &[NotePage]) -> Result<()> {
     let stored = store.snapshot();
     if *stored.holdings() != ScopeSet::Everything {
@@ -212,20 +251,18 @@ pub(crate) fn archive_noted(store: &Store, pages: &[NotePage]) -> Result<()> {
     }
     store.commit(draft).map_err(from_store)?;
 
-    let mut rows = BTreeMap::<RowKey, Document>::new();
-    for note in pages.iter().flat_map(NotePage::notes) {
-        let parts = note.strip_prefix(ENDED_TAG);
-        if let Some((key, record)) = parts.and_then(|it| it.split_at_checked(RowKey::LEN))
-            && let Some(key) = RowKey::from_bytes(key)
-        {
-            rows.entry(key)
-                .or_default()
-                .join(Document::decode(record).map_err(from_store)?);
-        }
-    }
     let stored = store.snapshot();
     let mut draft = new_draft(store, &stored);
-    for (key, row) in &rows {
+    for (tag, verdict) in [(UPHELD_TAG, Verdict::Upheld), (STALE_TAG, Verdict::Stale)] {
+        for (key, stubs) in noted_cells(pages, tag)? {
+            archive::record(&stored, (key, verdict), stubs.rivals(), &mut draft)?;
+        }
+    }
+    store.commit(draft).map_err(from_store)?;
+
+    let stored = store.snapshot();
+    let mut draft = new_draft(store, &stored);
+    for (key, row) in &noted_cells(pages, ENDED_TAG)? {
         archive::end_outdated(&stored, (*key, row), &mut draft)?;
     }
     store.commit(draft).map(drop).map_err(from_store)
