@@ -34,7 +34,15 @@ It is ordinary writes, under the right to change the schema, so that two depots 
 "Nothing has changed since" goes by the cell's version, since an equal value may be somebody's own decision. Going by versions alone would have made it impossible to undo two updates of one column in turn. So a value that an undo has written is compared by value.
 
 Two nodes can delete one row, and each depot has the values under whichever came first. Undoing each on its own depot would have brought the row back twice. The later delete now leaves an entry too, and owns the row.
-If it arrives only after the earlier one has been undone, and is undone as well, a table with no key still gets two copies.
+That was not enough: if it arrived only after the earlier one had been undone, and was undone as well, a table with no key got two copies.
+
+| option | |
+| --- | --- |
+| Ask the history whether an earlier delete of the row was undone | A depot that heard of the later delete first has no entry for the earlier, and entries expire. |
+| Derive the new row's id from the old, so that two copies are one | Once that row is deleted and collected, a second undo brings it back under an id that some nodes still have as dead. |
+| **A record of each row that is put back**, beside those of the transactions | It is committed with the row and travels with the right, so no order of arrival matters. It costs the depots a small row each, for good. |
+
+Undos of different transactions now share records, so a depot's sessions take one lock for all of them. `row_comes_back_once_if_its_second_delete_arrives_during_the_undo` shows why.
 
 ## The feed and the export
 

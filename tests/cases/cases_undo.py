@@ -181,6 +181,46 @@ def row_that_two_nodes_deleted_comes_back_once(f):
         f.expect(got == ((rows, []), (0, []), notes), f"once: {got}")
 
 
+@case("wrong")
+def row_comes_back_once_if_its_second_delete_follows_the_undo(f):
+    """Each tablet's delete arrives after the one before it was undone, on the same depot or on the other."""
+    depot = f.add("depot")
+    depot.run(["CREATE TABLE notes AS SELECT generate_series(0, 3) AS n"])
+    second = f.add("second", [depot])
+    tablets = [f.add(f"tablet{n}", [depot], (1,)) for n in (1, 2, 3)]
+    f.settle()
+    for n, tablet in enumerate(tablets, 1):
+        go_offline(tablet)
+        tablet.rows(f"DELETE FROM notes WHERE n IN (0, {n})")
+    for tablet, undoer, rows in zip(tablets, (depot, second, depot), (2, 1, 1)):
+        tablet.heal()
+        for node in depot, second:
+            f.require(until(lambda it=node, rows=rows: it.one("SELECT count(DISTINCT n) FROM notes") == 4 - rows, 60), "set-up: a delete has not arrived")
+        f.expect((got := undo(undoer, last_id(tablet))) == (rows, []), f"count: {got} for {tablet.name}")
+        for node in depot, second:
+            f.require(until(lambda it=node: it.one("SELECT count(DISTINCT n) FROM notes") == 4, 60), "set-up: an undo has not arrived")
+    f.sync()
+    for node in f.nodes:
+        f.expect((got := node.rows("TABLE notes ORDER BY n")) == [(0,), (1,), (2,), (3,)], f"once: {node.name} has {got}")
+
+
+@case("wrong")
+def row_comes_back_once_if_its_second_delete_arrives_during_the_undo(f):
+    depot, tablet = f.pair("CREATE TABLE notes AS SELECT generate_series(0, 1) AS n")
+    go_offline(tablet)
+    earlier, later = run(depot, "DELETE FROM notes WHERE n = 0"), run(tablet, "DELETE FROM notes")
+    counts = []
+    with connect(depot.port) as conn:
+        conn.execute(f"BEGIN; SELECT siding.undo('{earlier}')")
+        tablet.heal()
+        arrives(f, depot, "SELECT count(*) FROM notes", [("0",)])
+        (session := threading.Thread(target=lambda: counts.append(undo(depot, later)[0]))).start()
+        session.join(2)
+        conn.execute("COMMIT")
+    session.join()
+    f.expect((got := (counts, depot.rows("TABLE notes ORDER BY n"))) == ([1], [(0,), (1,)]), f"once: {got}")
+
+
 @case("loss")
 def undo_brings_large_values_back(f):
     depot, tablet = f.pair(TABLE, SCOPE, ATTACH, flags=PROMPT)

@@ -37,8 +37,12 @@ pub struct Successor {
 impl RowId {
     /// Whether the two are one row's ids, before and after it was given a scope. Any member can make up such an id.
     pub fn is_same_row(self, other: Self) -> bool {
-        let nonce_and_counter = |id: Self| id.0 % (1 << START_SHIFT) / Self::STEP;
-        nonce_and_counter(self) == nonce_and_counter(other)
+        self.nonce_and_counter() == other.nonce_and_counter()
+    }
+
+    /// The part of an id that a row's successors keep.
+    pub fn nonce_and_counter(self) -> u128 {
+        self.0 % (1 << START_SHIFT) / Self::STEP
     }
 
     /// Rows that take as many steps keep their order.

@@ -131,7 +131,7 @@ struct State {
     rescoping: rescoping::Rescoping,
     dismissed: Vec<(Tick, Dismissal)>,
     /// The records of what it has [undone](crate::derive::undone).
-    undone: Vec<(Tick, siding_store::RowKey)>,
+    undone: BTreeMap<siding_store::RowKey, Tick>,
     /// Those whose state the commit must take to other nodes.
     sequences: BTreeSet<Oid>,
     restarts: Vec<(Tick, Oid, Restart)>,
@@ -375,7 +375,7 @@ impl Transaction {
         state.ddl_statements.retain(|ticks| ticks.end <= tick);
         state.sweeps.retain(|(at, _)| *at < tick);
         state.dismissed.retain(|(at, _)| *at < tick);
-        state.undone.retain(|(at, _)| *at < tick);
+        state.undone.retain(|_, at| *at < tick);
         self.reader.dismissed_updates.lock().roll_back(tick);
         state.restarts.retain(|(at, ..)| *at < tick);
         state.timing = savepoint.timing.clone();

@@ -319,7 +319,7 @@ impl Transaction {
             definitions.entry(*oid).or_default().push(change);
         }
         let (mut sweeps, dismissed) = (state.sweeps.clone(), state.dismissed.clone());
-        for (_, record) in &state.undone {
+        for record in state.undone.keys() {
             crate::derive::undone::write(*record, &mut draft)?;
         }
         let may_leave_orphans = state.keeps_notes;

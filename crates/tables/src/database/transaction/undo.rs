@@ -61,8 +61,7 @@ impl Transaction {
         self.hold_schema()?;
         self.note_attempt(Attempt::Rows);
         // The sessions of one depot share its right.
-        let record = undone::key(transaction, None);
-        self.acquire(Subject::Row(record.row), RowLock::Update, Wait::Block)?;
+        self.acquire(Subject::Row(undone::lock()), RowLock::Update, Wait::Block)?;
         let entries = self.entries_to_undo(transaction)?;
         let scopes = BTreeSet::from_iter(entries.iter().map(|entry| Some(entry.scopes.0)));
 
@@ -81,19 +80,25 @@ impl Transaction {
         let warnings = shortfalls.map(|(shortfall, rows)| shortfall.warning(rows));
         self.state.lock().warnings.extend(warnings);
         if rows > 0 {
-            let tick = self.connection.0.take_tick(0);
             for scope in scopes.into_iter().chain([None]) {
-                let key = undone::key(transaction, scope);
-                if !self.has_undone(key)? {
-                    self.state.lock().undone.push((tick, key));
-                }
+                self.record_undone(undone::key(transaction, scope))?;
             }
         }
         Ok(rows)
     }
 
+    /// Tells whether the record is new.
+    fn record_undone(&self, record: RowKey) -> Result<bool> {
+        let is_new = !self.has_undone(record)?;
+        if is_new {
+            let tick = self.connection.0.take_tick(0);
+            self.state.lock().undone.insert(record, tick);
+        }
+        Ok(is_new)
+    }
+
     fn has_undone(&self, record: RowKey) -> Result<bool> {
-        let is_own = self.state.lock().undone.iter().any(|it| it.1 == record);
+        let is_own = self.state.lock().undone.contains_key(&record);
         Ok(is_own || undone::has(&self.latest().stored, record)?)
     }
 
@@ -225,6 +230,9 @@ impl Undo<'_> {
     }
 
     fn insert_again(&mut self, table: &Arc<Table>, delete: &HistoryEntry) -> Result<bool> {
+        if !self.by.record_undone(undone::key_of_restored(delete.key))? {
+            return Ok(false);
+        }
         let mut values = self.old_values(table, delete)?;
         self.by.insert(table, &mut values, self.context)?;
         Ok(true)
