@@ -332,6 +332,15 @@ def tidied_until(depot, condition):
     return until(lambda: depot.rows("UPDATE defects SET safe = NOT safe WHERE id = 3 RETURNING id") and condition(), 90, 0.5)
 
 
+def restore_and_archive(f, depot, elsewhere):
+    """The depot archives nothing until `elsewhere` has confirmed the time."""
+    elsewhere.stop()
+    restore(f, depot)
+    before = depot.one("SELECT siding.fingerprint('1')")
+    elsewhere.start()
+    f.require(tidied_until(depot, lambda: depot.one("SELECT siding.fingerprint('1')") != before), "set-up: nothing was archived")
+
+
 @case("wrong", "PROM-304")
 def restored_depot_archives_entries_that_had_been_ended(f):
     """The mark that ended one has been dropped, and another's row collected. The depot first meets a tablet that has missed as much."""
@@ -346,9 +355,7 @@ def restored_depot_archives_entries_that_had_been_ended(f):
     f.require(tidied_until(depot, lambda: tablet.one(ITEMS) < 10 and not answer(tablet, LOST)), "set-up: the marks were not dropped")
 
     tablet.stop()
-    restore(f, depot)
-    before = depot.one("SELECT siding.fingerprint('1')")
-    f.require(tidied_until(depot, lambda: depot.one("SELECT siding.fingerprint('1')") != before), "set-up: nothing was archived")
+    restore_and_archive(f, depot, elsewhere)
     tablet.start()
     f.sync()
     comes_to(f, "exact", depot, LOST_IDS, [("5",)], 30)
@@ -378,9 +385,7 @@ def entries_that_a_restored_depot_archives_again_stay_listed(f):
 
     for node in tablet, other:
         node.stop()
-    restore(f, depot)
-    before = depot.one("SELECT siding.fingerprint('1')")
-    f.require(tidied_until(depot, lambda: depot.one("SELECT siding.fingerprint('1')") != before), "set-up: nothing was archived")
+    restore_and_archive(f, depot, elsewhere)
     tablet.start()
     comes_to(f, "withdrawn", depot, LOST, [], 30)
     other.start()
