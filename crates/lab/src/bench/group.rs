@@ -15,7 +15,7 @@ use super::arrival::{self, Watcher};
 use super::hosts::{HostOptions, Hosts};
 use super::site::{self, CREWS, Plan, Share, Sharing, Tablet};
 use super::{Options, REGIONS, Report, WEEK, steady_writer};
-use crate::harrowgate::{Crew, Dataset, Digest, Lane, Record, Region, UNSCOPED};
+use crate::harrowgate::{Crew, Dataset, Digest, Lane, Logbook, Record, Region, UNSCOPED};
 use crate::parallel;
 use outcome::Outcome;
 use stragglers::Pace;
@@ -301,7 +301,7 @@ impl<'a> Run<'a> {
         report
     }
 
-    /// The tablets of a region take turns, so that the record knows whose write to a shared row is the latest.
+    /// The tablets of a region work at the same time.
     fn work_offline(
         &self,
         hosts: &Hosts,
@@ -309,26 +309,30 @@ impl<'a> Run<'a> {
             dataset, tablets, ..
         }: &Share,
     ) -> Result<(Digest, Vec<Arrival>)> {
-        let regions = parallel::map(dataset.regions(), parallel::connections() / 2, |region| {
-            let (mut all, mut arrivals) = (Record::default(), Vec::new());
-            for tablet in tablets.iter().filter(|tablet| tablet.region == region) {
-                let record = site::work(
-                    dataset,
-                    &tablet.node,
-                    tablet.number as u64,
-                    region,
-                    self.rows_each,
-                )?;
-                arrivals.push(Arrival {
-                    tablet: tablet.number,
-                    region,
-                    depot: self.plan.depot_of(tablet.number),
-                    queries: record.arrival_queries(),
-                });
-                all.add(record);
-            }
-            Ok((dataset.digest(&all), arrivals))
-        })?;
+        let regions = parallel::map(
+            dataset.regions(),
+            parallel::connections().div_ceil(8),
+            |region| {
+                let crew = Vec::from_iter(tablets.iter().filter(|tablet| tablet.region == region));
+                let logbook = Logbook::default();
+                let records = parallel::map(&crew, crew.len(), |tablet| {
+                    let (node, turn) = (&tablet.node, tablet.number as u64);
+                    site::work_beside(Some(&logbook), dataset, node, turn, region, self.rows_each)
+                })?;
+                let (mut all, mut arrivals) = (Record::default(), Vec::new());
+                for (tablet, record) in crew.iter().zip(records) {
+                    arrivals.push(Arrival {
+                        tablet: tablet.number,
+                        region,
+                        depot: self.plan.depot_of(tablet.number),
+                        queries: record.arrival_queries(),
+                    });
+                    all.add(record);
+                }
+                all.add(logbook.into_record());
+                Ok((dataset.digest(&all), arrivals))
+            },
+        )?;
         parallel::map(tablets, tablets.len(), |tablet| site::settle(&tablet.node))?;
         let (digests, arrivals): (Vec<_>, Vec<_>) = hosts.gather(regions)?.into_iter().unzip();
         Ok((

@@ -15,7 +15,7 @@ use siding_fleet::{Fleet, Link, Node, NodeBuilder, Profile, wait_until};
 
 use super::hosts::Hosts;
 use super::{Options, PATIENCE, REGIONS};
-use crate::harrowgate::{Crew, Dataset, Lane, Record, Region};
+use crate::harrowgate::{Crew, Dataset, Lane, Logbook, Record, Region};
 use crate::parallel;
 use crate::progress::Progress;
 
@@ -397,6 +397,18 @@ pub(super) fn work(
     region: Region,
     rows: u64,
 ) -> Result<Record> {
+    work_beside(None, dataset, node, turn, region, rows)
+}
+
+/// The same, while other nodes that share the `logbook` are changed too.
+pub(super) fn work_beside(
+    logbook: Option<&Logbook>,
+    dataset: &Dataset,
+    node: &Node,
+    turn: u64,
+    region: Region,
+    rows: u64,
+) -> Result<Record> {
     let progress = Progress::start(format!("changing rows on {}", node.name()), rows);
     let records = parallel::map(0..CREWS, CREWS as usize, |number| {
         let mut crew = Crew::new(
@@ -404,7 +416,8 @@ pub(super) fn work(
             turn * CREWS + number,
             region,
             Lane { number, of: CREWS },
-        );
+        )
+        .sharing(logbook);
         crew.work(&mut node.connect()?, (rows + number) / CREWS, &progress)?;
         Ok(crew.into_record())
     })?;

@@ -4,8 +4,9 @@
 //! popular rows scattered through history. A row that is written again is not counted again, so that 300,000 changed
 //! rows are that many different rows, and the repeats come on top.
 //!
-//! Crews that work at the same time keep to different [`Lane`]s, so that the record need not know the order of their
-//! commits. Crews that work one after the other on different nodes do write the same rows, and their writes conflict.
+//! The crews of one node keep to different [`Lane`]s, so that the record need not know the order of their
+//! commits. Crews on different nodes do write the same rows, and their writes conflict. They work one after the other,
+//! or share a [`Logbook`].
 
 use std::collections::BTreeMap;
 use std::fmt::Write;
@@ -21,7 +22,7 @@ use rand_distr::Zipf;
 use super::record::Edit;
 use super::schema::{self, Key, Kind, Table};
 use super::values::{self, Moment};
-use super::{Dataset, NULL, Place, Record, Region, TABLES, UNSCOPED, hash, line};
+use super::{Dataset, Logbook, NULL, Place, Record, Region, TABLES, UNSCOPED, hash, line};
 use crate::progress::Progress;
 
 const ZIPF_EXPONENT: f64 = 0.9;
@@ -45,7 +46,7 @@ impl Lane {
 /// A statement that has not been sent yet. An insert learns its key from the answer.
 enum Statement {
     Insert { table: usize, cells: Vec<String> },
-    Edit,
+    Edit(Place, Edit),
 }
 
 /// One stream of transactions in one region.
@@ -56,6 +57,7 @@ pub struct Crew<'a> {
     lane: Lane,
     /// Its node's earlier work, if a merge may arrive while this crew is working.
     earlier: Option<&'a Record>,
+    logbook: Option<&'a Logbook>,
     random: SmallRng,
     now: Moment,
     tables: WeightedIndex<u64>,
@@ -83,6 +85,7 @@ impl<'a> Crew<'a> {
             region,
             lane,
             earlier: None,
+            logbook: None,
             random: SmallRng::seed_from_u64(hash((dataset.seed, number))),
             now: Moment::in_history(1.0),
             tables: weights(|_| true),
@@ -101,6 +104,11 @@ impl<'a> Crew<'a> {
             earlier: Some(earlier),
             ..self
         }
+    }
+
+    /// Enters its edits in `logbook`, if there is one.
+    pub fn sharing(self, logbook: Option<&'a Logbook>) -> Self {
+        Self { logbook, ..self }
     }
 
     /// What it has committed.
@@ -193,7 +201,16 @@ impl<'a> Crew<'a> {
 
     /// Commits what has been planned, as one transaction.
     pub fn commit(&mut self, client: &mut Client) -> Result<()> {
-        Self::commit_together(client, &mut [self])
+        let Some(logbook) = self.logbook else {
+            return Self::commit_together(client, &mut [self]);
+        };
+        let edits = self.statements.iter().filter_map(|it| match it {
+            Statement::Edit(place, edit) => Some((*place, edit.clone())),
+            Statement::Insert { .. } => None,
+        });
+        logbook.enter(edits.collect(), || {
+            Self::commit_together(client, &mut [self])
+        })
     }
 
     /// Commits what several crews have planned, as one transaction.
@@ -318,7 +335,7 @@ impl<'a> Crew<'a> {
     fn push_edit(&mut self, command: String, place: Place, edit: Edit) {
         self.push(
             format!("{command} WHERE id = '{}'", self.dataset.key(place)),
-            Statement::Edit,
+            Statement::Edit(place, edit.clone()),
         );
         self.record.edit(place, edit);
     }
