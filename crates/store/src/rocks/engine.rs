@@ -30,12 +30,13 @@ use crate::rocks::health::{
 use crate::rocks::log_files::logs;
 use crate::rocks::own_heads::OwnHeads;
 use crate::rocks::packed::Shape;
+use crate::rocks::side_sync::SideSync;
 use crate::rocks::table_file::{Gap, TableFile};
 use crate::rocks::tuning::{
     LEVEL_0_FILES_DUE, Metadata, Pace, Room, caches, engine_options, table_options,
 };
 use crate::rocks::wal_padding::WalPadding;
-use crate::rocks::watermark::{Level, Watermark};
+use crate::rocks::watermark::{Level, Watermark, last_copy};
 use crate::size::Size;
 
 /// With more files than this in level 0 every read is slow, so large publishes let compaction catch up first.
@@ -131,7 +132,12 @@ impl Engine {
         // Naming the one column family gives us the handle that batched reads need.
         let family = || [(rocksdb::DEFAULT_COLUMN_FAMILY_NAME, options.clone())];
         let opened = DB::open_cf_with_opts(&options, &path, family()).map_err(at_opening);
-        let (db, read_only) = match opened.and_then(|db| folder.sync().map(|()| db)) {
+        let complete = |db: DB| {
+            folder.sync()?;
+            apply_last_copy(&db)?;
+            Ok(db)
+        };
+        let (db, read_only) = match opened.and_then(complete) {
             Ok(db) => (db, None),
             Err(error) if error.is_bad_disk() => {
                 crate::rocks::log_files::sync(&path).map_err(|_| error.clone())?;
@@ -250,11 +256,14 @@ impl Engine {
         Ok(true)
     }
 
+    fn check_writable(&self) -> Result<()> {
+        let refusal = self.read_only.as_ref().or(self.unconfirmed.get());
+        refusal.cloned().map_or(Ok(()), Err)
+    }
+
     /// Makes a call that changes the database's files.
     fn change(&self, call: impl FnOnce(&DB) -> Result<(), rocksdb::Error>) -> Result<()> {
-        if let Some(error) = self.read_only.as_ref().or(self.unconfirmed.get()) {
-            return Err(error.clone());
-        }
+        self.check_writable()?;
         call(&self.db)
             .map_err(|error| self.failure(error))
             .inspect_err(|_| self.health.note_failed_write())
@@ -266,7 +275,7 @@ impl Engine {
     /// snapshot, and show this one by accident. So none is taken until the store is opened again, as after a failed fsync of the log.
     fn confirm(
         &self,
-        raise: impl Fn(&mut Watermark, &mut OwnHeads) -> io::Result<()>,
+        mut raise: impl FnMut(&mut Watermark, &mut OwnHeads) -> io::Result<()>,
     ) -> Result<()> {
         let began = Instant::now();
         loop {
@@ -290,20 +299,33 @@ impl Engine {
     pub(crate) fn write(&self, mut writes: Writes) -> Result<()> {
         writes.close_buckets();
         check_room(self.db.path(), writes.batch.size_in_bytes() as u64)?;
-        let mut options = WriteOptions::default();
-        options.set_sync(true);
+        self.check_writable()?;
         let mut wal_padding = self.wal_padding.lock();
         let number = self.logged_writes.load(Ordering::Relaxed) + 1;
         writes.count_as(number);
-        if self.read_only.is_none() {
-            wal_padding.prepare(self.db.path(), writes.batch.size_in_bytes());
-        }
-        let written = self.change(|db| db.write_opt(writes.batch, &options));
+        let bytes = writes.batch.size_in_bytes();
+        let copying = self.watermark.lock().copy_write(number, writes.batch.data());
+        wal_padding.prepare(self.db.path(), bytes);
+        let written = self.change(|db| db.write_opt(writes.batch, &synced()));
         self.pages.note_keys(&writes.changed);
+        let mut copied = copying.map(|sync| sync.and_then(SideSync::finish));
+        if written.is_err() && copied.is_some() {
+            self.confirm(Watermark::withdraw_copy)?;
+        }
         written?;
         self.backlog.add(&writes.loose, Size::Small);
         self.logged_writes.store(number, Ordering::Relaxed);
-        self.confirm(|watermark, note| watermark.confirm_write(number, note))?;
+        self.confirm(|watermark, note| {
+            // A copy that has found the disk full counts only as the first try.
+            if let Some(outcome) = copied.take() {
+                outcome?;
+                watermark.raise(number, note);
+            } else {
+                watermark.confirm_write(number, note)?;
+                watermark.make_room(bytes, note);
+            }
+            Ok(())
+        })?;
         if number.is_multiple_of(ROOM_LOOK_INTERVAL) {
             self.look_at_room();
         }
@@ -612,6 +634,26 @@ impl Writes {
         self.batch.merge(keys::WRITES_ADDED_UP, counting(1));
         self.batch.put(keys::WRITES_STATED, counting(number));
     }
+}
+
+/// Gives the log its last write, if that has reached only the watermark.
+fn apply_last_copy(db: &DB) -> Result<()> {
+    let logged = count_logged_writes(db)?;
+    let Some(copy) = last_copy(db.path()).filter(|copy| copy.number > logged) else {
+        return Ok(());
+    };
+    // A log that has lost what it is known to have had may have lost more than its end.
+    if copy.number > logged + 1 || logged < Level::read(db.path()).writes {
+        return Err(Error::damaged("the end of the log"));
+    }
+    let written = db.write_opt(WriteBatch::from_data(&copy.bytes), &synced());
+    written.map_err(from_rocksdb)
+}
+
+fn synced() -> WriteOptions {
+    let mut options = WriteOptions::default();
+    options.set_sync(true);
+    options
 }
 
 /// How many writes the log has ever had. Fails if some are missing before the last.

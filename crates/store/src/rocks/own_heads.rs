@@ -22,7 +22,7 @@ use siding_crdt::{ScopeId, ScopeSet, Seq, WriterId};
 use siding_platform::files::FileExt;
 use siding_platform::machine::boot_id;
 
-use crate::rocks::watermark::{LEVEL_BYTES, Level};
+use crate::rocks::watermark::{LEVEL_BYTES, Level, last_copy};
 
 pub(crate) const OWN_HEADS: &str = "OWN-HEADS";
 const HEADER_BYTES: usize = LEVEL_BYTES + 28;
@@ -214,17 +214,21 @@ impl OwnHeads {
             .fold(0, u64::wrapping_add);
         // The records are ahead if the node was killed before it could write the header.
         let has_all_records = sum.wrapping_sub(header.sum).cast_signed() >= 0;
-        (has_all_records && header.level.covers(Level::read(rows))).then_some(heads)
+        // A write that only a copy names was acknowledged at most if the power has gone since.
+        let is_current = header.level.covers(Level::read(rows))
+            && (header.is_the_last()
+                || last_copy(rows).is_none_or(|copy| copy.number <= header.level.writes));
+        (has_all_records && is_current).then_some(heads)
     }
 }
 
-fn with_checksum(mut bytes: Vec<u8>) -> Vec<u8> {
+pub(super) fn with_checksum(mut bytes: Vec<u8>) -> Vec<u8> {
     bytes.extend(crc32c::crc32c(&bytes).to_be_bytes());
     bytes
 }
 
 /// `bytes` without the checksum at their end, if that is right.
-fn checked(bytes: &[u8]) -> Option<&[u8]> {
+pub(super) fn checked(bytes: &[u8]) -> Option<&[u8]> {
     let (content, checksum) = bytes.split_last_chunk()?;
     (crc32c::crc32c(content) == u32::from_be_bytes(*checksum)).then_some(content)
 }

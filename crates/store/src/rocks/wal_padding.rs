@@ -18,7 +18,7 @@ use std::fs::File;
 use std::io::{self, Write};
 use std::path::Path;
 
-use crate::rocks::log_files::{BLOCK_BYTES, HEADER_BYTES, logs};
+use crate::rocks::log_files::{BLOCK_BYTES, HEADER_BYTES, SECTOR_BYTES, logs};
 
 /// The most that is laid at once, which one commit has to wait for.
 const STEP_BYTES_MAX: u64 = 512 << 10;
@@ -51,6 +51,10 @@ fn lengthen(rows: &Path) -> io::Result<u64> {
     // A few bytes in a last block would be taken for a record that was cut short.
     let step =
         (length + length.clamp(1, STEP_BYTES_MAX)).next_multiple_of(BLOCK_BYTES as u64) - length;
-    log.write_all(&vec![0; step as usize])?;
+    // Linux caches a large write in large pieces, and an fsync then takes a third longer for each that it touches.
+    let (pages, rest) = (step as usize / SECTOR_BYTES, step as usize % SECTOR_BYTES);
+    for bytes in std::iter::once(rest).chain(std::iter::repeat_n(SECTOR_BYTES, pages)) {
+        log.write_all(&[0; SECTOR_BYTES][..bytes])?;
+    }
     Ok(step)
 }

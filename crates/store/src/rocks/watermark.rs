@@ -4,13 +4,13 @@
 //! ago. After each write we therefore note how far both had got:
 //!
 //! ```text
-//! rows/WATERMARK   | writes to the log: 8 | the list's number: 8 | the list's length: 8 | is ingesting: 1 | checksum: 4 |
+//! rows/WATERMARK   | writes to the log: 8 | the list's number: 8 | the list's length: 8 | capacity << 1, is ingesting: 1 | checksum: 4 |
 //! ```
 //!
-//! A write has failed unless this file has been synced after it, or a power cut could leave a damaged last record looking like an
-//! interrupted one. It only ever names what is on disk already, so an older form of it is just as true. If it cannot be
-//! read, the note of own heads has a copy. A power cut can leave that out of date, and then [nothing tells](is_end_in_doubt)
-//! whether the last commits are there.
+//! A write has failed unless this file has been synced with a level that names it, or with a copy of it (`rocks/write_copies.rs`).
+//! Otherwise a power cut could leave a damaged last record looking like an interrupted one. The level only ever names what is
+//! on disk already, so an older form of it is just as true. If it cannot be read, the note of own heads has it too. A power cut
+//! can leave that out of date, and then [nothing tells](is_end_in_doubt) whether the last commits are there.
 //!
 //! The list is also copied, as far as the watermark, to `rows/SPARE-LIST`. Only the list says in which order ingested files
 //! apply, and a salvage needs that order to tell a deleted row from a live one.
@@ -18,12 +18,15 @@
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use siding_crdt::bytes::Reader;
 use siding_platform::files::{FileExt, may_be_deleted, open_to_sync};
 
 use crate::rocks::log_files::{has_flaw, sound_end};
 use crate::rocks::own_heads::{Header, OwnHeads};
+use crate::rocks::side_sync::{SideSync, SideSyncer};
+use crate::rocks::write_copies::{Capacity, CopiedWrite, WriteCopies};
 
 pub(crate) const WATERMARK: &str = "WATERMARK";
 pub(crate) const SPARE_LIST: &str = "SPARE-LIST";
@@ -37,16 +40,25 @@ pub(crate) struct Level {
     list_length: u64,
     /// Whether an ingestion has begun, and has not succeeded.
     is_ingesting: bool,
+    /// The room for copies that is on disk.
+    capacity: Capacity,
 }
 
 impl Level {
     pub(crate) fn read(rows: &Path) -> Self {
-        let copy = || Some(Header::read(rows)?.level);
-        Self::read_original(rows).or_else(copy).unwrap_or_default()
+        let original = Self::read_original(rows).unwrap_or_default();
+        let noted = Header::read(rows).map(|header| header.level);
+        noted
+            .filter(|noted| noted.covers(original) && is_spoilt(rows))
+            .unwrap_or(original)
     }
 
     fn read_original(rows: &Path) -> Option<Self> {
-        Self::decode(&fs::read(rows.join(WATERMARK)).ok()?)
+        Self::at_front_of(&fs::read(rows.join(WATERMARK)).ok()?)
+    }
+
+    fn at_front_of(file: &[u8]) -> Option<Self> {
+        Self::decode(file.get(..LEVEL_BYTES).unwrap_or(file))
     }
 
     /// Whether this names every write and every edit that `other` does.
@@ -78,12 +90,15 @@ impl Level {
     pub(crate) fn decode(bytes: &[u8]) -> Option<Self> {
         let (numbers, checksum) = bytes.split_last_chunk()?;
         let mut reader = Reader(numbers);
+        let (writes, list_number, list_length) = (reader.u64()?, reader.u64()?, reader.u64()?);
+        // Format 4 lacks it.
+        let [flags] = reader.array().unwrap_or_default();
         let level = Self {
-            writes: reader.u64()?,
-            list_number: reader.u64()?,
-            list_length: reader.u64()?,
-            // Format 4 lacks it.
-            is_ingesting: reader.array() == Some([1]),
+            writes,
+            list_number,
+            list_length,
+            is_ingesting: flags & 1 != 0,
+            capacity: Capacity(flags >> 1),
         };
         (crc32c::crc32c(numbers) == u32::from_be_bytes(*checksum)).then_some(level)
     }
@@ -92,32 +107,46 @@ impl Level {
         let mut bytes = [self.writes, self.list_number, self.list_length]
             .map(u64::to_be_bytes)
             .concat();
-        bytes.push(self.is_ingesting.into());
+        bytes.push(self.capacity.0 << 1 | u8::from(self.is_ingesting));
         bytes.extend(crc32c::crc32c(&bytes).to_be_bytes());
         bytes
     }
 }
 
-/// Whether the watermark cannot be read, and a log or the list of files ends in a spoilt record. A power cut tears only one
-/// write, so that is damage.
+/// Whether some of the watermark cannot be read.
+fn is_spoilt(rows: &Path) -> bool {
+    let file = fs::read(rows.join(WATERMARK)).unwrap_or_default();
+    Level::at_front_of(&file).is_none_or(|level| !level.capacity.is_sound(&file))
+}
+
+/// Whether the watermark is spoilt, and a log or the list of files ends in a spoilt record. A power cut spoils no
+/// watermark, so that is damage.
 pub(crate) fn is_spoilt_with_a_record(rows: &Path) -> bool {
-    Level::read_original(rows).is_none() && has_flaw(rows)
+    is_spoilt(rows) && has_flaw(rows)
 }
 
 /// Whether the database in `rows` may have lost its last commits, with no witness left to say so.
 pub(crate) fn is_end_in_doubt(rows: &Path) -> bool {
     let has_true_copy = || Header::read(rows).is_some_and(Header::is_the_last);
-    Level::read_original(rows).is_none() && (!has_true_copy() || has_flaw(rows))
+    is_spoilt(rows) && (!has_true_copy() || has_flaw(rows))
+}
+
+/// The last write of which the watermark in `rows` has a copy. It may or may not be in the log.
+pub(super) fn last_copy(rows: &Path) -> Option<CopiedWrite> {
+    CopiedWrite::last_in(&fs::read(rows.join(WATERMARK)).ok()?)
 }
 
 pub(crate) struct Watermark {
     rows: PathBuf,
     level: Level,
+    /// `None` unless the level has been written as it is.
     files: Option<Files>,
+    copies: WriteCopies,
+    syncer: SideSyncer,
 }
 
 struct Files {
-    own: File,
+    own: Arc<File>,
     list: File,
     spare_list: File,
 }
@@ -128,6 +157,8 @@ impl Watermark {
             rows,
             level: Level::default(),
             files: None,
+            copies: WriteCopies::default(),
+            syncer: SideSyncer::default(),
         }
     }
 
@@ -142,6 +173,36 @@ impl Watermark {
         self.level.writes = self.level.writes.max(writes);
         let files = self.record(note)?;
         self.files.insert(files).own.sync_data()
+    }
+
+    /// Begins to put on disk a copy of the `write` that the log is about to get. The result is `None` if it has not, and
+    /// the write must then be [confirmed](Self::confirm_write).
+    pub(super) fn copy_write(&mut self, number: u64, write: &[u8]) -> Option<io::Result<SideSync>> {
+        let file = &self.files.as_ref()?.own;
+        // This fsync must also make the copy before it needless.
+        if self.level.writes + 1 != number {
+            return None;
+        }
+        let copied = self.copies.add((file, self.level.capacity), number, write)?;
+        Some(copied.map(|()| self.syncer.begin(file)))
+    }
+
+    /// Sees to it that no start applies the write that was copied last.
+    pub(super) fn withdraw_copy(&mut self, note: &mut OwnHeads) -> io::Result<()> {
+        let files = self.record(note)?;
+        self.copies.withdraw_last(&self.files.insert(files).own)
+    }
+
+    /// Just after a write of this many bytes has been confirmed, makes room to copy its like.
+    pub(super) fn make_room(&mut self, bytes: usize, note: &mut OwnHeads) {
+        let capacity = Capacity::for_write(bytes).filter(|it| *it > self.level.capacity);
+        // If the disk is bad, the next write will say so.
+        if let Some((capacity, files)) = capacity.zip(self.files.as_ref())
+            && let Ok(copies) = WriteCopies::lay_out(&files.own, capacity)
+        {
+            (self.copies, self.level.capacity) = (copies, capacity);
+            self.raise(0, note);
+        }
     }
 
     pub(crate) fn level(&self) -> Level {
@@ -220,7 +281,7 @@ impl Watermark {
                 .open(self.rows.join(name))
         };
         Ok(Files {
-            own: create(WATERMARK)?,
+            own: Arc::new(create(WATERMARK)?),
             list: open_to_sync(list)?,
             spare_list: create(SPARE_LIST)?,
         })
