@@ -219,6 +219,41 @@ def large_commit_is_acknowledged_without_its_watermark(f):
     commit_while_the_watermark_fails(f, 5000)
 
 
+# While the file $FULL exists, only the log finds the disk full.
+FULL_FOR_THE_LOG = r"""
+#define _GNU_SOURCE
+#include <errno.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+ssize_t write(int fd, const void *bytes, size_t count) {
+    char name[64], path[4096] = "";
+    snprintf(name, sizeof name, "/proc/self/fd/%d", fd);
+    if (!access(getenv("FULL"), F_OK) && readlink(name, path, sizeof path - 1) > 0 && strstr(path, "/rows/") && strstr(path, ".log")) return errno = ENOSPC, -1;
+    return syscall(SYS_write, fd, bytes, count);
+}
+"""
+
+
+@case("held", "STORE-21")
+def commit_that_found_the_disk_full_does_not_come_back_from_the_watermark(f):
+    """The watermark gets its copy of a commit before the log refuses it."""
+    depot = f.add("depot")
+    depot.run(READINGS)
+    depot.stop()
+    full = f.dir / "full"
+    depot.env = {"LD_PRELOAD": preloaded(f, FULL_FOR_THE_LOG), "FULL": str(full)}
+    depot.start().rows(insert(1, 50))
+    full.touch()
+    f.require((state := depot.state(insert(51, 51))) == "53100", f"answer: {state or 'success'}")
+    depot.kill()
+    full.unlink()
+    found = depot.start().one("SELECT count(*) FROM readings")
+    f.expect(found == 50 and not listed(depot), f"refused: there are {found} rows, and the list has {listed(depot)}")
+
+
 @case("promise", "SCHEMA-12")
 def sequence_repeats_keys_that_a_repair_has_brought_back(f):
     """A tablet has begun to count through the keys of rows that its depot has lost, when repair brings those. No index begins with the column."""

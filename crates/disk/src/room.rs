@@ -35,11 +35,20 @@ pub fn check_free(path: &Path, bytes: u64) -> Result<()> {
 
 /// See `Store::is_nearly_full`.
 pub fn is_nearly_full(path: &Path) -> bool {
+    size_unless_nearly_full(path).is_err()
+}
+
+/// Both [`is_nearly_full`] and [`disk_size`], with one call of the system.
+pub fn size_unless_nearly_full(path: &Path) -> Result<Option<(u64, u64)>> {
+    let Ok(disk) = disk(path) else {
+        return Ok(None);
+    };
     let are_few = |(free, all): (u64, u64)| free < (all / 20).clamp(1_000, 50_000).min(all / 2);
-    if inodes(path).is_some_and(are_few) {
-        return true;
+    let is_little = |(free, all): (u64, u64)| free < (all / 20).min(1 << 30);
+    if disk.files.is_some_and(are_few) || disk.bytes.is_some_and(is_little) {
+        return Err(Error::DiskFull);
     }
-    disk_size(path).is_some_and(|(free, all)| free < (all / 20).min(1 << 30))
+    Ok(disk.bytes)
 }
 
 /// How many more files can be made, and how many in all. `None` if there is no such limit.

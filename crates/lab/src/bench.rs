@@ -47,7 +47,7 @@ pub use hosts::HostOptions;
 pub use idle::idle;
 pub use kernel_path::PathFault;
 pub use live::live;
-pub use local::{LocalOptions, ReadsOptions, ScanOptions, local, reads, scan};
+pub use local::{LocalOptions, ReadsOptions, ScanOptions, local, reads, scan, writes};
 pub use monday::{MondayOptions, monday};
 pub use photos::{PhotoPatchyOptions, PhotoWeekOptions, photo_patchy, photo_week};
 pub use quiet::quiet;

@@ -97,6 +97,8 @@ enum Command {
     },
     /// One node against PostgreSQL 15: COPY, the application's queries and pgbench.
     Local(Scenario<LocalOptions>),
+    /// One node against PostgreSQL 15: inserts of one row, TPC-B and one large COPY.
+    Writes(Scenario<LocalOptions>),
     /// Filters and sums over more rows than a tablet's cache holds, against PostgreSQL 15.
     Scan(Scenario<bench::ScanOptions>),
     /// Count the keys that small queries read: in large tables, of a hot row, and of a queue.
@@ -227,6 +229,7 @@ fn main() -> Result<()> {
         Command::Sweep(Scenario { options, own }) => plots::sweep(&options, &own)?,
         Command::Plot { folder } => plots::draw_all(&folder)?,
         Command::Local(Scenario { options, own }) => print!("{}", bench::local(&options, &own)?),
+        Command::Writes(Scenario { options, own }) => print!("{}", bench::writes(&options, &own)?),
         Command::Scan(Scenario { options, own }) => print!("{}", bench::scan(&options, &own)?),
         Command::Reads(Scenario { options, own }) => print!("{}", bench::reads(&options, &own)?),
         Command::Monday(Scenario { options, own }) => print!("{}", bench::monday(&options, &own)?),

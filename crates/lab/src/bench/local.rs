@@ -5,19 +5,21 @@
 mod queries;
 mod reads;
 mod scan;
+mod writes;
 
 use std::process::Command;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use postgres::{Client, SimpleQueryMessage};
-use siding_fleet::{Fleet, Postgres};
+use siding_fleet::{Fleet, Node, Postgres};
 
 use super::{Options, PATIENCE, Report, site};
 use crate::harrowgate::{Dataset, Target};
 use queries::Query;
 pub use reads::{ReadsOptions, reads};
 pub use scan::{ScanOptions, scan};
+pub use writes::writes;
 
 const PGBENCH_SCALE: u64 = 10;
 /// Each query is tried on this many keys, whose answers are compared, and then timed on fresh ones.
@@ -37,19 +39,17 @@ pub struct LocalOptions {
     pub cache_mb: u32,
 }
 
+fn start_both(options: &Options, local: &LocalOptions) -> Result<(Node, Postgres)> {
+    let megabytes = local.cache_mb.to_string();
+    let node = Fleet::temporary(&options.binary)?.node("node");
+    let node = node.arguments(["--cache-mb", &megabytes, "--tls", "off"]);
+    let postgres = Postgres::start(&[&format!("shared_buffers={megabytes}MB")])?;
+    Ok((node.patience(PATIENCE).start()?, postgres))
+}
+
 /// Runs `local`. Pairs are (Siding, PostgreSQL).
 pub fn local(options: &Options, local: &LocalOptions) -> Result<Report> {
-    let megabytes = local.cache_mb.to_string();
-    let node = Fleet::temporary(&options.binary)?.node("node").arguments([
-        "--cache-mb",
-        &megabytes,
-        "--tls",
-        "off",
-    ]);
-    let (node, postgres) = (
-        node.patience(PATIENCE).start()?,
-        Postgres::start(&[&format!("shared_buffers={megabytes}MB")])?,
-    );
+    let (node, postgres) = start_both(options, local)?;
     let (urls, dataset) = ([node.url(), postgres.url()], options.dataset());
     let mut speeds = Vec::new();
     let mut record = |name: &str, [ours, theirs]: [f64; 2]| {

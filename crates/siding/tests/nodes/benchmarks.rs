@@ -372,6 +372,16 @@ fn the_application_gets_the_answers_that_postgresql_gives() {
 }
 
 #[test]
+fn writes_leave_the_rows_that_postgresql_has() {
+    let own = LocalOptions {
+        seconds: 1.0,
+        no_pgbench: false,
+        cache_mb: 64,
+    };
+    bench::writes(&options(0.01, 0.01), &own).unwrap();
+}
+
+#[test]
 fn scans_give_postgresqls_answers_however_the_rows_came() {
     let own = bench::ScanOptions {
         rounds: 1,

@@ -30,7 +30,6 @@ use crate::rocks::health::{
 use crate::rocks::log_files::logs;
 use crate::rocks::own_heads::OwnHeads;
 use crate::rocks::packed::Shape;
-use crate::rocks::side_sync::SideSync;
 use crate::rocks::table_file::{Gap, TableFile};
 use crate::rocks::tuning::{
     LEVEL_0_FILES_DUE, Metadata, Pace, Room, caches, engine_options, table_options,
@@ -304,11 +303,14 @@ impl Engine {
         let number = self.logged_writes.load(Ordering::Relaxed) + 1;
         writes.count_as(number);
         let bytes = writes.batch.size_in_bytes();
-        let copying = self.watermark.lock().copy_write(number, writes.batch.data());
+        let copying = self
+            .watermark
+            .lock()
+            .copy_write(number, writes.batch.data());
         wal_padding.prepare(self.db.path(), bytes);
         let written = self.change(|db| db.write_opt(writes.batch, &synced()));
         self.pages.note_keys(&writes.changed);
-        let mut copied = copying.map(|sync| sync.and_then(SideSync::finish));
+        let mut copied = copying.map(|sync| sync?.finish());
         if written.is_err() && copied.is_some() {
             self.confirm(Watermark::withdraw_copy)?;
         }

@@ -177,13 +177,19 @@ impl Watermark {
 
     /// Begins to put on disk a copy of the `write` that the log is about to get. The result is `None` if it has not, and
     /// the write must then be [confirmed](Self::confirm_write).
-    pub(super) fn copy_write(&mut self, number: u64, write: &[u8]) -> Option<io::Result<SideSync>> {
+    pub(super) fn copy_write(
+        &mut self,
+        number: u64,
+        write: &[u8],
+    ) -> Option<io::Result<Arc<SideSync>>> {
         let file = &self.files.as_ref()?.own;
         // This fsync must also make the copy before it needless.
         if self.level.writes + 1 != number {
             return None;
         }
-        let copied = self.copies.add((file, self.level.capacity), number, write)?;
+        let copied = self
+            .copies
+            .add((file, self.level.capacity), number, write)?;
         Some(copied.map(|()| self.syncer.begin(file)))
     }
 

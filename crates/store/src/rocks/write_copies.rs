@@ -148,7 +148,10 @@ fn blank(file: &File, sectors: Range<usize>) -> io::Result<()> {
     const AT_ONCE: usize = PAGE_BYTES / SECTOR_BYTES;
     for first in sectors.clone().step_by(AT_ONCE) {
         let sector = with_checksum(vec![0; LABEL_BYTES + PIECE_BYTES]);
-        file.write_all_at(&sector.repeat(AT_ONCE.min(sectors.end - first)), offset(first))?;
+        file.write_all_at(
+            &sector.repeat(AT_ONCE.min(sectors.end - first)),
+            offset(first),
+        )?;
     }
     Ok(())
 }

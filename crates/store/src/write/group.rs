@@ -9,10 +9,11 @@
 //! One request can fail by itself: it may meet a damaged row, or be too large for what is left of the disk. Nothing of the
 //! group has been written then, so its requests are tried again one by one.
 
-use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::mpsc::{self, SyncSender};
 
-use parking_lot::{Condvar, Mutex, MutexGuard};
+use parking_lot::Mutex;
 use siding_crdt::ScopeSet;
 use siding_disk::{Error, Result};
 
@@ -50,19 +51,22 @@ pub(crate) struct Request {
 /// `None` if the request was put off.
 type Outcome = Result<Option<Receipt>>;
 
+/// What wakes the sender of a request. Each has a channel of its own, so that none wakes in vain or waits for another to wake.
+enum Call {
+    /// Its request is the first of the next group.
+    Lead,
+    Done(Box<Request>, Outcome),
+}
+
 #[derive(Default)]
 struct Waiting {
-    /// Each with its ticket.
-    requests: VecDeque<(u64, Request)>,
-    outcomes: HashMap<u64, (Request, Outcome)>,
-    tickets: u64,
+    requests: VecDeque<(SyncSender<Call>, Request)>,
     has_leader: bool,
 }
 
 #[derive(Default)]
 pub(crate) struct Queue {
     waiting: Mutex<Waiting>,
-    group_done: Condvar,
 }
 
 impl Queue {
@@ -114,41 +118,53 @@ impl Queue {
 
     /// Waits until a group has dealt with `request`.
     fn submit(&self, shared: &Shared, request: Request) -> (Request, Outcome) {
+        let (caller, calls) = mpsc::sync_channel(1);
         let mut waiting = self.waiting.lock();
-        waiting.tickets += 1;
-        let ticket = waiting.tickets;
-        waiting.requests.push_back((ticket, request));
+        waiting.requests.push_back((caller, request));
+        let is_first = !std::mem::replace(&mut waiting.has_leader, true);
+        drop(waiting);
+        if is_first {
+            self.lead(shared);
+        }
         loop {
-            if let Some(outcome) = waiting.outcomes.remove(&ticket) {
-                return outcome;
-            }
-            if waiting.has_leader {
-                self.group_done.wait(&mut waiting);
-            } else {
-                self.lead(shared, &mut waiting);
+            match calls.recv().expect("a leader answers every request") {
+                Call::Lead => self.lead(shared),
+                Call::Done(request, outcome) => return (*request, outcome),
             }
         }
     }
 
-    fn lead(&self, shared: &Shared, waiting: &mut MutexGuard<'_, Waiting>) {
-        let (mut taken, mut rows) = (Vec::new(), 0);
+    fn lead(&self, shared: &Shared) {
+        let (callers, group) = self.take_group();
+        let outcomes = write_group(shared, &group);
+
+        // The next group begins while this one's senders are being woken.
+        let mut waiting = self.waiting.lock();
+        let next_leader = waiting.requests.front().map(|(caller, _)| caller.clone());
+        waiting.has_leader = next_leader.is_some();
+        drop(waiting);
+        if let Some(caller) = next_leader {
+            caller.send(Call::Lead).expect("it waits for its answer");
+        }
+        for (caller, (request, outcome)) in callers.iter().zip(group.into_iter().zip(outcomes)) {
+            let done = Call::Done(Box::new(request), outcome);
+            caller.send(done).expect("it waits for its answer");
+        }
+        shared.announce();
+    }
+
+    fn take_group(&self) -> (Vec<SyncSender<Call>>, Vec<Request>) {
+        let (mut waiting, mut taken, mut rows) = (self.waiting.lock(), Vec::new(), 0);
         while rows < GROUP_ROWS_MAX
-            && let Some((ticket, request)) = waiting.requests.pop_front()
+            && let Some((caller, request)) = waiting.requests.pop_front()
         {
             rows += request.changes.len();
-            taken.push((ticket, request));
+            taken.push((caller, request));
         }
+        drop(waiting);
         // Merges go last, so that no commit changes a row after its rehearsal has been checked.
         taken.sort_by_key(|(_, request)| request.terms.is_merge());
-        let (tickets, group): (Vec<_>, Vec<_>) = taken.into_iter().unzip();
-        waiting.has_leader = true;
-        let outcomes = MutexGuard::unlocked(waiting, || write_group(shared, &group));
-        waiting.has_leader = false;
-        for (ticket, answer) in tickets.into_iter().zip(group.into_iter().zip(outcomes)) {
-            waiting.outcomes.insert(ticket, answer);
-        }
-        self.group_done.notify_all();
-        MutexGuard::unlocked(waiting, || shared.announce());
+        taken.into_iter().unzip()
     }
 }
 

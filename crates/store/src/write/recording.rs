@@ -9,7 +9,7 @@ use std::sync::{Arc, OnceLock};
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use siding_crdt::{BlobId, RowKey, ScopeId, ScopeSet, TableId, Version, WriterId};
-use siding_disk::{Result, disk_size, is_nearly_full};
+use siding_disk::{Result, size_unless_nearly_full};
 
 use crate::history::index::POSTING_BYTES;
 use crate::history::page::Page;
@@ -263,10 +263,10 @@ impl<'a> Recording<'a> {
     /// For a step that begins now.
     fn allowance(&self) -> Allowance {
         let (engine, overdraft) = (&self.shared.engine, &self.shared.steps.overdraft);
-        if is_nearly_full(engine.folder.path()) {
+        let Ok(sizes) = size_unless_nearly_full(engine.folder.path()) else {
             return Allowance::default();
-        }
-        let (free, size) = disk_size(engine.folder.path()).unzip();
+        };
+        let (free, size) = sizes.unzip();
         let disk = Room {
             used: engine.lasting_bytes.load(Ordering::Relaxed),
             free: free.unwrap_or(u64::MAX),
