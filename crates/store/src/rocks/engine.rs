@@ -312,7 +312,7 @@ impl Engine {
         self.pages.note_keys(&writes.changed);
         let mut copied = copying.map(|sync| sync?.finish());
         if written.is_err() && copied.is_some() {
-            self.confirm(Watermark::withdraw_copy)?;
+            self.confirm(|watermark, _| watermark.withdraw_copy())?;
         }
         written?;
         self.backlog.add(&writes.loose, Size::Small);

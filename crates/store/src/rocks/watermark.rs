@@ -193,10 +193,11 @@ impl Watermark {
         Some(copied.map(|()| self.syncer.begin(file)))
     }
 
-    /// Sees to it that no start applies the write that was copied last.
-    pub(super) fn withdraw_copy(&mut self, note: &mut OwnHeads) -> io::Result<()> {
-        let files = self.record(note)?;
-        self.copies.withdraw_last(&self.files.insert(files).own)
+    /// Sees to it that no start applies the write that was copied last. The level stays, since the list may end with an
+    /// ingestion that has failed.
+    pub(super) fn withdraw_copy(&mut self) -> io::Result<()> {
+        let files = self.files.as_ref().ok_or(io::ErrorKind::NotFound)?;
+        self.copies.withdraw_last(&files.own)
     }
 
     /// Just after a write of this many bytes has been confirmed, makes room to copy its like.
