@@ -182,7 +182,9 @@ pub fn erasures_of_replaced<E>(
 ) -> Result<Vec<Cell>, E> {
     let mut erasures = Vec::new();
     for cell in change.proven_cells().filter(|it| it.is_edit_with_value()) {
+        // No mark ends a tally of a living column, so one that is missing has been lost.
         if stored.marks_dropped_until(cell.scope).is_some()
+            && (!cell.is_tally() || stored.cell(cell.column).is_some_and(|it| it.erased))
             && has_had(cell)?
             && is_beaten(cell, stored.cell_in(cell.scope, cell.column))
             && stored.lacks(cell)

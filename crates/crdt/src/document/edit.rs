@@ -36,6 +36,9 @@ pub enum Role {
     /// A *stub*: the mark of one lost value that the depots keep apart from its row. It has that edit's own range, and is
     /// ended by whatever would have ended the edit.
     Archived = 4,
+    /// All that its author has added to a sum. It merges as a change does, but no other author replaces it, and queries
+    /// read it even if it has not won. So a sum needs no merge rule of its own.
+    Tally = 5,
 }
 
 impl Role {
@@ -47,6 +50,7 @@ impl Role {
             Self::LostRepeat,
             Self::Mark,
             Self::Archived,
+            Self::Tally,
         ];
         roles.get(usize::from(number)).copied()
     }
@@ -153,7 +157,7 @@ impl Cell {
     /// Whether a column can show it.
     #[inline]
     pub fn may_win(&self) -> bool {
-        matches!(self.role(), None | Some(Role::Change))
+        matches!(self.role(), None | Some(Role::Change | Role::Tally))
     }
 
     /// Whether it only ends other edits.
@@ -174,10 +178,16 @@ impl Cell {
         !self.erased && self.edit.is_some() && !self.is_mark()
     }
 
-    /// Whether it is a [change](Role::Change) that still has its value.
+    /// Whether it is a [change](Role::Change) or a [tally](Role::Tally) that still has its value.
     #[inline]
     pub fn is_change(&self) -> bool {
-        !self.erased && self.role() == Some(Role::Change)
+        !self.erased && matches!(self.role(), Some(Role::Change | Role::Tally))
+    }
+
+    /// See [`Role::Tally`].
+    #[inline]
+    pub fn is_tally(&self) -> bool {
+        self.role() == Some(Role::Tally)
     }
 
     /// For two cells of one column: `Greater` if this one ends `other`, and `Equal` if they are one write, wherever placed.

@@ -31,6 +31,8 @@ const HAS_AUTHOR: u8 = 2;
 /// On the first stamp only: the row has cells in more than one scope, or unproven ones.
 const HAS_FRAGMENTS: u8 = 4;
 const IS_UNPROVEN: u8 = 8;
+/// On the first stamp only: the row has [tallies](crate::Role::Tally), so queries need its rivals.
+const HAS_TALLIES: u8 = 16;
 
 const ERASED: u64 = 1;
 const SEALED: u64 = 2;
@@ -64,6 +66,9 @@ impl Document {
                 if let Some(edit) = cell.edit {
                     put_varint(out, number);
                     edit.encode(cell.version.author, out);
+                    if cell.is_tally() {
+                        out[start + 2] |= HAS_TALLIES;
+                    }
                 }
             }
             for (cell, index) in self.rivals.iter().zip(of_rivals) {
@@ -188,15 +193,22 @@ impl<'a> Record<'a> {
         }
     }
 
-    /// Unless the row has moved between scopes, or is damaged.
+    /// Whether a sum has to be read from the whole [document](Self::document).
+    #[inline]
+    pub fn has_tallies(self) -> bool {
+        let flags = split(self.0).and_then(|(_, stamps, _)| stamps.first());
+        flags.is_some_and(|flags| flags & HAS_TALLIES != 0)
+    }
+
+    /// Unless the row has moved between scopes, has tallies, or is damaged.
     #[inline]
     fn plain_cells(self) -> Option<Reader<'a>> {
         let (_, stamps, cells) = split(self.0)?;
-        (stamps.first()? & HAS_FRAGMENTS == 0).then_some(cells)
+        (stamps.first()? & (HAS_FRAGMENTS | HAS_TALLIES) == 0).then_some(cells)
     }
 
     /// Each cell's column and value, in the order of their ids, and then `None` if the rest is damaged. A row that has
-    /// moved between scopes must be [visited](Self::visit) instead.
+    /// moved between scopes or has tallies must be [visited](Self::visit) instead.
     #[inline]
     pub fn cells(self) -> Option<impl Iterator<Item = Option<(ColumnId, &'a [u8])>>> {
         let mut cells = self.plain_cells()?;
@@ -206,7 +218,7 @@ impl<'a> Record<'a> {
         }))
     }
 
-    /// The record cut up for a pack, unless it has moved between scopes, is signed or has very many stamps.
+    /// The record cut up for a pack, unless it has moved between scopes, is signed, or has tallies or very many stamps.
     pub fn pieces(self) -> Option<Pieces<'a>> {
         let (_, stamps, _) = split(self.0)?;
         let mut rest = self.plain_cells()?;

@@ -101,6 +101,16 @@ impl Document {
         standing
     }
 
+    /// The latest [tally](Role::Tally) of each author in `column`.
+    pub fn tallies(&self, column: ColumnId) -> SmallVec<[&Cell; 8]> {
+        if self.cell(column).is_none() {
+            return SmallVec::new();
+        }
+        let mut edits = self.standing_edits();
+        edits.retain(|cell| cell.column == column && cell.is_tally() && !cell.erased);
+        edits
+    }
+
     /// The values that somebody gave the row, that it does not show, and that nobody has replaced or dismissed. Each is
     /// *lost* unless its column shows an equal one, which is for the layer above to judge.
     pub fn unshown_edits(&self) -> SmallVec<[&Cell; 8]> {

@@ -528,7 +528,7 @@ impl Effects {
             }
             let set = SetColumns {
                 by_action: &columns,
-                repeated: &[],
+                ..SetColumns::default()
             };
             self.update(host, &writer, &child, &mut new, set)?;
         }

@@ -188,9 +188,12 @@ impl<'p> WriteRows<'p> {
                 let writer = self.writer(Event::Update);
                 let is_done = match &old {
                     Old::Stored(old) => {
+                        let is_same = |at: usize| self.row[at].is_identical(&old.values[at]);
+                        let is_new_sum = |at| old.is_sum(at) && !is_same(at);
                         let set = SetColumns {
                             by_action: &[],
-                            repeated: &self.repeated(shared, columns, &old.values),
+                            repeated: &self.set_unread(shared, columns, is_same),
+                            replaced_sums: &self.set_unread(shared, columns, is_new_sum),
                         };
                         effects(run).update(run.session(), &writer, old, &mut self.row, set)?
                     }
@@ -210,14 +213,14 @@ impl<'p> WriteRows<'p> {
         }
     }
 
-    /// Those of an update's `columns` that have been given their `old` values by an expression which does not read them.
-    fn repeated(
+    /// Those of an update's `columns` that `is_wanted` picks, and whose expressions do not read them.
+    fn set_unread(
         &self,
         shared: &[(Slot, Expr)],
         columns: &[(usize, Expr)],
-        old: &[Value],
+        is_wanted: impl Fn(usize) -> bool,
     ) -> Vec<usize> {
-        let mut repeated = Vec::new();
+        let mut unread = Vec::new();
         for &(position, ref value) in columns {
             let is_own = |slot| slot == self.write.first + position;
             let leads_to_own = |slot| {
@@ -226,11 +229,11 @@ impl<'p> WriteRows<'p> {
                         .iter()
                         .any(|(it, row)| *it == slot && reads_any(row, is_own))
             };
-            if self.row[position].is_identical(&old[position]) && !reads_any(value, leads_to_own) {
-                repeated.push(position);
+            if is_wanted(position) && !reads_any(value, leads_to_own) {
+                unread.push(position);
             }
         }
-        repeated
+        unread
     }
 
     fn insert(&mut self, run: &Run, frame: &mut [Value]) -> Result<bool> {

@@ -54,7 +54,9 @@ transcripts!(
     scope_rules,
     scoping_rows,
     sequences,
-    shared_inputs
+    shared_inputs,
+    sums,
+    together
 );
 
 #[test]
@@ -65,6 +67,11 @@ fn the_examples_of_the_guide_to_conflicts() {
 #[test]
 fn the_examples_of_the_guide_to_lost_updates() {
     run_examples(include_str!("../../../../docs/lost-updates.md"));
+}
+
+#[test]
+fn the_examples_of_the_guide_to_merge_policies() {
+    run_examples(include_str!("../../../../docs/merge-policies.md"));
 }
 
 #[test]

@@ -14,8 +14,6 @@ use crate::names::column_position;
 pub(super) const ROW_ID: usize = 3;
 const ROW_DATA: usize = 4;
 
-const PLANNED_POLICIES: [&str; 3] = ["together", "sum", "sum_or_set"];
-
 pub(super) fn declare(library: &mut Library) {
     for column in ["", "column_name text, "] {
         let signature =
@@ -71,29 +69,16 @@ fn set_merge(call: &Call) -> Result<Value> {
     let position = column
         .map(|name| column_position(&table, name))
         .transpose()?;
-    if position.is_some_and(|it| table.columns[it].generated.is_some()) {
-        bail!(
-            INVALID_PARAMETER_VALUE,
-            "column \"{}\" is generated, so it is never merged",
-            call.text(1)
-        );
-    }
     transaction.note_schema_attempt();
     void(transaction.set_merge(&table, position, policy))
 }
 
 fn policy(name: &str) -> Result<MergePolicy> {
-    let error = match MergePolicy::named(name) {
-        Some(policy) => return Ok(policy),
-        None if PLANNED_POLICIES.contains(&name) => {
-            error!(
-                FEATURE_NOT_SUPPORTED,
-                "merge policy \"{name}\" is not supported"
-            )
-        }
-        None => error!(INVALID_PARAMETER_VALUE, "\"{name}\" is not a merge policy"),
-    };
-    Err(error.with_hint("The policies are latest, review and quiet."))
+    MergePolicy::named(name).ok_or_else(|| {
+        let names = MergePolicy::ALL.map(MergePolicy::name).join(", ");
+        error!(INVALID_PARAMETER_VALUE, "\"{name}\" is not a merge policy")
+            .with_hint(format!("The policies are {names}."))
+    })
 }
 
 /// `siding.dismiss_update(row_id [, written_at])`.

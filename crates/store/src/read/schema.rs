@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use siding_blobs::Blobs;
 use siding_crdt::bytes::put_sized;
-use siding_crdt::{ColumnId, Document, RowKey, TableId, Version};
+use siding_crdt::{Cell, CellValue, ColumnId, Document, RowKey, TableId, Version};
 use siding_disk::Result;
 
 use crate::keys::{self, Sink};
@@ -42,6 +42,11 @@ pub trait Schema: Any + Send + Sync {
     /// The columns that a row of `table` has values for, if only by default. `None` if the table is to have no history.
     fn history_columns(&self, _table: TableId) -> Option<Vec<ColumnId>> {
         Some(Vec::new())
+    }
+
+    /// The columns of `table` to which [tallies](siding_crdt::Role::Tally) are added.
+    fn sums(&self, _table: TableId) -> Vec<Box<dyn Sum>> {
+        Vec::new()
     }
 
     /// The tables whose unchanged rows read differently than under `earlier`, the new and the dropped ones among them.
@@ -111,6 +116,19 @@ pub trait Schema: Any + Send + Sync {
         earlier.derive(key, document, Document::EMPTY, out);
         self.derive(key, Document::EMPTY, document, out);
     }
+}
+
+/// A column whose value is that of its own cell plus some tallies. The store knows no arithmetic, but the history needs the totals.
+pub trait Sum: Send {
+    fn column(&self) -> ColumnId;
+
+    fn tally_column(&self) -> ColumnId;
+
+    /// What the column reads with these cells, as the bytes of one.
+    fn total(&self, base: Option<&Cell>, tallies: &[&Cell]) -> CellValue;
+
+    /// The same before the latest addition of the last of `tallies`.
+    fn total_before_last(&self, base: Option<&Cell>, tallies: &[&Cell]) -> CellValue;
 }
 
 /// A foreign key, as its parent table sees it.

@@ -12,6 +12,10 @@ pub enum Assignment {
     Repeat,
     /// A new value, which vanishes if it loses. It ends every edit of its column.
     Overwrite,
+    /// A change that wins or loses as one with the row's others of this kind.
+    Together,
+    /// The author's new [tally](Role::Tally), which ends only its earlier ones.
+    Tally,
 }
 
 /// Tells whether an edit has the value of another cell of its column, or else the value of a row that has no cell there.
@@ -48,7 +52,8 @@ impl<'a> Editor<'a> {
             }
             let is_replaced = match assignment {
                 Assignment::Overwrite => true,
-                Assignment::Change => {
+                Assignment::Tally => self.own_number(old).is_some(),
+                Assignment::Change | Assignment::Together => {
                     shown.is_some_and(|shown| shown.compare_writes(old).is_eq())
                         || is_same(old, shown)
                         || is_same(old, Some(cell))
@@ -65,7 +70,8 @@ impl<'a> Editor<'a> {
             }
         }
         let role = match assignment {
-            Assignment::Change => Role::Change,
+            Assignment::Change | Assignment::Together => Role::Change,
+            Assignment::Tally => Role::Tally,
             Assignment::Repeat => Role::Repeat,
             Assignment::Overwrite => return,
         };
@@ -83,6 +89,10 @@ impl<'a> Editor<'a> {
             if old.is_stub() || (old.is_edit_with_value() && !ended.any(|it| it.edit == old.edit)) {
                 last_kept = last_kept.max(number);
             }
+        }
+        // A tally includes all of its author's earlier ones, in whatever fragment they have stayed.
+        if role == Role::Tally {
+            last_kept = 0;
         }
         cell.edit = Some(Edit {
             author: self.author,

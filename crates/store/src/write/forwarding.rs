@@ -143,7 +143,7 @@ pub(crate) fn forward(
         sources.extend(sources_of(now, document, replaced)?);
     }
     if informed.contains(&home) {
-        // No query shows a rival, so its copy tears nothing. It needs its source only to count as forwarded at all.
+        // No query shows a rival but a tally, so its copy tears nothing. It needs its source only to count as forwarded at all.
         let needs_sources = sources.is_empty();
         let missing = document.rivals_missing_from(home);
         let missing = missing.into_iter().map(|rival| (rival.clone(), rival));
@@ -153,7 +153,7 @@ pub(crate) fn forward(
                 place: Dot::PENDING,
                 ..copy
             });
-            if needs_sources {
+            if needs_sources || rival.is_tally() {
                 sources.extend(sources_of(now, document, rival)?);
             }
         }

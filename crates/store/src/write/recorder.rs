@@ -3,6 +3,8 @@
 //! Every change to a row comes through here, so none can be missed. A cell says which transaction wrote it. An erasure or a
 //! conversion keeps the version of the write that it is about, and so is known to be a transaction's only on that one's own node.
 
+mod sums;
+
 use std::sync::Arc;
 
 use foldhash::HashMap;
@@ -12,9 +14,10 @@ use siding_crdt::{
 };
 use smallvec::SmallVec;
 
+use self::sums::SumChanges;
 use crate::history::page::{HistoryEntry, HistoryValue, Operation, Page};
 use crate::keys::Sink;
-use crate::read::schema::Schema;
+use crate::read::schema::{Schema, Sum};
 use crate::write::recording::Recording;
 
 /// A search reads whole pages.
@@ -26,6 +29,7 @@ struct Columns {
     /// `None` if it has no history.
     all: Option<Vec<ColumnId>>,
     key: Vec<ColumnId>,
+    sums: Vec<Box<dyn Sum>>,
 }
 
 /// A row on its way from `old` to `new`.
@@ -37,6 +41,7 @@ struct Row<'r> {
     scopes: (ScopeId, ScopeId),
     /// The transaction of this node's client that writes it, if any.
     client: Option<Version>,
+    sums: Option<&'r SumChanges>,
 }
 
 /// One column that one transaction has changed.
@@ -117,12 +122,14 @@ impl<'a> Recorder<'a> {
         if !is_wanted || !is_shown || !self.look_at_table(schema, key.table) {
             return;
         }
+        let sums = SumChanges::new(&self.columns.as_ref().expect(LOOKED_AT).sums, old, new);
         let row = Row {
             key,
-            old,
+            old: sums.as_ref().map_or(old, |sums| &sums.old),
             new,
             scopes,
             client,
+            sums: sums.as_ref(),
         };
         if old.is_empty() {
             self.arrival(row);
@@ -187,6 +194,11 @@ impl<'a> Recorder<'a> {
         let columns = self.columns.get_or_insert_with(|| {
             // The change may drop the table, or create it.
             let before = &*self.recording.schema_before;
+            // It may also make a column a sum, or drop one.
+            let mut sums = schema.sums(table);
+            sums.extend(before.sums(table));
+            sums.sort_by_key(|sum| sum.column());
+            sums.dedup_by_key(|sum| sum.column());
             let is_new = before
                 .history_columns(table)
                 .is_some_and(|it| it.is_empty());
@@ -195,6 +207,7 @@ impl<'a> Recorder<'a> {
                 table,
                 all: schema.history_columns(table),
                 key: schema.key_columns(table),
+                sums,
             }
         });
         columns.all.is_some()
@@ -433,7 +446,24 @@ impl<'r> Row<'r> {
                 });
             }
         }
+        if let Some(sums) = self.sums {
+            self.replace_tallies(sums, &mut writes);
+        }
         writes
+    }
+
+    fn replace_tallies(&self, sums: &'r SumChanges, writes: &mut Writes<'r>) {
+        writes.retain(|it| {
+            let is_summed = it.operation == Operation::Update && sums.summed.contains(&it.column);
+            !is_summed && !sums.tally_columns.contains(&it.column)
+        });
+        writes.extend(sums.steps.iter().map(|step| Write {
+            operation: Operation::Update,
+            transaction: self.author_of(&step.new),
+            column: step.new.column,
+            old: step.old.as_ref(),
+            new: Some(&step.new),
+        }));
     }
 
     /// A rival may have won until now, or be a copy that a move has made.

@@ -177,6 +177,16 @@ impl WriteSet {
         self.add(key, Document::from_cells(cells))
     }
 
+    /// The tally in `column` that an [`Assignment::Tally`] would replace, and so must include.
+    pub fn own_tally<'a>(&self, seen: &'a Document, column: ColumnId) -> Option<&'a Cell> {
+        let number = |cell: &Cell| {
+            let edit = cell.edit.filter(|it| { it.author } == self.editor)?;
+            (cell.column == column && cell.is_tally() && !cell.erased).then_some(edit.last)
+        };
+        let own = seen.all_cells().filter(|cell| number(cell).is_some());
+        own.max_by_key(|cell| (number(cell), cell.version))
+    }
+
     /// Ends those of the row's [unshown edits](Document::unshown_edits) that `is_ended` picks.
     pub fn end_edits(
         &mut self,
@@ -287,12 +297,13 @@ impl WriteSet {
         let mut editor = Editor::new(seen, self.editor);
         let is_away = !key.row.is_born_in(location.scope);
         editor.away_in = is_away.then(|| ScopeTag::of(location.scope));
+        let mut together = Vec::new();
         for (column, value, assignment) in values {
             assert!(column.is_user(), "the other columns are the store's own");
             // A repeat replaces nothing, so it has no time to beat.
             let replaced = match assignment {
                 Assignment::Repeat => Document::EMPTY,
-                Assignment::Change | Assignment::Overwrite => seen,
+                _ => seen,
             };
             self.note_shared_blob(key, replaced, column);
             let value = CellValue::from_slice(value.as_ref());
@@ -301,8 +312,14 @@ impl WriteSet {
             if !seen.is_empty() {
                 editor.assign(&mut cell, assignment, is_same);
             }
-            cells.push(cell);
+            if assignment == Assignment::Together {
+                together.push(cell);
+            } else {
+                cells.push(cell);
+            }
         }
+        self.share_floors(seen, &mut together);
+        cells.append(&mut together);
         if editor.has_ended_any() {
             editor.write_marks(
                 &self.blank_mark(seen, location.scope),
@@ -332,6 +349,17 @@ impl WriteSet {
             self.moved.push(key);
         }
         Ok(cells)
+    }
+
+    /// Gives `cells` one version. With floors of their own, a wrong clock could have some win and others lose.
+    fn share_floors(&self, seen: &Document, cells: &mut [Cell]) {
+        let replaced = cells.iter().filter_map(|cell| seen.cell(cell.column));
+        if let Some(latest) = replaced.map(|cell| cell.version.time).max() {
+            let (floors, _) = latest.to_beat(self.began);
+            for cell in cells {
+                cell.version.time.floors = floors;
+            }
+        }
     }
 
     /// Deletes the row that the transaction saw as `seen`. The values of `keep` stay, so that a late update can be listed
@@ -459,7 +487,9 @@ impl WriteSet {
     /// A cell that a move has copied counts in each of its scopes, since a peer may hold any of those.
     pub fn depend_on(&mut self, row: &Document, is_read: impl Fn(ColumnId) -> bool) {
         if let Some(footprint) = &mut self.footprint {
-            for cell in row.cells().iter().filter(|cell| is_read(cell.column)) {
+            let tallies = row.rivals().iter().filter(|cell| cell.is_tally());
+            let shown = row.cells().iter().chain(tallies);
+            for cell in shown.filter(|cell| is_read(cell.column)) {
                 footprint.note_read(cell);
             }
         }

@@ -25,6 +25,7 @@ use crate::schema::catalog::{Catalog, Column, Definition, Oid, PUBLIC_SCHEMA, Ta
 use crate::schema::choices::Choice;
 use crate::schema::late_defaults::FILLED_AT;
 use crate::schema::layout::{LazyRow, RowBuffers};
+use crate::schema::sums;
 use crate::time::timestamp;
 
 /// A longer value of a row that queries return is only outlined, since it can be read in its table.
@@ -202,6 +203,10 @@ impl<'a> Describer<'a> {
                     let name = format!("{}_{}_generated", table.name, column.name);
                     ("check", name, inputs.collect())
                 }
+                Flaw::Overflow(position) => {
+                    let name = format!("{}_{}_overflow", table.name, table.columns[position].name);
+                    ("check", name, vec![position])
+                }
                 Flaw::Unfit(_)
                 | Flaw::BehindFence(_)
                 | Flaw::Retired(_)
@@ -229,7 +234,7 @@ impl<'a> Describer<'a> {
                 }
                 Flaw::Retired(cell) => late.push((cell, None)),
                 Flaw::Disputed(_) | Flaw::OutdatedMark(_) => is_disputed = true,
-                Flaw::Null(_) | Flaw::Check(_) | Flaw::Generation(_) => {}
+                Flaw::Null(_) | Flaw::Check(_) | Flaw::Generation(_) | Flaw::Overflow(_) => {}
             }
         }
         if late.is_empty() && !is_disputed {
@@ -346,7 +351,14 @@ impl<'a> Describer<'a> {
             value: CellValue::from_slice(value),
             ..template.clone()
         });
-        let is_kept = |cell: &Cell| !cell.column.is_user() || version.change(cell.column).is_none();
+        // The transaction's update of a sum is its whole total.
+        let sums = table.sums().map(|(_, sum)| sum);
+        let updated = sums.filter(|sum| version.change(sum.column.storage.cell).is_some());
+        let outdated = Vec::from_iter(updated.map(|sum| sum.cells.tallies));
+        let is_kept = |cell: &Cell| {
+            !cell.column.is_user()
+                || (version.change(cell.column).is_none() && !outdated.contains(&cell.column))
+        };
         Ok(Some(Document::from_cells(
             stored
                 .into_cells()
@@ -450,6 +462,7 @@ impl<'a> Describer<'a> {
                 }
             }
         }
+        data.extend(self.added(key.table.0, listed.iter().map(|(cell, _)| *cell)));
         data.extend(self.with_distinct_names(key.table.0, listed));
         let fields = data.iter();
         Ok(Json::object(
@@ -489,6 +502,24 @@ impl<'a> Describer<'a> {
         let cell = self.kept_cell(table, cell);
         let mut columns = self.catalog.columns_ever(table).map(|(column, _)| column);
         columns.find(|it| it.storage.history.cells(it.oid).any(|(own, _)| own == cell))
+    }
+
+    /// The column, perhaps dropped, that has its tallies in `cell`.
+    fn sum_with_tallies(&self, table: Oid, cell: ColumnId) -> Option<&'a Column> {
+        let mut columns = self.catalog.columns_ever(table).map(|(column, _)| column);
+        columns.find(|it| it.storage.sum.is_some_and(|sum| sum.tallies == cell))
+    }
+
+    /// The field that names the listed values which are additions to sums, if there are any among `cells`.
+    fn added(&self, table: Oid, cells: impl Iterator<Item = ColumnId>) -> Option<(String, Json)> {
+        let sums = cells.filter_map(|cell| self.sum_with_tallies(table, cell));
+        let names = Vec::from_iter(sums.map(|it| Json::String(it.name.as_str().into())));
+        (!names.is_empty()).then(|| {
+            (
+                "_added".to_owned(),
+                Json::Array(names.into_iter().collect()),
+            )
+        })
     }
 
     /// If `cell` only keeps a value that another cell has lost, that other. Otherwise itself.
@@ -532,7 +563,12 @@ impl<'a> Describer<'a> {
     /// The value that a cell's writer gave it, under the name that its column has or last had.
     fn as_written(&self, key: RowKey, cell: ColumnId, bytes: &[u8]) -> (String, Json) {
         let (table, inline) = (key.table.0, self.with_bytes(key, bytes));
+        if let Some(column) = self.sum_with_tallies(table, cell) {
+            let amount = to_json(&sums::amount_of(bytes), &Type::NUMERIC);
+            return (column.name.clone(), amount);
+        }
         let (named, bytes) = cell::split_conversion(inline.as_deref().unwrap_or(bytes));
+        let bytes = sums::without_seen(bytes);
         let cell = self.kept_cell(table, cell);
         let mut name = format!("column {}", cell.0);
         let mut typed = None;
@@ -687,7 +723,7 @@ fn outline_fields(length: u32, hash: [u8; 32]) -> Vec<(&'static str, Json)> {
 fn cells(table: &Table, columns: &[usize]) -> Vec<ColumnId> {
     columns
         .iter()
-        .map(|position| table.columns[*position].storage.cell)
+        .flat_map(|position| table.columns[*position].value_cells())
         .collect()
 }
 

@@ -168,7 +168,8 @@ impl Snapshot {
                 });
             }
         };
-        for entry in entries(&columns.lost(&document)) {
+        let unseen = columns.unseen_additions(&document);
+        for entry in entries(&columns.lost(&document)).chain(entries(&Vec::from_iter(&unseen))) {
             let cells = entry.iter().copied().cloned().collect();
             add(cells, None, columns.needs_review(entry));
         }

@@ -21,6 +21,7 @@ mod locking;
 mod merges;
 mod numbering;
 mod parents;
+mod policies;
 mod priority;
 mod recheck;
 mod renumber;

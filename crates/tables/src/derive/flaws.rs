@@ -22,6 +22,8 @@ pub(crate) enum Flaw {
     Check(usize),
     /// The expression of the generated column at this position fails.
     Generation(usize),
+    /// The total of the sum at this position is beyond its type.
+    Overflow(usize),
     /// The value of the column at this position, or the default that stands in for it, cannot be
     /// converted to the present type.
     Unfit(usize),
@@ -92,6 +94,11 @@ pub(crate) fn in_row_except(
                 None => table.layout.missing[position].is_null(),
             };
             flaws.extend(has_null.then_some(Flaw::Null(position)));
+        }
+    }
+    for (position, sum) in table.sums() {
+        if sum.read(document).is_some_and(|it| it.has_overflowed) {
+            flaws.push(Flaw::Overflow(position));
         }
     }
     for (place, check) in table.layout.checks.iter().enumerate() {

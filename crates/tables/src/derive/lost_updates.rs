@@ -25,12 +25,14 @@ use crate::schema::catalog::{Catalog, Column, Definition, MergePolicy, Oid, Tabl
 pub(crate) enum Kind {
     Changed,
     Repeated,
+    /// It set a sum without having seen some additions, or added to one that is gone.
+    Added,
 }
 
 impl Kind {
     pub fn name(self) -> &'static str {
         match self {
-            Self::Changed => "update_update",
+            Self::Changed | Self::Added => "update_update",
             Self::Repeated => "update_unchanged",
         }
     }
@@ -54,6 +56,7 @@ impl EntryId {
             author: cell.edit.map_or(author, |edit| edit.author),
             kind: match cell.role() {
                 Some(Role::Repeat | Role::LostRepeat) => Kind::Repeated,
+                Some(Role::Tally) => Kind::Added,
                 _ => Kind::Changed,
             },
         }
@@ -94,6 +97,17 @@ impl<'a> Columns<'a> {
         lost
     }
 
+    /// For each of a row's sums, [the additions that its set had not seen](crate::schema::sums::Sum::unseen_additions).
+    #[inline]
+    pub fn unseen_additions(self, document: &Document) -> Vec<Cell> {
+        let sums = self.table.into_iter().flat_map(Table::sums);
+        let sums = sums.filter(|_| document.is_visible());
+        let mut unseen = Vec::from_iter(sums.filter_map(|(_, sum)| sum.unseen_additions(document)));
+        unseen.retain(|cell| !self.is_quiet(cell));
+        unseen.sort_unstable_by_key(EntryId::of);
+        unseen
+    }
+
     /// A row without its lost values.
     pub fn without_lost(self, document: Document) -> Document {
         let lost = Vec::from_iter(self.lost(&document).iter().map(|it| (it.column, it.edit)));
@@ -104,6 +118,11 @@ impl<'a> Columns<'a> {
 
     /// Whether an unshown edit is known to have another value than its column shows.
     pub fn differs(self, edit: &Cell, document: &Document) -> bool {
+        if edit.is_tally() {
+            // It is a part of what its column shows, unless that or the row is gone.
+            let mut sums = self.table.into_iter().flat_map(Table::sums);
+            return document.is_deleted() || sums.all(|(_, sum)| sum.cells.tallies != edit.column);
+        }
         match document.cell(edit.column) {
             // Most repeats are of the value that was erased, and it can no longer be compared.
             Some(shown) if shown.erased => edit.role() != Some(Role::Repeat),
@@ -170,18 +189,21 @@ impl<'a> Columns<'a> {
     /// Whether an entry is in `siding.conflicts` too.
     pub fn needs_review(self, entry: &[&Cell]) -> bool {
         let mut cells = entry.iter();
-        cells.any(|cell| self.policy(cell.column) == MergePolicy::Review)
+        cells.any(|cell| self.policy(cell.column).needs_review())
     }
 
     /// False if no entry of the table can need review.
     pub fn may_need_review(self) -> bool {
         let columns = self.catalog.columns_ever(self.oid);
         let mut policies = columns.map(|(it, _)| it.merge).chain([self.table_policy()]);
-        policies.any(|policy| policy == Some(MergePolicy::Review))
+        policies.any(|policy| policy.is_some_and(MergePolicy::needs_review))
     }
 
     fn policy(self, cell: ColumnId) -> MergePolicy {
-        let had_it = |it: &&Column| it.storage.history.cells(it.oid).any(|(it, _)| it == cell);
+        let had_it = |it: &&Column| {
+            let former = it.storage.history.cells(it.oid).map(|(it, _)| it);
+            former.chain(it.value_cells()).any(|it| it == cell)
+        };
         let column = self.column(cell).or_else(|| {
             let columns = self.catalog.columns_ever(self.oid);
             columns.map(|(column, _)| column).find(had_it)

@@ -28,7 +28,8 @@ pub(crate) fn derive(
     };
     let digest = |document: &Document| {
         let mut hasher = blake3::Hasher::new();
-        for cell in document.columns() {
+        let tallies = document.rivals().iter().filter(|cell| cell.is_tally());
+        for cell in document.columns().chain(tallies) {
             hasher
                 .update(&cell.column.0.to_le_bytes())
                 .update(&(cell.value.len() as u64).to_le_bytes())

@@ -39,7 +39,8 @@ impl Snapshot {
         };
         // A row that has been given a new id has its old writes, and a later location.
         let cells = table.layout.cells.iter();
-        let cells = cells.filter_map(|(column, _)| document.cell(*column));
+        let cells = cells.flat_map(|(_, position)| table.columns[*position].value_cells());
+        let cells = cells.filter_map(|column| document.cell(column));
         let latest = cells
             .filter(|cell| cell.version.time != FILLED_AT)
             .max_by_key(|cell| cell.version)

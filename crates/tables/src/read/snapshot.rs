@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
-use siding_store::{RowId, RowKey, Store, TableId};
+use siding_store::{CellValue, ColumnId, RowId, RowKey, Store, TableId};
 use siding_values::{Result, Value};
 
 use super::doubts::is_in_doubt;
@@ -271,7 +271,7 @@ impl Snapshot {
     }
 
     /// Whether this version of a table can read the stored rows. It cannot if a merge has dropped the
-    /// table or a column since, or changed a column's type.
+    /// table or a column since, changed a column's type, or made one a sum.
     pub(crate) fn fits(&self, table: &Table) -> bool {
         self.fits_columns(table, 0..table.columns.len())
     }
@@ -289,8 +289,9 @@ impl Snapshot {
         };
         let fits = |column: &Column| match stored.position_of(column.oid) {
             Some(position) => {
-                let history = &stored.columns[position].storage.history;
-                column.storage.history.includes(history)
+                let stored = &stored.columns[position];
+                column.storage.history.includes(&stored.storage.history)
+                    && (column.has_been_sum() || !stored.has_been_sum())
             }
             None => !is_dropped(column.oid),
         };
@@ -453,16 +454,21 @@ impl Snapshot {
 
 /// The entries that a transaction has dismissed, and when.
 #[derive(Default)]
-pub(crate) struct DismissedUpdates(pub BTreeMap<(RowKey, EntryId), Tick>);
+pub(crate) struct DismissedUpdates {
+    pub entries: BTreeMap<(RowKey, EntryId), Tick>,
+    /// For those that are additions to sums: the cells to write, which have the amounts that were shown.
+    pub additions: Vec<(Tick, RowKey, ColumnId, CellValue)>,
+}
 
 impl DismissedUpdates {
     /// Whether a statement at `tick` sees the entry as dismissed.
     pub fn has(&self, entry: (RowKey, EntryId), tick: Tick) -> bool {
-        self.0.get(&entry).is_some_and(|at| *at < tick)
+        self.entries.get(&entry).is_some_and(|at| *at < tick)
     }
 
     /// Forgets all from `tick` on.
     pub(crate) fn roll_back(&mut self, tick: Tick) {
-        self.0.retain(|_, at| *at < tick);
+        self.entries.retain(|_, at| *at < tick);
+        self.additions.retain(|(at, ..)| *at < tick);
     }
 }

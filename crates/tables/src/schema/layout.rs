@@ -3,7 +3,7 @@
 //! Reading cannot fail on account of a merge. A column that has no cell takes the column's missing
 //! value. A cell that was written before a change of type is converted as `type_history.rs` tells, and
 //! one that does not fit reads as NULL and is listed as a conflict. Generated columns have no cells:
-//! they are computed from the merged row, so they never disagree with it.
+//! they are computed from the merged row, so they never disagree with it. A sum has several (`sums.rs`).
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
@@ -25,6 +25,7 @@ use super::choices::Choice;
 use super::large::{self, ByteUse, HeldBlob, Owner};
 use super::read_marks::DroppedInput;
 use super::renumbering::DroppedKey;
+use super::sums::{self, Sum};
 use super::witness::Witness;
 use crate::errors::from_store;
 
@@ -45,6 +46,8 @@ pub(crate) struct Layout {
     pub dropped_keys: Vec<DroppedKey>,
     /// One for each column that a referential action can write.
     pub choices: Vec<Choice>,
+    /// The positions of the columns that are sums or ever were.
+    pub sums: Vec<usize>,
     /// What each column reads in a row that has no cell for it.
     pub missing: Vec<Value>,
     /// For each column, whether such a row is listed, since there is no value that it should read.
@@ -97,6 +100,10 @@ impl Layout {
         for (column, is_dropped) in columns_ever {
             if is_dropped {
                 dropped_inputs.extend(DroppedInput::of(column));
+                retired.extend(column.storage.sum.map(|sum| RetiredCell {
+                    cell: sum.tallies,
+                    null_matters: false,
+                }));
             }
             let history = &column.storage.history;
             for (cell, rewrite) in history.cells(column.oid) {
@@ -111,7 +118,9 @@ impl Layout {
             }
         }
         let missing = Vec::from_iter(columns.iter().map(Column::read_missing));
+        let positions = cells.iter().map(|(_, position)| *position);
         Self {
+            sums: positions.filter(|it| columns[*it].has_been_sum()).collect(),
             cells,
             retired,
             overwritten,
@@ -257,6 +266,12 @@ impl Table {
             && self.columns[position].storage.fill().is_none()
     }
 
+    /// The columns that are sums or ever were, each with its position.
+    pub(crate) fn sums(&self) -> impl Iterator<Item = (usize, Sum<'_>)> {
+        let positions = self.layout.sums.iter();
+        positions.filter_map(|it| Some((*it, self.columns[*it].as_sum()?)))
+    }
+
     pub(crate) fn key(&self, row: RowId) -> RowKey {
         RowKey::new(TableId(self.oid), row)
     }
@@ -301,6 +316,7 @@ impl Column {
                 storage.retyped,
                 storage.has_rival_type,
                 column.may_lack_bytes(),
+                column.has_been_sum(),
             );
             stable_hash(&(&column.data_type, storage, derived))
         };
@@ -329,6 +345,7 @@ impl Column {
     pub(crate) fn try_read(&self, bytes: &[u8]) -> Result<Value> {
         let history = &self.storage.history;
         let (named, value) = cell::split_conversion(bytes);
+        let value = sums::without_seen(value);
         if bytes.is_empty() {
             Ok(Value::Null)
         } else if named == history.current() {
@@ -404,6 +421,9 @@ pub(crate) trait CellSource {
     /// Calls `visit` with each cell, at least up to `last`. Of two calls for one column, the later counts.
     fn visit_cells(&self, last: ColumnId, visit: &mut impl FnMut(ColumnId, &[u8])) -> Result<()>;
 
+    /// What a sum reads, if that is more than its own cell says.
+    fn total(&self, sum: Sum) -> Result<Option<Value>>;
+
     /// The blobs that a transaction holds for the row.
     fn held_blobs(&self) -> &[Arc<HeldBlob>] {
         &[]
@@ -438,6 +458,10 @@ impl CellSource for Document {
             .for_each(|cell| visit(cell.column, &cell.value));
         Ok(())
     }
+
+    fn total(&self, sum: Sum) -> Result<Option<Value>> {
+        Ok(sum.read(self).map(|total| total.value))
+    }
 }
 
 impl CellSource for Record<'_> {
@@ -448,6 +472,13 @@ impl CellSource for Record<'_> {
             Ok::<_, siding_store::Unreadable>(())
         });
         visited.map_err(from_store)
+    }
+
+    fn total(&self, sum: Sum) -> Result<Option<Value>> {
+        if !self.has_tallies() {
+            return Ok(None);
+        }
+        self.document().map_err(from_store)?.total(sum)
     }
 }
 
@@ -709,6 +740,15 @@ fn decode_stored(
         let value = table.columns[position].decode(owner, &bytes, loads_from)?;
         row[position] = value.unwrap_or_default();
     }
+    // A row with tallies is never packed and has no quick way, so it always comes here.
+    for &position in &table.layout.sums {
+        if stored.iter().any(|(_, wanted)| *wanted == position)
+            && let Some(sum) = table.columns[position].as_sum()
+            && let Some(total) = source.total(sum)?
+        {
+            row[position] = total;
+        }
+    }
     Ok(())
 }
 
@@ -783,6 +823,10 @@ impl<'a> LazyRow<'a> {
                 continue;
             }
             let column = &self.table.columns[position];
+            if let Some(total) = column.as_sum().and_then(|sum| sum.read(self.document)) {
+                self.buffers.values[position] = total.value;
+                continue;
+            }
             self.buffers.values[position] =
                 match (&column.generated, self.document.value(column.storage.cell)) {
                     (Some(it), _) => {

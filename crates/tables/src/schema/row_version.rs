@@ -8,6 +8,7 @@ use siding_values::{Result, Value};
 use super::catalog::Table;
 use super::large::HeldBlob;
 use super::layout::CellSource;
+use super::sums::Sum;
 use crate::errors::from_store;
 
 /// About the memory that it takes to hold a blob.
@@ -75,6 +76,42 @@ pub(crate) fn read_changes(mut changes: &[u8]) -> impl Iterator<Item = (ColumnId
         (value, changes) = rest.split_at(u32::from_le_bytes(*length) as usize);
         Some((ColumnId(u32::from_le_bytes(*column)), value))
     })
+}
+
+/// A change that is no cell, and only names some of the row's, at four bytes each.
+#[derive(Clone, Copy)]
+pub(crate) struct CellList(ColumnId);
+
+impl CellList {
+    /// Those to which an update has assigned the values that they had.
+    pub const REPEATED: Self = Self(ColumnId(u32::MAX));
+    /// The sums that an update has given new values without reading them.
+    pub const SET: Self = Self(ColumnId(u32::MAX - 1));
+
+    /// Has an update's `changes` of `row` add `cells` to the list.
+    pub fn extend(
+        self,
+        row: &RowVersion,
+        cells: impl Iterator<Item = ColumnId>,
+        changes: &mut Vec<u8>,
+    ) {
+        let mut new = cells.filter(|cell| !self.has(row, *cell)).peekable();
+        if new.peek().is_some() {
+            push_change(changes, self.0, |out| {
+                out.extend_from_slice(row.change(self.0).unwrap_or_default());
+                out.extend(new.flat_map(|cell| cell.0.to_le_bytes()));
+            });
+        }
+    }
+
+    pub fn cells(self, row: &RowVersion) -> impl Iterator<Item = ColumnId> + Clone {
+        let (names, _) = row.change(self.0).unwrap_or_default().as_chunks();
+        names.iter().map(|name| ColumnId(u32::from_le_bytes(*name)))
+    }
+
+    pub fn has(self, row: &RowVersion, cell: ColumnId) -> bool {
+        self.cells(row).any(|listed| listed == cell)
+    }
 }
 
 impl RowVersion {
@@ -154,6 +191,14 @@ impl RowVersion {
 }
 
 impl CellSource for RowVersion {
+    fn total(&self, sum: Sum) -> Result<Option<Value>> {
+        match &self.base {
+            // Until the commit, an update of a sum is its new total.
+            Some(base) if self.change(sum.column.storage.cell).is_none() => Record(base).total(sum),
+            _ => Ok(None),
+        }
+    }
+
     fn held_blobs(&self) -> &[Arc<HeldBlob>] {
         self.blobs.as_deref().map_or(&[], Vec::as_slice)
     }

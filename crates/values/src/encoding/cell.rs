@@ -58,7 +58,7 @@ pub(crate) mod tag {
     pub const RECORD: u8 = 15;
     pub const CASELESS: u8 = 16;
     pub const RANGE: u8 = 17;
-    // 26 starts the digest of a repeated value, and 27 and 28 start the store's references to large values.
+    // 25 starts the parts of a sum, 26 the digest of a repeated value, and 27 and 28 the store's references to large values.
     pub const CONVERTED: u8 = 29;
     /// These two carry their types, and are found only in spilt rows and in constants.
     pub const WHOLE_ENUM: u8 = 30;

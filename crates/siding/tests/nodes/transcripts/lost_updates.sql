@@ -194,7 +194,7 @@ SELECT count(*) FROM siding.check();
 --> 0
 -- @depot
 SELECT siding.set_merge('"odd''s"', 'a', 'sum');
---> ERROR 0A000
+--> ERROR 22023
 SELECT siding.set_merge('"odd''s"', 'first');
 --> ERROR 22023
 SELECT siding.set_merge('"odd''s"', 'twice', 'quiet');

@@ -104,6 +104,7 @@ impl Ledger {
         let listed = rows
             .iter()
             .flat_map(|(key, row)| listed_cells(row).map(move |it| (*key, row, it)));
+        let listed = listed.filter(|(_, row, cell)| row.is_deleted() || !cell.is_tally());
         if let Some((key, seen, lost)) = listed.choose(random) {
             self.note_ended(None, key, seen, |cell| cell == lost);
             let mut draft = store.draft(&snapshot);
@@ -112,7 +113,7 @@ impl Ledger {
         }
     }
 
-    fn committed_numbers(&self) -> BTreeSet<u64> {
+    pub(super) fn committed_numbers(&self) -> BTreeSet<u64> {
         BTreeSet::from_iter(self.transactions.values().map(|(number, _)| *number))
     }
 

@@ -103,7 +103,7 @@ fn is_excused(writes: &Writes, winner: Version, loser: Version) -> bool {
 
 impl Simulation {
     /// Any mixture of troubles, with clocks that start out correct and do not stay so.
-    fn skewed(seed: u64, is_traced: bool) -> Self {
+    pub(super) fn skewed(seed: u64, is_traced: bool) -> Self {
         let mut simulation = Self::mixed(seed, is_traced);
         simulation.troubles.clocks = true;
         for node in 0..NODES.len() {

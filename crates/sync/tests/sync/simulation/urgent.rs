@@ -44,7 +44,7 @@ pub(super) struct Urgency {
 }
 
 impl Simulation {
-    fn urgent(seed: u64, is_traced: bool) -> Self {
+    pub(super) fn urgent(seed: u64, is_traced: bool) -> Self {
         let (kind, script) = KINDS[seed as usize % KINDS.len()];
         let mut simulation = kind(seed, is_traced);
         simulation.ledger.urgent_share = [0.1, 0.3, 1.0][simulation.random.random_range(0..3)];
@@ -55,7 +55,7 @@ impl Simulation {
         simulation
     }
 
-    fn run_urgent(&mut self) {
+    pub(super) fn run_urgent(&mut self) {
         (self.urgency.as_ref().unwrap().script)(self);
     }
 

@@ -59,6 +59,7 @@ impl Describer<'_> {
             }
             data.push((name, value));
         }
+        data.extend(self.added(key.table.0, entry.cells.iter().map(|cell| cell.column)));
         Json::object(
             data.iter()
                 .map(|(name, value)| (name.as_str(), value.clone())),

@@ -21,7 +21,7 @@ use crate::schema::layout::{CellSource, Decoder};
 use crate::schema::row_version::{RowChanges, RowVersion};
 use crate::schema::type_history::{Environment, Formula, Method};
 use crate::schema::witness::Witness;
-use crate::schema::{conversions, scopes};
+use crate::schema::{conversions, policies, scopes};
 
 /// How a column's new values are made from the rows as they were.
 pub struct Using {
@@ -58,6 +58,9 @@ impl Transaction {
             );
             return Err(error.with_hint("Add a column of the new type, and copy the values to it."));
         }
+        if old.has_been_sum() && !only_widens(&using.expression, position, &column.data_type) {
+            return Err(policies::only_widening(old));
+        }
         let before = self.latest();
         let assign = |to: &Type| using.expression.clone().assign_to(&old.name, to, context);
         // A late value that breaks a domain's constraint is kept and listed, like any other that does.
@@ -87,7 +90,8 @@ impl Transaction {
         let new_cell = column.storage.history.cell(column.oid);
         self.write_definition(Definition::Column(column))?;
 
-        if is_stored {
+        // A wider type reads a sum as it is. To write the total would count its additions twice.
+        if is_stored && !old.has_been_sum() {
             self.convert_rows(&before, &table, position, &checked, context)?;
         }
         self.convert_first_keys(&before, &table, old)?;
@@ -176,7 +180,8 @@ impl Transaction {
 
     /// Has the writes of a column that this node has not seen listed. See [`Method::Fence`].
     fn fence(&self, column: &Column, reliance: Reliance, context: &dyn Context) -> Result<()> {
-        if !self.is_shared(column.table) {
+        // Tallies name no conversion, so a fence could not tell the late ones.
+        if !self.is_shared(column.table) || column.has_been_sum() {
             return Ok(());
         }
         let (table, position) = self.lock_column(column)?;
@@ -273,6 +278,18 @@ fn choose_method(table: &Table, position: usize, convert: &Expr, context: &dyn C
         missing = Some(cell::to_vec(&value));
     }
     Method::Rewrite { missing }
+}
+
+/// Whether an expression is the column at `position`, with only casts that lose nothing on its way to the type `to`.
+fn only_widens(expression: &Expr, position: usize, to: &Type) -> bool {
+    policies::is_widening(&expression.ty, to)
+        && match &expression.kind {
+            ExprKind::Column(read) => *read == position,
+            ExprKind::Relabel(operand) | ExprKind::Cast { operand, .. } => {
+                only_widens(operand, position, &expression.ty)
+            }
+            _ => false,
+        }
 }
 
 /// Whether an expression gives each value of its column as it is, or else fails.

@@ -16,6 +16,7 @@ use siding_values::Result;
 
 use super::copy_records::{CopyRecord, EarlierCopies};
 use super::merges::{LateWrites, LockedRows};
+use super::policies::PolicyWrites;
 use super::priority::UpdateInputs;
 use super::rescoping::{ClosedRows, is_alone, move_table};
 use super::{Transaction, copies, twins};
@@ -69,6 +70,8 @@ impl Sweep {
                 let column = &self.table.columns[position];
                 let cells = column.storage.history.cells(column.oid);
                 let cells = cells.map(|(cell, _)| cell);
+                let of_sum = column.storage.sum.iter();
+                let cells = cells.chain(of_sum.flat_map(|it| [it.tallies, it.dismissal]));
                 cells.chain(column.read_mark_cells()).collect()
             }
             SweepKind::EraseConverted(position) => vec![self.table.columns[position].storage.cell],
@@ -373,6 +376,7 @@ impl Transaction {
             written_back: None,
             touched: Vec::new(),
             parent_key_cells: Vec::new(),
+            together: Vec::new(),
             own_keys_left: own_keys_to_record(&latest, may_leave_orphans),
         };
         for oid in latest
@@ -391,6 +395,7 @@ impl Transaction {
             }
             writer.inputs = self.inputs_of_updates(&table, &writer.draft);
             writer.parent_key_cells = parent_key_cells(catalog, &table);
+            writer.together = table.together();
             let copy = self.copy_before_delete(table.oid);
             writer.late = self.writes_unseen_by_delete(table.oid, copy, &latest.stored);
             writer.is_refilled = self.is_refilled(&latest, &table)?;
@@ -666,6 +671,7 @@ struct RowWriter<'a> {
     written_back: Option<(Vec<ColumnId>, LateWrites)>,
     /// Of the table that is being written.
     parent_key_cells: Vec<ColumnId>,
+    together: Vec<usize>,
     inputs: UpdateInputs,
     own_keys_left: usize,
 }
@@ -789,6 +795,20 @@ impl RowWriter<'_> {
         };
         let overwritten = overwritten.iter().map(|(cell, value)| (*cell, &value[..]));
         let new_key = self.locator.key(key, &seen, location.scope)?;
+        let is_written = |cell: ColumnId| {
+            cell.is_user()
+                && !erased.contains(&cell)
+                && converted.iter().all(|other| other.column != cell)
+        };
+        let mut by_policy = PolicyWrites::default();
+        if !seen.is_empty() {
+            let (row, draft) = ((&write.version, &seen), &mut self.draft);
+            by_policy.add_sums(table, row, (is_written, new_key != key), draft)?;
+            // A successor has the other cells already, and nobody else has written it.
+            if new_key == key {
+                by_policy.add_group((table, &self.together), row, is_written, draft);
+            }
+        }
         if new_key != key && !seen.is_empty() {
             let successor = Successor {
                 key: new_key,
@@ -802,29 +822,34 @@ impl RowWriter<'_> {
         key = new_key;
         self.record_own_key(key, write, &seen);
         self.put_blobs(table, write, key)?;
-        let is_written = |(cell, _): &(ColumnId, &[u8])| {
-            cell.is_user()
-                && !erased.contains(cell)
-                && converted.iter().all(|other| other.column != *cell)
-        };
         let columns = Columns::new(self.catalog, table.oid);
         let mut repeats = repeats::cells(table, &write.version, &seen);
-        repeats.retain(|(cell, _)| columns.assignment(*cell) == Assignment::Change);
+        repeats.retain(|(cell, _)| {
+            columns.assignment(*cell) == Assignment::Change && !by_policy.replaced.contains(cell)
+        });
         let repeats = repeats
             .iter()
             .map(|(cell, value)| (*cell, &value[..], Assignment::Repeat));
         let changes = write
             .version
             .changes()
-            .filter(is_written)
+            .filter(|(cell, _)| is_written(*cell) && !by_policy.replaced.contains(cell))
             .chain(overwritten);
+        let by_policy = by_policy.cells.iter();
+        let by_policy = by_policy.map(|(cell, value, how)| (*cell, &value[..], *how));
         let outcome = if seen.is_empty() {
-            self.draft.insert(key, location, changes)
+            let by_policy = by_policy.map(|(cell, value, _)| (cell, value));
+            self.draft.insert(key, location, changes.chain(by_policy))
         } else {
             let changes = changes.map(|(cell, value)| (cell, value, columns.assignment(cell)));
             let is_same = |edit: &Cell, other: Option<&Cell>| columns.is_same(edit, other);
-            self.draft
-                .assign(key, &seen, location, changes.chain(repeats), &is_same)
+            self.draft.assign(
+                key,
+                &seen,
+                location,
+                changes.chain(repeats).chain(by_policy),
+                &is_same,
+            )
         };
         outcome.map_err(from_store)?;
         if !converted.is_empty() {

@@ -17,6 +17,7 @@ use crate::errors::{from_members, from_store, vanished};
 use crate::schema::catalog::identity::{self, Heading, cell_id, is_temporary};
 use crate::schema::catalog::stored::{self, Cells};
 use crate::schema::catalog::*;
+use crate::schema::policies;
 
 impl Transaction {
     /// The OID for an object about to be created with this name in `parent`: a schema, table, type, or 0 for a
@@ -201,7 +202,16 @@ impl Transaction {
             );
         }
         self.stage(oid, cells);
-        require_bytes_unneeded(&definition, &catalog, &self.catalog())?;
+        let changed = self.catalog();
+        require_bytes_unneeded(&definition, &catalog, &changed)?;
+        let table = if heading.is_part() {
+            heading.parent
+        } else {
+            oid
+        };
+        if let Some((old, new)) = catalog.table(table).zip(changed.table(table)) {
+            policies::require_kept(old, new)?;
+        }
         self.connection.0.check_memory()
     }
 
@@ -402,7 +412,7 @@ impl Catalog {
                 || table
                     .columns
                     .iter()
-                    .any(|column| column.storage.cell == cell)
+                    .any(|column| column.value_cells().any(|it| it == cell))
         })
     }
 

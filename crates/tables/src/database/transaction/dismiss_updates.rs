@@ -18,30 +18,10 @@ use crate::derive::lost_updates::{Columns, EntryId};
 use crate::errors::from_store;
 use crate::read::snapshot::Snapshot;
 use crate::read::writes::Tick;
-use crate::schema::catalog::{Catalog, Column, Definition, MergePolicy, Table, TableDefinition};
+use crate::schema::catalog::Catalog;
 use crate::time::timestamp;
 
 impl Transaction {
-    /// `siding.set_merge`, for the column at `position` or else for the table.
-    pub fn set_merge(
-        &self,
-        table: &Table,
-        position: Option<usize>,
-        policy: MergePolicy,
-    ) -> Result<()> {
-        let merge = Some(policy);
-        self.write_definition(match position {
-            Some(position) => Definition::Column(Column {
-                merge,
-                ..table.columns[position].clone()
-            }),
-            None => Definition::Table(TableDefinition {
-                merge,
-                ..table.definition.clone()
-            }),
-        })
-    }
-
     /// `siding.dismiss_update`. `written_at` is a timestamptz. False if there is no such entry.
     pub fn dismiss_update(&self, row: RowId, written_at: Option<i64>) -> Result<bool> {
         // It may have been dismissed already, by a commit that a strict node's peers lack.
@@ -67,8 +47,20 @@ impl Transaction {
         }
         self.allow_dismissal(key)?;
         let tick = self.connection.0.take_tick(0);
-        let dismissed = &mut self.reader.dismissed_updates.lock().0;
-        dismissed.extend(entries.iter().map(|entry| ((key, entry.id), tick)));
+        let mut dismissed = self.reader.dismissed_updates.lock();
+        let ended = entries.iter().map(|entry| ((key, entry.id), tick));
+        dismissed.entries.extend(ended);
+
+        let table = snapshot.catalog().table(key.table.0);
+        for (_, sum) in table.iter().flat_map(|table| table.sums()) {
+            let row = snapshot.stored.document(key).map_err(from_store)?;
+            if let Some(unseen) = sum.unseen_additions(&row).filter(|_| row.is_visible())
+                && entries.iter().any(|it| it.id == EntryId::of(&unseen))
+            {
+                let value = sum.dismissal(&row, &unseen);
+                (dismissed.additions).push((tick, key, sum.cells.dismissal, value));
+            }
+        }
         Ok(true)
     }
 
@@ -79,7 +71,17 @@ impl Transaction {
         closed_rows: ClosedRows,
         draft: &mut WriteSet,
     ) -> Result<()> {
-        let dismissed = &self.reader.dismissed_updates.lock().0;
+        let dismissed = self.reader.dismissed_updates.lock();
+        for (_, key, cell, value) in &dismissed.additions {
+            let row = latest.stored.document(*key).map_err(from_store)?;
+            let table = latest.catalog().table(key.table.0);
+            let is_kept = table.map(|it| latest.version(it, key.row)).transpose()?;
+            if let Some(location) = row.location().filter(|_| is_kept.flatten().is_some()) {
+                let written = draft.update(*key, &row, location, [(*cell, value)]);
+                written.map_err(from_store)?;
+            }
+        }
+        let dismissed = &dismissed.entries;
         for key in rows_of(dismissed) {
             let document = latest.stored.document(key).map_err(from_store)?;
             if document.is_visible() {
@@ -115,7 +117,7 @@ impl Transaction {
         }
         let mut draft = self.database().store().draft(stored);
         draft.skip_gate();
-        let dismissed = &self.reader.dismissed_updates.lock().0;
+        let dismissed = &self.reader.dismissed_updates.lock().entries;
         for key in rows_of(dismissed) {
             for archived in Archived::all(stored, Part::Row(key)) {
                 archived?.end(

@@ -66,6 +66,11 @@ impl LockedRow {
         })
     }
 
+    /// Whether the column at `position` is a sum or ever was.
+    pub fn is_sum(&self, position: usize) -> bool {
+        self.table.layout.sums.contains(&position)
+    }
+
     /// The version that an older snapshot shows, which will do for KEY SHARE as long as the keys are the same.
     fn as_seen_by(&self, snapshot: &Snapshot) -> Result<Option<Self>> {
         let Some(version) = snapshot.version(&self.table, self.id)? else {

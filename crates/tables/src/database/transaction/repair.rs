@@ -120,10 +120,13 @@ fn acceptance(table: &Table, id: RowId, seen: &Document) -> Result<Option<Remedy
                     continue;
                 }
                 let mut bytes = Vec::new();
-                column.encode(&row.with(&[position])[position], &mut bytes);
+                match column.as_sum() {
+                    Some(sum) => bytes.extend(sum.base_again(seen)),
+                    None => column.encode(&row.with(&[position])[position], &mut bytes),
+                }
                 rewritten.push((column.storage.cell, bytes));
             }
-            Flaw::Null(_) | Flaw::Check(_) | Flaw::Generation(_) => {}
+            Flaw::Null(_) | Flaw::Check(_) | Flaw::Generation(_) | Flaw::Overflow(_) => {}
         }
     }
     if let Some(error) = row.failure.take() {

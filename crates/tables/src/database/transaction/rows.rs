@@ -13,13 +13,12 @@ use super::copy_records::EarlierCopies;
 use super::{LockedRow, Transaction};
 use crate::conflicts::hearing::Hearing;
 use crate::database::locks::{Mode, RowLock, Subject, TableLock, Wait};
-use crate::derive::lost_updates::repeats;
 use crate::errors::vanished;
 use crate::read::writes::Tick;
 use crate::schema::catalog::{ConstraintKind, Oid, ScopeRule, Table};
 use crate::schema::keys::{self, Membership};
 use crate::schema::large::{self, ByteUse, is_unreadable};
-use crate::schema::row_version::{RowChanges, RowVersion, push_change, read_changes};
+use crate::schema::row_version::{CellList, RowChanges, RowVersion, push_change, read_changes};
 use crate::schema::scopes;
 use crate::schema::violations::Violation;
 
@@ -30,6 +29,8 @@ pub struct SetColumns<'a> {
     pub by_action: &'a [usize],
     /// Those to which the statement has assigned the values that they had, without reading them.
     pub repeated: &'a [usize],
+    /// The sums to which it has assigned other values, without reading them.
+    pub replaced_sums: &'a [usize],
 }
 
 /// A write of one row. An insert has no old values and a delete no new ones.
@@ -259,11 +260,13 @@ impl Transaction {
             stand_ins.extend(stand_in.map(|value| (position, value)));
         }
         if !changes.cells.is_empty() && row.version.base.is_some() {
-            let repeated = set
-                .repeated
-                .iter()
-                .map(|it| table.columns[*it].storage.cell);
-            repeats::note(&row.version, repeated, &mut changes.cells);
+            let cell = |position: &usize| table.columns[*position].storage.cell;
+            for (list, positions) in [
+                (CellList::REPEATED, set.repeated),
+                (CellList::SET, set.replaced_sums),
+            ] {
+                list.extend(&row.version, positions.iter().map(cell), &mut changes.cells);
+            }
         }
         let is_written = |inputs: &[usize]| change.touches(inputs);
         keep_settings(table, values, is_written, context, &mut changes.cells);

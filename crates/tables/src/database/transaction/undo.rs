@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use siding_store::{
-    Attempt, BlobRef, CellValue, HistoryEntry, HistorySearch, HistoryValue, Operation, RowKey,
-    ScopeId, Version,
+    Attempt, BlobRef, Cell, CellValue, ColumnId, HistoryEntry, HistorySearch, HistoryValue,
+    Operation, RowKey, ScopeId, Version,
 };
 use siding_values::{Context, Error, Result, Value, error};
 
@@ -24,6 +24,7 @@ use crate::schema::large;
 use crate::schema::late_defaults::FILLED_AT;
 use crate::schema::layout::Decoder;
 use crate::schema::row_version::{RowVersion, push_change};
+use crate::schema::sums;
 
 /// One transaction that is being undone.
 struct Undo<'a> {
@@ -211,17 +212,54 @@ impl Undo<'_> {
         };
         let mut old = self.old_values(table, update)?;
         let (mut values, mut is_changed) = (row.values.clone(), false);
-        for position in self.columns_as_left(&row, update)? {
-            let cell = table.columns[position].storage.cell;
-            if (update.values.iter()).any(|it| it.column == cell && it.old != it.new) {
+        let as_left = self.columns_as_left(&row, update)?;
+        for &(cell, position) in &table.layout.cells {
+            if !(update.values.iter()).any(|it| it.column == cell && it.old != it.new) {
+                continue;
+            } else if let Some(rest) = self.without_addition(&row, position, update)? {
+                values[position] = rest;
+            } else if as_left.contains(&position) {
                 values[position] = std::mem::take(&mut old[position]);
-                is_changed = true;
+            } else {
+                continue;
             }
+            is_changed = true;
         }
         if is_changed {
             self.by.update(table, &row, &mut values, self.context)?;
         }
         Ok(is_changed)
+    }
+
+    /// What a sum is without the transaction's change of it. Later additions stay. `None` if it is no sum, or has been set since.
+    fn without_addition(
+        &self,
+        row: &LockedRow,
+        position: usize,
+        update: &HistoryEntry,
+    ) -> Result<Option<Value>> {
+        let column = &row.table.columns[position];
+        if !column.has_been_sum() {
+            return Ok(None);
+        }
+        let stored = row.version.seen()?;
+        let is_later_set = |base: &Cell| {
+            base.version.transaction() > self.transaction
+                && stored
+                    .cell(ColumnId::LOCATION)
+                    .is_none_or(|it| it.version != base.version)
+        };
+        if stored.cell(column.storage.cell).is_some_and(is_later_set) {
+            return Ok(None);
+        }
+        let old = decode(&row.table, update, |value| value.old.as_ref())?;
+        let new = decode(&row.table, update, |value| value.new.as_ref())?;
+        let [Some(old), Some(new), Some(now)] =
+            [&old, &new, &row.values].map(|values| sums::finite(&values[position]))
+        else {
+            return Ok(None);
+        };
+        sums::fit(now.add(&old.subtract(&new)?)?, &column.data_type).map(Some)
     }
 
     fn insert_again(&mut self, table: &Arc<Table>, delete: &HistoryEntry) -> Result<bool> {
@@ -261,8 +299,10 @@ impl Undo<'_> {
         for &(column, position) in &table.layout.cells {
             let version = stored.cell(column).map(|cell| cell.version);
             let is_undoers = |it: Version| !is_its(it) && self.undoers.contains(&it.transaction());
-            let may_be_put_back =
-                row.version.change(column).is_some() || version.is_some_and(is_undoers);
+            let sum = table.columns[position].as_sum();
+            let may_be_put_back = row.version.change(column).is_some()
+                || version.is_some_and(is_undoers)
+                || sum.is_some_and(|sum| sum.read(&stored).is_some());
             let is_as_left = if may_be_put_back {
                 if written.is_none() {
                     written = Some(decode(table, entry, |value| value.new.as_ref())?);

@@ -5,7 +5,7 @@
 //! an archived entry:  | PREFIX | table's OID: 4 | row id: 16 | its own id: 16 |   -
 //! ```
 
-use siding_store::{Derived, Direction, Document, RowId, RowKey};
+use siding_store::{Cell, Derived, Direction, Document, RowId, RowKey};
 use siding_values::{Error, Result};
 
 use super::{Columns, archive, entries, tidying};
@@ -29,14 +29,16 @@ pub(crate) struct Summary {
 impl Summary {
     #[inline]
     fn of(key: RowKey, (catalog, document): (&Catalog, &Document)) -> Option<Self> {
-        if document.rivals().is_empty() {
+        if document.rivals().is_empty() && !document.cells().iter().any(Cell::is_tally) {
             return None;
         }
         let columns = Columns::new(catalog, key.table.0);
         let lost = columns.lost(document);
+        let unseen = columns.unseen_additions(document);
+        let unseen = Vec::from_iter(&unseen);
         let summary = Self {
-            entries: entries(&lost).count() as u32,
-            needs_review: columns.needs_review(&lost),
+            entries: entries(&lost).chain(entries(&unseen)).count() as u32,
+            needs_review: columns.needs_review(&lost) || columns.needs_review(&unseen),
             untidy_since: tidying::untidy_since(columns, document, &lost),
         };
         (summary.entries > 0 || summary.untidy_since.is_some()).then_some(summary)

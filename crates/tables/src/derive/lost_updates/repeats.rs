@@ -8,10 +8,7 @@ use siding_values::cell;
 
 use super::{EntryId, Kind};
 use crate::schema::catalog::Table;
-use crate::schema::row_version::{RowVersion, push_change};
-
-/// The change that lists the cells which a transaction has repeated, four bytes for each.
-const REPEATED: ColumnId = ColumnId(u32::MAX);
+use crate::schema::row_version::{CellList, RowVersion};
 
 /// A longer value is repeated as a [`Digest`].
 const VALUE_BYTES_MAX: usize = 32;
@@ -56,21 +53,6 @@ fn hash(bytes: &[u8]) -> [u8; 4] {
     [a, b, c, d]
 }
 
-/// Adds to an update's `changes` of `row` that it has repeated these cells.
-pub(crate) fn note(row: &RowVersion, cells: impl Iterator<Item = ColumnId>, changes: &mut Vec<u8>) {
-    let earlier = row.change(REPEATED).unwrap_or_default();
-    let names = cells.map(|cell| cell.0.to_le_bytes());
-    let mut names = names
-        .filter(|name| !earlier.as_chunks().0.contains(name))
-        .peekable();
-    if names.peek().is_some() {
-        push_change(changes, REPEATED, |out| {
-            out.extend_from_slice(earlier);
-            out.extend(names.flatten());
-        });
-    }
-}
-
 /// The cells that a transaction has repeated in the row that it saw as `seen` and has not changed, with their edits' values.
 pub(crate) fn cells(
     table: &Table,
@@ -78,11 +60,14 @@ pub(crate) fn cells(
     seen: &Document,
 ) -> Vec<(ColumnId, CellValue)> {
     let mut repeats = Vec::new();
-    let Some(names) = row.change(REPEATED).filter(|_| !seen.is_empty()) else {
+    let repeated = CellList::REPEATED.cells(row);
+    if seen.is_empty() || repeated.clone().next().is_none() {
         return repeats;
-    };
+    }
     for &(id, position) in &table.layout.cells {
-        if !names.as_chunks().0.contains(&id.0.to_le_bytes()) || row.change(id).is_some() {
+        // To repeat a sum is to add nothing.
+        let is_sum = table.columns[position].has_been_sum();
+        if is_sum || !repeated.clone().any(|it| it == id) || row.change(id).is_some() {
             continue;
         }
         let missing = table.columns[position].storage.missing_cell();

@@ -85,15 +85,15 @@ fn kept_since(document: &Document, cell: &Cell) -> u64 {
 
 /// The entries that may leave their row, in their order, each with the time from which its 30 days count.
 ///
-/// Only a user's row can keep a large value.
+/// Only a user's row can keep a large value or a tally.
 fn archivable<'a, 'c>(
     columns: Columns<'a>,
     document: &'a Document,
     lost: &'a [&'c Cell],
 ) -> impl Iterator<Item = (u64, &'a [&'c Cell])> {
     let candidates = move || {
-        let is_small = |cell: &&Cell| BlobRef::decode(&cell.value).is_none();
-        entries(lost).filter(move |it| it.iter().all(is_small) && !columns.needs_review(it))
+        let is_plain = |cell: &&Cell| BlobRef::decode(&cell.value).is_none() && !cell.is_tally();
+        entries(lost).filter(move |it| it.iter().all(is_plain) && !columns.needs_review(it))
     };
     let count = (lost.len() > ENTRIES_MAX).then(|| candidates().count());
     let early = count

@@ -11,6 +11,7 @@
 //! 23        the names of a dropped extension's functions (see `kept.rs`)
 //! 24        the scopes of a function's earlier authors, if an earlier release's `ALTER FUNCTION` has signed their code anew
 //! 27        the functions that are written out in an index or a generated column, each with its body of that time
+//! 29        present once a column has been a sum
 //! 30        the name of a table's or a column's merge policy, if it has been given one
 //! 31        not stored: present if it is a function that was created in format 4
 //! 32..      one for each field, or group of fields, as listed below
@@ -40,6 +41,7 @@ use siding_values::format_4::decode_either;
 
 use super::identity::stable_hash;
 use super::*;
+use crate::schema::sums::SumCells;
 use crate::schema::type_history::{Conversion, TypeHistory};
 
 /// The store's table of definitions. A definition's row id is its OID.
@@ -57,6 +59,7 @@ pub(crate) const ENDORSEMENT: ColumnId = ColumnId(22);
 pub(crate) const FUNCTIONS: ColumnId = ColumnId(23);
 pub(crate) const EARLIER_AUTHORS: ColumnId = ColumnId(24);
 pub(crate) const BODIES: ColumnId = ColumnId(27);
+const HAS_BEEN_SUM: ColumnId = ColumnId(29);
 const MERGE: ColumnId = ColumnId(30);
 pub(crate) const OF_FORMAT_4: ColumnId = ColumnId(31);
 pub(super) const NAME: ColumnId = ColumnId(32);
@@ -362,6 +365,9 @@ pub(crate) fn encode(definition: &Definition) -> Cells {
             );
         }
         Definition::Column(column) => {
+            if column.has_been_sum() {
+                cells.insert(HAS_BEEN_SUM, Vec::new());
+            }
             let history = &column.storage.history;
             // A type that lost to another node's would otherwise leave no trace, though rows were
             // written under it.
@@ -474,6 +480,9 @@ pub(crate) fn decode(oid: Oid, cells: &Cells) -> Option<Definition> {
             }
             column.storage.cell = history.cell(oid);
             column.storage.history = history;
+            if cells.contains_key(&HAS_BEEN_SUM) {
+                column.storage.sum = Some(SumCells::of(column));
+            }
             column.storage.retyped = members.count() > 1;
             column.storage.has_rival_type = cells.range(FIRST_MEMBER..FIRST_CONVERSION).count() > 1;
         }

@@ -9,6 +9,7 @@ use siding_values::{Expr, Settings, Type, Value, cell};
 use super::{Expression, Oid, ViewQuery};
 use crate::schema::catalog::{ColumnAdvice, Replication, TableAdvice};
 use crate::schema::large::ByteUse;
+use crate::schema::sums::SumCells;
 use crate::schema::type_history::{Method, TypeHistory};
 
 /// A table without its columns, indexes, constraints and triggers, which are objects of their own.
@@ -41,7 +42,7 @@ pub struct Priority {
     pub condition: Option<String>,
 }
 
-/// What becomes of a column's value that loses to a write which never saw it. It is stored by its name.
+/// How two writes of a column merge that did not see each other, and what becomes of one that loses. It is stored by its name.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum MergePolicy {
     /// It is in `siding.lost_updates`.
@@ -51,21 +52,46 @@ pub enum MergePolicy {
     Review,
     /// It is not listed.
     Quiet,
+    /// As `Latest`, but a write of any of a table's columns with this policy writes them all.
+    Together,
+    /// Each update adds to the value (`sums.rs`).
+    Sum,
+    /// The same, unless its expression does not read the column.
+    SumOrSet,
 }
 
 impl MergePolicy {
+    pub const ALL: [Self; 6] = [
+        Self::Latest,
+        Self::Review,
+        Self::Quiet,
+        Self::Together,
+        Self::Sum,
+        Self::SumOrSet,
+    ];
+
+    pub fn is_sum(self) -> bool {
+        matches!(self, Self::Sum | Self::SumOrSet)
+    }
+
+    /// Whether its lost updates are in `siding.conflicts` too.
+    pub(crate) fn needs_review(self) -> bool {
+        self == Self::Review || self.is_sum()
+    }
+
     pub fn name(self) -> &'static str {
         match self {
             Self::Latest => "latest",
             Self::Review => "review",
             Self::Quiet => "quiet",
+            Self::Together => "together",
+            Self::Sum => "sum",
+            Self::SumOrSet => "sum_or_set",
         }
     }
 
     pub fn named(name: &str) -> Option<Self> {
-        [Self::Latest, Self::Review, Self::Quiet]
-            .into_iter()
-            .find(|policy| policy.name() == name)
+        Self::ALL.into_iter().find(|policy| policy.name() == name)
     }
 }
 
@@ -165,6 +191,9 @@ pub(crate) struct Storage {
     /// Whether it was added after its table was created. Another node may have added it with a default.
     #[serde(skip)]
     pub was_added: bool,
+    /// Set if it is a sum or ever was, so that rows may have tallies.
+    #[serde(skip)]
+    pub sum: Option<SumCells>,
     /// It follows from the rest of the table.
     #[serde(skip)]
     pub byte_use: ByteUse,
@@ -194,6 +223,7 @@ impl Storage {
             retyped: false,
             has_rival_type: false,
             was_added: false,
+            sum: None,
             byte_use: ByteUse::None,
         }
     }

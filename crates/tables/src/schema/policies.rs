@@ -1,0 +1,132 @@
+//! Which columns can have which merge policies, and which merge `together`.
+
+use siding_values::{Error, Result, Type, error};
+
+use super::catalog::{Column, MergePolicy, Table};
+use super::scopes;
+
+impl Table {
+    /// Whether a unique index or a foreign key reads the column, directly or through a generated one.
+    pub fn is_in_key(&self, position: usize) -> bool {
+        let indexes = self.indexes.iter().zip(&self.layout.indexes);
+        let unique = indexes.filter_map(|(index, it)| index.unique.then_some(&it.inputs));
+        let foreign = self.foreign_keys().map(|(_, key)| &key.columns);
+        unique.chain(foreign).flatten().any(|part| {
+            let generated = self.columns[*part].generated.as_ref();
+            *part == position || generated.is_some_and(|it| it.bound.columns().contains(&position))
+        })
+    }
+
+    /// Whether the scope rule reads the column, or will once it is in force.
+    pub fn is_scope_column(&self, position: usize) -> bool {
+        let oid = self.columns[position].oid;
+        scopes::deciding_columns(self).contains(&position)
+            || self.named_scope().is_some_and(|it| it.column == oid)
+    }
+
+    /// Why the column cannot have this policy, as the end of a sentence about it.
+    pub fn obstacle_to(&self, position: usize, policy: MergePolicy) -> Option<&'static str> {
+        let column = &self.columns[position];
+        let is_together = policy == MergePolicy::Together;
+        Some(if column.generated.is_some() {
+            "is generated"
+        } else if (is_together || policy.is_sum()) && self.is_scope_column(position) {
+            "decides a row's scope"
+        } else if is_together && column.is_attachment {
+            "is an attachment"
+        } else if is_together && column.has_been_sum() {
+            "has been a sum"
+        } else if policy.is_sum() && digits_of(&column.data_type).is_none() {
+            "is neither an integer nor numeric"
+        } else if policy.is_sum() && self.is_in_key(position) {
+            "is in a key"
+        } else if policy.is_sum() && !column.not_null {
+            CAN_BE_NULL
+        } else {
+            return None;
+        })
+    }
+
+    /// The positions of the columns that merge as one.
+    pub(crate) fn together(&self) -> Vec<usize> {
+        const TOGETHER: MergePolicy = MergePolicy::Together;
+        let is_member = |position: &usize| {
+            let is_meant = match self.columns[*position].merge {
+                Some(own) => own == TOGETHER,
+                None => self.merge == Some(TOGETHER) && !self.is_in_key(*position),
+            };
+            is_meant && self.obstacle_to(*position, TOGETHER).is_none()
+        };
+        (0..self.columns.len()).filter(is_member).collect()
+    }
+
+    /// What keeps the column from the policy that it has. Keys are read from one cell, so a former sum cannot be in one either.
+    fn breach(&self, position: usize) -> Option<(MergePolicy, &'static str)> {
+        let column = &self.columns[position];
+        let former = column.has_been_sum().then_some(MergePolicy::Sum);
+        let obstacle = |policy| Some((policy, self.obstacle_to(position, policy)?));
+        let of_former = || obstacle(former?).filter(|(_, it)| *it != CAN_BE_NULL);
+        obstacle(column.merge?).or_else(of_former)
+    }
+}
+
+const CAN_BE_NULL: &str = "can be NULL";
+
+/// Fails if a change of a table from `old` to `new` leaves a column unfit for its policy.
+pub(crate) fn require_kept(old: &Table, new: &Table) -> Result<()> {
+    for (position, column) in new.columns.iter().enumerate() {
+        // What a fork has left is no reason to refuse this change.
+        if let Some((policy, obstacle)) = new.breach(position)
+            && old
+                .position_of(column.oid)
+                .and_then(|it| old.breach(it))
+                .is_none()
+        {
+            let error = error!(
+                FEATURE_NOT_SUPPORTED,
+                "column \"{}\" has been given the merge policy \"{}\", which is not for a column that {obstacle}",
+                column.name,
+                policy.name()
+            );
+            return Err(if column.has_been_sum() && obstacle != CAN_BE_NULL {
+                error.with_hint(COPY_IT)
+            } else {
+                error.with_hint("Give it another policy first, with siding.set_merge.")
+            });
+        }
+    }
+    Ok(())
+}
+
+const COPY_IT: &str = "Add another column, and copy the values to it.";
+
+/// How many digits the type has before and after the point, or `None` if a sum cannot have it.
+fn digits_of(data_type: &Type) -> Option<(i32, i32)> {
+    let data_type = data_type.base();
+    if data_type.is(&Type::NUMERIC) {
+        let declared = data_type.precision_and_scale();
+        return Some(declared.map_or((i32::MAX, i32::MAX), |(all, scale)| (all - scale, scale)));
+    }
+    let integers = [(Type::INT2, 5), (Type::INT4, 10), (Type::INT8, 19)];
+    let (_, digits) = integers.iter().find(|(it, _)| data_type.is(it))?;
+    Some((*digits, 0))
+}
+
+/// Whether every number of the type `from` is one of `to`.
+pub(crate) fn is_widening(from: &Type, to: &Type) -> bool {
+    let Some((old, new)) = digits_of(from).zip(digits_of(to)) else {
+        return false;
+    };
+    // An integer has only some of the numbers with its number of digits.
+    let spare = i32::from(to.base().is_integer() && !from.base().is_integer());
+    old.0 <= new.0 - spare && old.1 <= new.1
+}
+
+/// For any other change of a sum's type. Late additions are in the old unit, and could not be converted.
+pub(crate) fn only_widening(column: &Column) -> Error {
+    let error = error!(
+        FEATURE_NOT_SUPPORTED,
+        "column \"{}\" has been a sum, so its type can only be widened", column.name
+    );
+    error.with_hint(COPY_IT)
+}

@@ -1,0 +1,384 @@
+//! Sums: columns in which each node's additions count, whatever other nodes have written meanwhile.
+//!
+//! The column's own cell is its *base*: the inserted value, or the latest *set*. Beside it, each run of a node keeps a
+//! [*tally*](siding_store::Role::Tally) of all that it has added to the row. A run only ever replaces its own, and a
+//! restart, a restore or a clone begins another run, so each addition is in exactly one. A set stores the total of the
+//! tallies that it has seen.
+//!
+//! ```text
+//! inserted              100                                   reads 100
+//! Ann takes 30          100                Ann -30            reads  70
+//! Bob counts 68          68, seen -30      Ann -30            reads  68
+//! Eve had taken 5        68, seen -30      Ann -30, Eve -5    reads  63, and -5 is listed
+//! ```
+//!
+//! Each number is an ordinary cell, of no particular type. Most bases and first tallies are only that. The others are:
+//!
+//! ```text
+//! base:   | [conversion] | TAG | seen: sized | value |
+//! tally:  | TAG | total: sized | latest addition: sized | [digest of a set: 4 | added since that set] |
+//! ```
+//!
+//! A dismissal is stored as a tally is, in a cell of its own. It has what was listed as added since the set.
+
+use siding_store::bytes::{Reader, put_sized};
+use siding_store::{Cell, CellValue, ColumnId, Document, Version};
+use siding_values::{Coercion, NoSession, Numeric, Type, Value, cell};
+
+use super::catalog::Column;
+use super::catalog::identity::{COLUMN_CELLS, WITNESS_CELLS, hash_within};
+
+/// No value starts with this.
+const TAG: u8 = 25;
+
+/// Where a sum keeps what is not in the column's own cell.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct SumCells {
+    pub tallies: ColumnId,
+    pub dismissal: ColumnId,
+}
+
+/// What a sum reads.
+pub(crate) struct Total {
+    pub value: Value,
+    /// Whether that is the limit of its type, because the true total is beyond.
+    pub has_overflowed: bool,
+}
+
+/// What one run has added to one row.
+struct Tally {
+    total: Numeric,
+    /// What its latest transaction added.
+    latest: Numeric,
+    /// The latest set that it has seen, and what it has added since.
+    since_set: Option<([u8; 4], Numeric)>,
+}
+
+impl Tally {
+    const NONE: Self = Self {
+        total: Numeric::ZERO,
+        latest: Numeric::ZERO,
+        since_set: None,
+    };
+
+    /// One that makes no sense, which only altered software writes, adds nothing.
+    fn of(cell: &Cell) -> Self {
+        Self::decode(&cell.value).unwrap_or(Self::NONE)
+    }
+
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        let Some(rest) = bytes.strip_prefix(&[TAG]) else {
+            let total = decode_number(bytes)?;
+            return Some(Self {
+                latest: total.clone(),
+                total,
+                since_set: None,
+            });
+        };
+        let mut reader = Reader(rest);
+        Some(Self {
+            total: decode_number(reader.sized()?)?,
+            latest: decode_number(reader.sized()?)?,
+            since_set: reader.array().zip(decode_number(reader.0)),
+        })
+    }
+
+    fn encode(&self) -> CellValue {
+        if self.total == self.latest && self.since_set.is_none() {
+            return encode_number(&self.total).into();
+        }
+        let mut bytes = vec![TAG];
+        put_sized(&mut bytes, &encode_number(&self.total));
+        put_sized(&mut bytes, &encode_number(&self.latest));
+        if let Some((set, since)) = &self.since_set {
+            bytes.extend(set);
+            bytes.extend(encode_number(since));
+        }
+        bytes.into()
+    }
+
+    /// What it has added in the knowledge of this set, which may have been converted meanwhile.
+    fn added_since(&self, set: Version) -> Numeric {
+        match &self.since_set {
+            Some((digest, since)) if set.sources().any(|it| it.digest() == *digest) => {
+                since.clone()
+            }
+            _ => Numeric::ZERO,
+        }
+    }
+
+    fn plus(&self, amount: Numeric, set: Option<Version>) -> Self {
+        Self {
+            total: add(&self.total, &amount),
+            since_set: set.map(|set| (set.digest(), add(&self.added_since(set), &amount))),
+            latest: amount,
+        }
+    }
+}
+
+/// Only a number of over 131,072 digits fails.
+fn add(one: &Numeric, other: &Numeric) -> Numeric {
+    one.add(other).unwrap_or(Numeric::NAN)
+}
+
+fn encode_number(number: &Numeric) -> Vec<u8> {
+    cell::to_vec(&number.clone().into())
+}
+
+fn decode_number(bytes: &[u8]) -> Option<Numeric> {
+    let bytes = Some(bytes).filter(|it| !it.is_empty())?;
+    finite(&cell::decode(bytes, &Type::NUMERIC).ok()?)
+}
+
+/// `None` for a value that no addition changes, such as NULL and NaN.
+pub(crate) fn finite(value: &Value) -> Option<Numeric> {
+    match value {
+        Value::Int(number) => Some((*number).into()),
+        Value::Numeric(number) if number.is_finite() => Some(number.clone()),
+        _ => None,
+    }
+}
+
+fn total_of(tallies: &[&Cell]) -> Numeric {
+    let totals = tallies.iter().map(|cell| Tally::of(cell).total);
+    totals.fold(Numeric::ZERO, |sum, total| add(&sum, &total))
+}
+
+/// A cell's value without what a set has put before it. Any conversion must have been split off.
+#[inline]
+pub(crate) fn without_seen(bytes: &[u8]) -> &[u8] {
+    split_seen(bytes).map_or(bytes, |(_, value)| value)
+}
+
+#[inline]
+fn split_seen(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
+    let mut reader = Reader(bytes.strip_prefix(&[TAG])?);
+    Some((reader.sized()?, reader.0))
+}
+
+/// The total of the tallies that a base has seen.
+fn seen_by(base: Option<&Cell>) -> Numeric {
+    let parts = base.and_then(|base| split_seen(cell::split_conversion(&base.value).1));
+    let seen = parts.and_then(|(seen, _)| decode_number(seen));
+    seen.unwrap_or(Numeric::ZERO)
+}
+
+/// The total of the tally with these bytes, as a `numeric`.
+pub(crate) fn amount_of(tally: &[u8]) -> Value {
+    Tally::decode(tally).map(|it| it.total).into()
+}
+
+/// The greatest or the least value of a type of numbers.
+fn limit(data_type: &Type, is_negative: bool) -> Value {
+    let ends = |least: i64, greatest: i64| Value::Int(if is_negative { least } else { greatest });
+    if data_type.is(&Type::INT2) {
+        return ends(i16::MIN.into(), i16::MAX.into());
+    } else if data_type.is(&Type::INT4) {
+        return ends(i32::MIN.into(), i32::MAX.into());
+    } else if data_type.is(&Type::INT8) {
+        return ends(i64::MIN, i64::MAX);
+    }
+    let nines = data_type.precision_and_scale().and_then(|(digits, scale)| {
+        let sign = if is_negative { "-" } else { "" };
+        let text = format!("{sign}{}e{}", "9".repeat(digits as usize), -scale);
+        text.parse::<Numeric>().ok()
+    });
+    nines.into()
+}
+
+/// `number` as a value of a column of numbers, or an error if it does not fit.
+pub(crate) fn fit(number: Numeric, data_type: &Type) -> siding_values::Result<Value> {
+    let (number, to) = (Value::from(number), data_type.base());
+    number.cast(&Type::NUMERIC, to, Coercion::Assignment, &NoSession)
+}
+
+impl SumCells {
+    pub fn of(column: &Column) -> Self {
+        let within = |name: &str, range: std::ops::Range<u32>| {
+            ColumnId(hash_within(&(name, column.oid), range.start, range.end))
+        };
+        Self {
+            tallies: within("tallies", COLUMN_CELLS),
+            dismissal: within("dismissed additions", WITNESS_CELLS),
+        }
+    }
+}
+
+/// A column that is a sum or ever was.
+#[derive(Clone, Copy)]
+pub(crate) struct Sum<'a> {
+    pub column: &'a Column,
+    pub cells: SumCells,
+}
+
+impl Column {
+    #[inline]
+    pub(crate) fn as_sum(&self) -> Option<Sum<'_>> {
+        let cells = self.storage.sum?;
+        Some(Sum {
+            column: self,
+            cells,
+        })
+    }
+
+    /// Whether its policy is a sum or ever was.
+    pub fn has_been_sum(&self) -> bool {
+        self.storage.sum.is_some()
+    }
+
+    /// The cells that its value is made from.
+    pub(crate) fn value_cells(&self) -> impl Iterator<Item = ColumnId> + use<> {
+        std::iter::once(self.storage.cell).chain(self.storage.sum.map(|it| it.tallies))
+    }
+}
+
+impl Sum<'_> {
+    /// `None` if nothing has been added, so that the column reads as any other.
+    pub fn read(self, row: &Document) -> Option<Total> {
+        let tallies = row.tallies(self.cells.tallies);
+        (!tallies.is_empty()).then(|| self.total(self.base(row), &total_of(&tallies)))
+    }
+
+    fn base(self, row: &Document) -> Option<&Cell> {
+        row.cell(self.column.storage.cell)
+    }
+
+    /// The base, if an update has written it. Nobody can have missed an insert.
+    fn set(self, row: &Document) -> Option<&Cell> {
+        self.base(row).filter(|base| base.is_change())
+    }
+
+    fn value_of(self, base: Option<&Cell>) -> Value {
+        let value = match base {
+            Some(base) => self.column.try_read(&base.value).ok(),
+            None => self.column.read_missing(),
+        };
+        value.unwrap_or_default()
+    }
+
+    fn exact(self, base: Option<&Cell>, added: &Numeric) -> Option<Numeric> {
+        let unseen = add(added, &seen_by(base).negated());
+        Some(add(&finite(&self.value_of(base))?, &unseen))
+    }
+
+    fn total(self, base: Option<&Cell>, added: &Numeric) -> Total {
+        let data_type = self.column.data_type.base();
+        let value = match self.exact(base, added) {
+            Some(exact) => {
+                let is_negative = exact.is_negative();
+                fit(exact, data_type).map_err(|_| limit(data_type, is_negative))
+            }
+            None => Ok(self.value_of(base)),
+        };
+        Total {
+            has_overflowed: value.is_err(),
+            value: value.unwrap_or_else(|limit| limit),
+        }
+    }
+
+    /// What must be added to `row` for an update to `new`. `None` if no addition will do.
+    ///
+    /// The two ways differ only after an overflow. `qty = qty - 5` then takes 5 off the true total, and `qty = 90` makes it 90.
+    pub fn difference(self, row: &Document, new: &Value, is_relative: bool) -> Option<Numeric> {
+        let (base, added) = (self.base(row), total_of(&row.tallies(self.cells.tallies)));
+        let old = if is_relative {
+            finite(&self.total(base, &added).value)?
+        } else {
+            self.exact(base, &added)?
+        };
+        finite(new)?.subtract(&old).ok().filter(Numeric::is_finite)
+    }
+
+    /// A run's tally once it has added `amount` to `row`.
+    pub fn next_tally(self, row: &Document, own: Option<&Cell>, amount: Numeric) -> CellValue {
+        let set = self.set(row).map(|set| set.version);
+        own.map_or(Tally::NONE, Tally::of)
+            .plus(amount, set)
+            .encode()
+    }
+
+    /// The base that has `row` read `value`.
+    pub fn set_to(self, row: &Document, value: &Value) -> CellValue {
+        self.encode_base(value, &total_of(&row.tallies(self.cells.tallies)))
+    }
+
+    /// The row's base as it is, in the column's present type.
+    pub fn base_again(self, row: &Document) -> CellValue {
+        self.encode_base(&self.value_of(self.base(row)), &seen_by(self.base(row)))
+    }
+
+    fn encode_base(self, value: &Value, seen: &Numeric) -> CellValue {
+        let mut bytes = Vec::new();
+        cell::write_conversion(self.column.storage.history.current(), &mut bytes);
+        if !seen.is_zero() && !value.is_null() {
+            bytes.push(TAG);
+            put_sized(&mut bytes, &encode_number(seen));
+        }
+        cell::encode(value, &mut bytes);
+        bytes.into()
+    }
+
+    /// The total of the additions that the latest set had not seen and that had not seen it, less what has been dismissed.
+    /// It is made to look like a tally that the set has lost. `None` if it is zero.
+    pub fn unseen_additions(self, row: &Document) -> Option<Cell> {
+        let (set, tallies) = (self.set(row)?, row.tallies(self.cells.tallies));
+        let dismissal = row.cell(self.cells.dismissal);
+        let mut unseen = add(&total_of(&tallies), &seen_by(Some(set)).negated());
+        for known in tallies.iter().copied().chain(dismissal) {
+            let since = Tally::of(known).added_since(set.version);
+            unseen = add(&unseen, &since.negated());
+        }
+        let tally = tallies.first().filter(|_| !unseen.is_zero())?;
+        Some(Cell {
+            column: self.cells.tallies,
+            value: encode_number(&unseen).into(),
+            edit: tally
+                .edit
+                .zip(set.edit)
+                .map(|(tally, set)| siding_store::Edit {
+                    role: tally.role,
+                    ..set
+                }),
+            ..set.clone()
+        })
+    }
+
+    /// The value of [`SumCells::dismissal`] that ends the entry for `unseen`, which [`Self::unseen_additions`] has given.
+    pub fn dismissal(self, row: &Document, unseen: &Cell) -> CellValue {
+        let earlier = row
+            .cell(self.cells.dismissal)
+            .map_or(Tally::NONE, Tally::of);
+        let amount = Tally::of(unseen).total;
+        earlier.plus(amount, Some(unseen.version)).encode()
+    }
+}
+
+/// A sum as the store's history asks for it.
+pub(crate) struct RecordedSum(pub Column, pub SumCells);
+
+impl RecordedSum {
+    fn encode(&self, base: Option<&Cell>, added: &Numeric) -> CellValue {
+        let (column, cells) = (&self.0, self.1);
+        let sum = Sum { column, cells };
+        sum.encode_base(&sum.total(base, added).value, &Numeric::ZERO)
+    }
+}
+
+impl siding_store::Sum for RecordedSum {
+    fn column(&self) -> ColumnId {
+        self.0.storage.cell
+    }
+
+    fn tally_column(&self) -> ColumnId {
+        self.1.tallies
+    }
+
+    fn total(&self, base: Option<&Cell>, tallies: &[&Cell]) -> CellValue {
+        self.encode(base, &total_of(tallies))
+    }
+
+    fn total_before_last(&self, base: Option<&Cell>, tallies: &[&Cell]) -> CellValue {
+        let last = tallies.last().map_or(Tally::NONE, |it| Tally::of(it));
+        self.encode(base, &add(&total_of(tallies), &last.latest.negated()))
+    }
+}
