@@ -166,7 +166,9 @@ impl Document {
             let Some(mut edit) = cell.edit else {
                 continue;
             };
-            if cell.place == item.place || item.cells.iter().all(|it| it.column != cell.column) {
+            // A tally must go on counting until the one that includes it has come.
+            let is_rival = |it: &Cell| it.column == cell.column && !it.is_tally();
+            if cell.place == item.place || !item.cells.iter().any(is_rival) {
                 continue;
             }
             // Any other edit has ended its author's earlier ones, and lives on itself.
