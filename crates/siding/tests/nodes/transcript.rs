@@ -40,6 +40,7 @@ transcripts!(
     loose_constraints,
     late_conversions,
     late_rows,
+    local_tables,
     lost_parents,
     lost_updates,
     migrations,
@@ -54,6 +55,7 @@ transcripts!(
     scope_rules,
     scoping_rows,
     sequences,
+    set_aside,
     shared_inputs,
     sums,
     together

@@ -7,8 +7,12 @@ use siding_tables::catalog::{Mode, ScopeRule};
 use siding_tables::{Catalog, Oid, Table};
 use siding_values::{Call, Result, Value, quote_identifier, quote_literal};
 
+use super::duplicates::SET_ASIDE;
 use crate::functions::runner;
 use crate::runner::Runner;
+
+/// The one rule whose call names a key instead of a table. The key stands in the place of a column.
+const DUPLICATES: &str = "duplicates";
 
 /// One rule, which `siding.set_<name>(table [, column] [, value [, condition]])` makes.
 pub(super) struct Rule<'a> {
@@ -61,6 +65,9 @@ pub(super) fn of_table(table: &Table) -> Vec<Rule<'_>> {
             add("merge", column, Some(policy.name()));
         }
     }
+    if let Some(key) = &table.set_aside {
+        add(DUPLICATES, Some(key), Some(SET_ASIDE));
+    }
     if let Some(mode) = table.mode() {
         add("replication", None, Some(mode.name()));
     }
@@ -75,14 +82,15 @@ pub(super) fn of_table(table: &Table) -> Vec<Rule<'_>> {
 }
 
 /// In an order in which they can be made on a whole schema. A table's scope comes before those that follow it. Tables
-/// go to the depots last, each after those that refer to it.
+/// become local or go to the depots last, each after those that refer to it.
 pub(super) fn all(catalog: &Catalog) -> Vec<Rule<'_>> {
     let mut tables = Vec::from_iter(catalog.tables().filter(|table| !table.is_temporary()));
     tables.sort_by_cached_key(|table| (catalog.scope_ancestors(table).count(), &table.name));
     let order = referrers_first(catalog, tables.iter().map(|table| table.oid));
     let mut rules = Vec::from_iter(tables.into_iter().flat_map(|table| of_table(table)));
     rules.sort_by_cached_key(|rule| {
-        let leaves_tablets = rule.name == "replication" && rule.table.mode() == Some(Mode::Depots);
+        let leaves_tablets = rule.name == "replication"
+            && matches!(rule.table.mode(), Some(Mode::Depots | Mode::Local));
         leaves_tablets.then(|| order.iter().position(|it| *it == rule.table.oid))
     });
     rules
@@ -110,10 +118,19 @@ fn referrers_first(catalog: &Catalog, tables: impl DoubleEndedIterator<Item = Oi
 
 /// A table's name as `siding.conflicts` has it: with its schema, unless that is `public`.
 pub(super) fn table_name(catalog: &Catalog, table: &Table) -> String {
-    match catalog.schema_name(table.schema) {
-        "public" => table.name.clone(),
-        schema => format!("{schema}.{}", table.name),
+    name_in(catalog, table.schema, &table.name)
+}
+
+fn name_in(catalog: &Catalog, schema: Oid, name: &str) -> String {
+    match catalog.schema_name(schema) {
+        "public" => name.to_owned(),
+        schema => format!("{schema}.{name}"),
     }
+}
+
+/// The name of a relation as SQL has it, whatever the search path.
+pub(super) fn qualified(schema: &str, name: &str) -> String {
+    format!("{}.{}", quote_identifier(schema), quote_identifier(name))
 }
 
 /// The rows of `siding.rules`.
@@ -123,6 +140,7 @@ pub(super) fn rows(runner: &Runner) -> Result<Vec<Vec<Value>>> {
     for rule in all(&catalog) {
         let table = table_name(&catalog, rule.table);
         let object = match rule.column {
+            Some(key) if rule.name == DUPLICATES => name_in(&catalog, rule.table.schema, key),
             Some(column) => format!("{table}.{column}"),
             None => table,
         };
@@ -158,10 +176,15 @@ pub(super) fn dump(call: &Call) -> Result<Value> {
     let catalog = runner(call)?.catalog();
     let mut sql = String::new();
     for rule in all(&catalog) {
-        let schema = quote_identifier(catalog.schema_name(rule.table.schema));
-        let table = quote_literal(&format!("{schema}.{}", quote_identifier(&rule.table.name)));
-        let arguments = Vec::from_iter(rule.arguments().map(quote_literal)).join(", ");
-        sql += &format!("SELECT siding.set_{}({table}, {arguments});\n", rule.name);
+        let mut arguments = Vec::from_iter(rule.arguments());
+        let subject = match rule.name {
+            DUPLICATES if rule.table.set_aside_key().is_none() => continue,
+            DUPLICATES => arguments.remove(0),
+            _ => &rule.table.name,
+        };
+        let subject = quote_literal(&qualified(catalog.schema_name(rule.table.schema), subject));
+        let arguments = Vec::from_iter(arguments.into_iter().map(quote_literal)).join(", ");
+        sql += &format!("SELECT siding.set_{}({subject}, {arguments});\n", rule.name);
     }
     Ok(sql.into())
 }

@@ -154,10 +154,11 @@ impl Snapshot {
     /// strict commit that a peer has settled. The heads of the first two come signed, and no head covers the third.
     pub fn is_local_write(&self, node: NodeId, document: &Document, cell: &Cell) -> Result<bool> {
         let Some((head, write)) = self.head_of_author(document, cell)? else {
-            return Ok(false);
+            return Ok(document.is_local());
         };
         let is_own_head = head.origin.node == node && head.signature.is_none();
-        Ok(is_own_head && (head.origin.writer() == cell.place.writer || head.covers(write)))
+        let is_covered = head.origin.writer() == cell.place.writer || head.covers(write);
+        Ok((is_own_head && is_covered) || document.is_local())
     }
 
     /// A head of the writer that [`Self::written_by`] names, and the version that the write had before any conversion.

@@ -467,7 +467,9 @@ impl WriteSet {
     /// Says that a row of the transaction refers to the row `parent`, so that no peer shows the
     /// transaction without that row.
     pub fn refer_to(&mut self, parent: RowKey) {
-        if let Some(footprint) = &mut self.footprint {
+        if let Some(footprint) = &mut self.footprint
+            && !parent.row.is_born_in(ScopeId::LOCAL)
+        {
             footprint.note_parent(parent);
         }
     }
@@ -645,6 +647,9 @@ impl WriteSet {
         if value_bytes(&change) > ROW_BYTES_MAX {
             return Err(Error::RowTooBig);
         }
+        if change.scopes().any(|scope| scope == ScopeId::LOCAL) {
+            return self.add_local_row(key, change);
+        }
         self.scopes.extend(change.scopes());
         self.note_written(key);
         let home = change.scope();
@@ -661,6 +666,15 @@ impl WriteSet {
         if key.table.is_catalog() {
             self.unsigned.push((key, change));
             return Ok(());
+        }
+        self.changes.add(key, change)
+    }
+
+    /// Such a row is no part of the transaction as peers see it.
+    fn add_local_row(&mut self, key: RowKey, mut change: Document) -> Result<()> {
+        for cell in change.all_cells_mut() {
+            assert_eq!(cell.scope, ScopeId::LOCAL, "a local row never moves");
+            cell.place = Dot::LOCAL;
         }
         self.changes.add(key, change)
     }

@@ -167,7 +167,7 @@ impl<'a> Describer<'a> {
         let Some(table) = self
             .catalog
             .table(key.table.0)
-            .filter(|_| document.is_visible())
+            .filter(|table| document.is_visible() && table.admits(key.row))
         else {
             return self.add_loss(key, document);
         };
@@ -334,7 +334,7 @@ impl<'a> Describer<'a> {
         let Some(table) = self
             .catalog
             .table(key.table.0)
-            .filter(|_| stored.is_visible())
+            .filter(|table| stored.is_visible() && table.admits(key.row))
         else {
             return Ok(Some(stored));
         };

@@ -17,6 +17,7 @@ mod copy_records;
 mod define;
 mod dismiss_updates;
 pub(crate) mod doubts;
+mod local_tables;
 mod locking;
 mod merges;
 mod numbering;
@@ -30,6 +31,7 @@ mod replication;
 mod rescoping;
 mod rows;
 mod schema_right;
+mod set_aside;
 mod shared_copies;
 mod twins;
 mod undo;
@@ -132,7 +134,7 @@ struct State {
     rescoping: rescoping::Rescoping,
     dismissed: Vec<(Tick, Dismissal)>,
     /// The records of what it has [undone](crate::derive::undone).
-    undone: Vec<(Tick, siding_store::RowKey)>,
+    undone: BTreeMap<siding_store::RowKey, Tick>,
     /// Those whose state the commit must take to other nodes.
     sequences: BTreeSet<Oid>,
     restarts: Vec<(Tick, Oid, Restart)>,
@@ -376,7 +378,7 @@ impl Transaction {
         state.ddl_statements.retain(|ticks| ticks.end <= tick);
         state.sweeps.retain(|(at, _)| *at < tick);
         state.dismissed.retain(|(at, _)| *at < tick);
-        state.undone.retain(|(at, _)| *at < tick);
+        state.undone.retain(|_, at| *at < tick);
         self.reader.dismissed_updates.lock().roll_back(tick);
         state.restarts.retain(|(at, ..)| *at < tick);
         state.timing = savepoint.timing.clone();

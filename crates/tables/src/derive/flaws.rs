@@ -44,6 +44,7 @@ pub(crate) enum Flaw {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Loss {
     UpdateOfDeletedRow,
+    /// Or to one that has become local.
     WriteToDroppedTable,
     /// The row was deleted while another node emptied its table, and may have copied it.
     UnseenDelete,
@@ -255,6 +256,7 @@ pub(crate) fn outside_tables(catalog: &Catalog, table: Oid, document: &Document)
         .objects
         .get(table)
         .is_some_and(|table| table.is_dropped())
+        || catalog.table(table).is_some_and(|table| table.is_local())
     {
         return Some(Loss::WriteToDroppedTable);
     }

@@ -77,8 +77,10 @@ impl LastWrite<'_> {
     pub fn author(&self) -> Result<Option<String>> {
         let snapshot = self.snapshot;
         let node = match &self.stored {
-            Some((row, cell)) => snapshot.stored.written_by(row, cell).map_err(from_store)?,
-            None => (snapshot.reader.database.as_ref()).map(|it| it.store().node()),
+            Some((row, cell)) if !row.is_local() => {
+                snapshot.stored.written_by(row, cell).map_err(from_store)?
+            }
+            _ => (snapshot.reader.database.as_ref()).map(|it| it.store().node()),
         };
         node.map(|node| snapshot.name_of(node)).transpose()
     }

@@ -244,6 +244,7 @@ impl<'a> Locator<'a> {
     ) -> Result<Option<Location>> {
         match table.scope {
             ScopeRule::Global => Ok(Some(Location::GLOBAL)),
+            ScopeRule::Local => Ok(Some(Location::of(ScopeId::LOCAL))),
             ScopeRule::Depots => depots_location(&self.snapshot.stored, table).map(Some),
             ScopeRule::Column(position) => {
                 let value = &Decoder::new(table, &[position]).row(id, row)?[position];

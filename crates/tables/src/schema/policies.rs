@@ -1,8 +1,8 @@
-//! Which columns can have which merge policies, and which merge `together`.
+//! Which columns can have which merge policies, which merge `together`, and which keys can have their duplicates set aside.
 
 use siding_values::{Error, Result, Type, error};
 
-use super::catalog::{Column, MergePolicy, Table};
+use super::catalog::{Catalog, Column, MergePolicy, Oid, Table};
 use super::scopes;
 
 impl Table {
@@ -47,6 +47,13 @@ impl Table {
         })
     }
 
+    /// The place among its indexes of the key whose duplicates are set aside, if there is one.
+    #[inline]
+    pub fn set_aside_key(&self) -> Option<usize> {
+        let name = self.set_aside.as_ref()?;
+        (self.indexes.iter()).position(|index| index.unique && index.name == *name)
+    }
+
     /// The positions of the columns that merge as one.
     pub(crate) fn together(&self) -> Vec<usize> {
         const TOGETHER: MergePolicy = MergePolicy::Together;
@@ -72,8 +79,44 @@ impl Table {
 
 const CAN_BE_NULL: &str = "can be NULL";
 
-/// Fails if a change of a table from `old` to `new` leaves a column unfit for its policy.
-pub(crate) fn require_kept(old: &Table, new: &Table) -> Result<()> {
+/// Fails if a change of the schema from `before` to `after` leaves `table` unfit for one of its policies.
+pub(crate) fn require_kept(before: &Catalog, after: &Catalog, table: Oid) -> Result<()> {
+    let Some((old, new)) = before.table(table).zip(after.table(table)) else {
+        return Ok(());
+    };
+    let parents = new.foreign_keys().map(|(_, key)| key.parent);
+    for oid in parents.chain(scopes::parent_table(new)).chain([table]) {
+        if let Some(obstacle) = obstacle_to_setting_aside(after, oid)
+            && obstacle_to_setting_aside(before, oid).is_none()
+        {
+            return Err(obstacle);
+        }
+    }
+    require_columns_kept(old, new)
+}
+
+/// Every node that has one of the duplicates must have them all, and no child may belong to a row that is hidden.
+fn obstacle_to_setting_aside(catalog: &Catalog, table: Oid) -> Option<Error> {
+    let table = catalog.table(table)?;
+    let key = &table.indexes[table.set_aside_key()?];
+    let is_missing = |position| {
+        table.is_scope_column(position) && key.keys.iter().all(|it| it.position() != Some(position))
+    };
+    let has_followers = (catalog.tables()).any(|it| scopes::parent_table(it) == Some(table.oid));
+    let reason = if has_followers || !catalog.references_to(table.oid).is_empty() {
+        "other rows refer to its table"
+    } else if (0..table.columns.len()).any(is_missing) {
+        "it lacks its table's scope column"
+    } else {
+        return None;
+    };
+    Some(error!(
+        FEATURE_NOT_SUPPORTED,
+        "the duplicates of key \"{}\" cannot be set aside while {reason}", key.name
+    ))
+}
+
+fn require_columns_kept(old: &Table, new: &Table) -> Result<()> {
     for (position, column) in new.columns.iter().enumerate() {
         // What a fork has left is no reason to refuse this change.
         if let Some((policy, obstacle)) = new.breach(position)

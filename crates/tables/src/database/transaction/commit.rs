@@ -27,6 +27,7 @@ use crate::derive::{catalog_of, refreshes};
 use crate::errors::from_store;
 use crate::read::heirs;
 use crate::read::locator::Locator;
+use crate::read::set_aside::Duplicates;
 use crate::read::snapshot::Snapshot;
 use crate::read::writes::{Tick, Write};
 use crate::schema::catalog::stored::{self, Cells};
@@ -118,7 +119,8 @@ impl Transaction {
     /// Takes in that a statement is to write to `table`. On a strict node the commit then vouches for what the table
     /// shows, even if the statement finds nothing to change.
     pub fn note_write_attempt(&self, table: Oid) {
-        if !identity::is_temporary(table) {
+        let is_local = || self.catalog().table(table).is_some_and(|it| it.is_local());
+        if self.database().store().has_gate() && !identity::is_temporary(table) && !is_local() {
             self.note_attempt(Attempt::Rows);
         }
     }
@@ -322,7 +324,7 @@ impl Transaction {
             definitions.entry(*oid).or_default().push(change);
         }
         let (mut sweeps, dismissed) = (state.sweeps.clone(), state.dismissed.clone());
-        for (_, record) in &state.undone {
+        for record in state.undone.keys() {
             crate::derive::undone::write(*record, &mut draft)?;
         }
         let may_leave_orphans = state.keeps_notes;
@@ -522,9 +524,17 @@ impl Transaction {
         if is_dropped {
             copies::forget(seen, table.oid, draft)?;
         }
+        // Nor has a copy the rows that are set aside.
+        let as_copied = Snapshot::committed(seen.clone(), &self.reader.interrupt, None);
+        let mut duplicates =
+            Duplicates::new(&as_copied, table).filter(|_| is_dropped && sweep.was_used);
         for row in seen.rows(TableId(table.oid)).documents() {
             self.reader.interrupt.check()?;
             let (key, mut document) = row.map_err(from_store)?;
+            let is_set_aside = duplicates.as_mut().map(|it| it.is_set_aside(key.row));
+            if !table.admits(key.row) || is_set_aside.transpose()? == Some(true) {
+                continue;
+            }
             closed_rows.allow_write(key, &document)?;
             if let Some(late) = late {
                 // A late insert stays in a table that lives on, unless it came before the TRUNCATE began. Otherwise it is
@@ -778,7 +788,9 @@ impl RowWriter<'_> {
         }
         if write.version.changes.is_none() {
             self.touched.push(write.row);
-            self.draft.touched_scopes.extend(seen.scope());
+            self.draft
+                .touched_scopes
+                .extend(seen.scope().filter(|_| !seen.is_local()));
             return Ok(());
         }
         let location = self

@@ -99,6 +99,9 @@ impl Transaction {
                 if let Some(Definition::Constraint(old)) = &old {
                     self.follow_renamed_key(old, definition.heading().name)?;
                 }
+                if let Some(Definition::Index(old)) = &old {
+                    self.follow_renamed_index(old, definition.heading().name)?;
+                }
                 self.keep_settings(&definition, old.as_ref(), context.settings());
                 self.validate(&definition, old.as_ref(), context)
             }
@@ -209,9 +212,7 @@ impl Transaction {
         } else {
             oid
         };
-        if let Some((old, new)) = catalog.table(table).zip(changed.table(table)) {
-            policies::require_kept(old, new)?;
-        }
+        policies::require_kept(&catalog, &changed, table)?;
         self.connection.0.check_memory()
     }
 

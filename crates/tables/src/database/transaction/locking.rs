@@ -315,7 +315,7 @@ impl Transaction {
                 || (is_repeatable && differs_only_by_notes(&seen.seen()?, &version.seen()?));
         }
         // Only a tablet's ordinary transactions can pass a held batch.
-        if *latest.stored.holdings() != ScopeSet::Everything && !table.is_temporary() {
+        if *latest.stored.holdings() != ScopeSet::Everything && table.is_replicated() {
             let seen = version.seen()?;
             let locked_cells = &mut self.state.lock().locked_cells;
             for cell in seen.cells() {

@@ -71,7 +71,7 @@ impl Transaction {
                 }
                 (!records.is_empty()).then_some(Remedy::Record(records))
             }
-            Some(table) if seen.is_visible() => acceptance(table, row, &seen)?,
+            Some(table) if seen.is_visible() && table.admits(row) => acceptance(table, row, &seen)?,
             table => Some(Remedy::Delete(
                 table.map(|table| table.key_cells()).unwrap_or_default(),
             )),

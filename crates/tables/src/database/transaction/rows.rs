@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use siding_store::{ColumnId, Location, RowId, TableId};
+use siding_store::{ColumnId, Location, RowId, ScopeId, TableId};
 use siding_values::{Context, NoSession, Result, Value, Volatility, bail};
 
 use super::commit::SweepKind;
@@ -295,6 +295,7 @@ impl Transaction {
             ..change
         };
         self.claim_keys(change, context)?;
+        self.delete_duplicates(change)?;
         self.record(change, row.version.changed_with_blobs(changes))?;
         let_go_of_bytes(table, values, stand_ins);
         Ok(())
@@ -313,6 +314,17 @@ impl Transaction {
                 self.delete(table, &newer)
             };
         }
+        self.delete_duplicates(Change {
+            table,
+            row: row.id,
+            old: Some(&row.values),
+            new: None,
+        })?;
+        self.delete_alone(table, row)
+    }
+
+    /// For a `row` that the transaction has not written since it was locked.
+    pub(super) fn delete_alone(&self, table: &Arc<Table>, row: &LockedRow) -> Result<()> {
         let old = large::without_stand_ins(&row.values);
         let change = Change {
             table,
@@ -496,6 +508,7 @@ impl Transaction {
         }
         let location = match table.scope {
             ScopeRule::Global => Some(Location::GLOBAL),
+            ScopeRule::Local => Some(Location::of(ScopeId::LOCAL)),
             ScopeRule::Depots | ScopeRule::LOST_COLUMN => Some(scopes::depots_location(
                 &self.database().store().snapshot(),
                 table,

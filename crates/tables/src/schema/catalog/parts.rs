@@ -94,7 +94,7 @@ impl Catalog {
                 .filter(|key| key.table == stored.oid)
                 .map(Arc::new)
                 .or_else(|| self.successor(key, &constraints)),
-            ScopeRule::Global | ScopeRule::Column(_) | ScopeRule::Depots => None,
+            ScopeRule::Global | ScopeRule::Column(_) | ScopeRule::Depots | ScopeRule::Local => None,
         };
         let checks = self.row_checks(&columns, &constraints);
         let mut scope_columns = Vec::new();

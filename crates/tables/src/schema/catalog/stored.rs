@@ -11,6 +11,7 @@
 //! 23        the names of a dropped extension's functions (see `kept.rs`)
 //! 24        the scopes of a function's earlier authors, if an earlier release's `ALTER FUNCTION` has signed their code anew
 //! 27        the functions that are written out in an index or a generated column, each with its body of that time
+//! 28        present once a table is local, which no other branch of a fork can then undo
 //! 29        present once a column has been a sum
 //! 30        the name of a table's or a column's merge policy, if it has been given one
 //! 31        not stored: present if it is a function that was created in format 4
@@ -59,6 +60,7 @@ pub(crate) const ENDORSEMENT: ColumnId = ColumnId(22);
 pub(crate) const FUNCTIONS: ColumnId = ColumnId(23);
 pub(crate) const EARLIER_AUTHORS: ColumnId = ColumnId(24);
 pub(crate) const BODIES: ColumnId = ColumnId(27);
+const IS_LOCAL: ColumnId = ColumnId(28);
 const HAS_BEEN_SUM: ColumnId = ColumnId(29);
 const MERGE: ColumnId = ColumnId(30);
 pub(crate) const OF_FORMAT_4: ColumnId = ColumnId(31);
@@ -73,6 +75,7 @@ const OWN_RULE: ColumnId = ColumnId(45);
 const EPOCH: ColumnId = ColumnId(46);
 /// A table's [`Priority`].
 const PRIORITY: ColumnId = ColumnId(52);
+const SET_ASIDE: ColumnId = ColumnId(53);
 /// A generated column's expression, as listed below.
 pub(crate) const GENERATED: ColumnId = ColumnId(40);
 const FIELDS_AND_SPELLINGS: Range<u32> = 32..160;
@@ -209,7 +212,7 @@ macro_rules! formats {
 
 formats! {
     0 Schema(Schema) { 32: name; }
-    1 Table(TableDefinition, merge, priority, replication) { 32: name; 33: schema; 34: scope; 35: options; 36: materialized; 37: ignores_foreign_keys; 38: advice; }
+    1 Table(TableDefinition, merge, priority, replication, set_aside) { 32: name; 33: schema; 34: scope; 35: options; 36: materialized; 37: ignores_foreign_keys; 38: advice; }
     2 Column(Column, merge) {
         32: name; 33: table; 34: number; 35: data_type; 36: collation; 37: not_null; 38: default; 39: identity;
         40: generated; 41: advice; 42: storage; 43: is_attachment;
@@ -346,6 +349,10 @@ pub(crate) fn encode(definition: &Definition) -> Cells {
             cells.insert(OWN_RULE, to_bytes(&table.replication.rule));
             cells.insert(EPOCH, to_bytes(&table.replication.epoch));
             cells.insert(PRIORITY, to_bytes(&table.priority));
+            cells.insert(SET_ASIDE, to_bytes(&table.set_aside));
+            if table.replication.mode == Some(Mode::Local) {
+                cells.insert(IS_LOCAL, Vec::new());
+            }
         }
         Definition::Enum(definition) => {
             cells.extend(
@@ -439,8 +446,11 @@ pub(crate) fn decode(oid: Oid, cells: &Cells) -> Option<Definition> {
                 epoch: optional_field(cells, EPOCH)?,
             };
             table.priority = optional_field(cells, PRIORITY).flatten();
+            table.set_aside = optional_field(cells, SET_ASIDE).flatten();
             // The other branch of a fork may have written a scope rule since.
-            if table.replication.mode == Some(Mode::Depots) {
+            if cells.contains_key(&IS_LOCAL) {
+                (table.scope, table.replication.mode) = (ScopeRule::Local, Some(Mode::Local));
+            } else if table.replication.mode == Some(Mode::Depots) {
                 table.scope = ScopeRule::Depots;
             }
         }

@@ -33,6 +33,8 @@ pub struct TableDefinition {
     pub merge: Option<MergePolicy>,
     /// Set through [`Transaction::set_priority`](crate::Transaction::set_priority).
     pub priority: Option<Priority>,
+    /// The name of the unique index whose duplicates are set aside. A dump has the rule before the index.
+    pub set_aside: Option<String>,
 }
 
 /// The rule that makes a table's transactions urgent.
@@ -135,6 +137,8 @@ pub enum ScopeRule {
     /// Only nodes that hold everything have them. See [`Replication`]. It is also the rule of each
     /// materialized view that has a scoped table among its [`Sources`].
     Depots,
+    /// Each node has its own. It follows from the mode `local`.
+    Local,
 }
 
 impl ScopeRule {

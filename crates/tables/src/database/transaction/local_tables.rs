@@ -1,0 +1,49 @@
+//! Making a table local.
+//!
+//! To the fleet that is a drop: the rows are deleted, and what comes too late for that is listed. This node inserts them
+//! again in [`ScopeId::LOCAL`]. The definition stays, and so do the views, keys and triggers that use it.
+
+use std::sync::Arc;
+
+use siding_store::ScopeId;
+use siding_values::{NoSession, Result};
+
+use super::Transaction;
+use crate::database::locks::{TableLock, Wait};
+use crate::errors::vanished;
+use crate::schema::catalog::{Mode, Replication, Table};
+use crate::schema::row_version::{RowChanges, RowVersion};
+
+impl Transaction {
+    pub(super) fn make_local(&self, shared: &Arc<Table>) -> Result<()> {
+        self.require_schema_right()?;
+        self.lock_table(shared.oid, TableLock::AccessExclusive, Wait::Block)?;
+        let before = self.catalog();
+        let mut scan = (self.latest()).scan(shared, &Vec::from_iter(0..shared.columns.len()))?;
+        self.remove_rows(shared.oid, None)?;
+        let replication = Replication {
+            mode: Some(Mode::Local),
+            ..shared.replication.clone()
+        };
+        self.set_replication(shared.oid, replication)?;
+        self.require_parents_in_reach(&before)?;
+
+        let catalog = self.catalog();
+        let local = catalog
+            .table(shared.oid)
+            .ok_or_else(|| vanished(shared.oid))?;
+        let mut values = shared.empty_row();
+        while let Some(row) = scan.next(&mut values)? {
+            let mut changes = RowChanges::default();
+            self.locate(local, &values, &mut changes.cells)?;
+            for &(_, position) in &local.layout.cells {
+                changes.store(local, position, &values[position].load(&NoSession)?)?;
+            }
+            let version = RowVersion::default().changed_with_blobs(changes);
+            self.log(local, row.born_in(ScopeId::LOCAL), version, false)?;
+        }
+        // No constraint has been checked, so that rows which were in conflict are listed again.
+        self.state.lock().keeps_notes = true;
+        Ok(())
+    }
+}

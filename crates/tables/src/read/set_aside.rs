@@ -1,0 +1,102 @@
+//! Which rows are *set aside*: those that share a table's chosen key with one that was inserted earlier.
+//!
+//! Nothing is stored for that, so a merge pays nothing. A query looks each row's key up in the index.
+
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use siding_store::{ColumnId, RowId};
+use siding_values::{Result, Value};
+
+use super::scan::Scan;
+use super::snapshot::Snapshot;
+use crate::schema::catalog::Table;
+use crate::schema::keys::Membership;
+use crate::schema::late_defaults::FILLED_AT;
+
+/// Finds the rows of one table that share the key.
+pub(crate) struct Duplicates {
+    snapshot: Snapshot,
+    table: Arc<Table>,
+    /// Of the key's index among the table's.
+    place: usize,
+    reader: Scan,
+    probe: Scan,
+    values: Vec<Value>,
+    key: Vec<u8>,
+    /// The visible row of each key that has been found to have several. Every tablet may have inserted one.
+    firsts: HashMap<Vec<u8>, RowId>,
+}
+
+impl Duplicates {
+    /// `None` unless the table sets duplicates aside.
+    pub fn new(snapshot: &Snapshot, table: &Arc<Table>) -> Option<Self> {
+        let place = table.set_aside_key()?;
+        Some(Self {
+            snapshot: snapshot.clone(),
+            table: Arc::clone(table),
+            place,
+            reader: Scan::new(snapshot, table, &table.layout.indexes[place].inputs),
+            probe: Scan::new(snapshot, table, &[]),
+            values: table.empty_row(),
+            key: Vec::new(),
+            firsts: HashMap::default(),
+        })
+    }
+
+    /// For a row that the snapshot has.
+    pub fn is_set_aside(&mut self, row: RowId) -> Result<bool> {
+        self.reader.read(row, &mut self.values)?;
+        let index = &self.table.indexes[self.place];
+        if index.key(&self.values, &mut self.key) != Membership::Exclusive {
+            return Ok(false);
+        } else if let Some(first) = self.firsts.get(&self.key) {
+            return Ok(*first != row);
+        }
+        let rows = self.rows_with_key()?;
+        if rows.len() < 2 {
+            return Ok(false);
+        }
+        let mut first = (u64::MAX, row);
+        for other in rows {
+            first = first.min((self.inserted_at(other)?, other));
+        }
+        self.firsts.insert(self.key.clone(), first.1);
+        Ok(first.1 != row)
+    }
+
+    /// The rows that are set aside for this one.
+    pub fn hidden_by(&mut self, row: RowId) -> Result<Vec<RowId>> {
+        if self.is_set_aside(row)? || self.firsts.get(&self.key) != Some(&row) {
+            return Ok(Vec::new());
+        }
+        let mut rows = self.rows_with_key()?;
+        rows.retain(|other| *other != row);
+        Ok(rows)
+    }
+
+    fn rows_with_key(&mut self) -> Result<Vec<RowId>> {
+        self.probe
+            .start_key(self.table.indexes[self.place].oid, &self.key)?;
+        std::iter::from_fn(|| self.probe.next(&mut []).transpose()).collect()
+    }
+
+    /// A row that the transaction has inserted comes first, so that no merge hides it before the commit.
+    fn inserted_at(&self, row: RowId) -> Result<u64> {
+        let stored = self
+            .snapshot
+            .version(&self.table, row)?
+            .unwrap_or_default()
+            .seen()?;
+        // A row that is given a new id gets a new location, but its key keeps its time.
+        let inputs = self.table.layout.indexes[self.place].inputs.iter();
+        let columns = inputs.map(|it| self.table.columns[*it].storage.cell);
+        let cells = columns
+            .chain([ColumnId::LOCATION])
+            .filter_map(|it| stored.cell(it));
+        let times = cells
+            .map(|cell| cell.version.time)
+            .filter(|it| *it != FILLED_AT);
+        Ok(times.map(|time| time.micros).min().unwrap_or(0))
+    }
+}
