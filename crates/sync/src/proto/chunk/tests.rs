@@ -59,7 +59,7 @@ fn items() -> impl Strategy<Value = Vec<Item>> {
         author: WriterId(author),
     });
     let edit =
-        (numbers(), numbers(), numbers(), 0..4u8).prop_map(|(author, first, last, role)| Edit {
+        (numbers(), numbers(), numbers(), 0..7u8).prop_map(|(author, first, last, role)| Edit {
             author: WriterId(author),
             first: first as u32,
             last: last as u32,
