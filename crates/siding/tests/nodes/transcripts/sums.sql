@@ -86,11 +86,12 @@ SELECT old_data, new_data FROM siding.history WHERE new_data->>'note' = 'wrong';
 --> {"id": 3, "qty": 99, "note": null} | {"id": 3, "qty": 79, "note": "wrong"}
 SELECT siding.undo(transaction_id) FROM siding.history WHERE new_data->>'note' = 'wrong';
 --> 1
+SELECT new_data->'qty' FROM siding.history WHERE new_data->>'id' = '3' AND operation = 'insert';
+--> 100
 DELETE FROM stock WHERE id = 3 RETURNING qty, note;
 --> 95 | NULL
-SELECT operation, coalesce(old_data, new_data)->'qty' FROM siding.history WHERE coalesce(old_data, new_data)->>'id' = '3' AND operation <> 'update';
---> insert | 100
---> delete | 95
+SELECT old_data->'qty' FROM siding.history WHERE operation = 'delete';
+--> 95
 SELECT siding.undo(transaction_id) FROM siding.history WHERE operation = 'delete';
 SELECT qty FROM stock WHERE id = 3;
 --> 95
