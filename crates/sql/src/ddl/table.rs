@@ -46,6 +46,9 @@ impl Runner {
                 "ON COMMIT can only be used on temporary tables"
             );
         }
+        if persistence == Persistence::Unlogged {
+            self.tell_that_unlogged_replicates(&name.name);
+        }
         let (name, options) = (name.name.clone(), storage::parameters("heap", storage)?);
         self.store(Definition::Table(TableDefinition {
             oid,
@@ -61,12 +64,24 @@ impl Runner {
             ignores_foreign_keys: false,
             merge: None,
             priority: None,
+            set_aside: None,
             advice: TableAdvice {
                 unlogged: persistence == Persistence::Unlogged,
                 ..TableAdvice::default()
             },
         }))?;
         Ok(Some(oid))
+    }
+
+    /// In PostgreSQL no standby has such a table's rows, so its maker may expect the same here.
+    fn tell_that_unlogged_replicates(&self, name: &str) {
+        let notice = error!(
+            SUCCESSFUL_COMPLETION,
+            "unlogged table \"{name}\" is replicated like any other"
+        );
+        self.notice(notice.with_hint(
+            "For each node to have rows of its own, give it the mode 'local' with siding.set_replication.",
+        ));
     }
 
     pub(super) fn create_table(&self, create: &ast::CreateTable) -> Result<()> {

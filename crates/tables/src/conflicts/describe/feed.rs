@@ -64,6 +64,15 @@ impl Snapshot {
                 .table(*oid)
                 .is_none_or(|it| it.materialized.is_none())
         });
+        for (oid, rows) in &mut tables {
+            // A change of one row can hide another, or show it.
+            if catalog
+                .table(*oid)
+                .is_some_and(|it| it.set_aside_key().is_some() || it.is_local())
+            {
+                *rows = None;
+            }
+        }
         for table in tables.keys().filter_map(|oid| catalog.table(*oid)) {
             if doubts::is_in_doubt(&self.stored, table.oid) {
                 return Err(doubts::unreadable(table, self.is_pinned));
