@@ -573,6 +573,19 @@ impl Engine {
     }
 }
 
+impl Drop for Engine {
+    /// A compaction can end after the last write. A salvage would have to list a loss if its edit were damaged, and not in
+    /// the spare list.
+    fn drop(&mut self) {
+        self.db.cancel_all_background_work(true);
+        // The list may end with an ingestion that failed (see `drop_failed_ingestion`).
+        if !self.health.has_write_failed() && self.watermark.get_mut().is_behind_list() {
+            self.raise_watermark();
+            self.own_heads.get_mut().close_again();
+        }
+    }
+}
+
 /// Tells whether the pack of a window may have the row with this key.
 type MayHavePacked = Box<dyn Fn(Window, &[u8]) -> bool + Send + Sync>;
 

@@ -38,6 +38,7 @@ pub(crate) struct OwnHeads {
     /// `None` if a write has failed, as on a full disk. The next header then brings all records with it.
     file: Option<File>,
     header: Header,
+    was_closed: bool,
     /// For each lane, which record is its own and what that says.
     records: HashMap<Lane, (usize, NotedHead)>,
 }
@@ -129,6 +130,7 @@ impl OwnHeads {
 
     /// For a clean stop. The note can then be believed after the machine's next boot too.
     pub(crate) fn close(&mut self) {
+        self.was_closed = true;
         self.write_header(self.header);
         self.sync();
         let closed = Header {
@@ -137,6 +139,13 @@ impl OwnHeads {
         };
         self.write_header(closed);
         self.sync();
+    }
+
+    /// For a level that has come after the stop, if there was one.
+    pub(super) fn close_again(&mut self) {
+        if self.was_closed {
+            self.close();
+        }
     }
 
     /// Takes in where `heads` are now.

@@ -212,6 +212,11 @@ impl Watermark {
         }
     }
 
+    pub(super) fn is_behind_list(&self) -> bool {
+        let list = self.files.as_ref().and_then(|it| it.list.metadata().ok());
+        list.is_some_and(|list| list.len() > self.level.list_length)
+    }
+
     pub(crate) fn level(&self) -> Level {
         self.level
     }
