@@ -389,6 +389,14 @@ impl Node {
         self.settings = change(self.settings.clone());
     }
 
+    /// Has it accept peers from its next start on, if it only dials.
+    pub fn listen(&mut self) -> Result<()> {
+        if self.sync_port.is_none() {
+            (self.settings.listens, self.sync_port) = (true, Some(Port::claim()?));
+        }
+        Ok(())
+    }
+
     /// Replaces the peers that it is given next time.
     pub fn set_peers(&mut self, peers: &[SocketAddr]) {
         self.settings.peers = peers.to_vec();

@@ -42,7 +42,10 @@ pub use enrol::enrol;
 pub use fairness::{FairnessOptions, fairness};
 pub use fallback::{FallbackOptions, fallback};
 pub use fleet::{FleetOptions, fleet};
-pub use group::{FailoverOptions, GroupOptions, failover, shift_end, split_depots, week_end, yard};
+pub use group::{
+    FailoverOptions, GroupOptions, HotspotOptions, failover, shift_end, split_depots, week_end,
+    yard,
+};
 pub use hosts::HostOptions;
 pub use idle::idle;
 pub use kernel_path::PathFault;

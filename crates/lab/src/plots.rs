@@ -136,6 +136,8 @@ impl Plot {
                         stall: false,
                         latecomer: false,
                         stragglers: false,
+                        link_scale: None,
+                        crews: Default::default(),
                         regions: None,
                         hosts,
                     },

@@ -3,6 +3,9 @@
 use std::str::FromStr;
 use std::time::Duration;
 
+/// A shrunk link still has room for this many bytes, or its queue would be shorter than a packet.
+const LEAST_QUEUE_BYTES: u64 = 12_000;
+
 /// How a link behaves. Rate, loss and the queue apply each way.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Profile {
@@ -84,10 +87,15 @@ impl Profile {
     pub const YARD: Self = Self::new("yard", 50, 20, 0.001);
     /// The same, where it is one access point for a whole group.
     pub const SHARED_YARD: Self = Self::new("shared-yard", 100, 20, 0.001);
+    /// A crew's own wireless network.
+    pub const HOTSPOT: Self = Self {
+        queue: Some(Duration::from_millis(20)),
+        ..Self::new("hotspot", 200, 4, 0.001)
+    };
     /// Between depots.
     pub const BACKBONE: Self = Self::new("backbone", 200, 20, 0.0);
 
-    const ALL: [Self; 10] = [
+    const ALL: [Self; 11] = [
         Self::PERFECT,
         Self::POOR,
         Self::AWFUL,
@@ -97,6 +105,7 @@ impl Profile {
         Self::DIRE,
         Self::YARD,
         Self::SHARED_YARD,
+        Self::HOTSPOT,
         Self::BACKBONE,
     ];
 
@@ -110,6 +119,14 @@ impl Profile {
             queue: None,
             outages: Outages::Never,
         }
+    }
+
+    /// The same link with this share of its rate.
+    pub fn shrunk(mut self, share: f64) -> Self {
+        let shrink = |rate| ((rate as f64 * share) as u64).max(1);
+        self.bits_per_second = self.bits_per_second.map(shrink);
+        self.queue = Some(self.time_to_send(LEAST_QUEUE_BYTES).max(self.round_trip));
+        self
     }
 
     /// For how much of the first `elapsed` after healing a link with regular outages was up.

@@ -1,6 +1,7 @@
 //! A group of tablets comes back at once, and each is owed its mates' work: `shift-end`, `week-end` and `yard` at one depot,
 //! and `split-depots` and `failover` at several, which have trouble meanwhile.
 
+mod hotspots;
 mod latecomer;
 mod outcome;
 mod stragglers;
@@ -17,6 +18,8 @@ use super::site::{self, CREWS, Plan, Share, Sharing, Tablet};
 use super::{Options, REGIONS, Report, WEEK, steady_writer};
 use crate::harrowgate::{Crew, Dataset, Digest, Lane, Record, Region, UNSCOPED};
 use crate::parallel;
+pub use hotspots::HotspotOptions;
+use hotspots::Hotspots;
 use outcome::Outcome;
 use stragglers::Pace;
 use trouble::{Arrival, Trouble};
@@ -35,6 +38,9 @@ pub struct GroupOptions {
     /// Each tablet's link.
     #[arg(long, value_name = "PROFILE", default_value = "poor")]
     pub link: Profile,
+    /// The share of its rate that the link has, so that it can shrink with --scale.
+    #[arg(long, value_name = "SCALE")]
+    pub link_scale: Option<f64>,
     /// Commit 50 small transactions a second on the depot throughout, and report their latency.
     #[arg(long)]
     pub stall: bool,
@@ -44,9 +50,17 @@ pub struct GroupOptions {
     /// Give a tenth of the tablets a quarter of a core, and have a tenth link up 60 s late, or as much less as --scale says.
     #[arg(long)]
     pub stragglers: bool,
+    #[command(flatten)]
+    pub crews: HotspotOptions,
     /// The first host has the first depot, the last hosts any others, and each of the rest the tablets of some regions.
     #[command(flatten)]
     pub hosts: HostOptions,
+}
+
+impl GroupOptions {
+    fn scaled(&self, link: Profile) -> Profile {
+        self.link_scale.map_or(link, |share| link.shrunk(share))
+    }
 }
 
 /// The variants of `failover`.
@@ -79,7 +93,7 @@ pub fn yard(options: &Options, group: &GroupOptions) -> Result<Report> {
         "tablets that share a link must be on one host"
     );
     let mut run = Run::new("yard", options, group, WEEK);
-    (run.plan.link, run.plan.sharing) = (Profile::SHARED_YARD, Sharing::ByGroup);
+    (run.plan.link, run.plan.sharing) = (group.scaled(Profile::SHARED_YARD), Sharing::ByGroup);
     run.go()
 }
 
@@ -134,7 +148,7 @@ impl<'a> Run<'a> {
         let plan = Plan {
             has_latecomer: group.latecomer,
             regions: group.regions.unwrap_or(REGIONS),
-            ..Plan::one_depot(group.tablets.into(), group.link)
+            ..Plan::one_depot(group.tablets.into(), group.scaled(group.link))
         };
         Self {
             name,
@@ -160,6 +174,7 @@ impl<'a> Run<'a> {
             &self.stage_name(),
             |share| self.work_offline(hosts, share),
         )?;
+        let hotspots = Hotspots::lay_out(self.options, &self.group.crews, &mut share.tablets)?;
         let mut victim = self.trouble.prepare(&mut share);
         let Share {
             dataset,
@@ -214,12 +229,16 @@ impl<'a> Run<'a> {
         let (((outcomes, moment), visits), mut meanwhile) =
             steady_writer::during(writers, &mut report, || {
                 latecomer::during(visitor, || {
-                    self.resync(hosts, tablets, &mut watchers, trouble)
+                    self.resync(hosts, (tablets, &hotspots), &mut watchers, trouble)
                 })
             })?;
         meanwhile.add(visits.report(&mut report));
         report_cpu_until_quiet(hosts, &nodes, &cpu_at_start, &mut report)?;
         outcome::report(&outcomes, self.plan, &mut report);
+        if self.group.crews.hotspots {
+            let bytes = hosts.gather([hotspots.bytes()])?;
+            report.count("bytes on hotspots", bytes.iter().sum());
+        }
         if self.group.stragglers {
             stragglers::report(&outcomes, self.plan.link, self.lateness(), &mut report);
         }
@@ -342,7 +361,7 @@ impl<'a> Run<'a> {
     fn resync(
         &self,
         hosts: &Hosts,
-        tablets: &[Tablet],
+        (tablets, hotspots): (&[Tablet], &Hotspots),
         watchers: &mut [Watcher],
         make_trouble: impl FnOnce() -> Result<()>,
     ) -> Result<(Vec<Outcome>, Duration)> {
@@ -361,6 +380,7 @@ impl<'a> Run<'a> {
         let _throttles = parallel::map(at(Pace::Slow), 1, stragglers::throttle)?;
         hosts.keep_step()?;
         let start = Instant::now();
+        hotspots.bring_up();
         link_up(Pace::Prompt);
         link_up(Pace::Slow);
         let (times, moment) = std::thread::scope(|scope| {

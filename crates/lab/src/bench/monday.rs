@@ -34,8 +34,6 @@ const OF_TWO_REGIONS: u64 = 10;
 /// An application commits 20 times a minute.
 const PULSE_INTERVAL: Duration = Duration::from_secs(3);
 const PULSE_THREADS: usize = 16;
-/// A shrunk link still has room for this many bytes, or its queue would be shorter than a packet.
-const LEAST_QUEUE_BYTES: u64 = 12_000;
 
 /// How much each tablet brings. `--scale` sets the number of nodes and regions.
 #[derive(Clone, Debug, clap::Args)]
@@ -80,7 +78,7 @@ pub fn monday(options: &Options, monday: &MondayOptions) -> Result<Report> {
     );
     let region_rows = REGION_ROWS * options.table_scale.unwrap_or(1.0);
     let dataset = &Dataset::new(options.seed, plan.regions, region_rows as u64);
-    let radio = shrunk(Profile::POOR, monday.depth);
+    let radio = Profile::POOR.shrunk(monday.depth);
     let mut nodes = Nodes::start(hosts, options, dataset, plan, radio)?;
     let digest = &work_offline(hosts, dataset, plan, &nodes.tablets)?;
 
@@ -130,20 +128,6 @@ pub fn monday(options: &Options, monday: &MondayOptions) -> Result<Report> {
     }
     hosts.keep_step()?;
     Ok(report)
-}
-
-fn shrunk(link: Profile, share: f64) -> Profile {
-    let bits_per_second = link
-        .bits_per_second
-        .map(|rate| ((rate as f64 * share) as u64).max(1));
-    let link = Profile {
-        bits_per_second,
-        ..link
-    };
-    Profile {
-        queue: Some(link.time_to_send(LEAST_QUEUE_BYTES).max(link.round_trip)),
-        ..link
-    }
 }
 
 fn work_offline(

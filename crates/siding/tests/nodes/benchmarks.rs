@@ -231,6 +231,8 @@ fn every_tablet_of_a_group_gets_its_mates_work() {
                 stall: true,
                 latecomer: true,
                 stragglers: false,
+                link_scale: None,
+                crews: Default::default(),
                 regions: None,
                 hosts,
             },
@@ -266,6 +268,8 @@ fn small_group(hosts: HostOptions) -> GroupOptions {
         stall: false,
         latecomer: false,
         stragglers: false,
+        link_scale: None,
+        crews: Default::default(),
         regions: None,
         hosts,
     }
