@@ -35,6 +35,7 @@ pub const TARGETS: &[Target] = &[
     peers::BULK,
     peers::PARCELS,
     peers::BLOBS,
+    peers::POOL,
     peers::ROWS,
     disk::DOCUMENTS,
     disk::DEFINITIONS,

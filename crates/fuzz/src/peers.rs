@@ -154,6 +154,21 @@ pub const BLOBS: Target = Target {
     run: |_, input| inspect::blobs(input).is_ok(),
 };
 
+/// What a crew and its depot say about the pieces that they carry for each other.
+pub const POOL: Target = Target {
+    name: "pool",
+    seeds: |_| {
+        let (node, name) = (&[7; 8][..], &[9; 16][..]);
+        vec![
+            [&[0, 1], node].concat(),
+            [&[1, 1, 2, 1, 8][..], &[5; 32], &[3, 1], name].concat(),
+            [&[2, 0, 3, 4, 3, 1, 2, 3, 5, 6], node, name].concat(),
+            [&[7], node, &[8], node, &[1, 0]].concat(),
+        ]
+    },
+    run: |_, input| inspect::pool(input).is_ok(),
+};
+
 /// A table and any cells. The row is merged, indexed, checked for conflicts, read and taken out again.
 pub const ROWS: Target = Target {
     name: "rows",

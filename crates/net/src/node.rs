@@ -10,6 +10,7 @@ use siding_members::{Invite, Lineage, Member, Membership, Refusal};
 use siding_store::{NodeId, Store};
 use siding_sync::Replica;
 use siding_sync::blobs::BlobConfig;
+use siding_sync::pool::{PIECE_BYTES, Pool};
 use siding_sync::strict::Coordinator;
 use siding_transport::{Identity, Line, Router, Transport};
 use tokio::runtime::Handle;
@@ -103,6 +104,7 @@ pub(crate) struct Node {
     pub identity: Identity,
     pub tunnels: Tunnels,
     pub search: Search,
+    pub pool: Arc<Pool>,
     /// Held while a connection takes its turn to upload.
     pub upload_turns: Mutex<()>,
     /// The routers of the two UDP sockets.
@@ -201,6 +203,7 @@ impl Node {
             identity: Identity::new(&store.key().to_pkcs8(), &store.fleet().0)?,
             tunnels: Tunnels::new(packets, config.daily_bytes_per_scope),
             search: Search::default(),
+            pool: Pool::new(PIECE_BYTES),
             upload_turns: Mutex::default(),
             catch_up,
             standing: Standing::default(),

@@ -5,3 +5,4 @@ pub(crate) mod live;
 pub(crate) mod offers;
 pub(crate) mod relay;
 pub(crate) mod sharing;
+pub(crate) mod strides;

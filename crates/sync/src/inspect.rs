@@ -40,3 +40,8 @@ pub fn parcel(body: &[u8]) -> Result<()> {
 pub fn blobs(frame: &[u8]) -> Result<()> {
     crate::blobs::check_frame(frame)
 }
+
+/// The same for a frame of a crew's pool.
+pub fn pool(frame: &[u8]) -> Result<()> {
+    crate::pool::check_frame(frame)
+}

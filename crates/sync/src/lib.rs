@@ -36,6 +36,7 @@ mod error;
 mod fanout;
 mod gc;
 pub mod inspect;
+pub mod pool;
 mod proto;
 mod quota;
 mod reconcile;

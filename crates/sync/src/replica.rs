@@ -28,6 +28,7 @@ use crate::fanout::cache::ChunkCache;
 use crate::fanout::live::LiveBatches;
 use crate::fanout::offers::OfferSlots;
 use crate::fanout::relay::Relays;
+use crate::fanout::strides::Strides;
 use crate::gc::collector::{Collection, Collector};
 use crate::proto::chunk::MAX_ITEMS;
 use crate::quota::Quotas;
@@ -63,6 +64,7 @@ pub struct Replica {
     pub(crate) live: LiveBatches,
     pub(crate) relays: Mutex<Relays>,
     pub(crate) offer_slots: OfferSlots,
+    pub(crate) strides: Strides,
     pub(crate) wants: Wants,
     pub(crate) reissuers: Arc<Reissuers>,
     pub(crate) packer: Packer,
@@ -143,6 +145,7 @@ impl Replica {
             live: LiveBatches::default(),
             relays: Mutex::new(Relays::new(&config, now)),
             offer_slots: OfferSlots::default(),
+            strides: Strides::default(),
             wants: Wants::default(),
             reissuers: Arc::default(),
             collector: Collector::open(store.clone(), authority.clone(), wake.clone())?,

@@ -740,6 +740,8 @@ impl CongestionController for Controller {
         }
         if let Some(route) = &self.route {
             route.rate.store(self.rate() as u64, Ordering::Relaxed);
+            let micros = self.round_trip.unwrap_or_default().as_micros() as u64;
+            route.unqueued_trip_micros.store(micros, Ordering::Relaxed);
         }
         self.resize_window(bytes, now);
         self.awaits_pace &= !self.is_congestion_limited();

@@ -1,4 +1,4 @@
-//! One QUIC connection, as seven *lanes* of frames in each direction, and the watch for its silence.
+//! One QUIC connection, as eight *lanes* of frames in each direction, and the watch for its silence.
 //!
 //! Each lane is a one-way stream, so a transfer of rows never stands in front of a short message.
 //!
@@ -22,8 +22,8 @@ use crate::meter::Meter;
 use crate::route::{Reading, Route, Stage};
 use crate::router::Router;
 
-/// Those of [`Lanes`], and one that is opened when it is first needed.
-pub const LANES: u64 = 7;
+/// Those of [`Lanes`], and two that the peer learns of when they are first used.
+pub const LANES: u64 = 8;
 
 /// The lanes of one direction.
 pub struct Lanes<T> {
@@ -115,7 +115,7 @@ impl Link {
         })
     }
 
-    /// Waits for the peer's next lane. One that follows the greeting comes with its first frame.
+    /// Waits for the peer's next lane. One that follows the greeting comes with its first frame, or a later lane's.
     pub async fn accept_lane(&mut self) -> io::Result<FrameReader> {
         let stream = self.acceptor.accept_receive_stream().await?;
         Ok(FrameReader {

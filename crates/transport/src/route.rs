@@ -53,6 +53,8 @@ pub struct Reading {
     pub bytes_sent: u64,
     pub bytes_received: u64,
     pub round_trip: Duration,
+    /// The same without any queue, or zero until it is known.
+    pub unqueued_trip: Duration,
     /// The most bytes a second that the path has lately been seen to deliver to the peer.
     pub rate: u64,
     /// The last sign of life. An idle dialler asks for one only every so often.
@@ -68,6 +70,8 @@ pub struct Route {
     pub contact: watch::Sender<Contact>,
     /// See [`Reading::rate`].
     pub rate: AtomicU64,
+    /// See [`Reading::unqueued_trip`].
+    pub unqueued_trip_micros: AtomicU64,
     state: Mutex<State>,
     alarm: Arc<Alarm>,
 }
@@ -234,6 +238,7 @@ impl Route {
             target,
             contact: watch::Sender::new(Contact::Heard),
             rate: AtomicU64::new(0),
+            unqueued_trip_micros: AtomicU64::new(0),
             state: Mutex::new(state),
             alarm,
         })
@@ -292,6 +297,7 @@ impl Route {
             bytes_sent: state.bytes_sent,
             bytes_received: state.bytes_received,
             round_trip: state.liveness.round_trip(),
+            unqueued_trip: Duration::from_micros(self.unqueued_trip_micros.load(Ordering::Relaxed)),
             rate: self.rate.load(Ordering::Relaxed),
             heard_at: state.liveness.heard_at(),
         })

@@ -1,10 +1,10 @@
-//! Drives a connection's parcels of urgent transactions. Their lanes are opened when the first is sent.
+//! Drives a connection's parcels of urgent transactions.
 
 use std::sync::Arc;
 use std::time::Instant;
 
 use siding_sync::{MAX_PARCEL_BYTES, Session};
-use siding_transport::Link;
+use siding_transport::{FrameReader, FrameWriter};
 use tokio::sync::Notify;
 
 use crate::node::{Node, briefly};
@@ -35,20 +35,22 @@ impl Wakers {
 pub(crate) async fn serve(
     node: &Arc<Node>,
     connection: &Arc<Connection>,
-    link: &mut Link,
+    lane: FrameWriter,
 ) -> Ending {
     if node.replica.has_parcels() {
         connection.line.start_gently();
     }
     tokio::select! {
-        ending = hear(node, connection, link) => ending,
         ending = handle(node, connection) => ending,
-        ending = send(connection) => ending,
+        ending = send(connection, lane) => ending,
     }
 }
 
-async fn hear(node: &Arc<Node>, connection: &Arc<Connection>, link: &mut Link) -> Ending {
-    let mut lane = link.accept_lane().await?;
+pub(crate) async fn hear(
+    node: &Arc<Node>,
+    connection: &Arc<Connection>,
+    mut lane: FrameReader,
+) -> Ending {
     loop {
         let (frame, receiver) = (lane.read(MAX_PARCEL_BYTES).await?, connection.clone());
         (node.blocking(move |_| receiver.session.receive_parcel(frame))).await?;
@@ -65,9 +67,9 @@ async fn handle(node: &Arc<Node>, connection: &Arc<Connection>) -> Ending {
     }
 }
 
-async fn send(connection: &Connection) -> Ending {
+async fn send(connection: &Connection, mut lane: FrameWriter) -> Ending {
     connection.parcels.sending.notified().await;
-    let (mut lane, mut unflushed) = (connection.line.open_lane().await?, 0);
+    let mut unflushed = 0;
     loop {
         let Some(frame) = briefly(|| connection.session.next_parcel(Instant::now()))? else {
             connection.parcels.sending.notified().await;

@@ -233,6 +233,13 @@ impl Backlog {
         }
     }
 
+    /// Where the oldest rows that are left begin, unless they follow the newest cut.
+    pub(crate) fn next_start(&self) -> Option<(Lane, Seq)> {
+        let (_, span) = self.marks.iter().find(|it| self.rows_of(it) > 0)?;
+        let Span { lane, from, .. } = self.manifest.spans[*span];
+        Some((lane, from))
+    }
+
     /// Whether steps of about `size` rows would divide it.
     pub(crate) fn has_steps(&self, size: u64) -> bool {
         !self.relays.is_empty() || self.next_cut(size).is_some()

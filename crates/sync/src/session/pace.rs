@@ -52,6 +52,8 @@ pub(crate) struct Pace {
     /// These two are the transport's.
     pub round_trip: Duration,
     pub bytes_per_second: u64,
+    /// Whether the links of the peer's mates carry for it.
+    pub is_pooled: bool,
 }
 
 impl Pace {

@@ -13,12 +13,14 @@ use siding_store::{
 };
 use siding_store::{Seq, WriterId};
 use siding_sync::blobs::{BlobChannel, BlobConfig, Exchange};
+use siding_sync::pool::{Pool, Relation};
 use siding_sync::strict::{Channel, Coordinator};
-use siding_sync::{ApplyTask, Config, Replica, Result, Rights, Role, Session, Status};
+use siding_sync::{ApplyTask, Authority, Config, Replica, Result, Rights, Role, Session, Status};
 use tempfile::TempDir;
 
 use crate::link::{End, Link, Step};
 use crate::membership::{Grants, Membership, Roll};
+use crate::pooled_end::PooledEnd;
 
 pub const FLEET: FleetId = FleetId([7; 32]);
 pub const TABLE: TableId = TableId::FIRST_USER;
@@ -91,6 +93,7 @@ pub struct Node {
     pub publications: Vec<ApplyTask>,
     pub clerk: Arc<Coordinator>,
     pub replica: Arc<Replica>,
+    pool: Arc<Pool>,
     pub membership: Arc<Membership>,
     pub store: Arc<Store>,
 }
@@ -131,6 +134,8 @@ pub struct Fleet {
     pub now: Instant,
     /// How each node deals with attachments, from its next start on.
     pub blob_configs: BTreeMap<usize, BlobConfig>,
+    /// Whether new links take part in their nodes' pools.
+    pub pools_links: bool,
     granted: Grants,
     regional_depots: Arc<Mutex<BTreeSet<NodeId>>>,
     tuning: Tuning,
@@ -160,6 +165,7 @@ impl Fleet {
             roll,
             now: Instant::now(),
             blob_configs: BTreeMap::new(),
+            pools_links: false,
             granted: Grants::default(),
             regional_depots: Arc::default(),
             tuning,
@@ -269,6 +275,7 @@ impl Fleet {
             Node {
                 publications: Vec::new(),
                 clerk: Coordinator::new(replica.clone()),
+                pool: Pool::new((chunk_positions as usize / 2).max(32)),
                 replica,
                 membership,
                 store,
@@ -374,10 +381,20 @@ impl Fleet {
                 BlobChannel::new(replica.blobs().clone(), self.id(peer), Box::new(|| {})),
             )
         };
-        let ends = [
+        let mut ends = [
             end(dialler, listener, Role::Dialler),
             end(listener, dialler, Role::Listener),
         ];
+        if self.pools_links {
+            for (end, peer) in ends.iter_mut().zip([listener, dialler]) {
+                let Node {
+                    pool, membership, ..
+                } = &self.nodes[&end.node];
+                let is_depot = |node| membership.role(&self.id(node)).is_depot();
+                let relation = Relation::between(is_depot(end.node), is_depot(peer));
+                end.pooled = Some(PooledEnd::new(pool, self.id(peer), relation, self.now));
+            }
+        }
         self.serial += 1;
         self.links.insert(
             self.serial as usize,

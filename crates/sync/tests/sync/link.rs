@@ -9,6 +9,8 @@ use siding_sync::blobs::BlobChannel;
 use siding_sync::strict::{Channel, Participant, Request};
 use siding_sync::{Error, Job, Result, Session};
 
+use crate::pooled_end::PooledEnd;
+
 /// The steps by which a frame gets from one session to the other. A test may take them in any order.
 #[derive(Clone, Copy, Debug)]
 pub enum Step {
@@ -80,6 +82,8 @@ pub struct End {
     jobs: VecDeque<Job>,
     pub control: VecDeque<Bytes>,
     pub bulk: VecDeque<Bytes>,
+    /// If there is one, frames go through it before they come to `bulk`.
+    pub pooled: Option<PooledEnd>,
     pub channel: Arc<Channel>,
     keeper: Participant,
     strict: VecDeque<Bytes>,
@@ -106,6 +110,7 @@ impl End {
             jobs,
             control,
             bulk,
+            pooled: None,
             channel,
             keeper,
             strict,
@@ -153,7 +158,8 @@ impl Link {
                 sender.control.push_back(frame);
             }
             Step::TakeJob => {
-                let has_room = sender.jobs.len() + sender.bulk.len() < AHEAD;
+                let pooled = sender.pooled.as_ref().map_or(0, PooledEnd::frames_on_way);
+                let has_room = sender.jobs.len() + pooled + sender.bulk.len() < AHEAD;
                 let Some(job) = has_room
                     .then(|| sender.session.next_bulk(now))
                     .transpose()?
@@ -168,7 +174,10 @@ impl Link {
                     return Ok(false);
                 };
                 let (frame, rest) = job.run()?;
-                sender.bulk.push_back(frame);
+                match &mut sender.pooled {
+                    Some(pooled) => pooled.unsent.push_back(frame),
+                    None => sender.bulk.push_back(frame),
+                }
                 rest.into_iter()
                     .for_each(|rest| sender.jobs.push_front(rest));
             }
@@ -181,7 +190,10 @@ impl Link {
             }
             Step::DeliverBulk => {
                 let Some(frame) = sender.bulk.pop_front() else {
-                    return Ok(false);
+                    return match (&mut sender.pooled, &mut receiver.pooled) {
+                        (Some(ours), Some(theirs)) => ours.step(theirs, &mut sender.bulk, now),
+                        _ => Ok(false),
+                    };
                 };
                 sender.bulk_bytes += frame.len();
                 receiver.session.receive_bulk(&frame, now)?;

@@ -14,6 +14,8 @@ mod live_commits;
 mod membership;
 mod overtaking;
 mod passing;
+mod pooled_end;
+mod pooling;
 mod regional_depots;
 mod relays;
 mod resuming;

@@ -46,13 +46,16 @@ pub(super) struct Urgency {
 impl Simulation {
     fn urgent(seed: u64, is_traced: bool) -> Self {
         let (kind, script) = KINDS[seed as usize % KINDS.len()];
-        let mut simulation = kind(seed, is_traced);
-        simulation.ledger.urgent_share = [0.1, 0.3, 1.0][simulation.random.random_range(0..3)];
-        simulation.urgency = Some(Urgency {
+        kind(seed, is_traced).with_urgency(script)
+    }
+
+    pub(super) fn with_urgency(mut self, script: fn(&mut Self)) -> Self {
+        self.ledger.urgent_share = [0.1, 0.3, 1.0][self.random.random_range(0..3)];
+        self.urgency = Some(Urgency {
             script,
             schemas: BTreeMap::new(),
         });
-        simulation
+        self
     }
 
     fn run_urgent(&mut self) {

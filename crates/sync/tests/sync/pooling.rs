@@ -1,0 +1,192 @@
+//! A crew that shares a local network pools its links to the depot.
+
+use std::time::Duration;
+
+use siding_sync::pool::{Condition, Relation};
+
+use crate::fleet::{Fleet, Tuning};
+use crate::pooled_end::PooledEnd;
+
+const CREW: [usize; 4] = [1, 2, 3, 4];
+const ROWS: u64 = 20_000;
+/// Pieces of 2 kB, so that a backlog has a few hundred.
+const TUNING: Tuning = Tuning {
+    chunk_positions: 4096,
+    cut_rows: 256,
+    ..Tuning::REAL
+};
+
+/// A depot (0), and the tablets of [`CREW`].
+struct Site {
+    fleet: Fleet,
+    to_depot: Vec<usize>,
+    between_mates: Vec<usize>,
+}
+
+impl Site {
+    /// The node `author` has a backlog in scope a. The tablets have these `scopes`, and have met.
+    fn new(scopes: [&str; 4], author: usize) -> Self {
+        let mut fleet = Fleet::new(TUNING, &[&["all"][..], &scopes].concat());
+        fleet.pools_links = true;
+        for _ in 0..ROWS / 250 {
+            fleet.insert(author, "a", 250);
+        }
+        let mut between_mates = Vec::new();
+        for tablet in CREW {
+            between_mates.extend((1..tablet).map(|mate| fleet.connect(tablet, mate)));
+        }
+        fleet.settle();
+        let to_depot = Vec::from(CREW.map(|tablet| fleet.connect(tablet, 0)));
+        Self {
+            fleet,
+            to_depot,
+            between_mates,
+        }
+    }
+
+    /// Lets flights of a tenth of a second go until `is_done`, and says how many.
+    fn run_until(&mut self, is_done: impl Fn(&Fleet) -> bool) -> usize {
+        for flights in 0..3000 {
+            if is_done(&self.fleet) {
+                return flights;
+            }
+            // No two sessions measure the same.
+            for (number, link) in &self.fleet.links {
+                for end in &link.ends {
+                    let is_pooled = end.pooled.as_ref().unwrap().channel.has_carriers();
+                    end.session.set_round_trip(Duration::from_millis(200));
+                    (end.session).set_rate(25_000 + *number as u64 % 4 * 3000, is_pooled);
+                }
+            }
+            self.fleet.flight().unwrap();
+            self.fleet.pass(Duration::from_millis(100));
+        }
+        panic!("it never ends");
+    }
+
+    fn run_until_shown(&mut self, nodes: &[usize]) -> usize {
+        self.run_until(|fleet| nodes.iter().all(|node| fleet.rows(*node) == ROWS))
+    }
+
+    /// The bytes for each row that each link to the depot has carried, from the tablet (0) or to it (1).
+    fn bytes_per_row(&self, from: usize) -> Vec<f64> {
+        let links = self.to_depot.iter().map(|link| &self.fleet.links[link]);
+        let ends = links.map(|link| link.ends[from].pooled.as_ref().unwrap());
+        Vec::from_iter(ends.map(|end| (end.pool_bytes + end.whole_bytes) as f64 / ROWS as f64))
+    }
+
+    /// Changes each end that `node` has towards a peer of this `relation`.
+    fn change(&mut self, node: usize, relation: Relation, change: impl Fn(&mut PooledEnd)) {
+        let ends = self.fleet.links.values_mut().flat_map(|it| &mut it.ends);
+        for end in ends.filter(|end| end.node == node) {
+            let pooled = end.pooled.as_mut().unwrap();
+            if pooled.condition.relation == relation {
+                change(pooled);
+            }
+        }
+    }
+}
+
+/// What a row takes on the link of a tablet with no mates.
+fn one_copy() -> f64 {
+    let mut site = Site::new(["a"; 4], 0);
+    site.to_depot.truncate(1);
+    site.fleet.links.retain(|it, _| *it == site.to_depot[0]);
+    site.run_until_shown(&[1]);
+    site.bytes_per_row(1)[0]
+}
+
+#[track_caller]
+fn assert_shared_out(bytes: &[f64]) {
+    let (copy, total) = (one_copy(), bytes.iter().sum::<f64>());
+    assert!(total < 1.25 * copy, "{bytes:?}, where a copy is {copy}");
+    assert!(bytes.iter().all(|it| *it < 0.4 * total), "{bytes:?}");
+}
+
+#[test]
+fn a_crew_downloads_each_byte_once_and_over_all_its_links() {
+    let mut site = Site::new(["a"; 4], 0);
+    site.run_until(|fleet| CREW.iter().all(|tablet| fleet.rows(*tablet) > 0));
+    assert!(site.fleet.rows(1) < ROWS / 2, "it shows in steps");
+    site.run_until_shown(&CREW);
+    assert_shared_out(&site.bytes_per_row(1));
+}
+
+#[test]
+fn a_crew_that_has_met_uploads_each_byte_once_and_over_all_its_links() {
+    let mut site = Site::new(["a"; 4], 3);
+    site.run_until_shown(&[0]);
+    assert_shared_out(&site.bytes_per_row(0));
+}
+
+#[test]
+fn tablets_of_other_scopes_carry_what_they_may_not_read() {
+    let mut site = Site::new(["a", "b", "b", "b"], 0);
+    site.run_until_shown(&[1]);
+    assert_shared_out(&site.bytes_per_row(1));
+    assert_eq!(CREW.map(|it| site.fleet.rows(it)), [ROWS, 0, 0, 0]);
+}
+
+#[test]
+fn mates_that_are_no_nearer_than_the_depot_carry_nothing() {
+    let mut site = Site::new(["a", "b", "b", "b"], 0);
+    let now = site.fleet.now;
+    for tablet in CREW {
+        site.change(tablet, Relation::Depot, |end| {
+            let round_trip = Duration::from_millis(20);
+            let condition = Condition {
+                round_trip,
+                ..end.condition
+            };
+            end.channel.observe(condition, now);
+        });
+    }
+    site.run_until_shown(&[1]);
+    assert!(site.bytes_per_row(1)[1..].iter().all(|bytes| *bytes < 0.01));
+}
+
+/// Has `mishap` befall the last tablet half way through a download, and through an upload. That may cost the others some seconds.
+fn assert_others_go_on(mishap: fn(&mut Site)) {
+    for (author, receiver) in [(0, 1), (1, 0)] {
+        let flights = [|_: &mut Site| {}, mishap].map(|mishap| {
+            let mut site = Site::new(["a"; 4], author);
+            site.run_until(|fleet| fleet.rows(receiver) > ROWS / 10);
+            mishap(&mut site);
+            let flights = site.run_until_shown(&[0, 1, 2, 3]);
+            assert!((1..4).all(|tablet| site.fleet.agree(0, tablet, "a")));
+            flights
+        });
+        assert!(flights[1] < 2 * flights[0] + 60, "{flights:?}");
+    }
+}
+
+#[test]
+fn a_mate_that_dies_half_way_holds_nobody_up() {
+    assert_others_go_on(|site| site.fleet.stop(4));
+}
+
+#[test]
+fn a_mate_that_leaves_without_a_word_holds_nobody_up() {
+    assert_others_go_on(|site| {
+        for link in &site.between_mates {
+            let link = site.fleet.link(*link);
+            link.is_silent = link.has(4);
+        }
+    });
+}
+
+#[test]
+fn a_mate_that_changes_what_it_carries_forges_nothing_and_holds_nobody_up() {
+    assert_others_go_on(|site| {
+        for relation in [Relation::Mate, Relation::Depot] {
+            // Only a piece makes a frame this long, and it is then most of it.
+            site.change(4, relation, |end| {
+                end.tamper = |frame| {
+                    if frame.len() > 2048 {
+                        frame[1000] ^= 1;
+                    }
+                };
+            });
+        }
+    });
+}
