@@ -51,6 +51,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [Any depot serves any tablet](roaming.md)
 - [A backlog that shows in steps](steps.md)
 - [Passing a crew's work on as it came, and live commits](relays.md)
+- [A crew's links together](pools.md)
 - [Membership without agreement](membership.md)
 - [Regional depots without a head office](regional-depots.md), and [placing their copies](placement.md)
 - [Moving large values](moving-large-values.md)

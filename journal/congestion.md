@@ -80,6 +80,29 @@ Real nodes ran side by side with the old controller and the new, before catching
 The `goodput` example, with 4.7 MB up and 1.5 down on `poor`, at a load over 300, took 16.7 s with the old controller and 19.4 with the new, which is how we found the need
 to catch up. With that, three more runs of 12 seeds had means of 8.7, 9.8 and 8.9 s, beside the old one's 9.4, 17.0 and 17.0.
 
+## A crowd on one access point
+
+**Problem.** `yard` overflowed by 13 to 15%, but only because its nodes were short of CPU. With 75 real connections that always had more to send (`goodput shared-yard 400 2800 75`), 40% of all bytes
+overflowed, and in the simulation 45%. The path and its queue hold 340 packets, and 75 least windows are 900.
+
+Simulated, on 100 Mbit/s with 20 ms and a queue as long, for 30 s with one seed. The last column is one sender on 4 Mbit/s with 20 ms and 2% loss.
+
+| | overflow with 75 senders | with 30 | a lone sender's share |
+| --- | --- | --- | --- |
+| Before | 45% | 29% | 84% |
+| The ceiling may go under the least window | 33% | 26% | |
+| And a small window's queue counts as full within the receiver's timer | 21% | 12% | 53% |
+| And slower growth, and a cap on what counts as a radio's loss | 14% | 6% | 36% |
+| A ration instead, for windows under 32 packets | 17% | 16% | 81% |
+| A ration for all, counting only losses with a queue to be seen | 42% | 7% | 77% |
+| Counting all losses alike | 9% | 4% | 76%, and 11% of 50 Mbit/s at 5% loss |
+| **Counting those with no queue for two fifths, and only round trips under 75 ms** | 8% | 4% | 74%, and 82% of that link, which was 95% |
+
+**Wrong guess: that the least window was all of it.** The detector was blind. A small window's acknowledgements wait 25 ms for the receiver's timer, unless a gap calls for one at once. So the rounds that lost were the quickest, and
+their losses were learnt as the radio's own. A sender that any rule exempts, by its large window or by never having seen the queue empty, takes what the others give up and overflows by itself.
+
+The real connections went from 40% to 9.7%, in one run each on three busy cores. The last finished after 17.6 and 18.5 s, where the link needs 17.4. Nothing changes on `poor`, whose round trip is 200 ms.
+
 ## Still open
 
 - A connection's first 48 packets leave before any rate is known. At 250 kbit/s with a short round trip they are 2.4 s of queue, once.

@@ -3,10 +3,13 @@
 //! ```text
 //! cargo run --release -p siding-transport --example goodput -- PROFILE KILOBYTES_UP KILOBYTES_DOWN [SEEDS]
 //! ```
+//!
+//! The seeds run side by side. On `shared-yard` they share one link.
 
 use std::error::Error;
 use std::io;
 use std::net::UdpSocket;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -26,8 +29,14 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let profile: Profile = profile.parse()?;
     let (up, down) = (up.parse::<usize>()? * 1000, down.parse::<usize>()? * 1000);
     let seeds = rest.first().map_or(Ok(5), |seeds| seeds.parse())?;
+    let nowhere = UdpSocket::bind("127.0.0.1:0")?;
+    let wire = Arc::new(siding_fleet::Link::start(
+        nowhere.local_addr()?,
+        profile,
+        0,
+    )?);
     let runs: JoinSet<_> = (0..seeds)
-        .map(|seed| run(profile, seed, up, down))
+        .map(|seed| run(profile, wire.clone(), seed, up, down))
         .collect();
     let mut lines = runs
         .join_all()
@@ -41,6 +50,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
 
 async fn run(
     profile: Profile,
+    wire: Arc<siding_fleet::Link>,
     seed: u64,
     up: usize,
     down: usize,
@@ -50,7 +60,11 @@ async fn run(
         .to_pkcs8();
     let key = Identity::new(&key, b"any fleet")?;
     let socket = UdpSocket::bind("127.0.0.1:0")?;
-    let emulator = siding_fleet::Link::start(socket.local_addr()?, profile, seed)?;
+    let emulator = if profile == Profile::SHARED_YARD {
+        wire.beside(socket.local_addr()?, seed)?
+    } else {
+        siding_fleet::Link::start(socket.local_addr()?, profile, seed)?
+    };
     let mut listener = Listener::new(socket, &key)?;
     let dialler = Dialler::new(&key)?;
 

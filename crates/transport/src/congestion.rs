@@ -6,13 +6,14 @@
 //! It keeps two fifths more than that in flight, so the bottleneck always has a short queue to send from, and it paces a
 //! little above the rate, so the model grows when the path does.
 //!
-//! That alone would be unfair to others at the same bottleneck, so there are two things more.
+//! That alone would be unfair to others at the same bottleneck, so there are three things more.
 //!
 //! - When the bottleneck's queue [overflows](overflow), the window gets a [ceiling] that falls and
 //!   rises as TCP's window does. A radio's losses set none.
 //! - Now and then it [drains](Drain) its queue and measures the round trip afresh. Otherwise a
 //!   latecomer would take the others' queue for part of the path, and keep more in flight than they,
 //!   and an early comer would be squeezed out by a queue that TCP builds.
+//! - In a crowd on a local network, where neither works, it keeps to a [ration].
 //!
 //! Inside a WebSocket the kernel's TCP controls congestion. Two controllers that each wait for the
 //! other to go faster can settle at a fraction of the link, so this one then does not pace, and its
@@ -20,6 +21,7 @@
 
 mod ceiling;
 mod overflow;
+mod ration;
 #[cfg(test)]
 mod simulation;
 
@@ -39,6 +41,7 @@ use crate::route::{Route, State};
 use crate::router::Router;
 use ceiling::Ceiling;
 use overflow::OverflowDetector;
+use ration::Ration;
 
 const PACKET: f64 = 1472.0;
 /// Fits the queue of a 1 Mbit/s link with a 600 ms round trip, and fills a 5 Mbit/s link in two rounds.
@@ -212,6 +215,7 @@ pub struct Controller {
     shortest_ever: Duration,
     /// Whether the latest round trip was a [slow](SLOW_TRIP) one.
     is_queue_long: bool,
+    latest_trip: Duration,
     /// The best rate so far. It fades with each drain, since the link itself may have slowed.
     best_rate: f64,
     rest_rounds: u8,
@@ -228,6 +232,7 @@ pub struct Controller {
     awaits_pace: bool,
     overflow: OverflowDetector,
     ceiling: Option<Ceiling>,
+    ration: Ration,
     /// Losses before this much is delivered are of a window that has been reduced since.
     excused_until: u64,
     drain: Option<Drain>,
@@ -262,6 +267,7 @@ impl Controller {
             round_trip: None,
             shortest_ever: Duration::MAX,
             is_queue_long: false,
+            latest_trip: Duration::ZERO,
             best_rate: 0.0,
             rest_rounds: LEAST_REST,
             slow_rounds: 0,
@@ -273,6 +279,7 @@ impl Controller {
             awaits_pace: false,
             overflow: OverflowDetector::new(),
             ceiling: None,
+            ration: Ration::default(),
             excused_until: 0,
             drain: None,
             has_trip_changed: false,
@@ -326,6 +333,7 @@ impl Controller {
             Some(drain) => window.min(drain.window).max(SLOW_LEAST_WINDOW),
             None => window.clamp(self.least_window(), GREATEST_WINDOW),
         };
+        self.window = self.ration.on_ack(acknowledged, self.window);
     }
 
     fn end_round(&mut self, delivered: u64, now: Timestamp, random: &mut dyn RandomGenerator) {
@@ -681,6 +689,7 @@ impl CongestionController for Controller {
             None => self.start_with(trip),
         }
         self.is_queue_long = trip > self.padded_round_trip().mul_f64(SLOW_TRIP);
+        self.latest_trip = trip;
         let measure = |state: &mut State| {
             state.liveness.measure(trip);
             state.starts_gently
@@ -761,6 +770,12 @@ impl CongestionController for Controller {
         self.black_hole.on_lost(bytes as usize, Instant::now());
         if !outage && then.resumptions == self.resumptions {
             self.round.lost += u64::from(bytes);
+            // A start overshoots on purpose.
+            let is_excused = matches!(self.phase, Phase::Starting { .. } | Phase::OverTcp);
+            if !is_excused && self.latest_trip < ration::LONGEST_TRIP {
+                let has_queue = self.latest_trip.saturating_sub(self.shortest_ever) > SLACK;
+                self.ration.on_loss(bytes, self.window, has_queue);
+            }
         }
     }
 

@@ -303,6 +303,40 @@ fn tablets_with_one_radio_and_a_week_each_finish_at_their_second_depot() {
 }
 
 #[test]
+fn the_links_of_a_crew_with_a_hotspot_carry_each_byte_about_once() {
+    let folder = tempfile::tempdir().unwrap();
+    let options = Options {
+        keep: Some(folder.path().into()),
+        ..options(0.04, 0.002)
+    };
+    let run = |crews| {
+        let group = GroupOptions {
+            tablets: 60,
+            regions: Some(1),
+            link: Profile::POOR,
+            crews,
+            ..small_group(HostOptions::default())
+        };
+        let report = bench::week_end(&options, &group).unwrap();
+        ["bytes up", "bytes down"].map(|name| report.figure(name).unwrap())
+    };
+    let hotspots = |crew, met_before| bench::HotspotOptions {
+        hotspots: true,
+        crew,
+        met_before,
+    };
+    // Without a hotspot, each of the six tablets downloads five weeks.
+    let [six_weeks, thirty_weeks] = run(bench::HotspotOptions::default());
+    let [up, down] = run(hotspots(None, true));
+    assert!(up < 2.0 * six_weeks, "{up} against {six_weeks}");
+    assert!(down < 0.1 * thirty_weeks, "{down} against {thirty_weeks}");
+    // Each of two crews is owed three weeks. Tablet by tablet that would be eighteen.
+    let [up, down] = run(hotspots(Some(3), true));
+    assert!(up < 2.0 * six_weeks, "{up} against {six_weeks}");
+    assert!(down < 0.45 * thirty_weeks, "{down} against {thirty_weeks}");
+}
+
+#[test]
 fn stragglers_on_a_shared_link_get_their_mates_work_from_kept_folders() {
     let folder = tempfile::tempdir().unwrap();
     let options = Options {

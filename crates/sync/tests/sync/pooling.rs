@@ -28,6 +28,7 @@ impl Site {
     fn new(scopes: [&str; 4], author: usize) -> Self {
         let mut fleet = Fleet::new(TUNING, &[&["all"][..], &scopes].concat());
         fleet.pools_links = true;
+        fleet.store(author).keep_cuts().unwrap();
         for _ in 0..ROWS / 250 {
             fleet.insert(author, "a", 250);
         }
@@ -100,7 +101,7 @@ fn one_copy() -> f64 {
 fn assert_shared_out(bytes: &[f64]) {
     let (copy, total) = (one_copy(), bytes.iter().sum::<f64>());
     assert!(total < 1.25 * copy, "{bytes:?}, where a copy is {copy}");
-    assert!(bytes.iter().all(|it| *it < 0.4 * total), "{bytes:?}");
+    assert!(bytes.iter().all(|it| *it > total / 8.0), "{bytes:?}");
 }
 
 #[test]

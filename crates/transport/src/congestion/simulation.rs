@@ -34,12 +34,16 @@ struct Wire {
     path: Path,
     busy_until: Duration,
     losses: StdRng,
+    offered_bytes: usize,
+    refused_bytes: usize,
 }
 
 impl Wire {
     /// When a packet arrives, if ever.
     fn send(&mut self, now: Duration, bytes: usize) -> Option<Duration> {
+        self.offered_bytes += bytes;
         if self.queue(now) > Duration::from_millis(self.path.queue_ms) {
+            self.refused_bytes += bytes;
             return None;
         }
         let sending = Duration::from_micros(bytes as u64 * 8000 / self.path.kbit);
@@ -238,6 +242,8 @@ struct Outcome {
     /// What each sender delivered, as a share of what its direction can carry.
     shares: Vec<f64>,
     mean_queue: Duration,
+    /// The share of all bytes for which a queue had no room.
+    overflow: f64,
 }
 
 /// Runs until the end of `measured`, which is in seconds.
@@ -252,6 +258,8 @@ fn simulate(
         path,
         busy_until: Duration::ZERO,
         losses: StdRng::from_rng(&mut random.0),
+        offered_bytes: 0,
+        refused_bytes: 0,
     });
     let capacity = (path.kbit * 125 * (measured.end - measured.start)) as f64;
     let mut shares = vec![0.0; senders.len()];
@@ -273,7 +281,10 @@ fn simulate(
         }
         now += STEP;
     }
+    let [up, down] = wires;
     Outcome {
+        overflow: (up.refused_bytes + down.refused_bytes) as f64
+            / (up.offered_bytes + down.offered_bytes) as f64,
         shares,
         mean_queue: total_queue / samples,
     }
@@ -410,5 +421,19 @@ fn an_endless_buffer_is_not_filled() {
         let crew = (0..8).map(|_| tablet(UP, 0)).collect();
         let crew = simulate(path(5000, 50, 30_000, 0.0), crew, 10..60, seed);
         assert!(crew.mean_queue < Duration::from_millis(500), "{crew:?}");
+    }
+}
+
+#[test]
+fn a_crowd_fills_one_access_point_and_overflows_it_little() {
+    let yard = path(100_000, 20, 20, 0.001);
+    for (tablets, spread_seconds) in [(10, 1), (30, 1), (75, 1), (75, 4)] {
+        for seed in SEEDS {
+            let crowd = (0..tablets).map(|number| tablet(UP, number % spread_seconds));
+            let outcome = simulate(yard, crowd.collect(), 0..30, seed);
+            assert!(outcome.overflow < 0.1, "{outcome:?}");
+            assert!(outcome.shares.iter().sum::<f64>() > 0.97, "{outcome:?}");
+            assert_each_gets(0.1 / tablets as f64, yard, &outcome);
+        }
     }
 }
