@@ -31,6 +31,7 @@ const TABLES: &str = "
             WHERE provider = 'siding' AND rule ->> 0 = 'attachment')
     ) a ON a.attrelid = c.oid
     WHERE c.relkind = 'r' AND c.relpersistence <> 't' AND n.nspname NOT IN ('pg_catalog', 'information_schema', 'siding')
+        AND c.oid NOT IN (SELECT objoid FROM pg_seclabel WHERE provider = 'siding' AND label::jsonb @> '[[\"replication\", \"local\"]]')
     GROUP BY 1, 2, 3 ORDER BY 1";
 
 pub(crate) fn tables(depot: &mut Client) -> Result<Vec<Table>> {

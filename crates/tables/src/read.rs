@@ -9,5 +9,6 @@ pub(crate) mod parentage;
 pub(crate) mod sample;
 pub(crate) mod scan;
 pub(crate) mod serializable;
+pub(crate) mod set_aside;
 pub(crate) mod snapshot;
 pub(crate) mod writes;

@@ -40,6 +40,7 @@ transcripts!(
     loose_constraints,
     late_conversions,
     late_rows,
+    local_tables,
     lost_parents,
     lost_updates,
     migrations,
@@ -54,7 +55,10 @@ transcripts!(
     scope_rules,
     scoping_rows,
     sequences,
-    shared_inputs
+    set_aside,
+    shared_inputs,
+    sums,
+    together
 );
 
 #[test]
@@ -65,6 +69,11 @@ fn the_examples_of_the_guide_to_conflicts() {
 #[test]
 fn the_examples_of_the_guide_to_lost_updates() {
     run_examples(include_str!("../../../../docs/lost-updates.md"));
+}
+
+#[test]
+fn the_examples_of_the_guide_to_merge_policies() {
+    run_examples(include_str!("../../../../docs/merge-policies.md"));
 }
 
 #[test]

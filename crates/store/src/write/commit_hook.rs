@@ -83,8 +83,12 @@ impl Proposal {
     }
 
     /// Calls `visit` with each row and the cells written to it, in the form that [`WriteSet::adopt`](crate::WriteSet::adopt)
-    /// takes.
+    /// takes. Local rows are left out.
     pub fn rows(&self, mut visit: impl FnMut(RowKey, &Document) -> Result<()>) -> Result<()> {
+        let mut visit = |key, change: &Document| match change.is_local() {
+            true => Ok(()),
+            false => visit(key, change),
+        };
         self.listed
             .iter()
             .try_for_each(|(key, change)| visit(*key, change))?;

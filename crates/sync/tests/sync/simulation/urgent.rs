@@ -44,7 +44,7 @@ pub(super) struct Urgency {
 }
 
 impl Simulation {
-    fn urgent(seed: u64, is_traced: bool) -> Self {
+    pub(super) fn urgent(seed: u64, is_traced: bool) -> Self {
         let (kind, script) = KINDS[seed as usize % KINDS.len()];
         kind(seed, is_traced).with_urgency(script)
     }
@@ -58,7 +58,7 @@ impl Simulation {
         self
     }
 
-    fn run_urgent(&mut self) {
+    pub(super) fn run_urgent(&mut self) {
         (self.urgency.as_ref().unwrap().script)(self);
     }
 

@@ -30,11 +30,13 @@ pub enum Mode {
     Down,
     /// Only full depots have the rows.
     Depots,
+    /// Each node has rows of its own.
+    Local,
 }
 
 impl Mode {
     pub fn named(name: &str) -> Option<Self> {
-        [Self::Both, Self::Down, Self::Depots]
+        [Self::Both, Self::Down, Self::Depots, Self::Local]
             .into_iter()
             .find(|mode| mode.name() == name)
     }
@@ -44,6 +46,7 @@ impl Mode {
             Self::Both => "both",
             Self::Down => "down",
             Self::Depots => "depots",
+            Self::Local => "local",
         }
     }
 }
@@ -101,7 +104,7 @@ impl Table {
 
     pub(crate) fn name_scope(&self, rule: ScopeRule) -> Option<NamedScope> {
         let (position, key) = match rule {
-            ScopeRule::Global | ScopeRule::Depots => return None,
+            ScopeRule::Global | ScopeRule::Depots | ScopeRule::Local => return None,
             ScopeRule::Column(position) => (position, None),
             ScopeRule::Parent(oid) => {
                 let constraint = self.constraint(oid).or(self.scope_key.as_ref())?;
@@ -152,7 +155,7 @@ impl Catalog {
             let root = self
                 .table(table.oid)
                 .map_or(table, |it| &self.scope_root(it).definition);
-            (root.scope != ScopeRule::Global).then(|| table.epoch())
+            (!matches!(root.scope, ScopeRule::Global | ScopeRule::Local)).then(|| table.epoch())
         };
         let Definition::Table(table) = self.objects.any(table)? else {
             return None;
@@ -173,7 +176,9 @@ impl Catalog {
 
     /// The epochs that the present rules have begun.
     pub fn epochs_of_rules(&self) -> BTreeSet<i32> {
-        let ruled = self.tables().filter(|it| it.scope != ScopeRule::Global);
+        let ruled = self
+            .tables()
+            .filter(|it| it.scope != ScopeRule::Global && !it.is_local());
         ruled.map(|table| table.epoch()).collect()
     }
 
