@@ -1,12 +1,14 @@
 //! COPY between a client and a table, in text, CSV or binary.
 
 mod options;
+mod read_ahead;
 mod reader;
 mod writer;
 
 use std::sync::Arc;
 
 use options::{CopyFormat, Header, Options};
+use read_ahead::{Batch, ReadAhead};
 use reader::{Reader, Record};
 use siding_query::Loader;
 use siding_syntax::ast::{self, CopyDirection, CopyStatement, DataStatement, NamedOption};
@@ -20,7 +22,7 @@ use crate::{Client, Format, Reply};
 
 /// Reads a value as a client sends it, in a parameter or a field of COPY.
 pub fn read_value(
-    runner: &Runner,
+    runner: &dyn Context,
     bytes: Option<&[u8]>,
     ty: &Type,
     format: Format,
@@ -220,35 +222,18 @@ impl<'a> Import<'a> {
     }
 
     fn run(&self, client: &mut dyn Client) -> Result<u64> {
-        let mut loader = Loader::new(self.runner, &self.table, &self.positions)?;
+        let mut intake = Intake {
+            import: self,
+            loader: Loader::new(self.runner, &self.table, &self.positions)?,
+            line: 1,
+            values: Vec::new(),
+        };
         client.send(Reply::CopyIn {
             format: self.options.value_format(),
             columns: self.fields.len(),
         })?;
-        let mut reader = Reader::new(&self.options);
-        let (mut record, mut values, mut line) = (Record::default(), Vec::new(), 1u64);
-        loop {
-            let piece = client.receive_copy_data()?;
-            self.runner.check_interrupt()?;
-            reader.push(piece.as_deref())?;
-            while reader
-                .next(&mut record)
-                .map_err(|error| error.with_context(self.place(line)))?
-            {
-                self.runner.check_interrupt()?;
-                if line == 1 && self.options.header != Header::Absent {
-                    self.check_header(&record)?;
-                } else {
-                    self.convert(&record, line, &mut values)?;
-                    self.insert(&mut loader, &mut values)
-                        .map_err(|error| error.with_context(self.place(line)))?;
-                }
-                line += 1;
-            }
-            if piece.is_none() {
-                return loader.finish(self.runner);
-            }
-        }
+        std::thread::scope(|scope| intake.take_all(scope, client))?;
+        intake.loader.finish(self.runner)
     }
 
     fn place(&self, line: u64) -> String {
@@ -263,7 +248,13 @@ impl<'a> Import<'a> {
         Ok(())
     }
 
-    fn convert(&self, record: &Record, line: u64, values: &mut Vec<Value>) -> Result<()> {
+    /// `ready` has the values that have been read already, if any.
+    fn convert(
+        &self,
+        (record, ready): (&Record, &mut [Option<Value>]),
+        line: u64,
+        values: &mut Vec<Value>,
+    ) -> Result<()> {
         let count = record.fields().len();
         let no_columns = self.fields.is_empty()
             && record
@@ -287,6 +278,10 @@ impl<'a> Import<'a> {
         }
         values.clear();
         for (bytes, field) in record.fields().zip(&self.fields) {
+            if let Some(value) = ready.get_mut(values.len()).and_then(Option::take) {
+                values.push(value);
+                continue;
+            }
             let value = read_value(self.runner, bytes, &field.ty, self.options.value_format());
             values.push(value.map_err(|error| {
                 error.with_context(format!("{}, column {}", self.place(line), field.name))
@@ -300,5 +295,105 @@ impl<'a> Import<'a> {
             Some(filter) if !filter.test(values, self.runner)? => Ok(()),
             _ => loader.insert(self.runner, values),
         }
+    }
+}
+
+/// The records of a COPY FROM on their way into the table.
+struct Intake<'a> {
+    import: &'a Import<'a>,
+    loader: Loader,
+    /// That of the next record to be inserted.
+    line: u64,
+    values: Vec<Value>,
+}
+
+impl<'a> Intake<'a> {
+    /// A shorter COPY is not worth a thread.
+    const LINES_BEFORE_HELP: u64 = 4096;
+
+    fn take_all<'scope>(
+        &mut self,
+        scope: &'scope std::thread::Scope<'scope, '_>,
+        client: &mut dyn Client,
+    ) -> Result<()>
+    where
+        'a: 'scope,
+    {
+        let import @ Import {
+            runner, options, ..
+        } = self.import;
+        let (mut reader, mut record) = (Reader::new(options), Record::default());
+        let mut helper = None;
+        loop {
+            let piece = client.receive_copy_data()?;
+            runner.check_interrupt()?;
+            reader.push(piece.as_deref())?;
+            loop {
+                match reader.next(&mut record) {
+                    Ok(true) => self.take(&mut record, helper.as_mut())?,
+                    Ok(false) => break,
+                    Err(error) => {
+                        // An earlier line's error comes first.
+                        self.catch_up(helper.as_mut())?;
+                        return Err(error.with_context(import.place(self.line)));
+                    }
+                }
+                if self.line == Self::LINES_BEFORE_HELP && helper.is_none() {
+                    helper =
+                        ReadAhead::start(scope, *runner, &import.fields, options.value_format());
+                }
+            }
+            if piece.is_none() {
+                return self.catch_up(helper.as_mut());
+            }
+        }
+    }
+
+    fn take(&mut self, record: &mut Record, helper: Option<&mut ReadAhead>) -> Result<()> {
+        match helper {
+            Some(helper) if !ReadAhead::is_too_large(record) => match helper.push(record) {
+                Some(batch) => self.insert_batch(batch, helper),
+                None => Ok(()),
+            },
+            helper => {
+                self.catch_up(helper)?;
+                self.insert((record, &mut []))?;
+                // Or its buffer would go round among the helper's.
+                if ReadAhead::is_too_large(record) {
+                    *record = Record::default();
+                }
+                Ok(())
+            }
+        }
+    }
+
+    fn catch_up(&mut self, mut helper: Option<&mut ReadAhead>) -> Result<()> {
+        while let Some(helper) = &mut helper
+            && let Some(batch) = helper.pop()
+        {
+            self.insert_batch(batch, helper)?;
+        }
+        Ok(())
+    }
+
+    fn insert_batch(&mut self, mut batch: Batch, helper: &mut ReadAhead) -> Result<()> {
+        for (record, ready) in batch.rows() {
+            let is_usable = helper.agrees_with(self.import.runner);
+            self.insert((record, if is_usable { ready } else { &mut [] }))?;
+        }
+        helper.reuse(batch);
+        Ok(())
+    }
+
+    fn insert(&mut self, row: (&Record, &mut [Option<Value>])) -> Result<()> {
+        let (import, line) = (self.import, self.line);
+        import.runner.check_interrupt()?;
+        self.line += 1;
+        if line == 1 && import.options.header != Header::Absent {
+            return import.check_header(row.0);
+        }
+        import.convert(row, line, &mut self.values)?;
+        let inserted = import.insert(&mut self.loader, &mut self.values);
+        inserted.map_err(|error| error.with_context(import.place(line)))
     }
 }

@@ -313,3 +313,43 @@ fn a_session_whose_client_does_not_read_can_be_cancelled_timed_out_and_terminate
         }
     }
 }
+
+/// From some thousands of lines on, another thread reads the values.
+#[test]
+fn a_long_copy_has_postgresqls_rows_and_its_first_error() {
+    const SCHEMA: &str = "CREATE TABLE long (id int PRIMARY KEY, at timestamptz, note text);
+        CREATE FUNCTION move_east() RETURNS trigger LANGUAGE plpgsql AS
+            $$ BEGIN PERFORM set_config('timezone', 'Asia/Tokyo', true); RETURN NEW; END $$;
+        CREATE TRIGGER move_east BEFORE INSERT ON long FOR EACH ROW WHEN (NEW.note = 'east') EXECUTE FUNCTION move_east()";
+    let node = fleet().node("node").start().unwrap();
+    let postgres = siding_fleet::Postgres::start(&["fsync=off"]).unwrap();
+    let mut clients = [node.connect().unwrap(), postgres.connect().unwrap()];
+    for client in &mut clients {
+        client.batch_execute(SCHEMA).unwrap();
+    }
+    let large = format!("0\t\\N\t{}", "x".repeat(1 << 20));
+    for odd_lines in [
+        ["0\t\\N\teast", "-1\t\\N\t\\N"],
+        [&large, "-1\t\\N\t\\N"],
+        ["0\tnever\t", "\\.x"],
+        ["1\t\\N\t", "x\t\\N\t"],
+        ["0\t\\N", "x\t\\N\t"],
+        ["0\t\\N\t", "\\.x"],
+    ] {
+        let mut lines = Vec::from_iter((1..9000).map(|id| format!("{id}\t2027-01-04 09:00\tok")));
+        lines.splice(6000..6000, odd_lines.map(String::from));
+        let [ours, theirs] = clients.each_mut().map(|client| {
+            client.batch_execute("TRUNCATE long").unwrap();
+            let mut copy = client.copy_in("COPY long FROM STDIN").unwrap();
+            copy.write_all(lines.join("\n").as_bytes()).unwrap();
+            if let Err(error) = copy.finish() {
+                let error = error.as_db_error().unwrap();
+                let place = &error.where_().unwrap()[.."COPY long, line 6001".len()];
+                return format!("{} {place}", error.code().code());
+            }
+            let query = "SELECT md5(string_agg(long::text, '' ORDER BY id)) FROM long";
+            client.query_one(query, &[]).unwrap().get(0)
+        });
+        assert_eq!(ours, theirs);
+    }
+}

@@ -34,6 +34,10 @@ impl Record {
             .map(|field| field.clone().map(|range| &self.bytes[range]))
     }
 
+    pub fn size(&self) -> usize {
+        self.bytes.len() + size_of_val(&self.fields[..])
+    }
+
     /// Ends the field whose bytes began at `start`.
     fn end_field(&mut self, start: usize, null: bool) {
         self.fields.push((!null).then_some(start..self.bytes.len()));

@@ -17,6 +17,7 @@ mod copy_records;
 mod define;
 mod dismiss_updates;
 pub(crate) mod doubts;
+mod load;
 mod local_tables;
 mod locking;
 mod merges;
@@ -119,6 +120,7 @@ struct State {
     checks: Vec<Check>,
     /// While there is a list, new unique keys go there unchecked: each row with its table and the index.
     postponed_keys: Option<Vec<(Arc<crate::Table>, Oid, siding_store::RowId)>>,
+    load: Option<Box<load::Load>>,
     timing: Timing,
     definitions: Vec<(Tick, Oid, Cells)>,
     schema_right: SchemaRight,
@@ -371,6 +373,7 @@ impl Transaction {
         let tick = savepoint.tick;
         self.connection.0.roll_back(tick);
         let mut state = self.state.lock();
+        state.load = None;
         while state.checks.pop_if(|check| check.tick >= tick).is_some() {}
         while state.definitions.pop_if(|(at, ..)| *at >= tick).is_some() {
             state.catalog = None;

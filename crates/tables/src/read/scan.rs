@@ -95,7 +95,14 @@ impl Scan {
         }
     }
 
-    /// The same for a query, whose expressions load the large values that they need.
+    /// One that decodes nothing, and takes no notice of the rows that the transaction has written.
+    pub(crate) fn of_stored_rows(snapshot: &Snapshot, table: &Arc<Table>) -> Self {
+        let mut scan = Self::new(snapshot, table, &[]);
+        scan.log = None;
+        scan
+    }
+
+    /// One for a query, whose expressions load the large values that they need.
     pub fn lazy(snapshot: &Snapshot, table: &Arc<Table>, columns: &[usize]) -> Self {
         let mut scan = Self::new(snapshot, table, columns);
         scan.decoder.make_lazy();

@@ -181,8 +181,14 @@ impl Transaction {
             old: None,
             new: Some(values),
         };
-        self.claim_keys(change, context)?;
-        self.record(change, version)?;
+        if let Some(mut load) = self.take_load(table) {
+            load.claim_keys(self, change, context)?;
+            self.record(change, version)?;
+            self.go_on_with(load);
+        } else {
+            self.claim_keys(change, context)?;
+            self.record(change, version)?;
+        }
         let_go_of_bytes(table, values, stand_ins);
         Ok(row)
     }
