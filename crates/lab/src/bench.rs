@@ -5,6 +5,7 @@
 
 mod aged;
 mod arrival;
+mod baselines;
 mod commit_sizes;
 mod enrol;
 mod fairness;
@@ -37,6 +38,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 pub use aged::{AgedOptions, aged};
+pub use baselines::{BaselineOptions, baselines};
 pub use commit_sizes::{CommitSizesOptions, commit_sizes};
 pub use enrol::enrol;
 pub use fairness::{FairnessOptions, fairness};

@@ -14,6 +14,7 @@ mod logbook;
 mod record;
 mod reversal;
 mod schema;
+mod sqlite;
 mod tables;
 mod values;
 mod verify;

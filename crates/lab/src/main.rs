@@ -95,6 +95,8 @@ enum Command {
         #[arg(long, value_name = "DIR", default_value = plots::FOLDER)]
         folder: std::path::PathBuf,
     },
+    /// The changes of `return` through PostgreSQL's logical replication and SQLite's sessions, over the same link.
+    Baselines(Scenario<bench::BaselineOptions>),
     /// One node against PostgreSQL 15: COPY, the application's queries and pgbench.
     Local(Scenario<LocalOptions>),
     /// One node against PostgreSQL 15: inserts of one row, TPC-B and one large COPY.
@@ -230,6 +232,9 @@ fn main() -> Result<()> {
         Command::Plot { folder } => plots::draw_all(&folder)?,
         Command::Local(Scenario { options, own }) => print!("{}", bench::local(&options, &own)?),
         Command::Writes(Scenario { options, own }) => print!("{}", bench::writes(&options, &own)?),
+        Command::Baselines(Scenario { options, own }) => {
+            print!("{}", bench::baselines(&options, &own)?)
+        }
         Command::Scan(Scenario { options, own }) => print!("{}", bench::scan(&options, &own)?),
         Command::Reads(Scenario { options, own }) => print!("{}", bench::reads(&options, &own)?),
         Command::Monday(Scenario { options, own }) => print!("{}", bench::monday(&options, &own)?),

@@ -1,25 +1,23 @@
-//! The yardstick for `return`: the same changes through PostgreSQL's logical replication, with no limit on the link.
+//! The yardstick for `return`: the same changes through PostgreSQL's logical replication.
 //!
 //! PostgreSQL cannot merge, so both sides' changes are made on one server and go one way. Both servers hold the
 //! tablet's rows.
 
-use std::io::{self, Read, Write};
-use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::thread;
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use siding_fleet::Postgres;
+use siding_fleet::{Direction, Family, Postgres, RoutedPath, wait_until};
 
 use super::site::CREWS;
-use super::{Report, arrival};
+use super::{PATIENCE, Report, arrival};
 use crate::harrowgate::{Crew, Dataset, Lane, Record, Region, Target};
 use crate::parallel;
 use crate::progress::Progress;
 
-const REGION: Region = 1;
+pub(super) const REGION: Region = 1;
 const SETTINGS: &[&str] = &[
     "wal_level=logical",
     "shared_buffers=1GB",
@@ -27,8 +25,27 @@ const SETTINGS: &[&str] = &[
     "wal_retrieve_retry_interval=10ms",
 ];
 
-pub(super) fn compare(dataset: &Dataset, turns: &[u64], report: &mut Report) -> Result<()> {
-    let (source, copy) = (Postgres::start(SETTINGS)?, Postgres::start(SETTINGS)?);
+/// Gives the record of each turn. Without a `link`, there is no limit on it.
+pub(super) fn compare(
+    dataset: &Dataset,
+    turns: &[u64],
+    link: Option<&RoutedPath>,
+    report: &mut Report,
+) -> Result<Vec<Record>> {
+    let (unlimited, name);
+    let path = if let Some(path) = link {
+        name = "PostgreSQL time";
+        path
+    } else {
+        (unlimited, name) = (RoutedPath::new()?, "PostgreSQL catch-up, no link limit");
+        &unlimited
+    };
+    // The servers may run as another user.
+    let sockets = tempfile::tempdir()?;
+    fs::set_permissions(sockets.path(), Permissions::from_mode(0o777))?;
+    let listening = format!("unix_socket_directories={}", sockets.path().display());
+    let source = Postgres::start(&[SETTINGS, &[&listening]].concat())?;
+    let copy = Postgres::start(SETTINGS)?;
     parallel::map([&source, &copy], 2, |server| {
         dataset.load(&server.url(), Target::Postgres, &[REGION])?;
         Ok(server.connect()?.batch_execute("ANALYZE; CHECKPOINT")?)
@@ -36,35 +53,41 @@ pub(super) fn compare(dataset: &Dataset, turns: &[u64], report: &mut Report) -> 
     source
         .connect()?
         .batch_execute("CREATE PUBLICATION week FOR ALL TABLES")?;
-    let (relay, bytes) = start_counting_relay(source.address())?;
     let mut subscriber = copy.connect()?;
     subscriber.batch_execute(&format!(
-        "CREATE SUBSCRIPTION week CONNECTION 'postgresql://postgres@{relay}/postgres' PUBLICATION week
-         WITH (copy_data = false, enabled = false)"
+        "CREATE SUBSCRIPTION week CONNECTION '{}' PUBLICATION week WITH (copy_data = false, enabled = false)",
+        source.url()
     ))?;
-    let record = work(dataset, &source, turns)?;
+    let records = work(dataset, &source, turns)?;
+    let record = Record::from_iter(records.iter().cloned());
+    let connection = lead_through(path, sockets.path(), &source)?;
+    subscriber.batch_execute(&format!(
+        "ALTER SUBSCRIPTION week CONNECTION '{connection}'"
+    ))?;
 
-    bytes.store(0, Ordering::Relaxed);
+    path.add_rule(Direction::Up, "counter")?;
+    path.add_rule(Direction::Down, "counter")?;
     let start = Instant::now();
     subscriber.batch_execute("ALTER SUBSCRIPTION week ENABLE")?;
     for query in dataset.digest(&record).arrival_queries(&[REGION]) {
         arrival::wait_for_row(&mut subscriber, &query, Duration::from_millis(20))?;
     }
-    report.seconds("PostgreSQL catch-up, no link limit", start.elapsed());
-    let bytes = bytes.load(Ordering::Relaxed);
+    report.seconds(name, start.elapsed());
+    let bytes = path.counted_bytes(Direction::Up)? + path.counted_bytes(Direction::Down)?;
     report.count("PostgreSQL bytes", bytes);
     report.add(
         "PostgreSQL bytes for each changed row",
         bytes as f64 / turns.iter().sum::<u64>() as f64,
         "",
     );
-    dataset.verify(&record, &copy.url(), &[REGION])
+    dataset.verify(&record, &copy.url(), &[REGION])?;
+    Ok(records)
 }
 
 /// The crews send the statements that they sent to Siding. On one server, a later turn finds some rows deleted.
-pub(super) fn work(dataset: &Dataset, server: &Postgres, turns: &[u64]) -> Result<Record> {
+pub(super) fn work(dataset: &Dataset, server: &Postgres, turns: &[u64]) -> Result<Vec<Record>> {
     let progress = Progress::start("changing rows on PostgreSQL", turns.iter().sum());
-    let (nothing, mut record) = (Record::default(), Record::default());
+    let (nothing, mut of_turns) = (Record::default(), Vec::new());
     for (turn, rows) in (0..).zip(turns) {
         let records = parallel::map(0..CREWS, CREWS as usize, |number| {
             let mut crew = Crew::new(
@@ -77,37 +100,39 @@ pub(super) fn work(dataset: &Dataset, server: &Postgres, turns: &[u64]) -> Resul
             crew.work(&mut server.connect()?, (rows + number) / CREWS, &progress)?;
             Ok(crew.into_record())
         })?;
-        record.add(records.into_iter().collect());
+        of_turns.push(records.into_iter().collect());
     }
-    Ok(record)
+    Ok(of_turns)
 }
 
-/// Passes TCP connections on to `target` for as long as the process runs, and counts the bytes of both directions.
-fn start_counting_relay(target: SocketAddr) -> io::Result<(SocketAddr, Arc<AtomicU64>)> {
-    let listener = TcpListener::bind("127.0.0.1:0")?;
-    let (address, bytes) = (listener.local_addr()?, Arc::new(AtomicU64::new(0)));
-    let counter = bytes.clone();
-    thread::spawn(move || -> io::Result<()> {
-        loop {
-            let (near, far) = (
-                Arc::new(listener.accept()?.0),
-                Arc::new(TcpStream::connect(target)?),
-            );
-            for (from, to) in [(near.clone(), far.clone()), (far, near)] {
-                let counter = counter.clone();
-                thread::spawn(move || pass_on(&from, &to, &counter));
-            }
-        }
-    });
-    Ok((address, bytes))
-}
-
-fn pass_on(mut from: &TcpStream, mut to: &TcpStream, bytes: &AtomicU64) -> io::Result<()> {
-    to.set_nodelay(true)?;
-    let mut buffer = vec![0; 64 << 10];
-    while let Ok(count @ 1..) = from.read(&mut buffer) {
-        bytes.fetch_add(count as u64, Ordering::Relaxed);
-        to.write_all(&buffer[..count])?;
+/// Passes one connection along `path` to `source`, and says how to make it. A socket in the folder `sockets` can be
+/// reached from any network namespace.
+fn lead_through(path: &RoutedPath, sockets: &Path, source: &Postgres) -> Result<String> {
+    const PORT: u16 = 1025;
+    let socket = |port: u16| sockets.join(format!(".s.PGSQL.{port}"));
+    let (entrance, exit) = (socket(PORT), socket(source.address().port()));
+    let far_end = path.listener_address(Family::V4);
+    let near = format!(
+        "'UNIX-LISTEN:{},mode=777' TCP:{far_end}:{PORT},nodelay,retry=100,interval=0.1",
+        entrance.display()
+    );
+    let far = format!(
+        "TCP-LISTEN:{PORT},nodelay 'UNIX-CONNECT:{}'",
+        exit.display()
+    );
+    for (host, ends) in [
+        (path.listener().clone(), far),
+        (path.dialler().clone(), near),
+    ] {
+        std::thread::spawn(move || host.run(&format!("exec socat {ends}")));
     }
-    to.shutdown(Shutdown::Write)
+    wait_until("socat listens", PATIENCE, || {
+        Ok(entrance
+            .metadata()
+            .is_ok_and(|it| it.permissions().mode() & 0o777 == 0o777))
+    })?;
+    Ok(format!(
+        "host={} port={PORT} user=postgres dbname=postgres",
+        sockets.display()
+    ))
 }

@@ -104,7 +104,7 @@ pub fn tablet_return(options: &Options, variant: &ReturnOptions) -> Result<Repor
         }
     }
     if variant.postgres {
-        logical_replication::compare(&options.dataset(), &turns(options), &mut report)?;
+        logical_replication::compare(&options.dataset(), &turns(options), None, &mut report)?;
     }
     Ok(report)
 }
@@ -154,7 +154,7 @@ fn compare_with_steady(link: Profile, steady: &Report, report: &mut Report) -> R
 }
 
 /// The rows that the depot changes, and then the tablet.
-fn turns(options: &Options) -> [u64; 2] {
+pub(super) fn turns(options: &Options) -> [u64; 2] {
     [options.scaled(WEEK / 3), options.scaled(WEEK)]
 }
 

@@ -121,7 +121,7 @@ impl Dataset {
         Ok(())
     }
 
-    fn checksum(&self, digest: &Digest, table: usize, regions: &[Region]) -> u64 {
+    pub(super) fn checksum(&self, digest: &Digest, table: usize, regions: &[Region]) -> u64 {
         let part = |&region: &Region| {
             let starting = (0..self.rows[table]).map(move |index| {
                 hash(self.starting_line(Place {

@@ -420,6 +420,12 @@ fn writes_leave_the_rows_that_postgresql_has() {
 }
 
 #[test]
+fn the_baselines_deliver_every_change() {
+    let link = siding_fleet::Profile::YARD;
+    bench::baselines(&options(0.005, 0.003), &bench::BaselineOptions { link }).unwrap();
+}
+
+#[test]
 fn scans_give_postgresqls_answers_however_the_rows_came() {
     let own = bench::ScanOptions {
         rounds: 1,

@@ -1,54 +1,83 @@
 -- A run of inserts finds its own keys by its claims. Each of these has a row that no such claim would show, or a claim with no row.
 CREATE TABLE t (id int PRIMARY KEY, code int);
+> CREATE TABLE
 
 INSERT INTO t VALUES (1, 1), (2, 2), (1, 3);
+> ERROR 23505
 
 INSERT INTO t VALUES (1, 1), (2, 2);
+> INSERT 0 2
 
 INSERT INTO t VALUES (3, 3), (4, 4), (2, 5);
+> ERROR 23505
 
 BEGIN;
+> BEGIN
 
 SAVEPOINT a;
+> SAVEPOINT
 
 TRUNCATE t;
+> TRUNCATE TABLE
 
 INSERT INTO t VALUES (1, 1), (5, 5);
+> INSERT 0 2
 
 ROLLBACK TO a;
+> ROLLBACK
 
 INSERT INTO t VALUES (2, 6);
+> ERROR 23505
 
 ROLLBACK TO a;
+> ROLLBACK
 
 INSERT INTO t VALUES (5, 5), (6, 6);
+> INSERT 0 2
 
 UPDATE t SET id = 7 WHERE id = 6;
+> UPDATE 1
 
 DELETE FROM t WHERE id = 1;
+> DELETE 1
 
 INSERT INTO t VALUES (6, 8), (1, 9);
+> INSERT 0 2
 
 SAVEPOINT b;
+> SAVEPOINT
 
 INSERT INTO t VALUES (7, 10);
+> ERROR 23505
 
 ROLLBACK TO a;
+> ROLLBACK
 
 INSERT INTO t VALUES (5, 5);
+> INSERT 0 1
 
 CREATE UNIQUE INDEX ON t (code);
+> CREATE INDEX
 
 INSERT INTO t VALUES (6, 5);
+> ERROR 23505
 
 ROLLBACK TO a;
+> ROLLBACK
 
 CREATE TABLE fresh (id int PRIMARY KEY);
+> CREATE TABLE
 
 INSERT INTO fresh VALUES (1), (2), (2) ON CONFLICT DO NOTHING;
+> INSERT 0 2
 
 INSERT INTO fresh VALUES (3), (1);
+> ERROR 23505
 
 ROLLBACK;
+> ROLLBACK
 
 SELECT * FROM t ORDER BY id;
+> id int4 | code int4
+> 1 | 1
+> 2 | 2
