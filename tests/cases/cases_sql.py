@@ -798,7 +798,11 @@ def parse_of_explain_waits_for_a_views_table(f):
 def averages_of_long_numbers_escape_the_memory_limit(f):
     """The sums that avg and the variances keep are counted."""
     with connect(f.add("node", flags=SMALL).port) as conn:
-        query = "SELECT count(s) FROM (SELECT {}(1e20000 + i) s FROM generate_series(1, 40000) i GROUP BY i) q".format
+        # Every group starts small, since one that starts when memory is short waits on disk.
+        query = (
+            "SELECT count(s) FROM (SELECT {}(CASE WHEN i > 10000 THEN 1e20000 + i ELSE 0 END) s"
+            " FROM generate_series(1, 20000) i GROUP BY mod(i, 10000)) q"
+        ).format
         script(f, conn, (query("avg"), "ERROR 53200"), (query("var_samp"), "ERROR 53200"))
 
 

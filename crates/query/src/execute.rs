@@ -21,6 +21,8 @@ mod scan;
 mod sets;
 mod simple;
 mod sort;
+mod sorted_runs;
+mod spool;
 mod subquery;
 mod window;
 mod write;
@@ -38,6 +40,7 @@ use siding_values::{
 use buffer::{Buffer, KeyTable, Memory};
 pub use effects::Loader;
 pub use measure::Measurements;
+use spool::Spool;
 
 use crate::Host;
 use crate::host::forward_to_host;
@@ -435,7 +438,7 @@ enum Phase {
     Ready,
     Streaming,
     /// A statement that writes is run to its end before any row is returned.
-    Buffered(Buffer),
+    Buffered(Spool),
     Done,
 }
 
@@ -516,7 +519,7 @@ impl<'p> Execution<'p> {
             }
             Phase::Buffered(rows) if (self.returned as usize) < rows.len() => {
                 row.clear();
-                row.extend_from_slice(rows.row(self.returned as usize));
+                row.extend_from_slice(&rows.row(self.returned as usize)?);
             }
             _ => return Ok(false),
         }
@@ -546,7 +549,7 @@ impl<'p> Execution<'p> {
         let effects = effects::Effects::new(host, &self.shared.memory, filled_tables);
         *self.shared.effects.borrow_mut() = Some(effects);
         let (mut rows, mut row) = (
-            Buffer::new(plan.outputs.len(), &self.shared.memory),
+            Spool::new(plan.outputs.len(), &self.shared.memory),
             Vec::new(),
         );
         self.root.open(run, &mut self.frame)?;

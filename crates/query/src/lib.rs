@@ -16,6 +16,7 @@ mod host;
 mod memory;
 mod plan;
 mod planner;
+mod row_file;
 mod row_log;
 mod signature;
 mod statement;

@@ -1,7 +1,7 @@
 //! The memory that sessions may take.
 //!
-//! A statement that outgrows its session's budget fails, and the node carries on. Only a sort can go
-//! to disk instead. Budgets draw on one pool, a step at a time, so that many sessions together cannot
+//! A statement that outgrows its session's budget fails, and the node carries on. Rows go to disk
+//! before it comes to that. Budgets draw on one pool, a step at a time, so that many sessions together cannot
 //! do what one may not.
 
 use std::cell::Cell;
@@ -123,6 +123,14 @@ impl Reservation {
 
     pub fn bytes(&self) -> usize {
         self.bytes
+    }
+
+    /// Whether its owner should put further rows on disk. Two thirds of the budget are left for what cannot go there,
+    /// and a small share is not worth a file.
+    #[inline]
+    pub fn should_spill(&self) -> bool {
+        let limit = self.memory.limit();
+        self.bytes > limit / 32 && self.memory.0.used.get() > limit / 3
     }
 
     #[inline]

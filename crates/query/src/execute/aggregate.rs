@@ -1,16 +1,20 @@
 //! Grouping. Groups leave in the order of their first rows, and each aggregate is fed its rows in the input's order, so
 //! even a sum of floats is the same on every node.
+//!
+//! Once memory is short, new groups get no states and no state holds rows. Their inputs are [postponed](Postponed).
+
+mod postponed;
 
 use std::collections::BTreeSet;
 
 use siding_values::{Accumulator, Result, Value, load_row};
 
-use super::buffer::{
-    Buffer, KeyTable, Memory, Reservation, check_neighbours, restore, saved, size_of_row,
-};
+use super::buffer::{KeyTable, Memory, Reservation, check_neighbours, restore, saved, size_of_row};
 use super::sort::compare;
+use super::spool::Spool;
 use super::{Input, Operator, Run, Shared, evaluate_into, evaluate_lazily_into};
 use crate::plan::{Access, Aggregate, AggregateCall, Node, Slot, Step};
+use postponed::Postponed;
 
 pub struct Grouping<'p> {
     input: Input<'p>,
@@ -25,16 +29,18 @@ pub struct Grouping<'p> {
     position: (usize, usize),
     keys: Vec<Value>,
     scratch: Vec<Value>,
-    /// For each set, where the states of the current row's group begin.
-    first_states: Vec<usize>,
+    /// For each set, the current row's group.
+    current: Vec<usize>,
+    /// Empty, or one for each call.
+    postponed: Vec<Postponed<'p>>,
     reservation: Reservation,
 }
 
 /// The groups of one grouping set.
 struct Groups {
     keys: KeyTable,
-    dependents: Buffer,
-    /// One for each group and call.
+    dependents: Spool,
+    /// One for each call, in each group that came before memory was short.
     states: Vec<State>,
 }
 
@@ -52,9 +58,19 @@ struct Held {
     distinct: BTreeSet<Vec<Value>>,
 }
 
+impl Held {
+    fn charge(row: &[Value]) -> usize {
+        2 * size_of::<Vec<Value>>() + size_of_row(row)
+    }
+}
+
+fn needs_whole_group(call: &AggregateCall) -> bool {
+    call.distinct || !call.order.is_empty()
+}
+
 /// Whether the call asks nothing of a value but whether it is NULL.
 fn only_counts(call: &AggregateCall) -> bool {
-    call.aggregate.function.name == "count" && !call.distinct && call.order.is_empty()
+    call.aggregate.function.name == "count" && !needs_whole_group(call)
 }
 
 /// Gives a call's sort keys for a row, and then its arguments.
@@ -93,14 +109,14 @@ impl State {
         reservation: &mut Reservation,
         run: &Run,
     ) -> Result<()> {
-        if call.distinct || !call.order.is_empty() {
+        if needs_whole_group(call) {
             let held = self.held.get_or_insert_default();
             match call.distinct {
                 true if held.distinct.contains(row) => return Ok(()),
                 true => drop(held.distinct.insert(row.to_vec())),
                 false => held.all.push(row.to_vec()),
             }
-            return reservation.grow(2 * size_of::<Vec<Value>>() + size_of_row(row));
+            return reservation.grow(Held::charge(row));
         }
         call.aggregate.add(&mut *self.accumulator, row, run)?;
         let size = self.accumulator.memory_size();
@@ -110,7 +126,7 @@ impl State {
         Ok(())
     }
 
-    fn finish(&mut self, call: &AggregateCall, run: &Run) -> Result<Value> {
+    fn add_held(&mut self, call: &AggregateCall, run: &Run) -> Result<()> {
         if let Some(held) = self.held.take() {
             let mut rows = held.all;
             rows.extend(held.distinct);
@@ -136,7 +152,7 @@ impl State {
                     .add(&mut *self.accumulator, &row[call.order.len()..], run)
             })?;
         }
-        call.aggregate.finish(&*self.accumulator, run)
+        Ok(())
     }
 }
 
@@ -144,7 +160,7 @@ impl<'p> Grouping<'p> {
     pub fn new(input: Input<'p>, aggregate: &'p Aggregate, memory: &Memory) -> Self {
         let groups = |set: &Vec<usize>| Groups {
             keys: KeyTable::comparing(set.iter().map(|key| &aggregate.keys[*key].1.ty), memory),
-            dependents: Buffer::new(aggregate.dependents.len(), memory),
+            dependents: Spool::new(aggregate.dependents.len(), memory),
             states: Vec::new(),
         };
         Self {
@@ -162,7 +178,8 @@ impl<'p> Grouping<'p> {
             position: (0, 0),
             keys: Vec::new(),
             scratch: Vec::new(),
-            first_states: Vec::new(),
+            current: Vec::new(),
+            postponed: Vec::new(),
             reservation: memory.reserve(),
         }
     }
@@ -184,6 +201,8 @@ impl<'p> Grouping<'p> {
             groups
                 .dependents
                 .push(saved(frame, &self.aggregate.dependents))?;
+        }
+        if is_new && self.postponed.is_empty() {
             for call in &self.aggregate.calls {
                 let accumulator = call.aggregate.start()?;
                 let size = accumulator.memory_size();
@@ -201,10 +220,13 @@ impl<'p> Grouping<'p> {
 
     fn add_row(&mut self, run: &Run, frame: &[Value]) -> Result<()> {
         let calls = &self.aggregate.calls;
-        self.first_states.clear();
+        if self.reservation.should_spill() && self.postponed.is_empty() {
+            self.start_postponing()?;
+        }
+        self.current.clear();
         for set in 0..self.sets.len() {
             let group = self.group(set, frame)?;
-            self.first_states.push(group * calls.len());
+            self.current.push(group);
         }
         // Each call's inputs are evaluated once for all sets, so that totals agree even if they are volatile.
         for (position, call) in calls.iter().enumerate() {
@@ -219,9 +241,35 @@ impl<'p> Grouping<'p> {
             {
                 load_row(&mut self.scratch, run)?;
             }
-            for (groups, first) in self.sets.iter_mut().zip(&self.first_states) {
-                let state = &mut groups.states[first + position];
-                state.add(call, &self.scratch, &mut self.reservation, run)?;
+            for (set, group) in self.current.iter().copied().enumerate() {
+                match self.sets[set]
+                    .states
+                    .get_mut(group * calls.len() + position)
+                {
+                    Some(state) if self.postponed.is_empty() || !needs_whole_group(call) => {
+                        state.add(call, &self.scratch, &mut self.reservation, run)?;
+                    }
+                    _ => self.postponed[position].add((set, group), &self.scratch)?,
+                }
+            }
+        }
+        Ok(())
+    }
+
+    #[cold]
+    fn start_postponing(&mut self) -> Result<()> {
+        let calls = &self.aggregate.calls;
+        self.postponed = Postponed::for_calls(calls, self.reservation.memory());
+        for (set, groups) in self.sets.iter_mut().enumerate() {
+            for (place, state) in groups.states.iter_mut().enumerate() {
+                let Some(held) = state.held.take() else {
+                    continue;
+                };
+                for row in held.all.into_iter().chain(held.distinct) {
+                    self.reservation
+                        .resize(self.reservation.bytes() - Held::charge(&row))?;
+                    self.postponed[place % calls.len()].add((set, place / calls.len()), &row)?;
+                }
             }
         }
         Ok(())
@@ -230,6 +278,7 @@ impl<'p> Grouping<'p> {
     /// Reads all of the input or, if groups are adjacent, the next group.
     fn fill(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<()> {
         self.reservation.release();
+        self.postponed.clear();
         self.position = (0, 0);
         for set in 0..self.sets.len() {
             let groups = &mut self.sets[set];
@@ -254,7 +303,7 @@ impl<'p> Grouping<'p> {
             )?;
             if self.aggregate.adjacent
                 && self.sets[0].keys.len() > 0
-                && self.sets[0].keys.key(0) != self.keys
+                && self.sets[0].keys.key(0)? != self.keys
             {
                 self.ahead = Some(saved(frame, &self.overwritten).collect());
                 return Ok(());
@@ -283,11 +332,25 @@ impl<'p> Grouping<'p> {
         keys.iter().for_each(|(slot, _)| frame[*slot] = Value::Null);
         positions
             .iter()
-            .zip(groups.keys.key(number))
+            .zip(groups.keys.key(number)?.iter())
             .for_each(|(key, value)| frame[keys[*key].0] = value.clone());
-        restore(frame, dependents, groups.dependents.row(number));
-        for (call, state) in calls.iter().zip(&mut groups.states[number * calls.len()..]) {
-            frame[call.slot] = state.finish(call, run)?;
+        restore(frame, dependents, &groups.dependents.row(number)?);
+        for (position, call) in calls.iter().enumerate() {
+            let mut fresh;
+            let accumulator = match groups.states.get_mut(number * calls.len() + position) {
+                Some(state) => {
+                    state.add_held(call, run)?;
+                    &mut state.accumulator
+                }
+                None => {
+                    fresh = call.aggregate.start()?;
+                    &mut fresh
+                }
+            };
+            if let Some(postponed) = self.postponed.get_mut(position) {
+                postponed.feed((set, number), &mut **accumulator, run)?;
+            }
+            frame[call.slot] = call.aggregate.finish(&**accumulator, run)?;
         }
         for (slot, arguments) in groupings {
             frame[*slot] = Value::Int(arguments.iter().fold(0, |bits, key| {
@@ -314,7 +377,12 @@ impl<'p> Operator<'p> for Grouping<'p> {
                 }
                 Some(_) => self.position = (set + 1, 0),
                 None if self.is_exhausted => return Ok(false),
-                None => self.fill(run, frame)?,
+                None => {
+                    self.fill(run, frame)?;
+                    self.postponed
+                        .iter_mut()
+                        .try_for_each(Postponed::write_run)?;
+                }
             }
         }
     }

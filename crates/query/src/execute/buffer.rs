@@ -1,14 +1,15 @@
 //! Rows that are kept in memory, and charged to their statement's budget.
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::hash::BuildHasher;
 use std::ops::Bound::{Excluded, Included, Unbounded};
 
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
-use hashbrown::hash_table::Entry;
-use siding_values::{Expr, Result, Type, Value};
+use siding_values::{Expr, Result, Type, Value, bail};
 
+use super::spool::Spool;
 pub use crate::memory::{Memory, Reservation};
 use crate::plan::Slot;
 
@@ -160,11 +161,25 @@ impl OrderedKeys {
     }
 }
 
+/// The number of a hash table's next row, given how many it has. `u32::MAX` is never one.
+pub fn row_number(count: usize) -> Result<u32> {
+    if count >= u32::MAX as usize {
+        bail!(PROGRAM_LIMIT_EXCEEDED, "too many rows for a hash table");
+    }
+    Ok(count as u32)
+}
+
+/// A table takes its buckets from a hash's low bits and its tags from the high ones.
+pub fn widened(hash: u32) -> u64 {
+    u64::from(hash) << 32 | u64::from(hash)
+}
+
 /// Numbers the different keys that it is given, in the order of their first appearance. Nothing that can be seen from
 /// outside depends on the hash, so its seed may be random.
 pub struct KeyTable {
-    keys: Buffer,
-    numbers: HashTable<usize>,
+    keys: Spool,
+    /// Each key's hash and number.
+    numbers: HashTable<(u32, u32)>,
     hasher: RandomState,
     ordered: OrderedKeys,
 }
@@ -172,7 +187,7 @@ pub struct KeyTable {
 impl KeyTable {
     pub fn new(width: usize, memory: &Memory) -> Self {
         Self {
-            keys: Buffer::new(width, memory),
+            keys: Spool::new(width, memory),
             numbers: HashTable::new(),
             hasher: RandomState::default(),
             ordered: OrderedKeys::default(),
@@ -191,40 +206,35 @@ impl KeyTable {
     #[inline]
     pub fn find(&self, key: &[Value]) -> Result<Option<usize>> {
         self.ordered.check(key)?;
-        Ok(self
-            .numbers
-            .find(self.hasher.hash_one(key), |number| {
-                self.keys.row(*number) == key
-            })
-            .copied())
+        self.find_hashed(key, self.hasher.hash_one(key) as u32)
+    }
+
+    #[inline]
+    fn find_hashed(&self, key: &[Value], hash: u32) -> Result<Option<usize>> {
+        let (Spool { rows, recent, .. }, mut outcome) = (&self.keys, Ok(()));
+        let found = self.numbers.find(widened(hash), |(known, number)| {
+            *known == hash && rows.starts_with(*number, key, recent, &mut outcome)
+        });
+        outcome.map(|()| found.map(|(_, number)| *number as usize))
     }
 
     /// The key's number, and whether it is new.
     #[inline]
     pub fn insert(&mut self, key: &[Value]) -> Result<(usize, bool)> {
-        let Self {
-            keys,
-            numbers,
-            hasher,
-            ordered,
-        } = self;
-        let rehash = |number: &usize| hasher.hash_one(keys.row(*number));
-        match numbers.entry(
-            hasher.hash_one(key),
-            |number| keys.row(*number) == key,
-            rehash,
-        ) {
-            Entry::Occupied(known) => Ok((*known.get(), false)),
-            Entry::Vacant(place) => {
-                ordered.add(key, &mut keys.reservation)?;
-                place.insert(keys.len());
-                keys.push(key.iter().cloned())?;
-                Ok((keys.len() - 1, true))
-            }
+        let hash = self.hasher.hash_one(key) as u32;
+        if let Some(number) = self.find_hashed(key, hash)? {
+            return Ok((number, false));
         }
+        let number = row_number(self.keys.len())?;
+        self.ordered.add(key, &mut self.keys.reservation)?;
+        self.keys.reservation.grow(Buffer::OVERHEAD)?;
+        self.keys.push(key.iter().cloned())?;
+        self.numbers
+            .insert_unique(widened(hash), (hash, number), |(hash, _)| widened(*hash));
+        Ok((number as usize, true))
     }
 
-    pub fn key(&self, number: usize) -> &[Value] {
+    pub fn key(&self, number: usize) -> Result<Cow<'_, [Value]>> {
         self.keys.row(number)
     }
 
@@ -233,7 +243,7 @@ impl KeyTable {
     }
 
     pub fn bytes(&self) -> usize {
-        self.keys.bytes()
+        self.keys.reservation.bytes()
     }
 
     pub fn clear(&mut self) {

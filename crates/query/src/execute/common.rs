@@ -8,6 +8,7 @@ use siding_values::{Context, Error, Result, Value, load_row};
 use super::buffer::{
     Buffer, KeyTable, Memory, Reservation, is_unchanged, restore, saved, size_of_row,
 };
+use super::spool::Spool;
 use super::{Input, Operator, Run};
 use crate::plan::{CommonScan, Slot};
 
@@ -19,7 +20,7 @@ pub struct Produced<'p> {
     frame: Vec<Value>,
     reservation: Reservation,
     outer: Vec<Value>,
-    rows: Buffer,
+    rows: Spool,
     /// The error that ended the rows. One reader may put it off, and the next must meet it at the same place.
     failure: Option<Error>,
 }
@@ -51,7 +52,7 @@ fn rows_of<'p>(
     reservation.grow(size_of_row(&frame))?;
     restore(&mut frame, outer_slots, &outer);
     operator.open(run, &mut frame)?;
-    let rows = Buffer::new(table.slots.len(), &run.shared.memory);
+    let rows = Spool::new(table.slots.len(), &run.shared.memory);
     let produced = Rc::new(RefCell::new(Produced {
         slots: &table.slots,
         operator: Some(operator),
@@ -126,7 +127,7 @@ impl<'p> Operator<'p> for CommonRows<'p> {
         if self.position == produced.rows.len() && !produced.advance(run)? {
             return Ok(false);
         }
-        restore(frame, &self.scan.slots, produced.rows.row(self.position));
+        restore(frame, &self.scan.slots, &produced.rows.row(self.position)?);
         self.position += 1;
         Ok(true)
     }

@@ -1,5 +1,6 @@
 //! Nested loops, merge joins and hash joins. All yield rows in the order of their left input.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 use std::sync::Arc;
@@ -7,14 +8,17 @@ use std::sync::Arc;
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
-use siding_values::{Context, Expr, Result, Value, error};
+use siding_values::{Context, Expr, Result, Value};
 
 use super::buffer::{
-    Buffer, Memory, OrderedKeys, Reservation, is_unchanged, looser, restore, saved, size_of_row,
+    Buffer, Memory, OrderedKeys, Reservation, is_unchanged, looser, restore, row_number, saved,
+    widened,
 };
 use super::memo::Memo;
+use super::spool::SpooledRows;
 use super::{Input, Operator, Run, all_hold, evaluate_into};
 use crate::plan::{Join, JoinKind, Slot};
+use crate::row_file::RecentBlocks;
 
 fn fill_with_nulls(frame: &mut [Value], slots: &[Slot]) {
     slots.iter().for_each(|slot| frame[*slot] = Value::Null);
@@ -234,10 +238,9 @@ impl<'p> Operator<'p> for MergeJoin<'p> {
 const NONE: u32 = u32::MAX;
 
 /// The right rows of a hash join. It does not change once it is built, so helpers can share it.
-#[derive(Default)]
 pub struct Hashed {
-    /// Each row's keys and then its carried values, end to end.
-    values: Vec<Value>,
+    /// Each row's keys and then its carried values.
+    rows: SpooledRows,
     /// For each row, the next with its key.
     following: Vec<u32>,
     chains: HashTable<Chain>,
@@ -257,17 +260,14 @@ struct Chain {
     last: u32,
 }
 
-/// The table takes its buckets from a hash's low bits and its tags from the high ones.
-fn widened(hash: u32) -> u64 {
-    u64::from(hash) << 32 | u64::from(hash)
-}
-
 pub struct HashJoin<'p> {
     left: Input<'p>,
     right: Input<'p>,
     join: &'p Join,
     hash: &'p [(Expr, Expr)],
     table: Option<Arc<Hashed>>,
+    /// Of that table.
+    recent: RefCell<RecentBlocks>,
     reservation: Reservation,
     /// Which rows have had a match, if those without are wanted.
     matched: Vec<bool>,
@@ -293,6 +293,7 @@ impl<'p> HashJoin<'p> {
             join,
             hash,
             table,
+            recent: RefCell::default(),
             reservation,
             matched,
             key,
@@ -302,17 +303,11 @@ impl<'p> HashJoin<'p> {
         }
     }
 
-    fn width(&self) -> usize {
-        self.hash.len() + self.join.carried[1].len()
-    }
-
     #[inline]
-    fn restore_row(&self, table: &Hashed, row: usize, frame: &mut [Value]) {
-        restore(
-            frame,
-            &self.join.carried[1],
-            &table.values[row * self.width() + self.hash.len()..],
-        );
+    fn restore_row(&self, table: &Hashed, row: usize, frame: &mut [Value]) -> Result<()> {
+        let row = table.rows.row(row, &self.recent)?;
+        restore(frame, &self.join.carried[1], &row[self.hash.len()..]);
+        Ok(())
     }
 
     fn keeps_right(&self) -> bool {
@@ -323,8 +318,15 @@ impl<'p> HashJoin<'p> {
         self.reservation.release();
         let needs_one = matches!(self.join.kind, JoinKind::Semi | JoinKind::Anti)
             && self.join.conditions.is_empty();
-        let (mut table, width) = (Hashed::default(), self.width());
-        table.ordered = OrderedKeys::new(self.hash.iter().map(|(left, right)| looser(left, right)));
+        self.recent.take();
+        let mut table = Hashed {
+            rows: SpooledRows::new(self.hash.len() + self.join.carried[1].len()),
+            following: Vec::new(),
+            chains: HashTable::new(),
+            hasher: RandomState::default(),
+            ordered: OrderedKeys::new(self.hash.iter().map(|(left, right)| looser(left, right))),
+            outer: Vec::new(),
+        };
         self.right.open(run, frame)?;
         while self.right.next(run, frame)? {
             evaluate_into(
@@ -333,24 +335,25 @@ impl<'p> HashJoin<'p> {
                 frame,
                 run,
             )?;
-            let row = u32::try_from(table.following.len())
-                .ok()
-                .filter(|row| *row != NONE);
-            let row =
-                row.ok_or_else(|| error!(PROGRAM_LIMIT_EXCEEDED, "too many rows for a hash join"))?;
+            let row = row_number(table.following.len())?;
             table.ordered.add(&self.key, &mut self.reservation)?;
             let hash = table.hasher.hash_one(&self.key[..]) as u32;
-            let is_same = |chain: &Chain| {
-                chain.hash == hash
-                    && table.values[chain.first as usize * width..].starts_with(&self.key)
-            };
-            match self.key.iter().any(Value::is_null) {
-                true if self.keeps_right() => {}
-                true => continue,
-                false => match table
+            if !self.key.iter().any(Value::is_null) {
+                let mut outcome = Ok(());
+                let is_same = |chain: &Chain| {
+                    chain.hash == hash
+                        && table.rows.starts_with(
+                            chain.first,
+                            &self.key,
+                            &self.recent,
+                            &mut outcome,
+                        )
+                };
+                let entry = table
                     .chains
-                    .entry(widened(hash), is_same, |chain| widened(chain.hash))
-                {
+                    .entry(widened(hash), is_same, |chain| widened(chain.hash));
+                outcome?;
+                match entry {
                     Entry::Vacant(place) => {
                         _ = place.insert(Chain {
                             hash,
@@ -363,14 +366,17 @@ impl<'p> HashJoin<'p> {
                         table.following
                             [std::mem::replace(&mut chain.into_mut().last, row) as usize] = row
                     }
-                },
+                }
+            } else if !self.keeps_right() {
+                continue;
             }
             table.following.push(NONE);
-            table.values.append(&mut self.key);
-            table.values.extend(saved(frame, &self.join.carried[1]));
-            self.reservation.grow(
-                2 * size_of::<Chain>() + size_of_row(&table.values[row as usize * width..]),
-            )?;
+            self.reservation.grow(2 * size_of::<Chain>())?;
+            let values = self
+                .key
+                .drain(..)
+                .chain(saved(frame, &self.join.carried[1]));
+            table.rows.push(values, &mut self.reservation)?;
         }
         self.matched = vec![
             false;
@@ -406,17 +412,19 @@ impl<'p> HashJoin<'p> {
             run,
         )?;
         table.ordered.check(&self.key)?;
-        let (hash, width) = (table.hasher.hash_one(&self.key[..]) as u32, self.width());
+        let (hash, mut outcome) = (table.hasher.hash_one(&self.key[..]) as u32, Ok(()));
         let is_same = |chain: &Chain| {
             chain.hash == hash
-                && table.values[chain.first as usize * width..].starts_with(&self.key)
+                && table
+                    .rows
+                    .starts_with(chain.first, &self.key, &self.recent, &mut outcome)
         };
         self.candidate = table
             .chains
             .find(widened(hash), is_same)
             .map_or(NONE, |chain| chain.first);
         self.progress = Progress::Unmatched;
-        Ok(true)
+        outcome.map(|()| true)
     }
 
     fn next_match(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<bool> {
@@ -426,7 +434,7 @@ impl<'p> HashJoin<'p> {
             if self.candidate != NONE {
                 run.check_interrupt()?;
             }
-            self.restore_row(table, row, frame);
+            self.restore_row(table, row, frame)?;
             if all_hold(&self.join.conditions, frame, run)? {
                 if let Some(matched) = self.matched.get_mut(row) {
                     *matched = true;
@@ -467,9 +475,9 @@ impl<'p> Operator<'p> for HashJoin<'p> {
         };
         self.leftover = Some(row + 1);
         fill_with_nulls(frame, &self.join.carried[0]);
-        self.table
-            .iter()
-            .for_each(|table| self.restore_row(table, row, frame));
+        if let Some(table) = &self.table {
+            self.restore_row(table, row, frame)?;
+        }
         Ok(true)
     }
 

@@ -35,7 +35,7 @@ impl<'p> Operator<'p> for Distinct<'p> {
     fn next(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<bool> {
         while self.input.next(run, frame)? {
             evaluate_into(&mut self.key, self.keys, frame, run)?;
-            if self.adjacent && self.seen.len() > 0 && self.seen.key(0) != self.key {
+            if self.adjacent && self.seen.len() > 0 && self.seen.key(0)? != self.key {
                 self.seen.clear();
             }
             if self.seen.insert(&self.key)?.1 {

@@ -1,25 +1,21 @@
 //! Sorting. It is stable, so rows with equal keys leave in the same order on every node.
 //!
 //! Under a LIMIT only the best rows so far are kept. Input that is already in order of the first keys is sorted one
-//! stretch at a time. What does not fit in memory goes to temporary files in sorted runs, which are then merged.
+//! stretch at a time. What does not fit in memory goes to a temporary file in sorted runs, which are then merged.
 
-use std::borrow::Cow;
 use std::cmp::Ordering;
-use std::collections::VecDeque;
-use std::fs::File;
-use std::io::{BufRead, BufReader, BufWriter, Read, Seek, Write};
 
-use siding_values::{Result, Value, bail, row};
+use siding_values::{Result, Value};
 
 use super::buffer::{Buffer, Memory, check_comparable, check_neighbours, restore, saved};
+use super::sorted_runs::SortedRuns;
 use super::{Input, Operator, Run, evaluate_into};
 use crate::plan::{Sort, SortKey};
 
 /// The most memory that a sort fills before it writes a run.
-const RUN_BYTES: usize = 64 << 20;
-
-/// The most runs that a sort may write, which keeps a runaway one from filling the disk.
-const RUN_LIMIT: usize = 256;
+pub fn run_bytes(memory: &Memory) -> usize {
+    (memory.limit() / 4).min(64 << 20)
+}
 
 /// Compares two rows that start with the values of the keys.
 #[inline]
@@ -44,8 +40,7 @@ pub struct Sorting<'p> {
     rows: Buffer,
     /// The positions of the rows that are still to be returned, last first.
     order: Vec<usize>,
-    /// The runs that have rows left, by their next rows, last first.
-    runs: Vec<SortedRun>,
+    runs: SortedRuns,
     /// The first row of the next stretch.
     ahead: Option<Vec<Value>>,
     is_exhausted: bool,
@@ -62,11 +57,11 @@ impl<'p> Sorting<'p> {
                 .iter()
                 .rposition(is_open)
                 .map_or(0, |last| last + 1),
-            run_bytes: RUN_BYTES.min(memory.limit() / 4),
+            run_bytes: run_bytes(memory),
             limit: usize::MAX,
             rows: Buffer::new(sort.keys.len() + sort.carried.len(), memory),
             order: Vec::new(),
-            runs: Vec::new(),
+            runs: SortedRuns::default(),
             ahead: None,
             is_exhausted: false,
         }
@@ -109,11 +104,13 @@ impl<'p> Sorting<'p> {
             }
         }
         self.is_exhausted = self.ahead.is_none();
-        if self.runs.is_empty() {
+        if self.runs.peek().is_none() {
             self.order = self.sorted()?;
             self.order.reverse();
         } else {
             self.write_run()?;
+            // The steps above have better use for its room.
+            self.rows.take();
         }
         Ok(())
     }
@@ -140,50 +137,10 @@ impl<'p> Sorting<'p> {
     }
 
     fn write_run(&mut self) -> Result<()> {
-        if self.runs.len() >= RUN_LIMIT {
-            bail!(
-                CONFIGURATION_LIMIT_EXCEEDED,
-                "a sort needs more temporary disk space than it may use"
-            );
-        }
-        let (mut file, mut bytes) = (BufWriter::new(tempfile::tempfile()?), Vec::new());
-        let mut lazy_values = VecDeque::new();
-        for (number, position) in self.sorted()?.into_iter().enumerate() {
-            let mut row = Cow::Borrowed(self.rows.row(position));
-            for column in 0..row.len() {
-                if row[column].is_lazy() {
-                    let value = std::mem::take(&mut row.to_mut()[column]);
-                    lazy_values.push_back((number, column, value));
-                }
-            }
-            bytes.clear();
-            row::encode(&row, &mut bytes);
-            file.write_all(&bytes.len().to_le_bytes())?;
-            file.write_all(&bytes)?;
-        }
-        let mut file = file.into_inner().map_err(|error| error.into_error())?;
-        file.rewind()?;
+        let rows = self.sorted()?.into_iter().map(|row| self.rows.row(row));
+        self.runs
+            .add(rows, |left, right| compare(&self.sort.keys, left, right))?;
         self.rows.clear();
-        self.advance(SortedRun {
-            number: self.runs.len(),
-            file: BufReader::new(file),
-            bytes,
-            row: Vec::new(),
-            rows_read: 0,
-            lazy_values,
-        })
-    }
-
-    /// Moves a run to its next row, and puts it in its place among the others if it has one.
-    fn advance(&mut self, mut run: SortedRun) -> Result<()> {
-        if run.read()? {
-            let is_later = |other: &SortedRun| {
-                compare(&self.sort.keys, &other.row, &run.row)
-                    .then(other.number.cmp(&run.number))
-                    .is_gt()
-            };
-            self.runs.insert(self.runs.partition_point(is_later), run);
-        }
         Ok(())
     }
 }
@@ -191,7 +148,7 @@ impl<'p> Sorting<'p> {
 impl<'p> Operator<'p> for Sorting<'p> {
     fn open(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<()> {
         self.order.clear();
-        self.runs.clear();
+        self.runs = SortedRuns::default();
         (self.ahead, self.is_exhausted, self.limit) = (None, false, usize::MAX);
         self.input.open(run, frame)
     }
@@ -202,13 +159,13 @@ impl<'p> Operator<'p> for Sorting<'p> {
             if let Some(position) = self.order.pop() {
                 restore(frame, carried, &self.rows.row(position)[keys.len()..]);
                 return Ok(true);
-            } else if let Some(first) = self.runs.pop() {
-                restore(frame, carried, &first.row[keys.len()..]);
+            } else if let Some(first) = self.runs.pop(|left, right| compare(keys, left, right))? {
+                restore(frame, carried, &first[keys.len()..]);
                 run.host.check_interrupt()?;
-                if let Some(second) = self.runs.last() {
-                    check_comparable(&first.row[..self.checked], &second.row)?;
+                if let Some(second) = self.runs.peek() {
+                    check_comparable(&first[..self.checked], second)?;
                 }
-                return self.advance(first).map(|()| true);
+                return Ok(true);
             } else if self.is_exhausted {
                 return Ok(false);
             }
@@ -218,37 +175,5 @@ impl<'p> Operator<'p> for Sorting<'p> {
 
     fn limit_to(&mut self, rows: usize) {
         self.limit = rows;
-    }
-}
-
-/// A temporary file of sorted rows, each after its length.
-struct SortedRun {
-    number: usize,
-    file: BufReader<File>,
-    bytes: Vec<u8>,
-    row: Vec<Value>,
-    rows_read: usize,
-    /// Large values that were not loaded stay here, by row and column. The file has NULL for them.
-    lazy_values: VecDeque<(usize, usize, Value)>,
-}
-
-impl SortedRun {
-    fn read(&mut self) -> Result<bool> {
-        if self.file.fill_buf()?.is_empty() {
-            return Ok(false);
-        }
-        let mut length = [0; size_of::<usize>()];
-        self.file.read_exact(&mut length)?;
-        self.bytes.resize(usize::from_le_bytes(length), 0);
-        self.file.read_exact(&mut self.bytes)?;
-        self.row = row::decode(&mut self.bytes.as_slice())?;
-        while let Some((_, column, value)) = self
-            .lazy_values
-            .pop_front_if(|(row, ..)| *row == self.rows_read)
-        {
-            self.row[column] = value;
-        }
-        self.rows_read += 1;
-        Ok(true)
     }
 }

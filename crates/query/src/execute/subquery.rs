@@ -5,9 +5,8 @@
 
 use siding_values::{Comparison, Context, Error, Expr, ExprKind, Result, SqlState, Value, bail};
 
-use super::buffer::{
-    Buffer, KeyTable, Reservation, is_unchanged, looser, restore, saved, size_of_row,
-};
+use super::buffer::{KeyTable, Reservation, is_unchanged, looser, restore, saved, size_of_row};
+use super::spool::Spool;
 use super::{Input, Run, evaluate_into};
 use crate::plan::{Slot, Subquery, SubqueryKind, reads_any};
 
@@ -185,7 +184,7 @@ impl<'p> Runner<'p> {
         any(candidates
             .chain(unhashed.into_iter().flatten().copied())
             .map(|row| {
-                restore(&mut self.frame, &kept.slots, kept.rows.row(row));
+                restore(&mut self.frame, &kept.slots, &kept.rows.row(row)?);
                 self.subquery.result.eval(&self.frame, run)
             }))
     }
@@ -208,7 +207,7 @@ fn any(tests: impl Iterator<Item = Result<Value>>) -> Result<Value> {
 struct Kept<'p> {
     /// The query's slots that the test reads.
     slots: Vec<Slot>,
-    rows: Buffer,
+    rows: Spool,
     hashed: Option<Hashed<'p>>,
 }
 
@@ -230,7 +229,7 @@ impl<'p> Kept<'p> {
         let mut slots = subquery.result.columns();
         slots.retain(|slot| !subquery.operands.contains(slot) && !subquery.outer.contains(slot));
         let memory = &run.shared.memory;
-        let mut rows = Buffer::new(slots.len(), memory);
+        let mut rows = Spool::new(slots.len(), memory);
         let hashed = |pairs: Vec<(&'p Expr, &'p Expr)>| Hashed {
             keys: KeyTable::comparing(
                 pairs.iter().map(|(left, right)| looser(left, right)),

@@ -6,7 +6,8 @@ mod frames;
 
 use siding_values::{Accumulator, Context, Error, Result, Value, bail};
 
-use super::buffer::{Buffer, Memory, Reservation, restore, saved};
+use super::buffer::{Memory, restore, saved};
+use super::spool::Spool;
 use super::{Input, Operator, Run, evaluate_into};
 use crate::plan::{Window, WindowCall};
 use frames::{Frames, Partition};
@@ -16,8 +17,7 @@ pub struct Windowing<'p> {
     window: &'p Window,
     partition: Partition<'p>,
     /// For each call, its result for each row.
-    results: Vec<Vec<Value>>,
-    reservation: Reservation,
+    results: Vec<Spool>,
     position: usize,
     /// The carried values of the first row of the next partition.
     ahead: Option<Vec<Value>>,
@@ -28,17 +28,15 @@ impl<'p> Windowing<'p> {
     pub fn new(input: Input<'p>, window: &'p Window, memory: &Memory) -> Self {
         let partition = Partition {
             window,
-            rows: Buffer::new(window.carried.len(), memory),
+            rows: Spool::new(window.carried.len(), memory),
             peers: Vec::new(),
             starts: Vec::new(),
         };
-        let reservation = memory.reserve();
         Self {
             input,
             window,
             partition,
             results: Vec::new(),
-            reservation,
             position: 0,
             ahead: None,
             is_exhausted: false,
@@ -80,6 +78,8 @@ impl<'p> Windowing<'p> {
                 partition.starts.push(partition.rows.len());
             }
             partition.peers.push(partition.starts.len() - 1);
+            // For `peers` and `starts`.
+            partition.rows.reservation.grow(2 * size_of::<usize>())?;
             partition.rows.push(saved(frame, carried))?;
             std::mem::swap(&mut current, &mut previous);
         }
@@ -88,7 +88,7 @@ impl<'p> Windowing<'p> {
         Ok(())
     }
 
-    fn compute(&mut self, call: &WindowCall, run: &Run, frame: &mut [Value]) -> Result<Vec<Value>> {
+    fn compute(&mut self, call: &WindowCall, run: &Run, frame: &mut [Value]) -> Result<Spool> {
         let partition = &self.partition;
 
         let frames = Frames::new(partition, &call.frame, run, frame)?;
@@ -107,7 +107,7 @@ impl<'p> Windowing<'p> {
                 }
             }
         }
-        let mut results = Vec::with_capacity(partition.rows.len());
+        let mut results = Spool::new(1, &run.shared.memory);
         for row in 0..partition.rows.len() {
             run.check_interrupt()?;
             let result = match &mut aggregate {
@@ -124,8 +124,7 @@ impl<'p> Windowing<'p> {
                     },
                 )?,
             };
-            self.reservation.grow(result.memory_size())?;
-            results.push(result);
+            results.push([result])?;
         }
         Ok(results)
     }
@@ -145,7 +144,7 @@ impl<'p> Operator<'p> for Windowing<'p> {
                 return Ok(false);
             }
             self.read_partition(run, frame)?;
-            self.reservation.release();
+            self.results.clear();
             self.results = window
                 .calls
                 .iter()
@@ -156,10 +155,10 @@ impl<'p> Operator<'p> for Windowing<'p> {
         restore(
             frame,
             &window.carried,
-            self.partition.rows.row(self.position),
+            &self.partition.rows.row(self.position)?,
         );
-        for (call, results) in window.calls.iter().zip(&mut self.results) {
-            frame[call.slot] = std::mem::take(&mut results[self.position]);
+        for (call, results) in window.calls.iter().zip(&self.results) {
+            frame[call.slot] = results.row(self.position)?[0].clone();
         }
         self.position += 1;
         Ok(true)
@@ -210,7 +209,7 @@ impl<'a> Running<'a> {
             if self.passes[row] == Some(false) {
                 continue;
             }
-            restore(frame, &partition.window.carried, partition.rows.row(row));
+            restore(frame, &partition.window.carried, &partition.rows.row(row)?);
             if let Some(filter) = &self.call.filter
                 && self.passes[row].is_none()
                 && !*self.passes[row].insert(filter.test(frame, run)?)

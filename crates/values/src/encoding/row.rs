@@ -21,6 +21,11 @@ pub fn decode(input: &mut &[u8]) -> Result<Vec<Value>> {
         .ok_or_else(damaged)
 }
 
+/// Moves `input` past one row.
+pub fn skip(input: &mut &[u8]) -> Result<()> {
+    varint::read_framed(input).map(drop).ok_or_else(damaged)
+}
+
 impl Serialize for Value {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let mut bytes = Vec::new();

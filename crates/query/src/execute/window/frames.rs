@@ -7,13 +7,14 @@ use siding_syntax::ast::{FrameExclusion, FrameUnits};
 use siding_values::{Expr, Interval, Numeric, Result, Value, bail, require_computed};
 
 use crate::execute::Run;
-use crate::execute::buffer::{Buffer, Reservation, restore};
+use crate::execute::buffer::{Reservation, restore};
+use crate::execute::spool::Spool;
 use crate::plan::{Frame, FrameBound, Window};
 
 /// The rows of one partition, in order. Rows with equal sort keys are peers, and form a group.
 pub struct Partition<'p> {
     pub window: &'p Window,
-    pub rows: Buffer,
+    pub rows: Spool,
     /// The number of each row's group.
     pub peers: Vec<usize>,
     /// The first row of each group, and then the number of rows.
@@ -27,10 +28,25 @@ impl Partition<'_> {
 
     /// The value of an expression for one row. It may be [lazy](Value::is_lazy).
     pub fn value(&self, expr: &Expr, row: usize, run: &Run, frame: &mut [Value]) -> Result<Value> {
-        restore(frame, &self.window.carried, self.rows.row(row));
+        restore(frame, &self.window.carried, &self.rows.row(row)?);
         let value = expr.eval_lazily(frame, run)?;
         require_computed(std::slice::from_ref(&value))?;
         Ok(value)
+    }
+
+    /// Where among `keys` the frame starts or ends whose `edge` lies at some distance from the key `own`.
+    fn position_of(&self, edge: &Value, own: &Value, keys: &[Value], is_end: bool) -> usize {
+        let order = self.window.order[0].order;
+        // An infinite distance from an infinite key is not a number, and is taken to reach every number.
+        let reaches_all = is_nan(edge) && !is_nan(own);
+        keys.partition_point(|key| {
+            let ordering = match reaches_all {
+                true if is_nan(key) || key.is_null() => order.compare(key, own),
+                true => Ordering::Equal,
+                false => order.compare(key, edge),
+            };
+            ordering.is_lt() || (is_end && ordering.is_eq())
+        })
     }
 
     /// The value of an expression for each row, counted in `reservation`.
@@ -64,8 +80,8 @@ enum Edge {
     Rows(i64),
     Groups(i64),
     Distance {
-        keys: Vec<Value>,
-        edges: Vec<Value>,
+        /// For each row.
+        positions: Vec<usize>,
         _memory: Reservation,
     },
 }
@@ -82,7 +98,8 @@ impl<'a> Frames<'a> {
         } else {
             Edge::Groups
         };
-        let mut edge = |bound: &FrameBound, side: &str| -> Result<Edge> {
+        let mut edge = |bound: &FrameBound, is_end: bool| -> Result<Edge> {
+            let side = if is_end { "ending" } else { "starting" };
             Ok(match bound {
                 FrameBound::Unbounded => Edge::Unbounded,
                 FrameBound::Current => by_units(0),
@@ -95,9 +112,15 @@ impl<'a> Frames<'a> {
                 FrameBound::Distance { offset, key, edge } => {
                     checked(offset.eval(frame, run)?, side)?;
                     let mut memory = run.shared.memory.reserve();
+                    let keys = partition.column(key, run, frame, &mut memory)?;
+                    let mut positions = Vec::with_capacity(keys.len());
+                    for (row, own) in keys.iter().enumerate() {
+                        let edge = partition.value(edge, row, run, frame)?.loaded(run)?;
+                        positions.push(partition.position_of(&edge, own, &keys, is_end));
+                    }
+                    memory.resize(size_of_val(&positions[..]))?;
                     Edge::Distance {
-                        keys: partition.column(key, run, frame, &mut memory)?,
-                        edges: partition.column(edge, run, frame, &mut memory)?,
+                        positions,
                         _memory: memory,
                     }
                 }
@@ -106,8 +129,8 @@ impl<'a> Frames<'a> {
         Ok(Self {
             partition,
             definition,
-            start: edge(&definition.start, "starting")?,
-            end: edge(&definition.end, "ending")?,
+            start: edge(&definition.start, false)?,
+            end: edge(&definition.end, true)?,
         })
     }
 
@@ -128,10 +151,10 @@ impl<'a> Frames<'a> {
     /// The first row of a frame, or the row after its last.
     fn position(&self, edge: &Edge, row: usize, is_end: bool) -> usize {
         let Partition {
-            window,
             rows,
             peers,
             starts,
+            ..
         } = self.partition;
         let moved = |from: usize, by: i64, most: usize| {
             (from + usize::from(is_end))
@@ -143,18 +166,7 @@ impl<'a> Frames<'a> {
             Edge::Unbounded => 0,
             Edge::Rows(by) => moved(row, *by, rows.len()),
             Edge::Groups(by) => starts[moved(peers[row], *by, starts.len() - 1)],
-            Edge::Distance { keys, edges, .. } => keys.partition_point(|key| {
-                // An infinite distance from an infinite key is not a number, and is taken to reach every number.
-                let reaches_all = is_nan(&edges[row]) && !is_nan(&keys[row]);
-                let ordering = match reaches_all {
-                    true if is_nan(key) || key.is_null() => {
-                        window.order[0].order.compare(key, &keys[row])
-                    }
-                    true => Ordering::Equal,
-                    false => window.order[0].order.compare(key, &edges[row]),
-                };
-                ordering.is_lt() || (is_end && ordering.is_eq())
-            }),
+            Edge::Distance { positions, .. } => positions[row],
         }
     }
 }
