@@ -10,4 +10,5 @@ pub(crate) mod sample;
 pub(crate) mod scan;
 pub(crate) mod serializable;
 pub(crate) mod snapshot;
+mod version_file;
 pub(crate) mod writes;

@@ -45,3 +45,25 @@ fn a_small_node_gives_the_same_rows_in_the_same_order() {
         assert_eq!(large, small, "{query}");
     }
 }
+
+#[test]
+fn a_transaction_reads_and_rolls_back_the_updates_that_it_has_put_on_disk() {
+    let fleet = fleet();
+    let node = fleet.node("node").start().unwrap();
+    node.run(
+        "CREATE TABLE t (id int PRIMARY KEY, n int, filling text); CREATE INDEX ON t (n);
+         INSERT INTO t SELECT id, id, repeat(md5(id::text), 100) FROM generate_series(1, 25000) id",
+    );
+    let mut client = node.connect().unwrap();
+    // The first statement alone leaves 80 MB of versions.
+    let statements = "BEGIN; UPDATE t SET n = n + 1; SAVEPOINT s; UPDATE t SET n = 0; INSERT INTO t VALUES (0, 0, '');
+        ROLLBACK TO s; DELETE FROM t WHERE id % 2 = 0; UPDATE t SET n = n + 1";
+    client.batch_execute(statements).unwrap();
+    let counts = "SELECT ARRAY[count(*), count(*) FILTER (WHERE n = id + 2 AND filling = repeat(md5(id::text), 100)),
+        (SELECT id FROM t WHERE n = 25001)] FROM t";
+    for statement in ["SELECT", "COMMIT"] {
+        client.batch_execute(statement).unwrap();
+        let counts: Vec<i64> = client.query_one(counts, &[]).unwrap().get(0);
+        assert_eq!(counts, [12500, 12500, 24999], "after {statement}");
+    }
+}

@@ -72,7 +72,13 @@ pub(crate) struct Locks {
     waiters: Mutex<Vec<Waiter>>,
 }
 
-type Holds = HashMap<Target, Entry>;
+/// A target is in at most one of the two.
+#[derive(Default)]
+struct Holds {
+    /// The locks that only their holder has asked for, with its modes. An UPDATE of a whole table has millions of these.
+    uncontested: HashMap<Target, (Owner, u8)>,
+    entries: HashMap<Target, Entry>,
+}
 
 #[derive(Default)]
 struct Entry {
@@ -142,7 +148,21 @@ impl Locks {
         wait: Option<&Interrupt>,
     ) -> Result<Grant> {
         let mut shard = self.shard(target).lock();
-        let entry = shard.entry(target).or_insert_with(|| Entry {
+        if mode.key.is_none() && !shard.entries.contains_key(&target) {
+            let (holder, bits) = shard.uncontested.entry(target).or_insert((owner, 0));
+            if *holder == owner {
+                let is_new = *bits & mode.bit == 0;
+                *bits |= mode.bit;
+                return Ok(if is_new {
+                    Grant::New
+                } else {
+                    Grant::AlreadyHeld
+                });
+            }
+        }
+        let holder = shard.uncontested.remove(&target);
+        let entry = shard.entries.entry(target).or_insert_with(|| Entry {
+            holders: holder.into_iter().collect(),
             key: mode.key.map(Box::new),
             ..Entry::default()
         });
@@ -216,13 +236,14 @@ impl Locks {
     ) -> T {
         let mut shard = self.shard(target).lock();
         let entry = shard
+            .entries
             .get_mut(&target)
             .expect("an entry lives while someone waits for it");
         let mut waiters = self.waiters.lock();
         let result = change(entry, &mut waiters);
         refresh(&mut waiters, target, entry);
         if entry.holders.is_empty() && entry.waiting == 0 {
-            shard.remove(&target);
+            shard.entries.remove(&target);
         }
         result
     }
@@ -239,7 +260,15 @@ impl Locks {
 
     pub fn release(&self, owner: Owner, target: Target, bit: u8) {
         let mut shard = self.shard(target).lock();
-        let Some(entry) = shard.get_mut(&target) else {
+        if let Some((holder, bits)) = shard.uncontested.get_mut(&target)
+            && *holder == owner
+        {
+            *bits &= !bit;
+            if *bits == 0 {
+                remove(&mut shard.uncontested, target);
+            }
+        }
+        let Some(entry) = shard.entries.get_mut(&target) else {
             return;
         };
         entry.holders.retain(|(holder, bits)| {
@@ -251,11 +280,15 @@ impl Locks {
         if entry.waiting > 0 {
             refresh(&mut self.waiters.lock(), target, entry);
         } else if entry.holders.is_empty() {
-            shard.remove(&target);
-            if shard.len() < SPARE_CAPACITY / 4 {
-                shard.shrink_to(SPARE_CAPACITY);
-            }
+            remove(&mut shard.entries, target);
         }
+    }
+}
+
+fn remove<T>(locks: &mut HashMap<Target, T>, target: Target) {
+    locks.remove(&target);
+    if locks.len() < SPARE_CAPACITY / 4 {
+        locks.shrink_to(SPARE_CAPACITY);
     }
 }
 

@@ -135,8 +135,9 @@ pub(crate) fn forget_own_keys(store: &Store, records: OwnKeys) -> Result<()> {
 impl Snapshot {
     /// For a child that takes its scope through `link`, and points to `key`.
     pub(crate) fn succession(&self, link: &Link, child: RowId, key: &[u8]) -> Result<Succession> {
-        let own_write = self.own_write(link.child, child);
-        if own_write.is_some_and(|write| write.version.change(ColumnId::LOCATION).is_some()) {
+        if let Some(write) = self.own_write(link.child, child)
+            && write.version()?.change(ColumnId::LOCATION).is_some()
+        {
             // The commit finds its parent.
             return Ok(Succession::Unchanged);
         }
@@ -298,12 +299,12 @@ impl Snapshot {
     }
 
     /// Whether this transaction has written a part of a parent's key.
-    pub(crate) fn has_written_key(&self, link: &Link, parent: RowId) -> bool {
+    pub(crate) fn has_written_key(&self, link: &Link, parent: RowId) -> Result<bool> {
         let Some(write) = self.own_write(link.parent, parent) else {
-            return false;
+            return Ok(false);
         };
-        link.key_cells()
-            .any(|it| write.version.change(it).is_some())
+        let version = write.version()?;
+        Ok(link.key_cells().any(|it| version.change(it).is_some()))
     }
 
     /// Whether this node is a depot that gives the parent its key now, or has just done so.
@@ -311,7 +312,7 @@ impl Snapshot {
         if *self.stored.holdings() != ScopeSet::Everything {
             return Ok(false);
         }
-        if self.has_written_key(link, parent) {
+        if self.has_written_key(link, parent)? {
             return Ok(true);
         }
         let document = self.parent_document(link, parent)?;
@@ -328,7 +329,7 @@ impl Snapshot {
     /// `None` if it is left to this transaction's commit.
     fn scope_of_parent(&self, link: &Link, parent: RowId) -> Result<Option<ScopeId>> {
         if let Some(write) = self.own_write(link.parent, parent)
-            && let Some(change) = write.version.change(ColumnId::LOCATION)
+            && let Some(change) = write.version()?.change(ColumnId::LOCATION)
         {
             return Ok(Location::decode(change).map(|location| location.scope));
         }

@@ -51,7 +51,7 @@ impl Snapshot {
     /// Whether the transaction has given the row values.
     pub fn has_own_changes(&self, table: &Table, row: RowId) -> bool {
         let write = self.own_write(table, row);
-        write.is_some_and(|write| write.version.changes.is_some())
+        write.is_some_and(|write| write.has_changes)
     }
 
     /// A node's name. It is looked up once in a transaction.

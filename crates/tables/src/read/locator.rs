@@ -320,8 +320,11 @@ impl<'a> Locator<'a> {
             }
         } else if matches!(parent, Parent::Scattered) {
             // A key that this transaction gave a row was free then, so a merge has brought the others since.
-            let is_keyed_here = |row: &RowId| self.snapshot.has_written_key(link, *row);
-            if parents.iter().any(is_keyed_here) && !parents.iter().all(is_keyed_here) {
+            let mut keyed_here = 0;
+            for row in parents.iter() {
+                keyed_here += usize::from(self.snapshot.has_written_key(link, *row)?);
+            }
+            if (1..parents.len()).contains(&keyed_here) {
                 return Err(concurrent("update"));
             }
         }

@@ -106,7 +106,7 @@ impl Scan {
         let own = self
             .log
             .as_ref()
-            .and_then(|log| log.lock().rows(None, self.snapshot.tick).next().cloned());
+            .and_then(|log| log.lock().rows(None, self.snapshot.tick).next());
         self.rows
             .iter_mut()
             .for_each(|rows| rows.seek(&[], None, Direction::Forward));
@@ -246,9 +246,9 @@ impl Scan {
         match self
             .log
             .as_ref()
-            .and_then(|log| log.lock().get(id, self.snapshot.tick).cloned())
+            .and_then(|log| log.lock().get(id, self.snapshot.tick))
         {
-            Some(write) => self.decoder.decode(id, &write.version, row)?,
+            Some(write) => self.decoder.decode(id, &write.version()?, row)?,
             None => _ = self.fetch(id, row)?,
         }
         self.hide_stale_values(id, row)
@@ -341,15 +341,11 @@ impl Scan {
             let Some((write, log)) = scan.own.take().zip(self.log.as_ref()) else {
                 return Ok(None);
             };
-            scan.own = log
-                .lock()
-                .rows(Some(write.row), self.snapshot.tick)
-                .next()
-                .cloned();
+            scan.own = log.lock().rows(Some(write.row), self.snapshot.tick).next();
             scan.waiting.take_if(|(id, _)| *id == write.row);
             if !write.deleted {
                 return decoder
-                    .decode(write.row, &write.version, row)
+                    .decode(write.row, &write.version()?, row)
                     .map(|()| Some(write.row));
             }
         }

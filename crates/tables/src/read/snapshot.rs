@@ -359,12 +359,12 @@ impl Snapshot {
 
     /// The transaction's own last write of a row.
     pub(crate) fn own_write(&self, table: &Table, row: RowId) -> Option<Write> {
-        self.log(table)?.lock().get(row, self.tick).cloned()
+        self.log(table)?.lock().get(row, self.tick)
     }
 
     pub(crate) fn version(&self, table: &Table, row: RowId) -> Result<Option<RowVersion>> {
         match self.own_write(table, row) {
-            Some(write) => Ok((!write.deleted).then_some(write.version)),
+            Some(write) => (!write.deleted).then(|| write.version()).transpose(),
             None if !self.has_stored_rows(table) => Ok(None),
             None => self
                 .stored

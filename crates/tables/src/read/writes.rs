@@ -6,9 +6,12 @@
 //! Index entries are made only when a statement reads the index, so a bulk load pays for unique indexes alone. They are
 //! never removed: a reader checks each against the version that it can see.
 //!
+//! The versions of a large UPDATE or DELETE go to a temporary file. They count against the limit on uncommitted writes all the same.
+//!
 //! A temporary table is such a log that is never committed.
 
 use std::collections::{BTreeMap, BTreeSet, btree_set};
+use std::num::{NonZeroU16, NonZeroU32};
 use std::ops::Bound;
 use std::sync::Arc;
 
@@ -16,6 +19,7 @@ use parking_lot::Mutex;
 use siding_store::RowId;
 use siding_values::{Result, Value};
 
+use super::version_file::VersionFile;
 use crate::schema::catalog::{Index, Oid, Table};
 use crate::schema::keys::{self, Membership};
 use crate::schema::layout::Decoder;
@@ -32,18 +36,65 @@ pub(crate) type Writes = Arc<BTreeMap<Oid, Arc<Mutex<TableWrites>>>>;
 pub(crate) struct Write {
     pub row: RowId,
     pub tick: Tick,
-    /// For a delete, the row as it last was.
-    pub version: RowVersion,
     pub deleted: bool,
-    /// The row's previous write, as a place in the log.
-    previous: Option<u32>,
+    /// Whether the transaction has given the row any value.
+    pub has_changes: bool,
+    version: Version,
 }
+
+#[derive(Clone)]
+enum Version {
+    Resident(RowVersion),
+    Filed(Arc<Mutex<VersionFile>>, u64, NonZeroU16),
+}
+
+impl Write {
+    /// For a delete, the row as it last was.
+    pub fn version(&self) -> Result<RowVersion> {
+        match &self.version {
+            Version::Resident(version) => Ok(version.clone()),
+            Version::Filed(file, offset, length) => file.lock().read(*offset, *length),
+        }
+    }
+
+    /// Whether the transaction has inserted the row.
+    pub fn is_of_new_row(&self) -> bool {
+        matches!(&self.version, Version::Resident(version) if version.base.is_none())
+    }
+}
+
+/// A [`Write`] as the log has it.
+struct Logged {
+    /// As bytes, since a `u128` would pad the whole to 48.
+    row: [u8; 16],
+    tick: Tick,
+    /// The version's offset in the file if it has a length there, and else its place among the resident ones.
+    at: u64,
+    filed_length: Option<NonZeroU16>,
+    /// How many places back the row's previous write is.
+    previous: Option<NonZeroU32>,
+    deleted: bool,
+    has_changes: bool,
+}
+
+const _: () = assert!(size_of::<Logged>() == 40);
+
+impl Logged {
+    fn row(&self) -> RowId {
+        RowId(u128::from_ne_bytes(self.row))
+    }
+}
+
+/// How large a log gets before it uses a file.
+const RESIDENT_BYTES: usize = 64 << 20;
 
 /// The log of one table.
 pub(crate) struct TableWrites {
     /// As it was at the first write.
     pub table: Arc<Table>,
-    log: Vec<Write>,
+    log: Vec<Logged>,
+    resident: Vec<RowVersion>,
+    file: Option<Arc<Mutex<VersionFile>>>,
     /// The place in the log of each row's last write.
     latest: BTreeMap<RowId, u32>,
     /// Each TRUNCATE hides the stored rows and the writes before it.
@@ -113,6 +164,8 @@ impl TableWrites {
         Self {
             table: Arc::clone(table),
             log,
+            resident: Vec::new(),
+            file: None,
             latest,
             truncations,
             indexes,
@@ -127,14 +180,42 @@ impl TableWrites {
 
     pub fn push(&mut self, row: RowId, tick: Tick, version: RowVersion, deleted: bool) {
         let place = u32::try_from(self.log.len()).expect("memory runs out first");
-        self.memory_size += WRITE_OVERHEAD + version.memory_size();
-        self.log.push(Write {
-            row,
+        let mut filed = None;
+        if self.memory_size > RESIDENT_BYTES {
+            filed = self.file.get_or_insert_default().lock().push(&version);
+        }
+        let previous = self.latest.insert(row, place);
+        self.log.push(Logged {
+            row: row.0.to_ne_bytes(),
             tick,
-            version,
+            at: filed.map_or(self.resident.len() as u64, |(offset, _)| offset),
+            filed_length: filed.map(|(_, length)| length),
+            previous: previous.and_then(|previous| NonZeroU32::new(place - previous)),
             deleted,
-            previous: self.latest.insert(row, place),
+            has_changes: version.changes.is_some(),
         });
+        self.memory_size += WRITE_OVERHEAD;
+        match filed {
+            Some((_, length)) => self.memory_size += usize::from(length.get()),
+            None => {
+                self.memory_size += version.memory_size();
+                self.resident.push(version);
+            }
+        }
+    }
+
+    fn write(&self, logged: &Logged) -> Write {
+        let version = match logged.filed_length.zip(self.file.as_ref()) {
+            Some((length, file)) => Version::Filed(Arc::clone(file), logged.at, length),
+            None => Version::Resident(self.resident[logged.at as usize].clone()),
+        };
+        Write {
+            row: logged.row(),
+            tick: logged.tick,
+            deleted: logged.deleted,
+            has_changes: logged.has_changes,
+            version,
+        }
     }
 
     pub fn truncate(&mut self, tick: Tick) {
@@ -145,10 +226,16 @@ impl TableWrites {
     pub fn roll_back(&mut self, tick: Tick) {
         self.truncations.retain(|truncation| *truncation < tick);
         while let Some(write) = self.log.pop_if(|write| write.tick >= tick) {
-            self.memory_size -= WRITE_OVERHEAD + write.version.memory_size();
+            self.memory_size -= WRITE_OVERHEAD;
+            self.memory_size -= match write.filed_length {
+                Some(length) => length.get().into(),
+                None => self.resident.pop().expect("it is not filed").memory_size(),
+            };
             match write.previous {
-                Some(previous) => self.latest.insert(write.row, previous),
-                None => self.latest.remove(&write.row),
+                Some(back) => self
+                    .latest
+                    .insert(write.row(), self.log.len() as u32 - back.get()),
+                None => self.latest.remove(&write.row()),
             };
         }
         self.indexes
@@ -165,22 +252,23 @@ impl TableWrites {
     }
 
     /// The last write of a row that a statement at `tick` sees.
-    pub fn get(&self, row: RowId, tick: Tick) -> Option<&Write> {
+    pub fn get(&self, row: RowId, tick: Tick) -> Option<Write> {
         self.visible(*self.latest.get(&row)?, tick)
     }
 
-    fn visible(&self, place: u32, tick: Tick) -> Option<&Write> {
+    fn visible(&self, mut place: u32, tick: Tick) -> Option<Write> {
         let mut write = &self.log[place as usize];
         while write.tick >= tick {
-            write = &self.log[write.previous? as usize];
+            place -= write.previous?.get();
+            write = &self.log[place as usize];
         }
         self.truncation(tick)
             .is_none_or(|truncation| truncation < write.tick)
-            .then_some(write)
+            .then(|| self.write(write))
     }
 
     /// [`Self::get`] for each row after `after`, in the order of their ids.
-    pub fn rows(&self, after: Option<RowId>, tick: Tick) -> impl Iterator<Item = &Write> {
+    pub fn rows(&self, after: Option<RowId>, tick: Tick) -> impl Iterator<Item = Write> {
         let rest = self.latest.range((
             after.map_or(Bound::Unbounded, Bound::Excluded),
             Bound::Unbounded,
@@ -200,7 +288,7 @@ impl TableWrites {
         }
         let mut compacted = Self::new(&self.table);
         for write in self.rows(None, Tick::MAX).filter(|write| !write.deleted) {
-            compacted.push(write.row, 0, write.version.clone(), false);
+            compacted.push(write.row, 0, write.version().ok()?, false);
         }
         compacted.compacted_len = compacted.log.len();
         Some(compacted)
@@ -268,13 +356,13 @@ impl TableWrites {
             if write.deleted {
                 return Ok(false);
             }
-            decoder.decode(write.row, &write.version, row)?;
+            decoder.decode(write.row, &write.version()?, row)?;
             let is_member = index.key(row, key) != Membership::Absent;
             keys::push_row_id(key, write.row);
             Ok(is_member)
         };
         for write in &self.log[*covered..] {
-            if entry_of(write, key)? {
+            if entry_of(&self.write(write), key)? {
                 entries.insert(key[..].into());
             }
         }
@@ -287,10 +375,10 @@ impl TableWrites {
             range.next()
         } {
             if let Some(write) = self.get(keys::split(entry)?.1, tick)
-                && entry_of(write, key)?
+                && entry_of(&write, key)?
                 && **entry == **key
             {
-                return Ok(Some((entry.clone(), write.version.clone())));
+                return Ok(Some((entry.clone(), write.version()?)));
             }
         }
         Ok(None)

@@ -83,7 +83,13 @@ impl Locks {
         };
         let mut all = Vec::new();
         for shard in &self.shards {
-            for (&target, entry) in shard.lock().iter() {
+            let shard = shard.lock();
+            for (&target, &(holder, bits)) in &shard.uncontested {
+                if let Some(thing) = thing(target, None) {
+                    all.extend(each_mode(holder, thing, bits, true));
+                }
+            }
+            for (&target, entry) in &shard.entries {
                 let Some(thing) = thing(target, entry.key.as_deref().copied()) else {
                     continue;
                 };

@@ -34,6 +34,7 @@ use crate::schema::conversions;
 use crate::schema::keys::Link;
 use crate::schema::large::HeldBlob;
 use crate::schema::layout::{CellSource, LazyRow, RowBuffers};
+use crate::schema::row_version::RowVersion;
 use crate::sequences::Uses;
 
 /// Something to be done to every row of a table.
@@ -485,8 +486,8 @@ impl Transaction {
         }
         let (mut has_deleted, mut has_inserted) = (false, false);
         for write in latest.writes[&table.oid].lock().rows(None, latest.tick) {
-            has_deleted |= write.deleted && write.version.base.is_some();
-            has_inserted |= !write.deleted && write.version.base.is_none();
+            has_deleted |= write.deleted && !write.is_of_new_row();
+            has_inserted |= !write.deleted && write.is_of_new_row();
         }
         Ok(has_deleted && has_inserted && !is_alone(self.database().store())?)
     }
@@ -690,15 +691,15 @@ impl RowWriter<'_> {
         }
         let mut last = None;
         loop {
-            let mut chunk: Vec<Write> = log
+            let chunk: Vec<Write> = log
                 .lock()
                 .rows(last, latest.tick)
                 .take(CHUNK_ROWS)
-                .cloned()
                 .collect();
-            for write in &mut chunk {
-                twins::complete_notes(latest, &mut self.locator, table, write)?;
-                self.write_row(table, write, &keep, &erased)?;
+            for write in &chunk {
+                let mut version = write.version()?;
+                twins::complete_notes(latest, &mut self.locator, table, write, &mut version)?;
+                self.write_row(table, write, &version, &keep, &erased)?;
             }
             if chunk.len() < CHUNK_ROWS {
                 return Ok(());
@@ -716,25 +717,31 @@ impl RowWriter<'_> {
     }
 
     /// If the write gives a parent a key, records that this depot did so.
-    fn record_own_key(&mut self, key: RowKey, write: &Write, seen: &Document) {
-        let is_written = |cell: &ColumnId| write.version.change(*cell).is_some();
+    fn record_own_key(&mut self, key: RowKey, version: &RowVersion, seen: &Document) {
+        let is_written = |cell: &ColumnId| version.change(*cell).is_some();
         if self.own_keys_left == 0 || !self.parent_key_cells.iter().any(is_written) {
             return;
         }
         self.own_keys_left -= 1;
         for &cell in &self.parent_key_cells {
-            let value = write.version.change(cell).or(seen.value(cell));
+            let value = version.change(cell).or(seen.value(cell));
             heirs::record_own_key(&mut self.draft, key, cell, value.unwrap_or_default());
         }
     }
 
     /// Gives the row `key` the blobs that the changes of `write` refer to.
-    fn put_blobs(&mut self, table: &Table, write: &Write, key: RowKey) -> Result<()> {
-        if write.version.blobs.is_none() {
+    fn put_blobs(
+        &mut self,
+        table: &Table,
+        write: &Write,
+        version: &RowVersion,
+        key: RowKey,
+    ) -> Result<()> {
+        if version.blobs.is_none() {
             return Ok(());
         }
-        let owner = write.version.owner(table, write.row);
-        for (_, bytes) in write.version.changes().filter(|(cell, _)| cell.is_user()) {
+        let owner = version.owner(table, write.row);
+        for (_, bytes) in version.changes().filter(|(cell, _)| cell.is_user()) {
             let Some(reference) = BlobRef::decode(bytes) else {
                 continue;
             };
@@ -752,10 +759,11 @@ impl RowWriter<'_> {
         &mut self,
         table: &Arc<Table>,
         write: &Write,
+        version: &RowVersion,
         keep: &[ColumnId],
         erased: &[ColumnId],
     ) -> Result<()> {
-        let (mut key, mut seen) = (table.key(write.row), write.version.seen()?);
+        let (mut key, mut seen) = (table.key(write.row), version.seen()?);
         self.closed_rows.allow_write(key, &seen)?;
         if write.deleted {
             // What got past a lock or a copy is not erased, so it is listed.
@@ -770,21 +778,19 @@ impl RowWriter<'_> {
             };
             return outcome.map_err(from_store);
         }
-        if write.version.changes.is_none() {
+        if version.changes.is_none() {
             self.touched.push(write.row);
             self.draft.touched_scopes.extend(seen.scope());
             return Ok(());
         }
-        let location = self
-            .locator
-            .locate(table, write.row, &write.version, &seen)?;
+        let location = self.locator.locate(table, write.row, version, &seen)?;
         self.watch_if_parentless(location);
-        self.inputs.note(write, &seen, &mut self.draft);
-        let mut converted = conversions::cells(&write.version, &seen, location.scope);
+        self.inputs.note(version, &seen, &mut self.draft);
+        let mut converted = conversions::cells(version, &seen, location.scope);
         converted.retain(|cell| !erased.contains(&cell.column));
-        let is_copied = |cell| !erased.contains(&cell) && write.version.change(cell).is_none();
+        let is_copied = |cell| !erased.contains(&cell) && version.change(cell).is_none();
         let overwritten = match &self.written_back {
-            Some((cells, late)) => late.keep_overwritten(key, &write.version, cells)?,
+            Some((cells, late)) => late.keep_overwritten(key, version, cells)?,
             None => Vec::new(),
         };
         let overwritten = overwritten.iter().map(|(cell, value)| (*cell, &value[..]));
@@ -800,24 +806,20 @@ impl RowWriter<'_> {
             seen = Document::default();
         }
         key = new_key;
-        self.record_own_key(key, write, &seen);
-        self.put_blobs(table, write, key)?;
+        self.record_own_key(key, version, &seen);
+        self.put_blobs(table, write, version, key)?;
         let is_written = |(cell, _): &(ColumnId, &[u8])| {
             cell.is_user()
                 && !erased.contains(cell)
                 && converted.iter().all(|other| other.column != *cell)
         };
         let columns = Columns::new(self.catalog, table.oid);
-        let mut repeats = repeats::cells(table, &write.version, &seen);
+        let mut repeats = repeats::cells(table, version, &seen);
         repeats.retain(|(cell, _)| columns.assignment(*cell) == Assignment::Change);
         let repeats = repeats
             .iter()
             .map(|(cell, value)| (*cell, &value[..], Assignment::Repeat));
-        let changes = write
-            .version
-            .changes()
-            .filter(is_written)
-            .chain(overwritten);
+        let changes = version.changes().filter(is_written).chain(overwritten);
         let outcome = if seen.is_empty() {
             self.draft.insert(key, location, changes)
         } else {

@@ -340,7 +340,7 @@ impl Transaction {
         let Some(write) = self.own_write(table, row).filter(|write| !write.deleted) else {
             return Ok(());
         };
-        let (values, mut key) = (Decoder::all(table).row(row, &write.version)?, Vec::new());
+        let (values, mut key) = (Decoder::all(table).row(row, &write.version()?)?, Vec::new());
         if index.key(&values, &mut key) != Membership::Exclusive {
             return Ok(());
         }
@@ -375,7 +375,7 @@ impl Transaction {
         let decoder = decoders
             .entry(link.constraint.oid)
             .or_insert_with(|| Decoder::new(link.child, &link.key.columns));
-        decoder.decode(write.row, &write.version, row)?;
+        decoder.decode(write.row, &write.version()?, row)?;
         match link.parent_key(row, key) {
             Reference::None => Ok(()),
             Reference::Key if self.has_parent(&link, key)? => Ok(()),

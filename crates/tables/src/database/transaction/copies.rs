@@ -284,7 +284,10 @@ impl Transaction {
                 return Some(object == table.oid && writes.next().is_some());
             };
             let cell = table.columns[position].storage.cell;
-            Some(writes.any(|it| it.version.base.is_some() && it.version.change(cell).is_some()))
+            // A version that cannot be read may have filled it.
+            Some(writes.any(|it| {
+                !it.is_of_new_row() && !it.version().is_ok_and(|it| it.change(cell).is_none())
+            }))
         };
         let mut filled = new.clone();
         filled.retain(|object, table| is_filled(*object, *table) == Some(true));

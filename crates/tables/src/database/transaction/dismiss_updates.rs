@@ -127,9 +127,10 @@ impl Transaction {
         for (oid, log) in latest.writes.iter() {
             let (columns, log) = (Columns::new(catalog, *oid), log.lock());
             let writes = log.rows(None, latest.tick);
-            for write in writes.filter(|write| write.version.base.is_some()) {
+            for write in writes.filter(|write| !write.is_of_new_row()) {
+                let version = write.version()?;
                 let is_ended = |lost: &Cell| {
-                    let given = write.version.change(lost.column);
+                    let given = version.change(lost.column);
                     write.deleted || given.is_some_and(|bytes| columns.has_value(lost, bytes))
                 };
                 for archived in Archived::all(stored, Part::Row(log.table.key(write.row))) {

@@ -265,9 +265,7 @@ impl Transaction {
         {
             return Ok(Locked::WrittenHere);
         }
-        let is_new = own
-            .as_ref()
-            .is_some_and(|write| write.version.base.is_none());
+        let is_new = own.as_ref().is_some_and(|write| write.is_of_new_row());
         // FOR KEY SHARE waits only for a writer whose lock covers the key. What that writes counts as a change of the key.
         let is_held = is_new
             || self.is_private(table)
@@ -286,7 +284,7 @@ impl Transaction {
             return Ok(Locked::Same(LockedRow::new(
                 table,
                 row,
-                write.version,
+                write.version()?,
                 Some(write.tick),
             )?));
         }
@@ -368,7 +366,6 @@ impl Transaction {
             .get(&table.oid)?
             .lock()
             .get(row, Tick::MAX)
-            .cloned()
     }
 
     /// Whether another transaction has updated or deleted the row, after waiting for it to end if `wait` says so.

@@ -525,7 +525,8 @@ impl LateWrites {
         cells: &[ColumnId],
     ) -> Result<bool> {
         if let Some(own) = latest.own_write(table, row)
-            && cells.iter().any(|cell| own.version.change(*cell).is_some())
+            && let version = own.version()?
+            && cells.iter().any(|cell| version.change(*cell).is_some())
         {
             return Ok(false);
         }

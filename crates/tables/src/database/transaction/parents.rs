@@ -129,7 +129,7 @@ impl Transaction {
         let [heir] = latest.parents(&link, &key)?[..] else {
             return Ok(());
         };
-        let has_written_key = latest.has_written_key(&link, heir);
+        let has_written_key = latest.has_written_key(&link, heir)?;
         // A depot's upkeep sees to those, and a renumbering writes many keys.
         if has_written_key && self.holds_everything() {
             return Ok(());

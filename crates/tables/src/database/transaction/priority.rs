@@ -9,9 +9,9 @@ use siding_values::{Expr, NoSession, Result};
 use super::Transaction;
 use crate::derive::cells_at;
 use crate::read::snapshot::Snapshot;
-use crate::read::writes::Write;
 use crate::schema::catalog::{Definition, Oid, Priority, Table, TableDefinition};
 use crate::schema::layout::{Decoder, evaluate};
+use crate::schema::row_version::RowVersion;
 
 /// What one transaction has to say of that.
 #[derive(Default)]
@@ -96,7 +96,7 @@ fn leaves_row(latest: &Snapshot, table: &Arc<Table>, condition: &Expr) -> Result
     let mut decoder = Decoder::new(table, &Vec::from_iter(condition.columns()));
     let log = latest.writes[&table.oid].lock();
     for write in log.rows(None, latest.tick).filter(|write| !write.deleted) {
-        let row = decoder.row(write.row, &write.version);
+        let row = decoder.row(write.row, &write.version()?);
         let verdict = row.and_then(|row| evaluate(condition, &row, &NoSession));
         if verdict.is_ok_and(|it| it.is_true()) {
             return Ok(true);
@@ -115,9 +115,9 @@ pub(super) struct UpdateInputs {
 }
 
 impl UpdateInputs {
-    /// Has `draft` depend on them for one `write` of the row `seen`.
-    pub fn note(&self, write: &Write, seen: &Document, draft: &mut WriteSet) {
-        let is_written = |cell: &ColumnId| write.version.change(*cell).is_some();
+    /// Has `draft` depend on them for one `version` of the row `seen`.
+    pub fn note(&self, version: &RowVersion, seen: &Document, draft: &mut WriteSet) {
+        let is_written = |cell: &ColumnId| version.change(*cell).is_some();
         draft.depend_on(seen, |cell| self.read.contains(&cell));
         for cells in &self.judged_together {
             if cells.iter().any(is_written) {

@@ -272,7 +272,7 @@ impl Transaction {
             return Ok(());
         }
         // The twin of a row that is renumbered does not get that row's children, or a cascade would take them, if only one that is added later.
-        if !latest.has_written_key(&link, parent) {
+        if !latest.has_written_key(&link, parent)? {
             let before = Snapshot::committed(latest.stored.clone(), &self.reader.interrupt, None);
             let earlier = same_link(&before, link);
             let holders = earlier.map(|it| before.parents(&it, &it.key_of(referenced)));
@@ -362,7 +362,10 @@ impl Transaction {
         else {
             return Ok(());
         };
-        let own_version = latest.own_write(link.child, child).map(|it| it.version);
+        let own_version = latest
+            .own_write(link.child, child)
+            .map(|it| it.version())
+            .transpose()?;
         let is_new = own_version.as_ref().is_some_and(|it| it.base.is_none());
         if is_new || !self.stays_listed(&latest, link, child, parent)? {
             return match (own_version, latest.former_keys(&link, parent)?) {
@@ -403,7 +406,8 @@ impl Transaction {
             let columns = link.key.columns.iter().map(|it| &link.child.columns[*it]);
             let cells = columns.map(|column| column.storage.cell);
             let mut cells = cells.chain([link.child_key().acknowledgement_cell()]);
-            if cells.any(|cell| write.version.change(cell).is_some()) {
+            let version = write.version()?;
+            if cells.any(|cell| version.change(cell).is_some()) {
                 return Ok(false);
             }
         }

@@ -447,7 +447,7 @@ pub(super) fn move_table(
             continue;
         }
         let own = latest.own_write(table, key.row);
-        if own.is_some_and(|write| write.deleted || write.version.changes.is_some()) {
+        if own.is_some_and(|write| write.deleted || write.has_changes) {
             continue;
         }
         // The rows of a refresh that has lost would count as a part of the latest if they were inserted anew.

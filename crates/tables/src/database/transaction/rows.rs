@@ -212,7 +212,7 @@ impl Transaction {
             .own_write(table, row.id)
             .filter(|write| Some(write.tick) != row.tick)
         {
-            let newer = LockedRow::new(table, row.id, write.version, Some(write.tick))?;
+            let newer = LockedRow::new(table, row.id, write.version()?, Some(write.tick))?;
             for (position, value) in values.iter_mut().enumerate().take(row.values.len()) {
                 if value.is_identical(&row.values[position])
                     && !value.is_identical(&newer.values[position])
@@ -303,7 +303,7 @@ impl Transaction {
             .own_write(table, row.id)
             .filter(|write| Some(write.tick) != row.tick)
         {
-            let newer = LockedRow::new(table, row.id, write.version, Some(write.tick))?;
+            let newer = LockedRow::new(table, row.id, write.version()?, Some(write.tick))?;
             return if write.deleted {
                 Ok(())
             } else {

@@ -352,9 +352,9 @@ pub(super) fn complete_notes(
     latest: &Snapshot,
     locator: &mut Locator,
     table: &Table,
-    write: &mut Write,
+    write: &Write,
+    version: &mut RowVersion,
 ) -> Result<()> {
-    let version = &write.version;
     let is_note = |(cell, _): (ColumnId, &[u8])| WITNESS_CELLS.contains(&cell.0);
     if write.deleted || version.base.is_none() || !version.changes().any(is_note) {
         return Ok(());
@@ -366,7 +366,7 @@ pub(super) fn complete_notes(
             continue;
         };
         let own = latest.own_write(link.parent, noted);
-        let is_outdated = own.is_some_and(|it| it.deleted || it.version.base.is_none());
+        let is_outdated = own.is_some_and(|it| it.deleted || it.is_of_new_row());
         if !link.decides_scope()
             && (is_outdated || [IN_DOUBT, YET_TO_COME].contains(&noted))
             && let Some(key) = key_in(&link, write.row, version)?
@@ -381,7 +381,7 @@ pub(super) fn complete_notes(
         }
     }
     if !changes.is_empty() {
-        write.version = version.changed(&mut changes);
+        *version = version.changed(&mut changes);
     }
     Ok(())
 }
@@ -614,11 +614,14 @@ impl Transaction {
                 .own_write(link.parent, *row)
                 .is_some_and(|it| it.deleted)
         };
-        let has_lost_key = |row| is_deleted(&row) || latest.has_written_key(&link, row);
         let noted = latest.written_under(&link, child)?;
+        let has_lost_key = match noted {
+            Some(row) => is_deleted(&row) || latest.has_written_key(&link, row)?,
+            None => false,
+        };
         let may_be_noted = link.key.has_action() && !link.decides_scope();
         if noted.is_none() && !(may_be_noted && self.has_peers())
-            || noted.is_some_and(has_lost_key)
+            || has_lost_key
             || latest.own_write(link.child, child).is_some()
         {
             return Ok(false);
