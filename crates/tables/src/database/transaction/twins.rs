@@ -648,7 +648,9 @@ impl Transaction {
             return Ok(!sees_all_parents
                 && committed.may_have_unseen_parent(&link, child, &holders, this_node)?);
         };
-        if has_lost_key(meant) || holders.iter().any(|it| it.is_same_row(meant)) {
+        if (is_deleted(&meant) || latest.has_written_key(&link, meant)?)
+            || holders.iter().any(|it| it.is_same_row(meant))
+        {
             return Ok(false);
         }
 
