@@ -4,16 +4,17 @@
 
 use std::borrow::Cow;
 use std::collections::VecDeque;
+use std::fs::File;
 use std::ops::Range;
 
-use positioned_io::{RandomAccessFile, ReadAt, WriteAt};
+use siding_platform::files::FileExt;
 use siding_values::{Result, Value, bail, row};
 
 /// Keeps a runaway statement from filling the disk.
 const FILE_BYTES_MAX: u64 = 16 << 30;
 
 pub struct RowFile {
-    file: Option<RandomAccessFile>,
+    file: Option<File>,
     block_bytes: usize,
     /// The first row and the offset of each block, the last of which is `tail`.
     blocks: Vec<(usize, u64)>,
@@ -71,7 +72,12 @@ impl RowFile {
         size_of_val(&self.blocks[..]) + self.aside_bytes
     }
 
-    pub fn file_bytes(&self) -> u64 {
+    /// What it counts for in a session's budget. A share of the file counts too, which bounds the files of all sessions together.
+    pub fn charge(&self) -> usize {
+        self.memory_bytes() + (self.file_bytes() / 8) as usize
+    }
+
+    fn file_bytes(&self) -> u64 {
         self.blocks[self.blocks.len() - 1].1
     }
 
@@ -102,11 +108,9 @@ impl RowFile {
         }
         let file = match &mut self.file {
             Some(file) => file,
-            None => self
-                .file
-                .insert(RandomAccessFile::try_new(tempfile::tempfile()?)?),
+            None => self.file.insert(tempfile::tempfile()?),
         };
-        file.write_all_at(start, &self.tail)?;
+        file.write_all_at(&self.tail, start)?;
         self.blocks.push((self.len, start + self.tail.len() as u64));
         self.tail.clear();
         Ok(())
@@ -142,7 +146,7 @@ impl RowFile {
         if let Some(((end_row, end), file)) = self.blocks.get(next).zip(self.file.as_ref()) {
             block.rows = first..*end_row;
             block.bytes.resize((end - start) as usize, 0);
-            file.read_exact_at(start, &mut block.bytes)?;
+            file.read_exact_at(&mut block.bytes, start)?;
         } else {
             block.rows = first..self.len;
             block.bytes.clone_from(&self.tail);

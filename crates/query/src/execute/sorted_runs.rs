@@ -42,6 +42,10 @@ impl SortedRuns {
         self.advance(self.runs.len() - 1, order)
     }
 
+    pub fn charge(&self) -> usize {
+        self.file.as_ref().map_or(0, RowFile::charge)
+    }
+
     pub fn peek(&self) -> Option<&[Value]> {
         self.queue.last().map(|run| &self.runs[*run].next[..])
     }

@@ -11,9 +11,6 @@ use siding_values::{Result, Value};
 use super::buffer::{Memory, Reservation, size_of_row};
 use crate::row_file::{RecentBlocks, RowFile};
 
-/// So many bytes on disk count as one in memory, which bounds the files of all sessions together.
-const DISK_DISCOUNT: u64 = 8;
-
 /// Rows of one width: the first in memory, end to end, and the rest in a file. Threads can share them.
 pub struct SpooledRows {
     width: usize,
@@ -54,12 +51,10 @@ impl SpooledRows {
 
     #[cold]
     fn spill(&mut self, row: &[Value], reservation: &mut Reservation) -> Result<()> {
-        let charge =
-            |file: &RowFile| file.memory_bytes() + (file.file_bytes() / DISK_DISCOUNT) as usize;
         let file = self.file.get_or_insert_with(|| Box::new(RowFile::random()));
-        let before = charge(file);
+        let before = file.charge();
         file.push(row)?;
-        reservation.grow(charge(file) - before)
+        reservation.grow(file.charge() - before)
     }
 
     #[inline]

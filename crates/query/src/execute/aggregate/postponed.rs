@@ -8,7 +8,7 @@ use std::cmp::Ordering;
 use siding_values::{Accumulator, Context, Result, Value};
 
 use crate::execute::Run;
-use crate::execute::buffer::{Buffer, Memory, check_comparable};
+use crate::execute::buffer::{Buffer, Memory, Reservation, check_comparable};
 use crate::execute::sort::{compare, run_bytes};
 use crate::execute::sorted_runs::SortedRuns;
 use crate::plan::AggregateCall;
@@ -22,6 +22,7 @@ pub struct Postponed<'p> {
     rows: Buffer,
     run_bytes: usize,
     runs: SortedRuns,
+    runs_memory: Reservation,
 }
 
 fn label((set, number): Group) -> Value {
@@ -52,6 +53,7 @@ impl<'p> Postponed<'p> {
             ),
             run_bytes: run_bytes(memory) / calls.len(),
             runs: SortedRuns::default(),
+            runs_memory: memory.reserve(),
         };
         calls.iter().map(new).collect()
     }
@@ -70,7 +72,8 @@ impl<'p> Postponed<'p> {
         let (rows, order) = (self.rows.take(), order(self.call));
         let mut sorted = Vec::from_iter((0..rows.len()).map(|row| rows.row(row)));
         sorted.sort_by(|left, right| order(left, right));
-        self.runs.add(sorted.into_iter(), order)
+        self.runs.add(sorted.into_iter(), order)?;
+        self.runs_memory.resize(self.runs.charge())
     }
 
     /// Gives an accumulator the rows of a group. Each group must have its turn, in order.
