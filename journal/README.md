@@ -78,6 +78,8 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [Values, functions and their encodings](values.md)
 - [The planner and the executor](query-engine.md)
 - [Limits on memory](memory-limits.md)
+- [Statements that outgrow memory](spilling.md)
+- [Collations](collations.md)
 - [Sessions, DDL and procedural code](sessions.md)
 - [COMMIT in a procedure, and what stored SQL means](procedures-and-stored-sql.md)
 - [The system catalogs](system-catalogs.md)

@@ -35,7 +35,6 @@ use siding_values::{
     Coercion, Context, Error, Expr, ExprKind, Field, Result, Text, Type, bail, error,
 };
 
-pub use collation::check_collation;
 pub use from::record_offset;
 pub use naming::column_name;
 pub use relation::row_type;
@@ -121,6 +120,8 @@ pub struct Binder<'a> {
     is_in_stored_expression: bool,
     /// Whether that has only just been written, so that no dropped function is kept for its sake.
     is_new_expression: bool,
+    /// The operands of the expression that is being bound whose collations yield to a COLLATE clause.
+    overruled: Vec<*const ast::Expr>,
     uses: Uses,
     /// What is left of [`COPY_ALLOWANCE`].
     copies_left: Cell<usize>,
@@ -178,6 +179,7 @@ impl<'a> Binder<'a> {
             views: Vec::new(),
             is_in_stored_expression: false,
             is_new_expression: false,
+            overruled: Vec::new(),
             used: parameters.used.as_deref(),
             uses: Uses::default(),
             copies_left: Cell::new(COPY_ALLOWANCE),

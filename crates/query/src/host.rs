@@ -22,6 +22,9 @@ pub trait Host: Context {
     /// The type with this name and modifier, or 42704.
     fn data_type(&self, name: &ast::TypeName) -> Result<Type>;
 
+    /// The collation with this name, or 42704. `None` for one that orders text by its bytes.
+    fn collation(&self, name: &ast::Name) -> Result<Option<siding_values::Collation>>;
+
     /// Every function with this name, built-in ones included, in the order of the search path.
     fn functions(&self, name: &ast::Name) -> Result<Vec<Arc<Function>>>;
 

@@ -77,7 +77,7 @@ impl RowFile {
         self.memory_bytes() + (self.file_bytes() / 8) as usize
     }
 
-    fn file_bytes(&self) -> u64 {
+    pub fn file_bytes(&self) -> u64 {
         self.blocks[self.blocks.len() - 1].1
     }
 

@@ -167,6 +167,11 @@ impl Runner {
             Written::CreateFunction(create) => self.create_function(create),
             Written::AlterFunction { function, options } => self.alter_function(function, options),
             Written::CreateTrigger(create) => self.create_trigger(create),
+            Written::CreateCollation {
+                name,
+                source,
+                if_not_exists,
+            } => self.create_collation(name, source, *if_not_exists),
             Written::CreateExtension {
                 name,
                 schema,
@@ -331,6 +336,7 @@ fn tag(statement: &Written) -> Cow<'static, str> {
         Written::CreateFunction(create) if create.procedure => "CREATE PROCEDURE",
         Written::CreateFunction(_) => "CREATE FUNCTION",
         Written::CreateTrigger(_) => "CREATE TRIGGER",
+        Written::CreateCollation { .. } => "CREATE COLLATION",
         Written::CreateExtension { .. } => "CREATE EXTENSION",
         Written::Comment { .. } => "COMMENT",
         Written::SecurityLabel { .. } => "SECURITY LABEL",

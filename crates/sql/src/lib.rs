@@ -19,6 +19,7 @@ mod state;
 
 // Statements.
 mod authors;
+mod collations;
 mod commands;
 mod copy;
 mod ddl;

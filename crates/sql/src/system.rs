@@ -48,6 +48,7 @@ mod class {
 
     pub const ATTRDEF: Oid = 2604;
     pub const CLASS: Oid = 1259;
+    pub const COLLATION: Oid = 3456;
     pub const CONSTRAINT: Oid = 2606;
     pub const EXTENSION: Oid = 3079;
     pub const LANGUAGE: Oid = 2612;
@@ -120,7 +121,7 @@ impl Reader<'_> {
             "pg_cast" => pg_types::pg_cast(rows),
             "pg_range" => pg_types::pg_range(rows),
             "pg_class" => self.pg_class(rows),
-            "pg_collation" => pg_objects::pg_collation(rows),
+            "pg_collation" => pg_objects::pg_collation(&self.catalog, rows),
             "pg_constraint" => self.pg_constraint(rows),
             "pg_database" => self.pg_database(rows),
             "pg_depend" => self.pg_depend(rows),

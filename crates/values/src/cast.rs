@@ -7,7 +7,8 @@ use std::sync::LazyLock;
 pub(crate) use convert::{byte_of, constrain, convert, fit_float, fit_integer, single_byte};
 
 use crate::{
-    BUILTIN_TYPES, Category, Context, Error, Result, Type, Value, Volatility, bail, error, oid,
+    BUILTIN_TYPES, Category, Collation, Context, Error, Result, Type, Value, Volatility, bail,
+    error, oid,
 };
 
 /// How strongly a cast must be asked for.
@@ -130,7 +131,7 @@ pub fn can_coerce(from: &Type, to: &Type, coercion: Coercion) -> bool {
 pub(crate) fn relabels(from: &Type, to: &Type) -> bool {
     use oid::*;
     let from = from.base();
-    if to.as_domain().is_some() {
+    if to.as_domain().is_some() || from.collation() != to.collation() {
         return false;
     }
     if to.typmod() >= 0 {
@@ -156,7 +157,10 @@ impl Type {
     /// Whether a cast to `to` leaves each value of this type as it is, or else fails as reading it
     /// from a cell of that type does. The constraints of domains are left aside.
     pub fn keeps_values_as(&self, to: &Type) -> bool {
-        let (from, to) = (self.base(), to.base());
+        let (from, to) = (
+            &self.base().with_collation(None),
+            &to.base().with_collation(None),
+        );
         if relabels(from, to) || from.is_integer() && to.is_integer() {
             return true;
         }
@@ -205,6 +209,16 @@ pub(crate) fn cannot_cast(from: &Type, to: &Type) -> Error {
 /// The type that `UNION`, `VALUES`, `CASE` and their like choose; `construct` names one of them for the error.
 pub fn common_type<'a>(types: impl IntoIterator<Item = &'a Type>, construct: &str) -> Result<Type> {
     let types: Vec<&Type> = types.into_iter().collect();
+    let collation = Collation::common(types.iter().copied());
+    // These only pass a value on, so PostgreSQL lets its collation be undecided.
+    let collation = match construct {
+        "CASE" | "COALESCE" | "ARRAY" | "UNION" | "argument" => collation.unwrap_or_default(),
+        _ => collation?,
+    };
+    Ok(choose_type(&types, construct)?.with_collation(collation))
+}
+
+fn choose_type(types: &[&Type], construct: &str) -> Result<Type> {
     let Some(&first) = types.iter().find(|ty| !ty.is_unknown()) else {
         return Ok(Type::TEXT);
     };

@@ -107,6 +107,16 @@ impl Function {
         matches!(self.body, Body::Host) || self.volatility == Volatility::Volatile
     }
 
+    /// Whether its arguments keep their collation. Other functions are given plain texts.
+    fn heeds_collation(&self) -> bool {
+        const NAMES: [&str; 7] = ["lower", "upper", "initcap", "min", "max", "~~*", "!~~*"];
+        match self.body {
+            Body::Compare(_) => true,
+            Body::Host => false,
+            _ => NAMES.contains(&self.name.as_str()),
+        }
+    }
+
     pub fn is_operator(&self) -> bool {
         is_symbol(&self.name)
     }

@@ -7,6 +7,7 @@
 mod array;
 mod builtin;
 mod cast;
+mod collation;
 mod context;
 mod datetime;
 mod encoding;
@@ -29,6 +30,7 @@ mod value;
 
 pub use array::{Array, Dimension};
 pub use cast::{BuiltinCast, Coercion, builtin_casts, can_coerce, common_type};
+pub use collation::{CollatedText, Collation, CollationRules};
 pub use context::{Context, DateOrder, DateStyle, IntervalStyle, NoSession, Settings, TimeZone};
 pub use datetime::{
     Interval, TimeTz, may_be_relative_time, parse_time_zone, timestamp_from_unix_micros,

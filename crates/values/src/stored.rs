@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::collation::{Collation, CollationRules};
 use crate::context::{DateOrder, DateStyle, IntervalStyle, Settings, TimeZone};
 use crate::encoding::key::Order;
 use crate::expr::{Comparison, Constant, Expr, ExprKind, Subscript, Test};
@@ -44,6 +45,7 @@ stored_as! {
     Volatility => StoredVolatility,
     Type => StoredType,
     Definition => StoredDefinition,
+    Collation => StoredCollation,
     TypeName => StoredTypeName,
     EnumType => StoredEnumType,
     EnumLabel => StoredEnumLabel,
@@ -218,6 +220,30 @@ enum StoredDefinition {
     Domain(DomainType),
     Record(RecordType),
     Unlike(Vec<Field>),
+    Collated(Collation),
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Collation")]
+struct StoredCollation {
+    oid: u32,
+    rules: Arc<CollationRules>,
+}
+
+/// The locale, and whether it is deterministic.
+type StoredCollationRules = (String, bool);
+
+impl Serialize for CollationRules {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        (&self.locale, self.is_deterministic).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for CollationRules {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (locale, is_deterministic) = StoredCollationRules::deserialize(deserializer)?;
+        Self::new(&locale, is_deterministic).map_err(serde::de::Error::custom)
+    }
 }
 
 #[derive(Serialize, Deserialize)]

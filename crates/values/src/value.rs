@@ -17,7 +17,8 @@ pub(crate) use order::order_by_cmp;
 use smol_str::SmolStr;
 
 use crate::{
-    Array, EnumLabel, Field, Inet, Interval, Json, LargeValue, Numeric, Range, TimeTz, Type,
+    Array, CollatedText, EnumLabel, Field, Inet, Interval, Json, LargeValue, Numeric, Range,
+    TimeTz, Type,
 };
 
 /// A string that is stored inline up to 23 bytes, and shared beyond that.
@@ -42,6 +43,8 @@ pub enum Value {
     Padded(Arc<str>),
     /// `citext`, whose case does not count in comparisons. As in the C locale, only ASCII letters have one.
     Caseless(Arc<str>),
+    /// `text` and `varchar` under a collation.
+    Collated(Arc<CollatedText>),
     /// `bytea` and `macaddr`.
     Bytes(Arc<[u8]>),
     Uuid([u8; 16]),
@@ -195,6 +198,7 @@ impl Value {
         match self {
             Self::Text(text) => Some(text),
             Self::Padded(text) | Self::Caseless(text) => Some(text),
+            Self::Collated(collated) => Some(&collated.text),
             _ => None,
         }
     }
@@ -232,6 +236,7 @@ impl Value {
         match self {
             Self::Text(text) => text.len() > SMALL_BYTES,
             Self::Padded(text) | Self::Caseless(text) => text.len() > SMALL_BYTES,
+            Self::Collated(collated) => collated.text.len() > SMALL_BYTES,
             Self::Bytes(bytes) => bytes.len() > SMALL_BYTES,
             Self::Numeric(number) => number.extra_size() > SMALL_BYTES,
             Self::Jsonb(_) | Self::Array(_) | Self::Record(_) => true,
@@ -249,6 +254,7 @@ impl Value {
                 Some(allocation)
             }
             Self::Padded(text) | Self::Caseless(text) => Some(Allocation::of(text)),
+            Self::Collated(collated) => Some(Allocation::of(collated)),
             Self::Bytes(bytes) => Some(Allocation::of(bytes)),
             Self::Numeric(number) => number.allocation(),
             Self::Jsonb(json) => Some(Allocation::of(json)),
@@ -263,6 +269,10 @@ impl Value {
             + match self {
                 Self::Text(text) if text.is_heap_allocated() => 16 + text.len(),
                 Self::Padded(text) | Self::Caseless(text) => 16 + text.len(),
+                // Its sort key may be made later.
+                Self::Collated(collated) => {
+                    32 + size_of::<CollatedText>() + 2 * collated.text.len()
+                }
                 Self::Bytes(bytes) => 16 + bytes.len(),
                 Self::Jsonb(json) => json.memory_size(),
                 Self::Array(array) => 64 + array.elements_size(),

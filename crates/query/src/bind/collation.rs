@@ -1,48 +1,76 @@
-//! COLLATE. Text is always ordered by its bytes, so all there is to do is to refuse what would mean otherwise, and what
-//! PostgreSQL refuses.
+//! COLLATE. Collations travel in types, which do not say whether a clause has chosen them. That shows only in the syntax.
 
-use siding_syntax::ast::Expr;
-use siding_values::{Result, bail};
+use siding_syntax::ast::{Expr, Name};
+use siding_values::{Category, Coercion, Error, Result, Type, bail};
 
-/// The collations that order text by its bytes, and know only ASCII's letters.
-const COLLATIONS: [&str; 4] = ["C", "POSIX", "default", "ucs_basic"];
+use super::Binder;
 
 /// Functions whose result is text with the collation of their arguments.
-const TEXT_FUNCTIONS: [&str; 9] = [
-    "btrim", "concat", "initcap", "lower", "max", "min", "replace", "substr", "upper",
-];
+const TEXT_FUNCTIONS: &str = "btrim concat concat_ws format initcap left lower lpad ltrim max min regexp_replace repeat replace \
+    reverse right rpad rtrim split_part string_agg substr substring translate upper";
 
-/// Fails unless the collation with this name orders text by its bytes.
-pub fn check_collation(name: &str) -> Result<()> {
-    if COLLATIONS.contains(&name) {
-        Ok(())
-    } else if name.ends_with("-x-icu") || name.starts_with("C.") || name.find('_') == Some(2) {
-        // The names of locales, such as `de-x-icu` and `en_US`.
-        bail!(
-            FEATURE_NOT_SUPPORTED,
-            "the collation \"{name}\" is not supported: text is ordered by its bytes"
-        )
-    } else {
-        bail!(
-            UNDEFINED_OBJECT,
-            "collation \"{name}\" for encoding \"UTF8\" does not exist"
-        )
+impl Binder<'_> {
+    pub(super) fn collate(&mut self, operand: &Expr, name: &Name) -> Result<siding_values::Expr> {
+        let mut operand = self.expression(operand)?;
+        if !operand.ty.is_collatable() && !operand.ty.is_unknown() {
+            bail!(
+                DATATYPE_MISMATCH,
+                "collations are not supported by type {}",
+                operand.ty
+            );
+        }
+        let Some(collation) = self.host.collation(name)? else {
+            return Ok(operand.collate(None, true));
+        };
+        if siding_tables::catalog::is_users(collation.oid) {
+            self.depend_on(collation.oid);
+        }
+        if operand
+            .ty
+            .with_collation(Some(&collation))
+            .collation()
+            .is_none()
+        {
+            if operand.ty.category() == Category::Array || operand.ty.base().is(&Type::CITEXT) {
+                return Err(Error::unsupported(format_args!(
+                    "an ICU collation for type {}",
+                    operand.ty
+                )));
+            }
+            operand = operand.coerce(&Type::TEXT, Coercion::Implicit, self)?;
+        }
+        Ok(operand.collate(Some(&collation), true))
     }
 }
 
-/// Fails if two operands of an expression have different COLLATE clauses.
-pub fn check_agreement(expr: &Expr) -> Result<()> {
-    let mut first = None;
-    let mut check = |operand| match explicit(operand) {
-        Some(name) if *first.get_or_insert(name) != name => {
-            let first = first.unwrap_or_default();
-            bail!(
-                COLLATION_MISMATCH,
-                "collation mismatch between explicit collations \"{first}\" and \"{name}\""
-            )
+/// The operands of an expression whose own collations yield to another operand's COLLATE clause.
+/// Fails if two have different clauses.
+pub fn overruled_operands(expr: &Expr) -> Result<Vec<*const Expr>> {
+    let (mut first, mut other) = (None, None);
+    visit_operands(expr, &mut |operand| {
+        if let Some(name) = explicit(operand)
+            && *first.get_or_insert(name) != name
+        {
+            other = Some(name);
         }
-        _ => Ok(()),
-    };
+    });
+    let mut overruled = Vec::new();
+    match (first, other) {
+        (Some(first), Some(other)) => bail!(
+            COLLATION_MISMATCH,
+            "collation mismatch between explicit collations \"{first}\" and \"{other}\""
+        ),
+        (Some(_), None) => visit_operands(expr, &mut |operand| {
+            if explicit(operand).is_none() {
+                overruled.push(std::ptr::from_ref(operand));
+            }
+        }),
+        _ => {}
+    }
+    Ok(overruled)
+}
+
+fn visit_operands<'a>(expr: &'a Expr, visit: &mut dyn FnMut(&'a Expr)) {
     match expr {
         Expr::Operator {
             left: Some(left),
@@ -50,19 +78,19 @@ pub fn check_agreement(expr: &Expr) -> Result<()> {
             ..
         }
         | Expr::Distinct { left, right, .. }
-        | Expr::NullIf(left, right) => check(left).and_then(|()| check(right)),
+        | Expr::QuantifiedArray {
+            left, array: right, ..
+        }
+        | Expr::NullIf(left, right) => [&**left, right].into_iter().for_each(visit),
+        // It is two comparisons, and a clause on one bound says nothing about the other.
         Expr::Between {
             operand, low, high, ..
-        } => explicit(operand).map_or(Ok(()), |_| {
-            [operand, low, high]
-                .into_iter()
-                .try_for_each(|it| check(it))
-        }),
-        Expr::InList { operand, list, .. } => {
-            [&**operand].into_iter().chain(list).try_for_each(check)
+        } if explicit(operand).is_some() || explicit(low) == explicit(high) => {
+            [&**operand, low, high].into_iter().for_each(visit)
         }
+        Expr::InList { operand, list, .. } => [&**operand].into_iter().chain(list).for_each(visit),
         Expr::Coalesce(list) | Expr::Greatest(list) | Expr::Least(list) | Expr::Array(list, _) => {
-            list.iter().try_for_each(check)
+            list.iter().for_each(visit)
         }
         Expr::Case {
             branches,
@@ -72,16 +100,16 @@ pub fn check_agreement(expr: &Expr) -> Result<()> {
             .iter()
             .map(|(_, result)| result)
             .chain(otherwise.as_deref())
-            .try_for_each(check),
+            .for_each(visit),
         Expr::Call(call) => {
             let ordered = call
                 .order_by
                 .iter()
                 .filter(|_| call.within_group)
                 .map(|key| &key.expr);
-            call.arguments.iter().chain(ordered).try_for_each(check)
+            call.arguments.iter().chain(ordered).for_each(visit)
         }
-        _ => Ok(()),
+        _ => {}
     }
 }
 
@@ -94,8 +122,13 @@ fn explicit(expr: &Expr) -> Option<&str> {
             left: Some(left),
             right,
         } if operator.name == "||" => explicit(right).or_else(|| explicit(left)),
-        Expr::Coalesce(list) => list.iter().find_map(explicit),
-        Expr::Call(call) if TEXT_FUNCTIONS.contains(&call.name.name.as_str()) => {
+        Expr::Cast { operand, target }
+            if ["text", "varchar"].contains(&target.name.name.as_str()) =>
+        {
+            explicit(operand)
+        }
+        Expr::Coalesce(list) | Expr::Array(list, _) => list.iter().find_map(explicit),
+        Expr::Call(call) if TEXT_FUNCTIONS.split(' ').any(|name| name == call.name.name) => {
             call.arguments.iter().find_map(explicit)
         }
         _ => None,

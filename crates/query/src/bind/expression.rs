@@ -79,10 +79,22 @@ impl Binder<'_> {
     }
 
     pub(super) fn expression(&mut self, expr: &ast::Expr) -> Result<Expr> {
-        use ast::Expr as Ast;
         crate::check_stack()?;
         self.count_parts(1)?;
-        super::collation::check_agreement(expr)?;
+        let outer = std::mem::replace(
+            &mut self.overruled,
+            super::collation::overruled_operands(expr)?,
+        );
+        let bound = self.expression_of_any_collation(expr);
+        self.overruled = outer;
+        if self.overruled.contains(&std::ptr::from_ref(expr)) {
+            return Ok(bound?.collate(None, false));
+        }
+        bound
+    }
+
+    fn expression_of_any_collation(&mut self, expr: &ast::Expr) -> Result<Expr> {
+        use ast::Expr as Ast;
         match expr {
             Ast::Literal(literal, position) => {
                 let literal = self.literal(literal).map_err(at(*position))?;
@@ -362,6 +374,10 @@ impl Binder<'_> {
             ast::Expr::Literal(_, position) => (self.expression(operand)?, *position),
             _ => (self.expression(operand)?, target.name.position),
         };
+        let ty = match ty.definition() {
+            None => ty.with_collation(operand.ty.collation()),
+            Some(_) => ty,
+        };
         operand
             .coerce(&ty, Coercion::Explicit, self)
             .map_err(at(position))
@@ -384,18 +400,6 @@ impl Binder<'_> {
             self.depend_on(name.oid);
         }
         Ok(ty)
-    }
-
-    fn collate(&mut self, operand: &ast::Expr, collation: &ast::Name) -> Result<Expr> {
-        let operand = self.expression(operand)?;
-        if !operand.ty.is_collatable() && !operand.ty.is_unknown() {
-            bail!(
-                DATATYPE_MISMATCH,
-                "collations are not supported by type {}",
-                operand.ty
-            );
-        }
-        super::check_collation(&collation.name).map(|()| operand)
     }
 
     fn current(&mut self, current: Current, precision: Option<i32>) -> Result<Expr> {

@@ -42,8 +42,8 @@ impl SortedRuns {
         self.advance(self.runs.len() - 1, order)
     }
 
-    pub fn charge(&self) -> usize {
-        self.file.as_ref().map_or(0, RowFile::charge)
+    pub fn file_bytes(&self) -> u64 {
+        self.file.as_ref().map_or(0, RowFile::file_bytes)
     }
 
     pub fn peek(&self) -> Option<&[Value]> {

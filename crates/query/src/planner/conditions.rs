@@ -116,6 +116,19 @@ fn add_loose_demands<'a>(
     let ExprKind::Cast { operand, .. } = &key.kind else {
         return;
     };
+    // Deterministic collations agree on what is equal, so an index under any of them serves.
+    let own_type = key.ty.with_collation(operand.ty.collation());
+    if own_type != key.ty && operand.ty.keeps_values_as(&key.ty) {
+        if comparison == Comparison::Equal && key.ty.is_deterministic() {
+            let value = value.clone().collate(operand.ty.collation(), false);
+            demands.push(Demand {
+                key: operand.peel(),
+                kind: DemandKind::Equal(KeyValues::List(vec![value])),
+                condition: None,
+            });
+        }
+        return;
+    }
     let key = match (operand.ty.base().oid(), key.ty.oid()) {
         (oid::DATE, oid::TIMESTAMP | oid::TIMESTAMPTZ) | (oid::TIMESTAMP, oid::TIMESTAMPTZ) => {
             operand.peel()

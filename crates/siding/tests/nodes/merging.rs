@@ -5,7 +5,7 @@ use siding_fleet::{Link, Node};
 use crate::support::{Sql, assert_identical, enrol, fleet, found};
 
 /// Two nodes that hold everything and have both run `schema`, with the link between them cut.
-fn apart(schema: &str) -> (Node, Node, Link) {
+pub fn apart(schema: &str) -> (Node, Node, Link) {
     let fleet = fleet();
     let depot = found(&fleet, schema);
     let (other, link) = enrol(&fleet, "other", &depot, &[]);
@@ -14,7 +14,7 @@ fn apart(schema: &str) -> (Node, Node, Link) {
 }
 
 #[track_caller]
-fn meet(depot: &Node, other: &Node, link: &Link) {
+pub fn meet(depot: &Node, other: &Node, link: &Link) {
     link.heal();
     other.wait_for_sync().unwrap();
     assert_identical(&[depot, other], &["SELECT _row_id, * FROM t"]);

@@ -14,7 +14,7 @@ use siding_values::{
     Category, Coercion, Error, Expr, Result, Type, Value, bail, can_coerce, error,
 };
 
-use super::expression::{collation, fields};
+use super::expression::fields;
 use super::naming;
 use crate::names::column_position;
 use crate::runner::Runner;
@@ -137,7 +137,8 @@ impl Runner {
             .clone()
             .map_or_else(|| self.resolve_type(&written.type_name), Ok)?;
         let mut column = self.new_column(table, &written.name, ty)?;
-        column.collation = collation(written.collation.as_ref(), &column.data_type)?;
+        column.collation =
+            self.apply_collation(written.collation.as_ref(), &mut column.data_type)?;
         column.default =
             self.default_sql(written.default.as_ref(), &column.name, &column.data_type)?;
         column.not_null = written
@@ -315,7 +316,7 @@ impl Runner {
                 using,
             } => {
                 column.data_type = self.resolve_type(type_name)?;
-                column.collation = collation(written.as_ref(), &column.data_type)?;
+                column.collation = self.apply_collation(written.as_ref(), &mut column.data_type)?;
                 return self.change_type(table, position, column, using.as_ref());
             }
             ColumnAction::SetDefault(_) | ColumnAction::SetNotNull(false)

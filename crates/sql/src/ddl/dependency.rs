@@ -62,6 +62,12 @@ pub fn contents_of_schema(catalog: &Catalog, schema: Oid) -> Vec<Oid> {
         .chain(types)
         .chain(functions)
         .chain(extensions)
+        .chain(
+            catalog
+                .collations()
+                .filter(|it| it.schema == schema)
+                .map(|it| it.oid),
+        )
         .collect()
 }
 
@@ -128,6 +134,7 @@ impl Target {
                     routine::with_arguments(&function.name, &function.routine)
                 )
             }
+            Definition::Collation(collation) => format!("collation {}", collation.name),
             Definition::Extension(extension) => format!("extension {}", extension.name),
             Definition::Setting(setting) => format!("setting {}", setting.name),
             Definition::Comment(_) => "a comment".to_owned(),
@@ -384,6 +391,10 @@ impl Runner {
             Some(Definition::Enum(_) | Definition::Domain(_) | Definition::Composite(_)) => {
                 found.add_users_of_type(catalog, oid);
                 found.add_users_in_expressions(self, catalog, oid, "::");
+            }
+            Some(Definition::Collation(_)) => {
+                found.add_users_of_type(catalog, oid);
+                found.add_users_in_expressions(self, catalog, oid, "COLLATE");
             }
             Some(Definition::Extension(_)) => {
                 let own = crate::extensions::installed(catalog)

@@ -121,6 +121,15 @@ impl Visitor for Pin<'_> {
             self.function(&mut call.name);
         } else if matches!(expr, ast::Expr::Cast { .. }) {
             self.relation(expr);
+        } else if let ast::Expr::Collate { collation, .. } = expr
+            && let Ok(Some(found)) = self.runner.find_collation(collation)
+            && let Some(own) = self
+                .runner
+                .catalog()
+                .collations()
+                .find(|it| it.oid == found.oid)
+        {
+            collation.schema = self.runner.schema_name(own.schema);
         }
         walk_expression(self, expr);
     }
@@ -220,7 +229,9 @@ pub fn fields(table: &Table) -> Vec<Field> {
 
 /// Whether a type is, or is an array of, the one with this OID.
 pub fn is_of_type(ty: &Type, oid: Oid) -> bool {
-    ty.oid() == oid || (ty.is_array() && ty.element().is_some_and(|element| element.oid() == oid))
+    ty.oid() == oid
+        || ty.definition().is_none() && ty.collation().is_some_and(|it| it.oid == oid)
+        || (ty.is_array() && ty.element().is_some_and(|element| element.oid() == oid))
 }
 
 /// Whether an expression uses a type, a function or a relation.
@@ -237,21 +248,6 @@ pub fn check_immutable(expression: &Expression, message: &str) -> Result<()> {
         bail!(INVALID_OBJECT_DEFINITION, "{message}");
     }
     Ok(())
-}
-
-/// The name to keep for a collation. Text is always compared by its bytes.
-pub fn collation(name: Option<&Name>, ty: &Type) -> Result<Option<String>> {
-    let Some(Name { name, .. }) = name else {
-        return Ok(None);
-    };
-    match name.as_str() {
-        _ if !ty.is_collatable() => bail!(
-            DATATYPE_MISMATCH,
-            "collations are not supported by type {ty}"
-        ),
-        "default" => Ok(None),
-        _ => siding_query::check_collation(name).map(|()| Some(name.clone())),
-    }
 }
 
 impl Runner {

@@ -6,7 +6,7 @@ use siding_tables::{Oid, Table, TableLock};
 use siding_values::{Error, Result, bail, error};
 
 use super::constraint::by_column_oids;
-use super::expression::{check_immutable, collation, fields};
+use super::expression::{check_immutable, fields};
 use super::storage;
 use crate::runner::Runner;
 
@@ -253,12 +253,25 @@ impl Runner {
             expr => (expr, key.collation.as_ref()),
         };
         let columns = fields(table);
-        let mut expression = self.stored_expression(
-            expr,
-            (&table.name, &columns),
-            "index expressions",
-            |bound| bound.settle(self),
-        )?;
+        let bind = |expr: &ast::Expr| {
+            self.stored_expression(
+                expr,
+                (&table.name, &columns),
+                "index expressions",
+                |bound| bound.settle(self),
+            )
+        };
+        let mut expression = bind(expr)?;
+        let mut collated = expression.bound.ty.base().clone();
+        let mut collation = self.apply_collation(written_collation, &mut collated)?;
+        // A clause that changes the order is a part of the key's expression.
+        if let Some(name) = written_collation.filter(|_| collated != *expression.bound.ty.base()) {
+            expression = bind(&ast::Expr::Collate {
+                operand: Box::new(expr.clone()),
+                collation: name.clone(),
+            })?;
+            collation = None;
+        }
         self.inline(&mut expression.bound);
         check_immutable(
             &expression,
@@ -267,7 +280,6 @@ impl Runner {
         let ty = expression.bound.ty.clone();
         let operator_class = key.operator_class.as_ref().map(|class| class.name.clone());
         storage::check_operator_class(method, operator_class.as_deref(), &ty)?;
-        let collation = collation(written_collation, &ty)?;
         let source = match expression.bound.kind {
             siding_values::ExprKind::Column(position) => KeySource::Column(position),
             _ => KeySource::Expression(expression, ty),

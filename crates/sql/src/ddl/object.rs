@@ -26,6 +26,7 @@ pub fn noun(object: &Object) -> &'static str {
         Object::Function(signature) if signature.kind == RoutineKind::Function => "function",
         Object::Function(signature) if signature.kind == RoutineKind::Procedure => "procedure",
         Object::Function(_) => "routine",
+        Object::Collation(_) => "collation",
         Object::Extension(_) => "extension",
         Object::Database(_) => "database",
         Object::Role(_) => "role",
@@ -100,6 +101,7 @@ impl Runner {
             Object::Type(name) => self.user_type(name)?.oid(),
             Object::Domain(name) => self.domain(name)?.oid,
             Object::Function(signature) => self.function(signature)?.oid,
+            Object::Collation(name) => self.users_collation(name)?,
             Object::Extension(name) => self.extension(name)?,
             Object::DomainConstraint { .. } | Object::Database(_) | Object::Role(_) => {
                 return Err(Error::unsupported(format_args!(

@@ -10,7 +10,6 @@ use siding_tables::{Oid, TableLock, Wait};
 use siding_values::{Category, Field, Result, Type, Value, bail, error};
 
 use super::column::contains_type;
-use super::expression::collation;
 use super::naming;
 use crate::runner::Runner;
 
@@ -259,7 +258,8 @@ impl Runner {
                 "\"{base}\" is not a valid base type for a domain"
             );
         }
-        let collation = collation(create.collation.as_ref(), &base)?;
+        let mut base = base;
+        let collation = self.apply_collation(create.collation.as_ref(), &mut base)?;
         // As in PostgreSQL, it takes a copy of the default that its base has now.
         let inherited = match self.catalog().user_type(base.oid()) {
             Some(UserType::Domain(parent)) => {

@@ -132,6 +132,13 @@ impl Host for Runner {
             .map_or_else(|| self.readable_relation(name), Ok)
     }
 
+    fn collation(
+        &self,
+        name: &siding_syntax::ast::Name,
+    ) -> Result<Option<siding_values::Collation>> {
+        self.find_collation(name)
+    }
+
     fn data_type(&self, name: &ast::TypeName) -> Result<Type> {
         self.resolve_type(name)
     }

@@ -241,6 +241,25 @@ impl Deparser<'_> {
                 )
             }
             _ if is_unfit(expr) => self.constant(&Value::Null, &expr.ty),
+            ExprKind::Cast { operand, explicit }
+                if operand.ty.collation() != expr.ty.collation() && expr.ty.is_collatable() =>
+            {
+                let mut written = self.expression(operand);
+                if operand.ty.with_collation(expr.ty.collation()) != expr.ty {
+                    written = self.cast(written, &expr.ty);
+                }
+                let name = match expr.ty.collation() {
+                    Some(collation) => self.reader.collation_name(collation.oid),
+                    None => Some(Name::bare("C")),
+                };
+                match name.filter(|_| *explicit) {
+                    Some(collation) => ast::Expr::Collate {
+                        operand: Box::new(written),
+                        collation,
+                    },
+                    None => written,
+                }
+            }
             ExprKind::Relabel(operand) | ExprKind::Cast { operand, .. } => {
                 self.cast(self.expression(operand), &expr.ty)
             }

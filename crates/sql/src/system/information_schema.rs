@@ -197,6 +197,17 @@ impl Reader<'_> {
         if let Some(collation) = column.collation.as_ref().filter(|name| *name != "default") {
             self.name(rows, "collation", CATALOG_SCHEMA, collation);
         }
+        if let Some(oid) = column.data_type.collation().map(|it| it.oid)
+            && let Some(name) = self.collation_name(oid)
+        {
+            let own = self.catalog.collations().find(|it| it.oid == oid);
+            self.name(
+                rows,
+                "collation",
+                own.map_or(CATALOG_SCHEMA, |it| it.schema),
+                &name.name,
+            );
+        }
         if let Some(identity) = column.identity
             && let Some(sequence) = self.catalog.sequence(identity.sequence)
         {

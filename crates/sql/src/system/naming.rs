@@ -26,12 +26,13 @@ pub(crate) fn object_oid(runner: &Runner, ty: &Type, text: &str) -> Result<Oid> 
         oid::REGPROCEDURE => reader.find_routine(text),
         oid::REGNAMESPACE => reader.find_schema(&bare_name(text)?),
         oid::REGROLE => reader.find_role(&bare_name(text)?),
-        oid::REGCOLLATION => pg_objects::collation_oid(&parse_name(text)?.name).ok_or_else(|| {
-            error!(
-                UNDEFINED_OBJECT,
-                "collation \"{text}\" for encoding \"UTF8\" does not exist"
-            )
-        }),
+        oid::REGCOLLATION => {
+            let name = parse_name(text)?;
+            match pg_objects::collation_oid(&name.name) {
+                Some(oid) => Ok(oid),
+                None => Ok(runner.find_collation(&name)?.map_or(0, |it| it.oid)),
+            }
+        }
         _ => Err(Error::unsupported(format_args!("reading a name as {ty}"))),
     }
 }
@@ -73,7 +74,7 @@ pub(crate) fn object_name(runner: &Runner, ty: &Type, object: Oid) -> Option<Str
         }
         oid::REGNAMESPACE => reader.schema_name(object).map(quote_identifier),
         oid::REGROLE => reader.role_name(object).map(|name| quote_identifier(&name)),
-        oid::REGCOLLATION => pg_objects::collation_name(object).map(quote_identifier),
+        oid::REGCOLLATION => reader.collation_name(object).map(|name| name.to_string()),
         _ => None,
     }
 }
@@ -128,6 +129,15 @@ impl Reader<'_> {
 
     pub(super) fn qualified(&self, schema: Oid, name: &str) -> Name {
         Name::qualified(self.schema_name(schema).unwrap_or_default(), name)
+    }
+
+    pub(super) fn collation_name(&self, oid: Oid) -> Option<Name> {
+        let Some(own) = self.catalog.collations().find(|it| it.oid == oid) else {
+            return pg_objects::collation_name(oid).map(Name::bare);
+        };
+        let visible = self.runner.find_collation(&Name::bare(&own.name));
+        let is_visible = matches!(visible, Ok(Some(found)) if found.oid == oid);
+        Some(self.qualified_unless(is_visible, own.schema, &own.name))
     }
 
     fn qualified_unless(&self, is_visible: bool, schema: Oid, name: &str) -> Name {

@@ -91,14 +91,18 @@ pub fn collation_oid(name: &str) -> Option<Oid> {
     oid_of(&COLLATIONS, name)
 }
 
-pub fn collation_name(oid: Oid) -> Option<&'static str> {
-    name_of(&COLLATIONS, oid)
+pub fn collation_name(oid: Oid) -> Option<String> {
+    match siding_values::Collation::predefined().find(|(known, _)| *known == oid) {
+        Some((_, locale)) => Some(format!("{locale}-x-icu")),
+        None => name_of(&COLLATIONS, oid).map(str::to_owned),
+    }
 }
 
 /// The collation of something of this type, given the one that was chosen for it. 0 if the type has none.
 pub fn collation_of(ty: &Type, chosen: Option<&str>) -> Oid {
     match chosen.and_then(collation_oid) {
         _ if !ty.is_collatable() => 0,
+        _ if let Some(collation) = ty.collation() => collation.oid,
         Some(oid) => oid,
         None if ty.element().as_ref().unwrap_or(ty).is(&Type::NAME) => C_COLLATION,
         None => DEFAULT_COLLATION,
@@ -117,12 +121,21 @@ pub fn pg_language(rows: &mut Rows) {
     }
 }
 
-pub fn pg_collation(rows: &mut Rows) {
+pub fn pg_collation(catalog: &siding_tables::Catalog, rows: &mut Rows) {
     for (oid, name) in COLLATIONS {
         let locale =
             (oid != DEFAULT_COLLATION).then_some(if name == "ucs_basic" { "C" } else { name });
         let provider = if locale.is_some() { 'c' } else { 'd' };
         row!(rows, oid: oid, collname: name, collprovider: provider, collcollate: locale, collctype: locale);
+    }
+    for (oid, locale) in siding_values::Collation::predefined() {
+        row!(rows, oid: oid, collname: format!("{locale}-x-icu"), collprovider: 'i', colliculocale: locale);
+    }
+    for collation in catalog.collations() {
+        row!(rows,
+            oid: collation.oid, collname: &collation.name, collnamespace: collation.schema, collprovider: 'i',
+            colliculocale: &collation.rules.locale, collisdeterministic: collation.rules.is_deterministic,
+        );
     }
 }
 
@@ -252,6 +265,7 @@ impl Reader<'_> {
             }
             Some(Definition::Schema(_)) => class::NAMESPACE,
             Some(Definition::Constraint(_)) => class::CONSTRAINT,
+            Some(Definition::Collation(_)) => class::COLLATION,
             Some(Definition::Extension(_)) => class::EXTENSION,
             Some(Definition::Trigger(_)) => class::TRIGGER,
             Some(Definition::Function(_)) => class::PROC,

@@ -61,6 +61,11 @@ pub enum Definition {
         options: FunctionOptions,
     },
     CreateTrigger(CreateTrigger),
+    CreateCollation {
+        name: Name,
+        if_not_exists: bool,
+        source: CollationSource,
+    },
     CreateExtension {
         name: String,
         if_not_exists: bool,
@@ -142,6 +147,7 @@ pub enum Object {
     Domain(Name),
     Function(Signature),
     Extension(String),
+    Collation(Name),
     Database(String),
     Role(String),
 }
@@ -367,4 +373,12 @@ pub enum GrantTarget {
     AllRoutinesIn(Vec<String>),
     /// `ALTER DEFAULT PRIVILEGES`.
     Future,
+}
+
+/// What `CREATE COLLATION` makes one from.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum CollationSource {
+    Copy(Name),
+    /// Names and values.
+    Options(Vec<(String, String)>),
 }

@@ -66,6 +66,9 @@ pub(super) fn definition(node: Node) -> Result<Definition> {
         Node::CreateTrigStmt(create) => {
             Definition::CreateTrigger(function::create_trigger(create)?)
         }
+        Node::DefineStmt(define) if define.kind == ObjectType::OBJECT_COLLATION => {
+            create_collation(define)?
+        }
         Node::CreateExtensionStmt(create) => create_extension(create)?,
         Node::DropStmt(drop) => Definition::Drop {
             objects: each(drop.objects(), |node| object(drop.remove_type, node))?,
@@ -132,7 +135,9 @@ fn unsupported_statement(node: Node) -> Error {
         }
         Node::AlterDatabaseStmt(_) => "this form of ALTER DATABASE",
         Node::AlterSystemStmt(_) => "ALTER SYSTEM",
-        Node::DefineStmt(_) => "defining an aggregate, a base type, a collation or an operator",
+        Node::DefineStmt(_) => {
+            "defining an aggregate, a base type, an operator or an object of text search"
+        }
         Node::CreateCastStmt(_) => "CREATE CAST",
         Node::CreateRangeStmt(_) => "defining a range type",
         Node::CreatePolicyStmt(_) | Node::AlterPolicyStmt(_) => "row-level security",
@@ -290,6 +295,26 @@ fn domain_action(alter: &nodes::AlterDomainStmt) -> Result<DomainAction> {
     })
 }
 
+fn create_collation(define: &nodes::DefineStmt) -> Result<Definition> {
+    let options = Vec::from_iter(define.definition());
+    let pair = |option: &&nodes::DefElem| {
+        let value = match option.arg() {
+            Node::None => "true".to_owned(),
+            value => simple_value(value)?,
+        };
+        Ok((option_name(option).to_owned(), value))
+    };
+    let source = match &options[..] {
+        [only] if option_name(only) == "from" => CollationSource::Copy(object_name(only.arg())?),
+        all => CollationSource::Options(all.iter().map(pair).collect::<Result<_>>()?),
+    };
+    Ok(Definition::CreateCollation {
+        name: name_from_parts(typed_words(define.defnames()), -1)?,
+        if_not_exists: define.if_not_exists,
+        source,
+    })
+}
+
 fn create_extension(create: &nodes::CreateExtensionStmt) -> Result<Definition> {
     let mut schema = None;
     for option in create.options() {
@@ -355,6 +380,7 @@ pub(super) fn object(kind: ObjectType::Type, node: Node) -> Result<Object> {
         OBJECT_FUNCTION | OBJECT_PROCEDURE | OBJECT_ROUTINE => Object::Function(
             function::signature(kind, expect_node!(ObjectWithArgs, node))?,
         ),
+        OBJECT_COLLATION => Object::Collation(object_name(node)?),
         OBJECT_EXTENSION => Object::Extension(word(node)?),
         OBJECT_DATABASE => Object::Database(word(node)?),
         OBJECT_ROLE => Object::Role(word(node)?),

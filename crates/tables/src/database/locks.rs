@@ -46,6 +46,8 @@ pub(crate) enum Subject<'a> {
 /// The hash of a [`Subject`], which is all that is kept: a COPY holds millions of locks. Should two subjects ever
 /// share a hash, one waits for the other needlessly.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+// Packed, so that with a mode it takes 9 bytes rather than 16.
+#[repr(C, packed)]
 pub(crate) struct Target(u64);
 
 impl From<Subject<'_>> for Target {

@@ -52,6 +52,7 @@ pub struct Catalog {
     data_types: BTreeMap<Oid, Type>,
     functions: BTreeMap<Oid, Arc<Function>>,
     extensions: Vec<Extension>,
+    collations: Vec<Collation>,
     settings: Vec<Setting>,
     comments: BTreeMap<(Oid, i16), Arc<Comment>>,
     /// Of tables and views, in the order of their names.
@@ -331,6 +332,16 @@ impl Catalog {
         self.extensions.iter()
     }
 
+    /// The collations that users have created.
+    pub fn collations(&self) -> impl Iterator<Item = &Collation> {
+        self.collations.iter()
+    }
+
+    pub fn collation_named(&self, schema: Oid, name: &str) -> Option<&Collation> {
+        self.collations()
+            .find(|it| it.schema == schema && it.name == name)
+    }
+
     /// What `ALTER DATABASE .. SET` has set.
     pub fn settings(&self) -> impl Iterator<Item = &Setting> {
         self.settings.iter()
@@ -445,6 +456,9 @@ impl Catalog {
             ObjectKind::View => Definition::View(View::clone(self.view(oid)?)),
             ObjectKind::Enum | ObjectKind::Domain | ObjectKind::Composite => return None,
             ObjectKind::Function => Definition::Function(Function::clone(self.function(oid)?)),
+            ObjectKind::Collation => {
+                Definition::Collation(self.collations().find(|it| it.oid == oid)?.clone())
+            }
             ObjectKind::Comment
             | ObjectKind::EnumLabel
             | ObjectKind::Extension

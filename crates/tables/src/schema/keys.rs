@@ -315,7 +315,10 @@ pub(crate) fn share_keys(left: &Type, right: &Type) -> bool {
     let is_text = |ty: &Type| {
         ty.category() == Category::String && !ty.is(&Type::BPCHAR) && !ty.is(&Type::CITEXT)
     };
-    left.is(right) || left.is_integer() && right.is_integer() || is_text(left) && is_text(right)
+    let are_alike = left.is(right)
+        || left.is_integer() && right.is_integer()
+        || is_text(left) && is_text(right);
+    are_alike && left.collation() == right.collation()
 }
 
 /// A foreign key with the tables at both ends.
@@ -435,7 +438,20 @@ impl Link<'_> {
                 .iter()
                 .position(|column| Some(*column) == part.position())?;
             let parent_type = &self.parent.columns[self.key.parent_columns[pair]].data_type;
-            share_keys(part.data_type(self.child), parent_type).then(|| referenced[pair].clone())
+            let (value, own_type) = (referenced[pair].clone(), part.data_type(self.child));
+            if share_keys(own_type, parent_type) {
+                return Some(value);
+            }
+            // Deterministic collations agree on what is equal.
+            let recollated = parent_type.with_collation(own_type.collation());
+            let serves = own_type.is_deterministic()
+                && parent_type.is_deterministic()
+                && share_keys(own_type, &recollated);
+            serves.then(|| {
+                value
+                    .cast(parent_type, &recollated, Coercion::Implicit, &NoSession)
+                    .ok()
+            })?
         };
         let whole = self
             .child

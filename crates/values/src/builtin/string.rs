@@ -33,13 +33,22 @@ pub(super) fn declare(library: &mut Library) {
         crate::cast::fit_integer(Some(call.text(0).len() as i64 * 8), call.result)
     });
     library.scalar("lower(text) -> text", |call| {
-        Ok(call.text(0).to_ascii_lowercase().into())
+        Ok(match call.collation() {
+            Some(rules) => Value::text(rules.lower(call.text(0))),
+            None => call.text(0).to_ascii_lowercase().into(),
+        })
     });
     library.scalar("upper(text) -> text", |call| {
-        Ok(call.text(0).to_ascii_uppercase().into())
+        Ok(match call.collation() {
+            Some(rules) => Value::text(rules.upper(call.text(0))),
+            None => call.text(0).to_ascii_uppercase().into(),
+        })
     });
     library.scalar("initcap(text) -> text", |call| {
-        Ok(capitalise_words(call.text(0)).into())
+        Ok(match call.collation() {
+            Some(rules) => rules.capitalise_words(call.text(0)).into(),
+            None => capitalise_words(call.text(0)).into(),
+        })
     });
     library.scalar("ascii(text) -> int4", |call| {
         Ok(call.text(0).chars().next().map_or(0, u32::from).into())

@@ -40,6 +40,9 @@ fn change(
         (Large(large), _) => change(large.load(context)?, from, to, explicit, context)?,
         (Null, _) => Null,
         (Record(record), _) if to.is_record() => change_record(record, to, explicit, context)?,
+        // `constrain` gives the result its own collation.
+        (Collated(_), _) => change(value.with_collation(None)?, from, to, explicit, context)?,
+        (Array(_), _) if from.is(to) && from.collation().is_some() => value.with_collation(None)?,
         _ if from.is(to) => value,
         (Text(text), _) if from.is_unknown() => Value::parse(text, to, context)?,
         (_, oid::TEXT | oid::VARCHAR | oid::BPCHAR | oid::NAME | oid::CITEXT) => {
@@ -307,7 +310,7 @@ pub(crate) fn constrain(
     explicit: bool,
     context: &dyn Context,
 ) -> Result<Value> {
-    if ty.typmod() < 0 && ty.definition().is_none() {
+    if ty.typmod() < 0 && ty.definition.is_none() {
         return Ok(value);
     }
     if let Some(domain) = ty.as_domain() {
@@ -317,6 +320,15 @@ pub(crate) fn constrain(
             domain,
             context,
         );
+    }
+    if let Some(collation) = ty.collation().filter(|_| !ty.is_array()) {
+        let plain = constrain(
+            value.with_collation(None)?,
+            &ty.with_collation(None),
+            explicit,
+            context,
+        )?;
+        return plain.with_collation(Some(collation));
     }
     let round = |micros| round_micros(micros, ty.time_precision().unwrap_or(6));
     Ok(match (&value, ty.max_length(), ty.precision_and_scale()) {

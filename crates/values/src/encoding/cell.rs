@@ -58,6 +58,8 @@ pub(crate) mod tag {
     pub const RECORD: u8 = 15;
     pub const CASELESS: u8 = 16;
     pub const RANGE: u8 = 17;
+    /// A text with the rules of its collation, in spilt rows and in constants. A stored one is a plain [`TEXT`].
+    pub const WHOLE_COLLATED: u8 = 18;
     // 26 starts the digest of a repeated value, and 27 and 28 start the store's references to large values.
     pub const CONVERTED: u8 = 29;
     /// These two carry their types, and are found only in spilt rows and in constants.
@@ -323,7 +325,7 @@ fn fits_range(range: &Range, ty: &Type) -> bool {
 
 fn natural_type(value: &Value) -> Type {
     match value {
-        Value::Null | Value::Text(_) | Value::Enum(_) => Type::TEXT,
+        Value::Null | Value::Text(_) | Value::Collated(_) | Value::Enum(_) => Type::TEXT,
         Value::Bool(_) => Type::BOOL,
         Value::Int(_) => Type::INT8,
         Value::Float4(_) => Type::FLOAT4,
@@ -408,6 +410,13 @@ pub(super) fn write(value: &Value, detail: Detail, out: &mut Vec<u8>) {
             }
         }
         Value::Text(text) => put(View::Bytes(tag::TEXT, text.as_bytes())),
+        Value::Collated(collated) if detail == Detail::Stored => {
+            put(View::Bytes(tag::TEXT, collated.text.as_bytes()))
+        }
+        Value::Collated(collated) => put(View::Bytes(
+            tag::WHOLE_COLLATED,
+            &serialise(&(&collated.rules, collated.text.as_str())),
+        )),
         Value::Caseless(text) => put(View::Bytes(tag::CASELESS, text.as_bytes())),
         Value::Padded(text) => put(View::Bytes(tag::PADDED, text.as_bytes())),
         Value::Bytes(bytes) => put(View::Bytes(tag::BYTES, bytes)),
@@ -528,6 +537,10 @@ fn read_payload(tag: u8, mut payload: &[u8], detail: Detail, depth: usize) -> Op
     let text = |bytes| crate::validate_utf8(bytes).ok();
     Some(match tag {
         tag::TEXT => Value::text(text(payload)?),
+        tag::WHOLE_COLLATED if detail == Detail::Whole => {
+            let (rules, bytes) = postcard::from_bytes(payload).ok()?;
+            crate::CollatedText::value(text(bytes)?.into(), rules)
+        }
         tag::CASELESS => Value::Caseless(text(payload)?.into()),
         tag::PADDED => Value::Padded(text(payload)?.into()),
         tag::BYTES => payload.into(),

@@ -8,6 +8,7 @@
 //! integer   0x80 + the number of bytes, or 0x7f - it if negative | the bytes that are more than the sign
 //! text      PRESENT | the bytes | 0x00, which text never holds
 //! bytea     PRESENT | the bytes, with 0x00 as 0x00 0xff | 0x00 0x00
+//! collated  ICU's sort key, as a bytea | the text, or an empty one if the collation is nondeterministic
 //! numeric   a byte for the sign | exponent | 1 + each pair of digits | 0x00, all after the sign flipped if negative
 //! array     PRESENT | the elements | 0x00 | the shape
 //! ```
@@ -135,13 +136,12 @@ fn write(value: &Value, out: &mut Vec<u8>) {
         Value::Text(text) => write_text(text, out),
         Value::Padded(text) => write_text(text.trim_end_matches(' '), out),
         Value::Caseless(text) => write_text(&text.to_ascii_lowercase(), out),
-        Value::Bytes(bytes) => {
-            out.push(PRESENT);
-            bytes.iter().for_each(|&byte| {
-                out.extend_from_slice(&[byte, 0xff][..1 + usize::from(byte == 0)])
-            });
-            out.extend([0, 0]);
+        Value::Collated(collated) => {
+            let (key, tiebreak) = collated.sort_key();
+            write_bytes(key, out);
+            write_text(tiebreak, out);
         }
+        Value::Bytes(bytes) => write_bytes(bytes, out),
         Value::Uuid(bytes) => out.extend([PRESENT].iter().chain(bytes)),
         Value::TimeTz(time) => write_integers([time.utc_micros(), -i64::from(time.offset)], out),
         Value::Interval(interval) => {
@@ -206,6 +206,14 @@ fn write_float(number: f64, out: &mut Vec<u8>) {
         (number + 0.0).to_bits() as i64
     };
     write_integer(if bits < 0 { bits ^ i64::MAX } else { bits }, out);
+}
+
+fn write_bytes(bytes: &[u8], out: &mut Vec<u8>) {
+    out.push(PRESENT);
+    for &byte in bytes {
+        out.extend_from_slice(&[byte, 0xff][..1 + usize::from(byte == 0)]);
+    }
+    out.extend([0, 0]);
 }
 
 fn write_text(text: &str, out: &mut Vec<u8>) {

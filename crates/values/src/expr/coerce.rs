@@ -2,7 +2,9 @@
 
 use super::{Expr, ExprKind};
 use crate::cast::{cannot_cast, relabels};
-use crate::{Coercion, Context, Field, Result, Type, Value, bail, can_coerce, common_type, error};
+use crate::{
+    Coercion, Collation, Context, Field, Result, Type, Value, bail, can_coerce, common_type, error,
+};
 
 impl Expr {
     /// Converts to `ty`, with its modifier and domain checks; 42846 if there is no such cast. See [`can_coerce`].
@@ -13,7 +15,10 @@ impl Expr {
         match self.kind {
             _ if any_record && self.ty.is_record() => Ok(self),
             _ if explicit && ty.is(&Type::ANYARRAY) && self.ty.is_array() => Ok(self),
-            _ if self.ty.is(ty) && modifier_fits && (!ty.is(&Type::RECORD) || self.ty == *ty) => {
+            _ if self.ty.is_collated_as(ty)
+                && modifier_fits
+                && (!ty.is(&Type::RECORD) || self.ty == *ty) =>
+            {
                 Ok(self)
             }
             _ if !can_coerce(&self.ty, ty, coercion) => Err(cannot_cast(&self.ty, ty)),
@@ -28,13 +33,20 @@ impl Expr {
                     .as_str()
                     .inspect(|text| context.note_literal(text, base));
                 let value = text
-                    .map(|text| Value::parse(text, base, context))
+                    .map(|text| {
+                        let value = Value::parse(text, base, context)?;
+                        value.into_result(base, context)
+                    })
                     .transpose()?;
                 Ok(Self::constant(value, base.without_typmod()).convert_to(ty, explicit))
             }
             ExprKind::Parameter(index) if self.ty.is_unknown() => {
-                context.infer_parameter(index, &ty.without_typmod())?;
-                Ok(Self::parameter(index, ty.without_typmod()).convert_to(ty, explicit))
+                let mut inferred = ty.without_typmod();
+                if ty.definition().is_none() {
+                    inferred = inferred.with_collation(None);
+                }
+                context.infer_parameter(index, &inferred)?;
+                Ok(Self::parameter(index, inferred).convert_to(ty, explicit))
             }
             ExprKind::Row(items)
                 if ty
@@ -55,6 +67,12 @@ impl Expr {
             }
             _ => Ok(self.convert_to(ty, explicit)),
         }
+    }
+
+    /// `COLLATE`, where `None` stands for the order of bytes.
+    pub fn collate(self, collation: Option<&Collation>, explicit: bool) -> Self {
+        let ty = self.ty.with_collation(collation);
+        self.convert_to(&ty, explicit)
     }
 
     /// The same value in a cast that does nothing, so that it is not taken for what is inside.

@@ -253,6 +253,9 @@ impl Expr {
             _ if function.strict && values.iter().any(Value::is_null) => {
                 Ok(Box::new(std::iter::empty()))
             }
+            Body::Set(body) if let Some(collation) = self.ty.collation().cloned() => Ok(Box::new(
+                body(&call)?.map(move |row| row?.with_collation(Some(&collation))),
+            )),
             Body::Set(body) => body(&call),
             _ => call.rows(
                 context
@@ -331,8 +334,11 @@ impl Expr {
                 )
             }
             _ if function.strict && values.iter().any(Value::is_null) => Ok(Value::Null),
-            Body::Scalar(body) => noted(body(&call)?, context),
-            Body::Host => noted(context.call_host(&call)?, context),
+            Body::Scalar(body) => noted(body(&call)?.into_result(&self.ty, context)?, context),
+            Body::Host => noted(
+                context.call_host(&call)?.into_result(&self.ty, context)?,
+                context,
+            ),
             _ => Err(Error::internal(format_args!(
                 "{} cannot be called on its own",
                 function.name

@@ -70,7 +70,7 @@ impl Value {
                 ),
                 _ => out.extend_from_slice(text.as_bytes()),
             },
-            Self::Padded(_) | Self::Caseless(_) | Self::Enum(_) => {
+            Self::Padded(_) | Self::Caseless(_) | Self::Collated(_) | Self::Enum(_) => {
                 self.write_text(ty, context, out)
             }
             Self::Bytes(bytes) => out.extend_from_slice(bytes),

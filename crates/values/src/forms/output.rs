@@ -31,6 +31,7 @@ impl Value {
                 put(out, format_args!("\\{:03o}", crate::cast::byte_of(text)))
             }
             Self::Text(text) => out.extend_from_slice(text.as_bytes()),
+            Self::Collated(collated) => out.extend_from_slice(collated.text.as_bytes()),
             Self::Padded(text) | Self::Caseless(text) => out.extend_from_slice(text.as_bytes()),
             Self::Bytes(bytes) if ty.is(&Type::MACADDR) => put(
                 out,

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use super::{Body, Function};
 use crate::{
-    Array, Context, Error, Expr, Inet, Interval, Json, Numeric, Range, Result, TimeTz, TimeZone,
-    Type, Value,
+    Array, CollationRules, Context, Error, Expr, Inet, Interval, Json, Numeric, Range, Result,
+    TimeTz, TimeZone, Type, Value,
 };
 
 /// The rows of a set-returning function. Rows of several columns are [`Value::Record`]s.
@@ -68,6 +68,11 @@ impl<'a> Call<'a> {
         self.values[index]
             .as_str()
             .unwrap_or_else(|| self.mistyped(index))
+    }
+
+    /// The rules of the first argument's collation, for a function that [is given them](Function::heeds_collation).
+    pub(crate) fn collation(&self) -> Option<&'a CollationRules> {
+        self.ty(0).collation().map(|collation| &*collation.rules)
     }
 
     pub fn oid(&self, index: usize) -> u32 {
@@ -194,7 +199,9 @@ impl Aggregate {
     }
 
     pub fn finish(&self, state: &dyn Accumulator, context: &dyn Context) -> Result<Value> {
-        state.finish(&self.call(&[], context))
+        state
+            .finish(&self.call(&[], context))?
+            .into_result(&self.result, context)
     }
 
     fn call<'a>(&'a self, values: &'a [Value], context: &'a dyn Context) -> Call<'a> {

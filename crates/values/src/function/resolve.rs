@@ -10,7 +10,9 @@ use smallvec::SmallVec;
 use super::polymorphism::Bindings;
 use super::{Body, Function};
 use crate::key::Order;
-use crate::{Category, Coercion, Context, Error, Expr, ExprKind, Result, Type, can_coerce, error};
+use crate::{
+    Category, Coercion, Collation, Context, Error, Expr, ExprKind, Result, Type, can_coerce, error,
+};
 
 /// The arguments of a call as they were written.
 #[derive(Clone, Debug, Default)]
@@ -372,10 +374,27 @@ impl<'a> Candidate<'a> {
         );
         let bindings = bindings
             .ok_or_else(|| error!(DATATYPE_MISMATCH, "polymorphic arguments are not all alike"))?;
+        let collation = match Collation::common(placed.iter().map(|(_, value)| &value.ty)) {
+            Err(error) if function.heeds_collation() => return Err(error),
+            collation => collation.unwrap_or_default().cloned(),
+        };
+        if let Some(collation) = &collation {
+            collation.check_function(&function.name)?;
+        }
+        let actual = |declared: &Type| {
+            let ty = bindings.apply(declared)?;
+            let keeps_it =
+                collation.is_some() && (declared.is_polymorphic() || function.heeds_collation());
+            Ok::<_, Error>(if keeps_it {
+                ty.with_collation(collation.as_ref())
+            } else {
+                ty
+            })
+        };
         let cast = |((wanted, _), value): ((Type, usize), Expr)| match wanted.is(&Type::ANY) {
             true if value.as_constant().is_some() => Ok(value),
             true => value.settle(context),
-            false => value.coerce(&bindings.apply(&wanted)?, Coercion::Implicit, context),
+            false => value.coerce(&actual(&wanted)?, Coercion::Implicit, context),
         };
         let mut values = placed.into_iter().map(cast).collect::<Result<Vec<_>>>()?;
         match function.arguments.last().filter(|_| function.variadic) {
@@ -396,10 +415,27 @@ impl<'a> Candidate<'a> {
             _ => {}
         }
         if let Body::Compare(comparison) = function.body {
+            // Neither `name` nor `character` can have a collation, so they meet one as `text`.
+            if collation.is_some()
+                && values
+                    .iter()
+                    .any(|it| it.ty.category() == Category::String && it.ty.collation().is_none())
+            {
+                let text = Type::TEXT.with_collation(collation.as_ref());
+                values = values
+                    .into_iter()
+                    .map(|it| it.coerce(&text, Coercion::Implicit, context))
+                    .collect::<Result<_>>()?;
+            }
             let [left, right] = values.try_into().expect("a comparison has two operands");
             return Expr::compare(comparison, left, right, context);
         }
-        let ty = bindings.apply(&function.result)?;
+        let mut ty = bindings.apply(&function.result)?;
+        // The rows of a user's function may have large values, which are not loaded to be given one.
+        let is_users_set = function.returns_set && matches!(function.body, Body::Host);
+        if collation.is_some() && ty.definition().is_none() && !is_users_set {
+            ty = ty.with_collation(collation.as_ref());
+        }
         Ok(Expr::new(
             ExprKind::Call {
                 function,

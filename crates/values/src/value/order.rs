@@ -137,6 +137,7 @@ impl Value {
             Self::Range(_) => 20,
             Self::Caseless(_) => 19,
             Self::Large(_) => 21,
+            Self::Collated(_) => 22,
             Self::Null => u8::MAX,
         }
     }
@@ -152,6 +153,7 @@ impl Value {
             (Caseless(left), Caseless(right)) => {
                 left.to_ascii_lowercase().cmp(&right.to_ascii_lowercase())
             }
+            (Collated(left), Collated(right)) => left.compare(right),
             (Bytes(left), Bytes(right)) => left.cmp(right),
             (Uuid(left), Uuid(right)) => left.cmp(right),
             (Date(left), Date(right)) => left.cmp(right),
@@ -223,6 +225,9 @@ impl Hash for Value {
             }
             Self::Date(days) => state.write_i32(*days),
             Self::Text(text) => text.as_str().hash(state),
+            Self::Collated(collated) if collated.rules.is_deterministic => {
+                collated.text.as_str().hash(state)
+            }
             Self::Bool(value) => value.hash(state),
             Self::Uuid(bytes) => state.write(bytes),
             Self::Enum(label) => state.write_u32(label.oid),

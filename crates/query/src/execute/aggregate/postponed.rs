@@ -5,10 +5,10 @@
 
 use std::cmp::Ordering;
 
-use siding_values::{Accumulator, Context, Result, Value};
+use siding_values::{Accumulator, Context, Result, Value, error};
 
 use crate::execute::Run;
-use crate::execute::buffer::{Buffer, Memory, Reservation, check_comparable};
+use crate::execute::buffer::{Buffer, Memory, check_comparable};
 use crate::execute::sort::{compare, run_bytes};
 use crate::execute::sorted_runs::SortedRuns;
 use crate::plan::AggregateCall;
@@ -22,7 +22,8 @@ pub struct Postponed<'p> {
     rows: Buffer,
     run_bytes: usize,
     runs: SortedRuns,
-    runs_memory: Reservation,
+    /// Ends a runaway statement long before it fills the disk.
+    file_bytes_max: u64,
 }
 
 fn label((set, number): Group) -> Value {
@@ -53,7 +54,7 @@ impl<'p> Postponed<'p> {
             ),
             run_bytes: run_bytes(memory) / calls.len(),
             runs: SortedRuns::default(),
-            runs_memory: memory.reserve(),
+            file_bytes_max: 8 * memory.limit() as u64,
         };
         calls.iter().map(new).collect()
     }
@@ -73,7 +74,14 @@ impl<'p> Postponed<'p> {
         let mut sorted = Vec::from_iter((0..rows.len()).map(|row| rows.row(row)));
         sorted.sort_by(|left, right| order(left, right));
         self.runs.add(sorted.into_iter(), order)?;
-        self.runs_memory.resize(self.runs.charge())
+        if self.runs.file_bytes() > self.file_bytes_max {
+            return Err(error!(OUT_OF_MEMORY, "out of memory").with_detail(format!(
+                "The inputs of {} need more than {} MB of disk as well.",
+                self.call.aggregate.function.name,
+                self.file_bytes_max >> 20
+            )));
+        }
+        Ok(())
     }
 
     /// Gives an accumulator the rows of a group. Each group must have its turn, in order.

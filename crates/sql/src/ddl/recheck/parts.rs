@@ -13,7 +13,6 @@ use siding_values::{Result, Type, bail, quote_identifier};
 use super::{LOST_INPUT, Recheck, unless_forbidden};
 use crate::ddl::column::next_value_of;
 use crate::ddl::constraint::parent_key;
-use crate::ddl::expression::collation;
 use crate::ddl::sequence::range_of;
 use crate::ddl::{index, storage};
 use crate::runner::Runner;
@@ -219,7 +218,10 @@ fn check_index(runner: &Runner, old: &Index) -> Result<()> {
         if let KeySource::Column(position) = key.source {
             let ty = &table.columns[position].data_type;
             storage::check_operator_class(&old.method, key.operator_class.as_deref(), ty)?;
-            collation(key.collation.as_ref().map(Name::bare).as_ref(), ty)?;
+            runner.apply_collation(
+                key.collation.as_ref().map(Name::bare).as_ref(),
+                &mut ty.clone(),
+            )?;
         }
     }
     Ok(())

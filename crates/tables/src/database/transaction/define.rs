@@ -483,6 +483,9 @@ impl Catalog {
                     )
                 })
             }
+            Definition::Collation(_) => self
+                .collation_named(parent, name)
+                .map(|_| error!(DUPLICATE_OBJECT, "collation \"{name}\" already exists")),
             Definition::Comment(_) | Definition::Extension(_) | Definition::Setting(_) => None,
         }
     }

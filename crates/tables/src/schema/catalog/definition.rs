@@ -38,6 +38,7 @@ pub enum Definition {
     Comment(Comment),
     Composite(Composite),
     Extension(Extension),
+    Collation(Collation),
     Setting(Setting),
 }
 
@@ -180,4 +181,13 @@ pub struct Comment {
     /// The column's number if the object is a view, and otherwise 0: a table's column is an object of its own.
     pub part: i16,
     pub text: Option<String>,
+}
+
+/// What `CREATE COLLATION` makes. A type that has it carries a copy of the rules, and so outlives a concurrent drop.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Collation {
+    pub oid: Oid,
+    pub schema: Oid,
+    pub name: String,
+    pub rules: std::sync::Arc<siding_values::CollationRules>,
 }

@@ -32,6 +32,7 @@ pub enum ObjectKind {
     Composite,
     Extension,
     Setting,
+    Collation,
 }
 
 /// PostgreSQL's own objects are below this.
@@ -145,6 +146,12 @@ impl Definition {
             Self::Domain(object) => (ObjectKind::Domain, object.oid, object.schema, &object.name),
             Self::Composite(object) => (
                 ObjectKind::Composite,
+                object.oid,
+                object.schema,
+                &object.name,
+            ),
+            Self::Collation(object) => (
+                ObjectKind::Collation,
                 object.oid,
                 object.schema,
                 &object.name,

@@ -517,7 +517,7 @@ impl Catalog {
             };
             let column = Expr::column(position, columns[position].data_type.clone());
             fits &= can_coerce(&column.ty, &node.ty, Coercion::Explicit);
-            *node = if column.ty.is(&node.ty) {
+            *node = if column.ty.is_collated_as(&node.ty) {
                 column
             } else {
                 Expr::new(

@@ -121,7 +121,7 @@ impl Catalog {
         let objects = next.objects.clone();
         let kept = next.kept_objects(&objects);
         next.resolve_schemas(&objects, &kept);
-        next.resolve_extensions_and_settings(&objects, &kept);
+        next.resolve_simple_objects(&objects, &kept);
         next.resolve_types(&objects, &kept);
         next.resolve_functions(&objects, &kept);
         // Stored SQL follows the names of functions, and a change of any table can revive one or let it go.
@@ -162,10 +162,19 @@ impl Catalog {
         }
     }
 
-    fn resolve_extensions_and_settings(&mut self, objects: &Objects, kept: &[&Definition]) {
+    fn resolve_simple_objects(&mut self, objects: &Objects, kept: &[&Definition]) {
         for definition in objects.roots().chain(kept.iter().copied()) {
             match definition {
                 Definition::Extension(extension) => self.extensions.push(extension.clone()),
+                Definition::Collation(stored) => {
+                    let name = free_name(&stored.name, stored.oid, |name| {
+                        self.collation_named(stored.schema, name).is_some()
+                    });
+                    self.collations.push(Collation {
+                        name,
+                        ..stored.clone()
+                    });
+                }
                 Definition::Setting(setting) => self.settings.push(setting.clone()),
                 _ => {}
             }

@@ -226,6 +226,7 @@ formats! {
     12 Composite(Composite) { 32: name; 33: schema; 34: fields; }
     13 Extension(Extension) { 32: name; 33: schema; }
     14 Setting(Setting) { 32: name; 33: value; }
+    15 Collation(Collation) { 32: name; 33: schema; 34: rules; }
 }
 
 /// For a part of a table, even one that cannot be decoded: the table, and whether the part is a column.

@@ -52,6 +52,10 @@ fn like<const IGNORE_CASE: bool>(call: &Call) -> Result<bool> {
         return Ok(call.text(0).contains(inner));
     }
     let character_length = |first: u8| (first.leading_ones() as usize).max(1);
+    if IGNORE_CASE && let Some(rules) = call.collation() {
+        let [text, pattern] = [0, 1].map(|index| rules.lower(call.text(index)));
+        return matches::<false>(text.as_bytes(), pattern.as_bytes(), character_length, call);
+    }
     matches::<IGNORE_CASE>(
         call.text(0).as_bytes(),
         call.text(1).as_bytes(),

@@ -34,7 +34,9 @@ impl Shortcut {
                 Some(tag::DECIMAL + scale as u8),
                 10u64.saturating_pow(digits as u32),
             ),
-            (oid::TEXT | oid::VARCHAR, _) => Self::Text(ty.max_length().unwrap_or(usize::MAX)),
+            (oid::TEXT | oid::VARCHAR, _) if ty.collation().is_none() => {
+                Self::Text(ty.max_length().unwrap_or(usize::MAX))
+            }
             (oid::BOOL, _) => Self::Bool,
             _ => match ty.as_enum().filter(|ty| ty.labels.len() <= 32) {
                 Some(ty) => Self::Enum(
