@@ -80,6 +80,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [Limits on memory](memory-limits.md)
 - [Statements that outgrow memory](spilling.md)
 - [Collations](collations.md)
+- [Text search and inverted indexes](text-search.md)
 - [Sessions, DDL and procedural code](sessions.md)
 - [COMMIT in a procedure, and what stored SQL means](procedures-and-stored-sql.md)
 - [The system catalogs](system-catalogs.md)

@@ -18,6 +18,7 @@ mod look_up;
 mod measure;
 mod memo;
 mod scan;
+mod search;
 mod sets;
 mod simple;
 mod sort;

@@ -410,6 +410,12 @@ fn describe_scan(scan: &Scan, printer: &Printer) -> Entry {
                 describe_values(&printer.print(&id), ids, printer),
             );
         }
+        Access::Search(search) => {
+            let mut names =
+                Vec::from_iter(search.probes().into_iter().map(|it| it.index.name.as_str()));
+            names.dedup();
+            return Entry::new("Bitmap Heap Scan").with("Indexes", names.join(", "));
+        }
         Access::Index { ranges, backwards } => (ranges, *backwards),
     };
     let mut names: Vec<&str> = ranges

@@ -197,6 +197,10 @@ macro_rules! forward_to_host {
             self.host.host()
         }
 
+        fn search_setting(&self, name: &str) -> Result<String> {
+            self.host.search_setting(name)
+        }
+
         fn object_oid(&self, ty: &siding_values::Type, name: &str) -> Result<u32> {
             self.host.object_oid(ty, name)
         }

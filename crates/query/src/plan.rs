@@ -18,7 +18,7 @@ use siding_tables::{RowLock, Table, Wait};
 use siding_values::key::Order;
 use siding_values::{Expr, ExprKind, Text, Type, Volatility};
 
-pub use access::{Access, IndexRange, KeyBound, KeyValues};
+pub use access::{Access, IndexRange, KeyBound, KeyValues, Probe, Search};
 pub use grouping::{Aggregate, AggregateCall, Frame, FrameBound, Window, WindowCall};
 pub use slots::{Slots, add_reads, reads_any, reads_only, substitute};
 pub use write::{Action, Clause, OnConflict, Recheck, Write, WriteTarget};

@@ -20,6 +20,7 @@ mod keyed;
 mod parallel;
 mod prune;
 mod region;
+mod search;
 mod simplify;
 mod statistics;
 

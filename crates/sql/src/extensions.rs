@@ -21,7 +21,7 @@ pub struct Available {
     missing: &'static str,
 }
 
-pub static AVAILABLE: [Available; 4] = [
+pub static AVAILABLE: [Available; 6] = [
     Available {
         name: "citext",
         version: "1.6",
@@ -40,6 +40,14 @@ pub static AVAILABLE: [Available; 4] = [
             hstore_to_jsonb_loose hstore_to_matrix isdefined isexists populate_record slice_array tconvert",
     },
     Available {
+        name: "pg_trgm",
+        version: "1.6",
+        comment: "text similarity measurement and index searching based on trigrams",
+        ty: None,
+        functions: "show_limit show_trgm similarity strict_word_similarity word_similarity",
+        missing: "set_limit similarity_dist similarity_op",
+    },
+    Available {
         name: "pgcrypto",
         version: "1.3",
         comment: "cryptographic functions",
@@ -48,6 +56,14 @@ pub static AVAILABLE: [Available; 4] = [
         missing: "armor dearmor decrypt decrypt_iv encrypt encrypt_iv pgp_armor_headers pgp_key_id pgp_pub_decrypt \
             pgp_pub_decrypt_bytea pgp_pub_encrypt pgp_pub_encrypt_bytea pgp_sym_decrypt pgp_sym_decrypt_bytea \
             pgp_sym_encrypt pgp_sym_encrypt_bytea",
+    },
+    Available {
+        name: "unaccent",
+        version: "1.1",
+        comment: "text search dictionary that removes accents",
+        ty: None,
+        functions: "unaccent",
+        missing: "",
     },
     Available {
         name: "uuid-ossp",

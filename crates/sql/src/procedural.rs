@@ -9,6 +9,7 @@ mod interpreter;
 mod parser;
 mod program;
 mod raise;
+pub mod search_trigger;
 mod sql;
 mod tokens;
 mod trigger;

@@ -121,6 +121,7 @@ impl Reader<'_> {
             "pg_cast" => pg_types::pg_cast(rows),
             "pg_range" => pg_types::pg_range(rows),
             "pg_class" => self.pg_class(rows),
+            "pg_ts_config" => pg_objects::pg_ts_config(rows),
             "pg_collation" => pg_objects::pg_collation(&self.catalog, rows),
             "pg_constraint" => self.pg_constraint(rows),
             "pg_database" => self.pg_database(rows),

@@ -20,7 +20,9 @@ mod range;
 mod statistics;
 mod string;
 mod template;
+mod text_search;
 mod time;
+mod trigrams;
 
 use crate::{Call, Library, Result, Value};
 
@@ -48,4 +50,6 @@ pub(crate) fn declare(library: &mut Library) {
     template::declare(library);
     time::declare(library);
     crypto::declare(library);
+    text_search::declare(library);
+    trigrams::declare(library);
 }

@@ -165,6 +165,17 @@ pub trait Context {
         None
     }
 
+    /// The session's value of a setting of text search or of `pg_trgm`.
+    fn search_setting(&self, name: &str) -> Result<String> {
+        let default = match name {
+            "default_text_search_config" => "english",
+            "pg_trgm.word_similarity_threshold" => "0.6",
+            "pg_trgm.strict_word_similarity_threshold" => "0.5",
+            _ => "0.3",
+        };
+        Ok(default.to_owned())
+    }
+
     /// Reads a name as a value of `ty`, which is `regclass` or one of its kin.
     fn object_oid(&self, ty: &Type, _name: &str) -> Result<u32> {
         Err(Error::unsupported(format_args!(

@@ -54,7 +54,13 @@ impl<'a> Reader<'a> {
         std::mem::take(&mut self.0)
     }
 
-    fn array<const N: usize>(&mut self) -> Result<[u8; N]> {
+    /// A text that ends with a zero.
+    pub fn terminated_text(&mut self) -> Result<&'a str> {
+        let length = memchr::memchr(0, self.0).unwrap_or(self.0.len());
+        validate_utf8(&self.take(length + 1)?[..length])
+    }
+
+    pub fn array<const N: usize>(&mut self) -> Result<[u8; N]> {
         Ok(self.take(N)?.try_into().expect("the length was asked for"))
     }
 

@@ -25,6 +25,8 @@ mod quote;
 mod range;
 mod regex;
 mod stored;
+pub mod terms;
+mod text_search;
 mod types;
 mod value;
 
@@ -50,6 +52,8 @@ pub use network::Inet;
 pub use numeric::Numeric;
 pub use quote::{quote_identifier, quote_literal};
 pub use range::Range;
+pub use text_search::SearchConfiguration;
+pub use text_search::unaccent::DICTIONARY_OID as UNACCENT_DICTIONARY;
 pub use types::{
     BUILTIN_TYPES, BuiltinType, Category, Definition, DomainType, EnumLabel, EnumType, Field,
     RecordType, Type, TypeName, oid,

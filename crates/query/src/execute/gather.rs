@@ -186,6 +186,11 @@ impl Context for Helper {
         None
     }
 
+    fn search_setting(&self, _: &str) -> Result<String> {
+        self.needs_session.set(true);
+        Err(Error::internal("a helper has no settings of text search"))
+    }
+
     fn object_name(&self, _: &Type, _: u32) -> Option<String> {
         self.needs_session.set(true);
         None

@@ -39,6 +39,8 @@ pub struct TableScan<'p> {
     conditions: &'p [Expr],
     /// What is left to read, last first.
     parts: Vec<Part<'p>>,
+    /// What is left of the rows that a search has found.
+    found: std::vec::IntoIter<RowId>,
     parts_memory: Reservation,
     /// Made at the first start, and whether it is in the middle of a part.
     reader: Option<siding_tables::Scan>,
@@ -60,6 +62,7 @@ impl<'p> TableScan<'p> {
             conditions,
             scan,
             parts: Vec::new(),
+            found: Default::default(),
             parts_memory: memory.reserve(),
             reader: None,
             is_reading: false,
@@ -266,6 +269,7 @@ fn start_of(index: &Index, range: &KeyRange, backwards: bool) -> Vec<u16> {
 impl<'p> Operator<'p> for TableScan<'p> {
     fn open(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<()> {
         self.parts.clear();
+        self.found = Default::default();
         self.parts_memory.release();
         self.is_reading = false;
         let table = &self.scan.slots.table;
@@ -300,6 +304,18 @@ impl<'p> Operator<'p> for TableScan<'p> {
             Access::Full => {
                 reader.start_whole();
                 self.is_reading = true;
+            }
+            Access::Search(search) => {
+                match super::search::candidates(search, self.scan, frame, run)? {
+                    Some(rows) => {
+                        self.parts_memory.grow(size_of_val(&rows[..]))?;
+                        self.found = rows.into_iter();
+                    }
+                    None => {
+                        reader.start_whole();
+                        self.is_reading = true;
+                    }
+                }
             }
             Access::Rows(ids) => self.parts.extend(
                 key_values(ids, frame, run)?
@@ -341,7 +357,11 @@ impl<'p> Operator<'p> for TableScan<'p> {
                 frame[slots.row_id()].set(row_id_value(id));
                 return Ok(true);
             }
-            match self.parts.pop() {
+            match self
+                .parts
+                .pop()
+                .or_else(|| self.found.next().map(Part::Row))
+            {
                 Some(Part::Row(id)) => reader.start_row(id)?,
                 Some(Part::Range(index, range)) => {
                     if let Err(error) = reader.start_range(index.oid, &range, backwards) {
@@ -459,7 +479,7 @@ impl<'p> VirtualRows<'p> {
                 let values = list.expressions().iter().map(|it| it.eval(frame, run));
                 values.collect::<Result<_>>().map(Some)
             }
-            Access::Full | Access::Index { .. } => Ok(None),
+            Access::Full | Access::Index { .. } | Access::Search(_) => Ok(None),
         }
     }
 

@@ -16,6 +16,43 @@ pub enum Access {
         ranges: Vec<IndexRange>,
         backwards: bool,
     },
+    /// At least the rows that meet the conditions which the search was made from, in the order of their ids.
+    Search(Search),
+}
+
+/// A use of inverted indexes.
+#[derive(Clone, Debug)]
+pub enum Search {
+    Probe(Probe),
+    All(Vec<Search>),
+    Any(Vec<Search>),
+}
+
+/// Stands for the condition `part of the index's key` `operator` `operand`.
+#[derive(Clone, Debug)]
+pub struct Probe {
+    pub index: Arc<Index>,
+    pub part: usize,
+    pub operator: &'static str,
+    pub operand: Expr,
+}
+
+impl Search {
+    pub fn probes(&self) -> Vec<&Probe> {
+        match self {
+            Self::Probe(probe) => vec![probe],
+            Self::All(parts) | Self::Any(parts) => parts.iter().flat_map(Self::probes).collect(),
+        }
+    }
+
+    fn operands_mut(&mut self) -> Vec<&mut Expr> {
+        match self {
+            Self::Probe(probe) => vec![&mut probe.operand],
+            Self::All(parts) | Self::Any(parts) => {
+                parts.iter_mut().flat_map(Self::operands_mut).collect()
+            }
+        }
+    }
 }
 
 /// Keys with given first parts, and the next part between bounds.
@@ -72,6 +109,7 @@ impl Access {
     pub fn for_each_expression_mut(&mut self, visit: &mut impl FnMut(&mut Expr)) {
         match self {
             Self::Full => {}
+            Self::Search(search) => search.operands_mut().into_iter().for_each(visit),
             Self::Rows(ids) => ids.expressions_mut().iter_mut().for_each(visit),
             Self::Index { ranges, .. } => {
                 for range in ranges {
@@ -93,6 +131,10 @@ impl Access {
     pub fn for_each_expression<'a>(&'a self, visit: &mut impl FnMut(&'a Expr)) {
         match self {
             Self::Full => {}
+            Self::Search(search) => search
+                .probes()
+                .into_iter()
+                .for_each(|it| visit(&it.operand)),
             Self::Rows(ids) => ids.expressions().iter().for_each(visit),
             Self::Index { ranges, .. } => {
                 for range in ranges {

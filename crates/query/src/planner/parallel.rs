@@ -309,6 +309,6 @@ fn is_one_range(access: &Access) -> bool {
         Access::Index { ranges, .. } => {
             matches!(&ranges[..], [range] if range.equal.iter().all(KeyValues::is_single))
         }
-        Access::Rows(_) => false,
+        Access::Rows(_) | Access::Search(_) => false,
     }
 }

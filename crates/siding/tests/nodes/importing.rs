@@ -181,7 +181,7 @@ fn what_cannot_be_taken_is_listed_before_anything_is_changed() {
         "CREATE TABLE plain (id int PRIMARY KEY, region int); INSERT INTO plain VALUES (1, NULL);
          ALTER TABLE plain ENABLE ROW LEVEL SECURITY;
          CREATE TABLE shapes (place point); INSERT INTO shapes VALUES ('(1,2)'); CREATE VIEW places AS TABLE shapes;
-         CREATE FUNCTION words(text) RETURNS text LANGUAGE sql AS 'SELECT to_tsvector($1)::text';
+         CREATE FUNCTION words(text) RETURNS text LANGUAGE sql AS 'SELECT xmlcomment($1)::text';
          CREATE USER app; SELECT lo_create(0)",
     );
     let printed = refuses(&mut site.import(&[]));

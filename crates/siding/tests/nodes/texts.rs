@@ -5,7 +5,7 @@ use std::process::Command;
 use siding_fleet::{Node, Postgres};
 
 use crate::merging::{apart, meet};
-use crate::support::{Sql, assert_sound, fleet, succeeds};
+use crate::support::{Sql, assert_says, assert_sound, fleet, succeeds};
 
 /// Checks the answers on a node, and on a new one and a PostgreSQL that its dump is restored into.
 fn expect_after_restores(node: &Node, answers: &[(&str, &str)]) {
@@ -77,4 +77,52 @@ fn late_rows_take_a_new_collation_and_clash_under_it() {
             ),
         ],
     );
+}
+
+#[test]
+fn inverted_indexes_follow_a_merge() {
+    let (depot, other, link) = apart(
+        "CREATE EXTENSION pg_trgm; CREATE EXTENSION unaccent;
+         CREATE FUNCTION plain(text) RETURNS text IMMUTABLE LANGUAGE sql AS $$ SELECT public.unaccent('public.unaccent', $1) $$;
+         CREATE TABLE t (id int, title text, note text, tags text[], data jsonb, kept tsvector,
+             words tsvector GENERATED ALWAYS AS (setweight(to_tsvector('english', title), 'A') || to_tsvector('english', note)) STORED);
+         CREATE TRIGGER keep BEFORE INSERT OR UPDATE ON t FOR EACH ROW EXECUTE FUNCTION tsvector_update_trigger(kept, 'pg_catalog.english', title);
+         CREATE INDEX ON t USING gin (words); CREATE INDEX ON t USING gist (kept);
+         INSERT INTO t SELECT n, 'Sound rail', 'nothing found', '{up}', '{}' FROM generate_series(1, 2000) n",
+    );
+    other.run(
+        r#"UPDATE t SET title = 'Cracked welds', tags = '{down}' WHERE id IN (7, 8);
+           INSERT INTO t VALUES (0, 'Loose bolts', 'near Malmö', NULL, '{"gauge": [1435.0]}')"#,
+    );
+    depot.run(
+        "UPDATE t SET note = 'needs grinding' WHERE id IN (8, 9);
+         CREATE INDEX ON t USING gin (tags, data jsonb_path_ops); CREATE INDEX ON t USING gin (plain(note) gin_trgm_ops);
+         CREATE INDEX ON t USING gin (to_tsvector('simple', note))",
+    );
+    meet(&depot, &other, &link);
+    let answers = [
+        (
+            "SELECT id FROM t WHERE words @@ to_tsquery('cracks:A & grind')",
+            "8",
+        ),
+        ("SELECT count(*) FROM t WHERE words @@ 'sound'", "1998"),
+        ("SELECT id FROM t WHERE kept @@ 'bolt'", "0"),
+        (
+            "SELECT sum(id) FROM t WHERE to_tsvector('simple', note) @@ 'needs'",
+            "17",
+        ),
+        ("SELECT id FROM t WHERE plain(note) ILIKE '%malmo%'", "0"),
+        (
+            r#"SELECT id FROM t WHERE tags && '{down}' OR data @> '{"gauge": [1435]}' ORDER BY 1"#,
+            "0 7 8",
+        ),
+    ];
+    for (query, answer) in answers {
+        assert_eq!(depot.rows(query).join(" "), answer, "{query}");
+        assert_says(
+            &depot.rows(&format!("EXPLAIN {query}")).concat(),
+            "Bitmap Heap Scan",
+        );
+    }
+    expect_after_restores(&other, &answers);
 }

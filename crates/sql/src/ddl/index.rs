@@ -278,7 +278,11 @@ impl Runner {
             "functions in index expression must be marked IMMUTABLE",
         )?;
         let ty = expression.bound.ty.clone();
-        let operator_class = key.operator_class.as_ref().map(|class| class.name.clone());
+        let mut operator_class = key.operator_class.as_ref().map(|class| class.name.clone());
+        if method == "gist" && ty.base().is(&siding_values::Type::TSVECTOR) {
+            // It is the default, but is what marks the index as an inverted one.
+            operator_class.get_or_insert_with(|| "tsvector_ops".to_owned());
+        }
         storage::check_operator_class(method, operator_class.as_deref(), &ty)?;
         let source = match expression.bound.kind {
             siding_values::ExprKind::Column(position) => KeySource::Column(position),

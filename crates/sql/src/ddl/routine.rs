@@ -395,16 +395,13 @@ impl Runner {
         }
     }
 
-    pub(super) fn create_trigger(&self, create: &ast::CreateTrigger) -> Result<()> {
-        let relation =
-            self.lock_relation(&create.table, TableLock::ShareRowExclusive, Wait::Block)?;
-        let relation = relation.ok_or_else(|| undefined_relation(&create.table))?;
-        check_trigger_fits(create, &relation)?;
-        check_transition_tables(create, &relation)?;
-        super::naming::check_distinct(&create.update_columns)?;
+    fn trigger_function(&self, name: &ast::Name) -> Result<siding_tables::Oid> {
+        if let Some(oid) = crate::procedural::search_trigger::oid_of(name) {
+            return Ok(oid);
+        }
         let signature = ast::Signature {
             kind: RoutineKind::Function,
-            name: create.function.clone(),
+            name: name.clone(),
             arguments: Some(Vec::new()),
         };
         let function = self.function(&signature)?;
@@ -415,6 +412,17 @@ impl Runner {
                 function.name
             );
         }
+        Ok(function.oid)
+    }
+
+    pub(super) fn create_trigger(&self, create: &ast::CreateTrigger) -> Result<()> {
+        let relation =
+            self.lock_relation(&create.table, TableLock::ShareRowExclusive, Wait::Block)?;
+        let relation = relation.ok_or_else(|| undefined_relation(&create.table))?;
+        check_trigger_fits(create, &relation)?;
+        check_transition_tables(create, &relation)?;
+        super::naming::check_distinct(&create.update_columns)?;
+        let function = self.trigger_function(&create.function)?;
         let (table, name) = (relation.oid(), create.name.clone());
         let oid = match trigger_named(&self.catalog(), table, &name) {
             Ok(old) if create.or_replace => old.oid,
@@ -432,7 +440,7 @@ impl Runner {
             oid,
             table,
             name,
-            function: function.oid,
+            function,
             arguments: create.arguments.clone(),
             timing: create.timing,
             events: Events {

@@ -3,7 +3,7 @@
 //! They tune PostgreSQL's storage and change no result. So they are checked as PostgreSQL checks them, and kept to be shown.
 
 use siding_syntax::ast::{NamedOption, OptionValue};
-use siding_values::{Coercion, Error, Result, Type, bail, can_coerce};
+use siding_values::{Coercion, Result, Type, bail, can_coerce};
 
 use crate::settings::parse_boolean;
 
@@ -126,8 +126,10 @@ fn class_type(method: &str, class: &str) -> Option<Type> {
             .find_map(|it| stem.strip_suffix(it))?,
         "gin" if matches!(stem, "jsonb" | "jsonb_path") => "jsonb",
         "gin" if stem == "gin_hstore" => "hstore",
+        "gin" | "gist" if stem == "tsvector" => stem,
+        "gin" | "gist" if stem.strip_suffix("_trgm") == Some(method) => "text",
         "gin" if stem == "array" => stem,
-        "gist" if matches!(stem, "range" | "inet") => stem,
+        "gist" if matches!(stem, "range" | "inet" | "tsquery") => stem,
         _ => return None,
     };
     Type::from_name(stem).or_else(|| Type::from_name(&format!("any{stem}")))
@@ -137,7 +139,8 @@ fn class_type(method: &str, class: &str) -> Option<Type> {
 pub fn check_operator_class(method: &str, class: Option<&str>, ty: &Type) -> Result<()> {
     let ty = ty.base();
     let Some(class) = class else {
-        let suits_gin = ty.is_array() || ty.is(&Type::JSONB) || ty.is(&Type::HSTORE);
+        let suits_gin =
+            ty.is_array() || ty.is(&Type::JSONB) || ty.is(&Type::HSTORE) || ty.is(&Type::TSVECTOR);
         if !ty.is_comparable()
             || (method == "gin" && !suits_gin)
             || (method == "gist" && ty.subtype().is_none())
@@ -150,11 +153,6 @@ pub fn check_operator_class(method: &str, class: Option<&str>, ty: &Type) -> Res
         return Ok(());
     };
     let fits = match class_type(method, class) {
-        None if class.ends_with("_trgm_ops") || class.starts_with("tsvector") => {
-            return Err(Error::unsupported(format_args!(
-                "the operator class {class}"
-            )));
-        }
         None => bail!(
             UNDEFINED_OBJECT,
             "operator class \"{class}\" does not exist for access method \"{method}\""

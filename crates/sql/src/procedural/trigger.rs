@@ -12,7 +12,7 @@ use siding_tables::catalog::{Timing, Trigger};
 use siding_values::{Array, Error, Result, Type, Value};
 
 use super::interpreter::Frame;
-use super::{Body, Cached, Wanted};
+use super::{Body, Cached, Wanted, search_trigger};
 use crate::names::SIDING_SCHEMA;
 use crate::runner::{Effect, Runner};
 use crate::statement::{Inputs, PlanCache};
@@ -241,6 +241,10 @@ impl Runner {
         operation: &str,
         tables: Vec<TransitionTable>,
     ) -> Result<Value> {
+        if search_trigger::name_of(trigger.function).is_some() {
+            let [new, _] = rows;
+            return search_trigger::run(trigger, row_type, new, self);
+        }
         let function = self.stored_function(trigger.function)?;
         self.check_author_of_trigger(trigger, &function)?;
         let run = || {
@@ -303,8 +307,10 @@ impl Runner {
         conditions
             .borrow_mut()
             .insert(trigger.oid, (Arc::clone(trigger), Rc::clone(&condition)));
-        let function = self.stored_function(trigger.function)?;
-        self.check_author_of_trigger(trigger, &function)?;
+        if search_trigger::name_of(trigger.function).is_none() {
+            let function = self.stored_function(trigger.function)?;
+            self.check_author_of_trigger(trigger, &function)?;
+        }
         let (types, variables) = ([row_type.clone(), row_type.clone()], row_variables());
         let inputs = Inputs {
             variables: &variables,

@@ -111,6 +111,10 @@ impl Context for Runner {
         Some(self)
     }
 
+    fn search_setting(&self, name: &str) -> Result<String> {
+        self.show(name)
+    }
+
     fn object_oid(&self, ty: &Type, name: &str) -> Result<u32> {
         crate::system::object_oid(self, ty, name)
     }

@@ -110,9 +110,17 @@ impl Reader<'_> {
         write_predicate: impl Fn(&Expression) -> String,
     ) -> Option<String> {
         let table = self.catalog.table(index.table)?;
+        let trigram_schema = crate::extensions::of_function(&self.catalog, "show_trgm")
+            .filter(|it| !self.runner.search_path().contains(&it.schema))
+            .and_then(|it| self.schema_name(it.schema))
+            .map_or_else(String::new, |name| quote_identifier(name) + ".");
         let keys = index.keys.iter().map(|key| match &key.source {
-            KeySource::Column(position) => column_names(table, [position]) + &key_options(key),
-            KeySource::Expression(expression, _) => write_key(expression) + &key_options(key),
+            KeySource::Column(position) => {
+                column_names(table, [position]) + &key_options(key, &trigram_schema)
+            }
+            KeySource::Expression(expression, _) => {
+                write_key(expression) + &key_options(key, &trigram_schema)
+            }
         });
         let options = index
             .options
@@ -332,7 +340,12 @@ impl Reader<'_> {
         );
         Some(format!(
             "EXECUTE FUNCTION {}({arguments})",
-            self.routine_name(&self.routine(trigger.function)?)
+            match crate::procedural::search_trigger::name_of(trigger.function) {
+                Some(name) => name.to_owned(),
+                None => self
+                    .routine_name(&self.routine(trigger.function)?)
+                    .to_string(),
+            }
         ))
     }
 
@@ -457,16 +470,18 @@ impl Reader<'_> {
 }
 
 /// What follows a key of an index. Only what differs from the default is said.
-fn key_options(key: &IndexKey) -> String {
+///
+/// `trigram_schema` is what must come before the name of one of `pg_trgm`'s operator classes.
+fn key_options(key: &IndexKey, trigram_schema: &str) -> String {
     let mut text = Text::default();
     text.add(key.collation.as_ref().map_or_else(String::new, |name| {
         format!(" COLLATE {}", quote_identifier(name))
     }))
-    .add(
-        key.operator_class
-            .as_ref()
-            .map_or_else(String::new, |name| format!(" {}", quote_identifier(name))),
-    )
+    .add(match key.operator_class.as_deref() {
+        None | Some("tsvector_ops") => String::new(),
+        Some(name) if name.ends_with("_trgm_ops") => format!(" {trigram_schema}{name}"),
+        Some(name) => format!(" {}", quote_identifier(name)),
+    })
     .add_if(key.descending, " DESC")
     .add_if(
         key.nulls_first != key.descending,

@@ -6,7 +6,10 @@ use siding_query::Host;
 use siding_syntax::ast::{self, Name};
 use siding_tables::Oid;
 use siding_tables::catalog::{TEMPORARY_SCHEMA, row_type_oid};
-use siding_values::{Error, Result, Type, bail, error, oid, quote_identifier};
+use siding_values::{
+    Error, Result, SearchConfiguration, Type, UNACCENT_DICTIONARY, bail, error, oid,
+    quote_identifier,
+};
 
 use super::routines::{self, ListedRoutine};
 use super::{OWNER, Reader, pg_objects};
@@ -24,6 +27,8 @@ pub(crate) fn object_oid(runner: &Runner, ty: &Type, text: &str) -> Result<Oid> 
             .oid()),
         oid::REGPROC => reader.find_only_routine(text),
         oid::REGPROCEDURE => reader.find_routine(text),
+        oid::REGCONFIG => SearchConfiguration::named(text).map(|it| it.oid),
+        oid::REGDICTIONARY if parse_name(text)?.name == "unaccent" => Ok(UNACCENT_DICTIONARY),
         oid::REGNAMESPACE => reader.find_schema(&bare_name(text)?),
         oid::REGROLE => reader.find_role(&bare_name(text)?),
         oid::REGCOLLATION => {
@@ -71,6 +76,17 @@ pub(crate) fn object_name(runner: &Runner, ty: &Type, object: Oid) -> Option<Str
                 .find(|function| function.oid == object && function.is_operator())?;
             let types: Vec<_> = operator.arguments.iter().map(Type::to_string).collect();
             Some(format!("{}({})", operator.name, types.join(",")))
+        }
+        oid::REGCONFIG => SearchConfiguration::with_oid(object)
+            .ok()
+            .map(|it| it.name.to_owned()),
+        oid::REGDICTIONARY if object == UNACCENT_DICTIONARY => {
+            let schema = crate::extensions::of_function(&reader.catalog, "unaccent")?.schema;
+            Some(
+                reader
+                    .qualified_unless(runner.search_path().contains(&schema), schema, "unaccent")
+                    .to_string(),
+            )
         }
         oid::REGNAMESPACE => reader.schema_name(object).map(quote_identifier),
         oid::REGROLE => reader.role_name(object).map(|name| quote_identifier(&name)),

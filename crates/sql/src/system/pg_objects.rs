@@ -115,6 +115,13 @@ pub fn pg_am(rows: &mut Rows) {
     }
 }
 
+pub fn pg_ts_config(rows: &mut Rows) {
+    const DEFAULT_PARSER: Oid = 3722;
+    for configuration in siding_values::SearchConfiguration::all() {
+        row!(rows, oid: configuration.oid, cfgname: configuration.name, cfgparser: DEFAULT_PARSER);
+    }
+}
+
 pub fn pg_language(rows: &mut Rows) {
     for (oid, name) in LANGUAGES {
         row!(rows, oid: oid, lanname: name, lanispl: name == "plpgsql", lanpltrusted: name.ends_with("sql"));

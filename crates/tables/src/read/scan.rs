@@ -16,7 +16,7 @@ use crate::derive::refreshes::Refresh;
 use crate::derive::unreadable;
 use crate::errors::{concurrent, from_store, vanished};
 use crate::schema::catalog::{Oid, Table};
-use crate::schema::keys::{self, KeyDecoder, KeyRange, Membership, OID_LEN, Span};
+use crate::schema::keys::{self, KeyDecoder, KeyRange, OID_LEN, Span};
 use crate::schema::large;
 use crate::schema::layout::Decoder;
 use crate::schema::row_version::RowVersion;
@@ -141,6 +141,15 @@ impl Scan {
     /// Starts on the rows that have this whole key of an index, for a constraint.
     pub(crate) fn start_key(&mut self, index: Oid, key: &[u8]) -> Result<()> {
         self.start_span(index, false, true, |_, _, span| span.set_key(key))
+    }
+
+    /// Starts on the entries of an inverted index whose terms, in this part of its key, begin so. A row can have several.
+    pub fn start_term(&mut self, index: Oid, part: usize, term: &[u8]) -> Result<()> {
+        let mut prefix = Vec::new();
+        keys::write_term_key(index, part, term, &mut prefix);
+        self.start_span(index, false, false, |_, _, span| {
+            *span = Span::prefixed(&prefix)
+        })
     }
 
     pub(crate) fn start_span(
@@ -691,10 +700,10 @@ impl BuiltIndexes {
                 }
                 decoded => decoded?,
             }
-            if table.indexes[place].key(&row, &mut key) != Membership::Absent {
-                keys::push_row_id(&mut key, id);
+            table.indexes[place].for_each_key(&row, &mut key, |key| {
+                keys::push_row_id(key, id);
                 entries.push(key[..].into());
-            }
+            });
         }
         entries.sort_unstable();
         let entries = Arc::new(entries);

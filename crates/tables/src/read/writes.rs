@@ -21,7 +21,7 @@ use siding_values::{Result, Value};
 
 use super::version_file::VersionFile;
 use crate::schema::catalog::{Index, Oid, Table};
-use crate::schema::keys::{self, Membership};
+use crate::schema::keys;
 use crate::schema::layout::Decoder;
 use crate::schema::row_version::RowVersion;
 
@@ -352,19 +352,20 @@ impl TableWrites {
         backwards: bool,
         tick: Tick,
     ) -> Result<Option<(Box<[u8]>, RowVersion)>> {
-        let mut entry_of = |write: &Write, key: &mut Vec<u8>| -> Result<bool> {
-            if write.deleted {
-                return Ok(false);
+        let mut for_each_entry = |write: &Write, visit: &mut dyn FnMut(&[u8])| -> Result<()> {
+            if !write.deleted {
+                decoder.decode(write.row, &write.version()?, row)?;
+                index.for_each_key(row, key, |key| {
+                    keys::push_row_id(key, write.row);
+                    visit(key);
+                });
             }
-            decoder.decode(write.row, &write.version()?, row)?;
-            let is_member = index.key(row, key) != Membership::Absent;
-            keys::push_row_id(key, write.row);
-            Ok(is_member)
+            Ok(())
         };
         for write in &self.log[*covered..] {
-            if entry_of(&self.write(write), key)? {
-                entries.insert(key[..].into());
-            }
+            for_each_entry(&self.write(write), &mut |entry| {
+                entries.insert(entry.into())
+            })?;
         }
         *covered = self.log.len();
 
@@ -374,10 +375,12 @@ impl TableWrites {
         } else {
             range.next()
         } {
-            if let Some(write) = self.get(keys::split(entry)?.1, tick)
-                && entry_of(&write, key)?
-                && **entry == **key
-            {
+            let Some(write) = self.get(keys::split(entry)?.1, tick) else {
+                continue;
+            };
+            let mut is_current = false;
+            for_each_entry(&write, &mut |own| is_current |= *own == **entry)?;
+            if is_current {
                 return Ok(Some((entry.clone(), write.version()?)));
             }
         }

@@ -3,6 +3,7 @@
 //!
 //! ```text
 //! in an index:   | index's OID: 4 | each part, in its order | row id: 16 |
+//! inverted:      | index's OID: 4 | which part: 1 | one of its terms | row id: 16 |
 //! a flawed row:  | 0: 4 | table's OID: 4 | row id: 16 |
 //! ```
 //!
@@ -13,6 +14,7 @@ use std::sync::Arc;
 
 use siding_store::{RowId, RowKey};
 use siding_values::key::{self, Order};
+use siding_values::terms::TermClass;
 use siding_values::{Category, Coercion, NoSession, Result, Type, Value};
 use smallvec::SmallVec;
 
@@ -44,6 +46,14 @@ pub(crate) fn push_row_id(key: &mut Vec<u8>, row: RowId) {
     key.extend_from_slice(&row.0.to_be_bytes());
 }
 
+/// Replaces `out` with the key of a term in an inverted index.
+pub(crate) fn write_term_key(index: Oid, part: usize, term: &[u8], out: &mut Vec<u8>) {
+    out.clear();
+    out.extend_from_slice(&index.to_be_bytes());
+    out.push(part as u8);
+    out.extend_from_slice(term);
+}
+
 /// How a row stands in an index.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Membership {
@@ -63,6 +73,11 @@ impl IndexKey {
         }
     }
 
+    /// In an [inverted](Index::is_inverted) index, how its values are taken apart.
+    pub fn term_class(&self) -> TermClass {
+        TermClass::of(self.operator_class.as_deref())
+    }
+
     pub fn data_type<'a>(&'a self, table: &'a Table) -> &'a Type {
         match &self.source {
             KeySource::Column(position) => &table.columns[*position].data_type,
@@ -79,12 +94,51 @@ impl IndexKey {
 }
 
 impl Index {
+    /// Whether a row has an entry for each of its terms, rather than one for its key. Such an index is never unique.
+    pub fn is_inverted(&self) -> bool {
+        let is_of_text = |key: &IndexKey| {
+            matches!(
+                key.operator_class.as_deref(),
+                Some("tsvector_ops" | "gist_trgm_ops")
+            )
+        };
+        self.method == "gin" || self.method == "gist" && self.keys.iter().any(is_of_text)
+    }
+
+    fn admits(&self, row: &[Value]) -> bool {
+        self.predicate.as_ref().is_none_or(|predicate| {
+            evaluate(&predicate.bound, row, &NoSession).is_ok_and(|it| it.is_true())
+        })
+    }
+
+    /// Visits all of a row's keys in order, each in `buffer`, for an index of either kind.
+    pub(crate) fn for_each_key(
+        &self,
+        row: &[Value],
+        buffer: &mut Vec<u8>,
+        mut visit: impl FnMut(&mut Vec<u8>),
+    ) {
+        if !self.is_inverted() {
+            if self.key(row, buffer) != Membership::Absent {
+                visit(buffer);
+            }
+        } else if self.admits(row) {
+            for (place, part) in self.keys.iter().enumerate() {
+                for term in part
+                    .term_class()
+                    .terms(&part.value(row).unwrap_or_default())
+                {
+                    write_term_key(self.oid, place, &term, buffer);
+                    visit(buffer);
+                }
+            }
+        }
+    }
+
     /// Replaces `out` with a row's key, which lacks only the row id. A merge cannot fail, so an expression that does
     /// counts as NULL.
     pub(crate) fn key(&self, row: &[Value], out: &mut Vec<u8>) -> Membership {
-        if self.predicate.as_ref().is_some_and(|predicate| {
-            !evaluate(&predicate.bound, row, &NoSession).is_ok_and(|it| it.is_true())
-        }) {
+        if !self.admits(row) {
             return Membership::Absent;
         }
         out.clear();

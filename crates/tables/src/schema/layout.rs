@@ -174,10 +174,18 @@ impl IndexLayout {
         let mut inputs: Vec<_> = expressions.iter().flat_map(Expr::columns).collect();
         inputs.sort_unstable();
         inputs.dedup();
-        let parts: Vec<_> = expressions
+        let mut parts: Vec<_> = expressions
             .iter()
             .map(|expression| signature(expression, columns))
             .collect();
+        if index.is_inverted() {
+            parts.extend(
+                index
+                    .keys
+                    .iter()
+                    .map(|key| stable_hash(&(key.term_class() as u8))),
+            );
+        }
         let orders: Vec<_> = index.keys.iter().map(|key| key.order()).collect();
         Self {
             inputs,

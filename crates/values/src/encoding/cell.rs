@@ -168,7 +168,8 @@ pub fn decode(bytes: &[u8], ty: &Type) -> Result<Value> {
             cast::fit_integer(Some(number), ty)
         }
         (View::Bytes(tag::TEXT, text), oid::TEXT | oid::VARCHAR)
-            if ty.max_length().is_none_or(|most| text.len() <= most) =>
+            if ty.max_length().is_none_or(|most| text.len() <= most)
+                && ty.collation().is_none() =>
         {
             crate::validate_utf8(text)
                 .map(Value::text)
@@ -296,7 +297,8 @@ fn represents(value: &Value, ty: &Type) -> bool {
     match (value, ty.oid()) {
         (
             Value::Text(_),
-            TEXT | VARCHAR | CHAR | JSON | JSONPATH | PG_NODE_TREE | ACLITEM | REFCURSOR,
+            TEXT | VARCHAR | CHAR | JSON | JSONPATH | PG_NODE_TREE | ACLITEM | REFCURSOR | TSVECTOR
+            | TSQUERY,
         ) => true,
         (Value::Text(bits), BIT | VARBIT) => bits.bytes().all(|bit| bit == b'0' || bit == b'1'),
         (Value::Int(_), XID | XID8 | CID | TID | PG_LSN) => true,

@@ -276,7 +276,7 @@ fn write_array(array: &Array, out: &mut Vec<u8>) {
     );
 }
 
-fn write_json(json: &Json, out: &mut Vec<u8>) {
+pub(crate) fn write_json(json: &Json, out: &mut Vec<u8>) {
     out.push(json.rank());
     match json {
         Json::Null => {}

@@ -14,6 +14,7 @@ use crate::datetime::{
     DAY, checked_date, checked_timestamp, is_finite, is_finite_date, out_of_range,
 };
 use crate::range::End;
+use crate::text_search::{Query, Vector};
 use crate::{
     Array, Context, Dimension, Inet, Interval, Numeric, Range, Result, TimeTz, Type, Value, bail,
     cast, error, oid,
@@ -64,6 +65,8 @@ impl Value {
                 oid::CHAR => out.push(cast::byte_of(text)),
                 oid::BIT | oid::VARBIT => write_bits(text, out),
                 oid::JSONPATH => out.extend([JSONB_VERSION].into_iter().chain(text.bytes())),
+                oid::TSVECTOR => Vector::parse(text)?.write_binary(out),
+                oid::TSQUERY => Query::parse(text)?.write_binary(out),
                 oid::ACLITEM => bail!(
                     UNDEFINED_FUNCTION,
                     "no binary output function available for type {ty}"
@@ -217,6 +220,8 @@ fn read(reader: &mut Reader, ty: &Type, context: &dyn Context) -> Result<Value> 
             months: reader.i32()?,
         }
         .into(),
+        oid::TSVECTOR => Vector::read_binary(reader)?.to_value()?,
+        oid::TSQUERY => Query::read_binary(reader)?.to_value()?,
         oid::JSONB | oid::JSONPATH => match reader.array()? {
             [JSONB_VERSION] => Value::parse(validate_utf8(reader.rest())?, ty, context)?,
             [version] => bail!(INTERNAL_ERROR, "unsupported jsonb version number {version}"),

@@ -5,6 +5,7 @@ use std::str::FromStr;
 
 use super::{compound, invalid_syntax, is_space, trim};
 use crate::datetime::{parse_date, parse_time, parse_timestamp};
+use crate::text_search::{Query, Vector};
 use crate::{
     Context, Definition, Error, Inet, Interval, IntervalStyle, Json, Result, Type, Value, bail,
     cast, error, json, oid,
@@ -79,6 +80,8 @@ impl Value {
             }
             oid::JSON => json::validate(text).map(|()| text.into())?,
             oid::JSONPATH => text.parse::<json::Path>()?.to_string().into(),
+            oid::TSVECTOR => Vector::parse(text)?.to_value()?,
+            oid::TSQUERY => Query::parse(text)?.to_value()?,
             oid::JSONB => Json::parse(text, context)?.into(),
             oid::INET | oid::CIDR => Inet::parse(text, ty.is(&Type::CIDR))?.into(),
             oid::MACADDR => parse_mac_address(text)

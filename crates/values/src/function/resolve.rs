@@ -210,7 +210,7 @@ fn prefer_for_unknowns(candidates: &mut Vec<Candidate>, actual: &[Type]) {
 
 /// Whether the function is one of PostgreSQL's that belongs to a feature that we lack.
 fn is_missing(name: &str) -> bool {
-    let patterns = "*tsvector *tsquery ts_* tsvector_* setweight xml* *_to_xml xpath* *multirange range_agg \
+    let patterns = "xml* *_to_xml xpath* *multirange range_agg \
         range_intersect_agg lo_* point lseg box circle polygon to_ascii";
     patterns
         .split_whitespace()
@@ -282,11 +282,15 @@ fn is_missing_overload(name: &str, arguments: &Arguments) -> bool {
                 | "%%",
             _
         ) | ("#<#" | "#<=#" | "#>#" | "#>=#", ["hstore", _])
-            | ("@@", ["text" | "varchar", "text" | "varchar" | "unknown"])
             | ("&" | "|", ["macaddr", "macaddr"])
             | ("~" | "trunc", ["macaddr"])
             | ("+" | "-", ["pg_lsn", "numeric"])
             | ("-", ["pg_lsn", "pg_lsn"])
+            | (
+                "ts_headline",
+                ["json" | "jsonb", "tsquery" | "unknown", ..]
+                    | ["regconfig" | "unknown", "json" | "jsonb", ..]
+            )
             | ("age", ["xid"])
             | ("min" | "max", ["xid8"])
             | ("hstore", ["_text"])

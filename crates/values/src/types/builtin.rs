@@ -102,7 +102,10 @@ builtin_types! {
     UUID 2950 2951 "uuid" "uuid" 16 User;
     PG_LSN 3220 3221 "pg_lsn" "pg_lsn" 8 User;
     ANYENUM 3500 0 "anyenum" "anyenum" 4 Pseudo;
+    TSVECTOR 3614 3643 "tsvector" "tsvector" -1 User;
+    TSQUERY 3615 3645 "tsquery" "tsquery" -1 User;
     REGCONFIG 3734 3735 "regconfig" "regconfig" 4 Numeric;
+    REGDICTIONARY 3769 3770 "regdictionary" "regdictionary" 4 Numeric;
     JSONB 3802 3807 "jsonb" "jsonb" -1 User;
     ANYRANGE 3831 0 "anyrange" "anyrange" -1 Pseudo;
     INT4RANGE 3904 3905 "int4range" "int4range" -1 Range;

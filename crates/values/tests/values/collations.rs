@@ -75,7 +75,7 @@ fn sort_keys_and_cases_are_those_of_every_release() {
     ];
     assert_eq!(
         digests,
-        ["adcdc03b865202fe", "eb8f5eb91525db8d", "98dada83d6bed069"]
+        ["e7b228d26a85c95c", "ef1ab3cdad94b019", "6f80ab0b9a89ed0f"]
     );
 }
 

@@ -51,6 +51,9 @@ const KNOWN_DIFFERENCES: &[&str] = &[
     "array_agg & NULL::",
     "NULL @> ",
     ")::hstore",
+    // These are ordered as their texts are, and have Unicode's letters and cases even where PostgreSQL has C's.
+    "::tsvector|::tsquery &  < | <= | > | >= ",
+    "show_trgm|similarity|% |%>|<-> & é|ö",
     // Refused as unsupported.
     "::citext|(NULL, NULL, NULL & \"regexp_|\"replace|\"split_part|\"strpos|\"translate",
     // PostgreSQL finds a literal ambiguous because of overloads that we lack, or shows its own cast functions.
@@ -101,7 +104,14 @@ impl Oracle {
             ..Settings::default()
         };
         let mut client = server.connect().unwrap();
-        for extension in ["citext", "hstore", "pgcrypto", "uuid-ossp"] {
+        for extension in [
+            "citext",
+            "hstore",
+            "pg_trgm",
+            "pgcrypto",
+            "unaccent",
+            "uuid-ossp",
+        ] {
             client
                 .batch_execute(&format!("CREATE EXTENSION \"{extension}\""))
                 .unwrap();

@@ -82,6 +82,8 @@ pub fn texts(ty: &Type) -> Vec<&'static str> {
             )
         }
         oid::HSTORE => r#"; a=>1; "b c"=>"d\"", a=>NULL, ab=>b"#,
+        oid::TSVECTOR => "; a b; a:1A,3 b:2 'it''s':4C abc:200; a:; 'a",
+        oid::TSQUERY => "; a; a & b; !a | b:B; a:* <-> !(b <2> a); a &",
         oid::CITEXT => "; a; A; Hello wOrld; é",
         oid::MACADDR => "08:00:2b:01:02:03; 0800.2b01.0204; 08:00",
         oid::BIT | oid::VARBIT => "; 1; 0101; 1100; x1F; 101010101; 2",

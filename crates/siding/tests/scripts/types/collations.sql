@@ -43,7 +43,11 @@ SELECT name FROM signals WHERE name > 'a' COLLATE "C" ORDER BY 1;
 > Örebro
 > s2
 SELECT name FROM signals WHERE name LIKE 'S%' OR name = ANY ('{Zug}'::text[]) OR name = 'Oslo'::char(6) ORDER BY 1;
-> ERROR 42P22
+> name varchar
+> Oslo
+> S2
+> S10
+> Zug
 SELECT count(*) FROM signals a JOIN signals b ON a.name = b.plain WHERE a.plain IN (SELECT name FROM signals);
 > count int8
 > 6
@@ -150,11 +154,10 @@ CREATE TABLE labels (label label, tags text[] COLLATE caseless, code text CHECK 
 INSERT INTO labels VALUES ('A9', '{Red}', '10');
 > INSERT 0 1
 INSERT INTO labels VALUES ('A11');
-> INSERT 0 1
+> ERROR 23514
 SELECT label, tags @> '{RED}' AS has, 'red' = ANY (tags) AS any, tags[1] = 'rED' AS first FROM labels;
 > label text | has bool | any bool | first bool
 > A9 | t | t | t
-> A11 | NULL | NULL | NULL
 CREATE VIEW listed AS SELECT plain COLLATE by_number AS name FROM signals;
 > CREATE VIEW
 CREATE TABLE copied AS TABLE listed;

@@ -17,7 +17,7 @@ use crate::derive::lost_updates::repeats;
 use crate::errors::vanished;
 use crate::read::writes::Tick;
 use crate::schema::catalog::{ConstraintKind, Oid, ScopeRule, Table};
-use crate::schema::keys::{self, Membership};
+use crate::schema::keys;
 use crate::schema::large::{self, ByteUse, is_unreadable};
 use crate::schema::row_version::{RowChanges, RowVersion, push_change, read_changes};
 use crate::schema::scopes;
@@ -549,9 +549,9 @@ impl Transaction {
         );
         for values in change.old.into_iter().chain(change.new) {
             for index in &change.table.indexes {
-                if index.key(values, &mut key) != Membership::Absent {
-                    footprint.write(change.table.oid, Some(&key));
-                }
+                index.for_each_key(values, &mut key, |key| {
+                    footprint.write(change.table.oid, Some(key))
+                });
             }
         }
         Ok(())
