@@ -9,6 +9,7 @@ pub(crate) mod parentage;
 pub(crate) mod sample;
 pub(crate) mod scan;
 pub(crate) mod serializable;
+pub(crate) mod set_aside;
 pub(crate) mod snapshot;
 mod version_file;
 pub(crate) mod writes;

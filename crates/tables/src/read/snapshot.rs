@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
-use siding_store::{RowId, RowKey, Store, TableId};
+use siding_store::{CellValue, ColumnId, RowId, RowKey, Store, TableId};
 use siding_values::{Result, Value};
 
 use super::doubts::is_in_doubt;
@@ -146,8 +146,9 @@ impl Snapshot {
     /// How many rows a table has, if that is known without reading them.
     pub fn count(&self, table: &Table) -> Option<u64> {
         self.remember(table, None);
-        // A materialized view may store rows that it does not show.
-        if self.log(table).is_some() || table.materialized.is_some() || !self.fits(table) {
+        let may_hide_rows =
+            table.materialized.is_some() || table.is_local() || table.set_aside_key().is_some();
+        if self.log(table).is_some() || may_hide_rows || !self.fits(table) {
             return None;
         }
         if is_in_doubt(&self.stored, table.oid) {
@@ -271,7 +272,7 @@ impl Snapshot {
     }
 
     /// Whether this version of a table can read the stored rows. It cannot if a merge has dropped the
-    /// table or a column since, or changed a column's type.
+    /// table or a column since, changed a column's type, made one a sum, or made the table local.
     pub(crate) fn fits(&self, table: &Table) -> bool {
         self.fits_columns(table, 0..table.columns.len())
     }
@@ -289,8 +290,9 @@ impl Snapshot {
         };
         let fits = |column: &Column| match stored.position_of(column.oid) {
             Some(position) => {
-                let history = &stored.columns[position].storage.history;
-                column.storage.history.includes(history)
+                let stored = &stored.columns[position];
+                column.storage.history.includes(&stored.storage.history)
+                    && (column.has_been_sum() || !stored.has_been_sum())
             }
             None => !is_dropped(column.oid),
         };
@@ -299,7 +301,8 @@ impl Snapshot {
             let mut inputs = column.generated.iter().flat_map(|it| it.bound.columns());
             fits(column) && inputs.all(|input| fits(&table.columns[input]))
         };
-        std::ptr::eq(&**stored, table) || positions.into_iter().all(reads_rightly)
+        let has_its_rows = table.is_local() || !stored.is_local();
+        std::ptr::eq(&**stored, table) || (has_its_rows && positions.into_iter().all(reads_rightly))
     }
 
     /// The positions of the columns that may hold a label which this version of a table does not know.
@@ -365,7 +368,7 @@ impl Snapshot {
     pub(crate) fn version(&self, table: &Table, row: RowId) -> Result<Option<RowVersion>> {
         match self.own_write(table, row) {
             Some(write) => (!write.deleted).then(|| write.version()).transpose(),
-            None if !self.has_stored_rows(table) => Ok(None),
+            None if !self.has_stored_rows(table) || !table.admits(row) => Ok(None),
             None => self
                 .stored
                 .with_row(table.key(row), |record| RowVersion::stored(record.0.into()))
@@ -453,16 +456,21 @@ impl Snapshot {
 
 /// The entries that a transaction has dismissed, and when.
 #[derive(Default)]
-pub(crate) struct DismissedUpdates(pub BTreeMap<(RowKey, EntryId), Tick>);
+pub(crate) struct DismissedUpdates {
+    pub entries: BTreeMap<(RowKey, EntryId), Tick>,
+    /// For those that are additions to sums: the cells to write, which have the amounts that were shown.
+    pub additions: Vec<(Tick, RowKey, ColumnId, CellValue)>,
+}
 
 impl DismissedUpdates {
     /// Whether a statement at `tick` sees the entry as dismissed.
     pub fn has(&self, entry: (RowKey, EntryId), tick: Tick) -> bool {
-        self.0.get(&entry).is_some_and(|at| *at < tick)
+        self.entries.get(&entry).is_some_and(|at| *at < tick)
     }
 
     /// Forgets all from `tick` on.
     pub(crate) fn roll_back(&mut self, tick: Tick) {
-        self.0.retain(|_, at| *at < tick);
+        self.entries.retain(|_, at| *at < tick);
+        self.additions.retain(|(at, ..)| *at < tick);
     }
 }

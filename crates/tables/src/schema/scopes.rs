@@ -14,7 +14,7 @@ pub(crate) const DEPTH_MAX: usize = 32;
 /// The columns whose values decide a row's scope.
 pub fn deciding_columns(table: &Table) -> &[usize] {
     match &table.scope {
-        ScopeRule::Global | ScopeRule::Depots => &[],
+        ScopeRule::Global | ScopeRule::Depots | ScopeRule::Local => &[],
         ScopeRule::Column(position) => std::slice::from_ref(position),
         ScopeRule::Parent(_) => table
             .scope_key
@@ -104,6 +104,7 @@ pub(crate) fn is_misplaced(row: &mut LazyRow) -> bool {
     match table.scope {
         ScopeRule::Global => location != Location::GLOBAL,
         ScopeRule::Depots => location.scope != ScopeId::DEPOTS,
+        ScopeRule::Local => false,
         ScopeRule::Column(position) => {
             let value = &row.with(&[position])[position];
             !value.is_null()

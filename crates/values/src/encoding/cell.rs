@@ -60,7 +60,7 @@ pub(crate) mod tag {
     pub const RANGE: u8 = 17;
     /// A text with the rules of its collation, in spilt rows and in constants. A stored one is a plain [`TEXT`].
     pub const WHOLE_COLLATED: u8 = 18;
-    // 26 starts the digest of a repeated value, and 27 and 28 start the store's references to large values.
+    // 25 starts the parts of a sum, 26 the digest of a repeated value, and 27 and 28 the store's references to large values.
     pub const CONVERTED: u8 = 29;
     /// These two carry their types, and are found only in spilt rows and in constants.
     pub const WHOLE_ENUM: u8 = 30;

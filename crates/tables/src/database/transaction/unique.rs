@@ -13,6 +13,7 @@ use super::rows::Change;
 use crate::database::locks::{Mode, Subject, Wait};
 use crate::errors::{concurrent, vanished};
 use crate::read::serializable;
+use crate::read::set_aside::Duplicates;
 use crate::read::snapshot::Snapshot;
 use crate::schema::catalog::{Deferral, Index, Oid, Table};
 use crate::schema::keys::Membership;
@@ -167,11 +168,7 @@ impl Transaction {
                 self.acquire(Subject::Key(index.oid, key), Mode::CLAIM, Wait::Block)?;
             }
             let latest = self.latest();
-            let mut rows = latest.rows_with_key(table, index.oid, key)?;
-            let Some(other) = rows
-                .find(|row| row.as_ref().ok() != except.as_ref() || row.is_err())
-                .transpose()?
-            else {
+            let Some(other) = self.holder_of_key(&latest, table, (index, key), except)? else {
                 return Ok(None);
             };
             // The row's writer may want the key again, so it is not held while waiting.
@@ -184,6 +181,29 @@ impl Transaction {
                 return Ok(Some(other));
             }
         }
+    }
+
+    /// A row that has the key, and that queries see.
+    fn holder_of_key(
+        &self,
+        latest: &Snapshot,
+        table: &Arc<Table>,
+        (index, key): (&Index, &[u8]),
+        except: Option<RowId>,
+    ) -> Result<Option<RowId>> {
+        let mut duplicates = Duplicates::new(latest, table);
+        for row in latest.rows_with_key(table, index.oid, key)? {
+            let row = row?;
+            if let Some(duplicates) = &mut duplicates
+                && duplicates.is_set_aside(row)?
+            {
+                // Other nodes will list the two, so this one must too.
+                self.state.lock().keeps_notes = true;
+            } else if Some(row) != except {
+                return Ok(Some(row));
+            }
+        }
+        Ok(None)
     }
 }
 
