@@ -114,7 +114,7 @@ fn visit_operands<'a>(expr: &'a Expr, visit: &mut dyn FnMut(&'a Expr)) {
 }
 
 /// The COLLATE clause that an expression plainly carries.
-fn explicit(expr: &Expr) -> Option<&str> {
+pub fn explicit(expr: &Expr) -> Option<&str> {
     match expr {
         Expr::Collate { collation, .. } => Some(&collation.name),
         Expr::Operator {

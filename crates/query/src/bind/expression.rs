@@ -374,13 +374,16 @@ impl Binder<'_> {
             ast::Expr::Literal(_, position) => (self.expression(operand)?, *position),
             _ => (self.expression(operand)?, target.name.position),
         };
+        // The operand's collation outlives the cast, unless that is to a domain with one of its own.
+        let collation = ty.collation().or(operand.ty.collation()).cloned();
         let ty = match ty.definition() {
-            None => ty.with_collation(operand.ty.collation()),
+            None => ty.with_collation(collation.as_ref()),
             Some(_) => ty,
         };
-        operand
+        let cast = operand
             .coerce(&ty, Coercion::Explicit, self)
-            .map_err(at(position))
+            .map_err(at(position))?;
+        Ok(cast.collate(collation.as_ref(), false))
     }
 
     /// `ARRAY[...]` as the text of an `oidvector` or an `int2vector`, which refuses a NULL when it is read.

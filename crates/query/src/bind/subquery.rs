@@ -112,6 +112,10 @@ impl Binder<'_> {
         quantifier: Option<Quantifier>,
         query: &ast::Query,
     ) -> Result<Expr> {
+        let written = match left {
+            ast::Expr::Row(items) => items,
+            _ => std::slice::from_ref(left),
+        };
         let mut left = match left {
             ast::Expr::Row(items) => self.row_items(items)?,
             _ => vec![self.expression(left)?],
@@ -122,6 +126,11 @@ impl Binder<'_> {
             .into_iter()
             .map(|column| column.expr)
             .collect();
+        for (written, right) in written.iter().zip(&mut right) {
+            if super::collation::explicit(written).is_some() {
+                *right = right.clone().collate(None, false);
+            }
+        }
         if left.len() != right.len() {
             bail!(
                 SYNTAX_ERROR,

@@ -81,7 +81,7 @@ impl Readable {
             oid::TIMESTAMPTZ => Self::Integer(Value::TimestampTz),
             oid::DATE => Self::Integer(|days| Value::Date(days as i32)),
             oid::BOOL => Self::Integer(|truth| Value::Bool(truth != 0)),
-            oid::TEXT | oid::VARCHAR => Self::Text,
+            oid::TEXT | oid::VARCHAR if ty.collation().is_none() => Self::Text,
             oid::UUID => Self::Uuid,
             _ => return None,
         })

@@ -52,6 +52,7 @@ impl Value {
             }
             (Self::Padded(left), Self::Padded(right))
             | (Self::Caseless(left), Self::Caseless(right)) => left == right,
+            (Self::Collated(left), Self::Collated(right)) => left.text == right.text,
             (Self::Interval(left), Self::Interval(right)) => {
                 (left.months, left.days, left.micros) == (right.months, right.days, right.micros)
             }

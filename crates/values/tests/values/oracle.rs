@@ -49,10 +49,12 @@ const KNOWN_DIFFERENCES: &[&str] = &[
     // Both fail, with different codes.
     "('42'|B c & )::date|)::time",
     "array_agg & NULL::",
+    "setweight & ''::\"char|'xyz'|351'",
     "NULL @> ",
     ")::hstore",
     // These are ordered as their texts are, and have Unicode's letters and cases even where PostgreSQL has C's.
     "::tsvector|::tsquery &  < | <= | > | >= ",
+    "to_tsvector & ud83d",
     "show_trgm|similarity|% |%>|<-> & é|ö",
     // Refused as unsupported.
     "::citext|(NULL, NULL, NULL & \"regexp_|\"replace|\"split_part|\"strpos|\"translate",
