@@ -18,3 +18,9 @@ Comparisons go through the sort key too, though ICU4X has a quicker function for
 
 ICU4X says that stored sort keys may change with any version. Ours are derived, so an upgrade could make them again. But rows that are unique today could become equal,
 so the version is exact, and a test holds a digest of the keys and cases of the first 196,607 code points, and of the first 8,191 under each predefined locale.
+
+## What went wrong
+
+The guess was that only casts and decoding would have to know. Four shortcuts took any `text` for a plain one: the early return when a type has no modifier, the decoding of a cell,
+the reading of a column from an index's key, and the test of whether an UPDATE changes a value. The last dropped a change from `Asa` to `ASA` under a caseless collation.
+A script that is compared with PostgreSQL found all four. The digest was first recorded while no value had a collation, so its test now asserts that one has.

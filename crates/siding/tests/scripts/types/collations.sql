@@ -127,6 +127,8 @@ SELECT plain FROM signals WHERE plain = 's2' COLLATE caseless ORDER BY 1;
 > S2
 > s2
 SELECT count(*) FROM shifts WHERE crew COLLATE "C" IN (SELECT name FROM crews);
+> count int8
+> 0
 SELECT name LIKE 'a%' FROM crews;
 > ERROR 0A000
 UPDATE crews SET name = 'ASA' WHERE name = 'asa';
