@@ -24,3 +24,4 @@ so the version is exact, and a test holds a digest of the keys and cases of the 
 The guess was that only casts and decoding would have to know. Four shortcuts took any `text` for a plain one: the early return when a type has no modifier, the decoding of a cell,
 the reading of a column from an index's key, and the test of whether an UPDATE changes a value. The last dropped a change from `Asa` to `ASA` under a caseless collation.
 A script that is compared with PostgreSQL found all four. The digest was first recorded while no value had a collation, so its test now asserts that one has.
+Trying other features beside collations found a fifth: two large texts with different hashes were taken to be unequal.

@@ -204,6 +204,8 @@ fn check_not_rounded(row: &[Value], returned: &Value) -> Result<()> {
             && !given.is_lazy()
             && given.as_record().is_none()
             && given != made
+// The two may differ only in their collations.
+ && (given.as_str().is_none() || given.as_str() != made.as_str())
         {
             let detail = format!(
                 "A value does not fit the type {} of column \"{}\".",

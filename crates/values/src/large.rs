@@ -212,7 +212,9 @@ impl Value {
                     return Ok(true);
                 }
                 // Values of other types can be equal and be written differently, as 1.0 and 1.00 are.
-                if (other.is_null() && !large.may_be_null()) || large.octet_length().is_some() {
+                if (other.is_null() && !large.may_be_null())
+                    || (large.octet_length().is_some() && large.data_type.is_deterministic())
+                {
                     return Ok(false);
                 }
                 Ok(large.load(context)? == other.load(context)?)

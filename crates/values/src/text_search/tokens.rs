@@ -53,6 +53,8 @@ pub(super) struct Tokens<'a> {
     parts: VecDeque<Token<'a>>,
     /// Inside a `script` or a `style`, only tags count.
     is_in_code: bool,
+    /// How many bytes follow the last `-->`. It saves searching them again for each `<!--`.
+    after_comments: usize,
 }
 
 type Found<'a> = Option<(Kind, &'a str)>;
@@ -66,6 +68,7 @@ impl<'a> Iterator for Tokens<'a> {
         }
         let (all, first) = (self.rest, self.rest.chars().next()?);
         let found = match first {
+            '<' if all.starts_with("<!--") && all.len() <= self.after_comments => None,
             '<' => tag(all).map(|rest| (Kind::Tag, rest)),
             _ if self.is_in_code => None,
             '&' => entity(all).map(|rest| (Kind::Markup, rest)),
@@ -99,6 +102,7 @@ impl<'a> Tokens<'a> {
             rest: text,
             parts: VecDeque::new(),
             is_in_code: false,
+            after_comments: text.len() - text.rfind("-->").unwrap_or(0),
         }
     }
 
@@ -341,15 +345,10 @@ fn entity(text: &str) -> Option<&str> {
 }
 
 fn tag(text: &str) -> Option<&str> {
-    /// Each `<` looks this far for its end, at most.
-    const TAG_BYTES_MAX: usize = 1 << 20;
-
-    let window = &text[..text.floor_char_boundary(TAG_BYTES_MAX)];
-    let length = match window.strip_prefix("<!--") {
-        Some(comment) => "<!---->".len() + memchr::memmem::find(comment.as_bytes(), b"-->")?,
-        None => before(window, element(&window[1..])?).len(),
-    };
-    Some(&text[length..])
+    match text.strip_prefix("<!--") {
+        Some(comment) => Some(comment.split_once("-->")?.1),
+        None => element(&text[1..]),
+    }
 }
 
 /// A tag that is no comment, after its `<`.

@@ -141,6 +141,11 @@ SELECT * FROM crews, shifts;
 > name text | visits int4 | crew text | signal text
 > ASA | 0 | asa | Zug 2
 
+CREATE TABLE reports (title varchar(9) COLLATE caseless, body text COLLATE caseless);
+INSERT INTO reports SELECT 'long', string_agg(md5(n::text), '') FROM generate_series(1, 20000) n;
+CREATE FUNCTION made_up() RETURNS SETOF reports LANGUAGE plpgsql AS $$ BEGIN RETURN QUERY SELECT 'LONG'::varchar(9), ''; END $$;
+SELECT r.body = upper(r.body) AS same FROM reports r JOIN made_up() m USING (title);
+
 -- An index, a domain, a check and a view can have their own.
 CREATE UNIQUE INDEX ON signals (plain COLLATE caseless);
 > ERROR 23505
@@ -197,7 +202,7 @@ SELECT name FROM signals WHERE name > 'p' ORDER BY name;
 > Örebro
 DROP COLLATION caseless;
 > ERROR 2BP01
-DROP TABLE shifts, crews, labels;
+DROP FUNCTION made_up; DROP TABLE shifts, crews, labels, reports;
 > DROP TABLE
 DROP COLLATION caseless;
 > DROP COLLATION
