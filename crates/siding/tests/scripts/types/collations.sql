@@ -142,9 +142,14 @@ SELECT * FROM crews, shifts;
 > ASA | 0 | asa | Zug 2
 
 CREATE TABLE reports (title varchar(9) COLLATE caseless, body text COLLATE caseless);
+> CREATE TABLE
 INSERT INTO reports SELECT 'long', string_agg(md5(n::text), '') FROM generate_series(1, 20000) n;
+> INSERT 0 1
 CREATE FUNCTION made_up() RETURNS SETOF reports LANGUAGE plpgsql AS $$ BEGIN RETURN QUERY SELECT 'LONG'::varchar(9), ''; END $$;
+> CREATE FUNCTION
 SELECT r.body = upper(r.body) AS same FROM reports r JOIN made_up() m USING (title);
+> same bool
+> t
 
 -- An index, a domain, a check and a view can have their own.
 CREATE UNIQUE INDEX ON signals (plain COLLATE caseless);
@@ -203,6 +208,7 @@ SELECT name FROM signals WHERE name > 'p' ORDER BY name;
 DROP COLLATION caseless;
 > ERROR 2BP01
 DROP FUNCTION made_up; DROP TABLE shifts, crews, labels, reports;
+> DROP FUNCTION
 > DROP TABLE
 DROP COLLATION caseless;
 > DROP COLLATION

@@ -15,6 +15,8 @@ SELECT to_tsvector('english', '{"a": "loose bolts", "b": [1, "rails"]}'::jsonb),
 > to_tsvector tsvector | jsonb_to_tsvector tsvector
 > 'bolt':2 'loos':1 'rail':4 | '12':3 'depth':1
 SELECT to_tsvector('rail <!-- hidden --> bolt <!-- open');
+> to_tsvector tsvector
+> 'bolt':2 'open':3 'rail':1
 SELECT to_tsvector('klingon', 'x');
 > ERROR 42704
 SELECT to_tsquery('cracks <-> in <-> the <-> rails:* & !a'), plainto_tsquery('the loose bolts'), phraseto_tsquery('ends of rails'), websearch_to_tsquery('"loose bolt" -weld or cracks');
