@@ -42,5 +42,5 @@ By the sizes of its types, an updated row took about 400 bytes: a copy of its do
 - Reading the document again at the commit would not give the version that the statement saw, if a merge has come between. Not built.
 - Built: the documents and changes go to a file, the log's entry has 40 bytes, and a lock that nobody else has asked for has 17 in the table and 9 in its transaction.
 
-The node's peak fell from 2,224 MB to 979 MB, in runs of 51 and 46 s. That was before the last 7 bytes were taken off a lock. The parts were not measured one by one.
+The node's peak fell from 2,224 MB to 979 MB, in runs of 51 and 46 s. With 7 more bytes taken off a lock, a later run of 57 s peaked at 915 MB. The other parts were not measured one by one.
 Memory still grows with the rows, and inserts stay in memory.
