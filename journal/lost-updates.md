@@ -36,6 +36,7 @@ Those are two commits, or a tablet's rows would depend on that scope. A restored
 - A peer could not fetch a large value that only a losing cell referred to.
 - Values were listed although they had been ended: [of collected rows](bugs/sync-321-a-collected-row-lists-ended-values.md), [beside a transaction that went ahead](bugs/sync-322-a-settled-transaction-without-its-mark.md)
   and [in the archive](bugs/prom-302-archived-entry-outlasts-its-replacement.md), [twice](bugs/prom-304-a-restored-depot-archives-ended-entries.md).
+- A mark was dropped [before an urgent edit's original had come](bugs/prom-311-a-late-backlog-lists-a-replaced-value.md).
 - After a copy, a drop saw a row without its losing cells, and so left its entries.
 
 ## Checks

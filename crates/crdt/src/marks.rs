@@ -188,6 +188,26 @@ pub fn renewed_marks<E>(
     Ok(unheard.into_iter().map(renew).collect())
 }
 
+/// Later forms of the marks of `stored` that `change` would drop, if they `are_needed`. That is asked of each scope that
+/// drops any, with the time up to which it does.
+pub fn marks_to_keep<E>(
+    stored: &Document,
+    change: &Document,
+    mut are_needed: impl FnMut((ScopeId, u64)) -> Result<bool, E>,
+) -> Result<Vec<Cell>, E> {
+    let mut kept = Vec::new();
+    for mark in stored.rivals() {
+        if mark.role() == Some(Role::Mark)
+            && let Some(until) = change.marks_dropped_until(mark.scope)
+            && mark.version.time <= until
+            && are_needed((mark.scope, until.micros))?
+        {
+            kept.push(renewed(mark, stored, change));
+        }
+    }
+    Ok(kept)
+}
+
 /// A form of `mark` that is too late for either document to drop.
 fn renewed(mark: &Cell, stored: &Document, change: &Document) -> Cell {
     let cells = stored.cells().iter().chain(change.cells());

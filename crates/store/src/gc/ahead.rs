@@ -1,11 +1,13 @@
-//! Keeping the tombstones that a transaction may need, which has gone ahead of a backlog that has yet to come.
+//! Keeping the tombstones and marks that a transaction may need, which has gone ahead of a backlog that has yet to come.
 //!
 //! Its edits come again with that backlog, at their own dots. If one was replaced or deleted meanwhile, only its row can
-//! say so. A roll call brings the backlog of each node that answers it, so this matters only if the author was not waited for.
+//! say so. A roll call brings the backlog of each node that answers it, so a tombstone matters only if the author was not waited for.
+//! Marks are dropped with no roll call.
 //!
 //! A mark does not say which node's edit it ends. So all edited rows stay that are old enough for the author to have written.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 
 use siding_crdt::{ColumnId, Document, NodeId, ScopeId, WriterId};
 use siding_disk::Result;
@@ -50,10 +52,32 @@ impl Backlogs {
         Ok(Self(by_author.into_values().max().unwrap_or(0)))
     }
 
-    pub(crate) fn may_need(self, tombstone: &Document) -> bool {
-        let root = tombstone.cell(ColumnId::LOCATION);
+    pub(crate) fn may_need(self, row: &Document) -> bool {
+        let root = row.cell(ColumnId::LOCATION);
         self.0 > 0
             && root.is_none_or(|it| it.version.time.micros <= self.0)
-            && tombstone.all_cells().any(|cell| cell.edit.is_some())
+            && row.all_cells().any(|cell| cell.edit.is_some())
+    }
+}
+
+/// Tells which rows must keep their marks, and reads each scope's heads once for that.
+#[derive(Default)]
+pub(crate) struct NeededMarks(BTreeMap<(ScopeId, u64), Backlogs>);
+
+impl NeededMarks {
+    /// Whether a backlog may need those that `row` has in `scope`, if they are to be dropped up to the time `until`.
+    pub(crate) fn are_in(
+        &mut self,
+        snapshot: &Snapshot,
+        row: &Document,
+        (scope, until): (ScopeId, u64),
+    ) -> Result<bool> {
+        let backlogs = match self.0.entry((scope, until)) {
+            Entry::Occupied(known) => *known.get(),
+            Entry::Vacant(place) => {
+                *place.insert(Backlogs::find(snapshot, scope, |_| false, until)?)
+            }
+        };
+        Ok(backlogs.may_need(row))
     }
 }

@@ -32,6 +32,7 @@ use siding_crdt::{
 };
 use siding_disk::Result;
 
+use crate::gc::ahead::NeededMarks;
 use crate::gc::deaths::{self, DeathRecords};
 use crate::gc::last_writes;
 use crate::keys::{self, Sink};
@@ -653,6 +654,7 @@ pub(crate) struct Sieve<'a> {
     heads: foldhash::HashMap<(ScopeId, WriterId), (Seq, Horizon)>,
     /// What this node has collected itself, once that has been read.
     note: Option<Arc<CollectedPlaces>>,
+    needed_marks: NeededMarks,
 }
 
 impl<'a> Sieve<'a> {
@@ -671,6 +673,7 @@ impl<'a> Sieve<'a> {
             drafted_at: drafted_at.filter(|then| then.sequence() < last_collection),
             heads: Default::default(),
             note: None,
+            needed_marks: NeededMarks::default(),
         }
     }
 
@@ -695,6 +698,10 @@ impl<'a> Sieve<'a> {
             change.join_cell(erasure);
         }
         for mark in marks::renewed_marks(stored, change, |cell| self.is_new(cell))? {
+            change.join_cell(mark);
+        }
+        let are_needed = |drop| self.needed_marks.are_in(self.snapshot, stored, drop);
+        for mark in marks::marks_to_keep(stored, change, are_needed)? {
             change.join_cell(mark);
         }
         displace_overfull(key, change);

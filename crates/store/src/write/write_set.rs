@@ -16,6 +16,7 @@ use siding_crdt::{
 };
 use siding_disk::{Error, Result};
 
+use crate::gc::ahead::NeededMarks;
 use crate::keys::{self, Sink};
 use crate::read::snapshot::Snapshot;
 use crate::size::Size;
@@ -99,6 +100,7 @@ pub struct WriteSet {
     pub(crate) inherited: Vec<Dependency>,
     /// Whether rows were collected before that, while the transaction ran.
     is_thinned: bool,
+    needed_marks: NeededMarks,
     /// `None` once the transaction cannot have one. On a node that holds everything only an urgent one has.
     pub(crate) footprint: Option<Footprint>,
     /// How many have been written.
@@ -136,6 +138,7 @@ impl WriteSet {
             inherited: Vec::new(),
             drafted_at,
             is_thinned,
+            needed_marks: NeededMarks::default(),
         }
     }
 
@@ -204,12 +207,20 @@ impl WriteSet {
         self.add_marks(key, seen, edits, Role::Archived)
     }
 
-    /// Has every node drop the row's marks up to the time `micros`. Only a node that holds everything may.
+    /// Has every node drop the row's marks up to the time `micros`, unless a backlog may need them.
+    /// Only a node that holds everything may.
     pub fn drop_marks(&mut self, key: RowKey, seen: &Document, micros: u64) -> Result<()> {
         let Some(home) = seen.scope() else {
             return Ok(());
         };
-        let dropping = marks::dropping_cell(seen, home, micros.min(self.began - 1));
+        let until = micros.min(self.began - 1);
+        if self
+            .needed_marks
+            .are_in(&self.drafted_at, seen, (home, until))?
+        {
+            return Ok(());
+        }
+        let dropping = marks::dropping_cell(seen, home, until);
         self.add(key, Document::from_cells(vec![dropping]))?;
         // The scopes that the row has left keep their values for good, so those need their marks anew.
         let is_left_behind =

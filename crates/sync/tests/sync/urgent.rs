@@ -437,3 +437,35 @@ fn a_tombstone_that_has_ended_its_value_stays_until_the_backlog_has_come() {
         assert_eq!(tombstones(&fleet), 0);
     }
 }
+
+#[test]
+fn a_backlog_that_comes_after_marks_were_dropped_lists_no_urgent_value_that_was_replaced() {
+    // The second has the copy while the dropper knows nothing of it.
+    for replacer in [DEPOT, OTHER_DEPOT] {
+        let (mut fleet, old) = crew();
+        let key = old[0];
+        let row = |fleet: &Fleet| fleet.store(DEPOT).snapshot().document(key).unwrap();
+        let drop_marks = |fleet: &mut Fleet| {
+            fleet.pass(Duration::from_secs(1));
+            fleet.commit_with(DEPOT, |it, draft| {
+                draft.drop_marks(key, &row(it), u64::MAX).unwrap();
+            });
+        };
+        fleet.urgently(TABLET, |it, draft| it.note(TABLET, draft, key, b"cracked"));
+        fleet.connect(TABLET, replacer);
+        fleet.pass_backlogs();
+        fleet.links.clear();
+        assert_eq!(fleet.note_of(replacer, key).unwrap(), "cracked");
+        fleet.commit_with(replacer, |it, draft| {
+            it.note(replacer, draft, key, b"mended")
+        });
+        drop_marks(&mut fleet);
+        fleet.sync(OTHER_DEPOT, DEPOT);
+        fleet.connect_all();
+        fleet.assert_all_agree_in_the_end();
+        assert!(row(&fleet).unshown_edits().is_empty(), "{:?}", row(&fleet));
+
+        drop_marks(&mut fleet);
+        assert_eq!(row(&fleet).rivals(), []);
+    }
+}
