@@ -19,6 +19,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [What identifies a row](row-identity.md)
 - [Stamps: versions, places and wrong clocks](stamps.md)
 - [Listing the values that lose](lost-updates.md)
+- [Sums, groups, duplicates and local tables](merge-policies.md)
 - [The storage engine](storage-engine.md)
 - [How rows lie on disk: packs](row-layout.md)
 - [Publishing without a stall](publishing.md)
@@ -26,6 +27,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [A row that changes scope](moves.md)
 - [Whole transactions across moves](borders.md)
 - [How rows leave the global scope](closing.md)
+- [Scope rules for schemas that were not made for them](null-scopes.md)
 - [Large values on one node](large-values.md)
 - [Collecting tombstones](collection.md)
 - [A damaged file](damage.md)

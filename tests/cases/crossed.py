@@ -24,6 +24,7 @@ from functools import partial
 from pathlib import Path
 
 import crossed_load as load
+import crossed_policies as policies
 import psycopg
 import record
 import rig
@@ -89,11 +90,11 @@ class Run(record.Faults):
 
     def look_further(self, sql, is_final):
         """More of what a snapshot shows, for its record."""
-        return {}
+        return policies.look(sql)
 
     def set_up(self):
         depot = self.add("depot1", "full", [], None)
-        depot.run(load.SCHEMA)
+        depot.run(load.SCHEMA + policies.SCHEMA)
         with Client(depot) as sql, load.Transaction(self, sql, random.Random(0), "fill").recorded() as t:
             load.fill(t)
         for member in FLEET:
@@ -185,6 +186,7 @@ class Run(record.Faults):
         clients = []
         for node in self.nodes.values():
             clients += [(node, "writer", partial(load.request, self, self.writes), 0.1), (node, "reader", partial(load.snapshot, self), 0.3)]
+            clients.append((node, "adder", partial(load.request, self, policies.WRITES), 0.3))
             if not node.scopes:
                 clients.append((node, "ddl", partial(load.request, self, self.ddl), 1))
         return clients

@@ -2,6 +2,7 @@
 import json
 from collections import Counter, defaultdict
 
+import crossed_policies
 from crossed_load import LATE, PARENTS, TABLES
 from record import holds
 
@@ -36,6 +37,7 @@ class Checker:
         self.errors()
         self.guards()
         self.agreement()
+        crossed_policies.check(self)
         for node in self.nodes:
             self.snapshots(node)
         if "depot1" in self.finals:
@@ -81,7 +83,7 @@ class Checker:
     def errors(self):
         for e in self.of["txn"] + self.of["error"]:
             self.figures[f"state {e.get('state')}"] += "state" in e
-            if not self.is_explained(e):
+            if not self.is_explained(e) and not crossed_policies.is_explained(e.get("kind"), e.get("state"), e.get("error", "")):
                 self.broke("D41", f"{e.get('kind') or e['in']} #{e.get('id')} on {e['node']} got {e['state']}: {e['error']}")
         for e in self.of["exited"] + self.of["hung"] + self.of["restore_failed"]:
             self.broke("D41", f"a node exited, panicked or hung: {e}")

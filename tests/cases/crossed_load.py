@@ -223,7 +223,7 @@ def snapshot(run, sql, rng, is_final=False):
     if is_final or rng.random() < 0.15:
         event["batches"] = sql(BATCHES)
     if is_final:
-        event["listed"] = sql(LOST) + sql(CONFLICTS)
+        event["listed"] = [entry for entry in sql(LOST) if entry[1] != "bins"] + sql(CONFLICTS)  # crossed_policies.py judges those rows.
         event["rules"] = sql("SELECT object, rule, value FROM siding.rules")
         event["turn"] = sql(TURN)[0][0]
         event["history"] = sql("SELECT table_name, operation, old_data, new_data, written_by FROM siding.history WHERE operation <> 'insert' AND has_won")

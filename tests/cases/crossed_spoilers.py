@@ -65,7 +65,19 @@ def agree_late(events):
     first(events, "agreed")["after"] = 61
 
 
+def count_an_addition_twice(events):
+    final(events, "depot1")["bins"][0][1] += 1
+
+
+def mix_a_group(events):
+    final(events, "depot1")["bins"][0][3] = False
+
+
+def send_a_local_row(events):
+    final(events, "depot1")["diarists"].append("tablet1")
+
+
 # With the promise that must then be reported.
 SPOILERS = {tear_a_transaction: "B10", unlist_lost_updates: "D56", list_a_replaced_value: "D56", lose_a_closed_row: "D58", show_a_closed_row_twice: "D58",
             give_a_tablet_the_salaries: "D59", let_a_tablet_write_orders: "D59", leak_a_copy: "D60", empty_a_history: "D57", take_a_turn_twice: "D27",
-            show_a_rollback: "D1", agree_late: "B11"}
+            show_a_rollback: "D1", agree_late: "B11", count_an_addition_twice: "D80", mix_a_group: "D81", send_a_local_row: "D82"}

@@ -20,11 +20,13 @@ mod source;
 mod target;
 
 use anyhow::{Context, Result, ensure};
+use siding_syntax::ast::Statement;
 
 use crate::dump::{Section, Step};
 pub use crate::rehearsal::{Finding, Findings};
 use crate::scopes::Rules;
 use crate::source::{Source, Table};
+pub use crate::target::Advice;
 use crate::target::Target;
 
 /// What to copy where.
@@ -38,6 +40,8 @@ pub struct Options {
     pub scope_parents: Vec<String>,
     /// Whether every other table that must refer to a scoped one takes its scope from that.
     pub scope_children: bool,
+    /// SQL to run once all is copied, such as the suggestions of `siding.advice`.
+    pub rules: String,
     /// How many tables are copied at once.
     pub jobs: usize,
 }
@@ -72,6 +76,7 @@ impl Import {
         let mut after = dump::steps(&source.dump(Section::AfterRows, &tables)?);
         before.extend(after.extract_if(.., |step| rules.need(step)));
         before.extend(rules.steps());
+        after.extend(rules_as_steps(&options.rules).context("the file of rules cannot be used")?);
         let mut findings = rehearsal::rehearse(&mut target, &mut before, &mut after, &mut tables)?;
         findings.add_what_no_dump_has(&source)?;
         findings.add_partitioned(&tables);
@@ -121,6 +126,11 @@ impl Import {
         Ok(rows)
     }
 
+    /// What `siding.advice` says on the node now.
+    pub fn advice(&self) -> Result<Vec<Advice>> {
+        Ok(Target::connect(&self.options.to)?.advice()?)
+    }
+
     fn fill(
         &self,
         target: &mut Target,
@@ -152,4 +162,22 @@ impl Import {
         );
         Ok(rows)
     }
+}
+
+fn rules_as_steps(rules: &str) -> Result<Vec<Step>> {
+    let mut steps = Vec::new();
+    for parsed in siding_syntax::parse(rules)? {
+        let sql = rules[parsed.span].trim();
+        // It would commit the rehearsal.
+        ensure!(
+            !matches!(parsed.statement, Ok(Statement::Transaction(_))),
+            "it may not have {sql}"
+        );
+        steps.push(Step {
+            object: sql.to_owned(),
+            sql: format!("SET LOCAL search_path = public; {sql}"),
+            is_required: true,
+        });
+    }
+    Ok(steps)
 }

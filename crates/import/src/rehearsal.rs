@@ -8,7 +8,7 @@ use serde::Deserialize;
 
 use crate::dump::Step;
 use crate::source::{Source, Table};
-use crate::target::{Failure, Target};
+use crate::target::{Advice, Failure, Target};
 
 static NAME_IS_TAKEN: LazyLock<[SqlState; 4]> = LazyLock::new(|| {
     [
@@ -28,6 +28,8 @@ pub struct Findings {
     pub different: Vec<Finding>,
     /// The scope rules, in words.
     pub scoped: Vec<String>,
+    /// What the node makes of the schema, before there are rows.
+    pub advice: Vec<Advice>,
 }
 
 pub struct Finding {
@@ -78,6 +80,7 @@ pub(crate) fn rehearse(
                 .push(Finding::new(object, "their table is left out"));
         }
     }
+    findings.advice = target.advice()?;
     findings.check_bodies(target, before)?;
     target.run("ROLLBACK")?;
     Ok(findings)

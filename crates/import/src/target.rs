@@ -14,6 +14,13 @@ pub(crate) struct Target {
     warnings: mpsc::Receiver<String>,
 }
 
+/// A row of `siding.advice`.
+pub struct Advice {
+    pub object: String,
+    pub problem: String,
+    pub suggestion: Option<String>,
+}
+
 /// A statement that the node refused, or a lost connection.
 #[derive(Debug, thiserror::Error)]
 #[error("{message}")]
@@ -70,6 +77,20 @@ impl Target {
     /// Those that have come since the last call.
     pub fn warnings(&self) -> impl Iterator<Item = String> {
         self.warnings.try_iter()
+    }
+
+    pub fn advice(&mut self) -> Result<Vec<Advice>, Failure> {
+        let rows = self
+            .client
+            .query("SELECT object, problem, suggestion FROM siding.advice", &[])?;
+        let read = |row: &postgres::Row| {
+            Ok(Advice {
+                object: row.try_get(0)?,
+                problem: row.try_get(1)?,
+                suggestion: row.try_get(2)?,
+            })
+        };
+        rows.iter().map(read).collect()
     }
 
     pub fn has_relation(&mut self, name: &str) -> Result<bool, Failure> {

@@ -1,9 +1,10 @@
 //! `siding import`.
 
+use std::path::PathBuf;
 use std::sync::Mutex;
 
 use anyhow::{Context, Result, ensure};
-use siding_import::{Finding, Import, Stage};
+use siding_import::{Advice, Finding, Import, Stage};
 
 use crate::progress::Progress;
 
@@ -34,6 +35,9 @@ pub struct Options {
     /// Give every other table with a NOT NULL foreign key to a scoped table that table's scope.
     #[arg(long)]
     scope_children: bool,
+    /// SQL to run once all is copied, such as the calls that the advice suggests.
+    #[arg(long, value_name = "FILE")]
+    rules: Option<PathBuf>,
     /// Only say what would be copied, and what could not.
     #[arg(long)]
     dry_run: bool,
@@ -56,6 +60,15 @@ pub fn login(url: &str, variable: &str) -> Result<postgres::Config> {
 
 pub fn run(options: Options) -> Result<()> {
     let to = login(&options.to, "SIDING_PASSWORD").context("--to is not a PostgreSQL URL")?;
+    let read = |path: &PathBuf| {
+        std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+    };
+    let rules = options
+        .rules
+        .as_ref()
+        .map(read)
+        .transpose()?
+        .unwrap_or_default();
     eprintln!("Reading the schema, and trying it on the node...");
     let Options {
         from,
@@ -71,6 +84,7 @@ pub fn run(options: Options) -> Result<()> {
         scope_columns,
         scope_parents,
         scope_children,
+        rules,
         jobs: jobs.into(),
     })?;
     describe(&import);
@@ -79,10 +93,16 @@ pub fn run(options: Options) -> Result<()> {
         "nothing was changed. Alter what Siding cannot take in PostgreSQL, or add --skip-unsupported to go ahead without it"
     );
     if options.dry_run {
+        advise(&import.findings.advice);
         println!("Nothing was changed.");
         return Ok(());
     }
     let rows = copy(&import)?;
+    advise(
+        &import
+            .advice()
+            .context("all was copied, but siding.advice could not be read")?,
+    );
     println!("Imported {} tables with {rows} rows.", import.size().0);
     Ok(())
 }
@@ -110,6 +130,22 @@ fn describe(import: &Import) {
         println!("No table has a scope, so every tablet would hold every row. See --scope.");
     }
     println!("To copy: {tables} tables with about {rows} rows.");
+}
+
+fn advise(advice: &[Advice]) {
+    if advice.is_empty() {
+        return;
+    }
+    println!(
+        "\nAdvice on what may merge or replicate badly. None of it has been applied; see --rules:"
+    );
+    for it in advice {
+        println!("  -- {}: {}", it.object, it.problem);
+        if let Some(suggestion) = &it.suggestion {
+            println!("  {suggestion}");
+        }
+    }
+    println!();
 }
 
 fn copy(import: &Import) -> Result<u64> {

@@ -3,6 +3,7 @@
 //! Setting a rule and dismissing a conflict are part of the caller's transaction. Inviting, revoking and the like
 //! commit at once and by themselves, since they must reach the fleet whatever the session does next.
 
+mod advice;
 mod attachments;
 mod duplicates;
 mod history;
@@ -11,6 +12,7 @@ mod lost_updates;
 mod priority;
 mod relations;
 mod rules;
+mod scopes;
 
 use std::time::Duration;
 
@@ -19,13 +21,12 @@ pub use relations::{open, relation, relations, rows};
 use siding_members::{CopyPolicy, LastFullDepot, Scopes, Terms};
 use siding_store::{Dot, Reached, ScopeId};
 use siding_tables::catalog::{Mode, ScopeRule};
-use siding_tables::{Oid, RowId, Table, TableLock, Wait, from_coded, from_members, from_store};
+use siding_tables::{Oid, RowId, TableLock, Wait, from_coded, from_members, from_store};
 use siding_values::{
     Body, Call, Context, Error, Library, NoSession, Result, Rows, Type, Value, bail, error,
 };
 
 use crate::functions::{runner, void};
-use crate::names::column_position;
 use crate::runner::Runner;
 
 const MOST_INVITES: i64 = siding_members::SLOTS as i64;
@@ -39,6 +40,7 @@ pub fn declare(library: &mut Library) {
     history::declare(library);
     lost_updates::declare(library);
     priority::declare(library);
+    scopes::declare(library);
     let terms = format!(
         "scopes text[] = {ALL_SCOPES}, valid_for interval = 7 days, may_invite bool = false, may_change_schema bool = false"
     );
@@ -84,18 +86,6 @@ pub fn declare(library: &mut Library) {
     command(
         "siding.settle(id text, commit bool) -> bool",
         Body::Scalar(settle),
-    );
-    command(
-        "siding.set_scope_column(table_name regclass, column_name text, freeze bool = false) -> void",
-        Body::Scalar(|call| changing_schema(call, set_scope_column)),
-    );
-    command(
-        "siding.set_scope_parent(table_name regclass, column_name text, freeze bool = false) -> void",
-        Body::Scalar(|call| changing_schema(call, set_scope_parent)),
-    );
-    command(
-        "siding.unset_scope(table_name regclass) -> void",
-        Body::Scalar(|call| changing_schema(call, unset_scope)),
     );
     command(
         "siding.set_replication(table_name regclass, mode text, freeze bool = false) -> void",
@@ -346,71 +336,6 @@ fn settle(call: &Call) -> Result<Value> {
         .map_err(from_network)
 }
 
-/// Gives the table of the first argument the rule that `choose` makes for it.
-fn set_scope(
-    call: &Call,
-    freeze: bool,
-    choose: impl FnOnce(&Table) -> Result<ScopeRule>,
-) -> Result<Value> {
-    let (runner, oid) = (administrator(call)?, call.oid(0));
-    if runner
-        .catalog()
-        .table(oid)
-        .is_none_or(|table| table.is_temporary())
-    {
-        bail!(WRONG_OBJECT_TYPE, "only a permanent table can have a scope");
-    }
-    // Readers and writers are locked out only once the members have been asked who is away.
-    runner
-        .transaction
-        .lock_table(oid, TableLock::ShareUpdateExclusive, Wait::Block)?;
-    let table = runner.table(oid)?;
-    if table.materialized.is_some() {
-        let error = error!(
-            WRONG_OBJECT_TYPE,
-            "\"{}\" is a materialized view, so it cannot have a scope", table.name
-        );
-        return Err(error.with_hint("Give scopes to the tables that it reads. A tablet then sees the result for its own rows."));
-    }
-    let rule = choose(&table)?;
-    runner.transaction.note_schema_attempt();
-    runner.transaction.set_scope_rule(oid, rule, freeze)?;
-    void(tell_if_rule_waits(runner, oid))
-}
-
-fn set_scope_column(call: &Call) -> Result<Value> {
-    set_scope(call, call.bool(2), |table| {
-        column_position(table, call.text(1)).map(ScopeRule::Column)
-    })
-}
-
-fn unset_scope(call: &Call) -> Result<Value> {
-    set_scope(call, false, |table| match table.scope {
-        ScopeRule::Column(_) | ScopeRule::Parent(_) => Ok(ScopeRule::Global),
-        ScopeRule::Global | ScopeRule::Depots | ScopeRule::Local => Ok(table.scope),
-    })
-}
-
-fn set_scope_parent(call: &Call) -> Result<Value> {
-    set_scope(call, call.bool(2), |table| {
-        let position = column_position(table, call.text(1))?;
-        let keys = table
-            .foreign_keys()
-            .filter(|(_, key)| key.columns.contains(&position));
-        let (constraint, _) = keys
-            .min_by_key(|(_, key)| key.columns.len())
-            .ok_or_else(|| {
-                let column = &table.columns[position].name;
-                error!(
-                    INVALID_PARAMETER_VALUE,
-                    "column \"{column}\" of relation \"{}\" is not a foreign key", table.name
-                )
-                .with_hint("Add a foreign key first, or use siding.set_scope_column.")
-            })?;
-        Ok(ScopeRule::Parent(constraint.oid))
-    })
-}
-
 fn set_replication(call: &Call) -> Result<Value> {
     let (runner, oid, name) = (administrator(call)?, call.oid(0), call.text(1));
     let Some(mode) = Mode::named(name) else {
@@ -443,6 +368,9 @@ fn tell_if_rule_waits(runner: &Runner, table: Oid) -> Result<()> {
         return Ok(());
     };
     let condition = match scope.key {
+        Some(key) if key.is_empty() && table.mode() != Some(Mode::Depots) => {
+            "has its parents' primary keys".to_owned()
+        }
         Some(key) if table.mode() != Some(Mode::Depots) => format!("has the foreign key \"{key}\""),
         _ => "has another mode".to_owned(),
     };

@@ -231,3 +231,33 @@ fn the_schema_that_the_clients_are_tested_with_dumps_the_same_after_an_import() 
     };
     assert_eq!(dump(site.depot.url()), dump(site.postgres.url()));
 }
+
+#[test]
+fn advice_is_printed_and_applied_only_from_a_file_of_rules() {
+    let site = Move::start(
+        "CREATE TABLE parts (code text UNIQUE, quantity int NOT NULL); INSERT INTO parts VALUES ('a', 1)",
+    );
+    let suggestion = "SELECT siding.set_merge('public.parts', 'quantity', 'sum');";
+    assert_says(&succeeds(&mut site.import(&["--dry-run"])), suggestion);
+
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let with_rules = |rules: &str| {
+        std::fs::write(&file, rules).unwrap();
+        site.import(&["--rules", file.path().to_str().unwrap()])
+    };
+    for mistake in [
+        "SELECT siding.set_merge('parts', 'code', 'sum')",
+        "COMMIT",
+        "SELEKT",
+    ] {
+        assert!(
+            !with_rules(mistake).output().unwrap().status.success(),
+            "{mistake}"
+        );
+        site.assert_untouched();
+    }
+    let rules = "-- The same part.\nSELECT siding.set_duplicates('parts_code_key', 'set_aside');";
+    assert_says(&succeeds(&mut with_rules(rules)), suggestion);
+    site.depot
+        .expect("SELECT value FROM siding.rules", &["set_aside"]);
+}

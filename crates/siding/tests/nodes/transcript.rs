@@ -27,6 +27,7 @@ macro_rules! transcripts {
 }
 
 transcripts!(
+    advice,
     ambiguous_keys,
     carried_keys,
     checks_that_call,
@@ -37,6 +38,7 @@ transcripts!(
     conversions,
     converted_inputs,
     endless_functions,
+    keyless_parents,
     loose_constraints,
     late_conversions,
     late_rows,
@@ -45,6 +47,7 @@ transcripts!(
     lost_updates,
     migrations,
     no_worse,
+    null_scopes,
     many_conflicts,
     materialized_views,
     queries_over_conflicts,
@@ -89,6 +92,11 @@ fn the_examples_of_the_guide_to_history() {
 #[test]
 fn the_examples_of_the_guide_to_the_feed() {
     run_examples(include_str!("../../../../docs/feed.md"));
+}
+
+#[test]
+fn the_examples_of_the_guide_to_moving_in() {
+    run_examples(include_str!("../../../../docs/moving-in.md"));
 }
 
 fn run_examples(guide: &str) {

@@ -9,17 +9,19 @@
 //! ["scope_parent", column, key]   names the foreign key, for which the rule waits
 //! ["age", n]                      so many rules are later than the table, or than its own rule (see `privacy.rs`)
 //! ```
+//!
+//! The named arguments of a scope call come last, each as its name and its value.
 
 use std::collections::BTreeMap;
 
 use siding_syntax::ast::{Object, RelationKind};
-use siding_tables::catalog::{Mode, NamedScope, ScopeRule};
+use siding_tables::catalog::{Mode, ScopeRule};
 use siding_tables::{Catalog, Oid, Table, TableLock};
 use siding_values::{Error, Result, Type, bail, error, quote_identifier, quote_literal};
 
 use super::duplicates::SET_ASIDE;
 use super::rules;
-use crate::names::column_position;
+use super::scopes::Named;
 use crate::runner::Runner;
 use crate::statement::{Inputs, PlanCache};
 
@@ -32,6 +34,7 @@ pub fn labels(catalog: &Catalog) -> Vec<(&Table, String)> {
         if rule.name == "scope_parent" {
             entry.extend(rule.table.named_scope().and_then(|it| it.key));
         }
+        entry.extend(rule.named.0.into_iter().flat_map(<[String; 2]>::from));
         entries.entry(rule.table.oid).or_default().push(entry);
     }
     let epochs = catalog.epochs_of_rules();
@@ -92,7 +95,8 @@ impl Runner {
 
         // Whoever may restore a table's rows must be able to restore its rules, or the rows would go to every tablet.
         // That gives a writer nothing, since it could as well drop an empty table and create it again.
-        let is_new = rules::of_table(&table).is_empty() && self.snapshot().count(&table) == Some(0);
+        let is_new = rules::of_table(&self.catalog(), &table).is_empty()
+            && self.snapshot().count(&table) == Some(0);
         if !is_new {
             self.check_superuser("label a table that has rows or rules")?;
         }
@@ -108,12 +112,21 @@ impl Runner {
         for entry in entries {
             match &Vec::from_iter(entry.iter().map(String::as_str))[..] {
                 ["age", number] => age = Some(number.parse::<u16>().map_err(|_| invalid(number))?),
-                ["scope_parent", column, key] => {
-                    let scope = NamedScope {
-                        column: before.columns[column_position(&before, column)?].oid,
-                        key: Some((*key).to_owned()),
-                    };
-                    self.transaction.set_named_scope(oid, scope)?;
+                ["scope_parent", column, key, rest @ ..] => {
+                    self.set_named_scope(
+                        &*self.table(oid)?,
+                        (column, Some(key)),
+                        &named(rest)?,
+                        false,
+                    )?;
+                }
+                ["scope_column", column, "nulls", nulls] => {
+                    self.set_named_scope(
+                        &*self.table(oid)?,
+                        (column, None),
+                        &named(&["nulls", nulls])?,
+                        false,
+                    )?;
                 }
                 ["duplicates", key, SET_ASIDE] => {
                     let (table, key) = (self.table(oid)?, (*key).to_owned());
@@ -159,6 +172,17 @@ impl Runner {
             .map(drop)
             .map_err(Error::without_position)
     }
+}
+
+fn named(words: &[&str]) -> Result<Named> {
+    let pairs = words.chunks(2).map(|pair| match *pair {
+        [
+            name @ ("nulls" | "parent" | "type_column" | "type_value"),
+            value,
+        ] => Ok((name.to_owned(), value.to_owned())),
+        _ => Err(invalid(pair[0])),
+    });
+    pairs.collect::<Result<_>>().map(Named)
 }
 
 fn invalid(part: &str) -> Error {

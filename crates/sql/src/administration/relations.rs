@@ -11,7 +11,7 @@ use siding_tables::catalog::ScopeRule;
 use siding_tables::{Oid, Snapshot, from_members};
 use siding_values::{Field, Interval, Result, Type, Value, timestamp_from_unix_micros};
 
-use super::{attachments, from_network, history, lost_updates, row_id, rules};
+use super::{advice, attachments, from_network, history, lost_updates, row_id, rules};
 use crate::names::SIDING_SCHEMA;
 use crate::runner::Runner;
 
@@ -82,6 +82,11 @@ const RELATIONS: &[(&str, &str, Reader)] = &[
         history::mass_deletes,
     ),
     ("placement", "scope text, depot text, state text", placement),
+    (
+        "advice",
+        "object text, problem text, suggestion text",
+        advice::rows,
+    ),
 ];
 
 /// The same for those that are too large to be read at once. Their OIDs follow the others'.
@@ -322,7 +327,7 @@ fn scope_rules(runner: &Runner, _: &Snapshot) -> Rows {
                 let constraint = table.scope_key.as_ref()?;
                 (
                     *constraint.foreign_key()?.columns.first()?,
-                    Some(&constraint.name),
+                    Some(&constraint.name).filter(|it| !it.is_empty()),
                 )
             }
         };

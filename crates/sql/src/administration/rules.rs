@@ -8,6 +8,7 @@ use siding_tables::{Catalog, Oid, Table};
 use siding_values::{Call, Result, Value, quote_identifier, quote_literal};
 
 use super::duplicates::SET_ASIDE;
+use super::scopes::Named;
 use crate::functions::runner;
 use crate::runner::Runner;
 
@@ -22,6 +23,7 @@ pub(super) struct Rule<'a> {
     column: Option<&'a str>,
     value: Option<&'a str>,
     condition: Option<&'a str>,
+    pub named: Named,
 }
 
 impl Rule<'_> {
@@ -32,11 +34,38 @@ impl Rule<'_> {
             .chain(self.value)
             .chain(self.condition)
     }
+
+    /// The rest of its call, with a comma before each.
+    fn named_arguments(&self) -> String {
+        let as_sql =
+            |(name, value): &(String, String)| [", ", name, " => ", &quote_literal(value)].concat();
+        self.named.0.iter().map(as_sql).collect()
+    }
 }
 
 /// A dump makes these calls in this order, on a table that has its columns and nothing else.
-pub(super) fn of_table(table: &Table) -> Vec<Rule<'_>> {
+pub(super) fn of_table<'a>(catalog: &Catalog, table: &'a Table) -> Vec<Rule<'a>> {
     let mut rules = Vec::new();
+    if let Some(scope) = table.named_scope()
+        && let Some(position) = table.position_of(scope.column)
+    {
+        rules.extend(
+            Named::of_rule(catalog, table)
+                .into_iter()
+                .map(|named| Rule {
+                    name: if scope.key.is_some() {
+                        "scope_parent"
+                    } else {
+                        "scope_column"
+                    },
+                    table,
+                    column: None,
+                    value: Some(&table.columns[position].name),
+                    condition: None,
+                    named,
+                }),
+        );
+    }
     let mut add = |name, column, value| {
         rules.push(Rule {
             name,
@@ -44,18 +73,9 @@ pub(super) fn of_table(table: &Table) -> Vec<Rule<'_>> {
             column,
             value,
             condition: None,
+            named: Named::default(),
         })
     };
-    if let Some(scope) = table.named_scope()
-        && let Some(position) = table.position_of(scope.column)
-    {
-        let name = if scope.key.is_some() {
-            "scope_parent"
-        } else {
-            "scope_column"
-        };
-        add(name, None, Some(&*table.columns[position].name));
-    }
     for column in table.columns.iter().filter(|column| column.is_attachment) {
         add("attachment", Some(&*column.name), None);
     }
@@ -77,6 +97,7 @@ pub(super) fn of_table(table: &Table) -> Vec<Rule<'_>> {
         column: None,
         value: Some("urgent"),
         condition: priority.condition.as_deref(),
+        named: Named::default(),
     }));
     rules
 }
@@ -87,7 +108,11 @@ pub(super) fn all(catalog: &Catalog) -> Vec<Rule<'_>> {
     let mut tables = Vec::from_iter(catalog.tables().filter(|table| !table.is_temporary()));
     tables.sort_by_cached_key(|table| (catalog.scope_ancestors(table).count(), &table.name));
     let order = referrers_first(catalog, tables.iter().map(|table| table.oid));
-    let mut rules = Vec::from_iter(tables.into_iter().flat_map(|table| of_table(table)));
+    let mut rules = Vec::from_iter(
+        tables
+            .into_iter()
+            .flat_map(|table| of_table(catalog, table)),
+    );
     rules.sort_by_cached_key(|rule| {
         let leaves_tablets = rule.name == "replication"
             && matches!(rule.table.mode(), Some(Mode::Depots | Mode::Local));
@@ -121,7 +146,7 @@ pub(super) fn table_name(catalog: &Catalog, table: &Table) -> String {
     name_in(catalog, table.schema, &table.name)
 }
 
-fn name_in(catalog: &Catalog, schema: Oid, name: &str) -> String {
+pub(super) fn name_in(catalog: &Catalog, schema: Oid, name: &str) -> String {
     match catalog.schema_name(schema) {
         "public" => name.to_owned(),
         schema => format!("{schema}.{name}"),
@@ -131,6 +156,10 @@ fn name_in(catalog: &Catalog, schema: Oid, name: &str) -> String {
 /// The name of a relation as SQL has it, whatever the search path.
 pub(super) fn qualified(schema: &str, name: &str) -> String {
     format!("{}.{}", quote_identifier(schema), quote_identifier(name))
+}
+
+pub(super) fn qualified_name(catalog: &Catalog, table: &Table) -> String {
+    qualified(catalog.schema_name(table.schema), &table.name)
 }
 
 /// The rows of `siding.rules`.
@@ -146,16 +175,25 @@ pub(super) fn rows(runner: &Runner) -> Result<Vec<Vec<Value>>> {
         };
         let mut value = rule.value.unwrap_or("true").to_owned();
         value.extend(rule.condition.map(|it| format!(" where {it}")));
+        value += &rule.named_arguments();
         rows.push(vec![object.into(), rule.name.into(), value.into()]);
     }
     for table in catalog.tables().filter(|it| it.scope == ScopeRule::Depots) {
         if let Some(scope) = table.named_scope()
             && scope.rule_in(table).is_none()
         {
+            let parents = table
+                .scope_options
+                .keyless
+                .iter()
+                .flat_map(|it| &it.parents);
+            let mut awaited = parents
+                .filter(|it| it.key.is_none())
+                .map(|it| it.name.clone());
             rows.push(vec![
                 table_name(&catalog, table).into(),
                 "awaits_key".into(),
-                scope.key.into(),
+                awaited.next().or(scope.key).into(),
             ]);
         }
     }
@@ -183,7 +221,8 @@ pub(super) fn dump(call: &Call) -> Result<Value> {
             _ => &rule.table.name,
         };
         let subject = quote_literal(&qualified(catalog.schema_name(rule.table.schema), subject));
-        let arguments = Vec::from_iter(arguments.into_iter().map(quote_literal)).join(", ");
+        let arguments = Vec::from_iter(arguments.into_iter().map(quote_literal)).join(", ")
+            + &rule.named_arguments();
         sql += &format!("SELECT siding.set_{}({subject}, {arguments});\n", rule.name);
     }
     Ok(sql.into())

@@ -239,6 +239,8 @@ impl Runner {
         }))?;
         if matches!(written.kind, ast::ConstraintKind::ForeignKey(_)) {
             self.transaction.admit_foreign_key(table.oid, oid)?;
+        } else if matches!(&written.kind, ast::ConstraintKind::Key(key) if key.primary) {
+            self.admit_primary_key(table.oid)?;
         }
         Ok(())
     }

@@ -55,6 +55,7 @@ impl Runner {
             schema,
             name,
             scope: ScopeRule::Global,
+            scope_options: Default::default(),
             replication: Replication {
                 epoch: Some(self.catalog().epoch()),
                 ..Replication::default()

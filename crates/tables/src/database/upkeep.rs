@@ -229,7 +229,18 @@ impl Upkeep<'_> {
             return Ok(Some(Location::of(scopes::scope_of(value, data_type))));
         }
         let (catalog, mut key) = (self.snapshot.catalog(), Vec::new());
-        let link = table.scope_key.as_ref().and_then(|it| catalog.link(it));
+        let mut locator = Locator::new(catalog, self.snapshot, Default::default());
+        if let Some(location) = document.location()
+            && location.scope == ScopeId::GLOBAL
+            && location.parent.is_some()
+            && closing::has_open_rows(catalog, table)
+            && !locator.is_open_at(table, location)?
+        {
+            // This closes it, as its parent was.
+            return Ok(Some(Location::GLOBAL));
+        }
+        let scope_key = scopes::key_for(table, row.with(scopes::deciding_columns(table)));
+        let link = scope_key.and_then(|it| catalog.link(it));
         let Some(link) = link.filter(|link| {
             link.parent_key(row.with(&link.key.columns), &mut key) == Reference::Key
         }) else {
@@ -241,7 +252,6 @@ impl Upkeep<'_> {
         if self.snapshot.parentage(&link, id, &key)? == Parentage::Wrong {
             return Ok(None);
         }
-        let mut locator = Locator::new(catalog, self.snapshot, Default::default());
         locator.under_chosen(&link, parent).map(Some)
     }
 }

@@ -8,6 +8,9 @@
 //! 2. Each node that has a closed row says so, in a write that follows all of its earlier ones (`database/moving/roll_call.rs`).
 //! 3. Whoever has all answers therefore has every write to those rows. One depot then replaces them (`database/moving/mover.rs`).
 //!
+//! Under `nulls => 'everywhere'` some rows [stay open](has_open_rows) in the global scope. A depot that gives one a scope
+//! states the rule again, which closes the row and its children, and starts another roll call.
+//!
 //! That depot holds the right to change the schema. So whatever else holds it may still write closed rows: DDL, and the
 //! repair of a row that cannot move. `database/moving/rescue.rs` is for a move of which only a part survives.
 //!
@@ -20,15 +23,17 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use siding_members::RELEASES;
 use siding_store::{
-    Cell, ColumnId, Derived, Direction, Document, Location, RowKey, ScopeId, Snapshot, TableId,
+    Cell, ColumnId, Derived, Direction, Document, Location, RowId, RowKey, ScopeId, Snapshot,
+    TableId,
 };
 use siding_values::{Error, Result, error};
 
 use super::lost_updates::Columns;
 use super::{StoredSchema, catalog_of, flaws};
 use crate::errors::from_store;
-use crate::schema::catalog::{Catalog, Definition, Oid, ScopeRule, Table, stored};
+use crate::schema::catalog::{Catalog, Oid, ScopeRule, Table, stored};
 use crate::schema::keys::{self, Span};
+use crate::schema::layout::{LazyRow, RowBuffers};
 use crate::schema::scopes;
 
 /// What the entries of closed rows start with. No index has this OID.
@@ -123,17 +128,17 @@ pub(crate) fn rule_chain<'a>(
     catalog: &'a Catalog,
     table: &'a Table,
 ) -> impl Iterator<Item = &'a Table> {
-    let parent = |table: &&Table| {
-        let ScopeRule::Parent(key) = table.scope else {
-            return None;
-        };
-        let former = || match catalog.objects.any(key)? {
-            Definition::Constraint(constraint) => Some(constraint.foreign_key()?.parent),
+    scopes::walk_up(catalog, table, move |table| {
+        let key = match table.scope {
+            ScopeRule::Parent(key) if table.scope_key.is_none() => Some(key),
             _ => None,
         };
-        Some(&**catalog.table(scopes::parent_table(table).or_else(former)?)?)
-    };
-    std::iter::successors(Some(table), parent).take(scopes::DEPTH_MAX + 1)
+        let named = key.and(table.scope_options.keyless.as_ref());
+        let named = named.into_iter().flat_map(|rule| &rule.parents);
+        let keys = key.into_iter().chain(named.filter_map(|it| it.key));
+        let former = keys.filter_map(move |key| catalog.parent_ever(key));
+        former.chain(scopes::parent_tables(table))
+    })
 }
 
 /// Each table of the [`rule_chain`], with the time at which its rule was written.
@@ -158,8 +163,37 @@ pub(crate) fn is_confined(catalog: &Catalog, table: &Table) -> bool {
     })
 }
 
+/// Whether it lets some stay there all the same: those with a NULL scope, and the children of rows that every node has.
+pub(crate) fn has_open_rows(catalog: &Catalog, table: &Table) -> bool {
+    let lets_stay = |it: &Table| match it.scope {
+        ScopeRule::Global => true,
+        ScopeRule::Column(_) | ScopeRule::Parent(_) => it.scope_options.nulls_everywhere,
+        ScopeRule::Depots | ScopeRule::Local => false,
+    };
+    is_confined(catalog, table) && rule_chain(catalog, table).any(lets_stay)
+}
+
 /// For a row that is visible, or empty.
 pub(crate) fn is_closed(catalog: &Catalog, table: &Table, row: &Document) -> bool {
+    is_global_despite_rule(catalog, table, row)
+        && !(has_open_rows(catalog, table) && is_open(table, row))
+}
+
+/// It must follow from the row alone. So a child is closed by taking the parent out of its location.
+fn is_open(table: &Table, row: &Document) -> bool {
+    let has_parent = row.location().is_some_and(|it| it.parent.is_some());
+    if has_parent && matches!(table.scope, ScopeRule::Parent(_)) {
+        return true;
+    }
+    let mut buffers = RowBuffers::default();
+    // The id serves only to load large values, and a value that fails to load is no NULL.
+    let mut row = LazyRow::new(table, RowId(0), row, &mut buffers);
+    scopes::has_null_scope(table, row.with(scopes::deciding_columns(table)))
+        && row.failure.is_none()
+}
+
+/// Whether the row is in the global scope, and its table [is confined](is_confined).
+pub(crate) fn is_global_despite_rule(catalog: &Catalog, table: &Table, row: &Document) -> bool {
     // This runs for every merged row. The global scope's cells come first, so nearly all stop here.
     let first_scope = row.cells().first().map(|cell| cell.scope);
     first_scope == Some(ScopeId::GLOBAL)

@@ -6,21 +6,20 @@ use siding_values::{Error, SqlState};
 use crate::derive::catalog_of;
 use crate::schema::catalog::{Oid, Table};
 
-/// Bounds the way up through a table's scope parents, which a fork of the schema could make a circle.
-const GENERATIONS_MAX: usize = 32;
-
 /// Whether rows of `table` may lack a write. The late children of a row that has moved are missing altogether, so a table is in doubt
 /// with the one that it takes its scopes from.
 pub(crate) fn is_in_doubt(stored: &siding_store::Snapshot, table: Oid) -> bool {
     let in_doubt = stored.tables_in_doubt();
-    let parent = |child: &Oid| {
-        let key = catalog_of(stored).table(*child)?.scope_key.as_ref()?;
-        Some(key.foreign_key()?.parent)
-    };
-    !in_doubt.is_empty()
-        && std::iter::successors(Some(table), parent)
-            .take(GENERATIONS_MAX)
-            .any(|table| in_doubt.iter().any(|it| it.table == TableId(table)))
+    if in_doubt.is_empty() {
+        return false;
+    }
+    let catalog = catalog_of(stored);
+    let ancestors = catalog
+        .table(table)
+        .into_iter()
+        .flat_map(|it| catalog.scope_ancestors(it));
+    let mut tables = ancestors.map(|it| it.oid).chain([table]);
+    tables.any(|table| in_doubt.iter().any(|it| it.table == TableId(table)))
 }
 
 /// For a read of a table that [`is_in_doubt`]. A transaction with one snapshot can only begin again.

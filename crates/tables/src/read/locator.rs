@@ -15,7 +15,7 @@ use crate::schema::catalog::{Catalog, Oid, ScopeRule, Table};
 use crate::schema::keys::{Link, Reference};
 use crate::schema::layout::{CellSource, Decoder};
 use crate::schema::row_version::RowVersion;
-use crate::schema::scopes::{DEPTH_MAX, depots_location, held_location, parent_gone, parent_table};
+use crate::schema::scopes::{self, DEPTH_MAX, depots_location, held_location, parent_gone};
 
 /// For a child that any scope would be the wrong one for.
 fn ambiguous_parent(link: &Link) -> Error {
@@ -59,7 +59,7 @@ impl<'a> Locator<'a> {
         remembered.retain(|_, location| {
             let table = location.and_then(|it| catalog.table(it.parent?.table.0));
             table.is_none_or(|it| {
-                parent_table(it).is_none() || !snapshot.writes.contains_key(&it.oid)
+                scopes::keys(it).next().is_none() || !snapshot.writes.contains_key(&it.oid)
             })
         });
         Self {
@@ -88,7 +88,13 @@ impl<'a> Locator<'a> {
             return self.locate_afresh(table, id, version, seen, is_repointed);
         }
         let wanted = self.as_written(table, id, version, seen)?;
-        Ok(self.if_allowed(table, seen, wanted))
+        // The statement found its new parent on every node.
+        if wanted.scope != ScopeId::GLOBAL
+            && closing::is_global_despite_rule(self.catalog, table, seen)
+        {
+            return Err(concurrent("move of a row to its scope"));
+        }
+        self.if_allowed(table, seen, wanted)
     }
 
     /// The same for a row that is closed, or whose table's rule the commit changes. `is_repointed` says whether the
@@ -102,8 +108,17 @@ impl<'a> Locator<'a> {
         is_repointed: bool,
     ) -> Result<Location> {
         let stored = seen.location().unwrap_or(Location::GLOBAL);
-        if closing::is_closed(self.catalog, table, seen) {
-            return Ok(self.destination(table, id, row, seen)?.unwrap_or(stored));
+        if closing::is_global_despite_rule(self.catalog, table, seen) {
+            if let Some(destination) = self.destination(table, id, row, seen)? {
+                return Ok(destination);
+            }
+            let is_to_be_closed = !closing::is_closed(self.catalog, table, seen)
+                && self.by_rule(table, id, row, seen)?.is_some();
+            return Ok(if is_to_be_closed {
+                Location::GLOBAL
+            } else {
+                stored
+            });
         }
         let mut wanted = None;
         if !is_repointed {
@@ -112,18 +127,44 @@ impl<'a> Locator<'a> {
         if wanted.is_none() {
             wanted = self.by_rule(table, id, row, seen)?;
         }
-        Ok(self.if_allowed(table, seen, wanted.unwrap_or(stored)))
+        self.if_allowed(table, seen, wanted.unwrap_or(stored))
     }
 
-    fn if_allowed(&self, table: &Table, seen: &Document, wanted: Location) -> Location {
-        match seen.location() {
-            Some(stored)
-                if stored != wanted && !closing::may_move(self.catalog, table, seen, wanted) =>
-            {
-                stored
-            }
-            _ => wanted,
+    fn if_allowed(&mut self, table: &Table, seen: &Document, wanted: Location) -> Result<Location> {
+        let Some(stored) = seen.location().filter(|it| *it != wanted) else {
+            return Ok(wanted);
+        };
+        let may_move = closing::may_move(self.catalog, table, seen, wanted)
+            || self.is_open_at(table, wanted)?;
+        Ok(if may_move { wanted } else { stored })
+    }
+
+    /// Whether a row that its rule puts at `location` is on every node to stay, and not because an ancestor is closed.
+    pub fn is_open_at(&mut self, table: &Table, mut location: Location) -> Result<bool> {
+        let catalog = self.catalog;
+        if !closing::has_open_rows(catalog, table) {
+            return Ok(false);
         }
+        for _ in 0..DEPTH_MAX {
+            let parent = location
+                .parent
+                .and_then(|it| Some((catalog.table(it.table.0)?, it.row)));
+            let Some((table, row)) = parent.filter(|_| location.scope == ScopeId::GLOBAL) else {
+                break;
+            };
+            let Some(version) = self.snapshot.version(table, row)? else {
+                return Ok(!is_under_nobody(location) && !self.snapshot.has_successor(table, row)?);
+            };
+            let seen = version.seen()?;
+            location = match self.by_rule(table, row, &version, &seen) {
+                Ok(Some(location)) => location,
+                Ok(None) => return Ok(!closing::is_closed(catalog, table, &seen)),
+                // It has a scope, which this node does not hold.
+                Err(error) if error.state == SqlState::INSUFFICIENT_PRIVILEGE => return Ok(false),
+                Err(error) => return Err(error),
+            };
+        }
+        Ok(location.scope == ScopeId::GLOBAL)
     }
 
     /// Whether a closed row, as it is stored, would move.
@@ -145,6 +186,13 @@ impl<'a> Locator<'a> {
         row: &impl CellSource,
         seen: &Document,
     ) -> Result<Option<Location>> {
+        if closing::has_open_rows(self.catalog, table)
+            && let Some(wanted) = self.by_rule(table, id, row, seen)?
+            && self.is_open_at(table, wanted)?
+        {
+            // It keeps its id, so it waits for nobody.
+            return Ok(Some(wanted));
+        }
         if !self.leaving.contains(&table.oid)
             || seen.lacks_ordinary_value(table.key(id), |blob| table.blobs().has(blob))
         {
@@ -249,7 +297,10 @@ impl<'a> Locator<'a> {
             ScopeRule::Column(position) => {
                 let value = &Decoder::new(table, &[position]).row(id, row)?[position];
                 if value.is_null() {
-                    return Ok(None);
+                    return Ok(table
+                        .scope_options
+                        .nulls_everywhere
+                        .then_some(Location::GLOBAL));
                 }
                 held_location(&self.snapshot.stored, table, position, value).map(Some)
             }
@@ -273,18 +324,25 @@ impl<'a> Locator<'a> {
         id: RowId,
         version: &impl CellSource,
     ) -> Result<Option<Location>> {
-        let Some(link) = table
-            .scope_key
-            .as_ref()
-            .and_then(|key| self.catalog.link(key))
-        else {
+        let catalog = self.catalog;
+        let Some(table) = catalog.table(table.oid) else {
             return Ok(None);
         };
         let decoder = match &mut self.decoder {
-            Some(decoder) if decoder.is_for(link.child) => decoder,
-            other => other.insert(Decoder::new(link.child, &link.key.columns)),
+            Some(decoder) if decoder.is_for(table) => decoder,
+            other => other.insert(Decoder::new(table, scopes::deciding_columns(table))),
         };
         let (row, mut key) = (decoder.row(id, version)?, Vec::with_capacity(32));
+        if scopes::has_null_scope(table, &row) {
+            return Ok(Some(Location::GLOBAL));
+        }
+        let Some(link) = scopes::key_for(table, &row).and_then(|key| catalog.link(key)) else {
+            if table.typed_keys.is_empty() {
+                return Ok(None);
+            }
+            return Err(scopes::no_parent(table)
+                .with_hint("Call siding.set_scope_parent for each value of its type column."));
+        };
         let has_key = link.parent_key(&row, &mut key) == Reference::Key;
         for parents in [&self.remembered, &self.known] {
             if let Some(Some(location)) = parents.get(&key) {

@@ -30,7 +30,7 @@ pub use definition::*;
 pub use identity::{ObjectKind, array_type_oid, is_users, row_type_oid};
 pub(crate) use objects::Digest;
 pub use parts::is_unfit;
-pub use replication::{Mode, NamedScope, Replication};
+pub use replication::{KeylessRule, Mode, NamedParent, NamedScope, Replication, ScopeOptions};
 pub use spelling::mentions_column;
 
 /// The schema `public`, which every database starts with.
@@ -98,8 +98,14 @@ pub struct Table {
     /// The foreign key of [`ScopeRule::Parent`]. It still decides the scopes after the constraint is dropped. While the
     /// parent or its unique index is gone too there is none, and the table takes no new rows.
     pub scope_key: Option<Arc<Constraint>>,
+    /// In its place if the parents are of several tables: the key for each value of the type column.
+    pub(crate) typed_keys: TypedKeys,
+    /// See [`deciding_columns`](super::scopes::deciding_columns). A type column is the last.
+    pub(crate) scope_columns: Vec<usize>,
     pub(crate) layout: Layout,
 }
+
+type TypedKeys = Vec<(String, Arc<Constraint>)>;
 
 impl std::ops::Deref for Table {
     type Target = TableDefinition;

@@ -369,7 +369,12 @@ impl Link<'_> {
             } else if let Ok(value) = value.clone().cast(
                 from,
                 &to.base().without_typmod(),
-                Coercion::Assignment,
+                // With no foreign key, a column of text may have a parent's number.
+                if self.constraint.name.is_empty() {
+                    Coercion::Explicit
+                } else {
+                    Coercion::Assignment
+                },
                 &NoSession,
             ) {
                 key::encode(&value, part.order(), out);

@@ -2,7 +2,7 @@
 
 use siding_values::{Error, Result, Type, error};
 
-use super::catalog::{Catalog, Column, MergePolicy, Oid, Table};
+use super::catalog::{Catalog, Column, Index, MergePolicy, Oid, Table};
 use super::scopes;
 
 impl Table {
@@ -85,7 +85,7 @@ pub(crate) fn require_kept(before: &Catalog, after: &Catalog, table: Oid) -> Res
         return Ok(());
     };
     let parents = new.foreign_keys().map(|(_, key)| key.parent);
-    for oid in parents.chain(scopes::parent_table(new)).chain([table]) {
+    for oid in parents.chain(scopes::parent_tables(new)).chain([table]) {
         if let Some(obstacle) = obstacle_to_setting_aside(after, oid)
             && obstacle_to_setting_aside(before, oid).is_none()
         {
@@ -95,21 +95,35 @@ pub(crate) fn require_kept(before: &Catalog, after: &Catalog, table: Oid) -> Res
     require_columns_kept(old, new)
 }
 
-/// Every node that has one of the duplicates must have them all, and no child may belong to a row that is hidden.
+impl Catalog {
+    /// The tables whose rows refer to those of `table`, by a foreign key or for their scope. Some may come twice.
+    pub fn referrers(&self, table: Oid) -> impl Iterator<Item = Oid> {
+        let followers = self
+            .tables()
+            .filter(move |it| scopes::parent_tables(it).any(|oid| oid == table));
+        let keys = self.references_to(table).iter();
+        keys.map(|key| key.table).chain(followers.map(|it| it.oid))
+    }
+
+    /// Every node that has one of the duplicates must have them all, and no child may belong to a row that is hidden.
+    pub fn why_not_set_aside(&self, table: &Table, key: &Index) -> Option<&'static str> {
+        let is_missing = |position| {
+            table.is_scope_column(position)
+                && key.keys.iter().all(|it| it.position() != Some(position))
+        };
+        if self.referrers(table.oid).next().is_some() {
+            return Some("other rows refer to its table");
+        }
+        (0..table.columns.len())
+            .any(is_missing)
+            .then_some("it lacks its table's scope column")
+    }
+}
+
 fn obstacle_to_setting_aside(catalog: &Catalog, table: Oid) -> Option<Error> {
     let table = catalog.table(table)?;
     let key = &table.indexes[table.set_aside_key()?];
-    let is_missing = |position| {
-        table.is_scope_column(position) && key.keys.iter().all(|it| it.position() != Some(position))
-    };
-    let has_followers = (catalog.tables()).any(|it| scopes::parent_table(it) == Some(table.oid));
-    let reason = if has_followers || !catalog.references_to(table.oid).is_empty() {
-        "other rows refer to its table"
-    } else if (0..table.columns.len()).any(is_missing) {
-        "it lacks its table's scope column"
-    } else {
-        return None;
-    };
+    let reason = catalog.why_not_set_aside(table, key)?;
     Some(error!(
         FEATURE_NOT_SUPPORTED,
         "the duplicates of key \"{}\" cannot be set aside while {reason}", key.name

@@ -1,11 +1,13 @@
 //! A table's scope rule, and what it says of one row by itself. `read/locator.rs` follows it through parents.
 
 use std::cell::RefCell;
+use std::sync::Arc;
 
 use siding_store::{Location, ScopeId};
 use siding_values::{Error, NoSession, Result, Type, Value, bail, error};
+use smallvec::SmallVec;
 
-use super::catalog::{Catalog, Oid, ScopeRule, Table};
+use super::catalog::{Catalog, Constraint, Oid, ScopeRule, Table};
 use super::layout::LazyRow;
 
 /// Concurrent changes of rules can make a cycle of parents.
@@ -13,24 +15,44 @@ pub(crate) const DEPTH_MAX: usize = 32;
 
 /// The columns whose values decide a row's scope.
 pub fn deciding_columns(table: &Table) -> &[usize] {
-    match &table.scope {
-        ScopeRule::Global | ScopeRule::Depots | ScopeRule::Local => &[],
-        ScopeRule::Column(position) => std::slice::from_ref(position),
-        ScopeRule::Parent(_) => table
-            .scope_key
-            .as_ref()
-            .and_then(|it| it.foreign_key())
-            .map_or(&[], |key| &key.columns),
-    }
+    &table.scope_columns
 }
 
 /// Whether a statement may not leave this column NULL: it is NOT NULL, or the row would have no scope.
 pub(crate) fn refuses_null(table: &Table, position: usize) -> bool {
-    table.columns[position].not_null || deciding_columns(table).contains(&position)
+    table.columns[position].not_null
+        || deciding_columns(table).contains(&position) && !table.scope_options.nulls_everywhere
 }
 
-pub(crate) fn parent_table(table: &Table) -> Option<Oid> {
-    Some(table.scope_key.as_ref()?.foreign_key()?.parent)
+/// Whether a NULL puts a row with these values on every node.
+pub(crate) fn has_null_scope(table: &Table, row: &[Value]) -> bool {
+    table.scope_options.nulls_everywhere
+        && deciding_columns(table).iter().any(|it| row[*it].is_null())
+}
+
+/// The keys that lead to the table's scope parents.
+pub(crate) fn keys(table: &Table) -> impl Iterator<Item = &Arc<Constraint>> {
+    table
+        .scope_key
+        .iter()
+        .chain(table.typed_keys.iter().map(|(_, key)| key))
+}
+
+/// The one of those that counts for a row with these values.
+pub(crate) fn key_for<'a>(table: &'a Table, row: &[Value]) -> Option<&'a Arc<Constraint>> {
+    if table.typed_keys.is_empty() {
+        return table.scope_key.as_ref();
+    }
+    let position = *deciding_columns(table)
+        .last()
+        .filter(|it| !row[**it].is_null())?;
+    let name = name_of(&row[position], &table.columns[position].data_type);
+    let found = table.typed_keys.iter().find(|(value, _)| *value == name);
+    found.map(|(_, key)| key)
+}
+
+pub(crate) fn parent_tables(table: &Table) -> impl Iterator<Item = Oid> {
+    keys(table).filter_map(|key| Some(key.foreign_key()?.parent))
 }
 
 pub(crate) fn scope_of(value: &Value, data_type: &Type) -> ScopeId {
@@ -110,8 +132,12 @@ pub(crate) fn is_misplaced(row: &mut LazyRow) -> bool {
             !value.is_null()
                 && location != Location::of(scope_of(value, &table.columns[position].data_type))
         }
-        ScopeRule::Parent(_) => parent_table(table)
-            .is_some_and(|parent| location.parent.map(|row| row.table.0) != Some(parent)),
+        ScopeRule::Parent(_) => {
+            let followed = location.parent.map(|row| row.table.0);
+            parent_tables(table).all(|parent| Some(parent) != followed)
+                && keys(table).next().is_some()
+                && !has_null_scope(table, row.with(deciding_columns(table)))
+        }
     }
 }
 
@@ -139,13 +165,38 @@ pub(crate) fn validate(catalog: &Catalog, table: &Table) -> Result<()> {
     Ok(())
 }
 
-/// The table, the one that it takes its scope from, and so on. It ends even if they form a cycle.
+/// The table, those that it takes its scope from, and so on. If they form a cycle, it comes once more.
 pub(crate) fn lineage<'a>(
     catalog: &'a Catalog,
     table: &'a Table,
 ) -> impl Iterator<Item = &'a Table> {
-    let parent = |table: &&Table| Some(&**catalog.table(parent_table(table)?)?);
-    std::iter::successors(Some(table), parent).take(catalog.tables().count() + 1)
+    walk_up(catalog, table, parent_tables)
+}
+
+/// The same by any notion of `parents`.
+pub(crate) fn walk_up<'a, P: Iterator<Item = Oid>>(
+    catalog: &'a Catalog,
+    table: &'a Table,
+    parents: impl Fn(&'a Table) -> P,
+) -> impl Iterator<Item = &'a Table> {
+    let (mut found, mut given) = (SmallVec::<[&'a Table; 4]>::new(), 0);
+    std::iter::successors(Some(table), move |child| {
+        for parent in parents(child).filter_map(|oid| catalog.table(oid)) {
+            if found.iter().all(|it| it.oid != parent.oid) {
+                found.push(parent);
+            }
+        }
+        given += 1;
+        found.get(given - 1).copied()
+    })
+}
+
+/// For a row whose parent is not found, under a rule with no foreign key.
+pub(crate) fn no_parent(table: &Table) -> Error {
+    error!(
+        FOREIGN_KEY_VIOLATION,
+        "a row of table \"{}\" has no scope parent", table.name
+    )
 }
 
 pub(crate) fn still_needed(table: &Table, object: &str) -> Error {

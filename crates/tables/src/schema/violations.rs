@@ -148,6 +148,10 @@ impl Link<'_> {
                 self.parent.name
             )
         };
+        if name.is_empty() {
+            let error = super::scopes::no_parent(self.child).with_detail(detail);
+            return error.with_hint("Only the rows in this node's scopes count.");
+        }
         let error = error!(
             FOREIGN_KEY_VIOLATION,
             "insert or update on table \"{table}\" violates foreign key constraint \"{name}\""

@@ -45,6 +45,7 @@ pub fn create_table(transaction: &Transaction, schema: Oid) -> Oid {
         schema,
         name: "t".into(),
         scope: ScopeRule::Global,
+        scope_options: Default::default(),
         options: Vec::new(),
     };
     transaction

@@ -99,6 +99,7 @@ impl Transaction {
         let mut is_committed = false;
         let outcome = self
             .run_deferred_checks()
+            .and_then(|()| self.restate_rules())
             .and_then(|()| self.write_out(&mut is_committed));
         let warnings = self.take_warnings();
         let rescoping = std::mem::take(&mut self.state.lock().rescoping);

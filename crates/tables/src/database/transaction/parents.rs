@@ -21,6 +21,7 @@ use crate::schema::keys::{Link, Reference};
 use crate::schema::layout::CellSource;
 use crate::schema::renumbering::Parentage;
 use crate::schema::row_version::push_change;
+use crate::schema::scopes;
 
 impl Transaction {
     /// The row of the parent table that has this key, which keeps it from now on. `None` too if the lock was skipped.
@@ -85,9 +86,7 @@ impl Transaction {
     pub(super) fn likely_scope(&self, table: &Arc<Table>, values: &[Value]) -> Result<ScopeId> {
         const UNKNOWN: ScopeId = ScopeId(1);
         let (catalog, mut key) = (self.catalog(), Vec::with_capacity(32));
-        let link = table
-            .scope_key
-            .as_ref()
+        let link = scopes::key_for(table, values)
             .and_then(|key| catalog.link(key))
             .filter(|link| link.child.extends(table));
         let Some(link) = link.filter(|link| link.parent_key(values, &mut key) == Reference::Key)

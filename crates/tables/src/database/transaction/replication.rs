@@ -13,14 +13,21 @@ use siding_values::{Error, Result, error};
 use super::Transaction;
 use crate::errors::{from_members, vanished};
 use crate::schema::catalog::{
-    Catalog, Constraint, Definition, Mode, NamedScope, Oid, Replication, ScopeRule, Table,
-    TableDefinition,
+    Catalog, Constraint, ConstraintKind, Deferral, Definition, ForeignKey, Mode, NamedScope,
+    ObjectKind, Oid, Replication, ScopeOptions, ScopeRule, Table, TableDefinition,
 };
+use crate::schema::scopes;
 
 impl Transaction {
     /// Gives a table a scope rule, or takes it away. While the table has been given the mode `depots`, no row moves.
-    pub fn set_scope_rule(&self, table: Oid, rule: ScopeRule, freeze: bool) -> Result<()> {
-        let table = self.table_to_place(table)?;
+    pub fn set_scope_rule(
+        &self,
+        table: Oid,
+        rule: ScopeRule,
+        options: ScopeOptions,
+        freeze: bool,
+    ) -> Result<()> {
+        let table = self.table_with_options(table, options)?;
         if table.mode() == Some(Mode::Depots) && table.replication.mode.is_some() {
             return self.place_by_name(&table, table.mode(), table.name_scope(rule), freeze);
         }
@@ -28,9 +35,32 @@ impl Transaction {
     }
 
     /// The same for a rule whose foreign key may be yet to come. Until then the table is kept on depots.
-    pub fn set_named_scope(&self, table: Oid, scope: NamedScope) -> Result<()> {
-        let table = self.table_to_place(table)?;
-        self.place_by_name(&table, table.replication.mode, Some(scope), false)
+    pub fn set_named_scope(
+        &self,
+        table: Oid,
+        scope: NamedScope,
+        options: ScopeOptions,
+        freeze: bool,
+    ) -> Result<()> {
+        let table = self.table_with_options(table, options)?;
+        self.place_by_name(&table, table.replication.mode, Some(scope), freeze)
+    }
+
+    /// Makes the key of a [`NamedParent`](crate::catalog::NamedParent). A scope rule outlasts its foreign key, so one
+    /// that is dropped at once decides scopes and nothing else.
+    pub fn add_nameless_key(&self, table: Oid, key: ForeignKey) -> Result<Oid> {
+        let shape = format!("{} {:?}", key.parent, key.columns);
+        let oid = self.new_oid_by_shape(ObjectKind::Constraint, table, "", &shape)?;
+        self.write_definition(Definition::Constraint(Constraint {
+            oid,
+            table,
+            name: String::new(),
+            kind: ConstraintKind::ForeignKey(key),
+            deferral: Deferral::NotDeferrable,
+            validated: false,
+        }))?;
+        self.drop_object(oid)?;
+        Ok(oid)
     }
 
     /// `siding.set_replication`.
@@ -88,7 +118,7 @@ impl Transaction {
             && let Some(scope) = child.named_scope()
             && scope.rule_in(&child) == Some(ScopeRule::Parent(key))
         {
-            self.set_named_scope(table, scope)?;
+            self.set_named_scope(table, scope, child.scope_options.clone(), false)?;
         }
         let (catalog, child) = (self.catalog(), self.table_to_place(table)?);
         match child.constraint(key) {
@@ -140,6 +170,14 @@ impl Transaction {
             .ok_or_else(|| vanished(table))
     }
 
+    /// The table as [`Self::place`] is to leave its options.
+    fn table_with_options(&self, table: Oid, options: ScopeOptions) -> Result<Table> {
+        let mut table = Table::clone(&*self.table_to_place(table)?);
+        let round = table.scope_options.round;
+        table.definition.scope_options = ScopeOptions { round, ..options };
+        Ok(table)
+    }
+
     fn place_by_name(
         &self,
         table: &Table,
@@ -180,7 +218,14 @@ impl Transaction {
         } else {
             table.epoch()
         };
-        self.set_scope(table.oid, rule, freeze)?;
+        let has_rule =
+            rule != ScopeRule::Global && (rule != ScopeRule::Depots || waiting.is_some());
+        let options = if has_rule {
+            table.scope_options.clone()
+        } else {
+            ScopeOptions::default()
+        };
+        self.set_scope(table.oid, (rule, options), freeze)?;
         self.set_replication(
             table.oid,
             Replication {
@@ -197,6 +242,25 @@ impl Transaction {
         // One that a fork has left is no reason to refuse this change.
         let known = BTreeSet::from_iter(keys_that_lack_parents(before).map(|key| key.oid));
         let catalog = self.catalog();
+        for child in catalog.tables().filter(|it| !it.is_local()) {
+            let mut parents = scopes::parent_tables(child).filter_map(|oid| catalog.table(oid));
+            let was_so = |parent: &Table| {
+                let follows =
+                    |it: &Arc<Table>| scopes::parent_tables(it).any(|oid| oid == parent.oid);
+                before.table(parent.oid).is_some_and(|it| it.is_local())
+                    && before.table(child.oid).is_some_and(follows)
+            };
+            if child.scope_options.keyless.is_some()
+                && let Some(parent) = parents.find(|it| it.is_local() && !was_so(it))
+            {
+                return Err(error!(
+                    INVALID_FOREIGN_KEY,
+                    "table \"{}\" cannot take its scope from the local table \"{}\"",
+                    child.name,
+                    parent.name
+                ));
+            }
+        }
         match keys_that_lack_parents(&catalog).find(|key| !known.contains(&key.oid)) {
             Some(key) => Err(parents_out_of_reach(&catalog, key)),
             None => Ok(()),

@@ -11,9 +11,9 @@ use std::time::{Duration, Instant};
 
 use siding_members::{Lineage, Roster};
 use siding_store::{
-    Document, RowId, RowKey, ScopeId, ScopeSet, Store, Successor, TableId, WriteSet,
+    Document, Location, RowId, RowKey, ScopeId, ScopeSet, Store, Successor, TableId, WriteSet,
 };
-use siding_values::{Result, error};
+use siding_values::{Result, Value, error};
 
 use super::Transaction;
 use super::rows::Change;
@@ -27,7 +27,9 @@ use crate::errors::{concurrent, from_members, from_store, vanished};
 use crate::read::heirs::is_under_nobody;
 use crate::read::locator::Locator;
 use crate::read::snapshot::Snapshot;
-use crate::schema::catalog::{Catalog, Definition, Oid, ScopeRule, Table, TableDefinition, stored};
+use crate::schema::catalog::{
+    Catalog, Definition, Oid, ScopeOptions, ScopeRule, Table, TableDefinition, stored,
+};
 use crate::schema::row_version::RowVersion;
 use crate::schema::scopes::{self, lineage};
 use crate::schema::violations::Violation;
@@ -45,6 +47,8 @@ pub(super) struct Rescoping {
     changed: Vec<Oid>,
     /// The tables whose rows the transaction has closed while no member was away.
     awaited: Vec<Oid>,
+    /// The tables in which it has given a scope to a row that was on every node.
+    to_restate: Vec<Oid>,
     /// Whether it has changed a closed row that could not move.
     has_repaired: bool,
     /// If the transaction is the move of closed rows: their tables.
@@ -54,19 +58,25 @@ pub(super) struct Rescoping {
 impl Transaction {
     /// Gives a table a rule, or with [`ScopeRule::Global`] takes it away. Unless it may `freeze` them, it closes no rows
     /// while a member is away.
-    pub fn set_scope(&self, table: Oid, scope: ScopeRule, freeze: bool) -> Result<()> {
+    pub(super) fn set_scope(
+        &self,
+        table: Oid,
+        (scope, scope_options): (ScopeRule, ScopeOptions),
+        freeze: bool,
+    ) -> Result<()> {
         let current = || {
             self.catalog()
                 .table(table)
                 .cloned()
                 .ok_or_else(|| vanished(table))
         };
-        if current()?.scope == scope {
+        if current()?.scope == scope && current()?.scope_options == scope_options {
             return Ok(());
         }
         let before = self.catalog();
         let definition = Definition::Table(TableDefinition {
             scope,
+            scope_options,
             ..current()?.definition.clone()
         });
         self.require_schema_right()?;
@@ -101,10 +111,12 @@ impl Transaction {
     ) -> Result<()> {
         let (database, latest) = (self.database(), self.latest());
         let closes = |table: &&Arc<Table>| {
+            let follows = lineage(planned, table).any(|it| it.oid == ruled.oid);
             let was_open = |catalog: &Catalog| {
-                catalog
-                    .table(table.oid)
-                    .is_some_and(|it| !closing::is_confined(catalog, it))
+                catalog.table(table.oid).is_some_and(|it| {
+                    !closing::is_confined(catalog, it)
+                        || follows && closing::has_open_rows(catalog, it)
+                })
             };
             table.materialized.is_none()
                 && closing::is_confined(planned, table)
@@ -191,17 +203,81 @@ impl Transaction {
         if table.scope == ScopeRule::Global || !self.is_closed_to_statements(table.oid) {
             return Ok(());
         }
-        if version.seen()?.scope() == Some(ScopeId::GLOBAL) {
+        let (catalog, seen) = (self.catalog(), version.seen()?);
+        let is_open_at = |location| {
+            Locator::new(&catalog, &self.latest(), Default::default()).is_open_at(table, location)
+        };
+        if let Some(location) = seen.location().filter(|it| it.scope == ScopeId::GLOBAL)
+            && (closing::is_closed(&catalog, table, &seen) || !is_open_at(location)?)
+        {
             return self.allow_repair(change);
         }
-        if let Some(parent) = scopes::parent_table(table)
-            && let Some(new) = change.new
+        if let Some(new) = change.new
+            && let Some(link) = scopes::key_for(table, new).and_then(|key| catalog.link(key))
             && change.touches(scopes::deciding_columns(table))
-            && closing::has_closed_rows(&self.stored(), parent)?
+            && closing::has_closed_rows(&self.stored(), link.parent.oid)?
             && self.likely_scope(table, new)? == ScopeId::GLOBAL
-            && let Some(parent) = self.catalog().table(parent)
+            && let Some(location) = Locator::new(&catalog, &self.latest(), Default::default())
+                .under_parent(table, change.row, version)?
+            && !is_open_at(location)?
         {
-            return Err(closing::refusal(parent, "give a child to"));
+            return Err(closing::refusal(link.parent, "give a child to"));
+        }
+        Ok(())
+    }
+
+    /// For an update that gives a row's deciding columns these `values`, and so this `location` unless a parent decides.
+    /// Only a depot may put a row on every node, or take it from there.
+    pub(super) fn allow_change_of_null_scope(
+        &self,
+        table: &Arc<Table>,
+        version: &RowVersion,
+        values: &[Value],
+        location: Option<Location>,
+    ) -> Result<()> {
+        let catalog = self.catalog();
+        if version.base.is_none() || !closing::has_open_rows(&catalog, table) {
+            return Ok(());
+        }
+        let seen = version.seen()?;
+        let was_global = seen.scope() == Some(ScopeId::GLOBAL);
+        let scope = location.map_or_else(|| self.likely_scope(table, values), |it| Ok(it.scope))?;
+        if was_global == (scope == ScopeId::GLOBAL) || closing::is_closed(&catalog, table, &seen) {
+            return Ok(());
+        } else if self.is_on_tablet()? {
+            let error = error!(
+                INSUFFICIENT_PRIVILEGE,
+                "permission denied for table {}: only a depot may change a row's scope to or from NULL",
+                table.name
+            );
+            return Err(error.with_hint("Run the statement on a depot."));
+        } else if was_global {
+            self.require_schema_right()?;
+            let tables = &mut self.state.lock().rescoping.to_restate;
+            tables.extend((!tables.contains(&table.oid)).then_some(table.oid));
+        }
+        Ok(())
+    }
+
+    /// Before the commit, states the rules of those tables again. The rows then leave as they would under a new rule.
+    pub(super) fn restate_rules(&self) -> Result<()> {
+        let tables = std::mem::take(&mut self.state.lock().rescoping.to_restate);
+        for oid in tables {
+            let catalog = self.catalog();
+            let Some(table) = catalog.table(oid) else {
+                continue;
+            };
+            let mut options = table.scope_options.clone();
+            options.round = options.round.wrapping_add(1);
+            self.set_scope(oid, (table.scope, options), true)?;
+            let followers = catalog
+                .tables()
+                .filter(|it| lineage(&catalog, it).any(|it| it.oid == oid));
+            self.state
+                .lock()
+                .rescoping
+                .awaited
+                .extend(followers.map(|it| it.oid));
         }
         Ok(())
     }
@@ -302,6 +378,9 @@ impl Transaction {
     }
 
     fn require_scope_in_each_row(&self, catalog: &Catalog, table: &Arc<Table>) -> Result<()> {
+        if table.scope_options.nulls_everywhere {
+            return Ok(());
+        }
         let (latest, columns) = (self.latest(), scopes::deciding_columns(table));
         let (mut scan, mut row) = (latest.scan(table, columns)?, table.empty_row());
         while !columns.is_empty() && scan.next(&mut row)?.is_some() {
@@ -405,7 +484,12 @@ impl ClosedRows<'_> {
         let Some(table) = table.filter(|it| it.materialized.is_none()) else {
             return Ok(());
         };
-        if !self.holds_schema && closing::is_confined(self.catalog, table) {
+        let mut is_closed = closing::is_confined(self.catalog, table);
+        if closing::has_open_rows(self.catalog, table) {
+            let now = self.latest.stored.document(key).map_err(from_store)?;
+            is_closed = closing::is_closed(self.catalog, table, &now);
+        }
+        if !self.holds_schema && is_closed {
             Err(closing::refusal(table, "change"))
         } else if self.latest.has_successor(table, key.row)? {
             Err(concurrent("move of a row to its scope"))

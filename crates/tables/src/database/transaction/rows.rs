@@ -247,7 +247,8 @@ impl Transaction {
         };
         let (mut changes, mut stand_ins) = (RowChanges::default(), Vec::new());
         if change.touches(scopes::deciding_columns(table)) {
-            self.locate(table, values, &mut changes.cells)?;
+            let location = self.locate(table, values, &mut changes.cells)?;
+            self.allow_change_of_null_scope(table, &row.version, values, location)?;
             self.forget_parents();
         }
         for &(_, position) in table
@@ -499,6 +500,7 @@ impl Transaction {
         if let Some(position) = scopes::deciding_columns(table)
             .iter()
             .find(|position| values[**position].is_null())
+            && !table.scope_options.nulls_everywhere
         {
             return Err(Violation {
                 catalog: &self.catalog(),
@@ -507,6 +509,7 @@ impl Transaction {
             .null_scope(*position));
         }
         let location = match table.scope {
+            _ if scopes::has_null_scope(table, values) => Some(Location::GLOBAL),
             ScopeRule::Global => Some(Location::GLOBAL),
             ScopeRule::Local => Some(Location::of(ScopeId::LOCAL)),
             ScopeRule::Depots | ScopeRule::LOST_COLUMN => Some(scopes::depots_location(
@@ -519,7 +522,7 @@ impl Transaction {
                 position,
                 &values[position],
             )?),
-            ScopeRule::Parent(_) if table.scope_key.is_none() => {
+            ScopeRule::Parent(_) if scopes::keys(table).next().is_none() => {
                 return Err(scopes::parent_gone(table));
             }
             // The parent may yet be inserted or moved, so this waits for the commit.

@@ -13,6 +13,7 @@ use siding_values::{
 use super::resolve::free_name;
 use super::stored::map_columns;
 use super::*;
+use super::{KeylessRule, TypedKeys};
 use crate::schema::checks::RowCheck;
 use crate::schema::large::note_byte_uses;
 use crate::schema::layout::depends_on_row_alone;
@@ -87,7 +88,11 @@ impl Catalog {
         {
             definition.scope = ScopeRule::Depots;
         }
+        let keyless = definition.scope_options.keyless.as_ref();
+        let follows_parent = matches!(definition.scope, ScopeRule::Parent(_));
+        let typed = keyless.filter(|it| follows_parent && it.type_column.is_some());
         let scope_key = match definition.scope {
+            _ if typed.is_some() => None,
             ScopeRule::Parent(key) => self
                 .resolve_scope_key(key, &own)
                 // A forged definition can name another table's key.
@@ -97,13 +102,20 @@ impl Catalog {
             ScopeRule::Global | ScopeRule::Column(_) | ScopeRule::Depots | ScopeRule::Local => None,
         };
         let checks = self.row_checks(&columns, &constraints);
-        let mut scope_columns = Vec::new();
+        let typed = typed.and_then(|rule| self.resolve_typed_keys(rule, &own));
+        let (mut scope_columns, typed_keys) = typed.unwrap_or_default();
         if let ScopeRule::Column(position) = definition.scope {
             scope_columns.push(position);
         } else if let Some(key) = scope_key.as_ref().and_then(|it| it.foreign_key()) {
             scope_columns.extend(&key.columns);
         }
-        note_byte_uses(&mut columns, &indexes, &constraints, &checks, scope_columns);
+        note_byte_uses(
+            &mut columns,
+            &indexes,
+            &constraints,
+            &checks,
+            scope_columns.clone(),
+        );
         let columns_ever = self.columns_ever(stored.oid);
         let dropped_keys = self.dropped_keys(stored.oid, &own, &constraints);
         let layout = Layout::new(
@@ -121,8 +133,28 @@ impl Catalog {
             indexes,
             constraints,
             scope_key,
+            typed_keys,
+            scope_columns,
             layout,
         }
+    }
+
+    /// The deciding columns and the keys of a rule with a type column.
+    fn resolve_typed_keys(
+        &self,
+        rule: &KeylessRule,
+        own: &[&Column],
+    ) -> Option<(Vec<usize>, TypedKeys)> {
+        let position = |oid| own.iter().position(|it| it.oid == oid);
+        let columns = vec![position(rule.column)?, position(rule.type_column?)?];
+        let keys = rule.parents.iter().filter_map(|parent| {
+            let key = self.resolve_scope_key(parent.key?, own)?;
+            // A forged definition can name any key.
+            let fits = key.table == own[0].table && key.foreign_key()?.columns == columns[..1];
+            fits.then(|| (parent.type_value.clone(), Arc::new(key)))
+        });
+        let keys = keys.collect();
+        Some((columns, keys))
     }
 
     /// The foreign keys that a table has had, and that are not among its `constraints` in any form.
@@ -137,7 +169,11 @@ impl Catalog {
             let Some(Definition::Constraint(constraint)) = &part.definition else {
                 continue;
             };
-            let Some(key) = constraint.foreign_key() else {
+            // One with no name only stands for a scope rule.
+            let Some(key) = constraint
+                .foreign_key()
+                .filter(|_| !constraint.name.is_empty())
+            else {
                 continue;
             };
             let position = |oid: &usize| own.iter().position(|it| it.oid as usize == *oid);

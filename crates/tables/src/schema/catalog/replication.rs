@@ -2,12 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::{Catalog, Definition, Oid, ScopeRule, Table, TableDefinition};
-
-/// Concurrent changes of rules can make a cycle of scope parents.
-const PARENTS_MAX: usize = 32;
+use crate::schema::scopes::lineage;
 
 /// Part of a table's definition. Each field has its own cell, so in a fork no change of one undoes that of another.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -51,11 +49,59 @@ impl Mode {
     }
 }
 
+/// What a scope call can say beyond a [`ScopeRule`]. It is stored behind that in the same cell, so no fork can part them.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
+pub struct ScopeOptions {
+    /// Whether a row with NULL in a deciding column is on every node. Otherwise it is refused.
+    pub nulls_everywhere: bool,
+    pub keyless: Option<KeylessRule>,
+    /// How often the rule has been stated again, to start a roll call for rows that were on every node.
+    pub round: u32,
+}
+
+/// The default takes no bytes, so a rule without options is stored as earlier releases did it.
+impl Serialize for ScopeOptions {
+    fn serialize<S: Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
+        if *self == Self::default() {
+            return out.serialize_unit();
+        }
+        Self::serialize(self, out)
+    }
+}
+
+impl<'de> Deserialize<'de> for ScopeOptions {
+    fn deserialize<D: Deserializer<'de>>(input: D) -> Result<Self, D::Error> {
+        Ok(Self::deserialize(input).unwrap_or_default())
+    }
+}
+
+/// A rule that follows parents with no foreign key.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct KeylessRule {
+    /// It has the parent's primary key.
+    pub column: Oid,
+    /// It says which of several `parents` a row follows.
+    pub type_column: Option<Oid>,
+    pub parents: Vec<NamedParent>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NamedParent {
+    /// What the type column has for this table, as text.
+    pub type_value: String,
+    /// The table's qualified name at the call. It counts only while `key` leads nowhere.
+    pub name: String,
+    /// A foreign key with no name, which was dropped as it was made. A dump has the rule before there can be one.
+    pub key: Option<Oid>,
+}
+
 /// A scope rule in a form that can be stated before its foreign key exists.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct NamedScope {
     pub column: Oid,
-    /// The name of the foreign key that leads to the scope parent. With none, the column is the scope.
+    /// The name of the foreign key that leads to the scope parent. With none, the column is the scope. It is
+    /// empty for a [`KeylessRule`].
     pub key: Option<String>,
 }
 
@@ -72,6 +118,10 @@ impl NamedScope {
         let Some(name) = &self.key else {
             return Some(ScopeRule::Column(position));
         };
+        if let Some(rule) = &table.scope_options.keyless {
+            let keys: Option<Vec<_>> = rule.parents.iter().map(|it| it.key).collect();
+            return keys?.first().copied().map(ScopeRule::Parent);
+        }
         let mut keys = table.foreign_keys();
         let (constraint, _) =
             keys.find(|(it, key)| it.name == *name && key.columns.contains(&position))?;
@@ -107,6 +157,10 @@ impl Table {
             ScopeRule::Global | ScopeRule::Depots | ScopeRule::Local => return None,
             ScopeRule::Column(position) => (position, None),
             ScopeRule::Parent(oid) => {
+                if let Some(KeylessRule { column, .. }) = self.scope_options.keyless {
+                    let key = Some(String::new());
+                    return Some(NamedScope { column, key });
+                }
                 let constraint = self.constraint(oid).or(self.scope_key.as_ref())?;
                 let key = constraint.foreign_key()?;
                 // `set_scope_parent` chooses the shortest key that has the column, so name one that leads here.
@@ -184,13 +238,31 @@ impl Catalog {
 
     /// The table that `table` takes its scope from, that one's, and so on.
     pub fn scope_ancestors<'a>(&'a self, table: &'a Table) -> impl Iterator<Item = &'a Table> {
-        let parent =
-            |child: &&Table| Some(&**self.table(crate::schema::scopes::parent_table(child)?)?);
-        std::iter::successors(parent(&table), parent).take(PARENTS_MAX)
+        lineage(self, table).skip(1)
+    }
+
+    /// `None` while the table is yet to come, and once it is dropped.
+    pub fn named_parent(&self, parent: &NamedParent) -> Option<&Table> {
+        Some(self.table(self.parent_ever(parent.key?)?)?)
+    }
+
+    /// The table that a foreign key leads to. Either may have been dropped.
+    pub(crate) fn parent_ever(&self, key: Oid) -> Option<Oid> {
+        match self.objects.any(key)? {
+            Definition::Constraint(constraint) => Some(constraint.foreign_key()?.parent),
+            _ => None,
+        }
     }
 
     /// The last of those, or else the table itself. Its rule says which nodes have the rows.
     pub fn scope_root<'a>(&'a self, table: &'a Table) -> &'a Table {
-        self.scope_ancestors(table).last().unwrap_or(table)
+        let mut root = table;
+        for ancestor in self.scope_ancestors(table) {
+            // Of several parents' roots, one with scopes has the say.
+            if !matches!(root.scope, ScopeRule::Column(_)) {
+                root = ancestor;
+            }
+        }
+        root
     }
 }

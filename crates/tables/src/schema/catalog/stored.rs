@@ -212,7 +212,7 @@ macro_rules! formats {
 
 formats! {
     0 Schema(Schema) { 32: name; }
-    1 Table(TableDefinition, merge, priority, replication, set_aside) { 32: name; 33: schema; 34: scope; 35: options; 36: materialized; 37: ignores_foreign_keys; 38: advice; }
+    1 Table(TableDefinition, merge, priority, replication, set_aside) { 32: name; 33: schema; 34: scope, scope_options; 35: options; 36: materialized; 37: ignores_foreign_keys; 38: advice; }
     2 Column(Column, merge) {
         32: name; 33: table; 34: number; 35: data_type; 36: collation; 37: not_null; 38: default; 39: identity;
         40: generated; 41: advice; 42: storage; 43: is_attachment;

@@ -7,7 +7,7 @@ use siding_store::ColumnId;
 use siding_values::{Expr, Settings, Type, Value, cell};
 
 use super::{Expression, Oid, ViewQuery};
-use crate::schema::catalog::{ColumnAdvice, Replication, TableAdvice};
+use crate::schema::catalog::{ColumnAdvice, Replication, ScopeOptions, TableAdvice};
 use crate::schema::large::ByteUse;
 use crate::schema::sums::SumCells;
 use crate::schema::type_history::{Method, TypeHistory};
@@ -21,6 +21,7 @@ pub struct TableDefinition {
     pub name: String,
     /// Set through [`Transaction::set_scope`](crate::Transaction::set_scope).
     pub scope: ScopeRule,
+    pub scope_options: ScopeOptions,
     pub replication: Replication,
     /// Storage parameters, which are kept only to be shown.
     pub options: Vec<(String, String)>,

@@ -1,0 +1,337 @@
+//! `siding.set_scope_column`, `siding.set_scope_parent` and `siding.unset_scope`.
+
+use std::sync::Arc;
+
+use siding_syntax::ast::ReferentialAction;
+use siding_tables::catalog::{
+    ForeignKey, KeylessRule, NamedParent, NamedScope, ScopeOptions, ScopeRule,
+};
+use siding_tables::{Catalog, Oid, Table, TableLock, Wait};
+use siding_values::{Call, Coercion, Library, Result, Type, Value, bail, can_coerce, error};
+
+use super::rules::qualified_name;
+use super::{administrator, changing_schema, tell_if_rule_waits};
+use crate::functions::void;
+use crate::names::column_position;
+use crate::runner::Runner;
+
+const EVERYWHERE: &str = "everywhere";
+
+pub(super) fn declare(library: &mut Library) {
+    let mut command = |signature: &str, body| {
+        library.scalar(signature, body).volatile().accepts_null();
+    };
+    let (first, last) = (
+        "table_name regclass, column_name text",
+        "freeze bool = false, nulls text = refused",
+    );
+    command(
+        &format!("siding.set_scope_column({first}, {last}) -> void"),
+        |call| changing_schema(call, set_scope_column),
+    );
+    command("siding.unset_scope(table_name regclass) -> void", |call| {
+        changing_schema(call, unset_scope)
+    });
+    // With `regclass` alone, a literal in third place could as well be meant for `freeze`.
+    for parent in [
+        "",
+        "parent text, ",
+        "parent regclass, ",
+        "parent regclass, type_column text, type_value text, ",
+    ] {
+        command(
+            &format!("siding.set_scope_parent({first}, {parent}{last}) -> void"),
+            |call| changing_schema(call, set_scope_parent),
+        );
+    }
+}
+
+/// The arguments of a scope call that follow the column, by name. A label has them too.
+#[derive(Default)]
+pub(super) struct Named(pub Vec<(String, String)>);
+
+impl Named {
+    fn of(call: &Call) -> Self {
+        let arguments = call.function.argument_names.iter().zip(call.values);
+        Self(Vec::from_iter(arguments.filter_map(|(name, value)| {
+            Some((name.to_string(), value.as_str()?.to_owned()))
+        })))
+    }
+
+    /// For each of the calls that give a table its rule.
+    pub fn of_rule(catalog: &Catalog, table: &Table) -> Vec<Self> {
+        let options = &table.scope_options;
+        let of_parent = |named: Option<(&KeylessRule, &NamedParent)>| {
+            let mut arguments = Self::default();
+            if let Some((rule, parent)) = named {
+                let present = catalog
+                    .named_parent(parent)
+                    .map(|it| qualified_name(catalog, it));
+                arguments.add("parent", present.as_ref().unwrap_or(&parent.name));
+                if let Some(position) = rule.type_column.and_then(|it| table.position_of(it)) {
+                    arguments.add("type_column", &table.columns[position].name);
+                    arguments.add("type_value", &parent.type_value);
+                }
+            }
+            if options.nulls_everywhere {
+                arguments.add("nulls", EVERYWHERE);
+            }
+            arguments
+        };
+        match &options.keyless {
+            Some(rule) => Vec::from_iter(rule.parents.iter().map(|it| of_parent(Some((rule, it))))),
+            None => vec![of_parent(None)],
+        }
+    }
+
+    fn add(&mut self, name: &str, value: &str) {
+        self.0.push((name.to_owned(), value.to_owned()));
+    }
+
+    fn get(&self, name: &str) -> Option<&str> {
+        let found = self.0.iter().rfind(|(it, _)| it == name);
+        found.map(|(_, value)| &value[..])
+    }
+
+    /// What the call makes of the options of `table`. A parent of one more type joins those that it has.
+    fn options(&self, runner: &Runner, table: &Table, position: usize) -> Result<ScopeOptions> {
+        let nulls_everywhere = match self.get("nulls") {
+            Some(EVERYWHERE) => true,
+            None | Some("refused") => false,
+            Some(other) => bail!(
+                INVALID_PARAMETER_VALUE,
+                "nulls cannot be \"{other}\"; give 'refused' or '{EVERYWHERE}'"
+            ),
+        };
+        let mut options = ScopeOptions {
+            nulls_everywhere,
+            ..Default::default()
+        };
+        let Some(name) = self.get("parent") else {
+            return Ok(options);
+        };
+        let type_position = self.get("type_column").map(|it| column_position(table, it));
+        let type_column = type_position.transpose()?.map(|it| table.columns[it].oid);
+        let column = table.columns[position].oid;
+        let present = table.scope_options.keyless.clone();
+        let present = present.filter(|it| (it.column, it.type_column) == (column, type_column));
+        let mut parents = present.map(|it| it.parents).unwrap_or_default();
+        let (catalog, type_value) = (runner.catalog(), self.get("type_value").unwrap_or_default());
+        let is_named = |it: &NamedParent| {
+            catalog
+                .named_parent(it)
+                .is_some_and(|it| qualified_name(&catalog, it) == name)
+        };
+        parents.retain(|it| it.type_value != type_value || is_named(it));
+        if parents.iter().all(|it| it.type_value != type_value) {
+            let parent = catalog
+                .tables()
+                .find(|it| qualified_name(&catalog, it) == name);
+            let key = parent
+                .map(|it| runner.key_to(table, position, it))
+                .transpose()?;
+            parents.push(NamedParent {
+                type_value: type_value.to_owned(),
+                name: name.to_owned(),
+                key: key.flatten(),
+            });
+        }
+        options.keyless = Some(KeylessRule {
+            column,
+            type_column,
+            parents,
+        });
+        Ok(options)
+    }
+}
+
+impl Runner {
+    /// Gives a table the rule on `column` that a label states. See [`NamedScope`] for `key`.
+    pub(super) fn set_named_scope(
+        &self,
+        table: &Table,
+        (column, key): (&str, Option<&str>),
+        named: &Named,
+        freeze: bool,
+    ) -> Result<()> {
+        let position = column_position(table, column)?;
+        let scope = NamedScope {
+            column: table.columns[position].oid,
+            key: key.map(str::to_owned),
+        };
+        let options = named.options(self, table, position)?;
+        self.transaction
+            .set_named_scope(table.oid, scope, options, freeze)
+    }
+
+    /// To be called when a table has been given a primary key. Scope rules may have been waiting for it.
+    pub(crate) fn admit_primary_key(&self, parent: Oid) -> Result<()> {
+        let (catalog, parent) = (self.catalog(), self.table(parent)?);
+        for child in catalog
+            .tables()
+            .filter(|it| it.scope_options.keyless.is_some())
+        {
+            let mut options = child.scope_options.clone();
+            let (Some(scope), Some(rule)) = (child.named_scope(), &mut options.keyless) else {
+                continue;
+            };
+            let name = qualified_name(&catalog, &parent);
+            for named in rule.parents.iter_mut().filter(|it| it.name == name) {
+                if catalog.named_parent(named).is_none()
+                    && let Some(position) = child.position_of(rule.column)
+                {
+                    named.key = self.key_to(child, position, &parent)?;
+                }
+            }
+            if options != child.scope_options {
+                self.transaction
+                    .set_named_scope(child.oid, scope, options, false)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Leads a column to the primary key of `parent`. `None` unless that is one column.
+    fn key_to(&self, table: &Table, position: usize, parent: &Table) -> Result<Option<Oid>> {
+        let Some((parent_index, referenced)) = single_key(parent) else {
+            return Ok(None);
+        };
+        let (child, key) = (&table.columns[position], &parent.columns[referenced]);
+        let (from, to) = (child.data_type.base(), key.data_type.base());
+        if !can_coerce(from, to, Coercion::Explicit) {
+            bail!(
+                DATATYPE_MISMATCH,
+                "columns \"{}\" and \"{}\" are of incompatible types: {from} and {to}",
+                child.name,
+                key.name
+            );
+        }
+        let key = ForeignKey {
+            columns: vec![position],
+            parent: parent.oid,
+            parent_columns: vec![referenced],
+            parent_index,
+            match_full: false,
+            on_update: ReferentialAction::NoAction,
+            on_delete: ReferentialAction::NoAction,
+            on_delete_columns: Vec::new(),
+        };
+        self.transaction.add_nameless_key(table.oid, key).map(Some)
+    }
+}
+
+/// The index and the column of a permanent table's primary key, if that is one column.
+fn single_key(table: &Table) -> Option<(Oid, usize)> {
+    let index = table
+        .primary_key()
+        .filter(|it| it.keys.len() == 1 && !table.is_temporary())?;
+    Some((index.oid, index.keys[0].position()?))
+}
+
+fn argument(call: &Call, name: &str) -> Option<usize> {
+    call.function
+        .argument_names
+        .iter()
+        .position(|it| it == name)
+}
+
+fn may_freeze(call: &Call) -> bool {
+    argument(call, "freeze").is_some_and(|it| call.bool(it))
+}
+
+/// Locks the table of the first argument, if it can have a scope.
+fn table_to_scope<'a>(call: &Call<'a>) -> Result<(&'a Runner, Arc<Table>)> {
+    let (runner, oid) = (administrator(call)?, call.oid(0));
+    if runner
+        .catalog()
+        .table(oid)
+        .is_none_or(|table| table.is_temporary())
+    {
+        bail!(WRONG_OBJECT_TYPE, "only a permanent table can have a scope");
+    }
+    // Readers and writers are locked out only once the members have been asked who is away.
+    runner
+        .transaction
+        .lock_table(oid, TableLock::ShareUpdateExclusive, Wait::Block)?;
+    let table = runner.table(oid)?;
+    if table.materialized.is_some() {
+        let error = error!(
+            WRONG_OBJECT_TYPE,
+            "\"{}\" is a materialized view, so it cannot have a scope", table.name
+        );
+        return Err(error.with_hint("Give scopes to the tables that it reads. A tablet then sees the result for its own rows."));
+    }
+    Ok((runner, table))
+}
+
+/// Gives that table the rule that `choose` makes for it.
+fn set_scope(call: &Call, choose: impl FnOnce(&Table) -> Result<ScopeRule>) -> Result<Value> {
+    let (runner, table) = table_to_scope(call)?;
+    let rule = choose(&table)?;
+    let options = Named::of(call).options(runner, &table, 0)?;
+    runner.transaction.note_schema_attempt();
+    runner
+        .transaction
+        .set_scope_rule(table.oid, rule, options, may_freeze(call))?;
+    void(tell_if_rule_waits(runner, table.oid))
+}
+
+fn set_scope_column(call: &Call) -> Result<Value> {
+    set_scope(call, |table| {
+        column_position(table, call.text(1)).map(ScopeRule::Column)
+    })
+}
+
+fn unset_scope(call: &Call) -> Result<Value> {
+    set_scope(call, |table| match table.scope {
+        ScopeRule::Column(_) | ScopeRule::Parent(_) => Ok(ScopeRule::Global),
+        ScopeRule::Global | ScopeRule::Depots | ScopeRule::Local => Ok(table.scope),
+    })
+}
+
+fn set_scope_parent(call: &Call) -> Result<Value> {
+    if let Some(parent) = argument(call, "parent") {
+        return set_keyless_parent(call, parent);
+    }
+    set_scope(call, |table| {
+        let position = column_position(table, call.text(1))?;
+        let keys = table
+            .foreign_keys()
+            .filter(|(_, key)| key.columns.contains(&position));
+        let (constraint, _) = keys
+            .min_by_key(|(_, key)| key.columns.len())
+            .ok_or_else(|| {
+                let column = &table.columns[position].name;
+                error!(
+                    INVALID_PARAMETER_VALUE,
+                    "column \"{column}\" of relation \"{}\" is not a foreign key", table.name
+                )
+                .with_hint(
+                    "Name the parent table as the third argument, or use siding.set_scope_column.",
+                )
+            })?;
+        Ok(ScopeRule::Parent(constraint.oid))
+    })
+}
+
+fn set_keyless_parent(call: &Call, parent: usize) -> Result<Value> {
+    let (runner, table) = table_to_scope(call)?;
+    let parent = match call.value(parent).as_str() {
+        Some(name) => Value::from_text(name, &Type::REGCLASS, call.context)?
+            .as_int()
+            .unwrap_or(0) as Oid,
+        None => call.oid(parent),
+    };
+    let catalog = runner.catalog();
+    let Some(parent) = catalog.table(parent).filter(|it| single_key(it).is_some()) else {
+        bail!(
+            INVALID_PARAMETER_VALUE,
+            "a scope parent must be a permanent table whose primary key is one column"
+        );
+    };
+    let mut named = Named::of(call);
+    named.add("parent", &qualified_name(&catalog, parent));
+    runner.transaction.note_schema_attempt();
+    runner.set_named_scope(&table, (call.text(1), Some("")), &named, may_freeze(call))?;
+    void(tell_if_rule_waits(runner, table.oid))
+}
