@@ -53,6 +53,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [Any depot serves any tablet](roaming.md)
 - [A backlog that shows in steps](steps.md)
 - [Passing a crew's work on as it came, and live commits](relays.md)
+- [A crew's links together](pools.md)
 - [Membership without agreement](membership.md)
 - [Regional depots without a head office](regional-depots.md), and [placing their copies](placement.md)
 - [Moving large values](moving-large-values.md)
@@ -80,6 +81,9 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [Values, functions and their encodings](values.md)
 - [The planner and the executor](query-engine.md)
 - [Limits on memory](memory-limits.md)
+- [Statements that outgrow memory](spilling.md)
+- [Collations](collations.md)
+- [Text search and inverted indexes](text-search.md)
 - [Sessions, DDL and procedural code](sessions.md)
 - [COMMIT in a procedure, and what stored SQL means](procedures-and-stored-sql.md)
 - [The system catalogs](system-catalogs.md)

@@ -7,6 +7,7 @@
 mod array;
 mod builtin;
 mod cast;
+mod collation;
 mod context;
 mod datetime;
 mod encoding;
@@ -24,11 +25,14 @@ mod quote;
 mod range;
 mod regex;
 mod stored;
+pub mod terms;
+mod text_search;
 mod types;
 mod value;
 
 pub use array::{Array, Dimension};
 pub use cast::{BuiltinCast, Coercion, builtin_casts, can_coerce, common_type};
+pub use collation::{CollatedText, Collation, CollationRules};
 pub use context::{Context, DateOrder, DateStyle, IntervalStyle, NoSession, Settings, TimeZone};
 pub use datetime::{
     Interval, TimeTz, may_be_relative_time, parse_time_zone, timestamp_from_unix_micros,
@@ -48,6 +52,8 @@ pub use network::Inet;
 pub use numeric::Numeric;
 pub use quote::{quote_identifier, quote_literal};
 pub use range::Range;
+pub use text_search::SearchConfiguration;
+pub use text_search::unaccent::DICTIONARY_OID as UNACCENT_DICTIONARY;
 pub use types::{
     BUILTIN_TYPES, BuiltinType, Category, Definition, DomainType, EnumLabel, EnumType, Field,
     RecordType, Type, TypeName, oid,

@@ -16,7 +16,7 @@ use crate::database::locks::{Mode, RowLock, Subject, TableLock, Wait};
 use crate::errors::vanished;
 use crate::read::writes::Tick;
 use crate::schema::catalog::{ConstraintKind, Oid, ScopeRule, Table};
-use crate::schema::keys::{self, Membership};
+use crate::schema::keys;
 use crate::schema::large::{self, ByteUse, is_unreadable};
 use crate::schema::row_version::{CellList, RowChanges, RowVersion, push_change, read_changes};
 use crate::schema::scopes;
@@ -213,7 +213,7 @@ impl Transaction {
             .own_write(table, row.id)
             .filter(|write| Some(write.tick) != row.tick)
         {
-            let newer = LockedRow::new(table, row.id, write.version, Some(write.tick))?;
+            let newer = LockedRow::new(table, row.id, write.version()?, Some(write.tick))?;
             for (position, value) in values.iter_mut().enumerate().take(row.values.len()) {
                 if value.is_identical(&row.values[position])
                     && !value.is_identical(&newer.values[position])
@@ -308,7 +308,7 @@ impl Transaction {
             .own_write(table, row.id)
             .filter(|write| Some(write.tick) != row.tick)
         {
-            let newer = LockedRow::new(table, row.id, write.version, Some(write.tick))?;
+            let newer = LockedRow::new(table, row.id, write.version()?, Some(write.tick))?;
             return if write.deleted {
                 Ok(())
             } else {
@@ -568,9 +568,9 @@ impl Transaction {
         );
         for values in change.old.into_iter().chain(change.new) {
             for index in &change.table.indexes {
-                if index.key(values, &mut key) != Membership::Absent {
-                    footprint.write(change.table.oid, Some(&key));
-                }
+                index.for_each_key(values, &mut key, |key| {
+                    footprint.write(change.table.oid, Some(key))
+                });
             }
         }
         Ok(())
