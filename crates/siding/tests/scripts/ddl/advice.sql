@@ -1,6 +1,11 @@
 -- What only advises PostgreSQL is kept and shown.
+-- Only Siding has a notice for UNLOGGED, about the mode `local`.
+SET client_min_messages = warning;
+> SET
 CREATE UNLOGGED TABLE t (a int PRIMARY KEY, b text, r int4range);
 > CREATE TABLE
+RESET client_min_messages;
+> RESET
 ALTER TABLE t ALTER b SET STATISTICS 500, ALTER b SET STORAGE external, ALTER b SET COMPRESSION pglz, ALTER b SET (n_distinct = 9);
 > ALTER TABLE
 ALTER TABLE t REPLICA IDENTITY USING INDEX t_pkey, CLUSTER ON t_pkey, SET WITHOUT OIDS, DISABLE ROW LEVEL SECURITY;
