@@ -86,6 +86,9 @@ pub struct Head {
     pub redoable: Vec<Dependency>,
     pub tail: Seq,
     pub moves: Moves,
+    /// After this position, the writer's rows tell all that its transactions have to do with other writers'
+    /// (`write/lane_ties.rs` in the store).
+    pub traceable_from: Option<Seq>,
     /// It covers the writer's own transactions up to this time in microseconds, but for `undecided`.
     pub latest: u64,
     /// The times of the transactions that were still at the gate when a later one was committed, or
@@ -108,6 +111,7 @@ impl Head {
             redoable: Vec::new(),
             tail: 0,
             moves: Moves::default(),
+            traceable_from: None,
             latest: 0,
             undecided: Vec::new(),
             horizon: Horizon::default(),
@@ -216,7 +220,9 @@ impl Head {
 
     /// What 0.2.0 signed, if the head says no more than one of those could. Its node may be gone for good.
     fn message_of_format_4(&self, fleet: FleetId, scope: ScopeId) -> Option<[u8; 32]> {
-        if !self.redoable.is_empty() || self.tail > 0 || self.latest > 0 || !self.moves.is_empty() {
+        let has_later_fields =
+            self.latest > 0 || !self.moves.is_empty() || self.traceable_from.is_some();
+        if !self.redoable.is_empty() || self.tail > 0 || has_later_fields {
             return None;
         }
         let conditions = (&self.needs, &self.undecided);
@@ -233,7 +239,10 @@ impl Head {
         let content = postcard::to_stdvec(&(scope, self.origin, self.position, conditions));
         let mut content = content.expect("heads serialise");
         content.extend(self.moves.encode());
-        digest("head", &[&fleet.0, &content])
+        match self.traceable_from {
+            Some(from) => digest("head", &[&fleet.0, &content, &from.to_be_bytes()]),
+            None => digest("head", &[&fleet.0, &content]),
+        }
     }
 }
 

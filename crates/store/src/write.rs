@@ -12,6 +12,7 @@ mod forwarding;
 pub(crate) mod group;
 pub(crate) mod hidden;
 mod keeper;
+pub(crate) mod lane_ties;
 mod leftovers;
 pub(crate) mod live_set;
 pub(crate) mod merge;

@@ -90,6 +90,11 @@ pub trait Schema: Any + Send + Sync {
         Vec::new()
     }
 
+    /// The rows of `snapshot`, whose schema this is, that the foreign keys of `row` point to.
+    fn parents(&self, _snapshot: &Snapshot, _key: RowKey, _row: &Document) -> Result<Vec<RowKey>> {
+        Ok(Vec::new())
+    }
+
     /// Whether a node that lacks some of these documents of schema tables could misread the row, or not show all of it.
     fn rests_on(&self, _key: RowKey, _row: &Document, definitions: &BTreeSet<RowKey>) -> bool {
         !definitions.is_empty()

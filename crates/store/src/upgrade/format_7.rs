@@ -41,6 +41,7 @@ impl From<StoredHead> for Head {
             redoable: old.redoable.into_iter().map(dependency).collect(),
             tail: old.tail,
             moves: Default::default(),
+            traceable_from: None,
             latest: old.latest,
             undecided: old.undecided,
             horizon: old.horizon,

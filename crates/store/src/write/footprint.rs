@@ -10,10 +10,12 @@
 //!
 //! The index has its highest bit set if the transaction is urgent. In folders of format 7 the value ends after `read`.
 
+use std::collections::HashSet;
+
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use siding_crdt::bytes::Reader;
-use siding_crdt::{Cell, Crossing, DotSet, RowKey};
+use siding_crdt::{Cell, ColumnId, Crossing, Document, DotSet, RowId, RowKey};
 use siding_disk::{Error, Result};
 
 use crate::keys::{self, Sink};
@@ -37,23 +39,38 @@ pub(crate) struct Footprint {
     read: DotSet,
     replaced: DotSet,
     pub(crate) is_urgent: bool,
+    /// The rows that it has locked and not written.
+    only_locked: HashSet<RowId>,
+    /// Whether it has made or used a write of which a row may keep no trace (`lane_ties.rs`).
+    has_untraceable_write: bool,
 }
 
 impl Footprint {
-    pub(crate) fn note_written(&mut self, key: RowKey) {
+    pub(crate) fn note_written(&mut self, key: RowKey, change: &Document) {
         self.written.push(key);
+        if !self.only_locked.is_empty() {
+            self.only_locked.remove(&key.row);
+        }
+        self.has_untraceable_write |=
+            !change.all_cells().any(leaves_trace) || change.cell(ColumnId::RELOCATION).is_some();
+    }
+
+    pub(crate) fn note_locked(&mut self, row: RowId) {
+        self.only_locked.insert(row);
     }
 
     pub(crate) fn note_parent(&mut self, key: RowKey) {
         self.parents.push(key);
     }
 
-    pub(crate) fn note_read(&mut self, cell: &Cell) {
+    pub(crate) fn note_read(&mut self, row: &Document, cell: &Cell) {
         self.read.insert(cell.scope, cell.place);
+        self.has_untraceable_write |= row.has_moved() || !is_traceable(row, cell);
     }
 
-    pub(crate) fn note_replaced(&mut self, cell: &Cell) {
+    pub(crate) fn note_replaced(&mut self, row: &Document, cell: &Cell) {
         self.replaced.insert(cell.scope, cell.place);
+        self.has_untraceable_write |= !is_traceable(row, cell);
     }
 
     pub(crate) fn note_found(&mut self, dots: &DotSet) {
@@ -72,8 +89,27 @@ impl Footprint {
         FinishedFootprint {
             bytes: encode(&fields),
             is_urgent: self.is_urgent,
+            is_traceable: !self.has_untraceable_write && self.only_locked.is_empty(),
         }
     }
+}
+
+/// Whether its row will show that there has been such a write, whatever replaces it.
+fn leaves_trace(cell: &Cell) -> bool {
+    matches!(
+        cell.column,
+        ColumnId::LOCATION | ColumnId::DELETED | ColumnId::MARKS_DROPPED
+    ) || (cell.edit.is_some() && !cell.is_mark())
+}
+
+/// Whether `row` will show which lane has brought `cell`. An edit names its author, and not a node that has announced it again.
+fn is_traceable(row: &Document, cell: &Cell) -> bool {
+    let tells = |it: &Cell| {
+        it.place == cell.place
+            && leaves_trace(it)
+            && (it.edit.is_none() || it.place.writer == it.version.author)
+    };
+    tells(cell) || row.all_cells().any(tells)
 }
 
 /// A footprint on its way to the disk.
@@ -81,6 +117,7 @@ impl Footprint {
 pub(crate) struct FinishedFootprint {
     bytes: Vec<u8>,
     is_urgent: bool,
+    pub(crate) is_traceable: bool,
 }
 
 impl FinishedFootprint {

@@ -251,6 +251,16 @@ impl Snapshot {
         self.committed_items(lane, range).map(with_marks)
     }
 
+    /// The dots of the cells by which children find `parent`.
+    pub(super) fn dots_of_keys(&self, key: RowKey, parent: &Document) -> Vec<(ScopeId, Dot)> {
+        let mut columns = self.schema().key_columns(key.table);
+        let referrers = self.schema().referrers(key.table);
+        columns.extend(referrers.into_iter().flat_map(|it| it.parent_columns));
+        let decides = |it: &&Cell| it.column.is_location() || columns.contains(&it.column);
+        let cells = parent.cells().iter().filter(decides);
+        cells.map(|cell| (cell.scope, cell.place)).collect()
+    }
+
     /// False for a transaction in a scope that has been given up since.
     pub(crate) fn covers(&self, places: &DotSet) -> Result<bool> {
         for ((scope, writer), _, to) in places.ranges() {
@@ -618,12 +628,7 @@ impl<'a> Search<'a> {
             if !parent.has_root() || self.is_refused(*key, &parent) {
                 return Ok(None);
             }
-            let mut columns = snapshot.schema().key_columns(key.table);
-            let referrers = snapshot.schema().referrers(key.table);
-            columns.extend(referrers.into_iter().flat_map(|it| it.parent_columns));
-            let decides = |it: &&Cell| it.column.is_location() || columns.contains(&it.column);
-            let cells = parent.cells().iter().filter(decides);
-            dots.extend(cells.map(|cell| (cell.scope, cell.place)));
+            dots.extend(snapshot.dots_of_keys(*key, &parent));
         }
         let Some(vacated) = self.vacancies.relied_on(&written)? else {
             return Ok(None);

@@ -175,6 +175,12 @@ impl<'a> Vacancies<'a> {
         Ok(Some(places))
     }
 
+    /// Places that the peer lacks for as long as it is behind in any lane.
+    pub(super) fn ends_of_lanes(&self) -> impl Iterator<Item = Place> {
+        let lanes = self.peer.behind.keys();
+        lanes.map(|&(scope, writer)| (scope, Dot::new(writer, u64::MAX)))
+    }
+
     fn departures(&mut self, table: TableId, columns: &[ColumnId]) -> Result<&Departures> {
         let index = (table, columns.to_vec());
         if !self.known.contains_key(&index) {

@@ -12,7 +12,7 @@ use siding_crdt::provenance::Mover;
 use siding_crdt::stamp::Clock;
 use siding_crdt::{
     BlobId, Cell, CellValue, ColumnId, Dependency, Document, Dot, DotSet, Location, ROW_BYTES_MAX,
-    Role, RowKey, ScopeId, ScopeSet, ScopeTag, TableId, Version, WriterId, marks,
+    Role, RowId, RowKey, ScopeId, ScopeSet, ScopeTag, TableId, Version, WriterId, marks,
 };
 use siding_disk::{Error, Result};
 
@@ -455,12 +455,20 @@ impl WriteSet {
         self.footprint.is_some()
     }
 
-    /// Says that the transaction rests on the columns of `row` that `is_read` picks, so that it is never shown without them.
+    /// Says that the transaction rests on all of a row that it has locked, whether or not it goes on to write that.
+    pub fn depend_on_locked(&mut self, id: RowId, row: &Document) {
+        self.depend_on(row, |_| true);
+        if let Some(footprint) = &mut self.footprint {
+            footprint.note_locked(id);
+        }
+    }
+
+    /// Says that it rests on those columns of a `row` it writes that `is_read` picks, so that it is never shown without them.
     /// A cell that a move has copied counts in each of its scopes, since a peer may hold any of those.
     pub fn depend_on(&mut self, row: &Document, is_read: impl Fn(ColumnId) -> bool) {
         if let Some(footprint) = &mut self.footprint {
             for cell in row.cells().iter().filter(|cell| is_read(cell.column)) {
-                footprint.note_read(cell);
+                footprint.note_read(row, cell);
             }
         }
     }
@@ -491,20 +499,20 @@ impl WriteSet {
         let Some(footprint) = &mut self.footprint else {
             return;
         };
-        footprint.note_replaced(cell);
+        footprint.note_replaced(row, cell);
         // A move may have copied it, and a peer may hold either scope.
         if row.has_fragments() {
             for other in row.cells().iter().filter(|it| it.column == cell.column) {
-                footprint.note_replaced(other);
+                footprint.note_replaced(row, other);
             }
         }
     }
 
-    fn note_written(&mut self, key: RowKey) {
+    fn note_written(&mut self, key: RowKey, change: &Document) {
         let Some(footprint) = &mut self.footprint else {
             return;
         };
-        footprint.note_written(key);
+        footprint.note_written(key, change);
         // The schema and the membership travel only in whole snapshots.
         if key.table.is_catalog() || footprint.is_too_large() {
             self.footprint = None;
@@ -616,7 +624,7 @@ impl WriteSet {
             return Err(Error::RowTooBig);
         }
         self.scopes.extend(change.scopes());
-        self.note_written(key);
+        self.note_written(key, &change);
         let home = change.scope();
         for cell in change.all_cells() {
             self.references.add(key, cell);

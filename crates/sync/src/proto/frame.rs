@@ -5,7 +5,7 @@
 //! heads: | count | head ... |, or if flagged | length | that, compressed | length | padding |
 //! live_sets: | count | (1 if it goes on in the next frame | length | bytes) ... |
 //! head:  | node: 32 | nonce: 8 | signature: 64 | count | dep. ... | count | redoable dep. ... |
-//!        | tail << 1, +1 if moves follow | length | moves |
+//!        | tail << 2, +1 if moves follow, +2 if it is traceable | length | moves | from where it is traceable |
 //!        | the time of its latest transaction | count | the time of an undecided transaction ... |
 //! dep.:  | position << 1, +1 if a writer follows | scope: 8 | writer: 8 |
 //! ```
@@ -270,9 +270,13 @@ fn put_head(bytes: &mut Vec<u8>, head: &Head) {
     put_dependencies(bytes, &head.needs, head.origin);
     put_dependencies(bytes, &head.redoable, head.origin);
     let moves = head.moves.encode();
-    bytes.put_varint(head.tail << 1 | u64::from(!moves.is_empty()));
+    let flags = u64::from(head.traceable_from.is_some()) << 1 | u64::from(!moves.is_empty());
+    bytes.put_varint(head.tail << 2 | flags);
     if !moves.is_empty() {
         bytes.put_bytes(&moves);
+    }
+    if let Some(from) = head.traceable_from {
+        bytes.put_varint(from);
     }
     bytes.put_varint(head.latest);
     bytes.put_varint(head.undecided.len() as u64);
@@ -319,8 +323,9 @@ fn read_head(reader: &mut ByteReader) -> Result<Head> {
         position: 0,
         needs,
         redoable,
-        tail: tail >> 1,
+        tail: tail >> 2,
         moves: Moves::decode(moves).ok_or(Error::Malformed("a head's moves are unreadable"))?,
+        traceable_from: (tail & 2 != 0).then(|| reader.varint()).transpose()?,
         latest: reader.varint()?,
         undecided: reader.list(|reader| reader.varint())?,
         horizon: Default::default(),

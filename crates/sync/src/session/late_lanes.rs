@@ -15,15 +15,7 @@ use siding_store::{Dot, Item, Link, NodeId, PeerView, RowKey, ScopeId, Seq, Snap
 use crate::error::Result;
 use crate::proto::manifest::Lane;
 use crate::reconcile::sets::ALL_WRITERS;
-
-/// What a batch of whole scopes must do without.
-#[derive(Default)]
-pub(crate) struct Obstacles {
-    /// The lanes that have nothing but the catalog.
-    pub left_out: BTreeSet<Lane>,
-    /// The scopes that cannot pass.
-    pub blocked: BTreeSet<ScopeId>,
-}
+use crate::session::whole_lanes::Findings;
 
 /// What has been found in each lane during one round, so that no item is read twice.
 #[derive(Default)]
@@ -46,9 +38,9 @@ impl LateLanes {
         own: NodeId,
         snapshot: &Snapshot,
         peer: &PeerView<'_>,
-    ) -> Result<Obstacles> {
+    ) -> Result<Findings> {
         let definitions = BTreeSet::from_iter(snapshot.lacking_definitions(peer)?.into_keys());
-        let mut obstacles = Obstacles::default();
+        let mut findings = Findings::default();
         // The nodes that may be the distrusted one, and where other nodes have lanes that would be sent.
         let (mut suspects, mut others_lanes) = (BTreeSet::new(), BTreeSet::new());
         for (&lane @ (scope, writer), &from) in peer.behind {
@@ -78,9 +70,9 @@ impl LateLanes {
             // A live set would speak for the lanes that are left out too.
             let needs_live_set = from < head.horizon.position;
             if contents.blocks() || needs_live_set {
-                obstacles.blocked.insert(scope);
+                findings.blocked.insert(scope);
             } else if contents.has_catalog {
-                obstacles.left_out.insert(lane);
+                findings.left_out.insert(lane);
             } else if author != own {
                 others_lanes.insert((scope, author));
             }
@@ -88,10 +80,10 @@ impl LateLanes {
         for (scope, author) in others_lanes {
             // An author that the peer does not know may have been enrolled by the distrusted node.
             if suspects.contains(&author) || !has_writes_of(author, scope, snapshot, peer)? {
-                obstacles.blocked.insert(scope);
+                findings.blocked.insert(scope);
             }
         }
-        Ok(obstacles)
+        Ok(findings)
     }
 }
 

@@ -8,11 +8,11 @@
 //! ```text
 //! receiver                                          sender
 //! Overtake  what I have of your batches   ---->
-//!                                         <----     whole scopes, or early transactions, or nothing
+//!                                         <----     whole lanes, or early transactions, or nothing
 //! ```
 //!
-//! - **Whole scopes** are those in which nothing is awaited. They are an ordinary batch, such as a
-//!   node with only those scopes would send.
+//! - **Whole lanes** are an ordinary batch (`whole_lanes.rs`). They are those of the scopes in which nothing is awaited, and
+//!   between depots also those that share no row with what is held.
 //! - **Early transactions** are the sender's own, in the other scopes. They are a parcel, as urgent ones are (`outbox.rs` in the
 //!   store, `replica/reissue.rs`), but one whose conditions the receiver is known to meet. They reach its other peers as any work does.
 //!
@@ -26,20 +26,20 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use siding_store::{
-    CollectedRows, Dependency, Dot, DotSet, NodeId, ParcelWrites, PeerView, ScopeId, ScopeSet, Seq,
-    Snapshot, VersionVector,
+    CollectedRows, Dependency, Dot, DotSet, LaneTies, NodeId, ParcelWrites, PeerView, ScopeId,
+    ScopeSet, Seq, Snapshot, VersionVector,
 };
 
 use crate::authority::Authority;
 use crate::error::{Error, Result};
-use crate::proto::manifest::{Early, Lane, Manifest, Span};
+use crate::proto::manifest::{Early, Lane, Manifest};
 use crate::proto::message::Request;
-use crate::reconcile::sets::position;
 use crate::replica::Replica;
 use crate::replica::reissue::{Reissue, Reissuer, early};
-use crate::session::late_lanes::{LateLanes, Obstacles};
+use crate::session::late_lanes::LateLanes;
 use crate::session::receiver::Receiver;
 use crate::session::upload::{FramePlan, Source};
+use crate::session::whole_lanes::{Findings, Lag};
 use crate::staging::inbox::{RANGES_MAX, SharedInbox};
 use crate::staging::view::InboxView;
 
@@ -277,13 +277,14 @@ struct SearchState {
     /// The peer has all of it, since it has applied each answer before it asks again.
     reissuer: Option<Reissuer>,
     late_lanes: LateLanes,
-    /// The whole scopes that the last search found to pass a late change, and their snapshot. They are the next answer.
-    passing_scopes: Option<(Snapshot, Box<Manifest>)>,
+    lane_ties: LaneTies,
+    /// The whole lanes that the last search found to pass, and their snapshot. They are the next answer.
+    passing_lanes: Option<(Snapshot, Box<Manifest>)>,
 }
 
 /// The answer to one request.
 pub(crate) enum Answer {
-    Scopes(Snapshot, Box<Manifest>),
+    Lanes(Snapshot, Box<Manifest>),
     Early(Search),
 }
 
@@ -309,6 +310,7 @@ impl Responder {
         }
         if let Some(collected) = request.collected.take() {
             search.peer_collected = collected;
+            search.lane_ties = LaneTies::default();
             search.examined = 0;
         }
         let shorten = |reason: &String| reason.chars().take(REASON_CHARS_MAX).collect();
@@ -318,10 +320,10 @@ impl Responder {
     }
 
     /// For when the peer holds nothing back, and so will not ask for them. Their snapshot must not stay.
-    pub(crate) fn forget_passing_scopes(&self) {
+    pub(crate) fn forget_passing_lanes(&self) {
         // A search may take long. What it finds is forgotten at the next acknowledgement.
         if let Some(mut search) = self.search.try_lock() {
-            search.passing_scopes = None;
+            search.passing_lanes = None;
         }
     }
 
@@ -373,6 +375,7 @@ impl Responder {
         snapshot: &Snapshot,
         scopes: &ScopeSet,
         mut behind: BTreeMap<Lane, Seq>,
+        is_between_depots: bool,
     ) -> Result<Answer> {
         let request = self.asked.take().expect("the peer has asked");
         let scopes = scopes.intersection(&request.holdings);
@@ -387,119 +390,31 @@ impl Responder {
             heads: self.peer_heads.clone(),
             behind,
         };
-        if let Some((snapshot, manifest)) = self.search.lock().passing_scopes.take() {
-            return Ok(Answer::Scopes(snapshot, manifest));
+        if let Some((snapshot, manifest)) = self.search.lock().passing_lanes.take() {
+            return Ok(Answer::Lanes(snapshot, manifest));
         }
-        let mut obstacles = Obstacles::default();
+        let mut findings = Findings::default();
         // It takes a search to tell what can go without the change.
         if self.refusal.is_some() {
-            obstacles.blocked.insert(ScopeId::GLOBAL);
+            findings.blocked.insert(ScopeId::GLOBAL);
         }
-        let manifest = lag.whole_scopes(snapshot, obstacles)?;
+        let manifest = lag.whole_lanes(snapshot, findings)?;
         let has_scopes = !manifest.spans.is_empty();
         self.has_sent_scopes_last = has_scopes && !self.has_sent_scopes_last;
         if self.has_sent_scopes_last || !request.takes_early {
-            return Ok(Answer::Scopes(snapshot.clone(), Box::new(manifest)));
+            return Ok(Answer::Lanes(snapshot.clone(), Box::new(manifest)));
         }
         Ok(Answer::Early(Search {
             state: self.search.clone(),
             lag,
             has_scopes,
             is_catalog_refused: self.refusal.is_some(),
+            is_between_depots,
         }))
     }
 
     fn peer_head(&self, lane: Lane) -> Seq {
         self.peer_heads.get(&lane).copied().unwrap_or(0)
-    }
-}
-
-/// How far the peer is behind, as of one request.
-struct Lag {
-    /// The scopes that it holds and is sent.
-    scopes: ScopeSet,
-    /// All that it holds.
-    holdings: ScopeSet,
-    /// Those in which it cannot take the heads, because of a row that has moved.
-    doubted: Vec<ScopeId>,
-    /// The positions that it has told of.
-    heads: BTreeMap<Lane, Seq>,
-    /// The lanes in which it may lack something, each with a position that it is sure to cover.
-    behind: BTreeMap<Lane, Seq>,
-}
-
-impl Lag {
-    /// The batch of the most scopes in which the peer can meet every dependency. It is empty unless
-    /// the global scope is among them, since the others' rows may need its schema.
-    fn whole_scopes(&self, snapshot: &Snapshot, obstacles: Obstacles) -> Result<Manifest> {
-        let (scopes, peer_holdings, behind) = (&self.scopes, &self.holdings, &self.behind);
-        let Obstacles {
-            left_out,
-            mut blocked,
-        } = obstacles;
-        blocked.extend(&self.doubted);
-        let mut spans = Vec::new();
-        // Each pair is a scope, and one that must be sent with it.
-        let mut ties = BTreeSet::new();
-        for (&lane @ (scope, writer), &from) in behind {
-            let head = snapshot.head(scope, writer)?;
-            let Some(head) = head.filter(|head| from < head.position) else {
-                continue;
-            };
-            for crossing in &head.moves.crossings {
-                if !peer_holdings.contains(crossing.to) {
-                    ties.insert((scope, crossing.from));
-                }
-            }
-            for dependency in head.dependencies() {
-                let other = (dependency.scope, dependency.writer);
-                if !peer_holdings.contains(dependency.scope)
-                    || dependency.position <= self.heads.get(&other).copied().unwrap_or(0)
-                {
-                    continue;
-                }
-                if !scopes.contains(dependency.scope)
-                    || position(snapshot, other)? < dependency.position
-                {
-                    blocked.insert(scope);
-                } else if behind
-                    .get(&other)
-                    .is_some_and(|at| *at < dependency.position)
-                {
-                    if left_out.contains(&other) {
-                        blocked.insert(scope);
-                    }
-                    ties.insert((scope, dependency.scope));
-                }
-            }
-            if left_out.contains(&lane) {
-                continue;
-            }
-            let to = head.position;
-            spans.push((Span { lane, from, to }, from < head.horizon.position));
-        }
-        while let Some(&(scope, _)) = ties
-            .iter()
-            .find(|(scope, other)| blocked.contains(other) && !blocked.contains(scope))
-        {
-            blocked.insert(scope);
-        }
-
-        let mut manifest = Manifest {
-            overtakes: true,
-            ..Manifest::default()
-        };
-        for (span, needs_live_set) in spans {
-            let scope = span.lane.0;
-            if blocked.contains(&scope) || blocked.contains(&ScopeId::GLOBAL) {
-                continue;
-            }
-            manifest.spans.push(span);
-            if needs_live_set && manifest.collected_in.last() != Some(&scope) {
-                manifest.collected_in.push(scope);
-            }
-        }
-        Ok(manifest)
     }
 }
 
@@ -511,6 +426,7 @@ pub(crate) struct Search {
     /// Whether there are whole scopes for the next answer.
     has_scopes: bool,
     is_catalog_refused: bool,
+    is_between_depots: bool,
 }
 
 impl Search {
@@ -524,12 +440,20 @@ impl Search {
             early: &state.peer_early,
             collected: &state.peer_collected,
         };
+        let mut findings = None;
         if self.is_catalog_refused {
             let own = source.replica.store.node();
-            let obstacles = state.late_lanes.inspect(own, snapshot, &peer)?;
-            let manifest = self.lag.whole_scopes(snapshot, obstacles)?;
+            findings = Some(state.late_lanes.inspect(own, snapshot, &peer)?);
+        } else if self.is_between_depots {
+            findings = Some(Findings {
+                ties: state.lane_ties.find(snapshot, &peer)?,
+                ..Findings::default()
+            });
+        }
+        if let Some(findings) = findings {
+            let manifest = self.lag.whole_lanes(snapshot, findings)?;
             if !manifest.spans.is_empty() {
-                state.passing_scopes = Some((snapshot.clone(), Box::new(manifest)));
+                state.passing_lanes = Some((snapshot.clone(), Box::new(manifest)));
             }
         }
         let mut blockers = state.blockers.iter();
@@ -575,7 +499,7 @@ impl Search {
             state.blockers.append(&mut found.blockers);
         }
         let early = Early {
-            has_more: found.has_more || self.has_scopes || state.passing_scopes.is_some(),
+            has_more: found.has_more || self.has_scopes || state.passing_lanes.is_some(),
             ..early(snapshot, found.parcel.dots)?
         };
         Ok(answer(source, early))

@@ -9,7 +9,7 @@
 //! manifest   one that is passed on names its scopes       no hidden scopes; a flag for the list of returned writers
 //!            the flags are one byte                       the same
 //! live set                                                never in pieces; no latest times
-//! head       the tail has no flag for moves               no redoable dependencies, tail or latest time
+//! head       the tail has no flags                        no redoable dependencies, tail or latest time
 //! ```
 
 use bytes::Bytes;
@@ -158,7 +158,7 @@ impl Protocol {
             Self::Four => new.extend([0; 3]),
             Self::Seven => {
                 copy_dependencies(old, new)?;
-                new.put_varint(old.varint()? << 1);
+                new.put_varint(old.varint()? << 2);
                 copy_varint(old, new)?;
             }
         }

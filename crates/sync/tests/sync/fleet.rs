@@ -338,6 +338,15 @@ impl Fleet {
         self.inform(node);
     }
 
+    /// Whether `node` is a depot, and holds back a batch of a regional one.
+    pub fn holds_a_regional_depot_back(&self, node: usize) -> bool {
+        let regional = self.regional_depots.lock().clone();
+        let is_full = *self.store(node).snapshot().holdings() == ScopeSet::Everything;
+        let replica = &self.nodes[&node].replica;
+        let is_held = |peer| !replica.awaited(peer).is_empty() || replica.doubt(peer).is_some();
+        (is_full || regional.contains(&self.id(node))) && regional.iter().any(is_held)
+    }
+
     /// Tells a node everybody's present rights.
     pub fn inform(&self, node: usize) {
         *self.nodes[&node].membership.roll.lock() = self.roll.clone();

@@ -130,9 +130,7 @@ fn a_visitors_half_of_a_transaction_holds_up_no_other_depot() {
     assert!(fleet.status(visit, 0).in_sync);
 }
 
-/// Open bug: SYNC-500.
 #[test]
-#[should_panic(expected = "later work is held back")]
 fn a_half_whose_author_is_away_stops_no_other_work_between_depots() {
     let mut fleet = fleet(2, &["all", "a", "ab", "ab", "a"]);
     fleet.insert(3, "ab", 1);

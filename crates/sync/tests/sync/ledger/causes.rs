@@ -52,6 +52,9 @@ impl Causes {
             }
             let values = row.columns().filter(|_| row.is_visible());
             for cell in values.chain(row.cell(ColumnId::DELETED)) {
+                if locked.contains(key) {
+                    causes.basis.insert((*key, cell.version.transaction()));
+                }
                 causes.readable.push(Write {
                     key: *key,
                     column: cell.column,
@@ -74,9 +77,15 @@ pub struct Checked {
 }
 
 impl Ledger {
-    /// Describes a transaction that `snapshot` shows without one of its causes, if there is one.
-    pub fn find_missing_cause(&self, snapshot: &Snapshot, checked: &mut Checked) -> Option<String> {
-        let rows = all_rows(snapshot);
+    /// Describes a transaction that `snapshot` shows without one of its causes, if there is one. `is_passed` says that the node is a depot
+    /// and holds a regional depot's batch back.
+    pub fn find_missing_cause(
+        &mut self,
+        snapshot: &Snapshot,
+        checked: &mut Checked,
+        is_passed: impl Fn() -> bool,
+    ) -> Option<String> {
+        let (rows, mut passed) = (all_rows(snapshot), Vec::new());
         let is_missing = |write: &&Write| {
             snapshot.shown_scopes().contains(write.scope) && self.is_missing(snapshot, write, &rows)
         };
@@ -117,10 +126,14 @@ impl Ledger {
             if is_at_own_place {
                 checked.readable.insert(*version);
                 if let Some(missing) = causes.readable.iter().find(is_missing) {
-                    return Some(format!("transaction {number} could read {missing:?}"));
+                    if !self.passed_between_depots.contains(version) && !is_passed() {
+                        return Some(format!("transaction {number} could read {missing:?}"));
+                    }
+                    passed.push(*version);
                 }
             }
         }
+        self.passed_between_depots.extend(passed);
         None
     }
 

@@ -99,7 +99,7 @@ impl Simulation {
         committed
     }
 
-    fn commit_for_version(&mut self, node: usize) -> Version {
+    pub(super) fn commit_for_version(&mut self, node: usize) -> Version {
         let before = self.ledger.rows_written();
         // Elsewhere most writes go to a few rows, which would leave no work unrelated.
         self.ledger.spreads_writes = self.random.random_bool(0.8);

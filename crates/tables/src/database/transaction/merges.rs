@@ -435,8 +435,8 @@ impl LockedRows {
     /// Has the transaction shown nowhere without these rows as it locked them.
     pub fn add_to_basis(&self, draft: &mut siding_store::WriteSet) -> Result<()> {
         if draft.may_go_ahead() {
-            for locked in self.rows.values() {
-                draft.depend_on(&Record(locked).document().map_err(from_store)?, |_| true);
+            for (id, locked) in &self.rows {
+                draft.depend_on_locked(*id, &Record(locked).document().map_err(from_store)?);
             }
         }
         Ok(())
