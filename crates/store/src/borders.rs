@@ -35,6 +35,7 @@
 pub(crate) mod arrivals;
 pub(crate) mod border;
 pub(crate) mod clerk;
+mod namers;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -43,6 +44,7 @@ use siding_crdt::{Crossing, Dependency, Head, ScopeId, ScopeSet, Seq, WriterId};
 
 use crate::borders::arrivals::Arrivals;
 use crate::borders::border::{Border, entries};
+use crate::borders::namers::Namers;
 use crate::gc::forget::without_hidden;
 use crate::read::snapshot::{Facts, Snapshot, TableInDoubt};
 use crate::rocks::own_heads::NotedHead;
@@ -53,6 +55,7 @@ pub(crate) type Lane = (ScopeId, WriterId);
 #[derive(Default)]
 pub(crate) struct Borders {
     pub(crate) by_origin: BTreeMap<ScopeId, Border>,
+    namers: Namers,
     /// Whether any head names a move.
     pub(crate) has_moves: bool,
     /// Whether a merge of this run was called off because two moves of a row had raced.
@@ -73,6 +76,7 @@ impl Borders {
         }
         let are_scopes_new = facts.holdings != before.holdings || facts.hidden != before.hidden;
         if are_scopes_new {
+            self.namers.keep_only(&facts.holdings);
             for border in self.by_origin.values_mut() {
                 border.keep_only(&facts.holdings);
             }
@@ -93,8 +97,15 @@ impl Borders {
         in_doubt: &mut Arc<BTreeSet<TableInDoubt>>,
     ) {
         let mut changed = BTreeSet::new();
+        let heads = Vec::from_iter(heads.iter().map(|(lane, head)| (*lane, head)));
+        let lapses = self.namers.lapses(&heads);
         for (lane, head) in heads {
-            changed.extend(self.add(*lane, head));
+            changed.extend(self.add(lane, head));
+        }
+        for lapse in lapses {
+            let border = self.by_origin.get_mut(&lapse.origin);
+            border.expect("it was named").lower(&lapse);
+            changed.insert(lapse.origin);
         }
         if are_scopes_new {
             changed.extend(self.by_origin.keys());
@@ -114,6 +125,7 @@ impl Borders {
     /// Takes in one stored head, and lists the borders that this changes.
     pub(crate) fn add(&mut self, lane: Lane, head: &Head) -> Vec<ScopeId> {
         self.has_moves |= head.moves.names_a_move();
+        self.namers.store(lane, head);
         let mut changed = Vec::new();
         for (origin, entry) in entries(lane, head) {
             let border = self.by_origin.entry(origin);
@@ -190,6 +202,9 @@ impl Borders {
                     preview.border.add(entry);
                 }
             }
+        }
+        for lapse in self.namers.lapses(heads) {
+            self.preview_of(previews, lapse.origin).border.lower(&lapse);
         }
     }
 

@@ -11,6 +11,7 @@ use siding_crdt::{
 use siding_disk::Fetch;
 
 use crate::borders::Lane;
+use crate::borders::namers::Lapse;
 use crate::read::snapshot::TableInDoubt;
 
 /// That heads of one scope name a lane of the border's scope, or a lane of exits from it.
@@ -95,7 +96,7 @@ pub(super) fn entries(lane @ (scope, _): Lane, head: &Head) -> Vec<(ScopeId, Ent
     entries
 }
 
-fn namings(
+pub(super) fn namings(
     by: ScopeId,
     dependencies: impl Iterator<Item = Dependency>,
     crossings: &[Crossing],
@@ -286,6 +287,13 @@ impl Border {
                 self.awareness.insert(writer, (position, awareness));
             }
         }
+    }
+
+    pub(super) fn lower(&mut self, lapse: &Lapse) {
+        match lapse.left {
+            Some(position) => self.named.insert(lapse.naming, position),
+            None => self.named.remove(&lapse.naming),
+        };
     }
 
     /// Adds a record that is about this border alone.

@@ -1262,3 +1262,31 @@ fn a_row_does_not_arrive_where_another_has_left_with_it() {
         assert!(!snapshot.document(key).unwrap().is_visible());
     }
 }
+
+#[test]
+fn nobody_waits_for_a_position_that_its_forwarder_has_stopped_naming() {
+    let (depot, reader, forwarder, late) = (0, 1, 2, 3);
+    for is_reader_a_depot in [false, true] {
+        let mut fleet = Fleet::new(Tuning::REAL, &["all", "a", "ab", "b"]);
+        if is_reader_a_depot {
+            fleet.make_regional_depot(reader);
+        }
+        let rows = fleet.insert(depot, "b", 2);
+        fleet.sync(forwarder, depot);
+        fleet.sync(late, depot);
+        scatter(&fleet, forwarder, &[(rows[0], 'a')]);
+        fleet.update(late, &rows[..1], b"late");
+        fleet.sync(late, forwarder);
+        fleet.sync(reader, forwarder);
+        // Its own position in b now stands for the late writer's, of which the depot hears nothing more.
+        fleet.insert(forwarder, "ab", 1);
+        fleet.sync(forwarder, depot);
+        fleet.restart(depot);
+        scatter(&fleet, depot, &[(rows[1], 'a')]);
+
+        fleet.connect(reader, depot);
+        fleet.settle_slowly();
+        assert!(fleet.store(reader).snapshot().tables_in_doubt().is_empty());
+        assert!(fleet.agree(reader, depot, "*a"));
+    }
+}

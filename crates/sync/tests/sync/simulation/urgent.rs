@@ -45,7 +45,10 @@ pub(super) struct Urgency {
 
 impl Simulation {
     fn urgent(seed: u64, is_traced: bool) -> Self {
-        let (kind, script) = KINDS[seed as usize % KINDS.len()];
+        Self::urgent_kind(KINDS[seed as usize % KINDS.len()], seed, is_traced)
+    }
+
+    fn urgent_kind((kind, script): Kind, seed: u64, is_traced: bool) -> Self {
         let mut simulation = kind(seed, is_traced);
         simulation.ledger.urgent_share = [0.1, 0.3, 1.0][simulation.random.random_range(0..3)];
         simulation.urgency = Some(Urgency {
@@ -127,4 +130,11 @@ fn urgent_transactions_tear_nothing_and_lose_nothing_in_any_kind_of_run() {
     let count = SHOWN_EARLY.load(Ordering::Relaxed);
     println!("{count} cells were seen ahead of their backlogs");
     assert!(count > 0 || seeds().len() == 1);
+}
+
+#[test]
+fn urgent_transactions_and_whole_lanes_pass_a_half_together() {
+    const KIND: Kind = (Simulation::halved, Simulation::run_halved);
+    let simulation = |seed, is_traced| Simulation::urgent_kind(KIND, seed, is_traced);
+    run_seeds_with(simulation, Simulation::run_urgent);
 }
