@@ -37,6 +37,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 
 - [One rule for publishing, and one way to recover](sync-rounds.md)
 - [Work that passes a held batch, and what a transaction comes with](overtaking.md)
+- [Work that passes a half between depots](lane-ties.md)
 - [Urgent transactions](urgent.md)
 - [The transfer format](transfer-format.md)
 - [A small edit of a large value](edited-large-values.md)

@@ -42,10 +42,8 @@ A depot ignores a dependency in a scope that it lacks, so it applies half a tran
 | A tablet follows, and uploads to, a depot that has all of its scopes | Built, and placement provides two such depots. |
 | A depot names those that hold its batches back, and its tablets deliver there too, by a tunnel | Built (`detours.rs`). A tablet has the footprints that a depot lacks, so its own work overtakes the half. |
 | Any depot holds back a half if some other has both scopes | Reasoned. While that other is down, crews would wait although both halves had a depot. |
-| Depots overtake lane by lane | Reasoned. A depot has no footprints, so it cannot tell which lanes rest on the held one, or have lost cells to it. The lanes of one crew share rows anyway. |
+| Depots overtake lane by lane | Rejected at first, since a depot has no footprints. [Built later](lane-ties.md). |
 | The depot with both applies the half, and its statements wait | Reasoned. They would wait for a week. |
-
-So [SYNC-500](bugs/sync-500-a-half-stops-a-scope-between-depots.md) is left, for the work of tablets that have gone again, behind a half that is delivered while no depot of the other scope is in reach, or whose other half dies with its depot.
 
 The visitor's rule first failed 4 of 36 seeds of the simulation. Other peers left out what the visitor's held batch had, and so waited behind it for good. An ordinary held batch is safe to count on,
 because a peer whose snapshot covers it also brings what it waits for.

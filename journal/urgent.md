@@ -43,7 +43,6 @@ To hold them back, the sender would have to know how much of one stream is unsen
 
 - **Urgent moves.** A move is safe to show only with the clearances of a whole snapshot. An urgent write to a row that *has* moved does go ahead, with its crossings.
 - **Reads outside the row.** Tracking what a subquery or a trigger read would make every scan pay.
-- **Others' work passing a batch that is held between depots** (SYNC-500). Only an author has its footprints.
 
 ## The simulation
 

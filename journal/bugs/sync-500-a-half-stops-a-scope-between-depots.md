@@ -1,9 +1,8 @@
 # SYNC-500: half a transaction stops a scope between depots
 
-A tablet commits in scopes A and B. A depot with only A applies that half, since it ignores dependencies in scopes that it lacks. The tablet goes offline before B's half reaches any depot,
-or the only depot with that half dies. Every later batch of the first depot has the half, so a depot with A and B holds them all back.
+**How it shows.** A tablet commits in scopes A and B. A depot with only A applies that half, since it ignores dependencies in scopes that it lacks. The tablet goes offline before B's half reaches any depot,
+or the only depot with that half dies. Every later batch of the first depot has the half, so a depot with A and B held them all back, and saw no work in A of tablets that had gone again.
 
-Nothing is lost: the held batches are on the second depot's disk, and connected tablets make a detour to it and get their own transactions past them (`a_crews_work_passes_half_a_transaction_to_the_second_depot`).
-But its queries and its crews do not see the work in A of tablets that have gone again.
+**Fix.** [Lanes that share no row with the half pass it](../lane-ties.md). The others still wait, on the second depot's disk.
 
-The options are in [regional-depots.md](../regional-depots.md#half-a-transaction). Open.
+**Tests.** `a_half_whose_author_is_away_stops_no_other_work_between_depots`, `simulation/halved.rs`, and the cases of SYNC-500.

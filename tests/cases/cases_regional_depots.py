@@ -76,6 +76,38 @@ def a_visitors_unscoped_half_stops_no_region(f):
 
 
 @case("stuck", "SYNC-500")
+def work_of_tablets_that_have_gone_passes_half_a_transaction_unless_it_rests_on_that(f):
+    repairs = "CREATE TABLE repairs (id serial PRIMARY KEY, region int NOT NULL, defect int REFERENCES defects, how text)"
+    office = founder(f, *DEFECTS, repairs, "SELECT siding.set_scope_column('repairs', 'region')", name="office")
+    office.rows("INSERT INTO defects VALUES (8, 1, 'old'), (9, 1, 'old')")
+    narrow = regional_depot(f, "narrow", office, [], (1,))
+    wide = regional_depot(f, "wide", office, [narrow], (1, 2))
+    author = f.add("author", [office, narrow], (1, 2))
+    repair = "INSERT INTO repairs (region, defect, how) VALUES (1, {}, '{}')"
+    work = {
+        "unrelated": "UPDATE defects SET id = 10 WHERE id = 9; " + repair.format(8, "unrelated"),
+        "child": repair.format(1, "child"),
+        "locker": "BEGIN; SELECT FROM defects WHERE id = 1 FOR UPDATE; " + repair.format(8, "locker") + "; COMMIT",
+    }
+    crew = {name: f.add(name, [narrow], (1,)) for name in work}
+    f.settle()
+    office.kill()
+    wide.stop()
+    author.rows("INSERT INTO defects VALUES (1, 1, 'half'), (2, 2, 'half'); " + repair.format(8, "half"))
+    for name, tablet in crew.items():
+        comes_to(f, "set-up", tablet, "SELECT id FROM defects WHERE id = 1", [("1",)])
+        tablet.rows(work[name])
+        f.require(tablet.sync(30), f"set-up: {errors(tablet)}")
+        tablet.stop()
+    author.stop()
+    wide.start()
+    comes_to(f, "flows", wide, "SELECT how FROM repairs", [("unrelated",)])
+    comes_to(f, "flows", wide, "SELECT id FROM defects ORDER BY id", [("8",), ("10",)])
+    author.start()
+    comes_to(f, "converges", wide, "SELECT count(*) FROM repairs", [("4",)])
+
+
+@case("stuck", "SYNC-500")
 def a_crews_work_passes_half_a_transaction_to_the_second_depot(f):
     """A tablet delivers one half while the depot with both regions is out of reach, and goes away."""
     office = founder(f, *DEFECTS, name="office")

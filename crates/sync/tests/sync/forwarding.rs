@@ -1281,7 +1281,11 @@ fn nobody_waits_for_a_position_that_its_forwarder_has_stopped_naming() {
         // Its own position in b now stands for the late writer's, of which the depot hears nothing more.
         fleet.insert(forwarder, "ab", 1);
         fleet.sync(forwarder, depot);
-        fleet.restart(depot);
+        // A clearance has the newest lanes whether or not they are named.
+        for _ in 0..100 {
+            fleet.store(depot).renew_writers();
+            fleet.insert(depot, "b", 1);
+        }
         scatter(&fleet, depot, &[(rows[1], 'a')]);
 
         fleet.connect(reader, depot);
