@@ -25,5 +25,4 @@ In Harrowgate's week that is probably the author's whole crew. We did not measur
 
 ## The simulation
 
-`simulation/halved.rs` works out from its own record which tablets are unrelated, and demands their work on the head office before the author returns. Its first oracle counted only rows shared since the half,
-and failed one seed of 78: a mark from an earlier day ties too.
+`simulation/halved.rs` works out from its own record which tablets are unrelated, and demands their work on the head office before the author returns.

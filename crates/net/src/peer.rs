@@ -13,6 +13,7 @@ pub(crate) mod holders;
 pub(crate) mod pace;
 pub(crate) mod parcels;
 pub(crate) mod partners;
+pub(crate) mod precedence;
 pub(crate) mod report;
 pub(crate) mod schedule;
 pub(crate) mod table;

@@ -286,9 +286,17 @@ impl BlobChannel {
         link.news.len() + link.urgent_requests.len() + link.background_requests.len() > 0
     }
 
+    /// Whether some of that is an urgent transaction's, and rows are to leave the link to it.
+    pub fn has_hurried_data(&self) -> bool {
+        let state = self.exchange.state.lock();
+        let link = &state.links[&self.id];
+        let mut reads = link.urgent_requests.iter().chain(&link.background_requests);
+        link.may_pass_rows() && reads.any(|it| state.hurried.contains(&it.blob))
+    }
+
     /// The next frame of the data stream. It reads the disk.
     ///
-    /// Nothing goes in the background while `is_sending_rows`. `unacknowledged` gives the snapshots
+    /// Only hurried blobs go in the background while `is_sending_rows`. `unacknowledged` gives the snapshots
     /// of the batches that the peer has yet to apply, whose values may have been overwritten since.
     pub(crate) fn next_data(
         &self,
@@ -303,17 +311,23 @@ impl BlobChannel {
         if let Some((blob, news)) = link.news.pop_front() {
             return Ok(Some(encode(&Data::News { blob, news })));
         }
-        let take_next = |reads: &mut VecDeque<Read>| {
+        let take_next = |reads: &mut VecDeque<Read>, may_be_any: bool| {
             let first_hurried = reads.iter().position(|it| hurried.contains(&it.blob));
-            reads.remove(first_hurried.unwrap_or(0))
+            reads.remove(first_hurried.or(may_be_any.then_some(0))?)
         };
-        let mut next = take_next(&mut link.urgent_requests);
-        if next.is_none() && !is_sending_rows {
-            next = take_next(&mut link.background_requests);
+        if !is_sending_rows {
+            link.bytes_ahead_of_rows = 0;
+        }
+        let mut next = take_next(&mut link.urgent_requests, true);
+        if next.is_none() && link.may_pass_rows() {
+            next = take_next(&mut link.background_requests, !is_sending_rows);
         }
         let Some(read) = next else {
             return Ok(None);
         };
+        if is_sending_rows && hurried.contains(&read.blob) {
+            link.bytes_ahead_of_rows += read.length;
+        }
         let sums = link.sums.remove(&read.number).unwrap_or_default();
         drop(state);
         let reply = if read.is_background && is_rows_only {

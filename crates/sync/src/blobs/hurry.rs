@@ -1,4 +1,4 @@
-//! The large values of urgent transactions, which are read and served before the others of their kind.
+//! The large values of urgent transactions, which are read and served before the others of their kind, and before rows.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -26,6 +26,10 @@ impl Hurried {
         self.ranks.contains_key(id)
     }
 
+    pub(super) fn iter(&self) -> impl Iterator<Item = &BlobId> {
+        self.oldest_first.iter()
+    }
+
     /// Returns its rank, if it had none.
     fn add(&mut self, id: BlobId) -> Option<u64> {
         if self.contains(&id) {
@@ -49,6 +53,7 @@ impl Exchange {
         for (id, _) in blobs {
             if let Some(rank) = state.hurried.add(*id) {
                 state.renumber(*id, rank);
+                (state.wake_tender)();
             }
         }
     }

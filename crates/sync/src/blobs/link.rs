@@ -17,6 +17,8 @@ use super::window::{Departure, Window};
 /// When a peer has answered no read for this long, another may take its blobs over. Nothing fails
 /// for it, so a link that is only very slow loses nothing.
 const STALL: Duration = Duration::from_secs(15);
+/// So much of urgent transactions' large values passes one backlog of rows. That is two minutes of the poorest usual link.
+const BYTES_AHEAD_OF_ROWS_MAX: u64 = 4 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct LinkId(pub u64);
@@ -61,6 +63,8 @@ pub(super) struct Link {
     // As the one who is asked.
     pub urgent_requests: VecDeque<Read>,
     pub background_requests: VecDeque<Read>,
+    /// Those of hurried blobs that have passed the rows which are being sent.
+    pub bytes_ahead_of_rows: u64,
     /// Those that came with some of these, by their numbers.
     pub sums: BTreeMap<u64, Vec<Sum>>,
     /// The blobs that are being fetched for the peer, or wait for it to read them.
@@ -115,6 +119,7 @@ impl Link {
             urgent_bytes: 0,
             urgent_requests: VecDeque::new(),
             background_requests: VecDeque::new(),
+            bytes_ahead_of_rows: 0,
             relayed: BTreeMap::new(),
             news: VecDeque::new(),
             searches: BTreeMap::new(),
@@ -132,6 +137,10 @@ impl Link {
     pub(super) fn tell(&mut self, blob: BlobId, news: News) {
         self.news.push_back((blob, news));
         (self.wake)();
+    }
+
+    pub(super) fn may_pass_rows(&self) -> bool {
+        self.bytes_ahead_of_rows < BYTES_AHEAD_OF_ROWS_MAX
     }
 
     pub(super) fn holds_everything(&self) -> bool {

@@ -437,3 +437,43 @@ fn a_tombstone_that_has_ended_its_value_stays_until_the_backlog_has_come() {
         assert_eq!(tombstones(&fleet), 0);
     }
 }
+
+#[test]
+fn it_goes_with_the_first_message_of_a_connection_and_only_once() {
+    let (mut fleet, _) = crew();
+    let alarms = [TABLET, DEPOT].map(|node| fleet.alarm(node));
+    let (link, now) = (fleet.connect(TABLET, DEPOT), fleet.now);
+    for (end, receiver) in [(0, DEPOT), (1, TABLET)] {
+        for (end, step) in [
+            (end, Step::HandleParcels),
+            (1 - end, Step::HandleParcels),
+            (end, Step::SendControl),
+            (end, Step::DeliverControl),
+            (1 - end, Step::HandleParcels),
+        ] {
+            fleet.link(link).step(end, step, now).unwrap();
+        }
+        while fleet.publish() {}
+        assert!(fleet.is_shown(receiver, alarms[end]));
+    }
+    fleet.settle();
+    assert!(fleet.link(link).ends.iter().all(|it| it.parcel_bytes == 0));
+}
+
+#[test]
+fn its_attachments_pass_a_backlog_of_rows_and_of_offers_but_not_without_end() {
+    let (mut fleet, _) = fleet_of(&["all", "a"]);
+    for seed in 0..600 {
+        fleet.photograph(TABLET, 'a', &noise(seed, 20_000), true);
+    }
+    fleet.insert(TABLET, "a", 3000);
+    let urgent = [(); 30].map(|()| urgent_photo(&mut fleet, true));
+    let (link, now) = (fleet.connect(TABLET, DEPOT), fleet.now);
+    let beginning = [Step::SendControl, Step::DeliverControl, Step::TakeJob];
+    while fleet.link(link).exhaust(&beginning, now).unwrap() {}
+    fleet.pass_backlogs();
+    let count = |fleet: &Fleet| urgent.iter().filter(|it| fleet.has(DEPOT, **it)).count();
+    assert!((19..=21).contains(&count(&fleet)), "{}", count(&fleet));
+    fleet.settle_slowly();
+    assert_eq!(count(&fleet), urgent.len());
+}

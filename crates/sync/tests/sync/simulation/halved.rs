@@ -56,7 +56,10 @@ impl Simulation {
                 self.settle();
                 self.fleet.pass(Duration::from_secs(5));
             }
-            if !self.troubles.moves && !self.ledger.locks_other_rows && self.urgency.is_none() {
+            // A run that makes only large commits leaves marks of which no head tells the node.
+            let are_small = self.fleet.store(0).options().small_rows >= 16;
+            let are_plain = !self.troubles.moves && !self.ledger.locks_other_rows;
+            if are_small && are_plain && self.urgency.is_none() {
                 self.assert_unrelated_tablets_have_passed(&authors, &ever);
             }
         }
