@@ -5,6 +5,7 @@ pub(crate) mod brake;
 pub(crate) mod changes;
 pub(crate) mod commit_hook;
 pub(crate) mod cutter;
+pub(crate) mod early_moves;
 pub(crate) mod editing;
 pub(crate) mod evolution;
 pub(crate) mod footprint;

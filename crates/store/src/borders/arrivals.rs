@@ -87,12 +87,12 @@ pub(crate) fn home_of_moved(key: RowKey, row: &Document) -> Option<ScopeId> {
         .filter(|_| key.table >= TableId::FIRST_USER && row.is_here())
 }
 
-/// Whether the cells that have no place yet give the row a location where it has been before: it comes back, or has a new parent.
-pub(crate) fn is_returning(key: RowKey, row: &Document) -> bool {
+/// Whether the cells that have no place yet, or are at the dot `early`, give the row a location where it has been before: it comes back, or has a new parent.
+pub(crate) fn is_returning(key: RowKey, row: &Document, early: Option<Dot>) -> bool {
     let Some(home) = home_of_moved(key, row) else {
         return false;
     };
-    let is_new = |cell: &Cell| cell.place == Dot::PENDING;
+    let is_new = |cell: &Cell| cell.place == Dot::PENDING || Some(cell.place) == early;
     row.cell_in(home, ColumnId::RELOCATION).is_some_and(is_new)
         && !row.fragment(home).iter().all(is_new)
 }

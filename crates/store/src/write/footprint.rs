@@ -5,7 +5,7 @@
 //!
 //! ```text
 //! key                           value
-//! o | sequence: 8 | index: 4    its dots | written | parents | read | replaced | cells | crossings
+//! o | sequence: 8 | index: 4    its dots | written | parents | read | replaced | cells | crossings | what was forwarded
 //! ```
 //!
 //! The index has its highest bit set if the transaction is urgent. In folders of format 7 the value ends after `read`.
@@ -19,6 +19,7 @@ use siding_crdt::{Cell, ColumnId, Crossing, Document, DotSet, RowId, RowKey};
 use siding_disk::{Error, Result};
 
 use crate::keys::{self, Sink};
+use crate::write::early_moves::Forwarded;
 
 /// What the footprints may take before the oldest go.
 pub(crate) const OUTBOX_BYTES: u64 = 16 << 20;
@@ -29,6 +30,7 @@ const ENTRY_OVERHEAD: u64 = 40;
 /// About what a footprint may take in memory. A transaction that needs more has none.
 const FOOTPRINT_BYTES_MAX: usize = 4 << 20;
 const RANGE_BYTES: usize = 32;
+pub(crate) const CARRIED_RANGES_MAX: usize = FOOTPRINT_BYTES_MAX / RANGE_BYTES;
 const IS_URGENT: u32 = 1 << 31;
 
 /// A footprint while its transaction is being drafted.
@@ -43,6 +45,7 @@ pub(crate) struct Footprint {
     only_locked: HashSet<RowId>,
     /// Whether it has made or used a write of which a row may keep no trace (`lane_ties.rs`).
     has_untraceable_write: bool,
+    has_move: bool,
 }
 
 impl Footprint {
@@ -51,8 +54,8 @@ impl Footprint {
         if !self.only_locked.is_empty() {
             self.only_locked.remove(&key.row);
         }
-        self.has_untraceable_write |=
-            !change.all_cells().any(leaves_trace) || change.cell(ColumnId::RELOCATION).is_some();
+        self.has_untraceable_write |= !change.all_cells().any(leaves_trace);
+        self.has_move |= change.cell(ColumnId::RELOCATION).is_some();
     }
 
     pub(crate) fn note_locked(&mut self, row: RowId) {
@@ -89,7 +92,10 @@ impl Footprint {
         FinishedFootprint {
             bytes: encode(&fields),
             is_urgent: self.is_urgent,
-            is_traceable: !self.has_untraceable_write && self.only_locked.is_empty(),
+            is_traceable: !self.has_untraceable_write
+                && !self.has_move
+                && self.only_locked.is_empty(),
+            has_move: self.has_move,
         }
     }
 }
@@ -118,6 +124,7 @@ pub(crate) struct FinishedFootprint {
     bytes: Vec<u8>,
     is_urgent: bool,
     pub(crate) is_traceable: bool,
+    pub(crate) has_move: bool,
 }
 
 impl FinishedFootprint {
@@ -127,8 +134,13 @@ impl FinishedFootprint {
     }
 
     /// Adds the dots that its transaction has taken, and the crossings that this has named.
-    pub(crate) fn placed(self, dots: &DotSet, crossings: &[Crossing]) -> Self {
-        let bytes = [encode(dots), self.bytes, encode(&crossings)].concat();
+    pub(crate) fn placed(
+        self,
+        dots: &DotSet,
+        crossings: &[Crossing],
+        forwarded: Option<Forwarded>,
+    ) -> Self {
+        let bytes = [encode(dots), self.bytes, encode(&(crossings, forwarded))].concat();
         Self { bytes, ..self }
     }
 
@@ -170,6 +182,8 @@ pub(crate) struct Traces {
     /// How many cells it wrote, if that is known.
     pub(crate) cells: Option<u64>,
     pub(crate) crossings: Vec<Crossing>,
+    /// If it has a move.
+    pub(crate) forwarded: Option<Forwarded>,
 }
 
 impl StoredFootprint {
@@ -194,11 +208,12 @@ impl StoredFootprint {
             replaced: DotSet::default(),
             cells: None,
             crossings: Vec::new(),
+            forwarded: None,
         };
         if !rest.is_empty() {
             traces.replaced = take(&mut rest)?;
             traces.cells = Some(take(&mut rest)?);
-            traces.crossings = take(&mut rest)?;
+            (traces.crossings, traces.forwarded) = take(&mut rest)?;
         }
         Ok(traces)
     }

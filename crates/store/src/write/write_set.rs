@@ -21,6 +21,7 @@ use crate::read::snapshot::Snapshot;
 use crate::size::Size;
 use crate::write::changes::{Changes, join_rows, stamp, value_bytes};
 use crate::write::commit_hook::Attempt;
+use crate::write::early_moves::is_essential;
 use crate::write::editing::{Assignment, Editor, IsSame};
 use crate::write::evolution::evolve;
 use crate::write::footprint::Footprint;
@@ -101,7 +102,7 @@ pub struct WriteSet {
     is_thinned: bool,
     /// `None` once the transaction cannot have one. On a node that holds everything only an urgent one has.
     pub(crate) footprint: Option<Footprint>,
-    /// How many have been written.
+    /// How many [essential](is_essential) ones have been written.
     pub(crate) cells: u64,
 }
 
@@ -628,7 +629,7 @@ impl WriteSet {
         let home = change.scope();
         for cell in change.all_cells() {
             self.references.add(key, cell);
-            self.cells += 1;
+            self.cells += u64::from(is_essential(cell));
             let is_move = cell.column == ColumnId::RELOCATION || cell.column.is_link();
             let is_old_half =
                 is_move && home.is_some_and(|home| home != cell.scope && change.has_fragment(home));

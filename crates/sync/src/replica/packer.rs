@@ -39,6 +39,8 @@ pub(crate) struct Packer {
 
 struct State {
     writers: [Option<Reissuer>; WRITERS],
+    /// For the parcels with moves, which some nodes never get.
+    mover: Option<Reissuer>,
     parcels_made: usize,
     budget: f64,
     budgeted_at: Instant,
@@ -51,6 +53,7 @@ impl Packer {
             looked_through: AtomicU64::new(0),
             state: Mutex::new(State {
                 writers: Default::default(),
+                mover: None,
                 parcels_made: 0,
                 budget: BUDGET_BYTES,
                 budgeted_at: now,
@@ -154,7 +157,10 @@ impl State {
         writes: &mut ParcelWrites,
     ) -> Result<Option<ParcelFrame>> {
         let store = &replica.store;
-        let slot = &mut self.writers[self.parcels_made % WRITERS];
+        let slot = match parcel.copies.are_of_a_move() {
+            true => &mut self.mover,
+            false => &mut self.writers[self.parcels_made % WRITERS],
+        };
         slot.take_if(|writer| !writer.is_current(store));
         let writer = slot.get_or_insert_with(|| replica.reissuers.make(store));
         let reissue = writer.reissue(store, parcel, &writes.own_heads)?;

@@ -477,3 +477,36 @@ fn its_attachments_pass_a_backlog_of_rows_and_of_offers_but_not_without_end() {
     fleet.settle_slowly();
     assert_eq!(count(&fleet), urgent.len());
 }
+
+#[test]
+fn a_move_goes_ahead_with_what_it_carries_to_the_nodes_that_have_both_scopes() {
+    let (mut fleet, old) = fleet_of(&["all", "ab", "ab", "all", "b"]);
+    let backlog = fleet.insert(TABLET, "ab", 3000)[0];
+    let child = fleet.commit_with(TABLET, |it, draft| {
+        it.note(TABLET, draft, old[0], b"carried");
+        it.note(TABLET, draft, old[1], b"beside it");
+        let under_row = Location {
+            parent: Some(old[0]),
+            ..in_scope('a')
+        };
+        it.add(TABLET, draft, under_row, b"child")
+    });
+    let alarm = fleet.urgently(TABLET, |it, draft| {
+        let seen = it.store(TABLET).snapshot().document(old[0]).unwrap();
+        (draft.update(old[0], &seen, in_scope('b'), [(VALUE, b"moved")])).unwrap();
+        it.add(TABLET, draft, in_scope('b'), b"alarm")
+    });
+    fleet.connect_all();
+    for node in [DEPOT, MATE, OTHER_DEPOT] {
+        let snapshot = fleet.store(node).snapshot();
+        for row in [old[0], child, alarm].map(|it| snapshot.document(it).unwrap()) {
+            assert!(row.is_visible() && row.scope() == Some(scope('b')));
+        }
+        assert_eq!(fleet.note_of(node, old[0]).unwrap(), "carried");
+        assert_eq!(fleet.note_of(node, old[1]).unwrap(), "beside it");
+        assert!(!fleet.is_shown(node, backlog) && snapshot.tables_in_doubt().is_empty());
+    }
+    assert_eq!(fleet.rows(4), 0);
+    fleet.settle();
+    assert!((1..4).all(|node| fleet.agree(DEPOT, node, "*ab")) && fleet.agree(DEPOT, 4, "*b"));
+}
