@@ -15,7 +15,7 @@ use std::collections::HashSet;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use siding_crdt::bytes::Reader;
-use siding_crdt::{Cell, ColumnId, Crossing, Document, DotSet, RowId, RowKey};
+use siding_crdt::{Cell, ColumnId, Crossing, Document, DotSet, RowId, RowKey, ScopeId};
 use siding_disk::{Error, Result};
 
 use crate::keys::{self, Sink};
@@ -67,13 +67,17 @@ impl Footprint {
     }
 
     pub(crate) fn note_read(&mut self, row: &Document, cell: &Cell) {
-        self.read.insert(cell.scope, cell.place);
-        self.has_untraceable_write |= row.has_moved() || !is_traceable(row, cell);
+        if cell.scope != ScopeId::LOCAL {
+            self.read.insert(cell.scope, cell.place);
+            self.has_untraceable_write |= row.has_moved() || !is_traceable(row, cell);
+        }
     }
 
     pub(crate) fn note_replaced(&mut self, row: &Document, cell: &Cell) {
-        self.replaced.insert(cell.scope, cell.place);
-        self.has_untraceable_write |= !is_traceable(row, cell);
+        if cell.scope != ScopeId::LOCAL {
+            self.replaced.insert(cell.scope, cell.place);
+            self.has_untraceable_write |= !is_traceable(row, cell);
+        }
     }
 
     pub(crate) fn note_found(&mut self, dots: &DotSet) {

@@ -60,7 +60,7 @@ impl Keeper {
     ) {
         // Most rows of a large change are new and ordinary, and stop here.
         let is_long = value_bytes(key, new.all_cells()) > ORDINARY_BYTES;
-        if !is_long && old.all_cells().next().is_none() {
+        if (!is_long && old.all_cells().next().is_none()) || new.is_local() {
             return;
         }
         for (scope, dot) in old.places_differing_from(new) {

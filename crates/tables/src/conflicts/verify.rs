@@ -13,6 +13,7 @@ use crate::derive::note::{Note, digest};
 use crate::errors::from_store;
 use crate::read::heirs::Succession;
 use crate::read::scan::Scan;
+use crate::read::set_aside::Duplicates;
 use crate::read::snapshot::Snapshot;
 use crate::schema::catalog::{Catalog, Oid};
 use crate::schema::keys::{Link, Membership, Reference};
@@ -208,6 +209,13 @@ pub(crate) fn guilty_rows(snapshot: &Snapshot, suspect: &Suspect) -> Result<Vec<
                     (index.key(&row, &mut found_key) == Membership::Exclusive && found_key == *key)
                         .then_some(id),
                 );
+            }
+            let is_its_key = |place: usize| table.indexes[place].oid == index.oid;
+            if table.set_aside_key().is_some_and(is_its_key)
+                && let Some(mut duplicates) = Duplicates::new(snapshot, table)
+            {
+                let verdicts = rows.iter().map(|row| duplicates.hidden_by(*row));
+                return Ok(verdicts.collect::<Result<Vec<_>>>()?.concat());
             }
             Ok(if rows.len() > 1 { rows } else { Vec::new() })
         }

@@ -66,6 +66,11 @@ impl LockedRow {
         })
     }
 
+    /// Whether the column at `position` is a sum or ever was.
+    pub fn is_sum(&self, position: usize) -> bool {
+        self.table.layout.sums.contains(&position)
+    }
+
     /// The version that an older snapshot shows, which will do for KEY SHARE as long as the keys are the same.
     fn as_seen_by(&self, snapshot: &Snapshot) -> Result<Option<Self>> {
         let Some(version) = snapshot.version(&self.table, self.id)? else {
@@ -310,7 +315,7 @@ impl Transaction {
                 || (is_repeatable && differs_only_by_notes(&seen.seen()?, &version.seen()?));
         }
         // Only a tablet's ordinary transactions can pass a held batch.
-        if *latest.stored.holdings() != ScopeSet::Everything && !table.is_temporary() {
+        if *latest.stored.holdings() != ScopeSet::Everything && table.is_replicated() {
             let seen = version.seen()?;
             let locked_cells = &mut self.state.lock().locked_cells;
             for cell in seen.cells() {

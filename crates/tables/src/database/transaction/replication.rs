@@ -36,7 +36,13 @@ impl Transaction {
     /// `siding.set_replication`.
     pub fn set_mode(&self, table: Oid, mode: Mode, freeze: bool) -> Result<()> {
         let table = self.table_to_place(table)?;
-        if mode != Mode::Depots && table.scope != ScopeRule::Depots {
+        if mode == Mode::Local {
+            return if table.is_local() {
+                Ok(())
+            } else {
+                self.make_local(&table)
+            };
+        } else if mode != Mode::Depots && table.scope != ScopeRule::Depots {
             return self.place(&table, table.scope, (Some(mode), None), freeze);
         }
         let scope = table.named_scope();
@@ -160,6 +166,13 @@ impl Transaction {
         (mode, waiting): (Option<Mode>, Option<NamedScope>),
         freeze: bool,
     ) -> Result<()> {
+        if table.is_local() {
+            let error = error!(
+                FEATURE_NOT_SUPPORTED,
+                "table \"{}\" is local, and cannot be replicated again", table.name
+            );
+            return Err(error.with_hint("Create another table, and copy the rows to it."));
+        }
         let before = self.catalog();
         let is_first_rule = table.scope == ScopeRule::Global && rule != ScopeRule::Global;
         let epoch = if is_first_rule {
@@ -176,9 +189,13 @@ impl Transaction {
                 epoch: Some(epoch),
             },
         )?;
+        self.require_parents_in_reach(&before)
+    }
 
+    /// Fails if a change of modes since `before` has left a foreign key that some node cannot check.
+    pub(super) fn require_parents_in_reach(&self, before: &Catalog) -> Result<()> {
         // One that a fork has left is no reason to refuse this change.
-        let known = BTreeSet::from_iter(keys_that_lack_parents(&before).map(|key| key.oid));
+        let known = BTreeSet::from_iter(keys_that_lack_parents(before).map(|key| key.oid));
         let catalog = self.catalog();
         match keys_that_lack_parents(&catalog).find(|key| !known.contains(&key.oid)) {
             Some(key) => Err(parents_out_of_reach(&catalog, key)),
@@ -186,7 +203,7 @@ impl Transaction {
         }
     }
 
-    fn set_replication(&self, table: Oid, replication: Replication) -> Result<()> {
+    pub(super) fn set_replication(&self, table: Oid, replication: Replication) -> Result<()> {
         let table = self.table_to_place(table)?;
         if table.replication == replication {
             return Ok(());
@@ -207,20 +224,22 @@ fn keys_that_lack_parents(catalog: &Catalog) -> impl Iterator<Item = &Arc<Constr
 fn lacks_parents(catalog: &Catalog, key: &Constraint) -> bool {
     let root = |table| Some(catalog.scope_root(catalog.table(table)?));
     let parent = key.foreign_key().and_then(|key| root(key.parent));
-    parent.is_some_and(|it| it.mode() == Some(Mode::Depots))
-        && root(key.table).is_some_and(|it| it.scope != ScopeRule::Depots)
+    parent.zip(root(key.table)).is_some_and(|(parent, child)| {
+        matches!(parent.mode(), Some(Mode::Depots | Mode::Local)) && child.scope != parent.scope
+    })
 }
 
 fn parents_out_of_reach(catalog: &Catalog, key: &Constraint) -> Error {
-    let name = |table| catalog.table(table).map_or("", |it| &it.name);
-    let (child, parent) = (
-        name(key.table),
-        key.foreign_key().map_or("", |it| name(it.parent)),
-    );
+    let parent = key.foreign_key().and_then(|it| catalog.table(it.parent));
+    let (nodes, mode) = match parent {
+        Some(parent) if parent.is_local() => ("other nodes", Mode::Local.name()),
+        _ => ("tablets", Mode::Depots.name()),
+    };
+    let [child, parent] = [catalog.table(key.table), parent].map(|it| it.map_or("", |it| &it.name));
     let error = error!(
         INVALID_FOREIGN_KEY,
-        "foreign key \"{}\" cannot be checked on tablets, which would have rows of \"{child}\" and none of \"{parent}\"",
+        "foreign key \"{}\" cannot be checked on {nodes}, which would have rows of \"{child}\" and none of \"{parent}\"",
         key.name
     );
-    error.with_hint(format!("Do without the key, or have \"{child}\" in the mode 'depots' for as long as \"{parent}\" is."))
+    error.with_hint(format!("Do without the key, or have \"{child}\" in the mode '{mode}' for as long as \"{parent}\" is."))
 }
