@@ -22,8 +22,8 @@ use std::ops::Bound;
 use std::rc::Rc;
 
 use siding_crdt::{
-    Cell, ColumnId, Crossing, Document, Dot, DotSet, Item, Link, RowKey, ScopeId, ScopeSet, Seq,
-    TableId, WriterId,
+    Cell, ColumnId, Crossing, Document, Dot, DotSet, Item, RowKey, ScopeId, ScopeSet, Seq, TableId,
+    WriterId,
 };
 use siding_disk::Result;
 
@@ -611,10 +611,6 @@ impl<'a> Search<'a> {
         let Some(changes) = Changes::read(snapshot, &footprint.dots, &traces, &copies)? else {
             return Ok(None);
         };
-        // That may be the change which the peer refuses.
-        if self.refused_definitions.is_some() && changes.has_others_move {
-            return Ok(None);
-        }
         if self.haste == Haste::Overtaking {
             dots.extend(traces.replaced.each());
         }
@@ -685,8 +681,6 @@ impl<'a> Search<'a> {
 struct Changes {
     /// Whether that is all of them.
     are_whole: bool,
-    /// Whether the proof of a move has an earlier one that another node has signed.
-    has_others_move: bool,
     /// Those that bear on keys. A transaction can be large, and only its rows' keys are compared.
     of_rows: BTreeMap<RowKey, Vec<Cell>>,
 }
@@ -702,11 +696,8 @@ impl Changes {
         let is_of_move =
             |it: ColumnId| copies.are_of_a_move() && (it.is_location() || it.is_link());
         let (mut count, mut of_rows) = (0, BTreeMap::<_, Vec<_>>::new());
-        let (mut key_columns, mut signers) = (BTreeMap::new(), BTreeSet::new());
+        let mut key_columns = BTreeMap::new();
         for (lane, from, to) in dots.ranges() {
-            if copies.are_of_a_move() {
-                signers.extend(snapshot.head(lane.0, lane.1)?.map(|it| it.origin.node));
-            }
             for item in snapshot.committed_items(lane, (from, to), copies) {
                 let Item { key, mut cells, .. } = item?;
                 if !cells
@@ -715,8 +706,6 @@ impl Changes {
                 {
                     return Ok(None);
                 }
-                let steps = cells.iter().filter_map(Link::of).flat_map(Link::moves);
-                signers.extend(steps.map(|step| step.signer));
                 cells.retain(is_essential);
                 count += cells.len() as u64;
                 let columns = key_columns.entry(key.table);
@@ -731,11 +720,7 @@ impl Changes {
             }
         }
         let are_whole = traces.cells == Some(count);
-        Ok(Some(Self {
-            are_whole,
-            has_others_move: signers.len() > 1,
-            of_rows,
-        }))
+        Ok(Some(Self { are_whole, of_rows }))
     }
 
     /// What the transaction wrote to a row that is now `row`, as [`Vacancies`] takes it.

@@ -1,0 +1,99 @@
+"""Urgent transactions that meet moves, photographs and changes of the schema on their way past a backlog."""
+import itertools
+import random
+
+from rig import Profile, case, errors, until
+from steps_photos import ATTACH, SCOPE, TABLE
+from steps_sync import DEFECTS, comes_to, founder
+
+CRAWLING = Profile(0.2, 100, 0)
+FAST = Profile(1000, 1, 0)
+URGENT = "BEGIN; SET LOCAL siding.priority = 'urgent'; {}; COMMIT"
+# One transaction of two minutes of a crawling link.
+BACKLOG = "INSERT INTO defects SELECT n, 1, md5(random()::text) || md5(random()::text) FROM generate_series(100, 100000) n"
+
+
+@case("promise")
+def urgent_move_passes_the_backlog_with_its_children_and_what_it_carries(f):
+    depot, tablet = f.pair(*DEFECTS, "CREATE TABLE readings (defect int NOT NULL REFERENCES defects)", "SELECT siding.set_scope_parent('readings', 'defect')",
+                           "INSERT INTO defects VALUES (1, 1, 'cracked')", scopes=(1, 2))
+    other_crew = f.add("other", [depot], (2,))
+    f.settle()
+    tablet.cut()
+    tablet.run([BACKLOG, "UPDATE defects SET note = 'broken' WHERE id = 1", "INSERT INTO readings VALUES (1)",
+                URGENT.format("UPDATE defects SET region = 2 WHERE id = 1")])
+    tablet.heal(CRAWLING)
+    shown = "SELECT note, (SELECT count(*) FROM readings), (SELECT count(*) FROM defects) FROM defects WHERE region = 2"
+    for node in depot, other_crew:
+        first = until(lambda node=node: node.rows(shown), 60, 0.02)
+        f.expect(first == [("broken", 1, 1)], f"first and whole: {node.name} shows {first}; {errors(node)}")
+    tablet.heal(FAST)
+    f.sync()
+    f.agree([depot, tablet], [shown, "TABLE siding.conflicts", "TABLE siding.lost_updates"])
+    f.sound()
+
+
+@case("promise")
+def urgent_photograph_passes_a_backlog_of_rows(f):
+    depot, tablet = f.pair(*DEFECTS, TABLE, SCOPE, ATTACH)
+    tablet.cut()
+    tablet.rows(BACKLOG)
+    tablet.heal(CRAWLING)
+    f.require(until(lambda: depot.one("SELECT sum(receiving_total) FROM siding.peers"), 60), "set-up: the backlog has not begun")
+    noise = "(SELECT decode(string_agg(md5(random()::text), ''), 'hex') FROM generate_series(1, 6000))"
+    tablet.run([URGENT.format(f"INSERT INTO photos (id, region, jpeg) VALUES (1, 1, {noise})")])
+    comes_to(f, "first", depot, "SELECT (SELECT count(*) FROM defects) FROM siding.attachments WHERE is_local", [("0",)])
+
+
+MIGRATIONS = [
+    "ALTER TABLE work ADD added_{0} int; UPDATE version SET newest_column = 'added_{0}'",
+    "ALTER TABLE work ALTER amount TYPE numeric USING amount * 2; UPDATE version SET unit = unit * 2",
+    "ALTER TYPE state ADD VALUE 'state {0}'; UPDATE version SET newest_state = 'state {0}'",
+    "CREATE INDEX ON work (amount, part)",
+    "ALTER TABLE work DROP spare; ALTER TABLE work ADD spare text",
+]
+# Each row says how large its transaction is and what its other columns were given.
+WRONG = """SELECT txn, count(*), min(size), min(amount), min(unit) FROM work, version GROUP BY txn
+           HAVING count(*) <> min(size) OR NOT bool_and(coalesce(amount = unit AND state::text = label AND (size > 2 OR to_jsonb(work)->>filled = '1'), false))"""
+
+
+@case("promise")
+def steps_and_urgent_transactions_are_whole_and_right_under_any_migration(f):
+    depot = founder(f, "CREATE TYPE state AS ENUM ('new')", "CREATE TABLE version AS SELECT 1 AS unit, 'new' AS newest_state, 'added' AS newest_column",
+                    """CREATE TABLE work (txn int, part int, region int NOT NULL DEFAULT 1, size int, amount int, state state, label text, filled text, added int,
+                                          spare text, noise text DEFAULT md5(random()::text), PRIMARY KEY (txn, part))""",
+                    "SELECT siding.set_scope_column('work', 'region')")
+    tablets = [f.add(name, [depot], (1,)) for name in ("tablet", "mate")]
+    f.settle()
+    nodes, dice, numbers, passings = [depot, *tablets], random.Random(1), itertools.count(), 0
+
+    def write(node, size):
+        unit, state, column = node.rows("TABLE version")[0]
+        # It writes nothing if a migration has come meanwhile.
+        sql = f"""LOCK work; INSERT INTO work (txn, part, size, amount, state, label, filled, {column})
+                  SELECT {next(numbers)}, n, {size}, {unit}, '{state}', '{state}', '{column}', 1 FROM generate_series(1, {size}) n, version WHERE unit = {unit}"""
+        f.expect(node.state(URGENT.format(sql) if size == 2 else sql) in (None, "40001"), f"set-up: {node.name} cannot write")
+
+    for turn in range(15):
+        for tablet in tablets:
+            tablet.cut()
+        for node in nodes:
+            write(node, 2500)
+        depot.rows(MIGRATIONS[turn % len(MIGRATIONS)].format(turn))
+        for node in nodes:
+            write(node, 2)
+        for tablet in dice.sample(tablets, dice.randint(1, 2)):
+            tablet.heal(Profile(0.4, 20, 0))
+        for _ in range(8):
+            for node in nodes:
+                f.require(not (wrong := node.rows(WRONG)), f"whole and right: {node.name} shows {wrong[:3]}")
+                shown = {txn for (txn,) in node.rows("SELECT DISTINCT txn FROM work")}
+                passings += any(txn % 6 >= 3 and txn - 3 not in shown for txn in shown)
+            until(lambda: False, 0.2)
+    f.expect(passings, "set-up: no urgent transaction has passed another")
+    for tablet in tablets:
+        tablet.heal(FAST)
+    f.sync()
+    f.expect(not (wrong := depot.rows(WRONG)), f"right: {wrong[:3]}")
+    f.agree(nodes, ["SELECT md5(string_agg(work::text, '' ORDER BY txn, part)) FROM work", "SELECT count(*) FROM siding.conflicts"])
+    f.sound()
