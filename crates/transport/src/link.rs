@@ -1,4 +1,4 @@
-//! One QUIC connection, as seven *lanes* of frames in each direction, and the watch for its silence.
+//! One QUIC connection, as eight *lanes* of frames in each direction, and the watch for its silence.
 //!
 //! Each lane is a one-way stream, so a transfer of rows never stands in front of a short message.
 //!
@@ -112,7 +112,7 @@ impl Link {
         })
     }
 
-    /// Waits for the peer's next lane. One that follows the greeting comes with its first frame.
+    /// Waits for the peer's next lane. One that follows the greeting comes with its first frame, or a later lane's.
     pub async fn accept_lane(&mut self) -> io::Result<FrameReader> {
         let stream = self.acceptor.accept_receive_stream().await?;
         Ok(FrameReader {

@@ -7,8 +7,8 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use tokio::sync::Notify;
 
-/// Those of [`Lanes`](crate::Lanes), and one that is opened when it is first needed.
-pub const LANES: u64 = 7;
+/// Those of [`Lanes`](crate::Lanes), and two that the peer learns of when they are first used.
+pub const LANES: u64 = 8;
 
 /// It has one writer, which alone waits.
 #[derive(Default)]

@@ -54,6 +54,8 @@ pub struct Reading {
     pub bytes_sent: u64,
     pub bytes_received: u64,
     pub round_trip: Duration,
+    /// The same without any queue, or zero until it is known.
+    pub unqueued_trip: Duration,
     /// The most bytes a second that the path has lately been seen to deliver to the peer.
     pub rate: u64,
     /// The last sign of life. An idle dialler asks for one only every so often.
@@ -69,6 +71,8 @@ pub struct Route {
     pub contact: watch::Sender<Contact>,
     /// See [`Reading::rate`].
     pub rate: AtomicU64,
+    /// See [`Reading::unqueued_trip`].
+    pub unqueued_trip_micros: AtomicU64,
     outflows: [Outflow; LANES as usize],
     state: Mutex<State>,
     alarm: Arc<Alarm>,
@@ -236,6 +240,7 @@ impl Route {
             target,
             contact: watch::Sender::new(Contact::Heard),
             rate: AtomicU64::new(0),
+            unqueued_trip_micros: AtomicU64::new(0),
             outflows: Default::default(),
             state: Mutex::new(state),
             alarm,
@@ -301,6 +306,7 @@ impl Route {
             bytes_sent: state.bytes_sent,
             bytes_received: state.bytes_received,
             round_trip: state.liveness.round_trip(),
+            unqueued_trip: Duration::from_micros(self.unqueued_trip_micros.load(Ordering::Relaxed)),
             rate: self.rate.load(Ordering::Relaxed),
             heard_at: state.liveness.heard_at(),
         })

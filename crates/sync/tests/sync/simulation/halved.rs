@@ -56,6 +56,7 @@ impl Simulation {
                 self.settle();
                 self.fleet.pass(Duration::from_secs(5));
             }
+            self.trace_waits();
             // A run that makes only large commits leaves marks of which no head tells the node.
             let are_small = self.fleet.store(0).options().small_rows >= 16;
             let are_plain = !self.troubles.moves && !self.ledger.locks_other_rows;

@@ -51,13 +51,16 @@ impl Simulation {
     }
 
     fn urgent_kind((kind, script): Kind, seed: u64, is_traced: bool) -> Self {
-        let mut simulation = kind(seed, is_traced);
-        simulation.ledger.urgent_share = [0.1, 0.3, 1.0][simulation.random.random_range(0..3)];
-        simulation.urgency = Some(Urgency {
+        kind(seed, is_traced).with_urgency(script)
+    }
+
+    pub(super) fn with_urgency(mut self, script: fn(&mut Self)) -> Self {
+        self.ledger.urgent_share = [0.1, 0.3, 1.0][self.random.random_range(0..3)];
+        self.urgency = Some(Urgency {
             script,
             schemas: BTreeMap::new(),
         });
-        simulation
+        self
     }
 
     /// Most nodes can take each other's moves, and lack some scope that a row can have gone to meanwhile.
