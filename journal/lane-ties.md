@@ -26,3 +26,4 @@ In Harrowgate's week that is probably the author's whole crew. We did not measur
 ## The simulation
 
 `simulation/halved.rs` works out from its own record which tablets are unrelated, and demands their work on the head office before the author returns.
+Seed 31 held an unrelated tablet back. We twice blamed the oracle, wrongly. The tablet had once overtaken a batch, and the lane of its reissues, all holes by then, was tied to its own edits.

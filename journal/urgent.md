@@ -39,9 +39,20 @@ The last column includes finding the depot, the handshake and the comparison of 
 An urgent photograph of 200 kB was the next to arrive, but after 13 s, where the link needs 6.4. The reads that were under way had been handed to QUIC, and cannot be taken back: that is four round trips of a read, or about 4 s here.
 To hold them back, the sender would have to know how much of one stream is unsent, which our QUIC does not tell.
 
+## Moves
+
+A move's copies are safe to show only with the clearances of a whole snapshot.
+
+| option | verdict |
+| --- | --- |
+| Send the copies, with a clearance made for the parcel | Reasoned. It would also reach a crew that has only the new scope. But arrivals and clearances count for a writer's whole lane, so each parcel would leave four heads for good. Its copies would also need their originals' first dots, which are in the backlog. |
+| **Send only what the client wrote, to nodes with all of its scopes** | Chosen (`store/src/write/early_moves.rs`). The receiver forwards, drags and clears as for any move that it meets first, so its own batches need no new rule. |
+
+The receiver may last have seen the row leave for a scope that it lacks. So it counts the move as its own, and the rule against [fetches](bugs/sync-312-an-open-move-pulls-a-row-back.md) applies.
+A crossing says that all earlier moves of its lane were seen, so one that names a move in the same parcel is rewritten to the new dot. One that names a move in an earlier parcel waits for the backlog.
+
 ## Not built
 
-- **Urgent moves.** A move is safe to show only with the clearances of a whole snapshot. An urgent write to a row that *has* moved does go ahead, with its crossings.
 - **Reads outside the row.** Tracking what a subquery or a trigger read would make every scan pay.
 
 ## The simulation

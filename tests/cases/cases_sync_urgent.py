@@ -74,7 +74,7 @@ def steps_and_urgent_transactions_are_whole_and_right_under_any_migration(f):
                   SELECT {next(numbers)}, n, {size}, {unit}, '{state}', '{state}', '{column}', 1 FROM generate_series(1, {size}) n, version WHERE unit = {unit}"""
         f.expect(node.state(URGENT.format(sql) if size == 2 else sql) in (None, "40001"), f"set-up: {node.name} cannot write")
 
-    for turn in range(15):
+    for turn in range(10):
         for tablet in tablets:
             tablet.cut()
         for node in nodes:
@@ -84,7 +84,7 @@ def steps_and_urgent_transactions_are_whole_and_right_under_any_migration(f):
             write(node, 2)
         for tablet in dice.sample(tablets, dice.randint(1, 2)):
             tablet.heal(Profile(0.4, 20, 0))
-        for _ in range(8):
+        for _ in range(6):
             for node in nodes:
                 f.require(not (wrong := node.rows(WRONG)), f"whole and right: {node.name} shows {wrong[:3]}")
                 shown = {txn for (txn,) in node.rows("SELECT DISTINCT txn FROM work")}

@@ -16,7 +16,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
-use siding_crdt::{ColumnId, Document, Dot, DotSet, Item, NodeId, ScopeId, Seq, WriterId};
+use siding_crdt::{ColumnId, Document, Dot, DotSet, Head, Item, NodeId, ScopeId, Seq, WriterId};
 use siding_disk::Result;
 
 use crate::read::snapshot::Snapshot;
@@ -199,11 +199,26 @@ fn lacking_lanes(snapshot: &Snapshot, peer: &PeerView<'_>) -> Result<Vec<Lacking
                 to: head.position,
                 node: head.origin.node,
                 is_traceable: head.traceable_from.is_some_and(|it| it <= from),
-                has_holes: items.count < head.position - from,
+                has_holes: items.count < head.position - from
+                    && !has_originals(snapshot, scope, &head)?,
             });
         }
     }
     Ok(lacking)
+}
+
+/// Whether `head` is a reissuer's, and its node's own lanes have caught up. Its cells have then left for their first dots.
+fn has_originals(snapshot: &Snapshot, scope: ScopeId, head: &Head) -> Result<bool> {
+    let Some(time) = head.reissued_from() else {
+        return Ok(false);
+    };
+    for found in snapshot.heads(scope, WriterId::MIN..=WriterId::MAX) {
+        let (_, other) = found?;
+        if other.origin.node == head.origin.node && time <= other.latest {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 fn dots(writer: WriterId, after: Seq, through: Seq) -> RangeInclusive<Dot> {
