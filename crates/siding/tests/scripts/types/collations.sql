@@ -141,6 +141,16 @@ SELECT * FROM crews, shifts;
 > name text | visits int4 | crew text | signal text
 > ASA | 0 | asa | Zug 2
 
+CREATE TABLE reports (title varchar(9) COLLATE caseless, body text COLLATE caseless);
+> CREATE TABLE
+INSERT INTO reports SELECT 'long', string_agg(md5(n::text), '') FROM generate_series(1, 20000) n;
+> INSERT 0 1
+CREATE FUNCTION made_up() RETURNS SETOF reports LANGUAGE plpgsql AS $$ BEGIN RETURN QUERY SELECT 'LONG'::varchar(9), ''; END $$;
+> CREATE FUNCTION
+SELECT r.body = upper(r.body) AS same FROM reports r JOIN made_up() m USING (title);
+> same bool
+> t
+
 -- An index, a domain, a check and a view can have their own.
 CREATE UNIQUE INDEX ON signals (plain COLLATE caseless);
 > ERROR 23505
@@ -197,7 +207,8 @@ SELECT name FROM signals WHERE name > 'p' ORDER BY name;
 > Örebro
 DROP COLLATION caseless;
 > ERROR 2BP01
-DROP TABLE shifts, crews, labels;
+DROP FUNCTION made_up; DROP TABLE shifts, crews, labels, reports;
+> DROP FUNCTION
 > DROP TABLE
 DROP COLLATION caseless;
 > DROP COLLATION
