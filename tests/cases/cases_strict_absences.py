@@ -1,6 +1,6 @@
 """Long absences, and the work of depots that were distrusted meanwhile."""
 
-from rig import LAN, Link, answer, case, errors, expected_failure, fleet, skewed, until
+from rig import LAN, Link, answer, case, errors, fleet, skewed, until
 from steps_strict import DEFECTS, add_defects, back_up, restart, restore
 from steps_schema import take_schema
 
