@@ -49,6 +49,7 @@ A move's copies are safe to show only with the clearances of a whole snapshot.
 | **Send only what the client wrote, to nodes with all of its scopes** | Chosen (`store/src/write/early_moves.rs`). The receiver forwards, drags and clears as for any move that it meets first, so its own batches need no new rule. |
 
 The receiver may last have seen the row leave for a scope that it lacks. So it counts the move as its own, and the rule against [fetches](bugs/sync-312-an-open-move-pulls-a-row-back.md) applies.
+We first told such a move by the arriving heads, which a large merge gives its placer only at the end. Seed 4020589 of the hidden scopes tore. It is now told by its dot.
 A crossing says that all earlier moves of its lane were seen, so one that names a move in the same parcel is rewritten to the new dot. One that names a move in an earlier parcel waits for the backlog.
 
 ## Not built

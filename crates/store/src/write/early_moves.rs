@@ -13,7 +13,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use siding_crdt::document::location::is_location_in;
-use siding_crdt::{Cell, ColumnId, DotSet, Item, RowKey};
+use siding_crdt::{Cell, ColumnId, DotSet, Item, RowKey, WriterId};
 
 /// What forwarding has added to a transaction with a move. It is part of the footprint.
 #[derive(Default, Serialize, Deserialize)]
@@ -74,4 +74,10 @@ pub(crate) fn is_essential(cell: &Cell) -> bool {
         ColumnId::RELOCATION => is_location_in(cell, cell.scope),
         column => !column.is_link(),
     }
+}
+
+/// Whether a row's `location` is at a reissuer's dot. One ordinary writer in 4,096 looks like a reissuer, which only makes a node careful.
+pub(crate) fn has_gone_ahead(location: &Cell) -> bool {
+    let writer = location.place.writer;
+    writer <= WriterId::LAST_REISSUER && writer != location.version.author
 }

@@ -7,6 +7,7 @@ use siding_store::{Assignment, BlobId, ColumnId, Location, RowKey, TableId, Writ
 use crate::blobs::{PHOTOS, draft_photo, noise};
 use crate::collection::{collect_hastily, delete};
 use crate::fleet::{Fleet, TABLE, Tuning, UNIQUE_TABLE, VALUE, scope};
+use crate::forwarding::{scatter, shows};
 use crate::ledger::lost_updates;
 use crate::link::Step;
 use crate::undertaker::tombstones;
@@ -476,6 +477,29 @@ fn its_attachments_pass_a_backlog_of_rows_and_of_offers_but_not_without_end() {
     assert!((19..=21).contains(&count(&fleet)), "{}", count(&fleet));
     fleet.settle_slowly();
     assert_eq!(count(&fleet), urgent.len());
+}
+
+#[test]
+fn a_move_brings_no_row_back_that_has_left_a_tablets_scopes() {
+    for other_rows in [0, 600] {
+        let (mut fleet, old) = fleet_of(&["all", "ab", "ab"]);
+        scatter(&fleet, DEPOT, &[(old[0], 'c')]);
+        fleet.update(DEPOT, &old[..2], b"both");
+        fleet.sync(MATE, DEPOT);
+        fleet.pass(Duration::from_secs(10));
+        fleet.urgently(TABLET, |it, draft| {
+            let seen = it.store(TABLET).snapshot().document(old[0]).unwrap();
+            (draft.update(old[0], &seen, in_scope('b'), [(NOTE, b"moved")])).unwrap();
+            (0..other_rows).for_each(|_| _ = it.add(TABLET, draft, in_scope('b'), b""));
+        });
+        fleet.connect(TABLET, MATE);
+        fleet.pass_backlogs();
+        assert!(!fleet.is_shown(MATE, old[0]));
+        fleet.connect_all();
+        fleet.settle_slowly();
+        fleet.assert_all_agree_in_the_end();
+        assert!(shows(&fleet, MATE, old[0], b"both"));
+    }
 }
 
 #[test]
