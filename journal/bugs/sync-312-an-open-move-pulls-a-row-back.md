@@ -36,6 +36,7 @@ A small batch is held, and so passed on, only once its sender has been quiet for
 **A hole looked like a fetch.** In seed 27 of `rows_that_have_moved_stay_deleted`, a tablet got the heads of a move's new scope from a mate that had lost the row. The depot's batch then told the old scope
 where the row had gone, so the tablet forwarded its old values, and called that merge off for good: no batch brings what heads cover, and a repair waits for equal heads.
 Going ahead in doubt would have cost the tablet its table. So forwarding is no fetch if the mover's head there covers the move (`Placer::fills_a_hole`), and the row has its old values until the repair.
+At first that held only for small merges, since a large one gave its placer the heads only at its end.
 A drag has its parent's rank and no mover, so the rule cannot tell a lost child.
 
 **Tests.** `sync/tests/sync/returning.rs`, and the cases of SYNC-312.

@@ -245,8 +245,15 @@ fn a_move_that_beats_a_rows_return_shows_no_half_of_what_was_written_after_that(
 
 #[test]
 fn a_tablet_that_got_a_move_from_a_damaged_mate_goes_on_and_is_repaired() {
+    for other_rows in [0, 3000] {
+        meet_a_damaged_mate(other_rows);
+    }
+}
+
+/// The depot's batch then has so many `other_rows`.
+fn meet_a_damaged_mate(other_rows: usize) {
     let (second_depot, damaged) = (2, 3);
-    let mut fleet = Fleet::new(Tuning::REAL, &["all", "ab", "all", "b"]);
+    let mut fleet = Fleet::new(Tuning::ONE_PIECE, &["all", "ab", "all", "b"]);
     let row = fleet.insert(DEPOT, "a", 1)[0];
     scatter(&fleet, DEPOT, &[(row, 'z')]);
     fleet.update(DEPOT, &[row], b"in z");
@@ -260,6 +267,7 @@ fn a_tablet_that_got_a_move_from_a_damaged_mate_goes_on_and_is_repaired() {
     fleet.store(damaged).lose_rows([row].into()).unwrap();
     fleet.restart(damaged);
     fleet.sync(TABLET, damaged);
+    fleet.insert(DEPOT, "a", other_rows);
 
     fleet.connect(TABLET, DEPOT);
     for _ in 0..5 {
