@@ -14,7 +14,6 @@ pub(crate) mod pace;
 pub(crate) mod parcels;
 pub(crate) mod partners;
 pub(crate) mod pool;
-pub(crate) mod precedence;
 pub(crate) mod report;
 pub(crate) mod schedule;
 pub(crate) mod table;

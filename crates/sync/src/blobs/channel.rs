@@ -286,14 +286,6 @@ impl BlobChannel {
         link.news.len() + link.urgent_requests.len() + link.background_requests.len() > 0
     }
 
-    /// Whether some of that is an urgent transaction's, and rows are to leave the link to it.
-    pub fn has_hurried_data(&self) -> bool {
-        let state = self.exchange.state.lock();
-        let link = &state.links[&self.id];
-        let mut reads = link.urgent_requests.iter().chain(&link.background_requests);
-        link.may_pass_rows() && reads.any(|it| state.hurried.contains(&it.blob))
-    }
-
     /// The next frame of the data stream. It reads the disk.
     ///
     /// Only hurried blobs go in the background while `is_sending_rows`. `unacknowledged` gives the snapshots

@@ -204,15 +204,10 @@ impl Round {
             is_alone,
             ..
         } = &setting;
-        let (reads, mut courier) = (
+        let (reads, courier) = (
             permissions.fetches.intersection(&scopes),
             Courier::new(replica),
         );
-        let mut parcels = Vec::new();
-        if setting.is_first {
-            let scopes = scopes.intersection(&permissions.peer_reads);
-            parcels = courier.first_parcels(replica, *peer, scopes)?;
-        }
         // An earlier connection may be half way through checking a frame, which is then not asked
         // for again.
         let mut inbox = replica.inbox.lock_after_loans(|_, sender| sender == *peer);
@@ -271,7 +266,6 @@ impl Round {
                 is_over_quota: setting.is_over_quota,
                 staged,
                 resume: resume_point,
-                parcels,
             }),
             peer_terms: None,
             resumption: None,
