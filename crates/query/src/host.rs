@@ -22,6 +22,9 @@ pub trait Host: Context {
     /// The type with this name and modifier, or 42704.
     fn data_type(&self, name: &ast::TypeName) -> Result<Type>;
 
+    /// The collation with this name, or 42704. `None` for one that orders text by its bytes.
+    fn collation(&self, name: &ast::Name) -> Result<Option<siding_values::Collation>>;
+
     /// Every function with this name, built-in ones included, in the order of the search path.
     fn functions(&self, name: &ast::Name) -> Result<Vec<Arc<Function>>>;
 
@@ -192,6 +195,10 @@ macro_rules! forward_to_host {
 
         fn host(&self) -> Option<&dyn std::any::Any> {
             self.host.host()
+        }
+
+        fn search_setting(&self, name: &str) -> Result<String> {
+            self.host.search_setting(name)
         }
 
         fn object_oid(&self, ty: &siding_values::Type, name: &str) -> Result<u32> {

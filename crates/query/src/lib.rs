@@ -16,11 +16,12 @@ mod host;
 mod memory;
 mod plan;
 mod planner;
+mod row_file;
 mod row_log;
 mod signature;
 mod statement;
 
-pub use bind::{Calls, check_collation, column_name, record_offset, row_type};
+pub use bind::{Calls, column_name, record_offset, row_type};
 pub use copying::flows::{Flows, Ingredients};
 pub use execute::Loader;
 pub use explain::ExplainOptions;

@@ -16,7 +16,7 @@ use crate::database::locks::{Mode, RowLock, Subject, TableLock, Wait};
 use crate::errors::vanished;
 use crate::read::writes::Tick;
 use crate::schema::catalog::{ConstraintKind, Oid, ScopeRule, Table};
-use crate::schema::keys::{self, Membership};
+use crate::schema::keys;
 use crate::schema::large::{self, ByteUse, is_unreadable};
 use crate::schema::row_version::{CellList, RowChanges, RowVersion, push_change, read_changes};
 use crate::schema::scopes;
@@ -219,7 +219,7 @@ impl Transaction {
             .own_write(table, row.id)
             .filter(|write| Some(write.tick) != row.tick)
         {
-            let newer = LockedRow::new(table, row.id, write.version, Some(write.tick))?;
+            let newer = LockedRow::new(table, row.id, write.version()?, Some(write.tick))?;
             for (position, value) in values.iter_mut().enumerate().take(row.values.len()) {
                 if value.is_identical(&row.values[position])
                     && !value.is_identical(&newer.values[position])
@@ -253,7 +253,8 @@ impl Transaction {
         };
         let (mut changes, mut stand_ins) = (RowChanges::default(), Vec::new());
         if change.touches(scopes::deciding_columns(table)) {
-            self.locate(table, values, &mut changes.cells)?;
+            let location = self.locate(table, values, &mut changes.cells)?;
+            self.allow_change_of_null_scope(table, &row.version, values, location)?;
             self.forget_parents();
         }
         for &(_, position) in table
@@ -313,7 +314,7 @@ impl Transaction {
             .own_write(table, row.id)
             .filter(|write| Some(write.tick) != row.tick)
         {
-            let newer = LockedRow::new(table, row.id, write.version, Some(write.tick))?;
+            let newer = LockedRow::new(table, row.id, write.version()?, Some(write.tick))?;
             return if write.deleted {
                 Ok(())
             } else {
@@ -505,6 +506,7 @@ impl Transaction {
         if let Some(position) = scopes::deciding_columns(table)
             .iter()
             .find(|position| values[**position].is_null())
+            && !table.scope_options.nulls_everywhere
         {
             return Err(Violation {
                 catalog: &self.catalog(),
@@ -513,6 +515,7 @@ impl Transaction {
             .null_scope(*position));
         }
         let location = match table.scope {
+            _ if scopes::has_null_scope(table, values) => Some(Location::GLOBAL),
             ScopeRule::Global => Some(Location::GLOBAL),
             ScopeRule::Local => Some(Location::of(ScopeId::LOCAL)),
             ScopeRule::Depots | ScopeRule::LOST_COLUMN => Some(scopes::depots_location(
@@ -525,7 +528,7 @@ impl Transaction {
                 position,
                 &values[position],
             )?),
-            ScopeRule::Parent(_) if table.scope_key.is_none() => {
+            ScopeRule::Parent(_) if scopes::keys(table).next().is_none() => {
                 return Err(scopes::parent_gone(table));
             }
             // The parent may yet be inserted or moved, so this waits for the commit.
@@ -571,9 +574,9 @@ impl Transaction {
         );
         for values in change.old.into_iter().chain(change.new) {
             for index in &change.table.indexes {
-                if index.key(values, &mut key) != Membership::Absent {
-                    footprint.write(change.table.oid, Some(&key));
-                }
+                index.for_each_key(values, &mut key, |key| {
+                    footprint.write(change.table.oid, Some(key))
+                });
             }
         }
         Ok(())
