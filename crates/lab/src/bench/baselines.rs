@@ -3,7 +3,7 @@
 mod sqlite;
 
 use anyhow::Result;
-use siding_fleet::{Profile, RoutedPath};
+use siding_fleet::{Direction, Profile, RoutedPath};
 
 use super::logical_replication::{self, REGION};
 use super::{Options, Report, tablet_return};
@@ -27,5 +27,7 @@ pub fn baselines(options: &Options, variant: &BaselineOptions) -> Result<Report>
     report.count("changed rows", turns.iter().sum());
     let work = logical_replication::compare(&dataset, &turns, Some(&path), &mut report)?;
     sqlite::compare(&dataset, [&work[1], &work[0]], &path, &mut report)?;
+    let up = path.cable().traffic(Direction::Up).bytes;
+    report.seconds("SQLite link floor", variant.link.time_to_send(up));
     Ok(report)
 }
