@@ -34,7 +34,7 @@ mod small_disk;
 mod throttle;
 mod virtual_machine;
 
-pub use link::{Direction, Link, Outages, Profile, ShapedCable, TcpRelay, Traffic};
+pub use link::{Access, Alias, Direction, Link, Outages, Profile, ShapedCable, TcpRelay, Traffic};
 pub use namespace::{Family, Hop, Host, Hotspot, QueueCounts, RoutedPath, TcpFlow};
 pub use node::{Fleet, Node, NodeBuilder, PASSWORD};
 pub use port::Port;

@@ -4,6 +4,7 @@
 //! for each address that it hears from, so a node that restarts or redials from a new port is followed. All of them
 //! share the link's rate. Every link of a process runs on the same few threads.
 
+mod access;
 mod cable;
 mod model;
 mod profile;
@@ -22,6 +23,7 @@ use tokio::sync::mpsc;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::Instant;
 
+pub use access::{Access, Alias};
 pub use cable::ShapedCable;
 pub use model::{Direction, Traffic};
 use model::{Model, SOURCE_ADDRESSES};
@@ -80,7 +82,15 @@ impl Link {
 
     fn open(target: SocketAddr, started: Instant, model: Model) -> io::Result<Self> {
         let _runtime = RUNTIME.enter();
-        let front = open_socket(Ipv4Addr::LOCALHOST)?;
+        Self::open_at(open_socket(Ipv4Addr::LOCALHOST)?, target, started, model)
+    }
+
+    fn open_at(
+        front: Arc<UdpSocket>,
+        target: SocketAddr,
+        started: Instant,
+        model: Model,
+    ) -> io::Result<Self> {
         let address = front.local_addr()?;
         let shared = Arc::new(Shared {
             started,

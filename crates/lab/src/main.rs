@@ -85,6 +85,8 @@ enum Command {
     Fleet(Scenario<FleetOptions>),
     /// Every tablet of a fleet of regional depots brings a week, with the head office down, and a depot dies.
     Monday(Scenario<bench::MondayOptions>),
+    /// What a list of 30,000 members costs a newcomer, a tablet and a depot.
+    Members(bench::Options),
     /// A depot and its tablets insert and delete for a long time. Fails if memory or disk keeps growing.
     Soak(Scenario<SoakOptions>),
     /// Run a scenario at several sizes, record its figures, and draw their plot.
@@ -229,6 +231,7 @@ fn main() -> Result<()> {
         Command::Local(Scenario { options, own }) => print!("{}", bench::local(&options, &own)?),
         Command::Scan(Scenario { options, own }) => print!("{}", bench::scan(&options, &own)?),
         Command::Reads(Scenario { options, own }) => print!("{}", bench::reads(&options, &own)?),
+        Command::Members(options) => print!("{}", bench::members(&options)?),
         Command::Monday(Scenario { options, own }) => print!("{}", bench::monday(&options, &own)?),
         Command::Fleet(Scenario { options, own }) => print!("{}", bench::fleet(&options, &own)?),
     }

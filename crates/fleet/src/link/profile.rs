@@ -3,6 +3,9 @@
 use std::str::FromStr;
 use std::time::Duration;
 
+/// A shrunk link still has room for this many bytes, or its queue would be shorter than a packet.
+const LEAST_QUEUE_BYTES: u64 = 12_000;
+
 /// How a link behaves. Rate, loss and the queue apply each way.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Profile {
@@ -110,6 +113,14 @@ impl Profile {
             queue: None,
             outages: Outages::Never,
         }
+    }
+
+    /// The same link with this share of its rate.
+    pub fn shrunk(mut self, share: f64) -> Self {
+        let shrink = |rate| ((rate as f64 * share) as u64).max(1);
+        self.bits_per_second = self.bits_per_second.map(shrink);
+        self.queue = Some(self.time_to_send(LEAST_QUEUE_BYTES).max(self.round_trip));
+        self
     }
 
     /// For how much of the first `elapsed` after healing a link with regular outages was up.

@@ -351,10 +351,15 @@ fn on_a_monday_every_tablet_is_served_although_a_depot_dies() {
     on_two_hosts(|hosts| {
         let monday = bench::MondayOptions {
             depth: 0.02,
+            regions_each: 1,
+            tablets_each: 3,
             spread: 2,
+            absent_after: 20,
+            dir: None,
+            depot_hosts: 0,
             hosts,
         };
-        bench::monday(&options(0.003, 0.1), &monday)
+        bench::monday(&options(0.1, 0.00025), &monday)
     });
 }
 

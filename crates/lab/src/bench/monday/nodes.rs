@@ -1,149 +1,225 @@
 //! Starts one host's share of a Monday's fleet: the head office, the regional depots, and the tablets offline.
+//!
+//! Every depot advertises a loopback address, the same on all hosts. So each call goes by its caller's [`Access`].
+//! The head office has none, since every depot calls it.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr};
 
 use anyhow::Result;
-use siding_fleet::{Fleet, Link, Node, Profile};
+use siding_fleet::{Access, Alias, Fleet, Node, Port, Profile};
 
-use super::plan::Plan;
-use crate::bench::hosts::Hosts;
-use crate::bench::site::{self, Tablet};
-use crate::bench::{Options, PATIENCE};
-use crate::harrowgate::{Dataset, Region, Target};
+use super::placement::{Placement, depot_name};
+use super::{Setting, pulses};
+use crate::bench::{PATIENCE, site};
+use crate::harrowgate::{Region, Target};
 use crate::parallel;
 use crate::progress::Progress;
 
-/// What applications go on committing to. The data set's own tables stay still, so that every row can be checked.
-const PULSES: &str =
-    "CREATE TABLE pulses (region int NOT NULL); SELECT siding.set_scope_column('pulses', 'region')";
+/// The first depot's advertised address. The others follow it, and the head office is last.
+const FIRST_ALIAS: Ipv4Addr = Ipv4Addr::new(127, 43, 0, 1);
+const DEPOT_CACHE_MB: f64 = 8192.0;
+
+pub(super) struct Tablet {
+    pub(super) number: usize,
+    pub(super) node: Node,
+    pub(super) radio: Access,
+}
 
 pub(super) struct Nodes {
     /// The first host has it. It is stopped.
     pub(super) office: Option<Node>,
     pub(super) depots: BTreeMap<usize, Node>,
-    /// Their links are cut.
+    /// For each of those, the calls that it makes.
+    pub(super) backbone: Vec<Access>,
+    /// Their radios are cut.
     pub(super) tablets: Vec<Tablet>,
-    _backbone: Vec<Link>,
+    /// As it is before the morning.
+    pub(super) placement: Placement,
+    aliases: Vec<Alias>,
+    _alias_port: Port,
 }
 
 impl Nodes {
-    pub(super) fn start(
-        hosts: &Hosts,
-        options: &Options,
-        dataset: &Dataset,
-        plan: &Plan,
-        radio: Profile,
-    ) -> Result<Self> {
-        let fleet = Fleet::temporary(&options.binary)?;
-        let depot_settings = |name: &str| hosts.expose(fleet.node(name).patience(PATIENCE));
-        let mut office = hosts
-            .is_first()
-            .then(|| depot_settings("office").start())
-            .transpose()?;
-        let invites = office.iter().map(|it| load_and_invite(it, dataset, plan));
-        let invites = invites.collect::<Result<Vec<_>>>()?;
-        let (office_address, depot_invites, tablet_invites) = hosts.gather(invites)?.remove(0);
+    pub(super) fn start(setting: &Setting) -> Result<Self> {
+        let binary = &setting.options.binary;
+        let fleet = match &setting.monday.dir {
+            Some(folder) => Fleet::at(binary, folder)?,
+            None => Fleet::temporary(binary)?,
+        };
+        let mut nodes = Self::start_depots(setting, &fleet)?;
+        let tablets = nodes.enrol_tablets(setting, &fleet)?;
+        nodes.place_copies(setting)?;
 
-        let own = depot_invites.into_iter().enumerate();
-        let own = own.filter(|(number, _)| number % hosts.count == hosts.own);
-        let depots = parallel::map(own, 1, |(number, invite)| {
-            Ok((
-                number,
-                depot_settings(&format!("depot-{}", number + 1))
-                    .join(invite)
-                    .stopped()?,
-            ))
-        })?;
-        let mut depots = BTreeMap::from_iter(depots);
-        let addresses = depots
-            .iter()
-            .map(|(number, it)| (*number, it.sync_address()));
-        let addresses = BTreeMap::from_iter(hosts.gather(addresses)?);
-        let mut backbone = Vec::new();
-        for (number, depot) in &mut depots {
-            let earlier = addresses.range(..*number).map(|(_, address)| *address);
-            let mut peers = Vec::new();
-            for target in earlier.chain([office_address]) {
-                let seed = plan.tablets.len() + number * plan.depots + peers.len();
-                let link = site::link(options, target, seed, Profile::BACKBONE)?;
-                peers.push(link.address());
-                backbone.push(link);
-            }
-            depot.set_peers(&peers);
-            depot.respawn()?;
-        }
-        eprintln!("enrolling depots ...");
-        depots.values_mut().try_for_each(Node::wait_until_ready)?;
-        hosts.keep_step()?;
-
-        let is_own =
-            |number: usize| plan.tablets[number].regions[0] as usize % hosts.count == hosts.own;
-        let own = Vec::from_iter(
-            tablet_invites
-                .into_iter()
-                .enumerate()
-                .filter(|(it, _)| is_own(*it)),
-        );
-        let progress = Progress::start("enrolling tablets", own.len() as u64);
-        let mut tablets = parallel::map(own, parallel::connections(), |(number, invite)| {
-            let post = &plan.tablets[number];
-            let [first, second] = post.calls.map(|depot| addresses[&depot]);
-            let link = site::link(options, first, number, Profile::PERFECT)?;
-            let spare_link = link.beside(second, site::link_seed(options, number + (1 << 16)))?;
-            let node = site::tablet_settings(&fleet, number).join(invite);
-            let node = node
-                .peer(link.address())
-                .peer(spare_link.address())
-                .start()?;
+        let progress = Progress::start("taking tablets offline", tablets.len() as u64);
+        nodes.tablets = parallel::map(tablets, threads(), |(number, mut node)| {
+            node.restart()?;
+            node.wait_for_sync()?;
+            node.stop()?;
+            let calls = setting.plan.calls(number, &nodes.placement);
+            node.set_peers(&Vec::from_iter(
+                calls.iter().map(|it| nodes.aliases[*it].called),
+            ));
+            node.restart()?;
+            let process = node.process_id().expect("it was started");
+            let profile = Profile::POOR.shrunk(setting.monday.depth);
+            let seed = site::link_seed(setting.options, number);
+            let radio = Access::open(process, &nodes.aliases, profile, seed)?;
             progress.advance(1);
             Ok(Tablet {
                 number,
                 node,
-                link,
-                spare_link: Some(spare_link),
-                region: post.regions[0],
+                radio,
             })
         })?;
         drop(progress);
-        hosts.keep_step()?;
-        // Twice, so that every node has heard of every other.
-        for _ in 0..2 {
-            let nodes = depots.values().chain(tablets.iter().map(|it| &it.node));
-            parallel::map(nodes, parallel::connections(), Node::wait_for_sync)?;
-            hosts.keep_step()?;
+        nodes.sync_depots(setting)?;
+        nodes.office.iter_mut().try_for_each(Node::stop)?;
+        for line in &nodes.backbone {
+            line.set_profile(Profile::BACKBONE.shrunk(setting.monday.depth));
         }
-        parallel::map(&mut tablets, parallel::connections(), Tablet::go_offline)?;
-        for link in tablets.iter().flat_map(Tablet::links) {
-            link.set_profile(radio);
+        Ok(nodes)
+    }
+
+    fn start_depots(setting: &Setting, fleet: &Fleet) -> Result<Self> {
+        let Setting {
+            hosts,
+            plan,
+            dataset,
+            ..
+        } = setting;
+        let alias_port = Port::claim()?;
+        let port = hosts.gather([alias_port.address().port()])?[0];
+        let called = |number: usize| {
+            SocketAddr::from((
+                Ipv4Addr::from_bits(FIRST_ALIAS.to_bits() + number as u32),
+                port,
+            ))
+        };
+        let cache_mb = ((DEPOT_CACHE_MB * setting.monday.depth) as u64).max(256);
+        let settings = |name: &str, number: usize| {
+            (hosts.expose(fleet.node(name).patience(PATIENCE)))
+                .arguments(["--advertise", &called(number).to_string()])
+                .arguments(["--cache-mb", &cache_mb.to_string()])
+        };
+        let (mut office, mut invites) = (None, Vec::new());
+        if hosts.is_first() {
+            let office = office.insert(settings("office", plan.depots).start()?);
+            dataset.load(&office.url(), Target::Siding, &dataset.regions())?;
+            pulses::create_table(office, plan.regions)?;
+            for depot in 0..plan.depots {
+                invites.push(office.invite_depot(&scopes(&plan.own_regions(depot)))?);
+            }
         }
-        hosts.keep_step()?;
-        office.iter_mut().try_for_each(Node::stop)?;
+        let mut depots = BTreeMap::new();
+        for (number, invite) in hosts.gather(invites)?.into_iter().enumerate() {
+            if setting.host_of_depot(number) == hosts.own {
+                let depot = settings(&depot_name(number), number).join(invite);
+                depots.insert(number, depot.peer(called(plan.depots)).stopped()?);
+            }
+        }
+        let own = depots
+            .iter()
+            .chain(office.iter().map(|it| (&plan.depots, it)));
+        let targets = hosts.gather(own.map(|(number, it)| (*number, it.sync_address())))?;
+        let alias = |(number, target)| Alias {
+            called: called(number),
+            target,
+        };
+        let aliases = Vec::from_iter(BTreeMap::from_iter(targets).into_iter().map(alias));
+
+        let progress = Progress::start("enrolling depots", depots.len() as u64);
+        let backbone = parallel::map(&mut depots, threads(), |(number, depot)| {
+            depot.respawn()?;
+            let process = depot.process_id().expect("it was started");
+            let seed = site::link_seed(setting.options, plan.tablets.len() + number);
+            let line = Access::open(process, &aliases, Profile::PERFECT, seed)?;
+            line.heal();
+            depot.wait_until_ready()?;
+            progress.advance(1);
+            Ok(line)
+        })?;
         Ok(Self {
             office,
             depots,
-            tablets,
-            _backbone: backbone,
+            backbone,
+            tablets: Vec::new(),
+            placement: Placement::default(),
+            aliases,
+            _alias_port: alias_port,
         })
+    }
+
+    /// Each is stopped once it has joined, and so hears of the others all at once.
+    fn enrol_tablets(&self, setting: &Setting, fleet: &Fleet) -> Result<Vec<(usize, Node)>> {
+        let Setting { hosts, plan, .. } = setting;
+        let mut invites = Vec::new();
+        if let Some(office) = &self.office {
+            let mut client = office.connect()?;
+            for alike in plan
+                .tablets
+                .chunk_by(|one, next| one.regions == next.regions)
+            {
+                let query = format!(
+                    "SELECT * FROM siding.create_invites({}, $1::text[])",
+                    alike.len()
+                );
+                for row in client.query(&query, &[&scopes(&alike[0].regions)])? {
+                    invites.push(row.try_get::<_, String>(0)?);
+                }
+            }
+        }
+        let mut own = Vec::from_iter(hosts.gather(invites)?.into_iter().enumerate());
+        own.retain(|(number, _)| setting.host_of_tablet(*number) == hosts.own);
+        self.sync_depots(setting)?;
+        let progress = Progress::start("enrolling tablets", own.len() as u64);
+        parallel::map(own, threads(), |(number, invite)| {
+            let depot = self.aliases[plan.own_depot(plan.tablets[number].regions[0])];
+            let settings = site::tablet_settings(fleet, number).join(invite);
+            let mut node = settings.peer(depot.target).start()?;
+            node.wait_for_sync()?;
+            node.stop()?;
+            progress.advance(1);
+            Ok((number, node))
+        })
+    }
+
+    fn place_copies(&mut self, setting: &Setting) -> Result<()> {
+        // Depots that know the same tablets make no copy that they would give up again.
+        self.sync_depots(setting)?;
+        let _progress = Progress::start("placing second copies", 0);
+        let mut placement = None;
+        if let Some(office) = &self.office {
+            let call = format!(
+                "SELECT siding.set_copies(2, '{} s')",
+                setting.monday.absent_after
+            );
+            office.connect()?.batch_execute(&call)?;
+            office.wait_for_sync()?;
+            placement = Some(Placement::wait_for_two_copies(
+                office,
+                setting.plan.regions,
+            )?);
+        }
+        self.placement = setting.hosts.gather(placement)?.remove(0);
+        self.sync_depots(setting)
+    }
+
+    /// Twice, so that each has heard from every other by way of the head office.
+    fn sync_depots(&self, setting: &Setting) -> Result<()> {
+        for _ in 0..2 {
+            setting.hosts.keep_step()?;
+            parallel::map(self.depots.values(), threads(), Node::wait_for_sync)?;
+        }
+        setting.hosts.keep_step()
     }
 }
 
-/// Returns the office's address, and an invite for each depot and for each tablet.
-fn load_and_invite(
-    office: &Node,
-    dataset: &Dataset,
-    plan: &Plan,
-) -> Result<(SocketAddr, Vec<String>, Vec<String>)> {
-    dataset.load(&office.url(), Target::Siding, &dataset.regions())?;
-    office.connect()?.batch_execute(PULSES)?;
-    let names = |regions: &[Region]| Vec::from_iter(regions.iter().map(Region::to_string));
-    let depots = parallel::map(0..plan.depots, 1, |depot| {
-        office.invite_depot(&names(&plan.regions_of(depot)))
-    })?;
-    let tablets = parallel::map(&plan.tablets, parallel::connections(), |post| {
-        office.invite(&Vec::from_iter(
-            names(&post.regions).iter().map(String::as_str),
-        ))
-    })?;
-    Ok((office.sync_address(), depots, tablets))
+/// A node that starts or stops mostly waits.
+fn threads() -> usize {
+    3 * parallel::connections()
+}
+
+fn scopes(regions: &[Region]) -> Vec<String> {
+    Vec::from_iter(regions.iter().map(Region::to_string))
 }

@@ -1,17 +1,18 @@
-//! Who holds what and who calls whom on a Monday. Every host works out the same from the seed.
+//! Who works where, and who calls whom, on a Monday. Every host works out the same from the seed.
 
 use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
+use super::placement::Placement;
 use crate::harrowgate::{Lane, Region};
 
 /// One tablet in so many is a visitor, and one in so many works in two regions.
 const VISITORS: usize = 10;
 const IN_TWO_REGIONS: usize = 20;
-/// A crew has up to eight tablets, and 3,000 make 400 crews.
-const TABLETS_IN_TWO_CREWS: usize = 15;
+/// About how long an average week takes to upload, at any depth.
+const UPLOAD_TIME: Duration = Duration::from_secs(8);
 
 pub(super) struct Plan {
     pub(super) depots: usize,
@@ -23,66 +24,70 @@ pub(super) struct Plan {
 pub(super) struct Post {
     /// Its crew's first.
     pub(super) regions: Vec<Region>,
-    /// The depots that it names.
-    pub(super) calls: [usize; 2],
-    /// Whether neither holds its crew's region.
+    /// Whether it calls a depot that lacks its crew's region.
     pub(super) is_visitor: bool,
     pub(super) changed_rows: u64,
     pub(super) link_up: Duration,
+    /// Whether it names a second depot. If not, it has only the advertised addresses when its own dies.
+    pub(super) names_two: bool,
 }
 
 impl Plan {
     /// Weeks differ, and are `rows` on average. Tablets link up within `spread`.
     pub(super) fn new(
         seed: u64,
-        depots: usize,
-        tablets: usize,
+        [depots, regions, tablets]: [usize; 3],
         rows: u64,
         spread: Duration,
     ) -> Self {
-        assert!(
-            depots >= 4,
-            "a visitor names two depots that lack its region"
-        );
-        let regions = (2 * tablets).div_ceil(TABLETS_IN_TWO_CREWS).max(depots);
-        let mut plan = Self {
-            depots,
-            regions: regions as Region,
-            tablets: Vec::new(),
-        };
+        assert!(depots <= regions && regions <= tablets, "none is idle");
         let mut random = SmallRng::seed_from_u64(seed);
-        for number in 0..tablets {
-            let region = (number * regions / tablets) as Region + 1;
-            let is_visitor = number % VISITORS == 3;
-            let mut calls = plan.holders(region);
-            if is_visitor {
-                let onwards = (1..depots).map(|step| (calls[0] + step) % depots);
-                let others = Vec::from_iter(onwards.filter(|it| *it != calls[1]));
-                let first = random.random_range(0..others.len());
-                calls = [first, (first + 1) % others.len()].map(|it| others[it]);
-            }
+        let post = |number: usize| {
+            let crew = number * regions / tablets;
             // The next region is another depot's.
-            let second = (number % IN_TWO_REGIONS == 6).then_some(region % plan.regions + 1);
-            plan.tablets.push(Post {
-                regions: [region].into_iter().chain(second).collect(),
-                calls,
+            let second = (number % IN_TWO_REGIONS == 6).then_some((crew + 1) % regions);
+            let all = [crew].into_iter().chain(second);
+            let is_visitor = number % VISITORS == 3;
+            Post {
+                regions: all.map(|it| it as Region + 1).collect(),
                 is_visitor,
                 changed_rows: ((rows as f64 * random.random_range(0.25..1.75)) as u64).max(2),
                 link_up: spread.mul_f64(random.random()),
-            });
+                // Every other crew of each depot.
+                names_two: !is_visitor && (crew / depots + crew % depots).is_multiple_of(2),
+            }
+        };
+        Self {
+            depots,
+            regions: regions as Region,
+            tablets: (0..tablets).map(post).collect(),
         }
-        plan
     }
 
-    /// A region's own depot, and the one with its second copy. One depot's second copies are spread over the others.
-    pub(super) fn holders(&self, region: Region) -> [usize; 2] {
-        let number = region as usize - 1;
-        let (own, position) = (number % self.depots, number / self.depots);
-        [own, (own + 1 + position % (self.depots - 1)) % self.depots]
+    /// The depot whose invite has `region`.
+    pub(super) fn own_depot(&self, region: Region) -> usize {
+        (region as usize - 1) % self.depots
     }
 
-    pub(super) fn regions_of(&self, depot: usize) -> Vec<Region> {
-        Vec::from_iter((1..=self.regions).filter(|it| self.holders(*it).contains(&depot)))
+    pub(super) fn own_regions(&self, depot: usize) -> Vec<Region> {
+        Vec::from_iter((1..=self.regions).filter(|it| self.own_depot(*it) == depot))
+    }
+
+    /// The depots that a tablet is given as `--peer`.
+    pub(super) fn calls(&self, tablet: usize, placement: &Placement) -> Vec<usize> {
+        let post = &self.tablets[tablet];
+        let own = self.own_depot(post.regions[0]);
+        let holders = placement.holders(post.regions[0]);
+        let (copies, others): (Vec<_>, Vec<_>) = (0..self.depots)
+            .filter(|it| *it != own)
+            .partition(|it| holders.contains(it));
+        if post.is_visitor && !others.is_empty() {
+            vec![others[tablet / VISITORS % others.len()]]
+        } else if post.names_two {
+            vec![own, copies[0]]
+        } else {
+            vec![own]
+        }
     }
 
     /// The tablets that work in `region`, with their numbers.
@@ -108,14 +113,26 @@ impl Plan {
             .unwrap_or_default()
     }
 
+    fn posts_of(&self, depot: usize) -> impl Iterator<Item = &Post> {
+        let all = self.tablets.iter();
+        all.filter(move |post| self.own_depot(post.regions[0]) == depot)
+    }
+
     /// The depot whose own regions bring the most rows.
     pub(super) fn busiest_depot(&self) -> usize {
-        let mut rows = vec![0; self.depots];
-        for post in &self.tablets {
-            rows[self.holders(post.regions[0])[0]] += post.changed_rows;
-        }
-        (0..self.depots)
-            .max_by_key(|it| rows[*it])
-            .expect("there are depots")
+        let rows = |depot: &usize| self.posts_of(*depot).map(|it| it.changed_rows).sum::<u64>();
+        (0..self.depots).max_by_key(rows).expect("there are depots")
+    }
+
+    /// When the most of the busiest depot's rows are being uploaded.
+    pub(super) fn peak(&self) -> Duration {
+        let depot = self.busiest_depot();
+        let rows_under_way = |time: &Duration| {
+            let is_uploading = |it: &&Post| (it.link_up..it.link_up + UPLOAD_TIME).contains(time);
+            let uploading = self.posts_of(depot).filter(is_uploading);
+            uploading.map(|it| it.changed_rows).sum::<u64>()
+        };
+        let times = self.posts_of(depot).map(|it| it.link_up + UPLOAD_TIME / 2);
+        times.max_by_key(rows_under_way).expect("it has tablets")
     }
 }
