@@ -102,14 +102,12 @@ impl Roster {
         {
             return Ok(Some(0));
         }
-        if !is_out && !history.states(Kind::Relinquished.column(&standing)) {
+        if !is_out && !history.has_relinquished(standing) {
             return Ok(None);
         }
         // The node's own word has no part in the time, since it could put any time on it.
-        let change = history
-            .latest_change(invite)
-            .map(|change| Kind::Rescoping.column(change));
-        let changed_at = change.and_then(|column| history.stated_at(column));
+        let change = history.latest_change(invite);
+        let changed_at = change.and_then(|change| history.changed_at(change));
         let revoked = if is_out {
             self.invite(invite)?
                 .document
@@ -140,7 +138,7 @@ impl Roster {
         for (cell, signer) in self.late_cells(item, (receiver, sender), member, now)? {
             // A depot lists lost attachments and its copies by itself, and an honest tablet may be the only one to have heard.
             let is_routine = item.key.table == TableId::LOST_BLOBS
-                || (item.key.table == layout::NODES && layout::is_placement(cell.column));
+                || (item.key.table == layout::NODES && layout::is_routine(cell.column));
             if is_routine && signer.as_ref().seat != sender.seat {
                 continue;
             }

@@ -2,21 +2,25 @@
 //!
 //! Statements are only ever added: each has a column of its own, chosen by a hash. So concurrent changes never
 //! overwrite each other, and what a node was *once* allowed to do, which its old signatures rest on, stays known.
-//! Only the three in capitals of a depot's row are overwritten, since they give no right to write.
+//! Only those marked * are overwritten, since no old write rests on them.
 //!
 //! ```text
 //! table     row              column               value         who may write it
 //! NODES     node             vouched(invite)      Certificate   a node with the `members` right
 //!                            witnessed(invite)    Certificate   any node, since the value proves itself
-//!                            rescoping(hash)      Rescoping     a node with the `members` right
+//!                            rescoping(hash)      Rescoping     a node with the `members` right: to everything
+//!                          * rescoping(run)       Rescoping     the same: to some scopes
+//!                            given(hash)          names         the same: scopes that it is rescoped to for the first time
 //!                            distrusted(terms)    -             the same
 //!                            disowned(invite)     -             the same
-//!                            relinquished(terms)  -             the node itself
+//!                          * RELINQUISHED         terms         the node itself
+//!                          * HANDED_OVER          terms         a depot, as a copy of that
+//!                            relinquished(terms)  -             the node itself, in earlier releases
 //!                            namesake(node)       NodeId        the node itself
 //!                            placed(hash)         names         a depot, about itself: scopes that it takes on for the first time
-//!                            DEPOT_STATE          DepotState    the same
-//!                            COPY_POLICY          StatedPolicy  the same
-//!                            ABSENT               u32           any other depot
+//!                          * DEPOT_STATE          DepotState    the same
+//!                          * COPY_POLICY          StatedPolicy  the same
+//!                          * ABSENT               u32           any other depot
 //! INVITES   invite           BOOKING              Booking       the same
 //!                            DISOWNED             -             the same
 //!                            REVOKED              -             the same
@@ -34,8 +38,9 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use siding_store::{Cell, ColumnId, Dependency, Document, NodeId, RowId, RowKey, TableId};
 
-use crate::certificate::{InviteId, digest};
+use crate::certificate::{InviteId, Rescoping, digest};
 use crate::slot::Slot;
+use crate::terms::Scopes;
 
 pub(crate) const NODES: TableId = TableId(8);
 pub(crate) const INVITES: TableId = TableId(9);
@@ -66,9 +71,14 @@ pub(crate) const COPY_POLICY: ColumnId = ColumnId(26);
 /// See [`Depot::mark`](crate::Depot::mark).
 pub(crate) const ABSENT: ColumnId = ColumnId(27);
 
+/// The latest terms under which the node has handed over all that it had lost.
+pub(crate) const RELINQUISHED: ColumnId = ColumnId(28);
+/// The same where a thief of the node cannot take it back.
+pub(crate) const HANDED_OVER: ColumnId = ColumnId(29);
+
 /// Whether a depot writes the column of [`NODES`] with no operator.
-pub(crate) fn is_placement(column: ColumnId) -> bool {
-    [DEPOT_STATE, ABSENT].contains(&column) || Kind::Placed.has(column)
+pub(crate) fn is_routine(column: ColumnId) -> bool {
+    [DEPOT_STATE, ABSENT, HANDED_OVER].contains(&column) || Kind::Placed.has(column)
 }
 
 /// This node's own [`Enrolment`](crate::admission::Enrolment), in the store's local key space.
@@ -96,6 +106,7 @@ pub(crate) enum Kind {
     Holder,
     Admission,
     Placed,
+    Given,
     GivenUp = 14,
     Disowned = 15,
 }
@@ -112,7 +123,7 @@ impl Kind {
 
     /// Whether the column is one that a node writes about itself, which takes no right.
     pub fn is_own_word(column: ColumnId) -> bool {
-        Self::Relinquished.has(column) || Self::Namesake.has(column)
+        column == RELINQUISHED || Self::Relinquished.has(column) || Self::Namesake.has(column)
     }
 
     /// The statements of this kind in a row, with their cells.
@@ -138,6 +149,15 @@ pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
 /// Whether the cells of this catalog table rest on the `schema` right, rather than on `members`.
 pub(crate) fn takes_schema_right(table: TableId) -> bool {
     table.is_schema() || [SIGNED_FLOORS, SCHEMA_LINKS].contains(&table)
+}
+
+/// A change to everything is a warrant, and stays. Any other takes the place of the last of its signer's `run`,
+/// so a restored depot replaces none that it has forgotten.
+pub(crate) fn rescoping_column(change: &Rescoping, run: u64) -> ColumnId {
+    match change.scopes {
+        Scopes::Everything => Kind::Rescoping.column(change),
+        Scopes::Only(_) => Kind::Rescoping.column(&(change.invite, run)),
+    }
 }
 
 pub(crate) fn node_row(node: NodeId) -> RowKey {

@@ -5,20 +5,20 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use serde::Serialize;
 use siding_store::{ColumnId, Dependency, Location, NodeId, RowKey, ScopeSet, Store};
 
 use crate::admission::Enrolment;
 use crate::certificate::{Certificate, Offer, Rescoping, Witness, encode, fleet_of};
 use crate::depot::{CopyPolicy, StatedPolicy};
+use crate::directory::Directory;
 use crate::head_office::LastFullDepot;
 use crate::lapse::Standing;
 use crate::latecomers::admission_column;
 use crate::layout::{self, Booking, Kind, invite_row, node_row, release_row};
-use crate::placement::{Statements, latest_policy};
+use crate::placement::Statements;
 use crate::roster::most_namesakes;
 use crate::slot::Slot;
 use crate::{
@@ -29,22 +29,8 @@ use crate::{
 /// A file in the node's folder.
 const SPARE_ENROLMENT: &str = "enrolment";
 
-/// A search for namesakes reads every node's row. So in a fleet of more nodes than this there is a
-/// pause between searches, or enrolling 3,000 tablets would cost each of them 3,000 searches.
-const SMALL_FLEET_NODES: u64 = 100;
-const NAMESAKE_SEARCH_PAUSE: Duration = Duration::from_secs(30);
-
 /// In seconds. A crew is back by then.
 const ABSENCE: u64 = 8 * 86_400;
-
-/// The latest search for this node's namesakes.
-struct NamesakeSearch {
-    at: Instant,
-    /// How many nodes there were.
-    nodes: u64,
-    /// False if some were left unstated. They matter once the pair that marks the name is revoked.
-    is_complete: bool,
-}
 
 /// Who made a call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,11 +46,14 @@ pub struct Membership {
     turn: Mutex<()>,
     /// An invite, and the name to use with it, that the disk would not take. Locked before `turn`.
     unsaved_invite: Mutex<Option<(Invite, String)>>,
-    namesake_search: Mutex<Option<NamesakeSearch>>,
-    /// The sequence of the snapshot in which revoked invites were last counted, and how many there were.
-    revocations_seen: Mutex<(u64, usize)>,
-    /// The sequence of the snapshot at which the slots were last reviewed.
-    slots_reviewed_at: Mutex<Option<u64>>,
+    /// Random. It tells this run from the folder's others, and from those of its copies.
+    run: u64,
+    /// No other lock is taken while it is held.
+    directory: Mutex<Directory>,
+    /// The directory's editions when each kind was last reviewed.
+    revocations_seen: Mutex<u64>,
+    slots_seen: Mutex<u64>,
+    namesakes_seen: Mutex<u64>,
     /// While this folder may lack its original's work: whom it has caught up with, and since when.
     heard: Mutex<Option<(BTreeSet<NodeId>, u64)>>,
 }
@@ -74,9 +63,11 @@ impl Membership {
         Self {
             turn: Mutex::default(),
             unsaved_invite: Mutex::default(),
-            namesake_search: Mutex::default(),
+            run: rand::random(),
+            directory: Mutex::default(),
             revocations_seen: Mutex::default(),
-            slots_reviewed_at: Mutex::default(),
+            slots_seen: Mutex::default(),
+            namesakes_seen: Mutex::default(),
             heard: Mutex::new(Some((
                 BTreeSet::new(),
                 (store.options().clock)() / 1_000_000,
@@ -87,6 +78,13 @@ impl Membership {
 
     pub fn roster(&self) -> Roster {
         Roster::new(&self.store.snapshot())
+    }
+
+    /// The members as the newest snapshot has them. Others wait while it is held.
+    pub fn directory(&self) -> Result<MutexGuard<'_, Directory>> {
+        let mut directory = self.directory.lock();
+        directory.update(&self.store)?;
+        Ok(directory)
     }
 
     /// Founds a fleet on an empty store.
@@ -314,6 +312,7 @@ impl Membership {
     pub fn create_invites(&self, terms: &Terms, count: usize) -> Result<Vec<Invite>> {
         let _turn = self.turn.lock();
         let (roster, own) = self.administrator()?;
+        terms.scopes.check_size_for_invite()?;
         Self::check_within(&own, &terms.scopes)?;
         if count > crate::SLOTS.into() {
             return Err(Error::Invalid("at most 4096 invites can be made at once"));
@@ -360,8 +359,8 @@ impl Membership {
     /// have. It costs nothing unless the membership has changed. A folder that is still catching
     /// up must not call it, since it may not know what it has granted.
     pub fn review_slots(&self) -> Result<()> {
-        let reviewed_at = *self.slots_reviewed_at.lock();
-        if reviewed_at.is_some_and(|at| !self.roster().has_changed_since(at)) {
+        let edition = self.directory()?.editions().slots;
+        if edition == *self.slots_seen.lock() {
             return Ok(());
         }
         let (_turn, roster) = (self.turn.lock(), self.roster());
@@ -384,7 +383,7 @@ impl Membership {
             }
             self.commit(change)?;
         }
-        *self.slots_reviewed_at.lock() = Some(roster.snapshot.sequence());
+        *self.slots_seen.lock() = edition;
         Ok(())
     }
 
@@ -420,22 +419,17 @@ impl Membership {
 
     /// States which other nodes of its name this node has heard of. A tablet does not once the name is
     /// known to be shared anyway. A depot must, or it would be taken for one that has been replaced.
-    /// It costs little unless there are new nodes.
     pub fn note_namesakes(&self) -> Result<()> {
-        let mut last_search = self.namesake_search.lock();
-        let roster = self.roster();
-        let nodes = roster.snapshot.row_count(layout::NODES);
-        if let Some(last) = &*last_search {
-            let is_too_soon =
-                nodes > SMALL_FLEET_NODES && last.at.elapsed() < NAMESAKE_SEARCH_PAUSE;
-            if (last.is_complete && last.nodes == nodes) || is_too_soon {
-                return Ok(());
-            }
+        let mut seen = self.namesakes_seen.lock();
+        let edition = self.directory()?.editions().namesakes;
+        if edition == *seen {
+            return Ok(());
         }
+        let roster = self.roster();
         let Some(own) = roster.member(self.store.node())? else {
             return Ok(());
         };
-        let mut unstated = roster.namesakes_of(&own)?;
+        let mut unstated = self.directory()?.namesakes_of(&roster, &own)?;
         let may_be_silent = !own.role().is_depot() && !roster.shared_names(&unstated)?.is_empty();
         unstated.retain(|other| !own.namesakes.contains(&other.node));
         unstated.truncate(most_namesakes(own.rights) - own.namesakes.len());
@@ -446,11 +440,7 @@ impl Membership {
             }
             self.commit(change)?;
         }
-        *last_search = Some(NamesakeSearch {
-            at: Instant::now(),
-            nodes,
-            is_complete: !may_be_silent || unstated.is_empty(),
-        });
+        *seen = edition;
         Ok(())
     }
 
@@ -533,18 +523,10 @@ impl Membership {
     /// has written for them may still be on its way through other nodes.
     pub fn review_revocations(&self) -> Result<()> {
         let mut seen = self.revocations_seen.lock();
-        let roster = self.roster();
-        if !roster.has_changed_since(seen.0) {
-            return Ok(());
-        }
-        let mut count = 0;
-        for row in roster.snapshot.rows(layout::INVITES).documents() {
-            count += usize::from(row?.1.cell(layout::REVOKED).is_some());
-        }
-        if count > seen.1 {
+        let edition = self.directory()?.editions().revocations;
+        if std::mem::replace(&mut *seen, edition) != edition {
             self.store.renew_row_ids();
         }
-        *seen = (roster.snapshot.sequence(), count);
         Ok(())
     }
 
@@ -566,6 +548,7 @@ impl Membership {
     ) -> Result<bool> {
         let _turn = self.turn.lock();
         let (roster, own) = self.administrator()?;
+        scopes.check_size()?;
         Self::check_within(&own, scopes)?;
         let mut change = Change::default();
         let mut is_standing = false;
@@ -598,11 +581,20 @@ impl Membership {
                 .latest_change(claim.invite)
                 .map_or(0, |last| last.number.saturating_add(1));
             let rescoping = Rescoping::new(claim, scopes.clone(), number, self.store.key());
-            change.state(
-                node_row(node),
-                Kind::Rescoping.column(&rescoping),
+            change.replace(
+                node,
+                layout::rescoping_column(&rescoping, self.run),
                 &rescoping,
             );
+            // What it writes there must stay valid when the next change has replaced this one.
+            let new = BTreeSet::from_iter(
+                scopes
+                    .names()
+                    .filter(|it| !history.ever_given.contains(*it)),
+            );
+            if !new.is_empty() {
+                change.state(node_row(node), Kind::Given.column(&new), &new);
+            }
         }
         self.commit(change)?;
         Ok(is_standing)
@@ -611,13 +603,13 @@ impl Membership {
     /// Has the fleet keep each scope on so many regional depots.
     pub fn set_copies(&self, policy: CopyPolicy) -> Result<()> {
         let _turn = self.turn.lock();
-        let (roster, own) = self.administrator()?;
+        let (_, own) = self.administrator()?;
         if policy.copies == 0 || policy.absent_after.is_zero() {
             return Err(Error::Invalid(
                 "the number of copies must be at least 1, and absent_after more than 0",
             ));
         }
-        let latest = latest_policy(&roster.members()?);
+        let latest = self.directory()?.latest_policy();
         if latest.is_none() && !own.role().does_chores() {
             return Err(Error::Denied(
                 "placement lets any regional depot read any scope, so only a full depot may turn it on",
@@ -691,7 +683,7 @@ impl Membership {
         let Some((Certificate { claim, .. }, None)) = roster.current(&history)? else {
             return Ok(());
         };
-        let column = Kind::Relinquished.column(&history.standing(claim.invite));
+        let terms = history.standing(claim.invite);
         let rights_ever = history
             .warrants()
             .fold(own.rights, |all, warrant| all.union(warrant.rights()));
@@ -701,8 +693,24 @@ impl Membership {
             return Ok(());
         }
         let mut change = Change::default();
-        change.state(node_row(node), column, &());
+        change.replace(node, layout::RELINQUISHED, &terms);
         self.commit(change)
+    }
+
+    /// A depot's part: repeats what `peer` has [stated](Self::relinquish), if that is news.
+    pub fn confirm_hand_over(&self, peer: &Member) -> Result<()> {
+        if !peer.may_retract {
+            return Ok(());
+        }
+        let (roster, mut change) = (self.roster(), Change::default());
+        let history = roster.history(peer.node)?;
+        if let Some((Certificate { claim, .. }, _)) = roster.current(&history)?
+            && let Some(terms) = history.retractable(claim.invite)
+        {
+            change.replace(peer.node, layout::HANDED_OVER, &terms);
+            self.commit(change)?;
+        }
+        Ok(())
     }
 
     /// Gives up, for the whole fleet, what the held-back batches of the nodes with this name are waiting for.
@@ -751,7 +759,6 @@ impl Membership {
     }
 
     fn check_within(own: &Member, scopes: &Scopes) -> Result<()> {
-        scopes.check_size()?;
         if !own.scopes.includes(scopes) {
             return Err(Error::Denied(
                 "a node cannot give scopes that it does not have",

@@ -94,28 +94,18 @@ impl Roster {
         Ok(members)
     }
 
-    /// The other nodes that have the name of `own`, unless they or it are shut out.
-    pub(crate) fn namesakes_of(&self, own: &Member) -> Result<Vec<Member>> {
-        let mut namesakes = Vec::new();
-        for history in self.histories() {
-            let history = history?;
-            if history
-                .certificates
-                .iter()
-                .any(|it| it.claim.name == own.name)
-                && let Some(other) = self.resolve(history)?
-                && are_namesakes(own, &other)
-            {
-                namesakes.push(other);
-            }
-        }
-        Ok(namesakes)
-    }
-
     /// The nodes that an administrator means by `name`: the one whose key starts with these 16
     /// hexadecimal digits, or else all the keys that one device has had under this name.
     pub fn named(&self, name: &str) -> Result<BTreeSet<NodeId>> {
-        let mut members = self.members()?;
+        let mut members = Vec::new();
+        let key = u64::from_str_radix(name, 16).ok().map(u64::to_be_bytes);
+        for history in self.histories() {
+            let history = history?;
+            let mut claims = history.certificates.iter().map(|it| &it.claim);
+            if claims.any(|it| it.name == name || it.node.0.first_chunk() == key.as_ref()) {
+                members.extend(self.resolve(history)?);
+            }
+        }
         if let Some(member) = members.iter().find(|it| it.node.to_string() == name) {
             return Ok(BTreeSet::from([member.node]));
         }
@@ -194,7 +184,7 @@ fn shared_name(name: &str, nodes: &BTreeSet<NodeId>) -> Error {
     }
 }
 
-fn are_namesakes(one: &Member, other: &Member) -> bool {
+pub(crate) fn are_namesakes(one: &Member, other: &Member) -> bool {
     one.node != other.node
         && one.name == other.name
         && one.shut_out.is_none()

@@ -26,8 +26,8 @@ pub use self::coverage::{CopyState, Coverage, ScopeCopies, listed};
 use self::lookout::Lookout;
 pub use self::lookout::Sight;
 use self::plan::Plan;
+use crate::Scopes;
 use crate::depot::{CopyPolicy, Depot, DepotState};
-use crate::{Result, Roster, Scopes};
 
 /// A depot's statement goes to every node, so it names no more pairs of scopes than this.
 const BORDERS_MAX: usize = 1024;
@@ -99,31 +99,6 @@ impl Census {
         let counts = |it: &&Depot| takers.contains(&it.node) && it.is_complete_in(scope);
         self.regional_depots().filter(counts).count() >= policy.copies as usize
     }
-}
-
-impl Roster {
-    /// It reads every member. `own` is this node.
-    pub fn census(&self, own: NodeId) -> Result<Census> {
-        let members = self.members()?;
-        let policy = latest_policy(&members).map(|it| it.policy);
-        let (mut depots, mut tablets) = (Vec::new(), Vec::new());
-        for member in self.standing(members, own)? {
-            match member.depot {
-                Some(depot) => depots.push(depot),
-                None => tablets.push(member.scopes),
-            }
-        }
-        Ok(Census::new(policy, depots, &tablets))
-    }
-}
-
-/// A policy outlasts its setter.
-pub(crate) fn latest_policy(members: &[crate::Member]) -> Option<crate::StatedPolicy> {
-    let stated = members
-        .iter()
-        .filter_map(|it| Some((it.stated_policy?, it.node)));
-    let latest = stated.max_by_key(|(stated, node)| (stated.number, *node));
-    latest.map(|(stated, _)| stated)
 }
 
 /// What a depot knows of its own folder.

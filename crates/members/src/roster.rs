@@ -55,6 +55,8 @@ pub struct Member {
     pub ever_held: ScopeSet,
     /// When the scopes and rights that it has lost stop counting, in seconds since 1970, if that is settled.
     pub lapses_at: Option<u64>,
+    /// Whether that rests on its own word alone, which it could overwrite.
+    pub(crate) may_retract: bool,
     pub rights: Rights,
     /// Why the node is no longer let in, if it is not.
     pub shut_out: Option<Refusal>,
@@ -345,6 +347,7 @@ impl Roster {
             stated_policy: history.stated_policy,
             ever_held: history.ever_held(),
             lapses_at: self.lapses_at(&history, certificate, shut_out.is_some())?,
+            may_retract: history.retractable(invite).is_some(),
             rights,
             shut_out,
             namesakes: namesakes.copied().collect(),
@@ -380,6 +383,13 @@ pub(crate) struct History {
     /// One for each invite that the node used.
     pub certificates: Vec<Certificate>,
     changes: Vec<Rescoping>,
+    /// The column of each.
+    change_columns: Vec<ColumnId>,
+    /// The scopes of all its changes, of which later ones may have taken the place.
+    pub ever_given: BTreeSet<String>,
+    /// Its own word, and a depot's copy of that.
+    relinquished: Option<Standing>,
+    handed_over: Option<Standing>,
     namesakes: Vec<NodeId>,
     pub ever_placed: BTreeSet<String>,
     depot_state: DepotState,
@@ -392,9 +402,9 @@ pub(crate) struct History {
 impl History {
     /// A vouched certificate hides a witnessed one, which the node itself could have replaced to change its name.
     fn read(document: &Document) -> Self {
-        let changes = Kind::Rescoping
-            .read(document)
-            .map(|(change, _)| change)
+        let (changes, change_columns) = Kind::Rescoping
+            .read::<Rescoping>(document)
+            .map(|(change, cell)| (change, cell.column))
             .collect();
         let namesakes = Kind::Namesake
             .read(document)
@@ -403,7 +413,10 @@ impl History {
         let certificates = Kind::Vouched
             .read(document)
             .chain(Kind::Witnessed.read(document));
-        let placed = Kind::Placed.read::<BTreeSet<String>>(document);
+        let names = |kind: Kind| {
+            let lists = kind.read::<BTreeSet<String>>(document);
+            lists.flat_map(|(names, _)| names).collect()
+        };
         let times = document
             .cells()
             .iter()
@@ -413,8 +426,12 @@ impl History {
             Self {
                 certificates: Vec::new(),
                 changes,
+                change_columns,
                 namesakes,
-                ever_placed: placed.flat_map(|(names, _)| names).collect(),
+                ever_given: names(Kind::Given),
+                relinquished: document.value(layout::RELINQUISHED).and_then(decode),
+                handed_over: document.value(layout::HANDED_OVER).and_then(decode),
+                ever_placed: names(Kind::Placed),
                 depot_state: document
                     .value(layout::DEPOT_STATE)
                     .and_then(decode)
@@ -469,14 +486,32 @@ impl History {
             .max_by_key(|change| (change.number, change.signer))
     }
 
-    /// All the terms that the node has been on.
+    /// The terms that the node has been on and that stay on record, so that a verdict may rest on them.
     pub fn standings(&self) -> Vec<Standing> {
         let first = self.certificates.iter().map(|it| (it.claim.invite, None));
-        let later = self
+        let lasting = self
             .changes
             .iter()
-            .map(|it| (it.invite, Some((it.number, it.signer))));
+            .filter(|it| self.states(Kind::Rescoping.column(it)));
+        let later = lasting.map(|it| (it.invite, Some((it.number, it.signer))));
         first.chain(later).collect()
+    }
+
+    /// The present terms under `invite`, if the node has relinquished them and no depot has copied that.
+    pub fn retractable(&self, invite: InviteId) -> Option<Standing> {
+        self.relinquished
+            .filter(|it| *it == self.standing(invite) && self.handed_over != Some(*it))
+    }
+
+    pub fn has_relinquished(&self, terms: Standing) -> bool {
+        [self.relinquished, self.handed_over].contains(&Some(terms))
+            || self.states(Kind::Relinquished.column(&terms))
+    }
+
+    /// In seconds since 1970.
+    pub fn changed_at(&self, change: &Rescoping) -> Option<u64> {
+        let position = self.changes.iter().position(|it| it == change)?;
+        self.stated_at(self.change_columns[position])
     }
 
     pub fn is_disowned(&self, invite: InviteId) -> bool {
@@ -505,7 +540,7 @@ impl History {
             .map(|certificate| &certificate.offer().scopes);
         let all = granted.chain(self.changes.iter().map(|change| &change.scopes));
         all.fold(
-            Scopes::only(&self.ever_placed).holdings(),
+            Scopes::only(self.ever_placed.union(&self.ever_given)).holdings(),
             |held, scopes| held.union(&scopes.holdings()),
         )
     }

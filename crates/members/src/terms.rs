@@ -18,8 +18,10 @@ pub enum Scopes {
 }
 
 impl Scopes {
-    /// Scopes travel in invites and hellos, which must stay small.
-    const MOST_BYTES: usize = 32 << 10;
+    /// An invite's scopes travel on a command line and in every hello.
+    const MOST_BYTES_OF_AN_INVITE: usize = 32 << 10;
+    /// Those of a later change go once to every node.
+    const MOST_BYTES: usize = 512 << 10;
 
     pub fn only(names: impl IntoIterator<Item = impl Into<String>>) -> Self {
         Self::Only(names.into_iter().map(Into::into).collect())
@@ -49,17 +51,26 @@ impl Scopes {
         }
     }
 
+    fn bytes(&self) -> usize {
+        self.names().map(|name| name.len() + 1).sum()
+    }
+
     pub(crate) fn check_size(&self) -> Result<()> {
-        match self {
-            Self::Only(names)
-                if names.iter().map(|name| name.len() + 1).sum::<usize>() > Self::MOST_BYTES =>
-            {
-                Err(Error::Invalid(
-                    "the list of scopes is longer than 32 kB; let the node hold everything instead",
-                ))
-            }
-            _ => Ok(()),
+        if self.bytes() > Self::MOST_BYTES {
+            return Err(Error::Invalid(
+                "the list of scopes is longer than 512 kB; use fewer and larger scopes",
+            ));
         }
+        Ok(())
+    }
+
+    pub(crate) fn check_size_for_invite(&self) -> Result<()> {
+        if self.bytes() > Self::MOST_BYTES_OF_AN_INVITE {
+            return Err(Error::Invalid(
+                "an invite's list of scopes is longer than 32 kB; give the rest with siding.set_scopes once the node has joined",
+            ));
+        }
+        Ok(())
     }
 }
 

@@ -88,7 +88,7 @@ impl Wakers {
 pub(crate) struct Node {
     pub id: NodeId,
     pub store: Arc<Store>,
-    pub membership: Membership,
+    pub membership: Arc<Membership>,
     pub authority: Arc<Authority>,
     pub replica: Arc<Replica>,
     /// Never held while waiting for `catch_up`.
@@ -133,7 +133,7 @@ pub(crate) struct Node {
 impl Node {
     /// Tunnels' packets are handled on `packets`.
     pub fn open(store: Arc<Store>, config: Config, packets: Handle) -> Result<Self> {
-        let membership = Membership::new(store.clone());
+        let membership = Arc::new(Membership::new(store.clone()));
         enrol(&membership, &store, &config)?;
         match Lineage::renew(&store) {
             // If this is a copy, no slot or serial value is handed out until that can be recorded.
@@ -161,7 +161,7 @@ impl Node {
                 for_store.collection.notify_one();
             }
         });
-        let authority = Arc::new(Authority::load(store.clone())?);
+        let authority = Arc::new(Authority::load(store.clone(), membership.clone())?);
         let sync_config = siding_sync::Config {
             staging_bytes_per_peer: config.staging_bytes_per_peer,
             daily_bytes_per_scope: config.daily_bytes_per_scope,

@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
 use parking_lot::{Mutex, MutexGuard};
-use siding_members::{Census, Credential, Expulsion, Member, Refusal, Review, Roster};
+use siding_members::{Census, Credential, Expulsion, Member, Membership, Refusal, Review, Roster};
 use siding_store::{
     Departure, Dependency, Item, NodeId, NodeRole, ScopeId, ScopeSet, SignedMove, Snapshot, Store,
 };
@@ -16,6 +16,7 @@ use super::expulsions;
 /// Knows the members that this node deals with, as the newest snapshot has them.
 pub(crate) struct Authority {
     store: Arc<Store>,
+    membership: Arc<Membership>,
     /// Of the peers that were admitted in this run. The roster may not have heard of them yet.
     credentials: Mutex<HashMap<NodeId, Credential>>,
     /// The peers that were mending at their last hello, and have not said since that they are done.
@@ -29,8 +30,8 @@ pub(crate) struct Authority {
     /// The rights of peers according to such a batch, where those are more than now.
     foreseen_grants: Mutex<HashMap<NodeId, Rights>>,
     cache: Mutex<Cache>,
-    /// With the sequence of its snapshot. Unlike the cache, it outlasts writes to the unscoped tables.
-    census: Mutex<Option<(u64, Arc<Census>)>>,
+    /// As of the last call of [`Authority::may_have_changed`].
+    told: Mutex<Option<Arc<Census>>>,
 }
 
 #[derive(Default)]
@@ -38,24 +39,21 @@ struct Cache {
     /// Of the snapshot at which `members` were last known to be right.
     sequence: u64,
     members: HashMap<NodeId, Arc<Member>>,
-    /// Those that are neither shut out nor replaced, once that has been asked.
-    standing: Option<HashSet<NodeId>>,
-    /// Whether [`Authority::may_have_changed`] has been asked.
-    is_told: bool,
 }
 
 impl Authority {
-    pub fn load(store: Arc<Store>) -> crate::Result<Self> {
+    pub fn load(store: Arc<Store>, membership: Arc<Membership>) -> crate::Result<Self> {
         Ok(Self {
             expulsions: watch::Sender::new(expulsions::load(&store)?),
             store,
+            membership,
             credentials: Mutex::default(),
             mending: Mutex::default(),
             dialled: Mutex::default(),
             foreseen: Mutex::default(),
             foreseen_grants: Mutex::default(),
             cache: Mutex::default(),
-            census: Mutex::default(),
+            told: Mutex::default(),
         })
     }
 
@@ -140,17 +138,18 @@ impl Authority {
             if changed.is_none_or(|heads| heads.iter().any(|(scope, _)| *scope == ScopeId::GLOBAL))
             {
                 cache.members.clear();
-                cache.standing = None;
-                cache.is_told = false;
             }
             cache.sequence = snapshot.sequence();
         }
         (cache, snapshot)
     }
 
-    /// Whether the members may have changed since the last call.
+    /// Whether the sets of scopes that members hold may have changed since the last call.
     pub fn may_have_changed(&self) -> bool {
-        !std::mem::replace(&mut self.fresh_cache().0.is_told, true)
+        self.census().is_ok_and(|census| {
+            let told = self.told.lock().replace(census.clone());
+            told.is_none_or(|told| !Arc::ptr_eq(&told, &census))
+        })
     }
 
     /// A node, this one included. One whose record cannot be read counts as a stranger.
@@ -177,17 +176,7 @@ impl Authority {
     }
 
     pub fn census(&self) -> siding_members::Result<Arc<Census>> {
-        let mut known = self.census.lock();
-        let snapshot = self.store.snapshot();
-        let roster = Roster::new(&snapshot);
-        if let Some((sequence, census)) = &*known
-            && !roster.has_changed_since(*sequence)
-        {
-            return Ok(census.clone());
-        }
-        let census = Arc::new(roster.census(self.store.node())?);
-        *known = Some((snapshot.sequence(), census.clone()));
-        Ok(census)
+        Ok(self.membership.directory()?.census())
     }
 
     /// The rights of `peer` by `roster`, if it may then read or write anywhere new.
@@ -375,9 +364,9 @@ impl siding_sync::Authority for Authority {
     }
 
     fn is_standing(&self, node: &NodeId) -> bool {
-        let (mut cache, _) = self.fresh_cache();
-        let read = || self.members().iter().map(|(node, _)| *node).collect();
-        cache.standing.get_or_insert_with(read).contains(node)
+        self.membership
+            .directory()
+            .is_ok_and(|it| it.is_standing(*node))
     }
 
     fn has_left(&self, node: &NodeId) -> bool {
@@ -393,16 +382,9 @@ impl siding_sync::Authority for Authority {
     }
 
     fn members(&self) -> Vec<(NodeId, ScopeSet)> {
-        let roster = Roster::new(&self.store.snapshot());
-        let members = roster
-            .members()
-            .and_then(|members| roster.standing(members, self.store.node()))
+        (self.membership.directory().map(|it| it.standing()))
             .inspect_err(|error| tracing::error!(%error, "cannot read the members"))
-            .unwrap_or_default();
-        members
-            .into_iter()
-            .map(|member| (member.node, member.holdings))
-            .collect()
+            .unwrap_or_default()
     }
 
     fn foresee(&self, held_back: &[&Item], senders: &BTreeSet<NodeId>) -> bool {

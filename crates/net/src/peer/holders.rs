@@ -16,7 +16,6 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use siding_members::Member;
 use siding_store::{NodeId, NodeRole, ScopeId, ScopeSet};
-use siding_sync::Authority;
 use tokio::task::AbortHandle;
 
 use crate::error::Trouble;
@@ -34,8 +33,6 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(20);
 const LONGEST_PAUSE_WHEN_SHUT_OUT: Duration = Duration::from_secs(120);
 /// A tunnel that has lasted this long shows that the trouble before it was over.
 const SOUND_TUNNEL: Duration = Duration::from_secs(30);
-/// Listing the depots reads every member. It takes no more than one part in so many of a tablet's time.
-const LISTING_SHARE: u32 = 200;
 
 type Scopes = BTreeSet<ScopeId>;
 
@@ -185,14 +182,12 @@ pub(crate) async fn keep_holders(node: Arc<Node>) {
         node: node.clone(),
         attempts: Vec::new(),
         failures: BTreeMap::new(),
-        depots: Vec::new(),
-        listed: None,
         next_review: None,
     };
     let mut reviews = node.wakers.reviewed.subscribe();
     loop {
         seeker.next_review = None;
-        let is_over = seeker.review().await;
+        let is_over = seeker.review();
         node.search.is_over.store(is_over, Ordering::Relaxed);
         super::until_changed(&mut reviews, seeker.next_review).await;
     }
@@ -204,15 +199,12 @@ struct Seeker {
     attempts: Vec<Attempt>,
     /// When each way may be tried again, and the pause before that.
     failures: BTreeMap<Way, (Instant, Duration)>,
-    depots: Vec<NodeId>,
-    /// The sequence at which they were listed, and when that may be done again.
-    listed: Option<(u64, Instant)>,
     next_review: Option<Instant>,
 }
 
 impl Seeker {
     /// Tells whether the search [is over](Search::is_over).
-    async fn review(&mut self) -> bool {
+    fn review(&mut self) -> bool {
         self.note_failures();
         let node = self.node.clone();
         let Some(mut needs) = Needs::of(&node) else {
@@ -271,7 +263,6 @@ impl Seeker {
             }
             return false;
         }
-        self.list_depots().await;
         while self.attempts.len() < MOST_TUNNELS
             && let Some((go_between, holder)) = self.choose(&needs, &go_betweens)
         {
@@ -377,25 +368,6 @@ impl Seeker {
         time.filter(|time| *time > Instant::now())
     }
 
-    async fn list_depots(&mut self) {
-        let sequence = self.node.store.snapshot().sequence();
-        if let Some((listed_at, next_listing)) = self.listed {
-            if !self.node.membership.roster().has_changed_since(listed_at) {
-                return;
-            }
-            if next_listing > Instant::now() && !self.node.catch_up.is_joining() {
-                return self.review_by(next_listing);
-            }
-        }
-        let started = Instant::now();
-        let list = |node: &Arc<Node>| {
-            let members = node.authority.members().into_iter().map(|(it, _)| it);
-            Ok::<_, Trouble>(Vec::from_iter(members.filter(|it| node.is_depot(*it))))
-        };
-        self.depots = self.node.blocking(list).await.unwrap_or_default();
-        self.listed = Some((sequence, started + LISTING_SHARE * started.elapsed()));
-    }
-
     /// The next holder to try that a depot has introduced, if the tablet holds that depot's batch back.
     fn introduced(&mut self, go_betweens: &[Arc<Connection>]) -> Option<(Arc<Connection>, NodeId)> {
         let mut ways = Vec::new();
@@ -431,8 +403,14 @@ impl Seeker {
         go_betweens: &[Arc<Connection>],
     ) -> Option<(Arc<Connection>, Arc<Member>)> {
         let node = self.node.clone();
-        let depots = self.depots.iter().filter(|it| node.is_depot(**it));
-        let mut holders = Vec::from_iter(depots.filter_map(|it| node.authority.member(*it)));
+        // The review that has woken the seeker has brought the census up to date.
+        let census = node.authority.census().ok()?;
+        let mut holders = Vec::from_iter(
+            census
+                .depots
+                .iter()
+                .filter_map(|it| node.authority.member(it.node)),
+        );
         holders.retain(|it| {
             let connection = node.peers.lock().connection_to(it.node).cloned();
             needs.is_helped_by(it) && connection.is_none_or(|it| it.line.is_silent())

@@ -13,6 +13,7 @@ use siding_store::{
 
 use crate::error::{Error, Result};
 use crate::proto::codec::{ByteReader, Put, short_hash};
+use crate::proto::glossary::LEAST_SAVING;
 
 /// One writer's work in one scope: what a head is the head of.
 pub(crate) type Lane = (ScopeId, WriterId);
@@ -87,7 +88,9 @@ pub(crate) struct Manifest {
     /// The scopes that the batch is whole in, if that is news: the receiver may start to hold them
     /// with it.
     pub whole_in: Option<ScopeSet>,
-    /// Those of them that the sender has hidden. They have fallen behind the others.
+    /// On the way only: whether `whole_in` lists instead the scopes that the receiver asked for and does not get.
+    pub is_inverted: bool,
+    /// Those of `whole_in` that the sender has hidden. They have fallen behind the others.
     pub hidden: BTreeSet<ScopeId>,
     /// The scopes of a repair, which has no spans and brings items from behind the receiver's
     /// heads.
@@ -190,6 +193,33 @@ impl Manifest {
         bytes.put_u64(self.snapshot_id.unwrap_or(0));
         self.encode_spans(&mut bytes);
         short_hash(&bytes)
+    }
+
+    /// Says that the batch is whole in `scopes`, of those `asked_for`, in the shorter way.
+    pub(crate) fn set_whole_in(&mut self, scopes: ScopeSet, asked_for: &ScopeSet) {
+        assert!(
+            asked_for.includes(&scopes),
+            "no more is sent than is asked for"
+        );
+        self.whole_in = Some(match (scopes, asked_for) {
+            (ScopeSet::Only(sent), ScopeSet::Only(asked))
+                if 2 * sent.len() > asked.len() + LEAST_SAVING =>
+            {
+                self.is_inverted = true;
+                ScopeSet::Only(asked - &sent)
+            }
+            (scopes, _) => scopes,
+        });
+    }
+
+    /// The receiver's part of [`Self::set_whole_in`].
+    pub(crate) fn spell_out(&mut self, asked_for: &ScopeSet) {
+        if std::mem::take(&mut self.is_inverted)
+            && let (Some(ScopeSet::Only(listed)), ScopeSet::Only(asked)) =
+                (&mut self.whole_in, asked_for)
+        {
+            *listed = asked - listed;
+        }
     }
 
     /// The scopes of `whole_in` that the sender shows.
@@ -296,6 +326,7 @@ impl Manifest {
             self.passed_on.is_some(),
             self.is_promise(),
             self.is_step(),
+            self.is_inverted && self.whole_in.is_some(),
         ];
         bytes.put_varint(
             flags
@@ -349,6 +380,7 @@ impl Manifest {
         let flags = reader.varint()?;
         let part = match (flags >> 8, flags & 255) {
             (0, _) => Part::Whole,
+            (4, low) if low & 1 == 1 => Part::Whole,
             (1, 0) => Part::Promise,
             (2, 0 | 64) => Part::Step,
             _ => return Err(BAD),
@@ -408,6 +440,7 @@ impl Manifest {
             snapshot_id,
             spans,
             whole_in,
+            is_inverted: flags & 1024 != 0,
             hidden,
             repairs,
             returned_writers,

@@ -1,4 +1,5 @@
-//! What is said on the control stream. Each frame is one [`Message`], in postcard's encoding.
+//! What is said on the control stream. Each frame is one [`Message`], in postcard's encoding, and then its
+//! [`Abbreviation`] if it has one.
 
 use std::collections::BTreeSet;
 
@@ -8,6 +9,7 @@ use siding_store::{CollectedRows, Dependency, DotSet, NodeId, ScopeId, ScopeSet,
 
 use crate::error::{Error, Result};
 use crate::proto::codec::{seal, unseal};
+use crate::proto::glossary::{Abbreviation, Glossary};
 use crate::proto::manifest::{Cursor, Lane, Span, Token};
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -201,15 +203,40 @@ pub(crate) struct EpochNews {
     pub answers: Vec<Initials>,
 }
 
+impl Body {
+    /// Those that may be abbreviated.
+    pub(crate) fn scope_lists(&mut self) -> Vec<&mut ScopeSet> {
+        match self {
+            Self::Compare {
+                terms: Some(terms), ..
+            } => {
+                let lists = [&mut terms.scopes, &mut terms.reads];
+                lists.into_iter().chain(&mut terms.applies).collect()
+            }
+            Self::Audit { scopes, .. } => vec![scopes],
+            Self::Overtake(request) => vec![&mut request.holdings],
+            _ => Vec::new(),
+        }
+    }
+}
+
 impl ControlMessage {
-    pub(crate) fn encode(&self) -> Bytes {
-        seal(postcard::to_stdvec(self).expect("messages serialise"))
+    pub(crate) fn encode(mut self, glossary: &Glossary) -> Bytes {
+        let bytes = match glossary.shorten(self.body.scope_lists()) {
+            Some(abbreviation) => postcard::to_stdvec(&(self, abbreviation)),
+            None => postcard::to_stdvec(&self),
+        };
+        seal(bytes.expect("messages serialise"))
     }
 
-    pub(crate) fn decode(frame: &[u8]) -> Result<Self> {
-        match postcard::take_from_bytes(unseal(frame)?) {
-            Ok((message, [])) => Ok(message),
-            _ => Err(Error::Malformed("it is no message of the protocol")),
+    pub(crate) fn decode(frame: &[u8]) -> Result<(Self, Option<Abbreviation>)> {
+        const BAD: Error = Error::Malformed("it is no message of the protocol");
+        match postcard::take_from_bytes(unseal(frame)?).or(Err(BAD))? {
+            (message, []) => Ok((message, None)),
+            (message, rest) => match postcard::take_from_bytes(rest) {
+                Ok((abbreviation, [])) => Ok((message, Some(abbreviation))),
+                _ => Err(BAD),
+            },
         }
     }
 }

@@ -49,7 +49,7 @@ pub(crate) struct Permissions {
     fetches: ScopeSet,
     pub peer_reads: ScopeSet,
     /// The scopes that both nodes have the right to, even if one of them does not fetch them now.
-    shared: ScopeSet,
+    pub shared: ScopeSet,
     /// The scopes that are not to be handed over to this peer.
     keep: ScopeSet,
     /// Whether this node holds more than those, and may give it to this peer.
@@ -454,6 +454,7 @@ impl Round {
                 scopes: self.scopes_to_send(&reads),
                 peer_applies: self
                     .scopes_to_send(&applies.unwrap_or(reads.clone()).intersection(&reads)),
+                asked_for: reads,
                 is_followed: follows,
                 is_peer_alone: is_alone,
                 takes_steps,

@@ -96,6 +96,7 @@ pub(super) struct Walk {
     is_present: [[Odds; 4]; KINDS],
     known_stamps: [Ranked<Stamp>; KINDS + 1],
     known_forms: Ranked<Form>,
+    signers: Ranked<[u8; 32]>,
     relations: [Odds; 1 << RELATIONS],
     is_known_key: Odds,
     has_same_scope: Odds,
@@ -133,6 +134,7 @@ impl Walk {
             is_present: [[Odds::UNKNOWN; 4]; KINDS],
             known_stamps: Default::default(),
             known_forms: Ranked::default(),
+            signers: Ranked::default(),
             relations: [Odds::UNKNOWN; 1 << RELATIONS],
             is_known_key: Odds::LIKELY,
             has_same_scope: Odds::UNKNOWN,
@@ -426,7 +428,7 @@ impl Walk {
         self.stamps
             .code(coder, (&mut self.numbers, &mut self.pools), earlier, slot);
         if slot.stamp.has(Stamp::IS_SEALED) {
-            slot.seal = code_seal(coder, &mut self.pools, slot.seal);
+            slot.seal = code_seal(coder, &mut self.pools, &mut self.signers, slot.seal);
         }
         if slot.stamp.has(Stamp::IS_EMPTY) {
             return;
@@ -605,13 +607,25 @@ fn code_next_id(
 
 /// A seal, by the number of their string. Only the catalog has any.
 #[cold]
-fn code_seal<C: Coder>(coder: &mut C, pools: &mut Pools, given: u32) -> u32 {
+fn code_seal<C: Coder>(
+    coder: &mut C,
+    pools: &mut Pools,
+    signers: &mut Ranked<[u8; 32]>,
+    given: u32,
+) -> u32 {
     let mut seal = [0; SEAL_BYTES];
     if !C::READS {
         seal.copy_from_slice(pools.strings.get(given));
     }
-    for byte in &mut seal {
-        *byte = coder.bits(8, (*byte).into()) as u8;
+    let code_byte = |coder: &mut C, byte: u8| coder.bits(8, byte.into()) as u8;
+    let (signer, signature) = seal
+        .split_first_chunk_mut()
+        .expect("a seal starts with its signer");
+    *signer = signers.code(coder, *signer, |coder| {
+        signer.map(|byte| code_byte(coder, byte))
+    });
+    for byte in signature {
+        *byte = code_byte(coder, *byte);
     }
     if C::READS {
         pools.strings.add(&seal)
