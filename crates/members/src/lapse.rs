@@ -8,6 +8,7 @@
 //! before it. It limits whom *news* is taken from. What one depot has accepted, every other takes from it.
 //! Late news of an enrolment is made harmless rather than refused (`disowning.rs`).
 
+use serde::{Deserialize, Serialize};
 use siding_store::{Cell, Item, NodeId, ScopeId, ScopeSet, Store, TableId};
 
 use crate::certificate::{Certificate, InviteId};
@@ -22,6 +23,12 @@ const GRACE: u64 = 30 * 86_400;
 /// Names the terms that a node is on: its invite, and the latest change of its scopes. What is stated about them holds
 /// until they change.
 pub(crate) type Standing = (InviteId, Option<(u32, NodeId)>);
+
+/// A node's word that under these terms it has handed over all that it once had and has no longer.
+///
+/// A depot writes it down. The node has new writers after each hand-over, so each word of its own would leave a head on every node.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Relinquishment(pub(crate) Standing);
 
 impl Member {
     /// `now` is in seconds since 1970, here and below.

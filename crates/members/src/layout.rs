@@ -13,8 +13,7 @@
 //!                            given(hash)          names         the same: scopes that it is rescoped to for the first time
 //!                            distrusted(terms)    -             the same
 //!                            disowned(invite)     -             the same
-//!                          * RELINQUISHED         terms         the node itself
-//!                          * HANDED_OVER          terms         a depot, as a copy of that
+//!                          * HANDED_OVER          terms         a depot, on the node's word
 //!                            relinquished(terms)  -             the node itself, in earlier releases
 //!                            namesake(node)       NodeId        the node itself
 //!                            placed(hash)         names         a depot, about itself: scopes that it takes on for the first time
@@ -72,9 +71,7 @@ pub(crate) const COPY_POLICY: ColumnId = ColumnId(26);
 pub(crate) const ABSENT: ColumnId = ColumnId(27);
 
 /// The latest terms under which the node has handed over all that it had lost.
-pub(crate) const RELINQUISHED: ColumnId = ColumnId(28);
-/// The same where a thief of the node cannot take it back.
-pub(crate) const HANDED_OVER: ColumnId = ColumnId(29);
+pub(crate) const HANDED_OVER: ColumnId = ColumnId(28);
 
 /// Whether a depot writes the column of [`NODES`] with no operator.
 pub(crate) fn is_routine(column: ColumnId) -> bool {
@@ -123,7 +120,7 @@ impl Kind {
 
     /// Whether the column is one that a node writes about itself, which takes no right.
     pub fn is_own_word(column: ColumnId) -> bool {
-        column == RELINQUISHED || Self::Relinquished.has(column) || Self::Namesake.has(column)
+        Self::Relinquished.has(column) || Self::Namesake.has(column)
     }
 
     /// The statements of this kind in a row, with their cells.

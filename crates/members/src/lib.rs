@@ -46,6 +46,7 @@ pub use error::{Error, Result};
 pub use expulsion::Expulsion;
 pub use head_office::LastFullDepot;
 pub use invite::Invite;
+pub use lapse::Relinquishment;
 pub use layout::{RELEASES, SCHEMA_LINKS, SIGNED_FLOORS};
 pub use lineage::Lineage;
 pub use membership::{Caller, Membership};

@@ -15,7 +15,7 @@ use crate::certificate::{Certificate, Offer, Rescoping, Witness, encode, fleet_o
 use crate::depot::{CopyPolicy, StatedPolicy};
 use crate::directory::Directory;
 use crate::head_office::LastFullDepot;
-use crate::lapse::Standing;
+use crate::lapse::{Relinquishment, Standing};
 use crate::latecomers::admission_column;
 use crate::layout::{self, Booking, Kind, invite_row, node_row, release_row};
 use crate::placement::Statements;
@@ -673,15 +673,15 @@ impl Membership {
         self.commit(change)
     }
 
-    /// States that this node has handed over all that it once had and has no longer, if that is so and is news.
-    pub fn relinquish(&self) -> Result<()> {
+    /// What this node has to tell a depot, if it has handed over all that it has lost and that is news.
+    pub fn relinquishment(&self) -> Result<Option<Relinquishment>> {
         let (roster, node) = (self.roster(), self.store.node());
         let Some(own) = roster.local()?.filter(|own| own.lapses_at.is_none()) else {
-            return Ok(());
+            return Ok(None);
         };
         let history = roster.history(node)?;
         let Some((Certificate { claim, .. }, None)) = roster.current(&history)? else {
-            return Ok(());
+            return Ok(None);
         };
         let terms = history.standing(claim.invite);
         let rights_ever = history
@@ -690,24 +690,25 @@ impl Membership {
         let has_lost = own.ever_held != *own.placeable.as_ref().unwrap_or(&own.holdings)
             || rights_ever != own.rights;
         if !has_lost || own.holdings.union(roster.snapshot.holdings()) != own.holdings {
-            return Ok(());
+            return Ok(None);
         }
-        let mut change = Change::default();
-        change.replace(node, layout::RELINQUISHED, &terms);
-        self.commit(change)
+        Ok(Some(Relinquishment(terms)))
     }
 
-    /// A depot's part: repeats what `peer` has [stated](Self::relinquish), if that is news.
-    pub fn confirm_hand_over(&self, peer: &Member) -> Result<()> {
-        if !peer.may_retract {
-            return Ok(());
-        }
-        let (roster, mut change) = (self.roster(), Change::default());
-        let history = roster.history(peer.node)?;
-        if let Some((Certificate { claim, .. }, _)) = roster.current(&history)?
-            && let Some(terms) = history.retractable(claim.invite)
+    /// A depot's part: writes down what `peer` has told it, if that is news and is about its present terms.
+    pub fn note_relinquishment(
+        &self,
+        peer: NodeId,
+        Relinquishment(terms): Relinquishment,
+    ) -> Result<()> {
+        let (roster, _) = self.administrator()?;
+        let history = roster.history(peer)?;
+        if let Some((Certificate { claim, .. }, None)) = roster.current(&history)?
+            && history.standing(claim.invite) == terms
+            && !history.has_relinquished(terms)
         {
-            change.replace(peer.node, layout::HANDED_OVER, &terms);
+            let mut change = Change::default();
+            change.replace(peer, layout::HANDED_OVER, &terms);
             self.commit(change)?;
         }
         Ok(())

@@ -102,6 +102,7 @@ impl Census {
 }
 
 /// What a depot knows of its own folder.
+#[derive(PartialEq)]
 pub struct Disk {
     pub held: ScopeSet,
     /// Those of them that are not hidden.
@@ -163,7 +164,7 @@ impl Placer {
                 next.state.placed = self.scopes_to_place(own, (census, policy), sight, disk);
                 next.state.borders = borders_to_state(census, disk);
             }
-            if disk.is_restored && !self.has_doubted_copies {
+            if self.doubts_copies(disk) {
                 // Until that is on record, which a full disk may put off.
                 self.has_doubted_copies = own.state.complete.is_empty();
                 next.state.complete.clear();
@@ -175,6 +176,11 @@ impl Placer {
         }
         let state = (next.state != own.state).then_some(next.state);
         Statements { state, marks }
+    }
+
+    /// Whether it has yet to take back what an old folder said of its copies.
+    pub fn doubts_copies(&self, disk: &Disk) -> bool {
+        disk.is_restored && !self.has_doubted_copies
     }
 
     /// When to call [`Placer::review`] again if nothing else changes.

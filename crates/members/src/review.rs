@@ -16,8 +16,7 @@ use crate::certificate::{Certificate, Claim, fleet_of};
 use crate::lapse::Standing;
 use crate::latecomers::{Admission, admission_column};
 use crate::layout::{
-    INVITES, Kind, NODES, RELEASES, RELINQUISHED, decode, invite_row, node_row, release_row,
-    takes_schema_right,
+    INVITES, Kind, NODES, RELEASES, decode, invite_row, node_row, release_row, takes_schema_right,
 };
 use crate::{Error, Result, Rights, Roster};
 
@@ -170,10 +169,6 @@ impl Review {
     /// Whether the cell is one of the few that `node` has reason to write about itself. They go to
     /// every node, and cannot be deleted.
     fn may_say(&self, node: NodeId, cell: &Cell) -> Result<bool> {
-        // The terms that it names may have been replaced since, and a verdict must not change.
-        if cell.column == RELINQUISHED {
-            return Ok(decode::<Standing>(&cell.value).is_some());
-        }
         if Kind::Relinquished.has(cell.column) {
             let is_meant = |terms: &Standing| Kind::Relinquished.column(terms) == cell.column;
             return Ok(cell.value.is_empty() && self.standings(node)?.iter().any(is_meant));

@@ -55,8 +55,6 @@ pub struct Member {
     pub ever_held: ScopeSet,
     /// When the scopes and rights that it has lost stop counting, in seconds since 1970, if that is settled.
     pub lapses_at: Option<u64>,
-    /// Whether that rests on its own word alone, which it could overwrite.
-    pub(crate) may_retract: bool,
     pub rights: Rights,
     /// Why the node is no longer let in, if it is not.
     pub shut_out: Option<Refusal>,
@@ -347,7 +345,6 @@ impl Roster {
             stated_policy: history.stated_policy,
             ever_held: history.ever_held(),
             lapses_at: self.lapses_at(&history, certificate, shut_out.is_some())?,
-            may_retract: history.retractable(invite).is_some(),
             rights,
             shut_out,
             namesakes: namesakes.copied().collect(),
@@ -387,8 +384,6 @@ pub(crate) struct History {
     change_columns: Vec<ColumnId>,
     /// The scopes of all its changes, of which later ones may have taken the place.
     pub ever_given: BTreeSet<String>,
-    /// Its own word, and a depot's copy of that.
-    relinquished: Option<Standing>,
     handed_over: Option<Standing>,
     namesakes: Vec<NodeId>,
     pub ever_placed: BTreeSet<String>,
@@ -401,7 +396,7 @@ pub(crate) struct History {
 
 impl History {
     /// A vouched certificate hides a witnessed one, which the node itself could have replaced to change its name.
-    fn read(document: &Document) -> Self {
+    pub fn read(document: &Document) -> Self {
         let (changes, change_columns) = Kind::Rescoping
             .read::<Rescoping>(document)
             .map(|(change, cell)| (change, cell.column))
@@ -429,7 +424,6 @@ impl History {
                 change_columns,
                 namesakes,
                 ever_given: names(Kind::Given),
-                relinquished: document.value(layout::RELINQUISHED).and_then(decode),
                 handed_over: document.value(layout::HANDED_OVER).and_then(decode),
                 ever_placed: names(Kind::Placed),
                 depot_state: document
@@ -497,15 +491,8 @@ impl History {
         first.chain(later).collect()
     }
 
-    /// The present terms under `invite`, if the node has relinquished them and no depot has copied that.
-    pub fn retractable(&self, invite: InviteId) -> Option<Standing> {
-        self.relinquished
-            .filter(|it| *it == self.standing(invite) && self.handed_over != Some(*it))
-    }
-
     pub fn has_relinquished(&self, terms: Standing) -> bool {
-        [self.relinquished, self.handed_over].contains(&Some(terms))
-            || self.states(Kind::Relinquished.column(&terms))
+        self.handed_over == Some(terms) || self.states(Kind::Relinquished.column(&terms))
     }
 
     /// In seconds since 1970.

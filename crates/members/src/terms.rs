@@ -10,7 +10,7 @@ use siding_store::{ScopeId, ScopeSet};
 use crate::{Error, Result};
 
 /// The scopes of a node, by the names that people use.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Scopes {
     Everything,
     /// These, and the unscoped tables.

@@ -1,5 +1,6 @@
 //! What needs a forger's access to the statements, or a clock that can be moved. The tests of `net` cover the rest.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -231,7 +232,7 @@ fn a_scope_that_was_placed_on_a_depot_stays_writable_whatever_it_states_later() 
             marks: Vec::new(),
         };
         depot.membership.state(&statements).unwrap();
-        depot.membership.relinquish().unwrap();
+        assert_eq!(depot.membership.relinquishment().unwrap(), None);
         let mut own = depot.membership.roster().local().unwrap().unwrap();
         assert_eq!(
             (own.holdings.contains(scope), own.lapses_at),
@@ -241,4 +242,104 @@ fn a_scope_that_was_placed_on_a_depot_stays_writable_whatever_it_states_later() 
         own.lapses_at = Some(0);
         assert!(own.ever_held.contains(scope) && own.writable(1).contains(scope));
     }
+}
+
+#[test]
+fn the_directory_says_what_reading_every_member_would() {
+    use rand::seq::IndexedRandom;
+    use rand::{Rng, SeedableRng};
+
+    let founder = Node::founder();
+    let (membership, own) = (&founder.membership, founder.store.node());
+    let mut random = rand::rngs::StdRng::seed_from_u64(1);
+    let keys =
+        Vec::from_iter((0..20).map(|it| siding_store::NodeKey::from_seed([it; 32]).unwrap()));
+    let mut sizes = std::collections::BTreeSet::new();
+    for _ in 0..300 {
+        founder.clock.fetch_add(1_000_000, Ordering::Relaxed);
+        let key = keys.choose(&mut random).unwrap();
+        let scopes = Scopes::only([0, 1].map(|_| random.random_range(0..4).to_string()));
+        match random.random_range(0..4) {
+            0 => _ = membership.revoke(&key.id().to_string()),
+            1 => _ = membership.set_scopes(&key.id().to_string(), &scopes),
+            _ => {
+                let terms = Terms {
+                    may_invite: random.random_ratio(1, 4),
+                    ..Terms::new(scopes)
+                };
+                let invite = membership.create_invites(&terms, 1).unwrap().remove(0);
+                let credential = invite.credential(key, &random.random_range(0..12).to_string());
+                _ = membership
+                    .admit(key.id(), &credential.unwrap(), Caller::Peer)
+                    .unwrap();
+            }
+        }
+        if random.random() {
+            continue;
+        }
+        let roster = membership.roster();
+        let standing = roster.standing(roster.members().unwrap(), own).unwrap();
+        let expected = BTreeMap::from_iter(standing.into_iter().map(|it| (it.node, it.holdings)));
+        let mut directory = membership.directory().unwrap();
+        assert_eq!(BTreeMap::from_iter(directory.standing()), expected);
+        let afresh = Membership::new(founder.store.clone());
+        let census = afresh.directory().unwrap().census();
+        assert_eq!(format!("{:?}", directory.census()), format!("{census:?}"));
+        sizes.insert(expected.len());
+    }
+    assert!(sizes.len() > 5);
+}
+
+#[test]
+fn a_change_of_scopes_replaces_only_those_of_its_own_run_and_keeps_what_they_gave() {
+    let founder = Node::founder();
+    let tablet = Node::with(&founder.invite());
+    founder.admit(&tablet).unwrap();
+    let node = tablet.store.node();
+    let changes = || {
+        let row = founder.store.snapshot().document(node_row(node)).unwrap();
+        row.columns()
+            .filter(|it| Kind::Rescoping.has(it.column))
+            .count()
+    };
+    for scope in ["4", "5", "4", "6"] {
+        founder
+            .membership
+            .set_scopes("tablet", &Scopes::only([scope]))
+            .unwrap();
+    }
+    assert_eq!(changes(), 1);
+    let next_run = Membership::new(founder.store.clone());
+    next_run.set_scopes("tablet", &Scopes::only(["7"])).unwrap();
+    assert_eq!(changes(), 2);
+    let member = next_run.roster().member(node).unwrap().unwrap();
+    assert_eq!(member.scopes, Scopes::only(["7"]));
+    assert_eq!(
+        member.ever_held,
+        Scopes::only(["3", "4", "5", "6", "7"]).holdings()
+    );
+}
+
+#[test]
+fn a_hand_over_counts_only_for_the_present_terms_and_cannot_be_taken_back() {
+    let founder = Node::founder();
+    let tablet = Node::with(&founder.invite());
+    founder.admit(&tablet).unwrap();
+    let (membership, node) = (&founder.membership, tablet.store.node());
+    membership
+        .set_scopes("tablet", &Scopes::only(["4"]))
+        .unwrap();
+    let history = membership.roster().history(node).unwrap();
+    let invite = history.certificates[0].claim.invite;
+    let after_word = |terms: crate::lapse::Standing| {
+        membership
+            .note_relinquishment(node, crate::Relinquishment(terms))
+            .unwrap();
+        membership.roster().member(node).unwrap().unwrap()
+    };
+    assert_eq!(after_word((invite, None)).lapses_at, None);
+    let member = after_word(history.standing(invite));
+    assert!(member.lapses_at.is_some());
+    membership.confirm_hand_over(&member).unwrap();
+    assert_eq!(after_word((invite, None)).lapses_at, member.lapses_at);
 }

@@ -15,7 +15,7 @@ use std::time::SystemTime;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use siding_members::{Credential, Expulsion, Refusal, Witness};
+use siding_members::{Credential, Expulsion, Refusal, Relinquishment, Witness};
 use siding_store::{NodeId, ScopeId, Seq, Signature, WriterId};
 use siding_sync::Progress;
 use siding_transport::HopId;
@@ -112,6 +112,8 @@ pub enum Notice {
     /// What [`Hello::expulsions`] is now.
     Expulsions(Vec<Expulsion>),
     Tunnel(TunnelNotice),
+    /// For a depot to write down. It stands until the next.
+    Relinquishment(Option<Relinquishment>),
 }
 
 /// About one hop of a tunnel. Whoever opens it chooses its id.

@@ -27,6 +27,7 @@ use crate::greeting::Rejection;
 use crate::peer::backlogs::Backlogs;
 use crate::peer::connection::Connection;
 use crate::peer::holders::Search;
+use crate::peer::partners::Candidate;
 use crate::peer::schedule::Schedule;
 use crate::peer::table::Peers;
 use crate::peer::tunnels::Tunnels;
@@ -64,6 +65,8 @@ pub(crate) struct Wakers {
     pub contacts: watch::Sender<()>,
     /// A review has ended.
     pub reviewed: watch::Sender<()>,
+    /// What the last review found that the depots should be told.
+    pub relinquishment: watch::Sender<Option<siding_members::Relinquishment>>,
     /// There may be sightings to tell other depots of.
     pub gossip: watch::Sender<()>,
     /// While it is false, commits wake only the collectors, and so cost a lone node next to nothing.
@@ -103,6 +106,8 @@ pub(crate) struct Node {
     pub identity: Identity,
     pub tunnels: Tunnels,
     pub search: Search,
+    /// What the last choice of partners went by.
+    pub candidates: Mutex<Vec<Candidate>>,
     /// Held while a connection takes its turn to upload.
     pub upload_turns: Mutex<()>,
     /// The routers of the two UDP sockets.
@@ -201,6 +206,7 @@ impl Node {
             identity: Identity::new(&store.key().to_pkcs8(), &store.fleet().0)?,
             tunnels: Tunnels::new(packets, config.daily_bytes_per_scope),
             search: Search::default(),
+            candidates: Mutex::default(),
             upload_turns: Mutex::default(),
             catch_up,
             standing: Standing::default(),

@@ -318,9 +318,13 @@ impl Node {
         let state = &mut *self.deliveries.state.lock();
         // A full depot answers for itself, and is where every enquiry ends.
         let is_end = self.holds_everything(self.id);
-        let ways = (!is_end).then(|| Ways::new(self, &connections));
+        // Its own disk counts, and it hands a scope over to those depots themselves. So it has nothing to ask.
+        let is_depot_among_depots = self.is_depot(self.id)
+            && (connections.iter()).any(|it| !it.line.is_silent() && self.is_depot(it.peer));
+        let needs_ways = !is_end && (!is_depot_among_depots || !state.open.is_empty());
+        let ways = needs_ways.then(|| Ways::new(self, &connections));
         match &ways {
-            Some(ways) if !ways.is_depot_among_depots() => {
+            Some(ways) if !is_depot_among_depots => {
                 self.renew_own_enquiry(state, &connections, ways.serve_all_scopes())
             }
             _ => state.own = None,

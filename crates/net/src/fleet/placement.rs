@@ -39,6 +39,15 @@ struct Driver {
     questions: BTreeMap<(ScopeId, NodeId), (Weak<Connection>, Ticket)>,
     /// The warnings that stand, each with when it is to be logged, unless it has been.
     warnings: BTreeMap<String, Option<Instant>>,
+    /// Every commit wakes the driver, and few change anything that it goes by.
+    last_review: Option<Review>,
+}
+
+/// What a review went by, and when the next is due although none of that has changed.
+struct Review {
+    census: Arc<Census>,
+    surroundings: (Sight, Disk),
+    next_at: Option<Instant>,
 }
 
 impl Placement {
@@ -89,7 +98,16 @@ impl Node {
         }
         let (census, now) = (self.authority.census()?, Instant::now());
         let mut driver = self.placement.driver.lock();
-        let (sight, disk) = (self.sight(&census), self.disk()?);
+        let surroundings = (self.sight(&census), self.disk()?);
+        if let Some(last) = &driver.last_review
+            && Arc::ptr_eq(&last.census, &census)
+            && last.surroundings == surroundings
+            && last.next_at.is_none_or(|due| now < due)
+        {
+            return Ok(last.next_at);
+        }
+        driver.last_review = None;
+        let (sight, disk) = &surroundings;
         let copied = self.copied_scopes(&driver)?;
         let mut asked = BTreeSet::new();
         let mut has_copied = |scope, source| {
@@ -97,7 +115,9 @@ impl Node {
             copied.contains(&(scope, source))
         };
         let mut placer = self.placement.placer.lock();
-        let statements = placer.review(&census, (&sight, &disk), &mut has_copied, now);
+        // The review that ends a doubt leaves the copies to the next.
+        let was_doubting = placer.doubts_copies(disk);
+        let statements = placer.review(&census, (sight, disk), &mut has_copied, now);
         let (coverage, deadline) = (placer.coverage(&census), placer.deadline());
         drop(placer);
 
@@ -116,20 +136,31 @@ impl Node {
         self.membership.state(&statements)?;
         let retry = (!asked.is_empty()).then_some(now + RETRY);
         let warning = driver.log(coverage.warnings(), now);
-        Ok([deadline, retry, warning].into_iter().flatten().min())
+        let next_at = [deadline, retry, warning].into_iter().flatten().min();
+        if !was_doubting {
+            driver.last_review = Some(Review {
+                census,
+                surroundings,
+                next_at,
+            });
+        }
+        Ok(next_at)
     }
 
     fn sight(&self, census: &Census) -> Sight {
-        let (mut sight, mut theirs) = (Sight::default(), BTreeSet::new());
+        let (mut sight, mut told) = (Sight::default(), Vec::new());
         for connection in self.connections() {
             if !connection.line.is_silent() && self.is_depot(connection.peer) {
                 sight.contacts.insert(connection.peer);
-                theirs.append(&mut connection.neighbours().contacts);
+                told.push(connection.neighbours());
             }
         }
         let depots = census.depots.iter().map(|depot| depot.node);
         sight.near = depots
-            .filter(|it| theirs.contains(&short_id(*it)))
+            .filter(|depot| {
+                told.iter()
+                    .any(|it| it.contacts.contains(&short_id(*depot)))
+            })
             .collect();
         sight.near.extend(&sight.contacts);
         sight

@@ -372,7 +372,7 @@ impl Seeker {
     fn introduced(&mut self, go_betweens: &[Arc<Connection>]) -> Option<(Arc<Connection>, NodeId)> {
         let mut ways = Vec::new();
         for go_between in go_betweens.iter().filter(|it| it.status().holding_back) {
-            for holder in go_between.neighbours().holders {
+            for &holder in &go_between.neighbours().holders {
                 if self.node.peers.lock().connection_to(holder).is_none()
                     && let Some(pause) = self.pause_before((go_between.peer, holder))
                 {

@@ -18,13 +18,14 @@
 //! until all have been used since its last change.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use rand::seq::IteratorRandom;
 use siding_members::Member;
 use siding_store::{NodeRole, ScopeSet};
+use siding_sync::Status;
 
 use crate::greeting::{Neighbours, short_id};
 use crate::node::Node;
@@ -117,13 +118,57 @@ fn may_rest<'a>(ours: End, theirs: End, mut hubs: impl Iterator<Item = End<'a>>)
     hubs.any(|hub| rank(ours, hub) < direct && rank(theirs, hub) < direct)
 }
 
-fn is_sound(connection: &Connection) -> bool {
-    let status = connection.status();
+fn is_sound(status: &Status) -> bool {
     status.caught_up
         && !status.holding_back
         && !status.peer_holds_back
         && !status.out_of_room
         && !status.peer_out_of_room
+}
+
+/// All that the choice of partners goes by in one connection. Every commit calls for that choice, whose cost is the
+/// square of the connections, and few change any of this.
+pub(crate) struct Candidate {
+    connection: Weak<Connection>,
+    /// This node, and the peer.
+    ends: [Arc<Member>; 2],
+    told: Arc<Neighbours>,
+    state: CandidateState,
+}
+
+#[derive(PartialEq)]
+struct CandidateState {
+    answers: bool,
+    is_sound: bool,
+    holds_back: bool,
+    has_joined: bool,
+}
+
+impl Candidate {
+    fn new(connection: &Arc<Connection>, ends: [Arc<Member>; 2]) -> Self {
+        let status = connection.status();
+        let state = CandidateState {
+            answers: !connection.line.is_silent(),
+            is_sound: is_sound(&status),
+            holds_back: status.peer_holds_back,
+            has_joined: connection.peer_has_joined.load(Ordering::Relaxed),
+        };
+        Self {
+            connection: Arc::downgrade(connection),
+            ends,
+            told: connection.neighbours(),
+            state,
+        }
+    }
+}
+
+impl PartialEq for Candidate {
+    fn eq(&self, other: &Self) -> bool {
+        self.connection.ptr_eq(&other.connection)
+            && (self.ends.iter().zip(&other.ends)).all(|(one, other)| Arc::ptr_eq(one, other))
+            && Arc::ptr_eq(&self.told, &other.told)
+            && self.state == other.state
+    }
 }
 
 impl Node {
@@ -140,26 +185,40 @@ impl Node {
         let Some(own) = self.authority.member(self.id) else {
             return;
         };
-        let (mut contacts, mut hubs) = (BTreeSet::new(), BTreeMap::new());
-        let (mut answering, mut holding_back) = (Vec::new(), Vec::new());
+        let mut candidates = Vec::new();
         for connection in connections {
             let peer = self.authority.member(connection.peer);
-            if let Some(depot) =
-                peer.filter(|it| it.role().is_depot() && !connection.line.is_silent())
-            {
+            candidates.extend(peer.map(|peer| Candidate::new(connection, [own.clone(), peer])));
+        }
+        let mut last = self.candidates.lock();
+        if *last == candidates {
+            return;
+        }
+        *last = candidates;
+
+        let (mut contacts, mut hubs) = (BTreeSet::new(), BTreeMap::new());
+        let (mut answering, mut holding_back) = (Vec::new(), Vec::new());
+        for Candidate {
+            ends: [_, depot],
+            state,
+            ..
+        } in &*last
+        {
+            if depot.role().is_depot() && state.answers {
                 contacts.insert(short_id(depot.node));
                 answering.push(depot.clone());
-                if depot.role() == NodeRole::RegionalDepot && connection.status().peer_holds_back {
-                    holding_back.push(depot.clone());
+                if depot.role() == NodeRole::RegionalDepot && state.holds_back {
+                    holding_back.push(depot);
                 }
                 // A strict node names no hubs, because its commits cannot wait for a way round.
-                if is_sound(connection) && self.strict.is_none() {
+                if state.is_sound && self.strict.is_none() {
                     hubs.insert(short_id(depot.node), depot);
                 }
             }
         }
-        for connection in connections {
-            let Some(peer) = self.authority.member(connection.peer) else {
+        for candidate in &*last {
+            let (Some(connection), [_, peer]) = (candidate.connection.upgrade(), &candidate.ends)
+            else {
                 continue;
             };
             let shared = own.holdings.intersection(&peer.holdings);
@@ -180,14 +239,13 @@ impl Node {
                     .iter()
                     .filter(|it| it.holdings.intersection(&shared) != ScopeSet::only([]));
                 ours.holding_back = concerned.map(|it| short_id(it.node)).collect();
-                if !connection.peer_has_joined.load(Ordering::Relaxed) {
-                    ours.holders = holders::introductions(&peer, &answering);
+                if !candidate.state.has_joined {
+                    ours.holders = holders::introductions(peer, &answering);
                 }
             }
-            let theirs = connection.neighbours();
-            let common = ours.hubs.intersection(&theirs.hubs);
-            let common = common.map(|id| End::of(&hubs[id]));
-            connection.set_resting(may_rest(End::of(&own), End::of(&peer), common));
+            let common = ours.hubs.intersection(&candidate.told.hubs);
+            let common = common.map(|id| End::of(hubs[id]));
+            connection.set_resting(may_rest(End::of(&own), End::of(peer), common));
             connection.announce_neighbours(ours);
             if connection.is_resting() {
                 self.wakers.resting.notify_one();

@@ -156,3 +156,51 @@ fn a_quiet_scope_is_mended_while_another_never_rests() {
     }
     assert!(fleet.agree(0, 1, "a"));
 }
+
+/// So many scopes, each named by one character.
+fn many_scopes(numbers: std::ops::Range<u32>) -> String {
+    numbers
+        .map(|it| char::from_u32(0x4e00 + it).unwrap())
+        .collect()
+}
+
+#[test]
+fn a_long_list_of_scopes_is_not_sent_while_both_nodes_know_it() {
+    let mut fleet = Fleet::new(Tuning::REAL, &[&many_scopes(0..1000), "all"]);
+    fleet.insert(1, &many_scopes(998..1002), 1);
+    fleet.sync(0, 1);
+    let link = fleet.connect(0, 1);
+    fleet.settle();
+    assert!(fleet.status(link, 0).in_sync && fleet.link(link).bytes() < 1000);
+
+    for (count, order) in [(1001, [0, 1]), (1002, [1, 0])] {
+        let before = fleet.link(link).bytes();
+        fleet.set_scopes(0, &many_scopes(0..count));
+        for node in order {
+            fleet.inform(node);
+            fleet.settle();
+        }
+        assert_eq!(fleet.rows(0), u64::from(count) - 998);
+        let bytes = fleet.link(link).bytes() - before;
+        assert!(bytes < 3000, "{bytes}");
+    }
+}
+
+#[test]
+fn nodes_that_disagree_about_a_long_list_of_scopes_sync_what_they_share() {
+    for (dialler, informed) in [(0, 0), (0, 1), (1, 0), (1, 1)] {
+        let mut fleet = Fleet::new(Tuning::REAL, &[&many_scopes(0..100), "all"]);
+        fleet.insert(0, &many_scopes(0..20), 1);
+        fleet.insert(1, &many_scopes(90..110), 1);
+        fleet.set_scopes(0, &many_scopes(10..110));
+        fleet.inform(informed);
+        fleet.connect(dialler, 1 - dialler);
+        fleet.settle();
+        assert!(fleet.agree(0, 1, &many_scopes(10..100)));
+
+        fleet.inform(1 - informed);
+        fleet.settle();
+        assert!(fleet.agree(0, 1, &many_scopes(10..110)));
+        assert_eq!((fleet.rows(0), fleet.rows(1)), (30, 40));
+    }
+}

@@ -46,11 +46,6 @@ impl Ways {
         }
     }
 
-    /// Such a node's own disk counts, and it hands a scope over to those depots themselves. So it has nothing to ask.
-    pub(super) fn is_depot_among_depots(&self) -> bool {
-        self.is_depot && !self.depots.is_empty()
-    }
-
     /// Whether sync itself tells how far this node's commits have come, in every scope that it holds.
     pub(super) fn serve_all_scopes(&self) -> bool {
         let each = self.depots.iter().map(|depot| depot.holdings.clone());
