@@ -227,6 +227,10 @@ impl ScopeId {
     /// The scope that has no name, so that no invite can grant it: only nodes that hold everything have it.
     pub const DEPOTS: Self = Self(2);
 
+    /// The rows that never leave their node. It is in no [`ScopeSet`], so no peer is offered it or may bring it. It has
+    /// no heads and no items either, and those are all that sync sends.
+    pub const LOCAL: Self = Self(u64::MAX - 1);
+
     /// The scope of the rows whose scope column reads `name`.
     pub fn named(name: &str) -> Self {
         Self(u64::from_be_bytes(digest("scope", &[name.as_bytes()])).max(Self::DEPOTS.0 + 1))
@@ -246,7 +250,7 @@ impl ScopeSet {
         Self::Only(
             scopes
                 .into_iter()
-                .filter(|scope| *scope != ScopeId::GLOBAL)
+                .filter(|scope| ![ScopeId::GLOBAL, ScopeId::LOCAL].contains(scope))
                 .collect(),
         )
     }
@@ -254,7 +258,7 @@ impl ScopeSet {
     #[inline]
     pub fn contains(&self, scope: ScopeId) -> bool {
         match self {
-            Self::Everything => true,
+            Self::Everything => scope != ScopeId::LOCAL,
             Self::Only(scopes) => scope == ScopeId::GLOBAL || scopes.contains(&scope),
         }
     }

@@ -340,6 +340,5 @@ fn a_hand_over_counts_only_for_the_present_terms_and_cannot_be_taken_back() {
     assert_eq!(after_word((invite, None)).lapses_at, None);
     let member = after_word(history.standing(invite));
     assert!(member.lapses_at.is_some());
-    membership.confirm_hand_over(&member).unwrap();
     assert_eq!(after_word((invite, None)).lapses_at, member.lapses_at);
 }

@@ -91,6 +91,7 @@ pub enum Rejection {
 /// What may follow the hellos.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Notice {
+    /// Of the hubs and the contacts it has only those that have come or gone since the last.
     Neighbours(Neighbours),
     /// The sender's last frame: it will not talk to the receiver.
     Rejection(Rejection),
@@ -146,7 +147,7 @@ pub enum Closure {
 /// The other depots that the sender is connected to, by their [short ids](short_id).
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Neighbours {
-    /// Those that it syncs well with, and that have every scope which it shares with the receiver.
+    /// The best few ways round: those that it syncs well with, and that have every scope which it shares with the receiver.
     pub hubs: BTreeSet<u64>,
     /// All that answer it. Only depots tell each other this.
     pub contacts: BTreeSet<u64>,

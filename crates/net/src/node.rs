@@ -10,6 +10,7 @@ use siding_members::{Invite, Lineage, Member, Membership, Refusal};
 use siding_store::{NodeId, Store};
 use siding_sync::Replica;
 use siding_sync::blobs::BlobConfig;
+use siding_sync::pool::{PIECE_BYTES, Pool};
 use siding_sync::strict::Coordinator;
 use siding_transport::{Identity, Line, Router, Transport};
 use tokio::runtime::Handle;
@@ -108,6 +109,7 @@ pub(crate) struct Node {
     pub search: Search,
     /// What the last choice of partners went by.
     pub candidates: Mutex<Vec<Candidate>>,
+    pub pool: Arc<Pool>,
     /// Held while a connection takes its turn to upload.
     pub upload_turns: Mutex<()>,
     /// The routers of the two UDP sockets.
@@ -207,6 +209,7 @@ impl Node {
             tunnels: Tunnels::new(packets, config.daily_bytes_per_scope),
             search: Search::default(),
             candidates: Mutex::default(),
+            pool: Pool::new(PIECE_BYTES),
             upload_turns: Mutex::default(),
             catch_up,
             standing: Standing::default(),

@@ -87,10 +87,15 @@ impl Profile {
     pub const YARD: Self = Self::new("yard", 50, 20, 0.001);
     /// The same, where it is one access point for a whole group.
     pub const SHARED_YARD: Self = Self::new("shared-yard", 100, 20, 0.001);
+    /// A crew's own wireless network.
+    pub const HOTSPOT: Self = Self {
+        queue: Some(Duration::from_millis(20)),
+        ..Self::new("hotspot", 200, 4, 0.001)
+    };
     /// Between depots.
     pub const BACKBONE: Self = Self::new("backbone", 200, 20, 0.0);
 
-    const ALL: [Self; 10] = [
+    const ALL: [Self; 11] = [
         Self::PERFECT,
         Self::POOR,
         Self::AWFUL,
@@ -100,6 +105,7 @@ impl Profile {
         Self::DIRE,
         Self::YARD,
         Self::SHARED_YARD,
+        Self::HOTSPOT,
         Self::BACKBONE,
     ];
 

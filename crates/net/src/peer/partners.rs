@@ -17,7 +17,7 @@
 //! round is connected but stuck, each node now and then syncs over one of its resting links,
 //! until all have been used since its last change.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -38,6 +38,9 @@ pub(crate) const RESTING_INTERVAL: Duration = Duration::from_secs(10);
 
 /// About the square root of the number of depots that we plan for. It must be the same on every node.
 const BRANCHES: u64 = 6;
+
+/// With more, each depot that comes or goes would be news on every link.
+const MOST_WAYS_ROUND: usize = 4;
 
 /// One end of a link.
 #[derive(Clone, Copy)]
@@ -112,10 +115,16 @@ fn rank(one: End, other: End) -> Option<Rank> {
     })
 }
 
-/// Whether the link between two nodes may rest, given the hubs that both name. Both ends come to the same answer.
-fn may_rest<'a>(ours: End, theirs: End, mut hubs: impl Iterator<Item = End<'a>>) -> bool {
+/// The best of the `hubs` by which the link between two nodes may rest. It does if both ends name one.
+fn ways_round<'a>(ours: End, theirs: End, hubs: impl Iterator<Item = End<'a>>) -> BTreeSet<u64> {
     let direct = rank(ours, theirs);
-    hubs.any(|hub| rank(ours, hub) < direct && rank(theirs, hub) < direct)
+    let mut ways = Vec::from_iter(hubs.map(|hub| (rank(ours, hub).max(rank(theirs, hub)), hub.id)));
+    ways.retain(|(worse_link, _)| *worse_link < direct);
+    ways.sort();
+    ways.iter()
+        .take(MOST_WAYS_ROUND)
+        .map(|(_, id)| *id)
+        .collect()
 }
 
 fn is_sound(status: &Status) -> bool {
@@ -196,7 +205,7 @@ impl Node {
         }
         *last = candidates;
 
-        let (mut contacts, mut hubs) = (BTreeSet::new(), BTreeMap::new());
+        let (mut contacts, mut hubs) = (BTreeSet::new(), Vec::new());
         let (mut answering, mut holding_back) = (Vec::new(), Vec::new());
         for Candidate {
             ends: [_, depot],
@@ -212,7 +221,7 @@ impl Node {
                 }
                 // A strict node names no hubs, because its commits cannot wait for a way round.
                 if state.is_sound && self.strict.is_none() {
-                    hubs.insert(short_id(depot.node), depot);
+                    hubs.push(depot);
                 }
             }
         }
@@ -222,16 +231,16 @@ impl Node {
                 continue;
             };
             let shared = own.holdings.intersection(&peer.holdings);
-            let mut ours = Neighbours::default();
-            for (id, hub) in &hubs {
-                let is_complete = hub
-                    .depot
-                    .as_ref()
-                    .is_some_and(|it| it.is_complete_in_all(&shared));
-                if hub.node != peer.node && is_complete && hub.holdings.includes(&shared) {
-                    ours.hubs.insert(*id);
-                }
-            }
+            let has_shared = |hub: &&&Arc<Member>| {
+                let is_complete =
+                    (hub.depot.as_ref()).is_some_and(|it| it.is_complete_in_all(&shared));
+                hub.node != peer.node && is_complete && hub.holdings.includes(&shared)
+            };
+            let able = hubs.iter().filter(has_shared).map(|hub| End::of(hub));
+            let mut ours = Neighbours {
+                hubs: ways_round(End::of(&own), End::of(peer), able),
+                ..Neighbours::default()
+            };
             if own.role().is_depot() && peer.role().is_depot() {
                 ours.contacts.clone_from(&contacts);
             } else if own.role().is_depot() {
@@ -243,9 +252,7 @@ impl Node {
                     ours.holders = holders::introductions(peer, &answering);
                 }
             }
-            let common = ours.hubs.intersection(&candidate.told.hubs);
-            let common = common.map(|id| End::of(hubs[id]));
-            connection.set_resting(may_rest(End::of(&own), End::of(peer), common));
+            connection.set_resting(!ours.hubs.is_disjoint(&candidate.told.hubs));
             connection.announce_neighbours(ours);
             if connection.is_resting() {
                 self.wakers.resting.notify_one();
@@ -289,7 +296,7 @@ mod tests {
                     && linked(a, hub.id)
                     && linked(b, hub.id)
             });
-            !may_rest(end(a), end(b), hubs)
+            ways_round(end(a), end(b), hubs).is_empty()
         };
         links.iter().copied().filter(is_active).collect()
     }

@@ -90,6 +90,22 @@ impl Store {
         Ok(sweep)
     }
 
+    /// Removes what is left of deleted [local](ScopeId::LOCAL) rows, once that is worth a turn at the commit lock.
+    pub fn collect_local_rows(&self) -> Result<()> {
+        const ROWS_MIN: u64 = 256;
+        let (snapshot, scope) = (self.snapshot(), ScopeId::LOCAL);
+        if snapshot.tombstone_count(scope)? >= ROWS_MIN
+            && let Some(cutoff) = snapshot.cutoff(scope)?
+        {
+            snapshot.visit_tombstones(scope, |tombstones| {
+                let rows = Vec::from_iter(tombstones.iter().map(|(key, _)| *key));
+                self.collect_rows(scope, &cutoff, &rows).map(drop)
+            })?;
+            self.shared.announce();
+        }
+        Ok(())
+    }
+
     /// A publish can only take in that a row has grown, so this waits until none is under way.
     fn collect_rows(&self, scope: ScopeId, cutoff: &Cutoff, rows: &[RowKey]) -> Result<u64> {
         let shared = &self.shared;
@@ -99,7 +115,8 @@ impl Store {
         // The schema notes the stubs that go with their rows.
         let notes = Some(&shared.note_numbers);
         let (mut out, mut count) = (Rewriter::new(Writes::default(), now.fleet(), notes), 0);
-        let period = last_writes::period(&now)?;
+        // No late write can come for a local row.
+        let period = last_writes::period(&now)?.filter(|_| scope != ScopeId::LOCAL);
         let mut plainly_deleted = Vec::new();
         // They are read again, since a late update may have come.
         for (key, document) in rows.iter().zip(now.documents(rows)?) {

@@ -65,7 +65,7 @@ impl Upkeep<'_> {
             .snapshot
             .catalog()
             .table(key.table.0)
-            .filter(|_| document.is_visible())
+            .filter(|table| document.is_visible() && table.admits(key.row))
         else {
             return Ok(());
         };
