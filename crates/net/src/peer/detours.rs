@@ -24,7 +24,11 @@ pub(crate) struct Detours(Mutex<BTreeMap<u64, Instant>>);
 impl Detours {
     /// Takes in what the tablet's `depots` say now. Tells when the next detour will be due.
     pub fn review(&self, depots: &[Arc<Connection>], now: Instant) -> Option<Instant> {
-        let named = BTreeSet::from_iter(depots.iter().flat_map(|it| it.neighbours().holding_back));
+        let named = BTreeSet::from_iter(
+            depots
+                .iter()
+                .flat_map(|it| it.neighbours().holding_back.clone()),
+        );
         let mut known = self.0.lock();
         known.retain(|id, _| named.contains(id));
         for id in named {

@@ -8,8 +8,11 @@ use std::time::Duration;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 
+use crate::error::Trouble;
 use crate::greeting::Neighbours;
 
+/// Bounds what one peer can make this node hold.
+const MOST_NAMED: usize = 1 << 15;
 /// The pause between two notices that only change the contacts, for each contact. A depot so sends 20 a second at most.
 const PAUSE_PER_CONTACT: Duration = Duration::from_millis(50);
 
@@ -44,8 +47,19 @@ impl Herald {
 }
 
 impl Neighbours {
+    /// The hearer's part.
+    pub(crate) fn after(&self, change: Self) -> Result<Self, Trouble> {
+        let next = self.toggled(change);
+        if next.hubs.len() + next.contacts.len() > MOST_NAMED {
+            return Err(Trouble::Failed(
+                "the peer names more depots than a fleet has".to_owned(),
+            ));
+        }
+        Ok(next)
+    }
+
     /// `other`, with the hubs and contacts that only one of the two has. That makes a change of a state, and a state of a change.
-    pub(crate) fn toggled(&self, other: Self) -> Self {
+    fn toggled(&self, other: Self) -> Self {
         Self {
             hubs: &self.hubs ^ &other.hubs,
             contacts: &self.contacts ^ &other.contacts,
