@@ -53,6 +53,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [Passing a crew's work on as it came, and live commits](relays.md)
 - [A crew's links together](pools.md)
 - [Membership without agreement](membership.md)
+- [Monday for the whole fleet](monday.md), and [what grows with a fleet](growth.md)
 - [Regional depots without a head office](regional-depots.md), and [placing their copies](placement.md)
 - [Moving large values](moving-large-values.md)
 - [Strict mode](strict-mode.md)
