@@ -24,6 +24,8 @@ Tallies now get no marks, and 200 seeds pass with 47,660 additions.
 
 A tally also has its latest addition, so that an undo takes back one transaction and not all that arrived with it.
 
+A refused strict commit can still be settled by an operator. Its tally would then have the number of its author's next, and one of the two additions would vanish. So a node becomes a new author after such a refusal.
+
 ## A group is written whole
 
 An update of one column of a `together` group writes them all, with one version that beats all that it saw. The ordinary rule then picks the same winner for each.

@@ -1,8 +1,10 @@
 """Merge policies, local tables and the newer scope rules, through what transcripts cannot do: dumps, backups, salvage and strict mode."""
+import threading
+
 from cases_security_dumps import client, psql
-from rig import answer, case
+from rig import LAN, Profile, answer, case, connect, listed, until
 from steps_photos import back_up, restore, siding
-from steps_store import salvage
+from steps_store import flip, salvage, tables
 
 SCHEMA = [
     "CREATE TABLE stock (id int PRIMARY KEY, region int, n int NOT NULL, m int NOT NULL, x int, y int)",
@@ -107,6 +109,53 @@ def strict_node_writes_local_rows_while_cut_off(f):
     f.expect((state := tablet.state("INSERT INTO sessions VALUES ('alone')")) is None, f"local: {state}")
     state = tablet.state(f"INSERT INTO sessions VALUES ('mixed'); {TAKE.format(1)}")
     f.expect(state == "58000" and answer(tablet, "TABLE sessions") == [("alone",)], f"strict: {state}")
+
+
+@case("held")
+def settled_refusal_costs_no_addition(f):
+    """An operator commits an addition that its strict node had refused. That node's next addition must count too."""
+    depot = f.add("depot")
+    depot.run(SCHEMA)
+    tablet = f.add("tablet", [depot], (1,), ["--strict"])
+    f.settle()
+    tablet.rows(TAKE.format(1))
+    f.require(until(lambda: not depot.rows("TABLE siding.in_doubt"), 30), "set-up: the first commit is still in doubt")
+    tablet.heal(Profile(1000, 1600, 0))
+    states = []
+    writer = threading.Thread(target=lambda: states.append(tablet.state(TAKE.format(2))))
+    with connect(depot.port) as conn:
+        writer.start()
+        until(lambda: conn.execute("TABLE siding.in_doubt").fetchall() or states, 10, 0.005)
+    tablet.cut()
+    writer.join()
+    f.require(states == ["58000"], f"set-up: the commit got {states}")
+    settle = "SELECT siding.settle(id, true) FROM siding.in_doubt"
+    f.require(until(lambda: not depot.state(settle), 60) and depot.one(LEFT) == 97, "set-up: it was not settled")
+    threading.Timer(0.3, tablet.heal, [LAN]).start()  # The next commit begins before the settled one arrives.
+    f.require(until(lambda: not tablet.state(TAKE.format(4)), 60), "set-up: the tablet cannot commit")
+    f.sync()
+    f.expect((found := [depot.one(LEFT), tablet.one(LEFT)]) == [93, 93], f"once: {found}")
+
+
+@case("held")
+def salvage_tells_of_a_local_row_that_comes_back(f):
+    """The file with the row's delete is damaged, and an older one still has the row."""
+    _, tablet = f.pair(*SCHEMA)
+    tablet.cut()
+    for sql in "INSERT INTO sessions VALUES ('kept'), ('deleted')", "DELETE FROM sessions WHERE key = 'deleted'":
+        earlier = set(tables(tablet))
+        tablet.rows(sql)
+        tablet.stop()
+        tablet.start()
+    tablet.stop()
+    for file in set(tables(tablet)) - earlier:
+        flip(file, 10)
+    f.require(salvage(f, tablet).returncode == 0, "salvages")
+    tablet.heal()
+    tablet.start()
+    f.sync()
+    f.note(found := tablet.rows("TABLE sessions"), listed(tablet))
+    f.expect(("deleted",) not in found or listed(tablet), "listed: the deleted row is back, and nothing says so")
 
 
 @case("held")

@@ -84,6 +84,7 @@ pub struct WriteSet {
     began: u64,
     /// The author of its [edits](crate::Edit). Which writer commits them depends on how many there are.
     editor: WriterId,
+    pub(crate) has_tallies: bool,
     /// What the transaction's time must exceed, to beat the values that it replaces.
     pub(crate) replaces: u64,
     /// Notes are kept if there was a merge after this sequence. `None` keeps them anyway.
@@ -118,6 +119,7 @@ impl WriteSet {
         let editor = shared.writers.read().ids[0];
         Self {
             editor,
+            has_tallies: false,
             footprint: (!has_every_row).then(Footprint::default),
             cells: 0,
             began: Clock::round((shared.options.clock)()),
@@ -324,6 +326,7 @@ impl WriteSet {
             if !seen.is_empty() {
                 editor.assign(&mut cell, assignment, is_same);
             }
+            self.has_tallies |= assignment == Assignment::Tally;
             if assignment == Assignment::Together {
                 together.push(cell);
             } else {
