@@ -35,7 +35,7 @@ Those are two commits, or a tablet's rows would depend on that scope. A restored
 - A strict transaction that is refused gives its number back. When `siding.settle` committed it after all, its repeat ended a later change with that number. A change now outranks a repeat.
 - A peer could not fetch a large value that only a losing cell referred to.
 - Values were listed although they had been ended: [of collected rows](bugs/sync-321-a-collected-row-lists-ended-values.md), [beside a transaction that went ahead](bugs/sync-322-a-settled-transaction-without-its-mark.md)
-  and [in the archive](bugs/prom-302-archived-entry-outlasts-its-replacement.md), [twice](bugs/prom-304-a-restored-depot-archives-ended-entries.md).
+  and [in the archive](bugs/prom-302-archived-entry-outlasts-its-replacement.md), [twice](bugs/prom-304-a-restored-depot-archives-ended-entries.md), and [from a late parcel](bugs/prom-310-a-late-parcel-lists-a-replaced-value.md).
 - A mark was dropped [before an urgent edit's original had come](bugs/prom-311-a-late-backlog-lists-a-replaced-value.md).
 - After a copy, a drop saw a row without its losing cells, and so left its entries.
 

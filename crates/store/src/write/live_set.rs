@@ -693,7 +693,7 @@ impl<'a> Sieve<'a> {
         if let Some(mark) = join_epitaphs(stored, change) {
             change.join_cell(mark);
         }
-        let has_had = |cell: &Cell| self.has_had(cell.scope, cell.place);
+        let has_had = |cell: &Cell| self.has_had_edit([stored, change], cell);
         for erasure in marks::erasures_of_replaced(stored, change, has_had)? {
             change.join_cell(erasure);
         }
@@ -788,6 +788,25 @@ impl<'a> Sieve<'a> {
         }
         let holes = self.snapshot.holes(scope);
         Ok(holes.is_ok_and(|holes| !holes.contains(scope, dot)))
+    }
+
+    /// The same for an edit of a row that has these `parts`. A reissued one has a new dot, however long ago its original came.
+    fn has_had_edit(&mut self, parts: [&Document; 2], cell: &Cell) -> Result<bool> {
+        if self.has_had(cell.scope, cell.place)? {
+            return Ok(true);
+        }
+        // The original of a moved row's edit may be in another scope.
+        if cell.place.writer > WriterId::LAST_REISSUER || parts.iter().any(|it| it.has_moved()) {
+            return Ok(false);
+        }
+        let lane @ (scope, author) = (cell.scope, cell.version.author);
+        let (head, holes) = (
+            self.snapshot.head(scope, author)?,
+            self.snapshot.holes(scope),
+        );
+        Ok(cell.place != Dot::PENDING
+            && head.is_some_and(|head| head.covers(cell.version))
+            && holes.is_ok_and(|holes| holes.ranges_of(lane).next().is_none()))
     }
 
     /// What lists the late writes of a collected row with its key, if `change` has the row as it was.

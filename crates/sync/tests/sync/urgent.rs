@@ -544,3 +544,39 @@ fn a_backlog_that_comes_after_marks_were_dropped_lists_no_urgent_value_that_was_
         assert_eq!(row(&fleet).rivals(), []);
     }
 }
+
+#[test]
+fn a_late_parcel_lists_its_value_only_if_that_was_not_replaced_before_marks_were_dropped() {
+    for was_seen in [true, false] {
+        let (mut fleet, old) = crew();
+        let key = old[0];
+        let new = fleet.commit_with(TABLET, |it, draft| {
+            it.note(TABLET, draft, key, b"cracked");
+            it.add(TABLET, draft, in_scope('a'), b"new")
+        });
+        if was_seen {
+            fleet.sync(TABLET, MATE);
+        }
+        // This rests on the note's transaction, and so takes it along.
+        fleet.urgently(TABLET, |it, draft| it.note(TABLET, draft, new, b"urgent"));
+        fleet.connect(TABLET, OTHER_DEPOT);
+        fleet.pass_backlogs();
+        fleet.links.clear();
+        assert_eq!(fleet.note_of(OTHER_DEPOT, key).unwrap(), "cracked");
+        fleet.commit_with(MATE, |it, draft| it.note(MATE, draft, key, b"mended"));
+        fleet.sync(MATE, DEPOT);
+        fleet.pass(Duration::from_secs(60));
+        fleet.commit_with(DEPOT, |it, draft| {
+            let seen = it.store(DEPOT).snapshot().document(key).unwrap();
+            draft.drop_marks(key, &seen, u64::MAX).unwrap();
+        });
+        fleet.sync(MATE, DEPOT);
+        fleet.sync(OTHER_DEPOT, DEPOT);
+        fleet.sync(MATE, DEPOT);
+        fleet.connect_all();
+        fleet.assert_all_agree_in_the_end();
+        let row = fleet.store(DEPOT).snapshot().document(key).unwrap();
+        let lost = row.unshown_edits();
+        assert_eq!(lost.iter().any(|it| *it.value == *b"cracked"), !was_seen);
+    }
+}

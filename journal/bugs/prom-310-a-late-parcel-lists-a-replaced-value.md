@@ -1,0 +1,13 @@
+# PROM-310: a late copy of an urgent transaction lists a value that was replaced
+
+**How it showed.** Seed 9 of the urgent simulation took a new path when relays changed their order. It ended with a value in `siding.lost_updates` that another node had seen and replaced.
+
+**Cause.** Once a mark is dropped, a node knows an ended edit only by having had its dot and lacking it. An urgent transaction is reissued at new dots. So its copy was news to a node that had had the original,
+ended it and dropped the mark. That node stored the copy, and then no longer lacked the edit when repair brought the original.
+
+**A wrong guess.** From the trace alone we took it for the reverse: a copy that is ended, and whose original comes after the mark has gone. Printing the row on every node showed otherwise. But a test of that guess failed too, and that is PROM-311.
+
+**Fix.** An edit at a reissuer's dot also counts as had if its author's head covers its version (`Sieve::has_had_edit`). That does not hold for a row that has moved, whose original may be in another scope.
+Such a row can list too much, as `crdt/src/marks.rs` says.
+
+**Test.** `a_late_parcel_lists_its_value_only_if_that_was_not_replaced_before_marks_were_dropped`, which fails without the fix.
