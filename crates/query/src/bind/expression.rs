@@ -79,10 +79,22 @@ impl Binder<'_> {
     }
 
     pub(super) fn expression(&mut self, expr: &ast::Expr) -> Result<Expr> {
-        use ast::Expr as Ast;
         crate::check_stack()?;
         self.count_parts(1)?;
-        super::collation::check_agreement(expr)?;
+        let outer = std::mem::replace(
+            &mut self.overruled,
+            super::collation::overruled_operands(expr)?,
+        );
+        let bound = self.expression_of_any_collation(expr);
+        self.overruled = outer;
+        if self.overruled.contains(&std::ptr::from_ref(expr)) {
+            return Ok(bound?.collate(None, false));
+        }
+        bound
+    }
+
+    fn expression_of_any_collation(&mut self, expr: &ast::Expr) -> Result<Expr> {
+        use ast::Expr as Ast;
         match expr {
             Ast::Literal(literal, position) => {
                 let literal = self.literal(literal).map_err(at(*position))?;
@@ -362,9 +374,16 @@ impl Binder<'_> {
             ast::Expr::Literal(_, position) => (self.expression(operand)?, *position),
             _ => (self.expression(operand)?, target.name.position),
         };
-        operand
+        // The operand's collation outlives the cast, unless that is to a domain with one of its own.
+        let collation = ty.collation().or(operand.ty.collation()).cloned();
+        let ty = match ty.definition() {
+            None => ty.with_collation(collation.as_ref()),
+            Some(_) => ty,
+        };
+        let cast = operand
             .coerce(&ty, Coercion::Explicit, self)
-            .map_err(at(position))
+            .map_err(at(position))?;
+        Ok(cast.collate(collation.as_ref(), false))
     }
 
     /// `ARRAY[...]` as the text of an `oidvector` or an `int2vector`, which refuses a NULL when it is read.
@@ -384,18 +403,6 @@ impl Binder<'_> {
             self.depend_on(name.oid);
         }
         Ok(ty)
-    }
-
-    fn collate(&mut self, operand: &ast::Expr, collation: &ast::Name) -> Result<Expr> {
-        let operand = self.expression(operand)?;
-        if !operand.ty.is_collatable() && !operand.ty.is_unknown() {
-            bail!(
-                DATATYPE_MISMATCH,
-                "collations are not supported by type {}",
-                operand.ty
-            );
-        }
-        super::check_collation(&collation.name).map(|()| operand)
     }
 
     fn current(&mut self, current: Current, precision: Option<i32>) -> Result<Expr> {

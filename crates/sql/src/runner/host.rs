@@ -111,6 +111,10 @@ impl Context for Runner {
         Some(self)
     }
 
+    fn search_setting(&self, name: &str) -> Result<String> {
+        self.show(name)
+    }
+
     fn object_oid(&self, ty: &Type, name: &str) -> Result<u32> {
         crate::system::object_oid(self, ty, name)
     }
@@ -130,6 +134,13 @@ impl Host for Runner {
         self.triggers
             .transition_table(name)
             .map_or_else(|| self.readable_relation(name), Ok)
+    }
+
+    fn collation(
+        &self,
+        name: &siding_syntax::ast::Name,
+    ) -> Result<Option<siding_values::Collation>> {
+        self.find_collation(name)
     }
 
     fn data_type(&self, name: &ast::TypeName) -> Result<Type> {

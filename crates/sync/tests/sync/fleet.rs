@@ -48,18 +48,40 @@ pub fn holdings(names: &str) -> ScopeSet {
 
 pub type Positions = BTreeMap<(ScopeId, WriterId), Seq>;
 
-/// A schema with no index, whose tables have [`VALUE`] as their key.
-struct Keyed;
+/// A schema whose tables have [`VALUE`] as their key. Each definition moves an index of [`TABLE`] to another column.
+#[derive(Default)]
+struct Keyed {
+    definitions: BTreeSet<RowKey>,
+}
+
+impl Keyed {
+    fn entry(&self, key: RowKey, row: &Document) -> Option<Vec<u8>> {
+        let turn = self.definitions.len().checked_sub(1)? as u32 % 3;
+        let value = row.value(ColumnId(VALUE.0 + turn));
+        let value = value.filter(|_| key.table == TABLE && row.is_visible())?;
+        Some([&turn.to_be_bytes(), value, &key.row.0.to_be_bytes()].concat())
+    }
+}
 
 impl Schema for Keyed {
-    fn derive(&self, _: RowKey, _: &Document, _: &Document, _: &mut Derived<'_>) {}
-
-    fn evolve(&self, _: &[(RowKey, Document)]) -> Option<Arc<dyn Schema>> {
-        None
+    fn derive(&self, key: RowKey, old: &Document, new: &Document, out: &mut Derived<'_>) {
+        if let Some(entry) = self.entry(key, old) {
+            out.delete(&entry);
+        }
+        if let Some(entry) = self.entry(key, new) {
+            out.put(&entry, &[]);
+        }
     }
 
-    fn stale_tables(&self, _: &dyn Schema) -> Vec<TableId> {
-        Vec::new()
+    fn evolve(&self, changed: &[(RowKey, Document)]) -> Option<Arc<dyn Schema>> {
+        let mut definitions = self.definitions.clone();
+        definitions.extend(changed.iter().map(|(key, _)| *key));
+        (definitions != self.definitions).then(|| Arc::new(Self { definitions }) as _)
+    }
+
+    fn stale_tables(&self, earlier: &dyn Schema) -> Vec<TableId> {
+        let earlier: &Self = (earlier as &dyn std::any::Any).downcast_ref().unwrap();
+        Vec::from_iter((earlier.definitions != self.definitions).then_some(TABLE))
     }
 
     fn key_columns(&self, _: TableId) -> Vec<ColumnId> {
@@ -242,7 +264,8 @@ impl Fleet {
             cut_rows,
             cut_bytes: None,
         };
-        let store = Arc::new(Store::open(&self.folder(node), options, Arc::new(Keyed)).unwrap());
+        let store =
+            Arc::new(Store::open(&self.folder(node), options, Arc::<Keyed>::default()).unwrap());
         let membership = Arc::new(Membership {
             store: Arc::downgrade(&store),
             roll: Mutex::new(self.roll.clone()),
@@ -343,6 +366,15 @@ impl Fleet {
     pub fn make_regional_depot(&self, node: usize) {
         self.regional_depots.lock().insert(self.id(node));
         self.inform(node);
+    }
+
+    /// Whether `node` is a depot, and holds back a batch of a regional one.
+    pub fn holds_a_regional_depot_back(&self, node: usize) -> bool {
+        let regional = self.regional_depots.lock().clone();
+        let is_full = *self.store(node).snapshot().holdings() == ScopeSet::Everything;
+        let replica = &self.nodes[&node].replica;
+        let is_held = |peer| !replica.awaited(peer).is_empty() || replica.doubt(peer).is_some();
+        (is_full || regional.contains(&self.id(node))) && regional.iter().any(is_held)
     }
 
     /// Tells a node everybody's present rights.

@@ -30,7 +30,7 @@ pub use definition::*;
 pub use identity::{ObjectKind, array_type_oid, is_users, row_type_oid};
 pub(crate) use objects::Digest;
 pub use parts::is_unfit;
-pub use replication::{Mode, NamedScope, Replication};
+pub use replication::{KeylessRule, Mode, NamedParent, NamedScope, Replication, ScopeOptions};
 pub use spelling::mentions_column;
 
 /// The schema `public`, which every database starts with.
@@ -52,6 +52,7 @@ pub struct Catalog {
     data_types: BTreeMap<Oid, Type>,
     functions: BTreeMap<Oid, Arc<Function>>,
     extensions: Vec<Extension>,
+    collations: Vec<Collation>,
     settings: Vec<Setting>,
     comments: BTreeMap<(Oid, i16), Arc<Comment>>,
     /// Of tables and views, in the order of their names.
@@ -98,8 +99,14 @@ pub struct Table {
     /// The foreign key of [`ScopeRule::Parent`]. It still decides the scopes after the constraint is dropped. While the
     /// parent or its unique index is gone too there is none, and the table takes no new rows.
     pub scope_key: Option<Arc<Constraint>>,
+    /// In its place if the parents are of several tables: the key for each value of the type column.
+    pub(crate) typed_keys: TypedKeys,
+    /// See [`deciding_columns`](super::scopes::deciding_columns). A type column is the last.
+    pub(crate) scope_columns: Vec<usize>,
     pub(crate) layout: Layout,
 }
+
+type TypedKeys = Vec<(String, Arc<Constraint>)>;
 
 impl std::ops::Deref for Table {
     type Target = TableDefinition;
@@ -348,6 +355,16 @@ impl Catalog {
         self.extensions.iter()
     }
 
+    /// The collations that users have created.
+    pub fn collations(&self) -> impl Iterator<Item = &Collation> {
+        self.collations.iter()
+    }
+
+    pub fn collation_named(&self, schema: Oid, name: &str) -> Option<&Collation> {
+        self.collations()
+            .find(|it| it.schema == schema && it.name == name)
+    }
+
     /// What `ALTER DATABASE .. SET` has set.
     pub fn settings(&self) -> impl Iterator<Item = &Setting> {
         self.settings.iter()
@@ -462,6 +479,9 @@ impl Catalog {
             ObjectKind::View => Definition::View(View::clone(self.view(oid)?)),
             ObjectKind::Enum | ObjectKind::Domain | ObjectKind::Composite => return None,
             ObjectKind::Function => Definition::Function(Function::clone(self.function(oid)?)),
+            ObjectKind::Collation => {
+                Definition::Collation(self.collations().find(|it| it.oid == oid)?.clone())
+            }
             ObjectKind::Comment
             | ObjectKind::EnumLabel
             | ObjectKind::Extension

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use rand::Rng;
-use siding_store::{Location, RowKey, ScopeId, TableId, Version};
+use siding_store::{ColumnId, Direction, Location, RowKey, ScopeId, TableId, Version, WriterId};
 
 use super::{Simulation, run_seeds_with, seeds};
 use crate::fleet::VALUE;
@@ -36,6 +36,8 @@ const KINDS: [Kind; 13] = [
 
 /// How often a node has shown a transaction at other dots than its own.
 static SHOWN_EARLY: AtomicU64 = AtomicU64::new(0);
+/// The same for a move.
+static MOVED_EARLY: AtomicU64 = AtomicU64::new(0);
 
 pub(super) struct Urgency {
     script: fn(&mut Simulation),
@@ -45,7 +47,10 @@ pub(super) struct Urgency {
 
 impl Simulation {
     pub(super) fn urgent(seed: u64, is_traced: bool) -> Self {
-        let (kind, script) = KINDS[seed as usize % KINDS.len()];
+        Self::urgent_kind(KINDS[seed as usize % KINDS.len()], seed, is_traced)
+    }
+
+    fn urgent_kind((kind, script): Kind, seed: u64, is_traced: bool) -> Self {
         kind(seed, is_traced).with_urgency(script)
     }
 
@@ -56,6 +61,14 @@ impl Simulation {
             schemas: BTreeMap::new(),
         });
         self
+    }
+
+    /// Most nodes can take each other's moves, and lack some scope that a row can have gone to meanwhile.
+    fn overlapping(seed: u64, is_traced: bool) -> Self {
+        let nodes = ["all", "all", "ab", "ab", "bc", "ac", "b"];
+        let mut simulation = Self::with_nodes(seed, is_traced, nodes);
+        simulation.troubles.moves = true;
+        simulation
     }
 
     pub(super) fn run_urgent(&mut self) {
@@ -105,13 +118,24 @@ impl Simulation {
         self.urgency.is_some() && count(node) > count(other)
     }
 
-    /// No transaction shows without the schema that it was written under.
+    /// No transaction shows without the schema that it was written under, and the index follows both.
     pub(super) fn check_schema(&self, node: usize) {
         if self.urgency.is_none() {
             return;
         }
         let snapshot = self.fleet.store(node).snapshot();
-        for (key, row) in visible_rows(&snapshot) {
+        let rows = visible_rows(&snapshot);
+        if snapshot.row_count(DEFINITIONS) > 0 && self.ledger.damaged.is_empty() {
+            let (mut entries, mut count) = (snapshot.entries(&[], None, Direction::Forward), 0);
+            while entries.advance().unwrap().is_some() {
+                count += 1;
+            }
+            assert_eq!(count, rows.len(), "the index of node {node} is wrong");
+        }
+        for (key, row) in rows {
+            let location = row.cell(ColumnId::RELOCATION);
+            let is_early = location.is_some_and(|it| it.place.writer <= WriterId::LAST_REISSUER);
+            MOVED_EARLY.fetch_add(is_early.into(), Ordering::Relaxed);
             for cell in row.columns() {
                 assert!(
                     !self.lacks_schema(node, cell.version.transaction()),
@@ -129,5 +153,28 @@ fn urgent_transactions_tear_nothing_and_lose_nothing_in_any_kind_of_run() {
     run_seeds_with(Simulation::urgent, Simulation::run_urgent);
     let count = SHOWN_EARLY.load(Ordering::Relaxed);
     println!("{count} cells were seen ahead of their backlogs");
+    assert!(count > 0 || seeds().len() == 1);
+}
+
+#[test]
+fn urgent_transactions_and_whole_lanes_pass_a_half_together() {
+    const KIND: Kind = (Simulation::halved, Simulation::run_halved);
+    let simulation = |seed, is_traced| Simulation::urgent_kind(KIND, seed, is_traced);
+    run_seeds_with(simulation, Simulation::run_urgent);
+}
+
+#[test]
+fn moves_that_go_ahead_tear_nothing() {
+    const KINDS: [Kind; 4] = [
+        (Simulation::moving, Simulation::run_moving),
+        (Simulation::regional, Simulation::run_regional),
+        (Simulation::racing, Simulation::run_racing),
+        (Simulation::overlapping, Simulation::run),
+    ];
+    let simulation =
+        |seed, is_traced| Simulation::urgent_kind(KINDS[seed as usize / 11 % 4], seed, is_traced);
+    run_seeds_with(simulation, Simulation::run_urgent);
+    let count = MOVED_EARLY.load(Ordering::Relaxed);
+    println!("{count} moves were seen ahead of their backlogs");
     assert!(count > 0 || seeds().len() == 1);
 }

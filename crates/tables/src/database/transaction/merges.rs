@@ -435,8 +435,8 @@ impl LockedRows {
     /// Has the transaction shown nowhere without these rows as it locked them.
     pub fn add_to_basis(&self, draft: &mut siding_store::WriteSet) -> Result<()> {
         if draft.may_go_ahead() {
-            for locked in self.rows.values() {
-                draft.depend_on(&Record(locked).document().map_err(from_store)?, |_| true);
+            for (id, locked) in &self.rows {
+                draft.depend_on_locked(*id, &Record(locked).document().map_err(from_store)?);
             }
         }
         Ok(())
@@ -525,7 +525,8 @@ impl LateWrites {
         cells: &[ColumnId],
     ) -> Result<bool> {
         if let Some(own) = latest.own_write(table, row)
-            && cells.iter().any(|cell| own.version.change(*cell).is_some())
+            && let version = own.version()?
+            && cells.iter().any(|cell| version.change(*cell).is_some())
         {
             return Ok(false);
         }

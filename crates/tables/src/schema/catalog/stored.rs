@@ -212,7 +212,7 @@ macro_rules! formats {
 
 formats! {
     0 Schema(Schema) { 32: name; }
-    1 Table(TableDefinition, merge, priority, replication, set_aside) { 32: name; 33: schema; 34: scope; 35: options; 36: materialized; 37: ignores_foreign_keys; 38: advice; }
+    1 Table(TableDefinition, merge, priority, replication, set_aside) { 32: name; 33: schema; 34: scope, scope_options; 35: options; 36: materialized; 37: ignores_foreign_keys; 38: advice; }
     2 Column(Column, merge) {
         32: name; 33: table; 34: number; 35: data_type; 36: collation; 37: not_null; 38: default; 39: identity;
         40: generated; 41: advice; 42: storage; 43: is_attachment;
@@ -232,6 +232,7 @@ formats! {
     12 Composite(Composite) { 32: name; 33: schema; 34: fields; }
     13 Extension(Extension) { 32: name; 33: schema; }
     14 Setting(Setting) { 32: name; 33: value; }
+    15 Collation(Collation) { 32: name; 33: schema; 34: rules; }
 }
 
 /// For a part of a table, even one that cannot be decoded: the table, and whether the part is a column.
