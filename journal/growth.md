@@ -1,0 +1,51 @@
+# What grows with a fleet
+
+**Problem.** Sync should cost what has changed. Several costs followed the number of members, of a tablet's scopes, of past reassignments or of tables instead.
+All figures are single runs on a busy machine. Only the chosen options were built, unless it says otherwise.
+
+## Reading every member
+
+"No roster is cached" ([membership.md](membership.md)) held for one node's rights. But six chores read every member after any change: the census, the slots, revocations, namesakes, who stands, and the list of depots.
+Two had pauses of their own to hide that. One `Directory` now reads all once, and then only the rows beyond the heads that it has seen. Keeping an old snapshot to compare with would have been
+simpler, but pins deleted data. A repair moves no head, so it makes the directory read all again.
+
+`siding-lab members`, with 30,402 members. The later binary was an incremental build, which is somewhat slower.
+
+| | before | after |
+| --- | --- | --- |
+| An invite: CPU of the head office, and of a regional depot | 0.76, 0.50 s | 0.16, 0.01 s |
+| Another's join: the head office's CPU | 0.70 s | 0.07 s |
+| A reassignment: the head office's, and a regional depot's | 1.79, 0.71 s | 0.71, 0.15 s |
+| A reconnection: bytes | 7.8 kB | 7.8 kB |
+| A tablet's start: CPU | 0.73 s | 0.90 s |
+| A join: bytes, and the tablet's CPU | 27.9 MB, 10.1 s | 21.9 MB, 10.7 s |
+
+The join's bytes fell only because a chunk now names each signer once.
+
+## Lists of scopes
+
+| option | |
+| --- | --- |
+| Code the gaps between ids | They are hashes, so 5,000 still take 33 kB, and a round named them nine times. |
+| Name a list once on each connection | A restart still pays for it. |
+| **A digest of a list that the peer can work out, and the difference** | Both read the same membership. A wrong guess costs a round trip and one list. |
+
+A batch's manifest is stored, so it must not rest on a connection's memory. On the way it says "all that you asked for but these", and the receiver spells that out before it stages anything.
+
+## Past reassignments
+
+Old writes rest on the scopes that a node has ever had, not on each change. So a change replaces its signer's last, and each scope that is new to the node has a statement that stays.
+
+- The first form had one column for each signer. A restored depot would then have replaced a demotion that it had forgotten with a change of a lower number, and so revived the promotion before it. Now there is one for each run.
+- The second let the tablet overwrite its own word that it had handed over. A thief could have taken that back, and so regained scopes whose rights had lapsed.
+- The third had a depot copy that word. It took 365 reassignments from 157 kB only to 51, because a tablet has new writers after each hand-over, and each word left a head. Now the word is a notice, and only the depot writes.
+
+## What would break first at 30,000 tablets
+
+1. **A join.** Every tablet holds every member, and each join costs every other tablet 2.3 kB. Enrolling the whole fleet sends each tablet at least the whole list.
+   The target of 1 MB needs tablets' records out of the global scope, in their own scopes and one that all depots hold. A tablet could then not check who wrote an unscoped row, or see a namesake or a revoked mate of another crew. That is a change of the trust model, and was not begun.
+2. **Heads in the global scope** (reasoned from the 140 bytes that one took above). Each run of a tablet that writes an unscoped table leaves one on every node for good: 4 MB a day if all 30,000 do so daily.
+3. **The full mesh** (reasoned from [monday.md](monday.md)). At 400 depots each has 399 connections, and each is first told 399 contacts.
+4. **Whatever still reads every member:** a start, `create_invite`, and `set_scopes` on the node that runs it, at 0.1 to 0.9 s each.
+
+Serial values did not break: beyond the 4,096 slots a depot and two tablets each borrowed and took 1,000 distinct values. But a depot without a slot has no bank, so its tablets' loans wait for the head office.
