@@ -20,6 +20,7 @@ mod verify;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use serde::{Deserialize, Serialize};
 
 pub use crew::{Crew, Lane};
 pub use digest::Digest;
@@ -40,7 +41,7 @@ pub const UNSCOPED: Region = 0;
 const NULL: &str = "\\N";
 
 /// Names one starting row.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct Place {
     /// A position in [`TABLES`].
     table: usize,

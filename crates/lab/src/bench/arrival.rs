@@ -142,6 +142,34 @@ pub(super) fn verify_digest(
     Ok(())
 }
 
+/// The same, but a node that has restarted is checked as it is now. Returns how many had.
+pub(super) fn verify_digest_through_restarts(
+    watchers: Vec<Watcher>,
+    dataset: &Dataset,
+    digest: &Digest,
+    unscoped: bool,
+) -> Result<u64> {
+    let restarts = parallel::map(watchers, parallel::connections(), |watcher| {
+        let (node, regions) = (watcher.node, watcher.regions.clone());
+        match verify_digest(vec![watcher], dataset, digest, unscoped) {
+            // A wrong answer is neither of these.
+            Err(error) if error.is::<postgres::Error>() || error.is::<std::io::Error>() => {
+                eprintln!("checking again, after this: {error:#}");
+            }
+            outcome => return outcome.map(|()| 0),
+        }
+        wait_until("the node is back", PATIENCE, || Ok(node.connect().is_ok()))?;
+        verify_digest(
+            vec![Watcher::new(node, regions, digest)?],
+            dataset,
+            digest,
+            unscoped,
+        )?;
+        Ok(1)
+    })?;
+    Ok(restarts.into_iter().sum())
+}
+
 /// Repeats a query that counts rows until it finds one.
 pub(super) fn wait_for_row(client: &mut Client, query: &str, interval: Duration) -> Result<()> {
     let (start, statement) = (Instant::now(), client.prepare(query)?);

@@ -3,6 +3,7 @@
 
 mod hotspots;
 mod latecomer;
+mod offline;
 mod outcome;
 mod stragglers;
 mod trouble;
@@ -16,13 +17,13 @@ use super::arrival::{self, Watcher};
 use super::hosts::{HostOptions, Hosts};
 use super::site::{self, CREWS, Plan, Share, Sharing, Tablet};
 use super::{Options, REGIONS, Report, WEEK, steady_writer};
-use crate::harrowgate::{Crew, Dataset, Digest, Lane, Logbook, Record, Region, UNSCOPED};
+use crate::harrowgate::{Crew, Dataset, Digest, Lane, Region, UNSCOPED};
 use crate::parallel;
 pub use hotspots::HotspotOptions;
 use hotspots::Hotspots;
 use outcome::Outcome;
 use stragglers::Pace;
-use trouble::{Arrival, Trouble};
+use trouble::Trouble;
 
 const SHIFT: u64 = WEEK / 7;
 
@@ -172,7 +173,7 @@ impl<'a> Run<'a> {
             self.options,
             self.plan,
             &self.stage_name(),
-            |share| self.work_offline(hosts, share),
+            |share| offline::work(hosts, self.plan, share, self.rows_each),
         )?;
         let hotspots = Hotspots::lay_out(self.options, &self.group.crews, &mut share.tablets)?;
         let mut victim = self.trouble.prepare(&mut share);
@@ -258,7 +259,14 @@ impl<'a> Run<'a> {
             watchers.push(watcher);
             nodes.push(node);
         }
-        arrival::verify_digest(watchers, dataset, &digest, !has_guests)?;
+        if self.group.hosts.small_disks {
+            let restarted =
+                arrival::verify_digest_through_restarts(watchers, dataset, &digest, !has_guests)?;
+            let restarted = hosts.gather([restarted])?.into_iter().sum();
+            report.count("nodes checked only after a restart", restarted);
+        } else {
+            arrival::verify_digest(watchers, dataset, &digest, !has_guests)?;
+        }
         let meanwhile: Digest = hosts
             .gather([dataset.digest(&meanwhile)])?
             .into_iter()
@@ -318,46 +326,6 @@ impl<'a> Run<'a> {
         }
         report.count("changed rows on each tablet", self.rows_each);
         report
-    }
-
-    /// The tablets of a region work at the same time.
-    fn work_offline(
-        &self,
-        hosts: &Hosts,
-        Share {
-            dataset, tablets, ..
-        }: &Share,
-    ) -> Result<(Digest, Vec<Arrival>)> {
-        let regions = parallel::map(
-            dataset.regions(),
-            parallel::connections().div_ceil(8),
-            |region| {
-                let crew = Vec::from_iter(tablets.iter().filter(|tablet| tablet.region == region));
-                let logbook = Logbook::default();
-                let records = parallel::map(&crew, crew.len(), |tablet| {
-                    let (node, turn) = (&tablet.node, tablet.number as u64);
-                    site::work_beside(Some(&logbook), dataset, node, turn, region, self.rows_each)
-                })?;
-                let (mut all, mut arrivals) = (Record::default(), Vec::new());
-                for (tablet, record) in crew.iter().zip(records) {
-                    arrivals.push(Arrival {
-                        tablet: tablet.number,
-                        region,
-                        depot: self.plan.depot_of(tablet.number),
-                        queries: record.arrival_queries(),
-                    });
-                    all.add(record);
-                }
-                all.add(logbook.into_record());
-                Ok((dataset.digest(&all), arrivals))
-            },
-        )?;
-        parallel::map(tablets, tablets.len(), |tablet| site::settle(&tablet.node))?;
-        let (digests, arrivals): (Vec<_>, Vec<_>) = hosts.gather(regions)?.into_iter().unzip();
-        Ok((
-            digests.into_iter().collect(),
-            arrivals.into_iter().flatten().collect(),
-        ))
     }
 
     /// Heals the tablets' links, and makes trouble meanwhile. Returns the outcomes on all hosts, and when the

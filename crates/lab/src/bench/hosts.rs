@@ -2,7 +2,7 @@
 //!
 //! The same command is started on each, with the same list of hosts and its own position in that list. Each works out
 //! which nodes are its own, and starts, writes to and checks only those. At the same points of the scenario they all
-//! call [`Hosts::gather`], to keep in step and to pool addresses, invites and figures. Nothing else passes between them.
+//! call [`Hosts::gather`], to keep in step and to pool addresses, invites, records and figures. Nothing else passes between them.
 //! None of it is encrypted, so the hosts belong on a private network.
 
 use std::io::{Read, Write};
@@ -28,6 +28,9 @@ pub struct HostOptions {
     /// The TCP port on the first host at which they all meet.
     #[arg(long, value_name = "PORT", default_value_t = 9900)]
     pub meeting_port: u16,
+    /// A node whose disk runs short restarts, and loses the snapshot that stopped its clock. Check a group's node as it is after that, rather than fail.
+    #[arg(long)]
+    pub small_disks: bool,
 }
 
 pub(super) struct Hosts {
@@ -52,6 +55,7 @@ impl Hosts {
             hosts,
             host: own,
             meeting_port,
+            ..
         }: &HostOptions,
     ) -> Result<Self> {
         ensure!(
@@ -136,6 +140,28 @@ impl Hosts {
             .iter()
             .try_for_each(|stream| send(stream, &all))?;
         Ok(all)
+    }
+
+    /// Waits for every host to get this far, and gives each the items that are addressed to it, in the order of their senders.
+    pub(super) fn deliver<T: Serialize + DeserializeOwned>(
+        &self,
+        own: Vec<(usize, T)>,
+    ) -> Result<Vec<T>> {
+        if !self.is_first() {
+            send(&self.streams[0], &own)?;
+            return receive(&self.streams[0]);
+        }
+        let (mut all, mut addressed) = (own, Vec::from_iter((0..self.count).map(|_| Vec::new())));
+        for stream in &self.streams {
+            all.extend(receive::<Vec<(usize, T)>>(stream)?);
+        }
+        for (host, item) in all {
+            addressed[host].push(item);
+        }
+        for (stream, items) in self.streams.iter().zip(&addressed[1..]) {
+            send(stream, items)?;
+        }
+        Ok(addressed.swap_remove(0))
     }
 
     /// Waits for every host to get this far.

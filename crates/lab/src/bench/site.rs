@@ -98,26 +98,44 @@ impl Plan {
         }
     }
 
-    /// The numbers of the depots and of the tablets that are on this host. The first host has the first depot. The last
-    /// hosts have one of the other depots each, if that leaves any host for tablets; the rest have whole regions.
-    fn own(self, hosts: &Hosts, dataset: &Dataset) -> (Vec<usize>, Vec<usize>) {
+    /// The first host has the first depot. The last hosts have one of the other depots each, if that leaves any host for tablets.
+    fn hosts_for_tablets(self, hosts: &Hosts) -> usize {
         let is_spread = hosts.count > self.depots;
-        let for_tablets = hosts.count - if is_spread { self.depots } else { 1 };
+        hosts.count - if is_spread { self.depots } else { 1 }
+    }
+
+    /// The number, region and host of each tablet. Hosts have whole regions, unless there are more hosts than regions.
+    pub(super) fn placed_tablets(
+        self,
+        hosts: &Hosts,
+        dataset: &Dataset,
+    ) -> Vec<(usize, Region, usize)> {
+        let mut tablets = Vec::from_iter((0..self.tablets).map(|it| (it, region_of(dataset, it))));
+        tablets.retain(|(_, region)| *region <= self.regions);
+        let (count, mut placed) = (self.hosts_for_tablets(hosts), Vec::new());
+        for &(number, region) in &tablets {
+            let host = if count > self.regions as usize {
+                let earlier = tablets.iter().filter(|it| (it.1, it.0) < (region, number));
+                Some(earlier.count() / tablets.len().div_ceil(count))
+            } else {
+                (region as usize - 1).checked_rem(count)
+            };
+            placed.push((number, region, host.map_or(0, |it| it + 1)));
+        }
+        placed
+    }
+
+    /// The numbers of the depots and of the tablets that are on this host.
+    fn own(self, hosts: &Hosts, dataset: &Dataset) -> (Vec<usize>, Vec<usize>) {
         let depot_host = |depot| {
-            if is_spread && depot > 0 {
-                for_tablets + depot
+            if hosts.count > self.depots && depot > 0 {
+                self.hosts_for_tablets(hosts) + depot
             } else {
                 0
             }
         };
-        let tablet_host = |tablet| {
-            (region_of(dataset, tablet) as usize - 1)
-                .checked_rem(for_tablets)
-                .map(|it| it + 1)
-        };
-        let tablets = (0..self.tablets)
-            .filter(|&tablet| region_of(dataset, tablet) <= self.regions)
-            .filter(|&tablet| tablet_host(tablet).unwrap_or(0) == hosts.own);
+        let tablets = self.placed_tablets(hosts, dataset).into_iter();
+        let tablets = tablets.filter_map(|(number, _, host)| (host == hosts.own).then_some(number));
         let latecomer = (self.has_latecomer && hosts.is_first()).then_some(LATECOMER);
         (
             (0..self.depots)

@@ -2,10 +2,12 @@
 
 use std::collections::BTreeMap;
 
+use serde::{Deserialize, Serialize};
+
 use super::{Dataset, Place, Region, UNSCOPED, line};
 
 /// What has become of a starting row.
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) enum Edit {
     /// The written cells, by their position in the table's columns.
     Updated(BTreeMap<usize, String>),
@@ -13,7 +15,7 @@ pub(super) enum Edit {
 }
 
 /// Every committed change to a [`Dataset`].
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Record {
     pub(super) edits: BTreeMap<Place, Edit>,
     /// New rows as COPY prints them, by table and region. Crews do not change them again.

@@ -211,6 +211,7 @@ fn on_two_hosts(scenario: impl Fn(HostOptions) -> anyhow::Result<Report> + Sync)
             hosts: hosts.clone(),
             host,
             meeting_port,
+            small_disks: false,
         })
         .unwrap()
     };
