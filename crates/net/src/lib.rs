@@ -17,6 +17,7 @@
 
 mod blobs;
 mod config;
+mod decoders;
 mod error;
 mod fleet;
 pub mod greeting;

@@ -133,9 +133,11 @@ impl Network {
         let _inside = runtimes.sessions.enter();
         let identity = node.identity.clone();
         if let Some(socket) = socket {
-            let _for_endpoint = runtimes.packets.enter();
+            let for_endpoints = runtimes.packets.enter();
             let tcp = listen_by_tcp(socket.local_addr()?, &identity, most_tcp_callers);
             let udp = Listener::with_router(socket, &identity, node.listening.clone())?;
+            // Callers' sessions run where this task does, and must not hold up the packets.
+            drop(for_endpoints);
             node.spawn_vital(calls::keep_listening(node.clone(), udp, tcp));
         }
         let tcp = Arc::new(TcpDialler::new(

@@ -16,6 +16,7 @@ use siding_transport::{Identity, Line, Router, Transport};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore, watch};
 
+use crate::decoders::Decoders;
 use crate::error::Trouble;
 use crate::fleet::authority::Authority;
 use crate::fleet::catching_up::CatchUp;
@@ -118,7 +119,7 @@ pub(crate) struct Node {
     pub progress: Signal,
     /// Turns at encoding and at decoding rows, so that a crowd of tablets does not become a crowd of threads.
     pub encoders: Semaphore,
-    pub decoders: Semaphore,
+    pub decoders: Arc<Decoders>,
     /// Turns at judging callers' hellos.
     pub admissions: Arc<Semaphore>,
     /// Why this node can never join, once that is known.
@@ -183,6 +184,8 @@ impl Node {
             Instant::now(),
         )?;
 
+        let rushed = replica.clone();
+        let decoders = Decoders::new(store.options().threads, move |it| rushed.set_rush(it));
         let clerk = Coordinator::new(replica.clone());
         // A directory that cannot record what it is counts as a new one.
         clerk.set_directory(Lineage::of(&store).map_or_else(|_| rand::random(), |it| it.id));
@@ -213,7 +216,7 @@ impl Node {
             wakers,
             progress: Signal::default(),
             encoders: Semaphore::new(store.options().threads),
-            decoders: Semaphore::new(store.options().threads),
+            decoders,
             admissions: Arc::new(Semaphore::new(ADMISSIONS_MAX)),
             failed_join: watch::Sender::new(None),
             breakdown: watch::Sender::new(None),

@@ -3,4 +3,5 @@
 pub(crate) mod doubts;
 pub(crate) mod merge;
 pub(crate) mod readiness;
+pub(crate) mod rush;
 pub(crate) mod scheduler;

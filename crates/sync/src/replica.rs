@@ -19,6 +19,7 @@ use siding_store::{Dependency, Doubt, NodeId, ScopeId, ScopeSet, Store};
 
 use crate::apply::merge::find_refusal;
 use crate::apply::readiness::Judge;
+use crate::apply::rush::Arrivals;
 use crate::apply::scheduler::{ApplyTurn, Scheduler};
 use crate::authority::Authority;
 use crate::blobs::{Exchange, Failure};
@@ -76,6 +77,7 @@ pub struct Replica {
     pub(crate) wake: Arc<dyn Fn() + Send + Sync>,
     config: Config,
     is_alone: AtomicBool,
+    is_rush: AtomicBool,
 }
 
 /// What is being applied, and what waits to be. Its lock is held while the transfers are judged.
@@ -152,6 +154,7 @@ impl Replica {
             repairs: AtomicU64::new(0),
             rows_encoded: AtomicU64::new(0),
             is_alone: AtomicBool::new(false),
+            is_rush: AtomicBool::new(false),
             store,
             authority,
             wake,
@@ -197,6 +200,16 @@ impl Replica {
         if self.is_alone.swap(is_alone, Ordering::Relaxed) != is_alone {
             (self.wake)();
         }
+    }
+
+    /// Says whether large frames are arriving faster than they can be decoded. While they are, a scope's large batches wait for
+    /// the others that are on their way.
+    pub fn set_rush(&self, is_rush: bool) {
+        if self.is_rush.swap(is_rush, Ordering::Relaxed) && !is_rush {
+            self.inbox.lock().mark_changed();
+            (self.wake)();
+        }
+        tracing::debug!(is_rush, "the queue for decoding has changed");
     }
 
     /// With `true`, tablets that have begun to follow this node are sent the store as it is now and nothing later, until the next call.
@@ -317,6 +330,8 @@ impl Replica {
         let small_rows = self.store.options().small_rows as u64;
         let scheduler = &mut schedule.scheduler;
         let limits = (small_rows, authority.role(&self.store.node()).is_depot());
+        let arrivals = Arrivals::new(&view.transfers, self.is_rush.load(Ordering::Relaxed), now);
+        let ready = (ready, &arrivals);
         let Some((group, turn)) = scheduler.choose(&judge, ready, &self.config, limits)? else {
             return Ok(None);
         };

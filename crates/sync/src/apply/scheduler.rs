@@ -3,11 +3,9 @@
 //! A small group joins a group commit, so it runs beside a large one. Only one of each kind runs at
 //! a time, and the transfers that arrive meanwhile go together as the next.
 //!
-//! When a shift's tablets return together, each is owed the others' work, and can be sent only what
-//! the depot has applied. One huge group would leave every link idle until it ended. So a backlog
-//! goes in portions, and the scopes take turns, so that all links have something to carry while the
-//! rest is merged. A scope's turn takes all of its transfers that fit, since a crew's tablets write
-//! many of the same rows, and each merge leaves files that the next has to look through.
+//! When a shift's tablets return together, one huge group would show nothing until it ended. So a backlog goes in portions,
+//! and the scopes take turns. A scope's turn takes all of its transfers that fit, since a crew's tablets write many of the same
+//! rows, and each merge leaves files that the next has to look through. `apply/rush.rs` has them wait for that.
 //!
 //! A node has no cut inside a merge, so it can pass on no smaller step than it has merged. While only
 //! one peer's steps wait, a depot therefore takes only a chunk's worth of a scope at a time.
@@ -17,6 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use siding_store::ScopeId;
 
 use crate::apply::readiness::{Group, Judge};
+use crate::apply::rush::{Arrivals, main_scope};
 use crate::config::Config;
 use crate::error::Result;
 use crate::staging::transfer::Transfer;
@@ -64,7 +63,7 @@ impl Scheduler {
     pub(crate) fn choose<'a>(
         &mut self,
         judge: &Judge<'a>,
-        ready: Group<'a>,
+        (ready, arrivals): (Group<'a>, &Arrivals),
         config: &Config,
         (small_rows, is_depot): (u64, bool),
     ) -> Result<Option<(Group<'a>, ApplyTurn)>> {
@@ -73,6 +72,7 @@ impl Scheduler {
         }
         let mut waiting = ready.transfers;
         waiting.retain(|transfer| !transfer.is_applying() && !transfer.is_lent);
+        arrivals.put_off(&mut waiting);
 
         // A stream that small turns cannot keep up with would fill its sender's window, and wait
         // for seconds.
@@ -104,7 +104,7 @@ impl Scheduler {
             self.served.clear();
             without_later_steps(&waiting, config.chunk_positions)
         } else {
-            self.portion(&waiting, config.portion_rows())
+            self.portion(&waiting, arrivals, config.portion_rows())
         };
         let mut group = judge.largest_group(portion)?;
         // Transfers that depend on each other go together, however large they are.
@@ -115,7 +115,12 @@ impl Scheduler {
     }
 
     /// About `rows` rows' worth of `transfers`, and all small ones, in the order of arrival.
-    fn portion<'a>(&mut self, transfers: &[&'a Transfer], rows: u64) -> Vec<&'a Transfer> {
+    fn portion<'a>(
+        &mut self,
+        transfers: &[&'a Transfer],
+        arrivals: &Arrivals,
+        rows: u64,
+    ) -> Vec<&'a Transfer> {
         let (mut portion, mut large) = (Vec::new(), Vec::new());
         for &transfer in transfers {
             if transfer.is_large {
@@ -127,7 +132,8 @@ impl Scheduler {
         let mut taken = 0u64;
         while taken < rows {
             let scopes = large.iter().map(|(scope, _)| *scope);
-            let Some(next) = scopes.min_by_key(|scope| self.served.get(scope)) else {
+            let Some(next) = scopes.min_by_key(|it| (self.served.get(it), arrivals.has(*it)))
+            else {
                 break;
             };
             while taken < rows * PORTIONS_FOR_ONE_SCOPE
@@ -179,9 +185,4 @@ fn without_later_steps<'a>(transfers: &[&'a Transfer], rows: u64) -> Vec<&'a Tra
         kept.push(transfer);
     }
     kept
-}
-
-fn main_scope(transfer: &Transfer) -> ScopeId {
-    let longest = transfer.manifest.spans.iter().max_by_key(|span| span.len());
-    longest.map_or(ScopeId::GLOBAL, |span| span.lane.0)
 }

@@ -19,6 +19,7 @@ use crate::staging::retained::{Retained, Serial};
 /// The relays that are for one peer, and are in no snapshot that it has been sent.
 #[derive(Default)]
 pub(crate) struct RelayQueue {
+    /// The largest first, since the peer merges the last one while its link is idle.
     waiting: Vec<Arc<Relay>>,
     /// The number of the last that was considered.
     seen: u64,
@@ -33,7 +34,8 @@ impl RelayQueue {
         for relay in relays.after(self.seen) {
             self.seen = relay.number;
             if relay.author() != peer && is_within(&relay.scopes, scopes) {
-                self.waiting.push(relay.clone());
+                let place = self.waiting.partition_point(|it| it.items >= relay.items);
+                self.waiting.insert(place, relay.clone());
             }
         }
     }

@@ -20,6 +20,7 @@ mod regional_depots;
 mod relays;
 mod resuming;
 mod returning;
+mod rush;
 mod settling;
 mod silence;
 mod simulation;

@@ -1,0 +1,86 @@
+//! What a node does first when backlogs arrive faster than it can decode them.
+//!
+//! A batch can be passed on once it is decoded, which takes a quarter of the work of merging it. And a crew's weeks cost least in
+//! one merge, since they write the same rows and packs. So in a *rush* decoding goes first, and a scope is merged when all of it is here:
+//!
+//! ```text
+//! decoding   | lead-ins | each scope's first tablet | its second | ... |
+//! merging      | a few |                                               | scope 1 | scope 2 | ...
+//! mates' links  | lead-ins    | the first tablet's week      | the second's      | the third's     | ...
+//! ```
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use siding_store::ScopeId;
+
+use crate::config::Config;
+use crate::staging::transfer::{Transfer, Transfers};
+
+/// However long a rush lasts, a batch waits for the rest of its scope only until so long after it began.
+const PATIENCE: Duration = Duration::from_secs(20);
+/// About what a good link takes to pass one row on.
+const ROW_TIME: Duration = Duration::from_micros(20);
+
+/// The scopes that more is coming for.
+pub(crate) struct Arrivals {
+    scopes: BTreeSet<ScopeId>,
+    is_rush: bool,
+    now: Instant,
+}
+
+impl Arrivals {
+    pub(crate) fn new(transfers: &Transfers, is_rush: bool, now: Instant) -> Self {
+        let arriving = transfers.iter().filter(|it| is_arriving(it));
+        Self {
+            scopes: arriving.map(main_scope).collect(),
+            is_rush,
+            now,
+        }
+    }
+
+    pub(crate) fn has(&self, scope: ScopeId) -> bool {
+        self.scopes.contains(&scope)
+    }
+
+    /// Leaves out of `ready` what is to wait for the rest of its scope.
+    pub(crate) fn put_off(&self, ready: &mut Vec<&Transfer>) {
+        if !self.is_rush {
+            return;
+        }
+        let mut scopes = self.scopes.clone();
+        for transfer in ready.iter() {
+            if self.now > transfer.timing.began + PATIENCE {
+                scopes.remove(&main_scope(transfer));
+            }
+        }
+        ready.retain(|it| !it.is_large || !scopes.contains(&main_scope(it)));
+    }
+}
+
+/// By when the next frame of `transfer` should be decoded: once the mates' links have had time for the earlier batches of its scope.
+pub(crate) fn decoding_due(transfer: &Transfer, all: &Transfers, config: &Config) -> Instant {
+    // The sender sizes its later steps by the receipts of the first, small ones.
+    if transfer.positions <= config.chunk_positions {
+        return transfer.timing.began;
+    }
+    let (scope, mut rows_ahead) = (main_scope(transfer), 0u64);
+    for other in all.iter().filter(|it| it.id < transfer.id) {
+        if is_arriving(other) && !other.manifest.is_promise() && main_scope(other) == scope {
+            rows_ahead = rows_ahead.saturating_add(other.positions);
+        }
+    }
+    let rows = rows_ahead.saturating_add(config.longest_chunk_positions());
+    let time = ROW_TIME * u32::try_from(rows).unwrap_or(u32::MAX);
+    transfer.timing.began + time.min(PATIENCE)
+}
+
+fn is_arriving(transfer: &Transfer) -> bool {
+    transfer.is_large && transfer.is_receiving() && !transfer.timing.is_silent
+}
+
+/// The scope of its longest span.
+pub(crate) fn main_scope(transfer: &Transfer) -> ScopeId {
+    let longest = transfer.manifest.spans.iter().max_by_key(|span| span.len());
+    longest.map_or(ScopeId::GLOBAL, |span| span.lane.0)
+}
