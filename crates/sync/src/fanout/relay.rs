@@ -37,7 +37,7 @@ use crate::staging::view::InboxView;
 
 /// The bounds on what is kept: so many files, and this fraction of the disk's free room.
 const RELAYS_MAX: usize = 16_384;
-const FREE_BYTES_FOR_EACH_KEPT: u64 = 64;
+const FREE_BYTES_FOR_EACH_KEPT: u64 = 16;
 /// A tablet's own work has few lanes, and each relay keeps their names in memory.
 const LANES_MAX: usize = 512;
 const ROOM_LOOK_INTERVAL: Duration = Duration::from_secs(1);

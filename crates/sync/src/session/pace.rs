@@ -6,7 +6,7 @@
 //!
 //! ```text
 //! a slow link     |--|--|---|---|---|---|---|---|---|---|---|--|    3 s each, so that every window of signal shows something
-//! a good link     ||||||--|-----------------------------|-----|     up to 8 s, between a lead-in and a tail of an eighth each
+//! a good link     ||||||--|-----------------------------|-----|     up to 16 s, between a lead-in and a tail of an eighth each
 //! a fast link     ||||||----|----|----|----|----|----|----|---|     a chunk each, since bytes cost nothing here
 //! ```
 //!
@@ -19,8 +19,8 @@ use std::time::{Duration, Instant};
 
 use crate::config::Config;
 
-/// The seconds that a step takes. It is one for each eighth of a chunk that the link carries in a second.
-const STEP_SECONDS: RangeInclusive<f64> = 3.0..=8.0;
+/// The seconds that a step takes. It rises steeply with the rate, since a good link's is first taken for half of what it is.
+const STEP_SECONDS: RangeInclusive<f64> = 3.0..=16.0;
 /// A link is fast if it carries this many chunks a second. A busy processor can hide that, so a short round trip counts too.
 const FAST_CHUNKS: f64 = 4.0;
 const FAST_ROUND_TRIP: Duration = Duration::from_millis(50);
@@ -84,7 +84,8 @@ impl Pace {
             true => measured.max(by_transport),
             false => measured,
         };
-        let seconds = (8.0 * rate / chunk as f64).clamp(*STEP_SECONDS.start(), *STEP_SECONDS.end());
+        let chunks = rate / chunk as f64;
+        let seconds = (32.0 * chunks * chunks).clamp(*STEP_SECONDS.start(), *STEP_SECONDS.end());
         let mut size = least.max((rate * seconds) as u64);
         if rate >= FAST_CHUNKS * chunk as f64 || self.round_trip < FAST_ROUND_TRIP {
             size = size.min(chunk).max(unapplied / UNAPPLIED_STEPS);
