@@ -276,7 +276,7 @@ def foreign_key_needs_its_parents_wherever_its_children_are(f):
                   (mode % ("pay", "down"), "42830"), ("CREATE TABLE shifts (staff int REFERENCES staff)", "42830"),
                   ("ALTER TABLE defects ADD finder int REFERENCES staff", "42830"),
                   ("ALTER TABLE defects ADD FOREIGN KEY (id) REFERENCES staff NOT VALID", "42830"),
-                  (mode % ("pay", "up"), "22023"), (mode % ("pay", "local"), "0A000"), (mode % ("pg_class", "both"), "22023"),
+                  (mode % ("pay", "up"), "22023"), (mode % ("pay", "local"), "42830"), (mode % ("pg_class", "both"), "22023"),
                   ("CREATE TEMP TABLE t (); " + mode % ("t", "both"), "22023"), ("BEGIN; " + mode % ("defects", "down") + "; ROLLBACK", None))
     f.sync()
     expect_states(f, tablet, (mode % ("staff", "both"), "42501"), ("DELETE FROM defects", None))
