@@ -15,7 +15,7 @@ use std::time::SystemTime;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use siding_members::{Credential, Expulsion, Refusal, Witness};
+use siding_members::{Credential, Expulsion, Refusal, Relinquishment, Witness};
 use siding_store::{NodeId, ScopeId, Seq, Signature, WriterId};
 use siding_sync::Progress;
 use siding_transport::HopId;
@@ -91,6 +91,7 @@ pub enum Rejection {
 /// What may follow the hellos.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Notice {
+    /// Of the hubs and the contacts it has only those that have come or gone since the last.
     Neighbours(Neighbours),
     /// The sender's last frame: it will not talk to the receiver.
     Rejection(Rejection),
@@ -112,6 +113,8 @@ pub enum Notice {
     /// What [`Hello::expulsions`] is now.
     Expulsions(Vec<Expulsion>),
     Tunnel(TunnelNotice),
+    /// For a depot to write down. It stands until the next.
+    Relinquishment(Option<Relinquishment>),
 }
 
 /// About one hop of a tunnel. Whoever opens it chooses its id.
@@ -144,7 +147,7 @@ pub enum Closure {
 /// The other depots that the sender is connected to, by their [short ids](short_id).
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Neighbours {
-    /// Those that it syncs well with, and that have every scope which it shares with the receiver.
+    /// The best few ways round: those that it syncs well with, and that have every scope which it shares with the receiver.
     pub hubs: BTreeSet<u64>,
     /// All that answer it. Only depots tell each other this.
     pub contacts: BTreeSet<u64>,

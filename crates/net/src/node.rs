@@ -16,6 +16,7 @@ use siding_transport::{Identity, Line, Router, Transport};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore, watch};
 
+use crate::decoders::Decoders;
 use crate::error::Trouble;
 use crate::fleet::authority::Authority;
 use crate::fleet::catching_up::CatchUp;
@@ -28,6 +29,7 @@ use crate::greeting::Rejection;
 use crate::peer::backlogs::Backlogs;
 use crate::peer::connection::Connection;
 use crate::peer::holders::Search;
+use crate::peer::partners::Candidate;
 use crate::peer::schedule::Schedule;
 use crate::peer::table::Peers;
 use crate::peer::tunnels::Tunnels;
@@ -65,6 +67,8 @@ pub(crate) struct Wakers {
     pub contacts: watch::Sender<()>,
     /// A review has ended.
     pub reviewed: watch::Sender<()>,
+    /// What the last review found that the depots should be told.
+    pub relinquishment: watch::Sender<Option<siding_members::Relinquishment>>,
     /// There may be sightings to tell other depots of.
     pub gossip: watch::Sender<()>,
     /// While it is false, commits wake only the collectors, and so cost a lone node next to nothing.
@@ -89,7 +93,7 @@ impl Wakers {
 pub(crate) struct Node {
     pub id: NodeId,
     pub store: Arc<Store>,
-    pub membership: Membership,
+    pub membership: Arc<Membership>,
     pub authority: Arc<Authority>,
     pub replica: Arc<Replica>,
     /// Never held while waiting for `catch_up`.
@@ -104,6 +108,8 @@ pub(crate) struct Node {
     pub identity: Identity,
     pub tunnels: Tunnels,
     pub search: Search,
+    /// What the last choice of partners went by.
+    pub candidates: Mutex<Vec<Candidate>>,
     pub pool: Arc<Pool>,
     /// Held while a connection takes its turn to upload.
     pub upload_turns: Mutex<()>,
@@ -118,7 +124,7 @@ pub(crate) struct Node {
     pub progress: Signal,
     /// Turns at encoding and at decoding rows, so that a crowd of tablets does not become a crowd of threads.
     pub encoders: Semaphore,
-    pub decoders: Semaphore,
+    pub decoders: Arc<Decoders>,
     /// Turns at judging callers' hellos.
     pub admissions: Arc<Semaphore>,
     /// Why this node can never join, once that is known.
@@ -135,7 +141,7 @@ pub(crate) struct Node {
 impl Node {
     /// Tunnels' packets are handled on `packets`.
     pub fn open(store: Arc<Store>, config: Config, packets: Handle) -> Result<Self> {
-        let membership = Membership::new(store.clone());
+        let membership = Arc::new(Membership::new(store.clone()));
         enrol(&membership, &store, &config)?;
         match Lineage::renew(&store) {
             // If this is a copy, no slot or serial value is handed out until that can be recorded.
@@ -163,7 +169,7 @@ impl Node {
                 for_store.collection.notify_one();
             }
         });
-        let authority = Arc::new(Authority::load(store.clone())?);
+        let authority = Arc::new(Authority::load(store.clone(), membership.clone())?);
         let sync_config = siding_sync::Config {
             staging_bytes_per_peer: config.staging_bytes_per_peer,
             daily_bytes_per_scope: config.daily_bytes_per_scope,
@@ -183,6 +189,8 @@ impl Node {
             Instant::now(),
         )?;
 
+        let rushed = replica.clone();
+        let decoders = Decoders::new(store.options().threads, move |it| rushed.set_rush(it));
         let clerk = Coordinator::new(replica.clone());
         // A directory that cannot record what it is counts as a new one.
         clerk.set_directory(Lineage::of(&store).map_or_else(|_| rand::random(), |it| it.id));
@@ -203,6 +211,7 @@ impl Node {
             identity: Identity::new(&store.key().to_pkcs8(), &store.fleet().0)?,
             tunnels: Tunnels::new(packets, config.daily_bytes_per_scope),
             search: Search::default(),
+            candidates: Mutex::default(),
             pool: Pool::new(PIECE_BYTES),
             upload_turns: Mutex::default(),
             catch_up,
@@ -213,7 +222,7 @@ impl Node {
             wakers,
             progress: Signal::default(),
             encoders: Semaphore::new(store.options().threads),
-            decoders: Semaphore::new(store.options().threads),
+            decoders,
             admissions: Arc::new(Semaphore::new(ADMISSIONS_MAX)),
             failed_join: watch::Sender::new(None),
             breakdown: watch::Sender::new(None),
