@@ -14,7 +14,7 @@ use std::collections::VecDeque;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use siding_fleet::{Fleet, Usage};
@@ -126,10 +126,9 @@ fn merge_all(
     replay: &ReplayOptions,
     report: &mut Report,
 ) -> Result<()> {
-    let cpu = || Ok(Usage::of(std::process::id())?.cpu);
     let database = Database::new(Arc::clone(store))?;
     database.settle()?;
-    let at_start = site::cpu_when_quiet(cpu)?;
+    let at_start = cpu_when_compacted(store)?;
     let written_at_start = bytes_written()?;
     report.megabytes("disk beforehand", bytes_in(data)?);
 
@@ -158,11 +157,11 @@ fn merge_all(
     let after_merging = cpu()?;
     HistoryKeeper::default().tidy(store)?;
     // A node, too, looks for conflicts only once compaction is done.
-    let after_compacting = site::cpu_when_quiet(cpu)?;
+    let after_compacting = cpu_when_compacted(store)?;
     database.settle()?;
-    let after_checking = site::cpu_when_quiet(cpu)?;
+    let after_checking = cpu_when_compacted(store)?;
     while store.pack_rows()? != Packed::Nothing {}
-    let at_end = site::cpu_when_quiet(cpu)?;
+    let at_end = cpu_when_compacted(store)?;
 
     report.count("uploads", uploads.len() as u64);
     report.count("items", items as u64);
@@ -189,6 +188,22 @@ fn merge_all(
     report.add("written for each item", written / items as f64, "bytes");
     report.seconds("time", time);
     Ok(())
+}
+
+fn cpu() -> Result<Duration> {
+    Ok(Usage::of(std::process::id())?.cpu)
+}
+
+/// Compaction is all that a store does by itself.
+fn cpu_when_compacted(store: &Store) -> Result<Duration> {
+    const SAMPLE: Duration = Duration::from_millis(300);
+    loop {
+        let before = cpu()?;
+        std::thread::sleep(SAMPLE);
+        if !store.is_compaction_behind() && cpu()? - before < SAMPLE / 10 {
+            return cpu();
+        }
+    }
 }
 
 /// All that this process has written to files so far, scratch files included.
