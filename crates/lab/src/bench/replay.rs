@@ -128,6 +128,7 @@ fn merge_all(
 ) -> Result<()> {
     let database = Database::new(Arc::clone(store))?;
     database.settle()?;
+    HistoryKeeper::default().tidy(store)?;
     let at_start = cpu_when_compacted(store)?;
     let written_at_start = bytes_written()?;
     report.megabytes("disk beforehand", bytes_in(data)?);
