@@ -238,6 +238,11 @@ impl Dot {
     };
     /// Marks a cell that has no place yet. It sorts first, so it yields to the same write where that has one.
     pub const PENDING: Self = Self::MIN;
+    /// That of every cell in [`ScopeId::LOCAL`](crate::ScopeId::LOCAL), which has no sync order.
+    pub const LOCAL: Self = Self {
+        writer: WriterId::MIN,
+        position: 1,
+    };
 
     #[inline]
     pub fn new(writer: WriterId, position: Seq) -> Self {

@@ -4,6 +4,7 @@
 //! commit at once and by themselves, since they must reach the fleet whatever the session does next.
 
 mod attachments;
+mod duplicates;
 mod history;
 mod labels;
 mod lost_updates;
@@ -34,6 +35,7 @@ const MOST_INVITES: i64 = siding_members::SLOTS as i64;
 const ALL_SCOPES: &str = "[0:0]={everything}";
 
 pub fn declare(library: &mut Library) {
+    duplicates::declare(library);
     history::declare(library);
     lost_updates::declare(library);
     priority::declare(library);
@@ -385,7 +387,7 @@ fn set_scope_column(call: &Call) -> Result<Value> {
 fn unset_scope(call: &Call) -> Result<Value> {
     set_scope(call, false, |table| match table.scope {
         ScopeRule::Column(_) | ScopeRule::Parent(_) => Ok(ScopeRule::Global),
-        ScopeRule::Global | ScopeRule::Depots => Ok(table.scope),
+        ScopeRule::Global | ScopeRule::Depots | ScopeRule::Local => Ok(table.scope),
     })
 }
 
@@ -411,13 +413,10 @@ fn set_scope_parent(call: &Call) -> Result<Value> {
 
 fn set_replication(call: &Call) -> Result<Value> {
     let (runner, oid, name) = (administrator(call)?, call.oid(0), call.text(1));
-    if name == "local" {
-        return Err(Error::unsupported("the mode 'local'"));
-    }
     let Some(mode) = Mode::named(name) else {
         bail!(
             INVALID_PARAMETER_VALUE,
-            "there is no mode \"{name}\"; give 'both', 'down' or 'depots'"
+            "there is no mode \"{name}\"; give 'both', 'down', 'depots' or 'local'"
         );
     };
     let catalog = runner.catalog();

@@ -362,6 +362,7 @@ impl Work {
         let review = start.elapsed();
         heirs::forget_own_keys(&self.store, own_keys)?;
         self.tidier.step(&self.store, &self.interrupt)?;
+        self.store.collect_local_rows().map_err(from_store)?;
         Ok(review)
     }
 

@@ -39,7 +39,8 @@ impl Snapshot {
         };
         // A row that has been given a new id has its old writes, and a later location.
         let cells = table.layout.cells.iter();
-        let cells = cells.filter_map(|(column, _)| document.cell(*column));
+        let cells = cells.flat_map(|(_, position)| table.columns[*position].value_cells());
+        let cells = cells.filter_map(|column| document.cell(column));
         let latest = cells
             .filter(|cell| cell.version.time != FILLED_AT)
             .max_by_key(|cell| cell.version)
@@ -76,8 +77,10 @@ impl LastWrite<'_> {
     pub fn author(&self) -> Result<Option<String>> {
         let snapshot = self.snapshot;
         let node = match &self.stored {
-            Some((row, cell)) => snapshot.stored.written_by(row, cell).map_err(from_store)?,
-            None => (snapshot.reader.database.as_ref()).map(|it| it.store().node()),
+            Some((row, cell)) if !row.is_local() => {
+                snapshot.stored.written_by(row, cell).map_err(from_store)?
+            }
+            _ => (snapshot.reader.database.as_ref()).map(|it| it.store().node()),
         };
         node.map(|node| snapshot.name_of(node)).transpose()
     }

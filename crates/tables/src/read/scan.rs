@@ -10,6 +10,7 @@ use siding_store::{Direction, Portion, Reader, RowId, TableId};
 use siding_values::{Error, Result, Value, error};
 
 use super::doubts;
+use super::set_aside::Duplicates;
 use super::snapshot::Snapshot;
 use super::writes::{TableWrites, Tick, Write};
 use crate::derive::refreshes::Refresh;
@@ -33,6 +34,8 @@ pub struct Scan {
     shown: Shown,
     /// For a query, the wanted columns that are [raced](Table::raced_columns).
     raced: Vec<usize>,
+    /// For a query, if the table sets duplicates aside.
+    duplicates: Option<Box<Duplicates>>,
     /// Made when the first row is needed, which it may never be.
     rows: Option<Reader>,
     /// The last index that was used.
@@ -48,6 +51,8 @@ enum Shown {
     /// Those of a materialized view's latest refresh, which has yet to be looked up.
     LatestRefresh,
     Only(Refresh),
+    /// Those that the table [admits](Table::admits) and has not set aside.
+    Sifted,
     /// The stored rows belong to a newer schema than the table does, so reading fails.
     Unfit,
     /// Some may lack their part of a transaction, so reading fails.
@@ -69,6 +74,8 @@ impl Scan {
             Shown::Unfit
         } else if has_stored_rows && table.materialized.is_some() {
             Shown::LatestRefresh
+        } else if table.is_local() {
+            Shown::Sifted
         } else {
             Shown::All
         };
@@ -80,6 +87,7 @@ impl Scan {
             has_stored_rows,
             shown,
             raced: Vec::new(),
+            duplicates: None,
             rows: None,
             index: None,
             source: Source::One(None),
@@ -96,6 +104,8 @@ impl Scan {
             scan.shown = Shown::Unfit;
         } else if doubts::is_in_doubt(&snapshot.stored, table.oid) {
             scan.shown = Shown::InDoubt;
+        } else if let Some(duplicates) = Duplicates::new(snapshot, table) {
+            (scan.shown, scan.duplicates) = (Shown::Sifted, Some(Box::new(duplicates)));
         }
         scan
     }
@@ -279,8 +289,24 @@ impl Scan {
                 Err(doubts::unreadable(&self.table, self.snapshot.is_pinned))
             }
             Shown::Unfit => Err(concurrent("change of the schema")),
+            Shown::Sifted => self.next_sifted(row),
             _ => self.next_of_latest_refresh(row),
         }
+    }
+
+    #[inline(never)]
+    fn next_sifted(&mut self, row: &mut [Value]) -> Result<Option<RowId>> {
+        while let Some(id) = self.next_of_all(row)? {
+            let is_hidden = match &mut self.duplicates {
+                _ if !self.table.admits(id) => true,
+                Some(duplicates) => duplicates.is_set_aside(id)?,
+                None => false,
+            };
+            if !is_hidden {
+                return self.hide_stale_values(id, row).map(|()| Some(id));
+            }
+        }
+        Ok(None)
     }
 
     #[inline(never)]

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use siding_store::{ColumnId, Location, RowId, TableId};
+use siding_store::{ColumnId, Location, RowId, ScopeId, TableId};
 use siding_values::{Context, NoSession, Result, Value, Volatility, bail};
 
 use super::commit::SweepKind;
@@ -13,13 +13,12 @@ use super::copy_records::EarlierCopies;
 use super::{LockedRow, Transaction};
 use crate::conflicts::hearing::Hearing;
 use crate::database::locks::{Mode, RowLock, Subject, TableLock, Wait};
-use crate::derive::lost_updates::repeats;
 use crate::errors::vanished;
 use crate::read::writes::Tick;
 use crate::schema::catalog::{ConstraintKind, Oid, ScopeRule, Table};
 use crate::schema::keys::{self, Membership};
 use crate::schema::large::{self, ByteUse, is_unreadable};
-use crate::schema::row_version::{RowChanges, RowVersion, push_change, read_changes};
+use crate::schema::row_version::{CellList, RowChanges, RowVersion, push_change, read_changes};
 use crate::schema::scopes;
 use crate::schema::violations::Violation;
 
@@ -30,6 +29,8 @@ pub struct SetColumns<'a> {
     pub by_action: &'a [usize],
     /// Those to which the statement has assigned the values that they had, without reading them.
     pub repeated: &'a [usize],
+    /// The sums to which it has assigned other values, without reading them.
+    pub replaced_sums: &'a [usize],
 }
 
 /// A write of one row. An insert has no old values and a delete no new ones.
@@ -259,11 +260,13 @@ impl Transaction {
             stand_ins.extend(stand_in.map(|value| (position, value)));
         }
         if !changes.cells.is_empty() && row.version.base.is_some() {
-            let repeated = set
-                .repeated
-                .iter()
-                .map(|it| table.columns[*it].storage.cell);
-            repeats::note(&row.version, repeated, &mut changes.cells);
+            let cell = |position: &usize| table.columns[*position].storage.cell;
+            for (list, positions) in [
+                (CellList::REPEATED, set.repeated),
+                (CellList::SET, set.replaced_sums),
+            ] {
+                list.extend(&row.version, positions.iter().map(cell), &mut changes.cells);
+            }
         }
         let is_written = |inputs: &[usize]| change.touches(inputs);
         keep_settings(table, values, is_written, context, &mut changes.cells);
@@ -292,6 +295,7 @@ impl Transaction {
             ..change
         };
         self.claim_keys(change, context)?;
+        self.delete_duplicates(change)?;
         self.record(change, row.version.changed_with_blobs(changes))?;
         let_go_of_bytes(table, values, stand_ins);
         Ok(())
@@ -310,6 +314,17 @@ impl Transaction {
                 self.delete(table, &newer)
             };
         }
+        self.delete_duplicates(Change {
+            table,
+            row: row.id,
+            old: Some(&row.values),
+            new: None,
+        })?;
+        self.delete_alone(table, row)
+    }
+
+    /// For a `row` that the transaction has not written since it was locked.
+    pub(super) fn delete_alone(&self, table: &Arc<Table>, row: &LockedRow) -> Result<()> {
         let old = large::without_stand_ins(&row.values);
         let change = Change {
             table,
@@ -493,6 +508,7 @@ impl Transaction {
         }
         let location = match table.scope {
             ScopeRule::Global => Some(Location::GLOBAL),
+            ScopeRule::Local => Some(Location::of(ScopeId::LOCAL)),
             ScopeRule::Depots | ScopeRule::LOST_COLUMN => Some(scopes::depots_location(
                 &self.database().store().snapshot(),
                 table,

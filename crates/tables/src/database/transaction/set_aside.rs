@@ -1,0 +1,107 @@
+//! Setting a key's duplicates aside, and deleting them. `read/set_aside.rs` tells which they are.
+
+use std::sync::Arc;
+
+use siding_store::{Attempt, RowId};
+use siding_values::{Result, bail};
+
+use super::rows::Change;
+use super::{Locked, Transaction};
+use crate::database::locks::{RowLock, TableLock, Wait};
+use crate::errors::vanished;
+use crate::read::set_aside::Duplicates;
+use crate::read::snapshot::Snapshot;
+use crate::schema::catalog::{Definition, Index, Table, TableDefinition};
+
+impl Transaction {
+    /// `siding.set_duplicates`, for a unique index.
+    pub fn set_duplicates(&self, index: &Index, sets_aside: bool) -> Result<()> {
+        let catalog = self.catalog();
+        let table = catalog
+            .table(index.table)
+            .ok_or_else(|| vanished(index.table))?;
+        let present = table.set_aside_key().map(|place| &table.indexes[place]);
+        match present.filter(|other| other.oid != index.oid) {
+            Some(other) if sets_aside => bail!(
+                FEATURE_NOT_SUPPORTED,
+                "table \"{}\" already sets aside the duplicates of key \"{}\"",
+                table.name,
+                other.name
+            ),
+            Some(_) => Ok(()),
+            None => self.name_key_to_set_aside(table, sets_aside.then(|| index.name.clone())),
+        }
+    }
+
+    /// To be called when an index may have been renamed, since the rule knows it by name.
+    pub(super) fn follow_renamed_index(&self, old: &Index, name: &str) -> Result<()> {
+        match self.catalog().table(old.table) {
+            Some(table) if name != old.name && table.set_aside.as_ref() == Some(&old.name) => {
+                self.name_key_to_set_aside(table, Some(name.to_owned()))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Has the table set aside the duplicates of the key with this name, whenever it has one.
+    pub fn name_key_to_set_aside(&self, table: &Table, set_aside: Option<String>) -> Result<()> {
+        self.write_definition(Definition::Table(TableDefinition {
+            set_aside,
+            ..table.definition.clone()
+        }))
+    }
+
+    /// `siding.discard`. False if no row with this id is set aside.
+    pub fn discard(&self, row: RowId) -> Result<bool> {
+        // It may have been discarded already, by a commit that a strict node's peers lack.
+        self.note_attempt(Attempt::Rows);
+        let catalog = self.catalog();
+        for table in catalog.tables().filter(|it| it.set_aside_key().is_some()) {
+            if self.latest().version(table, row)?.is_none() {
+                continue;
+            }
+            self.require_writable(&catalog, table)?;
+            self.lock_table(table.oid, TableLock::RowExclusive, Wait::Block)?;
+            let latest = self.latest();
+            if let Some(mut duplicates) = Duplicates::new(&latest, table)
+                && latest.version(table, row)?.is_some()
+                && duplicates.is_set_aside(row)?
+            {
+                return self.delete_hidden(&latest, table, row);
+            }
+        }
+        Ok(false)
+    }
+
+    /// If `change` takes its key from a visible row, deletes the rows that would show in its place.
+    pub(super) fn delete_duplicates(&self, change: Change) -> Result<()> {
+        let table = change.table;
+        let (Some(place), Some(old)) = (table.set_aside_key(), change.old) else {
+            return Ok(());
+        };
+        let key_of = |values| {
+            let mut key = Vec::new();
+            (table.indexes[place].key(values, &mut key), key)
+        };
+        let latest = self.latest();
+        if change.new.map(key_of) != Some(key_of(old))
+            && let Some(mut duplicates) = Duplicates::new(&latest, table)
+            && latest.version(table, change.row)?.is_some()
+        {
+            for hidden in duplicates.hidden_by(change.row)? {
+                self.delete_hidden(&latest, table, hidden)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// No trigger fires, since no statement has seen the row.
+    fn delete_hidden(&self, latest: &Snapshot, table: &Arc<Table>, row: RowId) -> Result<bool> {
+        match self.lock_row(latest, table, row, RowLock::Update, Wait::Block)? {
+            Locked::Same(row) | Locked::Changed(row) => {
+                self.delete_alone(table, &row).map(|()| true)
+            }
+            Locked::Deleted | Locked::WrittenHere | Locked::Skipped => Ok(false),
+        }
+    }
+}
