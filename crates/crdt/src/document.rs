@@ -16,6 +16,7 @@
 mod arbitrary;
 pub mod edit;
 pub mod location;
+pub mod plain;
 pub mod record;
 pub mod rivals;
 pub mod signature;
@@ -42,7 +43,7 @@ pub type CellValue = SmallVec<[u8; 32]>;
 const WITHDRAWN: &[u8] = &[0];
 
 /// One write of a column, or a mark.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Debug, PartialEq, Eq)]
 pub struct Cell {
     pub scope: ScopeId,
     pub column: ColumnId,
@@ -55,6 +56,18 @@ pub struct Cell {
     pub seal: Option<Arc<CellSignature>>,
     /// For an update that is kept if it loses, and for a mark. Copies, conversions and erasures of the write keep it.
     pub edit: Option<Edit>,
+}
+
+impl Clone for Cell {
+    #[inline]
+    fn clone(&self) -> Self {
+        Self {
+            // Its own `clone` goes byte by byte.
+            value: CellValue::from_slice(&self.value),
+            seal: self.seal.clone(),
+            ..*self
+        }
+    }
 }
 
 impl Cell {
@@ -675,7 +688,7 @@ impl Document {
     /// Whether queries on this node return the row.
     #[inline]
     pub fn is_visible(&self) -> bool {
-        !self.is_deleted() && self.is_here()
+        self.plain_root().is_some() || (!self.is_deleted() && self.is_here())
     }
 
     /// Whether it is a row of [`ScopeId::LOCAL`], or a change to one.

@@ -3,6 +3,7 @@
 pub(crate) mod batch;
 pub(crate) mod brake;
 pub(crate) mod changes;
+pub(crate) mod chunk_merger;
 pub(crate) mod commit_hook;
 pub(crate) mod cutter;
 pub(crate) mod editing;

@@ -41,7 +41,7 @@ use crate::read::snapshot::Snapshot;
 use crate::rocks::collected_places::CollectedPlaces;
 use crate::write::changes::Changes;
 use crate::write::rewrite::Totals;
-use crate::write::room::{displace_overfull, make_room};
+use crate::write::room::{displace_overfull, fit_in_one_item, make_room};
 use crate::write::run::Run;
 use crate::write::shared::Shared;
 use crate::write::staged::{Spool, Staged};
@@ -672,6 +672,49 @@ impl<'a> Sieve<'a> {
             heads: Default::default(),
             note: None,
         }
+    }
+
+    /// The row's scope, if `change` is all new here and either inserts a [plain](siding_crdt::document::plain) row or leaves one
+    /// plain. [`Self::sift`] would then do nothing.
+    #[inline]
+    pub(crate) fn scope_of_plain_news(
+        &mut self,
+        key: RowKey,
+        stored: &Document,
+        change: &Document,
+    ) -> Result<Option<ScopeId>> {
+        let root = if stored.all_cells().next().is_none() {
+            let may_be_collected = self.drafted_at.is_some() || self.snapshot.has_had_losses();
+            let is_authors_own = |root: &Cell| {
+                !root.is_adopted_root() || change.all_cells().all(|it| it.place == Dot::PENDING)
+            };
+            let root = change.plain_root().filter(|_| !may_be_collected);
+            root.filter(|root| root.edit.is_none() && is_authors_own(root))
+        } else {
+            let root = stored.plain_root();
+            root.filter(|root| change.is_plain_update(root.scope))
+        };
+        let Some(scope) = root.map(|root| root.scope) else {
+            return Ok(None);
+        };
+        if self.open_since.is_some()
+            || key.table < TableId::FIRST_USER
+            || !key.row.is_born_in(scope)
+            || !fit_in_one_item(change.all_cells())
+        {
+            return Ok(None);
+        }
+        let mut last = Dot::PENDING;
+        for cell in change.all_cells() {
+            if cell.place != last && cell.place != Dot::PENDING {
+                last = cell.place;
+                let (position, horizon) = self.head(scope, last.writer)?;
+                if last.position <= position.max(horizon.position) {
+                    return Ok(None);
+                }
+            }
+        }
+        Ok(Some(scope))
     }
 
     /// Readies `change` to be joined into `stored`.

@@ -5,7 +5,7 @@ use siding_values::{NoSession, Value, cell};
 use smallvec::SmallVec;
 
 use crate::schema::catalog::identity::{COLUMN_CELLS, WITNESS_CELLS};
-use crate::schema::catalog::{Catalog, Expression, Oid};
+use crate::schema::catalog::{Catalog, Expression, Oid, Table};
 use crate::schema::large::ByteUse;
 use crate::schema::late_defaults::FILLED_AT;
 use crate::schema::layout::{LazyRow, cell_for_overwritten, evaluate};
@@ -74,6 +74,7 @@ pub(crate) fn in_row_except(
         .cells()
         .iter()
         .any(|cell| is_attachment(&cell.value));
+    let may_have_refused_null = may_have_refused_null(table, document);
     for (position, column) in table.columns.iter().enumerate() {
         if let Some(generated) = &column.generated {
             if !is_skipped(&generated.bound.columns()) {
@@ -89,7 +90,7 @@ pub(crate) fn in_row_except(
             if !is_skipped(&[position]) {
                 flaws.extend(in_computed_column(row, position));
             }
-        } else if refuses_null(table, position) {
+        } else if may_have_refused_null && refuses_null(table, position) {
             let has_null = match document.value(column.storage.cell) {
                 Some(bytes) => is_null(bytes),
                 None => table.layout.missing[position].is_null(),
@@ -148,6 +149,20 @@ pub(crate) fn in_row_except(
         }
     }
     flaws
+}
+
+/// False for nearly every row, after one pass through its cells rather than a search for each column.
+#[inline]
+fn may_have_refused_null(table: &Table, document: &Document) -> bool {
+    let mut cells = document.cells();
+    let lacks_value = |&(column, position): &(ColumnId, usize)| {
+        while cells.first().is_some_and(|it| it.column < column) {
+            cells = &cells[1..];
+        }
+        let has_value = |cell: &Cell| cell.column == column && !is_null(&cell.value);
+        !cells.first().is_some_and(has_value) && refuses_null(table, position)
+    };
+    document.has_fragments() || table.layout.cells.iter().any(lacks_value)
 }
 
 /// For a column whose value is computed, converted or filled in, any of which can fail.

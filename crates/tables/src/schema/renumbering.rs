@@ -238,7 +238,7 @@ fn marks(document: &Document) -> Vec<KeyHash> {
     let is_mark = |cell: &Cell| FORMER_KEY_CELLS.contains(&cell.column.0);
     let mut hashes = Vec::new();
     // Nearly no row has any, and this is the quicker way to find that out.
-    if document.cells().iter().any(is_mark) {
+    if document.may_reach_column(ColumnId(FORMER_KEY_CELLS.start)) {
         for cell in document.columns().filter(|cell| is_mark(cell)) {
             hashes.extend(
                 FormerKeys::decode(&cell.value)
@@ -310,7 +310,8 @@ pub(crate) fn former_holders(
 /// Whether a row acknowledges any parent.
 pub(crate) fn has_acknowledgement(document: &Document) -> bool {
     let mut cells = document.cells().iter();
-    cells.any(|cell| ACKNOWLEDGEMENT_CELLS.contains(&cell.column.0))
+    document.may_reach_column(ColumnId(ACKNOWLEDGEMENT_CELLS.start))
+        && cells.any(|cell| ACKNOWLEDGEMENT_CELLS.contains(&cell.column.0))
 }
 
 /// Which write gave a cell its value.

@@ -1,0 +1,193 @@
+//! Joining a large change's rows into the stored ones, on one thread.
+//!
+//! A change that is news to a [plain](siding_crdt::document::plain) row, or the insert of one, is only joined. Any other is
+//! first sifted, and then has its fragments brought into line.
+
+use std::collections::BTreeSet;
+
+use parking_lot::Mutex;
+use siding_crdt::{Document, Dot, RowKey, ScopeId, ScopeSet, Version};
+use siding_disk::Result;
+
+use crate::borders::arrivals::home_of_moved;
+use crate::gc::deaths::keep_dead;
+use crate::gc::forget::without_hidden;
+use crate::keys;
+use crate::read::snapshot::Snapshot;
+use crate::write::changes::{Chunk, stamp, value_bytes};
+use crate::write::forwarding::{Sources, forward, is_dragged_away, rescue, sources_of_delete};
+use crate::write::hidden::sift_shown;
+use crate::write::leftovers::end_leftovers;
+use crate::write::live_set::Sieve;
+use crate::write::placer::Placer;
+use crate::write::rewrite::Rewriter;
+use crate::write::round::Follow;
+use crate::write::staged::{Plan, Spool, Staged};
+
+/// Bounds the memory of a chunk of small changes to large rows.
+const UNPLACED_BYTES_MAX: usize = 1 << 20;
+
+/// A row as it was and as it is to be, with where its copies have come from.
+type Unplaced = (RowKey, Document, Document, Sources);
+
+pub(crate) struct ChunkMerger<'a, 'p> {
+    joiner: Joiner<'a>,
+    placer: &'a Mutex<&'p mut Placer>,
+    /// What cells without a version are given.
+    version: Version,
+    pub(crate) out: Rewriter<'p, Spool>,
+    pub(crate) to_follow: Follow,
+}
+
+impl<'a, 'p> ChunkMerger<'a, 'p> {
+    pub(crate) fn new(
+        staged: &'a Staged,
+        placer: &'a Mutex<&'p mut Placer>,
+        version: Version,
+        out: Rewriter<'p, Spool>,
+    ) -> Self {
+        let to_redo = placer.lock().scopes_to_redo().clone();
+        Self {
+            joiner: Joiner::new(&staged.plan, &staged.basis, to_redo),
+            placer,
+            version,
+            out,
+            to_follow: Follow::default(),
+        }
+    }
+
+    pub(crate) fn merge(&mut self, chunk: &Chunk) -> Result<()> {
+        let stored = self.joiner.basis.documents(&chunk.keys()?)?;
+        let (mut unplaced, mut bytes) = (Vec::new(), 0);
+        for (row, old) in chunk.rows().zip(stored) {
+            let ((key, mut change), old) = (row?, old?);
+            if self.version != Version::PENDING {
+                stamp(&mut change, self.version);
+            }
+            let Some((new, sources)) = self.joiner.join(key, &old, change)? else {
+                continue;
+            };
+            let is_placed = new.all_cells().all(|cell| cell.place != Dot::PENDING);
+            if is_placed && sources.is_empty() && home_of_moved(key, &new).is_none() {
+                // At once, while the row is in the processor's cache.
+                self.write(key, &old, &new)?;
+                continue;
+            }
+            bytes += value_bytes(&old);
+            unplaced.push((key, old, new, sources));
+            if bytes > UNPLACED_BYTES_MAX {
+                self.place(std::mem::take(&mut unplaced))?;
+                bytes = 0;
+            }
+        }
+        self.place(unplaced)
+    }
+
+    /// One turn at the placer for all of `rows` gives neighbouring rows neighbouring positions, which are cheap to send.
+    fn place(&mut self, mut rows: Vec<Unplaced>) -> Result<()> {
+        let mut placer = self.placer.lock();
+        for (key, old, new, sources) in &mut rows {
+            placer.place(*key, new, sources, old.scope())?;
+        }
+        drop(placer);
+        rows.iter()
+            .try_for_each(|(key, old, new, _)| self.write(*key, old, new))
+    }
+
+    fn write(&mut self, key: RowKey, old: &Document, new: &Document) -> Result<()> {
+        let Joiner { plan, basis, .. } = self.joiner;
+        self.out.row(&*plan.schema, key, old, new);
+        if old.location_cell() != new.location_cell() {
+            // A parent that moves in this very publish looks for its children itself.
+            let may_be_left_behind = is_dragged_away(new) || parent_has_wandered(basis, new)?;
+            self.to_follow.add_move(key, new, may_be_left_behind);
+        }
+        Ok(())
+    }
+}
+
+/// What a change makes of a stored row, under a plan.
+struct Joiner<'a> {
+    plan: &'a Plan,
+    basis: &'a Snapshot,
+    sieve: Sieve<'a>,
+    shown: ScopeSet,
+    shows_again: bool,
+    /// Whether the plan itself can change a row of a scope that is shown.
+    alters_rows: bool,
+    to_redo: BTreeSet<ScopeId>,
+}
+
+impl<'a> Joiner<'a> {
+    fn new(plan: &'a Plan, basis: &'a Snapshot, to_redo: BTreeSet<ScopeId>) -> Self {
+        let mut sieve = Sieve::new(basis, plan.mends, plan.drafted_at.as_ref());
+        sieve.live_sets = &plan.live_sets;
+        let shows_again = !basis.hidden_scopes().is_subset(&plan.hidden);
+        let is_quiet = plan.hidden.is_empty() && plan.lost.is_empty() && plan.live_sets.is_empty();
+        Self {
+            plan,
+            basis,
+            sieve,
+            shown: without_hidden(&plan.holdings, &plan.hidden).into_owned(),
+            shows_again,
+            alters_rows: shows_again || !is_quiet,
+            to_redo,
+        }
+    }
+
+    /// The new row and the sources of its copies, unless it stays as it is.
+    #[inline]
+    fn join(
+        &mut self,
+        key: RowKey,
+        old: &Document,
+        change: Document,
+    ) -> Result<Option<(Document, Sources)>> {
+        let scope = self.sieve.scope_of_plain_news(key, old, &change)?;
+        if self.alters_rows || !scope.is_some_and(|scope| self.shown.contains(scope)) {
+            return self.join_any(key, old, change);
+        }
+        let mut new = old.clone();
+        Ok(new.join(change).then(|| (new, Sources::new())))
+    }
+
+    /// The same for any row and change.
+    #[inline(never)]
+    fn join_any(
+        &mut self,
+        key: RowKey,
+        old: &Document,
+        mut change: Document,
+    ) -> Result<Option<(Document, Sources)>> {
+        let (plan, basis, shown) = (self.plan, self.basis, &self.shown);
+        let mut new = old.clone();
+        if self.shows_again {
+            // The sieve would take the cells that were hidden for a thief's.
+            new.review_fragments(key);
+        }
+        let may_hide_or_show = self.shows_again || !plan.hidden.is_empty();
+        sift_shown(&mut self.sieve, key, (&mut new, &mut change), &plan.hidden)?;
+        let withdrawn = new.values_withdrawn_by(&change);
+        let mut sources = sources_of_delete(&new, &change);
+        if !(new.join(change) | plan.strip(key, &mut new) | may_hide_or_show) {
+            return Ok(None);
+        }
+        keep_dead(basis, shown, key, &mut new)?;
+        end_leftovers(basis, (shown, &plan.live_sets), key, &mut new)?;
+        rescue(key, &mut new, withdrawn, shown);
+        sources.extend(forward(basis, key, &mut new, shown, &self.to_redo)?);
+        Ok(Some((new, sources)))
+    }
+}
+
+fn parent_has_wandered(snapshot: &Snapshot, child: &Document) -> Result<bool> {
+    let parent = child
+        .location()
+        .and_then(|location| location.parent)
+        .filter(|_| snapshot.facts().has_wanderers);
+    parent.map_or(Ok(false), |parent| {
+        Ok(snapshot
+            .read(&keys::row(keys::WANDERER, parent), |_| ())?
+            .is_some())
+    })
+}
