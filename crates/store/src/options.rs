@@ -70,9 +70,14 @@ impl Options {
         (self.cache_bytes / 8 / self.threads).clamp(64 << 10, 32 << 20)
     }
 
-    /// What all sorted runs together may take in memory. The others go to scratch files.
+    /// What all sorted runs together may take in memory. The others go to scratch files. They get whatever the memtables leave of their quarter.
     pub(crate) fn run_bytes(&self) -> usize {
-        self.cache_bytes / 8
+        self.cache_bytes / 8 + (self.cache_bytes / 4).saturating_sub(3 * self.memtable_bytes())
+    }
+
+    /// The size of each of RocksDB's three memtables.
+    pub(crate) fn memtable_bytes(&self) -> usize {
+        (self.cache_bytes / 12).clamp(1 << 20, 64 << 20)
     }
 
     /// How many threads it is worth starting for this many bytes of rows.

@@ -1,8 +1,9 @@
 //! Putting compaction off while peers' backlogs are being merged.
 //!
 //! Compacting after each merge rewrites the same rows over and over, on the cores that the
-//! returning tablets are waiting for. So during a burst of large merges, files are left to pile up,
-//! and are then compacted many at a time. Reads are slower meanwhile.
+//! returning tablets are waiting for. So during a burst of large merges, files are left to pile up.
+//! Reads are slower meanwhile, so a long burst has the files of each two dozen merges gathered
+//! into one. That takes in no older file, and so costs the same however large the database is.
 //!
 //! A burst lasts while a large merge runs, or while the rows of the next one are arriving. A few
 //! seconds after that, the usual pace is back and tidies up.
@@ -17,6 +18,54 @@ use crate::rocks::engine::Engine;
 use crate::rocks::tuning::Pace;
 
 const LULL: Duration = Duration::from_secs(3);
+/// The files of this many merges are gathered at a time.
+const GATHERED_MERGES: u64 = 24;
+/// A merge of fewer rows counts twice. It finds few of them side by side, so each more file costs it more (`journal/merge-cpu.md`).
+const SPARSE_ROWS: usize = 32 << 10;
+/// A merge of this many rows has its files written by all threads.
+const HUGE_ROWS: usize = 128 << 10;
+
+/// The files that a burst has left in level 0.
+#[derive(Default)]
+struct Pile {
+    /// How many files may pile up before RocksDB chooses for itself what to compact. Commits leave files too.
+    allowed: u64,
+    /// At least as many as are from before the burst, or have been gathered.
+    old: Option<u64>,
+    /// How many merges the others are from.
+    merges: u64,
+}
+
+impl Pile {
+    /// The pace for a merge of these `rows` that finds `present` files.
+    fn add(&mut self, rows: usize, threads: usize, present: u64, is_compacting: bool) -> Pace {
+        // Besides its rows, a merge leaves its heads, the memtable and the rounds in which it catches up.
+        let files_each = if rows < HUGE_ROWS {
+            3
+        } else {
+            threads.min(8) as u64 + 4
+        };
+        self.allowed = self.allowed.max(files_each * GATHERED_MERGES);
+        let (files, old) = (self.allowed, self.old.unwrap_or(present).min(present));
+        let newest = present - old;
+        let is_due = self.merges >= GATHERED_MERGES && newest > 2 && !is_compacting;
+        if is_due {
+            self.merges = 0;
+        }
+        self.merges += if rows < SPARSE_ROWS { 2 } else { 1 };
+        // A flush may come before RocksDB counts the newest, and one more file is then left.
+        self.old = Some(if is_due { old + 2 } else { old });
+        if is_due {
+            Pace::Gathering {
+                files,
+                newest,
+                present,
+            }
+        } else {
+            Pace::Deferred { files }
+        }
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct DeferredCompaction {
@@ -34,8 +83,9 @@ pub(crate) struct Burst {
 
 #[derive(Default)]
 struct State {
-    /// It is the usual one between bursts, and only gets slower during one.
+    /// It is the usual one between bursts.
     pace: Pace,
+    pile: Pile,
     running_merges: usize,
     last_activity: Option<Instant>,
     is_closing: bool,
@@ -45,8 +95,13 @@ struct State {
 pub(crate) struct RunningMerge<'a>(&'a Burst);
 
 impl DeferredCompaction {
-    /// Begins or joins a burst, for a merge that calls for this `pace`.
-    pub(crate) fn begin_merge(&self, engine: &Arc<Engine>, pace: Pace) -> RunningMerge<'_> {
+    /// Begins or joins a burst, for a merge of this many `rows` on up to so many `threads`.
+    pub(crate) fn begin_merge(
+        &self,
+        engine: &Arc<Engine>,
+        rows: usize,
+        threads: usize,
+    ) -> RunningMerge<'_> {
         let mut state = self.burst.state.lock();
         state.running_merges += 1;
         if state.pace == Pace::Usual {
@@ -60,7 +115,13 @@ impl DeferredCompaction {
             };
             *self.watcher.lock() = Some(watcher);
         }
-        if pace > state.pace {
+        let pace = state.pile.add(
+            rows,
+            threads,
+            engine.level_0_files(),
+            engine.is_compacting(),
+        );
+        if pace != state.pace {
             engine.set_pace(pace);
             state.pace = pace;
         }
@@ -83,7 +144,7 @@ impl Burst {
         while !state.is_closing {
             match state.last_activity.filter(|_| state.running_merges == 0) {
                 Some(last) if last.elapsed() >= LULL => {
-                    state.pace = Pace::Usual;
+                    (state.pace, state.pile) = Default::default();
                     engine.set_pace(Pace::Usual);
                     return;
                 }
@@ -111,5 +172,24 @@ impl Drop for DeferredCompaction {
         if let Some(watcher) = self.watcher.get_mut().take() {
             _ = watcher.join();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_burst_gathers_each_of_its_files_once_and_no_older_one() {
+        let (mut pile, mut present, mut fresh, mut gatherings) = (Pile::default(), 4, 0, 0);
+        for _ in 0..=4 * GATHERED_MERGES {
+            if let Pace::Gathering { newest, .. } = pile.add(HUGE_ROWS, 8, present, false) {
+                assert!((fresh - 1..=fresh).contains(&newest));
+                (present, fresh, gatherings) = (present - newest + 1, 0, gatherings + 1);
+            }
+            (present, fresh) = (present + 11, fresh + 11);
+            assert!(present < pile.allowed);
+        }
+        assert_eq!(gatherings, 4);
     }
 }

@@ -437,10 +437,20 @@ impl Engine {
 
     /// Whether files are piling up, or being compacted. Reads are slower until that is over.
     pub(crate) fn is_compaction_behind(&self) -> bool {
-        let running = self
-            .db
-            .property_int_value("rocksdb.num-running-compactions");
-        self.files_put_off.load(Ordering::Relaxed) > 0 || running.ok().flatten() > Some(0)
+        self.files_put_off.load(Ordering::Relaxed) > 0 || self.is_compacting()
+    }
+
+    pub(crate) fn is_compacting(&self) -> bool {
+        self.number("rocksdb.num-running-compactions") > 0
+    }
+
+    pub(crate) fn level_0_files(&self) -> u64 {
+        self.number("rocksdb.num-files-at-level0")
+    }
+
+    fn number(&self, property: &str) -> u64 {
+        let value = self.db.property_int_value(property);
+        value.ok().flatten().unwrap_or(0)
     }
 
     /// Holds a publish back while compaction is behind. RocksDB's own stalls are off, since they stop small commits too.
@@ -455,18 +465,8 @@ impl Engine {
             files_max += MEDIUM_EXTRA_FILES;
             longest = MEDIUM_THROTTLE_MAX;
         }
-        while self
-            .db
-            .property_int_value("rocksdb.num-files-at-level0")
-            .map_err(from_rocksdb)?
-            > Some(files_max)
-        {
-            if self
-                .db
-                .property_int_value("rocksdb.num-running-compactions")
-                .map_err(from_rocksdb)?
-                > Some(0)
-            {
+        while self.level_0_files() > files_max {
+            if self.is_compacting() {
                 compacting_at = Instant::now();
             }
             let is_hopeless =

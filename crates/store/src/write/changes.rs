@@ -35,6 +35,8 @@ impl Changes {
     pub(crate) fn new(shared: &Shared) -> Self {
         // A depot holds one of these for each tablet that is sending to it.
         let sorter = Sorter::new(&shared.scratch, shared.options.sort_bytes().min(4 << 20));
+        // A merge has its memory only briefly, so each byte that is left to it saves spilling many.
+        let sorter = sorter.sparing(shared.options.run_bytes() / 2);
         let listed_max = shared.options.small_rows;
         Self {
             listed: Some(Vec::new()),

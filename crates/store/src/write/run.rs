@@ -78,9 +78,9 @@ impl Scratch {
         Arc::new(Self { folder, room })
     }
 
-    /// Reserves memory for a run, if there is that much.
-    pub(crate) fn reserve(self: &Arc<Self>, bytes: usize) -> Option<Reservation> {
-        let take = |room: usize| room.checked_sub(bytes);
+    /// Reserves memory for a run, if that leaves some to `spare`.
+    pub(crate) fn reserve(self: &Arc<Self>, bytes: usize, spare: usize) -> Option<Reservation> {
+        let take = |room: usize| room.checked_sub(bytes).filter(|left| *left >= spare);
         self.room.try_update(Relaxed, Relaxed, take).ok()?;
         Some(Reservation(Arc::clone(self), bytes))
     }

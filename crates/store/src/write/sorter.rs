@@ -33,6 +33,8 @@ impl Slot {
 pub(crate) struct Sorter {
     scratch: Arc<Scratch>,
     budget: usize,
+    /// How much of the memory for runs it leaves to others.
+    spare: usize,
     entries: Vec<u8>,
     slots: Vec<Slot>,
     file: Option<RunFile>,
@@ -47,11 +49,20 @@ impl Sorter {
         Self {
             scratch: Arc::clone(scratch),
             budget,
+            spare: 0,
             entries: Vec::new(),
             slots: Vec::new(),
             file: None,
             runs: Vec::new(),
             failure: None,
+        }
+    }
+
+    /// Has it leave `bytes` of the memory for runs to other sorters.
+    pub(crate) fn sparing(self, bytes: usize) -> Self {
+        Self {
+            spare: bytes,
+            ..self
         }
     }
 
@@ -108,7 +119,7 @@ impl Sorter {
 
     fn write_run(&mut self, stays_in_memory: bool) -> Result<()> {
         let bytes = self.entries.len();
-        let reservation = self.scratch.reserve(bytes);
+        let reservation = self.scratch.reserve(bytes, self.spare);
         let medium = if stays_in_memory || reservation.is_some() {
             Medium::Memory(bytes, reservation)
         } else {
@@ -196,7 +207,7 @@ mod tests {
             }
             prop_assert_eq!(found, expected.into_iter().collect::<Vec<_>>());
             drop(runs);
-            prop_assert!(scratch.reserve(memory).is_some(), "runs give their memory back");
+            prop_assert!(scratch.reserve(memory, 0).is_some(), "runs give their memory back");
         }
     }
 }
