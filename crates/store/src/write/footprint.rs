@@ -5,18 +5,21 @@
 //!
 //! ```text
 //! key                           value
-//! o | sequence: 8 | index: 4    its dots | written | parents | read | replaced | cells | crossings
+//! o | sequence: 8 | index: 4    its dots | written | parents | read | replaced | cells | crossings | what was forwarded
 //! ```
 //!
 //! The index has its highest bit set if the transaction is urgent. In folders of format 7 the value ends after `read`.
 
+use std::collections::HashSet;
+
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use siding_crdt::bytes::Reader;
-use siding_crdt::{Cell, Crossing, DotSet, RowKey, ScopeId};
+use siding_crdt::{Cell, ColumnId, Crossing, Document, DotSet, RowId, RowKey, ScopeId};
 use siding_disk::{Error, Result};
 
 use crate::keys::{self, Sink};
+use crate::write::early_moves::Forwarded;
 
 /// What the footprints may take before the oldest go.
 pub(crate) const OUTBOX_BYTES: u64 = 16 << 20;
@@ -27,6 +30,7 @@ const ENTRY_OVERHEAD: u64 = 40;
 /// About what a footprint may take in memory. A transaction that needs more has none.
 const FOOTPRINT_BYTES_MAX: usize = 4 << 20;
 const RANGE_BYTES: usize = 32;
+pub(crate) const CARRIED_RANGES_MAX: usize = FOOTPRINT_BYTES_MAX / RANGE_BYTES;
 const IS_URGENT: u32 = 1 << 31;
 
 /// A footprint while its transaction is being drafted.
@@ -37,26 +41,42 @@ pub(crate) struct Footprint {
     read: DotSet,
     replaced: DotSet,
     pub(crate) is_urgent: bool,
+    /// The rows that it has locked and not written.
+    only_locked: HashSet<RowId>,
+    /// Whether it has made or used a write of which a row may keep no trace (`lane_ties.rs`).
+    has_untraceable_write: bool,
+    has_move: bool,
 }
 
 impl Footprint {
-    pub(crate) fn note_written(&mut self, key: RowKey) {
+    pub(crate) fn note_written(&mut self, key: RowKey, change: &Document) {
         self.written.push(key);
+        if !self.only_locked.is_empty() {
+            self.only_locked.remove(&key.row);
+        }
+        self.has_untraceable_write |= !change.all_cells().any(leaves_trace);
+        self.has_move |= change.cell(ColumnId::RELOCATION).is_some();
+    }
+
+    pub(crate) fn note_locked(&mut self, row: RowId) {
+        self.only_locked.insert(row);
     }
 
     pub(crate) fn note_parent(&mut self, key: RowKey) {
         self.parents.push(key);
     }
 
-    pub(crate) fn note_read(&mut self, cell: &Cell) {
+    pub(crate) fn note_read(&mut self, row: &Document, cell: &Cell) {
         if cell.scope != ScopeId::LOCAL {
             self.read.insert(cell.scope, cell.place);
+            self.has_untraceable_write |= row.has_moved() || !is_traceable(row, cell);
         }
     }
 
-    pub(crate) fn note_replaced(&mut self, cell: &Cell) {
+    pub(crate) fn note_replaced(&mut self, row: &Document, cell: &Cell) {
         if cell.scope != ScopeId::LOCAL {
             self.replaced.insert(cell.scope, cell.place);
+            self.has_untraceable_write |= !is_traceable(row, cell);
         }
     }
 
@@ -76,8 +96,30 @@ impl Footprint {
         FinishedFootprint {
             bytes: encode(&fields),
             is_urgent: self.is_urgent,
+            is_traceable: !self.has_untraceable_write
+                && !self.has_move
+                && self.only_locked.is_empty(),
+            has_move: self.has_move,
         }
     }
+}
+
+/// Whether its row will show that there has been such a write, whatever replaces it.
+fn leaves_trace(cell: &Cell) -> bool {
+    matches!(
+        cell.column,
+        ColumnId::LOCATION | ColumnId::DELETED | ColumnId::MARKS_DROPPED
+    ) || (cell.edit.is_some() && !cell.is_mark())
+}
+
+/// Whether `row` will show which lane has brought `cell`. An edit names its author, and not a node that has announced it again.
+fn is_traceable(row: &Document, cell: &Cell) -> bool {
+    let tells = |it: &Cell| {
+        it.place == cell.place
+            && leaves_trace(it)
+            && (it.edit.is_none() || it.place.writer == it.version.author)
+    };
+    tells(cell) || row.all_cells().any(tells)
 }
 
 /// A footprint on its way to the disk.
@@ -85,6 +127,8 @@ impl Footprint {
 pub(crate) struct FinishedFootprint {
     bytes: Vec<u8>,
     is_urgent: bool,
+    pub(crate) is_traceable: bool,
+    pub(crate) has_move: bool,
 }
 
 impl FinishedFootprint {
@@ -94,8 +138,13 @@ impl FinishedFootprint {
     }
 
     /// Adds the dots that its transaction has taken, and the crossings that this has named.
-    pub(crate) fn placed(self, dots: &DotSet, crossings: &[Crossing]) -> Self {
-        let bytes = [encode(dots), self.bytes, encode(&crossings)].concat();
+    pub(crate) fn placed(
+        self,
+        dots: &DotSet,
+        crossings: &[Crossing],
+        forwarded: Option<Forwarded>,
+    ) -> Self {
+        let bytes = [encode(dots), self.bytes, encode(&(crossings, forwarded))].concat();
         Self { bytes, ..self }
     }
 
@@ -137,6 +186,8 @@ pub(crate) struct Traces {
     /// How many cells it wrote, if that is known.
     pub(crate) cells: Option<u64>,
     pub(crate) crossings: Vec<Crossing>,
+    /// If it has a move.
+    pub(crate) forwarded: Option<Forwarded>,
 }
 
 impl StoredFootprint {
@@ -161,11 +212,12 @@ impl StoredFootprint {
             replaced: DotSet::default(),
             cells: None,
             crossings: Vec::new(),
+            forwarded: None,
         };
         if !rest.is_empty() {
             traces.replaced = take(&mut rest)?;
             traces.cells = Some(take(&mut rest)?);
-            traces.crossings = take(&mut rest)?;
+            (traces.crossings, traces.forwarded) = take(&mut rest)?;
         }
         Ok(traces)
     }

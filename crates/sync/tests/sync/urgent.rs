@@ -7,6 +7,7 @@ use siding_store::{Assignment, BlobId, ColumnId, Location, RowKey, TableId, Writ
 use crate::blobs::{PHOTOS, draft_photo, noise};
 use crate::collection::{collect_hastily, delete};
 use crate::fleet::{Fleet, TABLE, Tuning, UNIQUE_TABLE, VALUE, scope};
+use crate::forwarding::{scatter, shows};
 use crate::ledger::lost_updates;
 use crate::link::Step;
 use crate::undertaker::tombstones;
@@ -435,5 +436,147 @@ fn a_tombstone_that_has_ended_its_value_stays_until_the_backlog_has_come() {
         assert_eq!(lost_updates(&row).next(), None);
         (0..3).for_each(|node| collect_hastily(&fleet, node));
         assert_eq!(tombstones(&fleet), 0);
+    }
+}
+
+#[test]
+fn its_attachments_pass_a_backlog_of_rows_and_of_offers_but_not_without_end() {
+    let (mut fleet, _) = fleet_of(&["all", "a"]);
+    for seed in 0..600 {
+        fleet.photograph(TABLET, 'a', &noise(seed, 20_000), true);
+    }
+    fleet.insert(TABLET, "a", 3000);
+    let urgent = [(); 30].map(|()| urgent_photo(&mut fleet, true));
+    let (link, now) = (fleet.connect(TABLET, DEPOT), fleet.now);
+    let beginning = [Step::SendControl, Step::DeliverControl, Step::TakeJob];
+    while fleet.link(link).exhaust(&beginning, now).unwrap() {}
+    fleet.pass_backlogs();
+    let count = |fleet: &Fleet| urgent.iter().filter(|it| fleet.has(DEPOT, **it)).count();
+    assert!((19..=21).contains(&count(&fleet)), "{}", count(&fleet));
+    fleet.settle_slowly();
+    assert_eq!(count(&fleet), urgent.len());
+}
+
+#[test]
+fn a_move_brings_no_row_back_that_has_left_a_tablets_scopes() {
+    for other_rows in [0, 600] {
+        let (mut fleet, old) = fleet_of(&["all", "ab", "ab"]);
+        scatter(&fleet, DEPOT, &[(old[0], 'c')]);
+        fleet.update(DEPOT, &old[..2], b"both");
+        fleet.sync(MATE, DEPOT);
+        fleet.pass(Duration::from_secs(10));
+        fleet.urgently(TABLET, |it, draft| {
+            let seen = it.store(TABLET).snapshot().document(old[0]).unwrap();
+            (draft.update(old[0], &seen, in_scope('b'), [(NOTE, b"moved")])).unwrap();
+            (0..other_rows).for_each(|_| _ = it.add(TABLET, draft, in_scope('b'), b""));
+        });
+        fleet.connect(TABLET, MATE);
+        fleet.pass_backlogs();
+        assert!(!fleet.is_shown(MATE, old[0]));
+        fleet.connect_all();
+        fleet.settle_slowly();
+        fleet.assert_all_agree_in_the_end();
+        assert!(shows(&fleet, MATE, old[0], b"both"));
+    }
+}
+
+#[test]
+fn a_move_goes_ahead_with_what_it_carries_to_the_nodes_that_have_both_scopes() {
+    let (mut fleet, old) = fleet_of(&["all", "ab", "ab", "all", "b"]);
+    let backlog = fleet.insert(TABLET, "ab", 3000)[0];
+    let child = fleet.commit_with(TABLET, |it, draft| {
+        it.note(TABLET, draft, old[0], b"carried");
+        it.note(TABLET, draft, old[1], b"beside it");
+        let under_row = Location {
+            parent: Some(old[0]),
+            ..in_scope('a')
+        };
+        it.add(TABLET, draft, under_row, b"child")
+    });
+    let alarm = fleet.urgently(TABLET, |it, draft| {
+        let seen = it.store(TABLET).snapshot().document(old[0]).unwrap();
+        (draft.update(old[0], &seen, in_scope('b'), [(VALUE, b"moved")])).unwrap();
+        it.add(TABLET, draft, in_scope('b'), b"alarm")
+    });
+    fleet.connect_all();
+    for node in [DEPOT, MATE, OTHER_DEPOT] {
+        let snapshot = fleet.store(node).snapshot();
+        for row in [old[0], child, alarm].map(|it| snapshot.document(it).unwrap()) {
+            assert!(row.is_visible() && row.scope() == Some(scope('b')));
+        }
+        assert_eq!(fleet.note_of(node, old[0]).unwrap(), "carried");
+        assert_eq!(fleet.note_of(node, old[1]).unwrap(), "beside it");
+        assert!(!fleet.is_shown(node, backlog) && snapshot.tables_in_doubt().is_empty());
+    }
+    assert_eq!(fleet.rows(4), 0);
+    fleet.settle();
+    assert!((1..4).all(|node| fleet.agree(DEPOT, node, "*ab")) && fleet.agree(DEPOT, 4, "*b"));
+}
+
+#[test]
+fn a_backlog_that_comes_after_marks_were_dropped_lists_no_urgent_value_that_was_replaced() {
+    // The second has the copy while the dropper knows nothing of it.
+    for replacer in [DEPOT, OTHER_DEPOT] {
+        let (mut fleet, old) = crew();
+        let key = old[0];
+        let row = |fleet: &Fleet| fleet.store(DEPOT).snapshot().document(key).unwrap();
+        let drop_marks = |fleet: &mut Fleet| {
+            fleet.pass(Duration::from_secs(1));
+            fleet.commit_with(DEPOT, |it, draft| {
+                draft.drop_marks(key, &row(it), u64::MAX).unwrap();
+            });
+        };
+        fleet.urgently(TABLET, |it, draft| it.note(TABLET, draft, key, b"cracked"));
+        fleet.connect(TABLET, replacer);
+        fleet.pass_backlogs();
+        fleet.links.clear();
+        assert_eq!(fleet.note_of(replacer, key).unwrap(), "cracked");
+        fleet.commit_with(replacer, |it, draft| {
+            it.note(replacer, draft, key, b"mended")
+        });
+        drop_marks(&mut fleet);
+        fleet.sync(OTHER_DEPOT, DEPOT);
+        fleet.connect_all();
+        fleet.assert_all_agree_in_the_end();
+        assert!(row(&fleet).unshown_edits().is_empty(), "{:?}", row(&fleet));
+
+        drop_marks(&mut fleet);
+        assert_eq!(row(&fleet).rivals(), []);
+    }
+}
+
+#[test]
+fn a_late_parcel_lists_its_value_only_if_that_was_not_replaced_before_marks_were_dropped() {
+    for was_seen in [true, false] {
+        let (mut fleet, old) = crew();
+        let key = old[0];
+        let new = fleet.commit_with(TABLET, |it, draft| {
+            it.note(TABLET, draft, key, b"cracked");
+            it.add(TABLET, draft, in_scope('a'), b"new")
+        });
+        if was_seen {
+            fleet.sync(TABLET, MATE);
+        }
+        // This rests on the note's transaction, and so takes it along.
+        fleet.urgently(TABLET, |it, draft| it.note(TABLET, draft, new, b"urgent"));
+        fleet.connect(TABLET, OTHER_DEPOT);
+        fleet.pass_backlogs();
+        fleet.links.clear();
+        assert_eq!(fleet.note_of(OTHER_DEPOT, key).unwrap(), "cracked");
+        fleet.commit_with(MATE, |it, draft| it.note(MATE, draft, key, b"mended"));
+        fleet.sync(MATE, DEPOT);
+        fleet.pass(Duration::from_secs(60));
+        fleet.commit_with(DEPOT, |it, draft| {
+            let seen = it.store(DEPOT).snapshot().document(key).unwrap();
+            draft.drop_marks(key, &seen, u64::MAX).unwrap();
+        });
+        fleet.sync(MATE, DEPOT);
+        fleet.sync(OTHER_DEPOT, DEPOT);
+        fleet.sync(MATE, DEPOT);
+        fleet.connect_all();
+        fleet.assert_all_agree_in_the_end();
+        let row = fleet.store(DEPOT).snapshot().document(key).unwrap();
+        let lost = row.unshown_edits();
+        assert_eq!(lost.iter().any(|it| *it.value == *b"cracked"), !was_seen);
     }
 }
