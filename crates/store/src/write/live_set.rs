@@ -687,7 +687,9 @@ impl<'a> Sieve<'a> {
         change: &Document,
     ) -> Result<Option<ScopeId>> {
         let root = if stored.all_cells().next().is_none() {
-            let may_be_collected = self.drafted_at.is_some() || self.snapshot.has_had_losses();
+            let may_be_collected = self.drafted_at.is_some()
+                || self.snapshot.has_had_losses()
+                || change.rivals().iter().any(Cell::is_stub);
             let is_authors_own = |root: &Cell| {
                 !root.is_adopted_root() || change.all_cells().all(|it| it.place == Dot::PENDING)
             };
