@@ -29,6 +29,7 @@ use crate::greeting::Rejection;
 use crate::peer::backlogs::Backlogs;
 use crate::peer::connection::Connection;
 use crate::peer::holders::Search;
+use crate::peer::partners::Candidate;
 use crate::peer::schedule::Schedule;
 use crate::peer::table::Peers;
 use crate::peer::tunnels::Tunnels;
@@ -66,6 +67,8 @@ pub(crate) struct Wakers {
     pub contacts: watch::Sender<()>,
     /// A review has ended.
     pub reviewed: watch::Sender<()>,
+    /// What the last review found that the depots should be told.
+    pub relinquishment: watch::Sender<Option<siding_members::Relinquishment>>,
     /// There may be sightings to tell other depots of.
     pub gossip: watch::Sender<()>,
     /// While it is false, commits wake only the collectors, and so cost a lone node next to nothing.
@@ -90,7 +93,7 @@ impl Wakers {
 pub(crate) struct Node {
     pub id: NodeId,
     pub store: Arc<Store>,
-    pub membership: Membership,
+    pub membership: Arc<Membership>,
     pub authority: Arc<Authority>,
     pub replica: Arc<Replica>,
     /// Never held while waiting for `catch_up`.
@@ -105,6 +108,8 @@ pub(crate) struct Node {
     pub identity: Identity,
     pub tunnels: Tunnels,
     pub search: Search,
+    /// What the last choice of partners went by.
+    pub candidates: Mutex<Vec<Candidate>>,
     pub pool: Arc<Pool>,
     /// Held while a connection takes its turn to upload.
     pub upload_turns: Mutex<()>,
@@ -136,7 +141,7 @@ pub(crate) struct Node {
 impl Node {
     /// Tunnels' packets are handled on `packets`.
     pub fn open(store: Arc<Store>, config: Config, packets: Handle) -> Result<Self> {
-        let membership = Membership::new(store.clone());
+        let membership = Arc::new(Membership::new(store.clone()));
         enrol(&membership, &store, &config)?;
         match Lineage::renew(&store) {
             // If this is a copy, no slot or serial value is handed out until that can be recorded.
@@ -164,7 +169,7 @@ impl Node {
                 for_store.collection.notify_one();
             }
         });
-        let authority = Arc::new(Authority::load(store.clone())?);
+        let authority = Arc::new(Authority::load(store.clone(), membership.clone())?);
         let sync_config = siding_sync::Config {
             staging_bytes_per_peer: config.staging_bytes_per_peer,
             daily_bytes_per_scope: config.daily_bytes_per_scope,
@@ -206,6 +211,7 @@ impl Node {
             identity: Identity::new(&store.key().to_pkcs8(), &store.fleet().0)?,
             tunnels: Tunnels::new(packets, config.daily_bytes_per_scope),
             search: Search::default(),
+            candidates: Mutex::default(),
             pool: Pool::new(PIECE_BYTES),
             upload_turns: Mutex::default(),
             catch_up,

@@ -9,6 +9,7 @@ pub(crate) mod detours;
 pub(crate) mod dialling;
 pub(crate) mod discovery;
 pub(crate) mod fallback;
+mod herald;
 pub(crate) mod holders;
 pub(crate) mod pace;
 pub(crate) mod parcels;

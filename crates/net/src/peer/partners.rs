@@ -17,14 +17,15 @@
 //! round is connected but stuck, each node now and then syncs over one of its resting links,
 //! until all have been used since its last change.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::collections::BTreeSet;
 use std::sync::atomic::Ordering;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use rand::seq::IteratorRandom;
 use siding_members::Member;
 use siding_store::{NodeRole, ScopeSet};
+use siding_sync::Status;
 
 use crate::greeting::{Neighbours, short_id};
 use crate::node::Node;
@@ -37,6 +38,9 @@ pub(crate) const RESTING_INTERVAL: Duration = Duration::from_secs(10);
 
 /// About the square root of the number of depots that we plan for. It must be the same on every node.
 const BRANCHES: u64 = 6;
+
+/// With more, each depot that comes or goes would be news on every link.
+const MOST_WAYS_ROUND: usize = 4;
 
 /// One end of a link.
 #[derive(Clone, Copy)]
@@ -111,19 +115,69 @@ fn rank(one: End, other: End) -> Option<Rank> {
     })
 }
 
-/// Whether the link between two nodes may rest, given the hubs that both name. Both ends come to the same answer.
-fn may_rest<'a>(ours: End, theirs: End, mut hubs: impl Iterator<Item = End<'a>>) -> bool {
+/// The best of the `hubs` by which the link between two nodes may rest. It does if both ends name one.
+fn ways_round<'a>(ours: End, theirs: End, hubs: impl Iterator<Item = End<'a>>) -> BTreeSet<u64> {
     let direct = rank(ours, theirs);
-    hubs.any(|hub| rank(ours, hub) < direct && rank(theirs, hub) < direct)
+    let mut ways = Vec::from_iter(hubs.map(|hub| (rank(ours, hub).max(rank(theirs, hub)), hub.id)));
+    ways.retain(|(worse_link, _)| *worse_link < direct);
+    ways.sort();
+    ways.iter()
+        .take(MOST_WAYS_ROUND)
+        .map(|(_, id)| *id)
+        .collect()
 }
 
-fn is_sound(connection: &Connection) -> bool {
-    let status = connection.status();
+fn is_sound(status: &Status) -> bool {
     status.caught_up
         && !status.holding_back
         && !status.peer_holds_back
         && !status.out_of_room
         && !status.peer_out_of_room
+}
+
+/// All that the choice of partners goes by in one connection. Every commit calls for that choice, whose cost is the
+/// square of the connections, and few change any of this.
+pub(crate) struct Candidate {
+    connection: Weak<Connection>,
+    /// This node, and the peer.
+    ends: [Arc<Member>; 2],
+    told: Arc<Neighbours>,
+    state: CandidateState,
+}
+
+#[derive(PartialEq)]
+struct CandidateState {
+    answers: bool,
+    is_sound: bool,
+    holds_back: bool,
+    has_joined: bool,
+}
+
+impl Candidate {
+    fn new(connection: &Arc<Connection>, ends: [Arc<Member>; 2]) -> Self {
+        let status = connection.status();
+        let state = CandidateState {
+            answers: !connection.line.is_silent(),
+            is_sound: is_sound(&status),
+            holds_back: status.peer_holds_back,
+            has_joined: connection.peer_has_joined.load(Ordering::Relaxed),
+        };
+        Self {
+            connection: Arc::downgrade(connection),
+            ends,
+            told: connection.neighbours(),
+            state,
+        }
+    }
+}
+
+impl PartialEq for Candidate {
+    fn eq(&self, other: &Self) -> bool {
+        self.connection.ptr_eq(&other.connection)
+            && (self.ends.iter().zip(&other.ends)).all(|(one, other)| Arc::ptr_eq(one, other))
+            && Arc::ptr_eq(&self.told, &other.told)
+            && self.state == other.state
+    }
 }
 
 impl Node {
@@ -140,39 +194,53 @@ impl Node {
         let Some(own) = self.authority.member(self.id) else {
             return;
         };
-        let (mut contacts, mut hubs) = (BTreeSet::new(), BTreeMap::new());
-        let (mut answering, mut holding_back) = (Vec::new(), Vec::new());
+        let mut candidates = Vec::new();
         for connection in connections {
             let peer = self.authority.member(connection.peer);
-            if let Some(depot) =
-                peer.filter(|it| it.role().is_depot() && !connection.line.is_silent())
-            {
+            candidates.extend(peer.map(|peer| Candidate::new(connection, [own.clone(), peer])));
+        }
+        let mut last = self.candidates.lock();
+        if *last == candidates {
+            return;
+        }
+        *last = candidates;
+
+        let (mut contacts, mut hubs) = (BTreeSet::new(), Vec::new());
+        let (mut answering, mut holding_back) = (Vec::new(), Vec::new());
+        for Candidate {
+            ends: [_, depot],
+            state,
+            ..
+        } in &*last
+        {
+            if depot.role().is_depot() && state.answers {
                 contacts.insert(short_id(depot.node));
                 answering.push(depot.clone());
-                if depot.role() == NodeRole::RegionalDepot && connection.status().peer_holds_back {
-                    holding_back.push(depot.clone());
+                if depot.role() == NodeRole::RegionalDepot && state.holds_back {
+                    holding_back.push(depot);
                 }
                 // A strict node names no hubs, because its commits cannot wait for a way round.
-                if is_sound(connection) && self.strict.is_none() {
-                    hubs.insert(short_id(depot.node), depot);
+                if state.is_sound && self.strict.is_none() {
+                    hubs.push(depot);
                 }
             }
         }
-        for connection in connections {
-            let Some(peer) = self.authority.member(connection.peer) else {
+        for candidate in &*last {
+            let (Some(connection), [_, peer]) = (candidate.connection.upgrade(), &candidate.ends)
+            else {
                 continue;
             };
             let shared = own.holdings.intersection(&peer.holdings);
-            let mut ours = Neighbours::default();
-            for (id, hub) in &hubs {
-                let is_complete = hub
-                    .depot
-                    .as_ref()
-                    .is_some_and(|it| it.is_complete_in_all(&shared));
-                if hub.node != peer.node && is_complete && hub.holdings.includes(&shared) {
-                    ours.hubs.insert(*id);
-                }
-            }
+            let has_shared = |hub: &&&Arc<Member>| {
+                let is_complete =
+                    (hub.depot.as_ref()).is_some_and(|it| it.is_complete_in_all(&shared));
+                hub.node != peer.node && is_complete && hub.holdings.includes(&shared)
+            };
+            let able = hubs.iter().filter(has_shared).map(|hub| End::of(hub));
+            let mut ours = Neighbours {
+                hubs: ways_round(End::of(&own), End::of(peer), able),
+                ..Neighbours::default()
+            };
             if own.role().is_depot() && peer.role().is_depot() {
                 ours.contacts.clone_from(&contacts);
             } else if own.role().is_depot() {
@@ -180,14 +248,11 @@ impl Node {
                     .iter()
                     .filter(|it| it.holdings.intersection(&shared) != ScopeSet::only([]));
                 ours.holding_back = concerned.map(|it| short_id(it.node)).collect();
-                if !connection.peer_has_joined.load(Ordering::Relaxed) {
-                    ours.holders = holders::introductions(&peer, &answering);
+                if !candidate.state.has_joined {
+                    ours.holders = holders::introductions(peer, &answering);
                 }
             }
-            let theirs = connection.neighbours();
-            let common = ours.hubs.intersection(&theirs.hubs);
-            let common = common.map(|id| End::of(&hubs[id]));
-            connection.set_resting(may_rest(End::of(&own), End::of(&peer), common));
+            connection.set_resting(!ours.hubs.is_disjoint(&candidate.told.hubs));
             connection.announce_neighbours(ours);
             if connection.is_resting() {
                 self.wakers.resting.notify_one();
@@ -231,7 +296,7 @@ mod tests {
                     && linked(a, hub.id)
                     && linked(b, hub.id)
             });
-            !may_rest(end(a), end(b), hubs)
+            ways_round(end(a), end(b), hubs).is_empty()
         };
         links.iter().copied().filter(is_active).collect()
     }
