@@ -44,8 +44,9 @@ const PATIENCE: Duration = Duration::from_secs(2);
 /// after a burst of merges costs far less than several during it.
 const LONGEST_PATIENCE: Duration = Duration::from_secs(30);
 
-/// How long they are left while compaction is behind, when each look-up would ask many files.
-const PATIENCE_WITH_COMPACTION: Duration = Duration::from_secs(120);
+/// How long they are left while compaction is behind, when each look-up would ask many files. A depot's rush and the
+/// compaction after it take up to three minutes.
+const PATIENCE_WITH_COMPACTION: Duration = Duration::from_secs(300);
 
 /// Orphans are looked at after every write, and however many there are, that must take only a small part of a core.
 const REST_PER_REVIEW: u32 = 20;
