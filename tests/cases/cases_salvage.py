@@ -170,6 +170,29 @@ def power_cut_takes_the_note_of_own_heads_back_too(f):
     power_cut_spoils_last_record(f, 50, lambda node: max((node.dir / "rows").glob("*.log")), ["OWN-HEADS"])
 
 
+@case("held", "STORE-21")
+def power_cut_spoils_a_record_that_was_synced_beside_its_copy(f):
+    """An earlier commit has made room for copies, so the synced watermark has this one's, and a level that does not name it."""
+    depot = f.add("depot")
+    depot.run(READINGS)
+    depot.stop()
+    rows, synced = depot.dir / "rows", f.dir / "synced"
+    synced.touch()
+    depot.env = {"LD_PRELOAD": preloaded(f, SYNCED_WATERMARK.replace("bytes[4096]", "bytes[1 << 19]")), "SYNCED": str(synced)}
+    depot.start().rows(insert(1, 100))
+    note = (rows / "OWN-HEADS").read_bytes()
+    depot.rows(insert(101, 150))
+    depot.kill()
+    (rows / "OWN-HEADS").write_bytes(note)
+    shutil.copy(synced, rows / "WATERMARK")
+    path = max(rows.glob("*.log"))
+    # Without a trace, as if it had never been written.
+    os.truncate(path, max(start for start, end in records(path) if end - start > 7))
+    found = depot.start().one("SELECT count(*) FROM readings")
+    f.expect(found == 150 and not listed(depot), f"durable: {found} of 150 acknowledged rows are left, and the list has {listed(depot)}")
+    f.expect(not depot.rows("SELECT * FROM siding.check()"), "sound: the check finds flaws")
+
+
 # While the file $FAULT exists, the watermark cannot be synced.
 FAILING_WATERMARK = r"""
 #define _GNU_SOURCE
