@@ -22,3 +22,11 @@ pub use node::Node;
 pub use opening::open_store;
 pub use settings::{Settings, parse_log_filter};
 pub use siding_store::STACK_BYTES;
+
+/// Sends panics to the log, rather than to standard error.
+pub fn log_panics() {
+    std::panic::set_hook(Box::new(|panic| {
+        let (thread, backtrace) = (std::thread::current(), std::backtrace::Backtrace::capture());
+        tracing::error!(thread = thread.name(), %backtrace, "this is a bug in Siding: {panic}");
+    }));
+}

@@ -16,8 +16,5 @@ pub fn start(settings: &Options) {
         .with(lines)
         .with(settings.log.clone())
         .init();
-    std::panic::set_hook(Box::new(|panic| {
-        let (thread, backtrace) = (std::thread::current(), std::backtrace::Backtrace::capture());
-        tracing::error!(thread = thread.name(), %backtrace, "this is a bug in Siding: {panic}");
-    }));
+    siding_node::log_panics();
 }
