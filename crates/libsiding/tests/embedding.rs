@@ -41,7 +41,11 @@ fn hosts() -> (TempDir, Fleet, Node) {
 
 fn enrol(fleet: &Fleet, depot: &Node) -> (Node, Link) {
     let link = Link::start(depot.sync_address(), Profile::PERFECT, 1).unwrap();
-    let tablet = fleet.node("tablet").join(depot.invite(&["1"]).unwrap());
+    // Blocks in a thread's cache would count as allocated.
+    let tablet = fleet
+        .node("tablet")
+        .environment("GLIBC_TUNABLES", "glibc.malloc.tcache_count=0")
+        .join(depot.invite(&["1"]).unwrap());
     (
         tablet.peer(link.address()).status_page().start().unwrap(),
         link,

@@ -59,14 +59,14 @@ pub fn accept_until_woken<L: AsFd, S: AsFd, A>(
     waker: &Waker,
 ) -> io::Result<Option<(S, A)>> {
     // A caller can be gone again before it is accepted.
-    rustix::io::ioctl_fionbio(listener, true)?;
+    rustix::io::ioctl_fionbio(listener.as_fd(), true)?;
     while wait_for_input(listener, Some(waker), None)? != Waited::Woken {
         match accept(listener) {
             Err(error) if error.kind() == ErrorKind::WouldBlock => {}
             accepted => {
                 let (stream, address) = accepted?;
                 // On Windows it takes after its listener.
-                rustix::io::ioctl_fionbio(&stream, false)?;
+                rustix::io::ioctl_fionbio(stream.as_fd(), false)?;
                 return Ok(Some((stream, address)));
             }
         }

@@ -49,9 +49,9 @@ impl Identity {
     /// The key in `pkcs8`, which is shown only to those who know `fleet_secret`.
     pub fn new(pkcs8: &[u8], fleet_secret: &[u8]) -> io::Result<Identity> {
         // With one share of X25519's size, each flight of the handshake is one packet, so a lossy
-        // link has fewer chances to delay it. rustls wants the group's 32 bytes for ever.
+        // link has fewer chances to delay it.
         let provider = Arc::new(CryptoProvider {
-            kx_groups: vec![Box::leak(Box::new(FleetGroup::new(fleet_secret)))],
+            kx_groups: vec![FleetGroup::new(fleet_secret).for_ever()],
             ..aws_lc_rs::default_provider()
         });
         Ok(Identity {

@@ -160,7 +160,7 @@ impl Server {
             return Ok(());
         };
         let stream = Arc::new(stream);
-        if share_of_descriptors_below(&stream) > DESCRIPTORS_FOR_LOGINS {
+        if share_of_descriptors_below(&*stream) > DESCRIPTORS_FOR_LOGINS {
             self.connections.lock().close_oldest_login();
             return Err(io::Error::other("Too many open files"));
         }
@@ -195,7 +195,7 @@ impl Connection {
         connections.accepted += 1;
         let (number, server_address) = (connections.accepted, stream.local_addr().ok());
         let is_short_of_descriptors =
-            share_of_descriptors_below(&stream) > DESCRIPTORS_FOR_SESSIONS;
+            share_of_descriptors_below(&*stream) > DESCRIPTORS_FOR_SESSIONS;
         if connections.closed {
             close(&stream);
         }

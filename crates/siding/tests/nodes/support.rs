@@ -9,7 +9,11 @@ use std::time::{Duration, Instant};
 use postgres::{Client, SimpleQueryMessage};
 use siding_fleet::{Fleet, Link, Node, NodeBuilder, Profile};
 
-pub const BINARY: &str = env!("CARGO_BIN_EXE_siding");
+/// `scripts/emulated` builds these tests to run another platform's program.
+pub const BINARY: &str = match option_env!("TESTED_SIDING") {
+    Some(other) => other,
+    None => env!("CARGO_BIN_EXE_siding"),
+};
 
 /// Only a failing test waits this long.
 pub const PATIENCE: Duration = Duration::from_secs(120);

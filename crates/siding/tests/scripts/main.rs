@@ -101,9 +101,8 @@ fn run(name: &str, path: &Path, mut oracle: Option<&Postgres>) -> Result<()> {
             },
         )?;
     }
-    let node = Fleet::temporary(env!("CARGO_BIN_EXE_siding"))?
-        .node("node")
-        .start()?;
+    let binary = option_env!("TESTED_SIDING").unwrap_or(env!("CARGO_BIN_EXE_siding"));
+    let node = Fleet::temporary(binary)?.node("node").start()?;
     check(
         "Siding",
         Server {

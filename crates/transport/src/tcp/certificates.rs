@@ -119,6 +119,7 @@ fn trusted_certificates() -> Vec<CertificateDer<'static>> {
     for error in &found.errors {
         tracing::debug!(target: crate::LOG, %error, "could not read a trusted certificate");
     }
+    #[cfg_attr(windows, expect(unused_mut))]
     let mut trusted = found.certs;
     // The library takes the file in place of the system's certificates, and we want both.
     #[cfg(target_os = "linux")]

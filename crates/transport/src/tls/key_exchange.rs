@@ -18,6 +18,7 @@
 use std::fmt;
 
 use ::aws_lc_rs::constant_time::verify_slices_are_equal;
+use parking_lot::Mutex;
 use rustls::crypto::aws_lc_rs::kx_group::X25519;
 use rustls::crypto::{ActiveKeyExchange, CompletedKeyExchange, SharedSecret, SupportedKxGroup};
 use rustls::ffdhe_groups::FfdheGroup;
@@ -39,6 +40,14 @@ impl FleetGroup {
         FleetGroup {
             key: blake3::derive_key("siding key exchange", fleet_secret),
         }
+    }
+
+    /// rustls wants a group for ever, so each fleet's is kept once, however often its node is opened.
+    pub fn for_ever(self) -> &'static Self {
+        static KEPT: Mutex<Vec<&FleetGroup>> = Mutex::new(Vec::new());
+        let mut kept = KEPT.lock();
+        let known = kept.iter().find(|it| it.key == self.key).copied();
+        known.unwrap_or_else(|| *kept.push_mut(Box::leak(Box::new(self))))
     }
 
     /// The secret for TLS, and the confirmation.
