@@ -678,6 +678,13 @@ impl Document {
         !self.is_deleted() && self.is_here()
     }
 
+    /// Whether it is a row of [`ScopeId::LOCAL`], or a change to one.
+    #[inline]
+    pub fn is_local(&self) -> bool {
+        let first = self.cells.first().or(self.rivals.first());
+        first.is_some_and(|cell| cell.scope == ScopeId::LOCAL)
+    }
+
     /// Whether the row has cells in more than one scope.
     #[inline]
     pub fn has_fragments(&self) -> bool {

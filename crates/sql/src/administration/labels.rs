@@ -17,6 +17,7 @@ use siding_tables::catalog::{Mode, NamedScope, ScopeRule};
 use siding_tables::{Catalog, Oid, Table, TableLock};
 use siding_values::{Error, Result, Type, bail, error, quote_identifier, quote_literal};
 
+use super::duplicates::SET_ASIDE;
 use super::rules;
 use crate::names::column_position;
 use crate::runner::Runner;
@@ -113,6 +114,10 @@ impl Runner {
                         key: Some((*key).to_owned()),
                     };
                     self.transaction.set_named_scope(oid, scope)?;
+                }
+                ["duplicates", key, SET_ASIDE] => {
+                    let (table, key) = (self.table(oid)?, (*key).to_owned());
+                    self.transaction.name_key_to_set_aside(&table, Some(key))?;
                 }
                 [name, arguments @ ..] => self.call_rule(oid, name, arguments)?,
                 [] => return Err(invalid("[]")),

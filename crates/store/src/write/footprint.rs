@@ -13,7 +13,7 @@
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use siding_crdt::bytes::Reader;
-use siding_crdt::{Cell, Crossing, DotSet, RowKey};
+use siding_crdt::{Cell, Crossing, DotSet, RowKey, ScopeId};
 use siding_disk::{Error, Result};
 
 use crate::keys::{self, Sink};
@@ -49,11 +49,15 @@ impl Footprint {
     }
 
     pub(crate) fn note_read(&mut self, cell: &Cell) {
-        self.read.insert(cell.scope, cell.place);
+        if cell.scope != ScopeId::LOCAL {
+            self.read.insert(cell.scope, cell.place);
+        }
     }
 
     pub(crate) fn note_replaced(&mut self, cell: &Cell) {
-        self.replaced.insert(cell.scope, cell.place);
+        if cell.scope != ScopeId::LOCAL {
+            self.replaced.insert(cell.scope, cell.place);
+        }
     }
 
     pub(crate) fn note_found(&mut self, dots: &DotSet) {

@@ -170,6 +170,23 @@ impl Table {
         std::ptr::eq(self, earlier) || oids(self).starts_with(&oids(earlier))
     }
 
+    /// Whether it has the mode `local`.
+    #[inline]
+    pub fn is_local(&self) -> bool {
+        self.scope == ScopeRule::Local
+    }
+
+    /// Whether its rows can reach other nodes.
+    pub fn is_replicated(&self) -> bool {
+        !self.is_temporary() && !self.is_local()
+    }
+
+    /// False for a row that a node inserted before it heard that the table is local. That is only listed.
+    #[inline]
+    pub(crate) fn admits(&self, row: siding_store::RowId) -> bool {
+        !self.is_local() || row.is_born_in(siding_store::ScopeId::LOCAL)
+    }
+
     pub fn is_temporary(&self) -> bool {
         self.schema == TEMPORARY_SCHEMA
     }

@@ -460,7 +460,8 @@ impl Column {
         let start = out.len();
         cell::encode(value, out);
         let length = out.len() - start - 1;
-        if length <= ATTACHMENT_BYTES {
+        // Peers can ask for any blob that a row refers to.
+        if length <= ATTACHMENT_BYTES || table.is_local() {
             return Ok(None);
         }
         let is_attachment = self.is_attachment && self.may_lack_bytes();

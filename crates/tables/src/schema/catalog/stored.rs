@@ -11,6 +11,8 @@
 //! 23        the names of a dropped extension's functions (see `kept.rs`)
 //! 24        the scopes of a function's earlier authors, if an earlier release's `ALTER FUNCTION` has signed their code anew
 //! 27        the functions that are written out in an index or a generated column, each with its body of that time
+//! 28        present once a table is local, which no other branch of a fork can then undo
+//! 29        present once a column has been a sum
 //! 30        the name of a table's or a column's merge policy, if it has been given one
 //! 31        not stored: present if it is a function that was created in format 4
 //! 32..      one for each field, or group of fields, as listed below
@@ -40,6 +42,7 @@ use siding_values::format_4::decode_either;
 
 use super::identity::stable_hash;
 use super::*;
+use crate::schema::sums::SumCells;
 use crate::schema::type_history::{Conversion, TypeHistory};
 
 /// The store's table of definitions. A definition's row id is its OID.
@@ -57,6 +60,8 @@ pub(crate) const ENDORSEMENT: ColumnId = ColumnId(22);
 pub(crate) const FUNCTIONS: ColumnId = ColumnId(23);
 pub(crate) const EARLIER_AUTHORS: ColumnId = ColumnId(24);
 pub(crate) const BODIES: ColumnId = ColumnId(27);
+const IS_LOCAL: ColumnId = ColumnId(28);
+const HAS_BEEN_SUM: ColumnId = ColumnId(29);
 const MERGE: ColumnId = ColumnId(30);
 pub(crate) const OF_FORMAT_4: ColumnId = ColumnId(31);
 pub(super) const NAME: ColumnId = ColumnId(32);
@@ -70,6 +75,7 @@ const OWN_RULE: ColumnId = ColumnId(45);
 const EPOCH: ColumnId = ColumnId(46);
 /// A table's [`Priority`].
 const PRIORITY: ColumnId = ColumnId(52);
+const SET_ASIDE: ColumnId = ColumnId(53);
 /// A generated column's expression, as listed below.
 pub(crate) const GENERATED: ColumnId = ColumnId(40);
 const FIELDS_AND_SPELLINGS: Range<u32> = 32..160;
@@ -206,7 +212,7 @@ macro_rules! formats {
 
 formats! {
     0 Schema(Schema) { 32: name; }
-    1 Table(TableDefinition, merge, priority, replication) { 32: name; 33: schema; 34: scope; 35: options; 36: materialized; 37: ignores_foreign_keys; 38: advice; }
+    1 Table(TableDefinition, merge, priority, replication, set_aside) { 32: name; 33: schema; 34: scope; 35: options; 36: materialized; 37: ignores_foreign_keys; 38: advice; }
     2 Column(Column, merge) {
         32: name; 33: table; 34: number; 35: data_type; 36: collation; 37: not_null; 38: default; 39: identity;
         40: generated; 41: advice; 42: storage; 43: is_attachment;
@@ -343,6 +349,10 @@ pub(crate) fn encode(definition: &Definition) -> Cells {
             cells.insert(OWN_RULE, to_bytes(&table.replication.rule));
             cells.insert(EPOCH, to_bytes(&table.replication.epoch));
             cells.insert(PRIORITY, to_bytes(&table.priority));
+            cells.insert(SET_ASIDE, to_bytes(&table.set_aside));
+            if table.replication.mode == Some(Mode::Local) {
+                cells.insert(IS_LOCAL, Vec::new());
+            }
         }
         Definition::Enum(definition) => {
             cells.extend(
@@ -362,6 +372,9 @@ pub(crate) fn encode(definition: &Definition) -> Cells {
             );
         }
         Definition::Column(column) => {
+            if column.has_been_sum() {
+                cells.insert(HAS_BEEN_SUM, Vec::new());
+            }
             let history = &column.storage.history;
             // A type that lost to another node's would otherwise leave no trace, though rows were
             // written under it.
@@ -433,8 +446,11 @@ pub(crate) fn decode(oid: Oid, cells: &Cells) -> Option<Definition> {
                 epoch: optional_field(cells, EPOCH)?,
             };
             table.priority = optional_field(cells, PRIORITY).flatten();
+            table.set_aside = optional_field(cells, SET_ASIDE).flatten();
             // The other branch of a fork may have written a scope rule since.
-            if table.replication.mode == Some(Mode::Depots) {
+            if cells.contains_key(&IS_LOCAL) {
+                (table.scope, table.replication.mode) = (ScopeRule::Local, Some(Mode::Local));
+            } else if table.replication.mode == Some(Mode::Depots) {
                 table.scope = ScopeRule::Depots;
             }
         }
@@ -474,6 +490,9 @@ pub(crate) fn decode(oid: Oid, cells: &Cells) -> Option<Definition> {
             }
             column.storage.cell = history.cell(oid);
             column.storage.history = history;
+            if cells.contains_key(&HAS_BEEN_SUM) {
+                column.storage.sum = Some(SumCells::of(column));
+            }
             column.storage.retyped = members.count() > 1;
             column.storage.has_rival_type = cells.range(FIRST_MEMBER..FIRST_CONVERSION).count() > 1;
         }
