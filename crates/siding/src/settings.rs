@@ -26,6 +26,10 @@ pub struct Options {
     /// A TOML file whose keys are these options' names.
     #[arg(long, env = "SIDING_CONFIG", value_name = "FILE")]
     config: Option<PathBuf>,
+    /// Run as a service, which logs to the Application log. Only for the command line that is given to `sc create`.
+    #[cfg(windows)]
+    #[arg(long)]
+    pub service: bool,
 
     /// What to log: a level, or levels by module, such as info,siding_net=debug.
     #[arg(

@@ -8,11 +8,6 @@ use rustix::process::{Resource, getrlimit, setrlimit};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM, SIGUSR1, SIGUSR2, SIGXFSZ};
 use signal_hook::iterator::Signals;
 
-/// Runs `serve` in the way that whoever started the process expects. It is told whether it has a standard output.
-pub fn run_as_server<E>(serve: impl FnOnce(bool) -> Result<(), E>) -> Result<(), E> {
-    serve(true)
-}
-
 /// Where a server's log goes. Each line is to be written in one call.
 pub fn log() -> impl Write {
     io::stderr()

@@ -13,12 +13,14 @@ use super::{checked, files, service};
 /// It is set once the process has been asked to end.
 static REQUEST_TO_STOP: OnceLock<()> = OnceLock::new();
 
-/// A process that the service manager has started is a service, and has no standard output.
-pub fn run_as_server<E: Display>(serve: impl FnOnce(bool) -> Result<(), E>) -> Result<(), E> {
+/// Runs `serve` for the service manager, which must have started the process. Linux needs nothing of the kind.
+pub fn run_as_service<E: Display + From<io::Error>>(
+    serve: impl FnOnce() -> Result<(), E>,
+) -> Result<(), E> {
     if !service::begin(|| _ = REQUEST_TO_STOP.set(())) {
-        return serve(true);
+        return Err(io::Error::other("only the service manager can start a service").into());
     }
-    let outcome = serve(false);
+    let outcome = serve();
     service::end(outcome.as_ref().err().map(|error| format!("{error:#}")));
     outcome
 }

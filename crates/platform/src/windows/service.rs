@@ -42,7 +42,7 @@ pub(super) fn begin(stop: fn()) -> bool {
     }
     _ = STOP.set(stop);
     std::thread::spawn(|| {
-        // This returns at once unless the process is a service.
+        // This fails unless the process is a service.
         _ = service_dispatcher::start(NAME, register);
         _ = STATUS.set(None);
     });
