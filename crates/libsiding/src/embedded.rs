@@ -25,14 +25,15 @@ impl Embedded {
     /// Returns once the node has started.
     pub fn open(options: &[&str]) -> Result<Self> {
         let (settings, password) = options::parse(options)?;
+        let folder = settings.data.clone();
+        let node = Arc::new(Node::new(settings, password)?);
         // The process's umask is not ours to change, so it is the folder that keeps the files private.
-        make_directory_private(&settings.data).with_context(|| {
+        make_directory_private(&folder).with_context(|| {
             format!(
                 "could not make {} a folder of this user's alone",
-                settings.data.display()
+                folder.display()
             )
         })?;
-        let node = Arc::new(Node::new(settings, password));
         let (failure, (started, starts)) = (Arc::new(OnceLock::new()), mpsc::channel());
         let (own_node, own_failure) = (node.clone(), failure.clone());
         let run = move || {

@@ -55,21 +55,21 @@ impl Shared {
 }
 
 impl Node {
-    pub fn new(settings: Settings, password: Password) -> Self {
-        Self {
+    /// Refuses settings that cannot be meant. It does not touch the folder.
+    pub fn new(settings: Settings, password: Password) -> Result<Self> {
+        network_config(&settings)?.check()?;
+        check_tls_options(&settings)?;
+        Ok(Self {
             settings,
             password,
             shared: Arc::default(),
-        }
+        })
     }
 
     /// Runs the node until it is stopped or fails. The thread needs a stack of [`STACK_BYTES`](crate::STACK_BYTES).
     ///
     /// `on_start` is given the address for SQL clients each time that the node has started. It may still be catching up then.
     pub fn run(&self, on_start: impl Fn(SocketAddr)) -> Result<()> {
-        // Whatever can be refused without touching the folder comes first.
-        network_config(&self.settings)?.check()?;
-        check_tls_options(&self.settings)?;
         let ports = Ports::bind(&self.settings)?;
         loop {
             let store = open_store(&self.settings.data, store_options(&self.settings))?;

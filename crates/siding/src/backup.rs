@@ -122,6 +122,8 @@ impl Destination for Files {
         file.as_file().sync_all()?;
         // If there is no file, its directory may be that of a backup which was renamed without it.
         let overwrites = self.path.exists();
+        // Windows replaces no file that is open.
+        self.earlier = EarlierFile::at(&self.path);
         file.persist(&self.path)?;
         sync_directory(self.path.parent().unwrap_or(&self.path))?;
         if overwrites {
