@@ -19,6 +19,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [What identifies a row](row-identity.md)
 - [Stamps: versions, places and wrong clocks](stamps.md)
 - [Listing the values that lose](lost-updates.md)
+- [Sums, groups, duplicates and local tables](merge-policies.md)
 - [The storage engine](storage-engine.md)
 - [How rows lie on disk: packs](row-layout.md)
 - [Publishing without a stall](publishing.md)
@@ -26,6 +27,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [A row that changes scope](moves.md)
 - [Whole transactions across moves](borders.md)
 - [How rows leave the global scope](closing.md)
+- [Scope rules for schemas that were not made for them](null-scopes.md)
 - [Large values on one node](large-values.md)
 - [Collecting tombstones](collection.md)
 - [A damaged file](damage.md)
@@ -37,6 +39,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 
 - [One rule for publishing, and one way to recover](sync-rounds.md)
 - [Work that passes a held batch, and what a transaction comes with](overtaking.md)
+- [Work that passes a half between depots](lane-ties.md)
 - [Urgent transactions](urgent.md)
 - [The transfer format](transfer-format.md)
 - [A small edit of a large value](edited-large-values.md)
@@ -53,6 +56,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [Passing a crew's work on as it came, and live commits](relays.md)
 - [A crew's links together](pools.md)
 - [Membership without agreement](membership.md)
+- [Monday for the whole fleet](monday.md), and [what grows with a fleet](growth.md)
 - [Regional depots without a head office](regional-depots.md), and [placing their copies](placement.md)
 - [Moving large values](moving-large-values.md)
 - [Strict mode](strict-mode.md)
@@ -79,6 +83,9 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [Values, functions and their encodings](values.md)
 - [The planner and the executor](query-engine.md)
 - [Limits on memory](memory-limits.md)
+- [Statements that outgrow memory](spilling.md)
+- [Collations](collations.md)
+- [Text search and inverted indexes](text-search.md)
 - [Sessions, DDL and procedural code](sessions.md)
 - [COMMIT in a procedure, and what stored SQL means](procedures-and-stored-sql.md)
 - [The system catalogs](system-catalogs.md)

@@ -8,6 +8,7 @@
 //! before it. It limits whom *news* is taken from. What one depot has accepted, every other takes from it.
 //! Late news of an enrolment is made harmless rather than refused (`disowning.rs`).
 
+use serde::{Deserialize, Serialize};
 use siding_store::{Cell, Item, NodeId, ScopeId, ScopeSet, Store, TableId};
 
 use crate::certificate::{Certificate, InviteId};
@@ -22,6 +23,12 @@ const GRACE: u64 = 30 * 86_400;
 /// Names the terms that a node is on: its invite, and the latest change of its scopes. What is stated about them holds
 /// until they change.
 pub(crate) type Standing = (InviteId, Option<(u32, NodeId)>);
+
+/// A node's word that under these terms it has handed over all that it once had and has no longer.
+///
+/// A depot writes it down. The node has new writers after each hand-over, so each word of its own would leave a head on every node.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Relinquishment(pub(crate) Standing);
 
 impl Member {
     /// `now` is in seconds since 1970, here and below.
@@ -102,14 +109,12 @@ impl Roster {
         {
             return Ok(Some(0));
         }
-        if !is_out && !history.states(Kind::Relinquished.column(&standing)) {
+        if !is_out && !history.has_relinquished(standing) {
             return Ok(None);
         }
         // The node's own word has no part in the time, since it could put any time on it.
-        let change = history
-            .latest_change(invite)
-            .map(|change| Kind::Rescoping.column(change));
-        let changed_at = change.and_then(|column| history.stated_at(column));
+        let change = history.latest_change(invite);
+        let changed_at = change.and_then(|change| history.changed_at(change));
         let revoked = if is_out {
             self.invite(invite)?
                 .document
@@ -140,7 +145,7 @@ impl Roster {
         for (cell, signer) in self.late_cells(item, (receiver, sender), member, now)? {
             // A depot lists lost attachments and its copies by itself, and an honest tablet may be the only one to have heard.
             let is_routine = item.key.table == TableId::LOST_BLOBS
-                || (item.key.table == layout::NODES && layout::is_placement(cell.column));
+                || (item.key.table == layout::NODES && layout::is_routine(cell.column));
             if is_routine && signer.as_ref().seat != sender.seat {
                 continue;
             }

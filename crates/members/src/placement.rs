@@ -26,8 +26,8 @@ pub use self::coverage::{CopyState, Coverage, ScopeCopies, listed};
 use self::lookout::Lookout;
 pub use self::lookout::Sight;
 use self::plan::Plan;
+use crate::Scopes;
 use crate::depot::{CopyPolicy, Depot, DepotState};
-use crate::{Result, Roster, Scopes};
 
 /// A depot's statement goes to every node, so it names no more pairs of scopes than this.
 const BORDERS_MAX: usize = 1024;
@@ -101,32 +101,8 @@ impl Census {
     }
 }
 
-impl Roster {
-    /// It reads every member. `own` is this node.
-    pub fn census(&self, own: NodeId) -> Result<Census> {
-        let members = self.members()?;
-        let policy = latest_policy(&members).map(|it| it.policy);
-        let (mut depots, mut tablets) = (Vec::new(), Vec::new());
-        for member in self.standing(members, own)? {
-            match member.depot {
-                Some(depot) => depots.push(depot),
-                None => tablets.push(member.scopes),
-            }
-        }
-        Ok(Census::new(policy, depots, &tablets))
-    }
-}
-
-/// A policy outlasts its setter.
-pub(crate) fn latest_policy(members: &[crate::Member]) -> Option<crate::StatedPolicy> {
-    let stated = members
-        .iter()
-        .filter_map(|it| Some((it.stated_policy?, it.node)));
-    let latest = stated.max_by_key(|(stated, node)| (stated.number, *node));
-    latest.map(|(stated, _)| stated)
-}
-
 /// What a depot knows of its own folder.
+#[derive(PartialEq)]
 pub struct Disk {
     pub held: ScopeSet,
     /// Those of them that are not hidden.
@@ -188,7 +164,7 @@ impl Placer {
                 next.state.placed = self.scopes_to_place(own, (census, policy), sight, disk);
                 next.state.borders = borders_to_state(census, disk);
             }
-            if disk.is_restored && !self.has_doubted_copies {
+            if self.doubts_copies(disk) {
                 // Until that is on record, which a full disk may put off.
                 self.has_doubted_copies = own.state.complete.is_empty();
                 next.state.complete.clear();
@@ -200,6 +176,11 @@ impl Placer {
         }
         let state = (next.state != own.state).then_some(next.state);
         Statements { state, marks }
+    }
+
+    /// Whether it has yet to take back what an old folder said of its copies.
+    pub fn doubts_copies(&self, disk: &Disk) -> bool {
+        disk.is_restored && !self.has_doubted_copies
     }
 
     /// When to call [`Placer::review`] again if nothing else changes.

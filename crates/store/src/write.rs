@@ -3,8 +3,10 @@
 pub(crate) mod batch;
 pub(crate) mod brake;
 pub(crate) mod changes;
+pub(crate) mod chunk_merger;
 pub(crate) mod commit_hook;
 pub(crate) mod cutter;
+pub(crate) mod early_moves;
 pub(crate) mod editing;
 pub(crate) mod evolution;
 pub(crate) mod footprint;
@@ -12,6 +14,7 @@ mod forwarding;
 pub(crate) mod group;
 pub(crate) mod hidden;
 mod keeper;
+pub(crate) mod lane_ties;
 mod leftovers;
 pub(crate) mod live_set;
 pub(crate) mod merge;

@@ -32,6 +32,7 @@ use siding_crdt::{
 };
 use siding_disk::Result;
 
+use crate::gc::ahead::NeededMarks;
 use crate::gc::deaths::{self, DeathRecords};
 use crate::gc::last_writes;
 use crate::keys::{self, Sink};
@@ -41,7 +42,7 @@ use crate::read::snapshot::Snapshot;
 use crate::rocks::collected_places::CollectedPlaces;
 use crate::write::changes::Changes;
 use crate::write::rewrite::Totals;
-use crate::write::room::{displace_overfull, make_room};
+use crate::write::room::{displace_overfull, fit_in_one_item, make_room};
 use crate::write::run::Run;
 use crate::write::shared::Shared;
 use crate::write::staged::{Spool, Staged};
@@ -653,6 +654,7 @@ pub(crate) struct Sieve<'a> {
     heads: foldhash::HashMap<(ScopeId, WriterId), (Seq, Horizon)>,
     /// What this node has collected itself, once that has been read.
     note: Option<Arc<CollectedPlaces>>,
+    needed_marks: NeededMarks,
 }
 
 impl<'a> Sieve<'a> {
@@ -671,7 +673,53 @@ impl<'a> Sieve<'a> {
             drafted_at: drafted_at.filter(|then| then.sequence() < last_collection),
             heads: Default::default(),
             note: None,
+            needed_marks: NeededMarks::default(),
         }
+    }
+
+    /// The row's scope, if `change` is all new here and either inserts a [plain](siding_crdt::document::plain) row or leaves one
+    /// plain. [`Self::sift`] would then do nothing.
+    #[inline]
+    pub(crate) fn scope_of_plain_news(
+        &mut self,
+        key: RowKey,
+        stored: &Document,
+        change: &Document,
+    ) -> Result<Option<ScopeId>> {
+        let root = if stored.all_cells().next().is_none() {
+            let may_be_collected = self.drafted_at.is_some()
+                || self.snapshot.has_had_losses()
+                || change.rivals().iter().any(Cell::is_stub);
+            let is_authors_own = |root: &Cell| {
+                !root.is_adopted_root() || change.all_cells().all(|it| it.place == Dot::PENDING)
+            };
+            let root = change.plain_root().filter(|_| !may_be_collected);
+            root.filter(|root| root.edit.is_none() && is_authors_own(root))
+        } else {
+            let root = stored.plain_root();
+            root.filter(|root| change.is_plain_update(root.scope))
+        };
+        let Some(scope) = root.map(|root| root.scope) else {
+            return Ok(None);
+        };
+        if self.open_since.is_some()
+            || key.table < TableId::FIRST_USER
+            || !key.row.is_born_in(scope)
+            || !fit_in_one_item(change.all_cells())
+        {
+            return Ok(None);
+        }
+        let mut last = Dot::PENDING;
+        for cell in change.all_cells() {
+            if cell.place != last && cell.place != Dot::PENDING {
+                last = cell.place;
+                let (position, horizon) = self.head(scope, last.writer)?;
+                if last.position <= position.max(horizon.position) {
+                    return Ok(None);
+                }
+            }
+        }
+        Ok(Some(scope))
     }
 
     /// Readies `change` to be joined into `stored`.
@@ -690,11 +738,15 @@ impl<'a> Sieve<'a> {
         if let Some(mark) = join_epitaphs(stored, change) {
             change.join_cell(mark);
         }
-        let has_had = |cell: &Cell| self.has_had(cell.scope, cell.place);
+        let has_had = |cell: &Cell| self.has_had_edit([stored, change], cell);
         for erasure in marks::erasures_of_replaced(stored, change, has_had)? {
             change.join_cell(erasure);
         }
         for mark in marks::renewed_marks(stored, change, |cell| self.is_new(cell))? {
+            change.join_cell(mark);
+        }
+        let are_needed = |drop| self.needed_marks.are_in(self.snapshot, stored, drop);
+        for mark in marks::marks_to_keep(stored, change, are_needed)? {
             change.join_cell(mark);
         }
         displace_overfull(key, change);
@@ -781,6 +833,25 @@ impl<'a> Sieve<'a> {
         }
         let holes = self.snapshot.holes(scope);
         Ok(holes.is_ok_and(|holes| !holes.contains(scope, dot)))
+    }
+
+    /// The same for an edit of a row that has these `parts`. A reissued one has a new dot, however long ago its original came.
+    fn has_had_edit(&mut self, parts: [&Document; 2], cell: &Cell) -> Result<bool> {
+        if self.has_had(cell.scope, cell.place)? {
+            return Ok(true);
+        }
+        // The original of a moved row's edit may be in another scope.
+        if cell.place.writer > WriterId::LAST_REISSUER || parts.iter().any(|it| it.has_moved()) {
+            return Ok(false);
+        }
+        let lane @ (scope, author) = (cell.scope, cell.version.author);
+        let (head, holes) = (
+            self.snapshot.head(scope, author)?,
+            self.snapshot.holes(scope),
+        );
+        Ok(cell.place != Dot::PENDING
+            && head.is_some_and(|head| head.covers(cell.version))
+            && holes.is_ok_and(|holes| holes.ranges_of(lane).next().is_none()))
     }
 
     /// What lists the late writes of a collected row with its key, if `change` has the row as it was.

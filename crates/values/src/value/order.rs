@@ -52,6 +52,7 @@ impl Value {
             }
             (Self::Padded(left), Self::Padded(right))
             | (Self::Caseless(left), Self::Caseless(right)) => left == right,
+            (Self::Collated(left), Self::Collated(right)) => left.text == right.text,
             (Self::Interval(left), Self::Interval(right)) => {
                 (left.months, left.days, left.micros) == (right.months, right.days, right.micros)
             }
@@ -137,6 +138,7 @@ impl Value {
             Self::Range(_) => 20,
             Self::Caseless(_) => 19,
             Self::Large(_) => 21,
+            Self::Collated(_) => 22,
             Self::Null => u8::MAX,
         }
     }
@@ -152,6 +154,7 @@ impl Value {
             (Caseless(left), Caseless(right)) => {
                 left.to_ascii_lowercase().cmp(&right.to_ascii_lowercase())
             }
+            (Collated(left), Collated(right)) => left.compare(right),
             (Bytes(left), Bytes(right)) => left.cmp(right),
             (Uuid(left), Uuid(right)) => left.cmp(right),
             (Date(left), Date(right)) => left.cmp(right),
@@ -223,6 +226,9 @@ impl Hash for Value {
             }
             Self::Date(days) => state.write_i32(*days),
             Self::Text(text) => text.as_str().hash(state),
+            Self::Collated(collated) if collated.rules.is_deterministic => {
+                collated.text.as_str().hash(state)
+            }
             Self::Bool(value) => value.hash(state),
             Self::Uuid(bytes) => state.write(bytes),
             Self::Enum(label) => state.write_u32(label.oid),

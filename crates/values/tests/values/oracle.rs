@@ -49,8 +49,13 @@ const KNOWN_DIFFERENCES: &[&str] = &[
     // Both fail, with different codes.
     "('42'|B c & )::date|)::time",
     "array_agg & NULL::",
+    "setweight & ''::\"char|'xyz'|351'",
     "NULL @> ",
     ")::hstore",
+    // These are ordered as their texts are, and have Unicode's letters and cases even where PostgreSQL has C's.
+    "::tsvector|::tsquery &  < | <= | > | >= ",
+    "to_tsvector & ud83d",
+    "show_trgm|similarity|% |%>|<-> & é|ö",
     // Refused as unsupported.
     "::citext|(NULL, NULL, NULL & \"regexp_|\"replace|\"split_part|\"strpos|\"translate",
     // PostgreSQL finds a literal ambiguous because of overloads that we lack, or shows its own cast functions.
@@ -101,7 +106,14 @@ impl Oracle {
             ..Settings::default()
         };
         let mut client = server.connect().unwrap();
-        for extension in ["citext", "hstore", "pgcrypto", "uuid-ossp"] {
+        for extension in [
+            "citext",
+            "hstore",
+            "pg_trgm",
+            "pgcrypto",
+            "unaccent",
+            "uuid-ossp",
+        ] {
             client
                 .batch_execute(&format!("CREATE EXTENSION \"{extension}\""))
                 .unwrap();
