@@ -4,13 +4,15 @@
 //! after the merge. So the depot's work follows the rows that come in, however many peers fetch them, and however late.
 //!
 //! A batch leaves out what the depot had, which is its [`Footing`]. A peer that has been sent the footing gets from the relay what it
-//! would have got by syncing with the tablet directly. That is all that safety needs. There are two ways to send one:
+//! would have got by syncing with the tablet directly. That is all that safety needs. There are three ways to send one:
 //!
 //! - Once it is applied here, it goes as a step of a backlog, in place of rows that would be read (`session/backlog.rs`).
 //! - Before that it goes *early*, as a batch of its own (`session/relays.rs`). The peer checks it as if it had come directly, and
 //!   does not take the depot to have applied it. So it offers those rows back, the depot trims them all, and the peer's later
 //!   commits wait there until they are applied. For that reason only the *crowd* is sent relays early: the tablets that brought a
 //!   large batch to this backlog, and are waiting in any case.
+//! - To another depot it goes at once, as a batch that is passed on (`session/passing.rs`), so that the tablet need not upload it
+//!   again if this depot dies before its merge. Nothing waits behind it there, and it becomes a relay of that depot's too.
 //!
 //! Nothing is lost with a relay, since the store has its rows. The oldest go when they pass a bound, and all go at a restart.
 
@@ -47,6 +49,7 @@ pub(crate) struct Relay {
     /// These count up in the order in which the relays could be applied.
     pub number: u64,
     transfer: TransferHandle,
+    author: NodeId,
     pub scopes: ScopeSet,
     /// A peer must first be sent this node's snapshot of this sequence or a later one, and these heads. Both are besides what the
     /// spans say.
@@ -67,7 +70,12 @@ pub(crate) struct Relay {
 impl Relay {
     /// The node whose work it is.
     pub(crate) fn author(&self) -> NodeId {
-        self.transfer.peer
+        self.author
+    }
+
+    /// Whether it came from that node, and not through another depot.
+    pub(crate) fn is_first_hand(&self) -> bool {
+        self.author == self.transfer.peer
     }
 
     pub(crate) fn spans(&self) -> &[Span] {
@@ -154,17 +162,21 @@ impl Relays {
 
         let mut backlog = Vec::from_iter(view.transfers.iter());
         backlog.retain(|it| it.is_large && !it.is_interrupted() && !it.is_held_back());
-        backlog.retain(|it| !it.manifest.is_passed_on());
+        backlog.retain(|it| !it.manifest.is_passed_on() || it.is_from_depot);
         if backlog.is_empty() {
             self.crowd.clear();
         }
-        backlog.retain(|transfer| !transfer.is_from_depot);
+        let is_tablets = |it: &Transfer| {
+            !it.is_from_depot
+                || (it.manifest.is_passed_on() && !authority.role(&it.first_sender()).is_depot())
+        };
+        backlog.retain(|transfer| is_tablets(transfer));
         self.crowd
-            .extend(backlog.iter().map(|transfer| transfer.peer));
+            .extend(backlog.iter().map(|transfer| transfer.first_sender()));
 
         for &transfer in &ready.transfers {
             let is_whole = transfer.is_large && transfer.has_last_frame;
-            if !is_whole || transfer.is_from_depot || self.reviewed.contains_key(&transfer.id) {
+            if !is_whole || self.reviewed.contains_key(&transfer.id) || !is_tablets(transfer) {
                 continue;
             }
             let mut relay = None;
@@ -209,6 +221,7 @@ impl Relays {
         let relay = Arc::new(Relay {
             number: self.made,
             transfer: transfer.handle(),
+            author: transfer.first_sender(),
             scopes: ScopeSet::only(spans.iter().map(|span| span.lane.0)),
             sequence: footing.sequence,
             conditions,
@@ -272,9 +285,10 @@ fn may_be_relayed(
     authority: &dyn Authority,
 ) -> Result<bool> {
     let (manifest, mut writers) = (&transfer.manifest, transfer.requirements.writers.iter());
-    let is_senders_own = writers.all(|(node, _)| *node == transfer.peer);
+    let is_senders_own = writers.all(|(node, _)| *node == transfer.first_sender());
     let is_first_hand = manifest.is_numbered() && !manifest.is_relayed;
-    if !is_senders_own || !is_first_hand || !transfer.is_plain() || transfer.positions == 0 {
+    let is_as_made = is_first_hand || transfer.is_passed_on_by_depot();
+    if !is_senders_own || !is_as_made || !transfer.is_plain() || transfer.positions == 0 {
         return Ok(false);
     }
     // The large values of rows that had come from elsewhere were not fetched.

@@ -102,7 +102,7 @@ pub(crate) struct Manifest {
     pub overtakes: bool,
     /// For an answer of early transactions. Its spans are of the writer that reissues them.
     pub early: Option<Early>,
-    /// For a batch that the sender holds back itself (`session/passing.rs`). It is relayed too.
+    /// For a batch that the sender holds back itself (`session/passing.rs`), or a depot's relay to another. It is relayed too.
     pub passed_on: Option<PassedOn>,
     /// Not sent. For the sender, the scopes where it has collected tombstones that the batch would
     /// have had.

@@ -17,7 +17,7 @@
 //! and is checked like a relayed one. It left out what its
 //! first receiver had, so it follows that node's own batches, and names the staged ones that it
 //! needs. From there on it is a transfer like any other, and `apply/readiness.rs` alone says when it
-//! is applied. Nothing waits behind it, and no other batch leaves out what it has.
+//! is applied. Nothing waits behind it, and other batches leave out what it has only once a depot has passed on all of it.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;

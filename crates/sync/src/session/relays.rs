@@ -23,6 +23,8 @@ pub(crate) struct RelayQueue {
     /// The number of the last that was considered.
     seen: u64,
     is_in_crowd: bool,
+    /// How far those that were passed on have taken each lane.
+    passed_on: BTreeMap<Lane, Seq>,
 }
 
 impl RelayQueue {
@@ -65,41 +67,62 @@ impl RelayQueue {
     /// that. It then counts among those, so that later batches leave it out.
     pub(crate) fn take_early(
         &mut self,
-        (basis, scopes): (&Snapshot, &ScopeSet),
+        sent: (&Snapshot, &ScopeSet),
         beyond: &mut BTreeMap<Lane, Seq>,
     ) -> Result<Option<(Arc<Relay>, OpenFile)>> {
-        if !self.is_in_crowd {
-            return Ok(None);
-        }
-        let mut positions = Positions::of(basis);
-        'relays: for (index, relay) in self.waiting.iter().enumerate() {
-            if relay.sequence > basis.sequence() || !relay.blobs.is_empty() {
-                continue;
-            }
-            let mut sent = |lane| {
-                let position = positions.get(lane)?;
-                Result::<Seq>::Ok(position.max(beyond.get(&lane).copied().unwrap_or(0)))
-            };
-            // The peer must have none of it, and all that comes before it.
-            for span in relay.spans() {
-                let sent = sent(span.lane)?;
-                if sent < span.from || (sent > span.from && span.len() > 0) {
-                    continue 'relays;
-                }
-            }
-            for head in &relay.conditions {
-                if scopes.contains(head.scope) && sent(head.lane())? < head.position {
-                    continue 'relays;
-                }
-            }
-            if let Some(file) = relay.open() {
-                let brought = relay.spans().iter().filter(|span| span.len() > 0);
-                beyond.extend(brought.map(|span| (span.lane, span.to)));
-                return Ok(Some((self.waiting.remove(index), file)));
-            }
-        }
-        Ok(None)
+        let next = find_early(&self.waiting, |_| self.is_in_crowd, sent, beyond)?;
+        Ok(next.map(|(index, file)| (self.waiting.remove(index), file)))
     }
+
+    /// The same for one that is to be passed on to a depot. Later batches do not leave it out, since the peer need not keep it.
+    pub(crate) fn next_to_pass_on(
+        &mut self,
+        sent: (&Snapshot, &ScopeSet),
+    ) -> Result<Option<(Arc<Relay>, OpenFile)>> {
+        if self.waiting.is_empty() {
+            self.passed_on.clear();
+        }
+        let is_due = |relay: &Relay| relay.is_first_hand() && !relay.is_applied();
+        let next = find_early(&self.waiting, is_due, sent, &mut self.passed_on)?;
+        Ok(next.map(|(index, file)| (self.waiting[index].clone(), file)))
+    }
+}
+
+/// The first of `relays` that is `wanted`, and can follow `scopes` of `basis` and the positions `beyond`. It is added to those.
+fn find_early(
+    relays: &[Arc<Relay>],
+    wanted: impl Fn(&Relay) -> bool,
+    (basis, scopes): (&Snapshot, &ScopeSet),
+    beyond: &mut BTreeMap<Lane, Seq>,
+) -> Result<Option<(usize, OpenFile)>> {
+    let mut positions = Positions::of(basis);
+    'relays: for (index, relay) in relays.iter().enumerate() {
+        if !wanted(relay) || relay.sequence > basis.sequence() || !relay.blobs.is_empty() {
+            continue;
+        }
+        let mut sent = |lane| {
+            let position = positions.get(lane)?;
+            Result::<Seq>::Ok(position.max(beyond.get(&lane).copied().unwrap_or(0)))
+        };
+        // The peer must have none of it, and all that comes before it.
+        for span in relay.spans() {
+            let sent = sent(span.lane)?;
+            if sent < span.from || (sent > span.from && span.len() > 0) {
+                continue 'relays;
+            }
+        }
+        for head in &relay.conditions {
+            if scopes.contains(head.scope) && sent(head.lane())? < head.position {
+                continue 'relays;
+            }
+        }
+        if let Some(file) = relay.open() {
+            let brought = relay.spans().iter().filter(|span| span.len() > 0);
+            beyond.extend(brought.map(|span| (span.lane, span.to)));
+            return Ok(Some((index, file)));
+        }
+    }
+    Ok(None)
 }
 
 /// Reads each lane of a snapshot once.

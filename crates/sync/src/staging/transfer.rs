@@ -392,6 +392,11 @@ impl Transfer {
         passed_on.map_or(self.peer, |it| it.sender)
     }
 
+    /// Whether all of it has come that way from a depot.
+    pub(crate) fn is_passed_on_by_depot(&self) -> bool {
+        self.manifest.is_passed_on() && self.is_from_depot && self.has_last_frame
+    }
+
     pub(crate) fn state(&self) -> &TransferState {
         &self.state
     }

@@ -182,3 +182,49 @@ fn a_tablet_with_two_depots_takes_each_relay_once() {
         assert_eq!(links.map(|link| fleet.status(link, 0).rows_sent), [ROWS; 2]);
     }
 }
+
+/// Two depots (0 and 1) that are slow to merge. Two tablets have sent their work to the first, and have gone.
+fn crew_at_one_of_two_depots() -> (Fleet, usize, Vec<ApplyTask>) {
+    let mut fleet = Fleet::new(Tuning::SMALL, &["all", "all", "a", "a"]);
+    let (backbone, mut merging) = (fleet.connect(1, 0), Vec::new());
+    for tablet in [2, 3] {
+        fleet.insert(tablet, "a", ROWS as usize);
+        let link = fleet.connect(tablet, 0);
+        merging.extend(settle_but_for(&mut fleet, &[0, 1]));
+        fleet.links.remove(&link);
+    }
+    assert_eq!([0, 1, 2].map(|node| fleet.rows(node)), [0, 0, ROWS]);
+    (fleet, backbone, merging)
+}
+
+#[test]
+fn a_depot_that_dies_before_its_merge_costs_no_second_upload() {
+    let (mut fleet, _, mut merging) = crew_at_one_of_two_depots();
+    drop(merging.remove(0));
+    fleet.stop(0);
+    let links = [2, 3].map(|tablet| fleet.connect(tablet, 1));
+    merging.extend(settle_but_for(&mut fleet, &[1]));
+    assert_eq!(
+        [1, 2, 3].map(|node| fleet.rows(node)),
+        [0, 2 * ROWS, 2 * ROWS]
+    );
+    for task in merging {
+        task.run().unwrap();
+    }
+    fleet.settle();
+    assert!(fleet.agree(1, 2, "a") && fleet.agree(1, 3, "a"));
+    assert_eq!(links.map(|link| fleet.status(link, 0).rows_sent), [0, 0]);
+    assert_eq!(fleet.nodes[&1].replica.rows_encoded(), 0);
+}
+
+#[test]
+fn what_a_depot_has_passed_on_early_crosses_to_the_other_only_once() {
+    let (mut fleet, backbone, merging) = crew_at_one_of_two_depots();
+    for task in merging {
+        task.run().unwrap();
+        fleet.settle();
+    }
+    assert!(fleet.agree(0, 1, "a") && fleet.status(backbone, 0).in_sync);
+    let sent = [0, 1].map(|end| fleet.status(backbone, end).rows_sent);
+    assert_eq!(sent, [0, 2 * ROWS]);
+}
