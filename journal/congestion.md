@@ -103,6 +103,9 @@ their losses were learnt as the radio's own. A sender that any rule exempts, by 
 
 The real connections went from 40% to 9.7%, in one run each on three busy cores. The last finished after 17.6 and 18.5 s, where the link needs 17.4. Nothing changes on `poor`, whose round trip is 200 ms.
 
+`yard --regions 2 --scale 0.15 --table-scale 0.01 --link-scale 0.1 --latecomer` has 16 tablets on 10 Mbit/s, so half the room for each. It overflowed by 16%, and the latecomer's row took 0.6 s at the median and 2.9 s at worst.
+The slowest tablet took 75 s against a floor of 53, which is what its three cores needed. Below about three packets for each sender the ration is at its least, and only pacing could do more.
+
 ## Still open
 
 - A connection's first 48 packets leave before any rate is known. At 250 kbit/s with a short round trip they are 2.4 s of queue, once.

@@ -88,7 +88,7 @@ any large batch that is not applied now narrows the window to six.
 - A depot's restart loses its relays, since sequences start anew.
 - A mate that reconnects in the middle of a large relay, with over a sixteenth of it, gets the rest from the store. Skipping its whole frames would need their cursors rewritten.
 - A backlog that came in one piece to an idle depot has no cut between its footing and its own merge. A late mate gets it from the store, through the chunk cache.
-- A second depot has no relays of what it got from the first, and encodes that for its own tablets.
+- A second depot has relays only of what the first [passed on before its merge](roaming.md#a-second-copy-before-the-merge). It encodes the rest for its own tablets.
 
 ### Seventy-five tablets
 

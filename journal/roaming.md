@@ -43,8 +43,30 @@ One copy is about 3.13 MB, which is half of the first row: `week-end` was not ru
 A wrong guess: that a death costs only what is in flight. It costs all that the dead depot had staged and not yet passed on, and with the first `--peer` first that was every tablet's.
 With the lot it is half of the crews'. The last row has two changes, which were not measured apart. Without the probes, a tablet that only waited for its merge could take 22 s to notice the death.
 
-**What it costs.** After a death the survivor has everything about 8 s later than when it was sent its own copy from the start. A depot that passed steps on before merging them would shorten that, and the bytes too.
+**What it costs.** After a death the survivor has everything about 8 s later than when it was sent its own copy from the start.
 A tablet of two regions still uploads one twice if its first depot holds only that one and its second both.
+
+## A second copy before the merge
+
+**Problem.** In a rush all uploads are in after a few seconds, and the merges take most of a minute. A depot that died meanwhile took nearly all of that with it.
+
+| option | |
+| --- | --- |
+| Count the other depot among the crowd, and send it early relays (only reasoned about) | Those follow each other, so it could not merge a crew at a time, and live commits would wait behind them all. Its own batches would be offered for the rest of the round. |
+| **Pass relays on as held batches are** | They are not numbered and name their own conditions, so nothing new is sent. Offers had to be trimmed by them, and the second depot keeps them as relays. |
+
+These are single runs of `failover --week --regions 2 --scale 0.15 --table-scale 0.01 --link-scale 0.15 --seed 42`, which has 16 tablets. One copy is 10.6 MB, by `yard` with the same seed. Every answer was right.
+All nodes shared three busy cores, and needed about 85 s of them, so the times say little. Other changes landed between the two builds.
+
+| | killed at, s | MB up | MB down | the survivor has all, s | slowest tablet, s | link floor, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before, with no kill | | 12.5 | 73.0 | 79 | 83 | 54 |
+| Before | 47 | 17.8 | 75.2 | 78 | 112 | 56 |
+| After | 45 | 11.7 | 80.7 | 58 | 86 | 58 |
+| After, with debug logs | 67 | 11.5 | 73.4 | 72 | 89 | 56 |
+
+**What it costs.** Both depots now offer a tablet each relay, and one that a death breaks off is sent again whole. The downloads were 10 to 21% over the 66.7 MB of one depot.
+One tablet's log showed its downlink idle for 11 s after the death. A depot is not challenged within 10 s over a link with a round trip above 300 ms, which a queue had made of this one.
 
 ## A small Monday
 
