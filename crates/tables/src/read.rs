@@ -11,4 +11,5 @@ pub(crate) mod scan;
 pub(crate) mod serializable;
 pub(crate) mod set_aside;
 pub(crate) mod snapshot;
+mod version_file;
 pub(crate) mod writes;

@@ -8,6 +8,7 @@
 //! integer   0x80 + the number of bytes, or 0x7f - it if negative | the bytes that are more than the sign
 //! text      PRESENT | the bytes | 0x00, which text never holds
 //! bytea     PRESENT | the bytes, with 0x00 as 0x00 0xff | 0x00 0x00
+//! collated  ICU's sort key, as a bytea | the text, or an empty one if the collation is nondeterministic
 //! numeric   a byte for the sign | exponent | 1 + each pair of digits | 0x00, all after the sign flipped if negative
 //! array     PRESENT | the elements | 0x00 | the shape
 //! ```
@@ -80,7 +81,7 @@ impl Readable {
             oid::TIMESTAMPTZ => Self::Integer(Value::TimestampTz),
             oid::DATE => Self::Integer(|days| Value::Date(days as i32)),
             oid::BOOL => Self::Integer(|truth| Value::Bool(truth != 0)),
-            oid::TEXT | oid::VARCHAR => Self::Text,
+            oid::TEXT | oid::VARCHAR if ty.collation().is_none() => Self::Text,
             oid::UUID => Self::Uuid,
             _ => return None,
         })
@@ -135,13 +136,12 @@ fn write(value: &Value, out: &mut Vec<u8>) {
         Value::Text(text) => write_text(text, out),
         Value::Padded(text) => write_text(text.trim_end_matches(' '), out),
         Value::Caseless(text) => write_text(&text.to_ascii_lowercase(), out),
-        Value::Bytes(bytes) => {
-            out.push(PRESENT);
-            bytes.iter().for_each(|&byte| {
-                out.extend_from_slice(&[byte, 0xff][..1 + usize::from(byte == 0)])
-            });
-            out.extend([0, 0]);
+        Value::Collated(collated) => {
+            let (key, tiebreak) = collated.sort_key();
+            write_bytes(key, out);
+            write_text(tiebreak, out);
         }
+        Value::Bytes(bytes) => write_bytes(bytes, out),
         Value::Uuid(bytes) => out.extend([PRESENT].iter().chain(bytes)),
         Value::TimeTz(time) => write_integers([time.utc_micros(), -i64::from(time.offset)], out),
         Value::Interval(interval) => {
@@ -208,6 +208,14 @@ fn write_float(number: f64, out: &mut Vec<u8>) {
     write_integer(if bits < 0 { bits ^ i64::MAX } else { bits }, out);
 }
 
+fn write_bytes(bytes: &[u8], out: &mut Vec<u8>) {
+    out.push(PRESENT);
+    for &byte in bytes {
+        out.extend_from_slice(&[byte, 0xff][..1 + usize::from(byte == 0)]);
+    }
+    out.extend([0, 0]);
+}
+
 fn write_text(text: &str, out: &mut Vec<u8>) {
     out.push(PRESENT);
     out.extend_from_slice(text.as_bytes());
@@ -268,7 +276,7 @@ fn write_array(array: &Array, out: &mut Vec<u8>) {
     );
 }
 
-fn write_json(json: &Json, out: &mut Vec<u8>) {
+pub(crate) fn write_json(json: &Json, out: &mut Vec<u8>) {
     out.push(json.rank());
     match json {
         Json::Null => {}
