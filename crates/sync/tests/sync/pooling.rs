@@ -5,6 +5,7 @@ use std::time::Duration;
 use siding_sync::pool::{Condition, Relation};
 
 use crate::fleet::{Fleet, Tuning};
+use crate::link::Step;
 use crate::pooled_end::PooledEnd;
 
 const CREW: [usize; 4] = [1, 2, 3, 4];
@@ -190,4 +191,29 @@ fn a_mate_that_changes_what_it_carries_forges_nothing_and_holds_nobody_up() {
             });
         }
     });
+}
+
+#[test]
+fn a_depot_takes_over_from_a_slow_mate_only_after_forty_seconds() {
+    let mut fleet = Fleet::new(Tuning::SMALL, &["all", "a", "a"]);
+    fleet.insert(2, "a", 8000);
+    fleet.sync(2, 0);
+    let (to_mate, mut to_depot) = (fleet.connect(1, 2), None);
+    for second in (0..60).step_by(2) {
+        let now = fleet.now;
+        // The mate sends one frame at each turn, and all else goes at once.
+        let mut slow = fleet.links.remove(&to_mate).unwrap();
+        let control = [Step::SendControl, Step::DeliverControl];
+        while slow.exhaust(&control, now).unwrap() {}
+        for step in [Step::TakeJob, Step::RunJob, Step::DeliverBulk] {
+            slow.step(1, step, now).unwrap();
+        }
+        (slow.ends[0].session).set_round_trip(Duration::from_millis(4));
+        let to_depot = *to_depot.get_or_insert_with(|| fleet.connect(1, 0));
+        (fleet.link(to_depot).ends[0].session).set_round_trip(Duration::from_millis(200));
+        fleet.settle();
+        assert_eq!(fleet.rows(1) == 8000, second >= 40, "after {second} s");
+        fleet.links.insert(to_mate, slow);
+        fleet.pass(Duration::from_secs(2));
+    }
 }
