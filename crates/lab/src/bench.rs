@@ -5,6 +5,7 @@
 
 mod aged;
 mod arrival;
+mod baselines;
 mod commit_sizes;
 mod enrol;
 mod fairness;
@@ -19,6 +20,7 @@ mod large_writer;
 mod live;
 mod local;
 mod logical_replication;
+mod members;
 mod monday;
 mod photos;
 mod quiet;
@@ -37,6 +39,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 pub use aged::{AgedOptions, aged};
+pub use baselines::{BaselineOptions, baselines};
 pub use commit_sizes::{CommitSizesOptions, commit_sizes};
 pub use enrol::enrol;
 pub use fairness::{FairnessOptions, fairness};
@@ -50,7 +53,8 @@ pub use hosts::HostOptions;
 pub use idle::idle;
 pub use kernel_path::PathFault;
 pub use live::live;
-pub use local::{LocalOptions, ReadsOptions, ScanOptions, local, reads, scan};
+pub use local::{LocalOptions, ReadsOptions, ScanOptions, local, reads, scan, writes};
+pub use members::members;
 pub use monday::{MondayOptions, monday};
 pub use photos::{PhotoPatchyOptions, PhotoWeekOptions, photo_patchy, photo_week};
 pub use quiet::quiet;
