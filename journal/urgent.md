@@ -50,6 +50,8 @@ A move's copies are safe to show only with the clearances of a whole snapshot.
 
 The receiver may last have seen the row leave for a scope that it lacks. So it counts the move as its own, and the rule against [fetches](bugs/sync-312-an-open-move-pulls-a-row-back.md) applies.
 We first told such a move by the arriving heads, which a large merge gives its placer only at the end. Seed 4020589 of the hidden scopes tore. It is now told by its dot.
+A large commit gives its footprint as late, so its copies went unnoticed and were sent. Seed 310111 tore.
+We also took the receiver's drag of a child to be as good as the author's. In seed 310029 the receiver had the child deleted and left it, so a later edit in the new scope counted for nothing. Such an edit now waits for the backlog.
 A crossing says that all earlier moves of its lane were seen, so one that names a move in the same parcel is rewritten to the new dot. One that names a move in an earlier parcel waits for the backlog.
 
 ## Not built

@@ -15,6 +15,9 @@ use serde::{Deserialize, Serialize};
 use siding_crdt::document::location::is_location_in;
 use siding_crdt::{Cell, ColumnId, DotSet, Item, RowKey, WriterId};
 
+/// A move that carries more goes only with whole snapshots. That many take 4 MB.
+const RANGES_MAX: usize = 1 << 17;
+
 /// What forwarding has added to a transaction with a move. It is part of the footprint.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Forwarded {
@@ -22,8 +25,16 @@ pub(crate) struct Forwarded {
     pub(crate) micros: u64,
     /// The transaction's dots that have copies.
     pub(crate) with_copies: DotSet,
+    /// Those of them that have children which followed. The receiver may not drag the same, so they never count as sent.
+    pub(crate) drags: DotSet,
     /// All that those rows had before. A move counts as reading it.
     pub(crate) carried: DotSet,
+}
+
+impl Forwarded {
+    pub(crate) fn is_too_large(&self) -> bool {
+        self.carried.range_count() + self.with_copies.range_count() > RANGES_MAX
+    }
 }
 
 /// Tells the copies in some transactions from what their clients wrote.
@@ -32,6 +43,7 @@ pub struct Copies {
     times: BTreeSet<u64>,
     dots: DotSet,
     written: BTreeSet<RowKey>,
+    drags: DotSet,
 }
 
 impl Copies {
@@ -39,6 +51,7 @@ impl Copies {
         Self {
             times: [forwarded.micros].into(),
             dots: forwarded.with_copies.clone(),
+            drags: forwarded.drags.clone(),
             written: written.iter().copied().collect(),
         }
     }
@@ -47,11 +60,20 @@ impl Copies {
         self.times.extend(&other.times);
         self.dots.insert_all(&other.dots);
         self.written.extend(&other.written);
+        self.drags.insert_all(&other.drags);
     }
 
     /// Whether any of the transactions has a move.
     pub fn are_of_a_move(&self) -> bool {
         !self.times.is_empty()
+    }
+
+    /// Those of the transactions' `dots` that a receiver is sure to have the like of.
+    pub fn without_drags(&self, mut dots: DotSet) -> DotSet {
+        for (lane, from, to) in self.drags.ranges() {
+            dots.remove_range(lane, from, to);
+        }
+        dots
     }
 
     /// What is left of `item` without them.

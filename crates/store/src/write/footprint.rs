@@ -5,7 +5,7 @@
 //!
 //! ```text
 //! key                           value
-//! o | sequence: 8 | index: 4    its dots | written | parents | read | replaced | cells | crossings | what was forwarded
+//! o | sequence: 8 | index: 4    its dots | written | parents | read | replaced | cells | drags | crossings | what was forwarded
 //! ```
 //!
 //! The index has its highest bit set if the transaction is urgent. In folders of format 7 the value ends after `read`.
@@ -15,6 +15,7 @@ use std::collections::HashSet;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use siding_crdt::bytes::Reader;
+use siding_crdt::document::location::is_drag;
 use siding_crdt::{Cell, ColumnId, Crossing, Document, DotSet, RowId, RowKey, ScopeId};
 use siding_disk::{Error, Result};
 
@@ -30,7 +31,6 @@ const ENTRY_OVERHEAD: u64 = 40;
 /// About what a footprint may take in memory. A transaction that needs more has none.
 const FOOTPRINT_BYTES_MAX: usize = 4 << 20;
 const RANGE_BYTES: usize = 32;
-pub(crate) const CARRIED_RANGES_MAX: usize = FOOTPRINT_BYTES_MAX / RANGE_BYTES;
 const IS_URGENT: u32 = 1 << 31;
 
 /// A footprint while its transaction is being drafted.
@@ -40,6 +40,7 @@ pub(crate) struct Footprint {
     parents: RowList,
     read: DotSet,
     replaced: DotSet,
+    drags: DotSet,
     pub(crate) is_urgent: bool,
     /// The rows that it has locked and not written.
     only_locked: HashSet<RowId>,
@@ -69,6 +70,9 @@ impl Footprint {
     pub(crate) fn note_read(&mut self, row: &Document, cell: &Cell) {
         if cell.scope != ScopeId::LOCAL {
             self.read.insert(cell.scope, cell.place);
+            if is_drag(cell) {
+                self.drags.insert(cell.scope, cell.place);
+            }
             self.has_untraceable_write |= row.has_moved() || !is_traceable(row, cell);
         }
     }
@@ -92,7 +96,14 @@ impl Footprint {
 
     /// The transaction has written so many `cells`.
     pub(crate) fn finish(self, cells: u64) -> FinishedFootprint {
-        let fields = (self.written, self.parents, self.read, self.replaced, cells);
+        let fields = (
+            self.written,
+            self.parents,
+            self.read,
+            self.replaced,
+            cells,
+            self.drags,
+        );
         FinishedFootprint {
             bytes: encode(&fields),
             is_urgent: self.is_urgent,
@@ -185,6 +196,8 @@ pub(crate) struct Traces {
     pub(crate) replaced: DotSet,
     /// How many cells it wrote, if that is known.
     pub(crate) cells: Option<u64>,
+    /// Those of `read` at which a row has followed its parent.
+    pub(crate) drags: DotSet,
     pub(crate) crossings: Vec<Crossing>,
     /// If it has a move.
     pub(crate) forwarded: Option<Forwarded>,
@@ -211,13 +224,14 @@ impl StoredFootprint {
             read,
             replaced: DotSet::default(),
             cells: None,
+            drags: DotSet::default(),
             crossings: Vec::new(),
             forwarded: None,
         };
         if !rest.is_empty() {
             traces.replaced = take(&mut rest)?;
             traces.cells = Some(take(&mut rest)?);
-            (traces.crossings, traces.forwarded) = take(&mut rest)?;
+            (traces.drags, traces.crossings, traces.forwarded) = take(&mut rest)?;
         }
         Ok(traces)
     }

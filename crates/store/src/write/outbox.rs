@@ -313,6 +313,8 @@ enum Haste {
 struct Basis {
     /// For [`Haste::Overtaking`], only those that the peer lacks.
     dots: BTreeSet<(ScopeId, Dot)>,
+    /// Those that no transaction which goes ahead brings.
+    drags: DotSet,
     crossings: Vec<Crossing>,
     copies: Copies,
     /// The rows that it wrote or refers to.
@@ -490,6 +492,11 @@ impl<'a> Search<'a> {
             let Some(basis) = self.basis(index)? else {
                 return Ok(None);
             };
+            for (scope, dot) in basis.drags.each() {
+                if self.haste == Haste::Urgent || self.peer.is_behind(scope, dot) {
+                    gathered.conditions.insert(scope, dot);
+                }
+            }
             // A node that gets a crossing takes all earlier moves of that lane for seen. So to have had one early is not enough.
             let exits = basis.crossings.iter().map(|it| it.exit);
             let exits = exits.map(|it| (it.scope, Dot::new(it.writer, it.position)));
@@ -662,6 +669,7 @@ impl<'a> Search<'a> {
         }
         Ok(Some(Basis {
             dots,
+            drags: traces.drags,
             crossings: traces.crossings,
             copies,
             rows: [traces.written, traces.parents].concat(),

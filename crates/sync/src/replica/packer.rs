@@ -172,7 +172,7 @@ impl State {
         }
         let items = reissue.spans().into_iter();
         let items = items.flat_map(|span| reissue.items(snapshot, span));
-        let early = early(snapshot, parcel.dots.clone())?;
+        let early = early(snapshot, parcel.copies.without_drags(parcel.dots.clone()))?;
         let items = items.map(|item| Ok(item?));
         let frame = ParcelFrame::encode(&parcel.conditions, early, lanes, items)?;
         if frame.is_some() {

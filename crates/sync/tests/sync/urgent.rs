@@ -482,6 +482,12 @@ fn a_move_brings_no_row_back_that_has_left_a_tablets_scopes() {
 
 #[test]
 fn a_move_goes_ahead_with_what_it_carries_to_the_nodes_that_have_both_scopes() {
+    for other_rows in [0, 600] {
+        move_urgently(other_rows);
+    }
+}
+
+fn move_urgently(other_rows: usize) {
     let (mut fleet, old) = fleet_of(&["all", "ab", "ab", "all", "b"]);
     let backlog = fleet.insert(TABLET, "ab", 3000)[0];
     let child = fleet.commit_with(TABLET, |it, draft| {
@@ -496,6 +502,7 @@ fn a_move_goes_ahead_with_what_it_carries_to_the_nodes_that_have_both_scopes() {
     let alarm = fleet.urgently(TABLET, |it, draft| {
         let seen = it.store(TABLET).snapshot().document(old[0]).unwrap();
         (draft.update(old[0], &seen, in_scope('b'), [(VALUE, b"moved")])).unwrap();
+        (0..other_rows).for_each(|_| _ = it.add(TABLET, draft, in_scope('b'), b""));
         it.add(TABLET, draft, in_scope('b'), b"alarm")
     });
     fleet.connect_all();
