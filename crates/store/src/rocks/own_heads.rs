@@ -22,7 +22,7 @@ use siding_crdt::{ScopeId, ScopeSet, Seq, WriterId};
 use siding_platform::files::FileExt;
 use siding_platform::machine::boot_id;
 
-use crate::rocks::watermark::{LEVEL_BYTES, Level};
+use crate::rocks::watermark::{LEVEL_BYTES, Level, last_copy};
 
 pub(crate) const OWN_HEADS: &str = "OWN-HEADS";
 const HEADER_BYTES: usize = LEVEL_BYTES + 28;
@@ -38,6 +38,7 @@ pub(crate) struct OwnHeads {
     /// `None` if a write has failed, as on a full disk. The next header then brings all records with it.
     file: Option<File>,
     header: Header,
+    was_closed: bool,
     /// For each lane, which record is its own and what that says.
     records: HashMap<Lane, (usize, NotedHead)>,
 }
@@ -129,6 +130,7 @@ impl OwnHeads {
 
     /// For a clean stop. The note can then be believed after the machine's next boot too.
     pub(crate) fn close(&mut self) {
+        self.was_closed = true;
         self.write_header(self.header);
         self.sync();
         let closed = Header {
@@ -137,6 +139,13 @@ impl OwnHeads {
         };
         self.write_header(closed);
         self.sync();
+    }
+
+    /// For a level that has come after the stop, if there was one.
+    pub(super) fn close_again(&mut self) {
+        if self.was_closed {
+            self.close();
+        }
     }
 
     /// Takes in where `heads` are now.
@@ -214,17 +223,21 @@ impl OwnHeads {
             .fold(0, u64::wrapping_add);
         // The records are ahead if the node was killed before it could write the header.
         let has_all_records = sum.wrapping_sub(header.sum).cast_signed() >= 0;
-        (has_all_records && header.level.covers(Level::read(rows))).then_some(heads)
+        // A write that only a copy names was acknowledged at most if the power has gone since.
+        let is_current = header.level.covers(Level::read(rows))
+            && (header.is_the_last()
+                || last_copy(rows).is_none_or(|copy| copy.number <= header.level.writes));
+        (has_all_records && is_current).then_some(heads)
     }
 }
 
-fn with_checksum(mut bytes: Vec<u8>) -> Vec<u8> {
+pub(super) fn with_checksum(mut bytes: Vec<u8>) -> Vec<u8> {
     bytes.extend(crc32c::crc32c(&bytes).to_be_bytes());
     bytes
 }
 
 /// `bytes` without the checksum at their end, if that is right.
-fn checked(bytes: &[u8]) -> Option<&[u8]> {
+pub(super) fn checked(bytes: &[u8]) -> Option<&[u8]> {
     let (content, checksum) = bytes.split_last_chunk()?;
     (crc32c::crc32c(content) == u32::from_be_bytes(*checksum)).then_some(content)
 }
