@@ -14,6 +14,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [A week for 75 tablets in 60 seconds](week-end.md)
 - [The CPU of merging](merge-cpu.md)
 - [Small commits](small-commits.md)
+- [One large COPY, and enrolment](copy.md)
 
 ## Rows and storage
 

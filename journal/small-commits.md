@@ -26,3 +26,29 @@ and about ten tests of damage, which spoil a killed node's log and expect a salv
 
 Running those tests showed an older race. A compaction that ended after the last write was in no spare list, so damage to its edit listed a loss that was none. Delaying compactions' edits by 100 ms made the old code fail in two runs of four.
 The store now takes such an edit in as it closes.
+
+## What each change gained
+
+**The target of 0.8 is missed with many clients.** All of this ran on three cores of a machine with a load of 100 to 160, where each thread that wakes waits for a core. These are transactions a second by pgbench, prepared, in three turns of one second.
+
+| | before | with the copy, and zeros laid by the page | PostgreSQL 15 |
+| --- | --- | --- | --- |
+| inserts, 1 client | 428, 194, 105 | 1,168, 1,157, 1,167 | 286, 243, 254 |
+| inserts, 32 | 1,778, 1,685, 1,629 | 3,103, 2,902, 2,687 | 7,875, 7,321, 8,232 |
+| TPC-B, 8 | 444, 337, 307 | 712, 715, 614 | 1,550, 1,377, 2,137 |
+| TPC-B, 32 | 497, 481, 547 | 727, 881, 868 | 1,675, 2,288, 2,058 |
+
+The first row says more of the machine than of the code. In the C program too, a lone thread's fsync took 1.5 ms on average, and two threads' 1.0.
+
+Waking each committer through a channel of its own, in place of one condition variable, **gained nothing that we could measure**: 32 clients inserted 5,362, 5,270 and 5,506 rows a second, against 5,478, 5,399 and 4,355. Sleeping and waking fell from 21% of the profile to 12%,
+and the code is no longer, so it stays. The history's three looks at the disk's room became one, which was 1% of the profile.
+
+## What is left
+
+With 32 clients the node uses under one core, since groups follow one another: read and derive, write and sync, insert into the memtable, and wake the next leader. In TPC-B that CPU is 30% of all, and over a third of it is the memtable's.
+A group of one insert writes 18 keys, of which 7 are summaries.
+
+**The next group is not prepared during the fsync.** Two ways were worked out, and neither was built.
+
+- Writing it to RocksDB unsynced leaves several records in doubt at once. If the memtable is switched between two of them, a power cut can keep the later and lose the earlier, which the start takes for damage. And a full disk could no longer be answered with `53100`.
+- Only reading and deriving it overlaps about 40% of the leader's CPU. It needs a snapshot that is not yet durable, with the tally, the cuts and the borders ahead of the one that readers have.

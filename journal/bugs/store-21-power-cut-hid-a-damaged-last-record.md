@@ -11,7 +11,7 @@ The note of own heads counts the writes too, and is not believed if the watermar
 **Tests.** `power_cut_hides_damage_to_the_end_of_the_log`, `power_cut_takes_the_note_of_own_heads_back_too`.
 
 **Cost.** A second fsync for each group of small commits and merges. One client's inserts of one row took 0.76 to 0.84 ms at the median, and had taken 0.46 to 0.56 ms, on a busy virtual machine.
-On a disk whose fsync is slow they take twice as long. The figures in docs/benchmarks.md are from before this.
+On a disk whose fsync is slow they take twice as long. The two fsyncs have since been [made to overlap](../small-commits.md).
 After a power cut that is followed by damage, a salvage may list a loss of unknown rows when there is none. The first record of `rows/OWN-HEADS` has a new meaning.
 
 **What is left.** If the power cut comes just when the watermark's fsync has failed, the record still passes for an interrupted one. For a watermark that is damaged, see [STORE-69](store-69-a-spoilt-watermark-hid-the-last-commit.md).
