@@ -42,3 +42,15 @@ The simulation sends every bulk frame of its `pooled` runs through real pools an
 - A tablet keeps up to 8 MB for a minute.
 - A tablet's own rows can wait behind two pieces for each mate.
 - Chunks that differ by one row share nothing. Mates that are at different places in a lane are each sent their own, though over all links.
+- A carrier's outage makes its pieces late. With `--link flapping --crew 4 --met-before` the links carried 5.4 MB up and 8.1 down, which is about 1.5 and 2.4 copies.
+
+## Open: a crew that is short of CPU uploads more than once
+
+`week-end --regions 1 --scale 0.5 --table-scale 0.02 --hotspots` on three busy cores gives each tablet a sixth of its two cores, and links at their full rate. One copy is about 17 MB.
+Two runs uploaded 38 and 41 MB, in 119 and 108 s. They downloaded under 1 MB, and every answer was right.
+
+The logs show offers and races going wrong. A mate's transfer drags, so the tablet challenges it through its depot. That new round breaks off the tablet's own upload, and its next offer has its mates' rows too.
+Promises then count on each other, and one that stalls has several others thrown away. Some carried pieces were late too, and the two were not measured apart.
+
+**Wrong guess: that the challenge after 10 s was the cause.** A far nearer tablet now has 40 s, as any transfer can. Two runs then uploaded 31 and 49 MB, so it gained nothing that shows.
+The next things to try are a challenge that leaves the other direction's batches running, and not counting the time that a frame waits for the receiver's own CPU.
