@@ -125,6 +125,7 @@ pub struct Tuning {
     pub chunk_positions: u64,
     pub small_rows: usize,
     pub cut_rows: u64,
+    pub cut_bytes: Option<u64>,
     pub staging_bytes_per_peer: u64,
     pub daily_bytes_per_scope: u64,
 }
@@ -134,6 +135,7 @@ impl Tuning {
         chunk_positions: 1 << 15,
         small_rows: 512,
         cut_rows: 2048,
+        cut_bytes: None,
         staging_bytes_per_peer: 1 << 30,
         daily_bytes_per_scope: 1 << 30,
     };
@@ -160,7 +162,7 @@ pub struct Fleet {
     pub pools_links: bool,
     granted: Grants,
     regional_depots: Arc<Mutex<BTreeSet<NodeId>>>,
-    tuning: Tuning,
+    pub tuning: Tuning,
     wall_clock: Arc<AtomicU64>,
     /// How far each node's clock is ahead of that, in microseconds.
     skews: BTreeMap<usize, Arc<AtomicI64>>,
@@ -241,6 +243,7 @@ impl Fleet {
             chunk_positions,
             small_rows,
             cut_rows,
+            cut_bytes,
             staging_bytes_per_peer,
             daily_bytes_per_scope,
         } = self.tuning;
@@ -262,7 +265,7 @@ impl Fleet {
             history_days: 0,
             history_bytes: None,
             cut_rows,
-            cut_bytes: None,
+            cut_bytes,
         };
         let store =
             Arc::new(Store::open(&self.folder(node), options, Arc::<Keyed>::default()).unwrap());
