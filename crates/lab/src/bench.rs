@@ -5,6 +5,7 @@
 
 mod aged;
 mod arrival;
+mod baselines;
 mod commit_sizes;
 mod enrol;
 mod fairness;
@@ -38,6 +39,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 pub use aged::{AgedOptions, aged};
+pub use baselines::{BaselineOptions, baselines};
 pub use commit_sizes::{CommitSizesOptions, commit_sizes};
 pub use enrol::enrol;
 pub use fairness::{FairnessOptions, fairness};
@@ -51,7 +53,7 @@ pub use hosts::HostOptions;
 pub use idle::idle;
 pub use kernel_path::PathFault;
 pub use live::live;
-pub use local::{LocalOptions, ReadsOptions, ScanOptions, local, reads, scan};
+pub use local::{LocalOptions, ReadsOptions, ScanOptions, local, reads, scan, writes};
 pub use members::members;
 pub use monday::{MondayOptions, monday};
 pub use photos::{PhotoPatchyOptions, PhotoWeekOptions, photo_patchy, photo_week};

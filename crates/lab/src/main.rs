@@ -97,8 +97,12 @@ enum Command {
         #[arg(long, value_name = "DIR", default_value = plots::FOLDER)]
         folder: std::path::PathBuf,
     },
+    /// The changes of `return` through PostgreSQL's logical replication and SQLite's sessions, over the same link.
+    Baselines(Scenario<bench::BaselineOptions>),
     /// One node against PostgreSQL 15: COPY, the application's queries and pgbench.
     Local(Scenario<LocalOptions>),
+    /// One node against PostgreSQL 15: inserts of one row, TPC-B and one large COPY.
+    Writes(Scenario<LocalOptions>),
     /// Filters and sums over more rows than a tablet's cache holds, against PostgreSQL 15.
     Scan(Scenario<bench::ScanOptions>),
     /// Count the keys that small queries read: in large tables, of a hot row, and of a queue.
@@ -229,6 +233,10 @@ fn main() -> Result<()> {
         Command::Sweep(Scenario { options, own }) => plots::sweep(&options, &own)?,
         Command::Plot { folder } => plots::draw_all(&folder)?,
         Command::Local(Scenario { options, own }) => print!("{}", bench::local(&options, &own)?),
+        Command::Writes(Scenario { options, own }) => print!("{}", bench::writes(&options, &own)?),
+        Command::Baselines(Scenario { options, own }) => {
+            print!("{}", bench::baselines(&options, &own)?)
+        }
         Command::Scan(Scenario { options, own }) => print!("{}", bench::scan(&options, &own)?),
         Command::Reads(Scenario { options, own }) => print!("{}", bench::reads(&options, &own)?),
         Command::Members(options) => print!("{}", bench::members(&options)?),
