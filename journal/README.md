@@ -55,6 +55,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [Any depot serves any tablet](roaming.md)
 - [A backlog that shows in steps](steps.md)
 - [Passing a crew's work on as it came, and live commits](relays.md)
+- [What a depot does first when 75 tablets return](rush.md)
 - [A crew's links together](pools.md)
 - [Membership without agreement](membership.md)
 - [Monday for the whole fleet](monday.md), and [what grows with a fleet](growth.md)
