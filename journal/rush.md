@@ -15,7 +15,7 @@ Eight cores have 400 s in 50 s. In the first run the merges' threads took 38% of
 | finding | evidence | change |
 | --- | --- | --- |
 | **Downlinks stood idle.** A batch is relayed once it is whole, and all 75 uploads took turns at the decoders, beside a merge on all cores. | The first large step was whole after 13 s and the last after 34, though each crosses in 5. One tablet merged nothing from 16 s to 22 s. | Frames are decoded by when they are due. That is when the mates' links will have carried the earlier batches of their scope (`apply/rush.rs`). |
-| **The first merges were of many crews' lead-ins.** They found few rows side by side, and their files slowed all later ones. | Five of them took 31 s for 2.4 GB. Whole crews then went at 3.7 GB in 31 s, though with no decoding beside them. | While frames queue for a decoder, a scope waits until all of it is here, or for 20 s. |
+| **The first merges were of parts of many crews.** They found few rows side by side, and their files slowed all later ones. | Five of them took 31 s for 2.4 GB. Whole crews then went at 3.7 GB in 31 s, though with no decoding beside them. | While frames queue for a decoder, a scope waits until all of it is here, or for 20 s. |
 | **A depot's sessions ran on its two threads for packets.** The listener's task was started inside that runtime, by mistake. | `Driver::run` was in the profile of `packets`. | It is started outside. |
 | **The depot gave up all of its relays** while it was still merging. | One line of the log, with no repair and no full disk. By reading, a merge with no heads counted as a repair, and an offer that is trimmed to nothing has none. We did not reproduce it. | A merge with no rows gives up nothing. |
 | Relays had a 64th of the free disk. | It had 178 left of about 700. | A 16th. |
