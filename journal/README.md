@@ -13,6 +13,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [What a row costs a depot](depot-throughput.md)
 - [A week for 75 tablets in 60 seconds](week-end.md)
 - [The CPU of merging](merge-cpu.md)
+- [Compaction in a burst, and a short way for plain rows](merge-bursts.md)
 
 ## Rows and storage
 

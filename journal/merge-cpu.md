@@ -7,6 +7,8 @@ All runs were on three cores of a busy virtual machine, with incremental builds.
 The recording is `replay --scale 0.25 --uploads 8 --regions 1`: one crew's 634,000 items, half of them inserts, into a tablet of 1M rows or a depot of 10M.
 Each run began from a copy of one restored folder. Rows were checked in one run of the new code, with `--tablet --step 32000`.
 
+[A second round](merge-bursts.md) replaced the rule for how many files pile up, and weighed the redesigns that this page ends with.
+
 ## Results
 
 "Before" is `5bdfa5ea`, the first commit with steps. "After" is `874907f1`, which also has others' changes, among them the depot's history of merges. The runs of a row are in pairs, by their order.

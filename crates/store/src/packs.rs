@@ -20,7 +20,7 @@
 
 #[cfg(test)]
 #[path = "../../crdt/src/document/arbitrary.rs"]
-mod arbitrary;
+pub(crate) mod arbitrary;
 pub(crate) mod backlog;
 pub(crate) mod format;
 

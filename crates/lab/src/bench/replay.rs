@@ -18,7 +18,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use siding_fleet::{Fleet, Usage};
-use siding_store::{HistoryKeeper, Packed, Publication, Store};
+use siding_store::{Direction, HistoryKeeper, Packed, Publication, Store};
 use siding_tables::Database;
 
 use super::{Options, Report, site, stopped_node};
@@ -156,6 +156,7 @@ fn merge_all(
     }
     let time = started.elapsed();
     let after_merging = cpu()?;
+    report.add("index seek after merging", seek_micros(store)?, "µs");
     HistoryKeeper::default().tidy(store)?;
     // A node, too, looks for conflicts only once compaction is done.
     let after_compacting = cpu_when_compacted(store)?;
@@ -163,6 +164,7 @@ fn merge_all(
     let after_checking = cpu_when_compacted(store)?;
     while store.pack_rows()? != Packed::Nothing {}
     let at_end = cpu_when_compacted(store)?;
+    report.add("index seek when quiet", seek_micros(store)?, "µs");
 
     report.count("uploads", uploads.len() as u64);
     report.count("items", items as u64);
@@ -189,6 +191,20 @@ fn merge_all(
     report.add("written for each item", written / items as f64, "bytes");
     report.seconds("time", time);
     Ok(())
+}
+
+/// The median time to begin a scan of an index past the page cache. It grows with the files that await compaction.
+fn seek_micros(store: &Store) -> Result<f64> {
+    let (snapshot, mut times) = (store.snapshot(), Vec::new());
+    for start in (1..=25).cycle().take(200) {
+        let began = Instant::now();
+        snapshot
+            .entries(&[start], None, Direction::Forward)
+            .advance()?;
+        times.push(began.elapsed());
+    }
+    times.sort_unstable();
+    Ok(times[times.len() / 2].as_secs_f64() * 1e6)
 }
 
 fn cpu() -> Result<Duration> {

@@ -19,11 +19,11 @@ use crate::rocks::tuning::Pace;
 
 const LULL: Duration = Duration::from_secs(3);
 /// The files of this many merges are gathered at a time.
-const GATHERED_MERGES: u64 = 24;
+pub(crate) const GATHERED_MERGES: u64 = 24;
 /// A merge of fewer rows counts twice. It finds few of them side by side, so each more file costs it more (`journal/merge-cpu.md`).
 const SPARSE_ROWS: usize = 32 << 10;
 /// A merge of this many rows has its files written by all threads.
-const HUGE_ROWS: usize = 128 << 10;
+pub(crate) const HUGE_ROWS: usize = 128 << 10;
 
 /// The files that a burst has left in level 0.
 #[derive(Default)]

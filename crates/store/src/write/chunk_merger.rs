@@ -107,10 +107,10 @@ impl<'a, 'p> ChunkMerger<'a, 'p> {
 }
 
 /// What a change makes of a stored row, under a plan.
-struct Joiner<'a> {
+pub(crate) struct Joiner<'a> {
     plan: &'a Plan,
     basis: &'a Snapshot,
-    sieve: Sieve<'a>,
+    pub(crate) sieve: Sieve<'a>,
     shown: ScopeSet,
     shows_again: bool,
     /// Whether the plan itself can change a row of a scope that is shown.
@@ -119,7 +119,7 @@ struct Joiner<'a> {
 }
 
 impl<'a> Joiner<'a> {
-    fn new(plan: &'a Plan, basis: &'a Snapshot, to_redo: BTreeSet<ScopeId>) -> Self {
+    pub(crate) fn new(plan: &'a Plan, basis: &'a Snapshot, to_redo: BTreeSet<ScopeId>) -> Self {
         let mut sieve = Sieve::new(basis, plan.mends, plan.drafted_at.as_ref());
         sieve.live_sets = &plan.live_sets;
         let shows_again = !basis.hidden_scopes().is_subset(&plan.hidden);
@@ -137,7 +137,7 @@ impl<'a> Joiner<'a> {
 
     /// The new row and the sources of its copies, unless it stays as it is.
     #[inline]
-    fn join(
+    pub(crate) fn join(
         &mut self,
         key: RowKey,
         old: &Document,
@@ -153,7 +153,7 @@ impl<'a> Joiner<'a> {
 
     /// The same for any row and change.
     #[inline(never)]
-    fn join_any(
+    pub(crate) fn join_any(
         &mut self,
         key: RowKey,
         old: &Document,

@@ -1,0 +1,96 @@
+//! What is left out for plain rows would have done nothing.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use proptest::prelude::*;
+use siding_crdt::{
+    Cell, ColumnId, Document, Dot, HybridTimestamp, Location, RowKey, ScopeId, TableId, Version,
+    WriterId,
+};
+
+use crate::keys::Sink;
+use crate::packs::arbitrary::documents;
+use crate::write::chunk_merger::Joiner;
+use crate::write::rewrite::Rewriter;
+use crate::write::staged::Plan;
+use crate::{Options, Store, Unindexed};
+
+const SCOPE: ScopeId = ScopeId(7);
+
+/// The users' cells of `document`, put in one scope, and with a root if it is to be a whole row.
+fn plain(document: Document, is_whole: bool) -> Document {
+    let mut cells = document.into_all_cells();
+    cells.retain(|cell| cell.column.is_user());
+    cells.extend(is_whole.then(|| {
+        Cell {
+            scope: SCOPE,
+            column: ColumnId::LOCATION,
+            version: Version {
+                time: HybridTimestamp::at(1),
+                author: WriterId(1),
+            },
+            place: Dot::new(WriterId(1), 1),
+            erased: false,
+            value: Location {
+                scope: SCOPE,
+                parent: RowKey::from_bytes(&[1; RowKey::LEN]),
+            }
+            .encode(),
+            seal: None,
+            edit: None,
+        }
+    }));
+    for cell in &mut cells {
+        cell.scope = SCOPE;
+    }
+    Document::from_cells(cells)
+}
+
+#[derive(Debug, Default, PartialEq)]
+struct Keys(BTreeSet<(Vec<u8>, Option<Vec<u8>>)>);
+
+impl Sink for Keys {
+    fn put(&mut self, key: &[u8], value: &[u8]) {
+        self.0.insert((key.to_vec(), Some(value.to_vec())));
+    }
+
+    fn delete(&mut self, key: &[u8]) {
+        self.0.insert((key.to_vec(), None));
+    }
+}
+
+#[test]
+fn the_short_way_gives_a_plain_row_what_the_long_way_does() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = Store::open(folder.path(), Options::default(), Arc::new(Unindexed)).unwrap();
+    let (basis, table) = (store.snapshot(), TableId::FIRST_USER);
+    let (plan, key) = (
+        Plan::keeping(&basis),
+        RowKey::new(table, store.new_row_id(table, SCOPE)),
+    );
+    let written = |write: &dyn Fn(&mut Rewriter<Keys>)| {
+        let mut out = Rewriter::new(Keys::default(), basis.fleet(), None);
+        write(&mut out);
+        let (mut keys, totals) = out.finish();
+        totals.write(&mut keys);
+        keys
+    };
+    proptest!(|(old in prop::option::of(documents()), change in documents())| {
+        let change = plain(change, old.is_none());
+        let old = old.map(|old| plain(old, true)).unwrap_or_default();
+        let mut joiner = Joiner::new(&plan, &basis, BTreeSet::new());
+        let scope = joiner.sieve.scope_of_plain_news(key, &old, &change).unwrap();
+        prop_assert!(scope == Some(SCOPE) || change.rivals().iter().any(Cell::is_stub));
+        let joined = joiner.join(key, &old, change.clone()).unwrap();
+        prop_assert_eq!(&joined, &joiner.join_any(key, &old, change).unwrap());
+        if let Some((new, _)) = joined {
+            let long_way = written(&|out| {
+                out.document(key, &old, &new);
+                out.pointers(&Unindexed, key, &old, &new);
+                out.sums(key, &old, &new);
+            });
+            prop_assert_eq!(written(&|out| out.row(&Unindexed, key, &old, &new)), long_way);
+        }
+    });
+}
