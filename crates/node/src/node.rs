@@ -26,6 +26,8 @@ const RELEASE_PATIENCE: Duration = Duration::from_secs(10);
 pub struct Node {
     settings: Settings,
     password: Password,
+    /// Until it runs.
+    ports: Mutex<Option<Ports>>,
     shared: Arc<Shared>,
 }
 
@@ -55,11 +57,12 @@ impl Shared {
 }
 
 impl Node {
-    /// Refuses settings that cannot be meant. It does not touch the folder.
+    /// Refuses settings that cannot be meant, and takes the TCP ports. It does not touch the folder.
     pub fn new(settings: Settings, password: Password) -> Result<Self> {
         network_config(&settings)?.check()?;
         check_tls_options(&settings)?;
         Ok(Self {
+            ports: Mutex::new(Some(Ports::bind(&settings)?)),
             settings,
             password,
             shared: Arc::default(),
@@ -70,7 +73,7 @@ impl Node {
     ///
     /// `on_start` is given the address for SQL clients each time that the node has started. It may still be catching up then.
     pub fn run(&self, on_start: impl Fn(SocketAddr)) -> Result<()> {
-        let ports = Ports::bind(&self.settings)?;
+        let ports = self.ports.lock().take().expect("a node runs once");
         loop {
             let store = open_store(&self.settings.data, store_options(&self.settings))?;
             let outcome = match self.start(&store, &ports) {

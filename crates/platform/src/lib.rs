@@ -6,6 +6,7 @@
 mod facts;
 #[cfg(unix)]
 mod linux;
+mod offsets;
 mod waiting;
 #[cfg(windows)]
 mod windows;

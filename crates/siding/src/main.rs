@@ -18,6 +18,11 @@ mod status;
 use anyhow::Result;
 use clap::{CommandFactory, FromArgMatches, Parser};
 
+/// jemalloc does not build for Windows.
+#[cfg(windows)]
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const GETTING_STARTED: &str = "\
 Getting started:
   SIDING_PASSWORD=secret siding serve --data depot --name depot --sync-listen 0.0.0.0:7432

@@ -11,9 +11,17 @@ use rustix::fs::OFlags;
 use rustix::io::Errno;
 
 use crate::facts::{Disk, FileIdentity};
+pub use crate::offsets::FileExt;
 
-/// Reading and writing at an offset. It may move the file's cursor, so a file is used in this way alone or not at all.
-pub use std::os::unix::fs::FileExt;
+impl FileExt for File {
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
+        std::os::unix::fs::FileExt::read_at(self, buffer, offset)
+    }
+
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<usize> {
+        std::os::unix::fs::FileExt::write_at(self, bytes, offset)
+    }
+}
 
 /// Makes a directory's entries survive a power cut.
 pub fn sync_directory(path: impl AsRef<Path>) -> io::Result<()> {

@@ -4,7 +4,7 @@
 //! the directory that it is given.
 
 use std::fs::{self, File, Metadata, OpenOptions};
-use std::io::{self, ErrorKind};
+use std::io;
 use std::os::windows::fs::{FileExt as _, MetadataExt, OpenOptionsExt};
 use std::os::windows::io::AsRawHandle;
 use std::path::Path;
@@ -21,34 +21,15 @@ use windows_sys::Win32::Storage::FileSystem::{
 
 use super::{checked, privacy, wide};
 use crate::facts::{Disk, FileIdentity};
-
-/// Both calls move the file's cursor.
-pub trait FileExt {
-    fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
-    fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
-}
+pub use crate::offsets::FileExt;
 
 impl FileExt for File {
-    fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        let mut done = 0;
-        while done < buffer.len() {
-            match self.seek_read(&mut buffer[done..], offset + done as u64)? {
-                0 => return Err(ErrorKind::UnexpectedEof.into()),
-                count => done += count,
-            }
-        }
-        Ok(())
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
+        Self::seek_read(self, buffer, offset)
     }
 
-    fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        let mut done = 0;
-        while done < bytes.len() {
-            match self.seek_write(&bytes[done..], offset + done as u64)? {
-                0 => return Err(ErrorKind::WriteZero.into()),
-                count => done += count,
-            }
-        }
-        Ok(())
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<usize> {
+        Self::seek_write(self, bytes, offset)
     }
 }
 
