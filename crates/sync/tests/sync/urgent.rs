@@ -587,3 +587,29 @@ fn a_late_parcel_lists_its_value_only_if_that_was_not_replaced_before_marks_were
         assert_eq!(lost.iter().any(|it| *it.value == *b"cracked"), !was_seen);
     }
 }
+
+#[test]
+fn an_edit_of_a_child_waits_for_the_drag_that_its_author_made() {
+    let (mut fleet, old) = fleet_of(&["all", "ab"]);
+    let under_row = Location {
+        parent: Some(old[0]),
+        ..in_scope('a')
+    };
+    let child = fleet.commit_with(DEPOT, |it, draft| it.add(DEPOT, draft, under_row, b"child"));
+    fleet.sync(TABLET, DEPOT);
+    // The depot takes it from its parent, and so will not drag it.
+    scatter(&fleet, DEPOT, &[(child, 'a')]);
+    fleet.urgently(TABLET, |it, draft| {
+        let seen = it.store(TABLET).snapshot().document(old[0]).unwrap();
+        (draft.update(old[0], &seen, in_scope('b'), [(NOTE, b"moved")])).unwrap();
+    });
+    let alarm = fleet.urgently(TABLET, |it, draft| {
+        it.note(TABLET, draft, child, b"broken");
+        it.add(TABLET, draft, in_scope('b'), b"alarm")
+    });
+    fleet.connect_all();
+    assert_eq!(fleet.note_of(DEPOT, old[0]).unwrap(), "moved");
+    assert!(!fleet.is_shown(DEPOT, alarm));
+    fleet.assert_all_agree_in_the_end();
+    assert_eq!(fleet.note_of(DEPOT, child).unwrap(), "broken");
+}
