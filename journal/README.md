@@ -13,7 +13,9 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [What a row costs a depot](depot-throughput.md)
 - [A week for 75 tablets in 60 seconds](week-end.md)
 - [The CPU of merging](merge-cpu.md)
+- [Compaction in a burst, and a short way for plain rows](merge-bursts.md)
 - [Small commits](small-commits.md)
+- [One large COPY, and enrolment](copy.md)
 
 ## Rows and storage
 
@@ -55,6 +57,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [Any depot serves any tablet](roaming.md)
 - [A backlog that shows in steps](steps.md)
 - [Passing a crew's work on as it came, and live commits](relays.md)
+- [What a depot does first when 75 tablets return](rush.md)
 - [A crew's links together](pools.md)
 - [Membership without agreement](membership.md)
 - [Monday for the whole fleet](monday.md), and [what grows with a fleet](growth.md)

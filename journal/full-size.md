@@ -5,3 +5,25 @@ was three times what any smaller run showed. Relays are now kept for late mates,
 
 One 32-core machine cannot answer it. The tablets alone need about 4,000 s of CPU, or 125 s of all its cores, so they would starve the depot and each other.
 Eleven machines of 8 cores are the fewest that give the depot its own 8, and each tablet about one. They are also what the earlier runs had.
+
+## At 8bd4d744, on eleven machines
+
+`week-end --stall --seed 91`, twice from one kept set-up. Beforehand each machine compressed the same bytes on all cores, in 0.52 to 0.70 s, and an fsync took 0.14 to 0.38 ms at the median.
+The depot's machine had 0.54 s and 0.21 ms. The first run was profiled, and the second logged at `debug`.
+
+| | slowest tablet | fastest | depot has all | link floor | depot's CPU; until quiet | most CPU on a tablet | depot's commits, p99 | largest tablet |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| first | 102 s | 52 s | 89 s | 47 s | 638; 839 s | 97 s | 33 ms | 447 MB |
+| second | 85 s | 52 s | 94 s | 48 s | 621; 1,045 s | 90 s | 47 ms | 418 MB |
+
+**Neither run's rows were checked to the end.** In the first the depot, with 24 GB of disk for a database of 8, restarted to compact by levels, and so ended the snapshot that had stopped the clock.
+In the second its process died four seconds into the check. We kept neither its last lines nor the kernel's, and do not know why.
+
+The cliff is gone, but all eight of the depot's cores were busy throughout: 38% merged, 21% decoded and encoded, 19% compacted and 10% looked for conflicts.
+A third of a tablet's CPU was compaction. The tablets' machines were full too, so one core each is too few to judge a tablet that is to have two.
+
+## Further questions
+
+1. With compaction put off and whole crews merged together, and two cores for each tablet, what is left? That takes twenty machines.
+2. Does `monday` meet its times with all 3,040 nodes? On one machine 40 depots stall together at each change of the membership, and only cores of their own can tell starvation from a storm.
+   The tablets need about 200 GB and 60 cores, so this takes the same twenty.
