@@ -99,7 +99,9 @@ impl Change<'_> {
             for (_, home) in &findings.written {
                 let border = borders.by_origin.get(home);
                 if border.is_some_and(|it| it.awareness.contains_key(&self.origin.writer())) {
-                    borders.preview_of(&mut previews, *home);
+                    // What that has excused so far then needs a clearance, which no other node may be able to write.
+                    let preview = borders.preview_of(&mut previews, *home);
+                    preview.changed_in.insert(ScopeId::GLOBAL);
                 }
             }
         }
