@@ -40,6 +40,12 @@ Old writes rest on the scopes that a node has ever had, not on each change. So a
 - The second let the tablet overwrite its own word that it had handed over. A thief could have taken that back, and so regained scopes whose rights had lapsed.
 - The third had a depot copy that word. It took 365 reassignments from 157 kB only to 51, because a tablet has new writers after each hand-over, and each word left a head. Now the word is a notice, and only the depot writes.
 
+## Tables
+
+A table of five columns is about 120 cells, and their signatures are nearly all of its 8 kB. One signature for a row would not survive a change of one of its cells.
+One over a Merkle tree of a transaction's cells would: each cell stores its path, and a chunk leaves out the hashes that its own cells give. That should come under 1 kB, and halve a member too.
+It changes the stored form of a seal, and was not built.
+
 ## What would break first at 30,000 tablets
 
 1. **A join.** Every tablet holds every member, and each join costs every other tablet 2.3 kB. Enrolling the whole fleet sends each tablet at least the whole list.
@@ -48,4 +54,4 @@ Old writes rest on the scopes that a node has ever had, not on each change. So a
 3. **The full mesh** (reasoned from [monday.md](monday.md)). At 400 depots each has 399 connections, and each is first told 399 contacts.
 4. **Whatever still reads every member:** a start, `create_invite`, and `set_scopes` on the node that runs it, at 0.1 to 0.9 s each.
 
-Serial values did not break: beyond the 4,096 slots a depot and two tablets each borrowed and took 1,000 distinct values. But a depot without a slot has no bank, so its tablets' loans wait for the head office.
+Serial values did not break: beyond the 4,096 slots a depot and two tablets each borrowed and took 1,000 distinct values. But by the code a depot without a slot has no bank, so its tablets' loans wait for the head office.

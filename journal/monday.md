@@ -27,7 +27,29 @@ When the dead depot was marked absent, nearly every link of the backbone was rep
 - All 39 depots wrote the mark in the same second, and 120 nodes on three cores stalled while they merged 39 changes.
 - Each silence changed a depot's contacts, which it sent whole to the 39 others, along with its hubs. Now only changes are sent, those of contacts at most 20 times a second, and at most four hubs.
 
-RESULTS
+Single runs of `--regions-each 2 --tablets-each 2 --depth 0.004 --table-scale 0.0003 --spread 60 --absent-after 40`, on three cores of an overloaded machine. With so few tablets, what the mesh costs stands out.
+The changes were not measured apart, and the later runs had two hosts.
+
+| a depot's | 40 depots, before | 40, after | 10, after |
+| --- | --- | --- | --- |
+| CPU in the morning | 1.67 s | 1.39 s | 1.04 s |
+| Bytes on the backbone in the morning | 199 kB | 152 kB | 105 kB |
+| The same in a minute afterwards | 166 kB | 68 kB | 43 kB |
+| Two copies again, from `absent_after` | 68 s | 47 s | 23 s |
+
+That is 1.34 and 1.45 times, not 1.2. The difference is 0.35 s and 47 kB, against 28 s and 5.3 MB for a depot with 15 tablets below, so we expect it to vanish with 75.
+The marks still silenced 2,000 ends of links, for 20 s where it was 40.
+
+**The mesh is still full.** With 10 regions each, a depot shares one with about 16 of 39 others, and visitors would add about 8. So calling fewer would save a third at 40 depots (reasoned), and would change who sees an absence
+and where enquiries stop. It pays only with hundreds.
+
+## Whole crews
+
+`--seed 5 --scale 0.1 --regions-each 2 --tablets-each 15 --table-scale 0.01 --absent-after 120` has the figures in [benchmarks.md](../docs/benchmarks.md#a-small-monday). Every kind of tablet was bound by its link.
+A shallow week takes more bytes for each row, and the applications' commits are not shrunk, so the floors are 70 to 80 s and flatter the target.
+
+The deepest run was `--seed 6 --scale 0.075 --regions-each 1 --tablets-each 3 --depth 0.2 --table-scale 0.1 --spread 30 --absent-after 60 --depot-hosts 1`. The slowest of its nine tablets took 29 s,
+one copy was 1.17 rows for each, and the head office took 14 µs of CPU for a row.
 
 ## What one machine leaves open
 
