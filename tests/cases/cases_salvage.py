@@ -170,6 +170,29 @@ def power_cut_takes_the_note_of_own_heads_back_too(f):
     power_cut_spoils_last_record(f, 50, lambda node: max((node.dir / "rows").glob("*.log")), ["OWN-HEADS"])
 
 
+@case("held", "STORE-21")
+def power_cut_spoils_a_record_that_was_synced_beside_its_copy(f):
+    """An earlier commit has made room for copies, so the synced watermark has this one's, and a level that does not name it."""
+    depot = f.add("depot")
+    depot.run(READINGS)
+    depot.stop()
+    rows, synced = depot.dir / "rows", f.dir / "synced"
+    synced.touch()
+    depot.env = {"LD_PRELOAD": preloaded(f, SYNCED_WATERMARK.replace("bytes[4096]", "bytes[1 << 19]")), "SYNCED": str(synced)}
+    depot.start().rows(insert(1, 100))
+    note = (rows / "OWN-HEADS").read_bytes()
+    depot.rows(insert(101, 150))
+    depot.kill()
+    (rows / "OWN-HEADS").write_bytes(note)
+    shutil.copy(synced, rows / "WATERMARK")
+    path = max(rows.glob("*.log"))
+    # Without a trace, as if it had never been written.
+    os.truncate(path, max(start for start, end in records(path) if end - start > 7))
+    found = depot.start().one("SELECT count(*) FROM readings")
+    f.expect(found == 150 and not listed(depot), f"durable: {found} of 150 acknowledged rows are left, and the list has {listed(depot)}")
+    f.expect(not depot.rows("SELECT * FROM siding.check()"), "sound: the check finds flaws")
+
+
 # While the file $FAULT exists, the watermark cannot be synced.
 FAILING_WATERMARK = r"""
 #define _GNU_SOURCE
@@ -217,6 +240,41 @@ def commit_is_acknowledged_without_its_watermark(f):
 def large_commit_is_acknowledged_without_its_watermark(f):
     """The same for a commit whose record is in the list of files."""
     commit_while_the_watermark_fails(f, 5000)
+
+
+# While the file $FULL exists, only the log finds the disk full.
+FULL_FOR_THE_LOG = r"""
+#define _GNU_SOURCE
+#include <errno.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+ssize_t write(int fd, const void *bytes, size_t count) {
+    char name[64], path[4096] = "";
+    snprintf(name, sizeof name, "/proc/self/fd/%d", fd);
+    if (!access(getenv("FULL"), F_OK) && readlink(name, path, sizeof path - 1) > 0 && strstr(path, "/rows/") && strstr(path, ".log")) return errno = ENOSPC, -1;
+    return syscall(SYS_write, fd, bytes, count);
+}
+"""
+
+
+@case("held", "STORE-21")
+def commit_that_found_the_disk_full_does_not_come_back_from_the_watermark(f):
+    """The watermark gets its copy of a commit before the log refuses it."""
+    depot = f.add("depot")
+    depot.run(READINGS)
+    depot.stop()
+    full = f.dir / "full"
+    depot.env = {"LD_PRELOAD": preloaded(f, FULL_FOR_THE_LOG), "FULL": str(full)}
+    depot.start().rows(insert(1, 50))
+    full.touch()
+    f.require((state := depot.state(insert(51, 51))) == "53100", f"answer: {state or 'success'}")
+    depot.kill()
+    full.unlink()
+    found = depot.start().one("SELECT count(*) FROM readings")
+    f.expect(found == 50 and not listed(depot), f"refused: there are {found} rows, and the list has {listed(depot)}")
 
 
 @case("promise", "SCHEMA-12")
