@@ -69,6 +69,16 @@ A corner that chance reaches once in 100,000 seeds is as good as untested. So `s
 they strand copies, delete and collect their rows elsewhere, settle them, and let nodes sync with several others at once. Our first version drew these
 steps independently, and passed 300 seeds on the broken code. It fails only now that one event takes the steps in their worst order.
 
+New seeds still find bugs, and a few hundred are too few to judge a change to moves. Three busy cores run about 50 of these a minute.
+
+| commit | seeds | failed |
+| --- | --- | --- |
+| `8bd4d744` | 250 each of the crossed, urgent, stepping and racing runs, from 300000 | One: [SYNC-900](bugs/sync-900-a-doubt-that-no-head-named.md) |
+| `9eb10fe4` | 704 urgent runs with moves, from 320000 | None |
+| `9eb10fe4` | 15,507 of many kinds, on a cluster | 26. About half came from [urgent moves](urgent.md#moves), which were taken out. |
+
+Each definition in the urgent runs' schema moves a real index. Changes of types and enums meet steps and urgent work only on real nodes, in `cases_sync_urgent.py`.
+
 ## Where the check was wrong
 
 - It could bring a link back to life after an error had ended it, and the keeper then vouched for copies that the failed step had not stored.

@@ -37,22 +37,27 @@ what it has lost before anything new. A node that has urgent transactions now st
 The last column includes finding the depot, the handshake and the comparison of heads, which a parcel waits for.
 
 An urgent photograph of 200 kB was the next to arrive, but after 13 s, where the link needs 6.4. The reads that were under way had been handed to QUIC, and cannot be taken back: that is four round trips of a read, or about 4 s here.
-To hold them back, the sender would have to know how much of one stream is unsent, which our QUIC does not tell.
+
+Commit `eeb13e61` set aside a change that sends parcels with a connection's first message, and gives QUIC little at a time. In one run it took the three times from link-up to 1.6, 1.8 and 4.5 s,
+and the photograph to 8.5 s. Six more runs spread from 1.6 to 2.4 s for one hop, and from 2.1 to 4.7 s for two.
 
 ## Moves
 
-A move's copies are safe to show only with the clearances of a whole snapshot.
+A move goes with the backlog, since its copies are safe to show only with the clearances of a whole snapshot. We built a way round that, and took it out again. Commit `9eb10fe4` has it.
 
 | option | verdict |
 | --- | --- |
 | Send the copies, with a clearance made for the parcel | Reasoned. It would also reach a crew that has only the new scope. But arrivals and clearances count for a writer's whole lane, so each parcel would leave four heads for good. Its copies would also need their originals' first dots, which are in the backlog. |
-| **Send only what the client wrote, to nodes with all of its scopes** | Chosen (`store/src/write/early_moves.rs`). The receiver forwards, drags and clears as for any move that it meets first, so its own batches need no new rule. |
+| Send only what the client wrote, to nodes with all of its scopes | Tried. The receiver forwards, drags and clears as for any move that it meets first, so its own batches need no new rule. |
 
-The receiver may last have seen the row leave for a scope that it lacks. So it counts the move as its own, and the rule against [fetches](bugs/sync-312-an-open-move-pulls-a-row-back.md) applies.
-We first told such a move by the arriving heads, which a large merge gives its placer only at the end. Seed 4020589 of the hidden scopes tore. It is now told by its dot.
-A large commit gives its footprint as late, so its copies went unnoticed and were sent. Seed 310111 tore.
-We also took the receiver's drag of a child to be as good as the author's. In seed 310029 the receiver had the child deleted and left it, so a later edit in the new scope counted for nothing. Such an edit now waits for the backlog.
-A crossing says that all earlier moves of its lane were seen, so one that names a move in the same parcel is rewritten to the new dot. One that names a move in an earlier parcel waits for the backlog.
+It passed 704 seeds once three tears were mended:
+
+- The receiver must count the move as its own, for the rule against [fetches](bugs/sync-312-an-open-move-pulls-a-row-back.md). A large merge gives its placer the heads only at the end, so only the move's dot can tell.
+- A large commit gives its footprint as late, so its copies went unnoticed and were sent.
+- The receiver's drag of a child is not as good as the author's. It may have the child deleted, and then a later edit in the new scope counts for nothing.
+
+Then 15,507 seeds showed 11 deadlocks in rings of regional depots, and some tablets in doubt. A crossing says that all earlier moves of its lane were seen. So one that named a move in the same parcel was rewritten to the
+reissuer's dot, which no depot of a ring ever recorded. Another attempt should start there.
 
 ## Not built
 

@@ -14,26 +14,6 @@ BACKLOG = "INSERT INTO defects SELECT n, 1, md5(random()::text) || md5(random():
 
 
 @case("promise")
-def urgent_move_passes_the_backlog_with_its_children_and_what_it_carries(f):
-    depot, tablet = f.pair(*DEFECTS, "CREATE TABLE readings (defect int NOT NULL REFERENCES defects)", "SELECT siding.set_scope_parent('readings', 'defect')",
-                           "INSERT INTO defects VALUES (1, 1, 'cracked')", scopes=(1, 2))
-    other_crew = f.add("other", [depot], (2,))
-    f.settle()
-    tablet.cut()
-    tablet.run([BACKLOG, "UPDATE defects SET note = 'broken' WHERE id = 1", "INSERT INTO readings VALUES (1)",
-                URGENT.format("UPDATE defects SET region = 2 WHERE id = 1")])
-    tablet.heal(CRAWLING)
-    shown = "SELECT note, (SELECT count(*) FROM readings), (SELECT count(*) FROM defects) FROM defects WHERE region = 2"
-    for node in depot, other_crew:
-        first = until(lambda node=node: node.rows(shown), 60, 0.02)
-        f.expect(first == [("broken", 1, 1)], f"first and whole: {node.name} shows {first}; {errors(node)}")
-    tablet.heal(FAST)
-    f.sync()
-    f.agree([depot, tablet], [shown, "TABLE siding.conflicts", "TABLE siding.lost_updates"])
-    f.sound()
-
-
-@case("promise")
 def urgent_photograph_passes_a_backlog_of_rows(f):
     depot, tablet = f.pair(*DEFECTS, TABLE, SCOPE, ATTACH)
     tablet.cut()

@@ -6,7 +6,6 @@ pub(crate) mod changes;
 pub(crate) mod chunk_merger;
 pub(crate) mod commit_hook;
 pub(crate) mod cutter;
-pub(crate) mod early_moves;
 pub(crate) mod editing;
 pub(crate) mod evolution;
 pub(crate) mod footprint;

@@ -25,20 +25,12 @@ pub(crate) struct Arrived {
     pub(crate) tables: BTreeSet<TableId>,
     /// The scopes out of which this very change has taken some of the rows.
     taken_from: BTreeSet<ScopeId>,
-    /// The same for the moves that have [gone ahead](crate::write::early_moves), by their reissuers.
-    taken_early_from: BTreeSet<(WriterId, ScopeId)>,
 }
 
 impl Arrived {
     /// Whether a node that knows only these scopes has itself taken a row out of another.
     pub(crate) fn is_fetched(&self, known: &ScopeSet) -> bool {
         self.taken_from.iter().any(|scope| !known.contains(*scope))
-    }
-
-    /// The same for the arrival of `mover`, if the node is the first to record that.
-    pub(crate) fn is_fetched_by(&self, mover: WriterId, known: &ScopeSet) -> bool {
-        let mut taken = self.taken_early_from.iter();
-        taken.any(|(by, scope)| *by == mover && !known.contains(*scope))
     }
 }
 
@@ -76,44 +68,11 @@ impl Arrivals {
         }
     }
 
-    /// Follows [`Self::add`] for a row whose move has gone ahead of its backlog. Nobody may have cleared that, so it counts as this
-    /// node's own. The row was `before`, and last in the scope `was_in`.
-    pub(crate) fn add_early(
-        &mut self,
-        key: RowKey,
-        row: &Document,
-        before: &Document,
-        was_in: Option<ScopeId>,
-    ) {
-        let Some(home) = home_of_moved(key, row) else {
-            return;
-        };
-        let [location, earlier] = [row, before].map(|it| it.cell_in(home, ColumnId::RELOCATION));
-        let Some(location) = location.filter(|it| Some(it.version) != earlier.map(|it| it.version))
-        else {
-            return;
-        };
-        self.add(key, row, before.has_fragment(home), None);
-        // The node has shown the row whole as far as it then knew where that had been.
-        let is_news =
-            |scope: &ScopeId| !before.is_here() || before.scopes_visited().all(|it| it != *scope);
-        let unseen = Scopes::from_iter(row.scopes_visited().filter(is_news).chain(was_in));
-        for (_, arrived) in self
-            .0
-            .iter_mut()
-            .filter(|((_, to), _)| *to == home && !row.is_deleted())
-        {
-            let taken = unseen.iter().map(|scope| (location.place.writer, *scope));
-            arrived.taken_early_from.extend(taken);
-        }
-    }
-
     pub(crate) fn absorb(&mut self, other: Self) {
         for (edge, arrived) in other.0 {
             let known = self.0.entry(edge).or_default();
             known.tables.extend(arrived.tables);
             known.taken_from.extend(arrived.taken_from);
-            known.taken_early_from.extend(arrived.taken_early_from);
             for (writer, position) in arrived.at {
                 raise(&mut known.at, writer, position);
             }

@@ -269,17 +269,16 @@ impl Clerk<'_> {
         }
         let before = border.clone();
         for (pair @ (_, to), arrived) in arrivals {
+            let is_fetched = arrived.is_fetched(&self.known);
             let destination = border.destination_mut(to);
             let mut movers = Vec::new();
-            for (&writer, &position) in &arrived.at {
+            for (writer, position) in arrived.at {
                 // The head stands for the lane's other rows, if they moved before there were records.
                 if destination.arrivals.get(&writer) < Some(&position) {
                     let head = self.change.position((to, writer))?;
                     movers.extend((position <= head).then_some((writer, head)));
                 }
             }
-            let is_fetched = arrived.is_fetched(&self.known)
-                || (movers.iter()).any(|(mover, _)| arrived.is_fetched_by(*mover, &self.known));
             let is_news = !movers.is_empty() || !arrived.tables.is_subset(&destination.tables);
             if !is_news || !self.change.shown.contains(to) {
                 continue;

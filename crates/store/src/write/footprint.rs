@@ -5,7 +5,7 @@
 //!
 //! ```text
 //! key                           value
-//! o | sequence: 8 | index: 4    its dots | written | parents | read | replaced | cells | drags | crossings | what was forwarded
+//! o | sequence: 8 | index: 4    its dots | written | parents | read | replaced | cells | crossings
 //! ```
 //!
 //! The index has its highest bit set if the transaction is urgent. In folders of format 7 the value ends after `read`.
@@ -15,12 +15,10 @@ use std::collections::HashSet;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use siding_crdt::bytes::Reader;
-use siding_crdt::document::location::is_drag;
 use siding_crdt::{Cell, ColumnId, Crossing, Document, DotSet, RowId, RowKey, ScopeId};
 use siding_disk::{Error, Result};
 
 use crate::keys::{self, Sink};
-use crate::write::early_moves::Forwarded;
 
 /// What the footprints may take before the oldest go.
 pub(crate) const OUTBOX_BYTES: u64 = 16 << 20;
@@ -40,13 +38,11 @@ pub(crate) struct Footprint {
     parents: RowList,
     read: DotSet,
     replaced: DotSet,
-    drags: DotSet,
     pub(crate) is_urgent: bool,
     /// The rows that it has locked and not written.
     only_locked: HashSet<RowId>,
     /// Whether it has made or used a write of which a row may keep no trace (`lane_ties.rs`).
     has_untraceable_write: bool,
-    has_move: bool,
 }
 
 impl Footprint {
@@ -55,8 +51,8 @@ impl Footprint {
         if !self.only_locked.is_empty() {
             self.only_locked.remove(&key.row);
         }
-        self.has_untraceable_write |= !change.all_cells().any(leaves_trace);
-        self.has_move |= change.cell(ColumnId::RELOCATION).is_some();
+        self.has_untraceable_write |=
+            !change.all_cells().any(leaves_trace) || change.cell(ColumnId::RELOCATION).is_some();
     }
 
     pub(crate) fn note_locked(&mut self, row: RowId) {
@@ -70,9 +66,6 @@ impl Footprint {
     pub(crate) fn note_read(&mut self, row: &Document, cell: &Cell) {
         if cell.scope != ScopeId::LOCAL {
             self.read.insert(cell.scope, cell.place);
-            if is_drag(cell) {
-                self.drags.insert(cell.scope, cell.place);
-            }
             self.has_untraceable_write |= row.has_moved() || !is_traceable(row, cell);
         }
     }
@@ -96,21 +89,11 @@ impl Footprint {
 
     /// The transaction has written so many `cells`.
     pub(crate) fn finish(self, cells: u64) -> FinishedFootprint {
-        let fields = (
-            self.written,
-            self.parents,
-            self.read,
-            self.replaced,
-            cells,
-            self.drags,
-        );
+        let fields = (self.written, self.parents, self.read, self.replaced, cells);
         FinishedFootprint {
             bytes: encode(&fields),
             is_urgent: self.is_urgent,
-            is_traceable: !self.has_untraceable_write
-                && !self.has_move
-                && self.only_locked.is_empty(),
-            has_move: self.has_move,
+            is_traceable: !self.has_untraceable_write && self.only_locked.is_empty(),
         }
     }
 }
@@ -139,7 +122,6 @@ pub(crate) struct FinishedFootprint {
     bytes: Vec<u8>,
     is_urgent: bool,
     pub(crate) is_traceable: bool,
-    pub(crate) has_move: bool,
 }
 
 impl FinishedFootprint {
@@ -149,13 +131,8 @@ impl FinishedFootprint {
     }
 
     /// Adds the dots that its transaction has taken, and the crossings that this has named.
-    pub(crate) fn placed(
-        self,
-        dots: &DotSet,
-        crossings: &[Crossing],
-        forwarded: Option<Forwarded>,
-    ) -> Self {
-        let bytes = [encode(dots), self.bytes, encode(&(crossings, forwarded))].concat();
+    pub(crate) fn placed(self, dots: &DotSet, crossings: &[Crossing]) -> Self {
+        let bytes = [encode(dots), self.bytes, encode(&crossings)].concat();
         Self { bytes, ..self }
     }
 
@@ -196,11 +173,7 @@ pub(crate) struct Traces {
     pub(crate) replaced: DotSet,
     /// How many cells it wrote, if that is known.
     pub(crate) cells: Option<u64>,
-    /// Those of `read` at which a row has followed its parent.
-    pub(crate) drags: DotSet,
     pub(crate) crossings: Vec<Crossing>,
-    /// If it has a move.
-    pub(crate) forwarded: Option<Forwarded>,
 }
 
 impl StoredFootprint {
@@ -224,14 +197,12 @@ impl StoredFootprint {
             read,
             replaced: DotSet::default(),
             cells: None,
-            drags: DotSet::default(),
             crossings: Vec::new(),
-            forwarded: None,
         };
         if !rest.is_empty() {
             traces.replaced = take(&mut rest)?;
             traces.cells = Some(take(&mut rest)?);
-            (traces.drags, traces.crossings, traces.forwarded) = take(&mut rest)?;
+            traces.crossings = take(&mut rest)?;
         }
         Ok(traces)
     }

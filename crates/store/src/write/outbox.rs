@@ -7,7 +7,6 @@
 //! A [`Parcel`] is some such transactions, and its *conditions* are the dots that they rest on and that do not go with them:
 //!
 //! - the locations of their rows, and the cells that they locked or made their values from;
-//! - all that their moves carry (`early_moves.rs`);
 //! - the deletes of their rows under earlier ids, if a rule has taken those out of the global scope;
 //! - the keys of the rows that they refer to, and what may have freed their own keys (`vacancies.rs`);
 //! - the definitions that their rows rest on;
@@ -29,7 +28,6 @@ use siding_disk::Result;
 
 use crate::keys::Direction;
 use crate::read::snapshot::Snapshot;
-use crate::write::early_moves::{Copies, is_essential};
 use crate::write::footprint::{self, StoredFootprint, Traces};
 use crate::write::room::fit_in_one_item;
 use crate::write::unsynced::Lane;
@@ -58,12 +56,10 @@ pub struct PeerView<'a> {
 impl PeerView<'_> {
     /// A place in a scope that the peer does not hold is nothing that it could miss.
     pub fn lacks(&self, scope: ScopeId, place: Dot) -> bool {
-        self.is_behind(scope, place) && !self.early.contains(scope, place)
-    }
-
-    fn is_behind(&self, scope: ScopeId, place: Dot) -> bool {
         let covered = self.behind.get(&(scope, place.writer));
-        self.scopes.contains(scope) && covered.is_some_and(|covered| *covered < place.position)
+        self.scopes.contains(scope)
+            && covered.is_some_and(|covered| *covered < place.position)
+            && !self.early.contains(scope, place)
     }
 }
 
@@ -75,7 +71,6 @@ pub struct Parcel {
     pub conditions: DotSet,
     /// Those that the transactions have named.
     pub crossings: BTreeSet<Crossing>,
-    pub copies: Copies,
 }
 
 impl Parcel {
@@ -149,7 +144,7 @@ impl Snapshot {
         Ok(found)
     }
 
-    /// Puts urgent transactions into parcels, oldest first. One that cannot go ahead, such as a change of the schema, is left out.
+    /// Puts urgent transactions into parcels, oldest first. One that cannot go ahead, such as a move, is left out.
     pub fn urgent_parcels(&self, wanted: &UrgentSearch<'_>) -> Result<Vec<Parcel>> {
         let footprints = self.newest_footprints(wanted)?;
         let first_undelivered = footprints.len().saturating_sub(wanted.undelivered as usize);
@@ -203,12 +198,11 @@ impl Snapshot {
     }
 
     /// The items of this node's transactions at the positions `after + 1..=through`, with every cell that is there or is kept.
-    /// A kept cell's ordinary large value may have been freed, so it is left out, as the `copies` are.
+    /// A kept cell's ordinary large value may have been freed, so it is left out.
     fn committed_items(
         &self,
         lane @ (scope, writer): Lane,
         (after, through): (Seq, Seq),
-        copies: &Copies,
     ) -> impl Iterator<Item = Result<Item>> {
         let items: Box<dyn Iterator<Item = Result<Item>>> = match self.cuts() {
             Ok(Some(cuts)) => Box::new(cuts.items(0, lane, (after, through))),
@@ -228,7 +222,7 @@ impl Snapshot {
                 }
                 item.cells.push(cell);
             }
-            Ok(copies.remove_from(item))
+            Ok((!item.cells.is_empty()).then_some(item))
         };
         items
             .map(without_freed_values)
@@ -241,7 +235,6 @@ impl Snapshot {
         &self,
         lane: Lane,
         range: (Seq, Seq),
-        copies: &Copies,
     ) -> impl Iterator<Item = Result<Item>> {
         let with_marks = |item: Result<Item>| {
             let mut item = item?;
@@ -255,7 +248,7 @@ impl Snapshot {
             }
             Ok(item)
         };
-        self.committed_items(lane, range, copies).map(with_marks)
+        self.committed_items(lane, range).map(with_marks)
     }
 
     /// The dots of the cells by which children find `parent`.
@@ -313,10 +306,7 @@ enum Haste {
 struct Basis {
     /// For [`Haste::Overtaking`], only those that the peer lacks.
     dots: BTreeSet<(ScopeId, Dot)>,
-    /// Those that no transaction which goes ahead brings.
-    drags: DotSet,
     crossings: Vec<Crossing>,
-    copies: Copies,
     /// The rows that it wrote or refers to.
     rows: Vec<RowKey>,
 }
@@ -492,18 +482,7 @@ impl<'a> Search<'a> {
             let Some(basis) = self.basis(index)? else {
                 return Ok(None);
             };
-            for (scope, dot) in basis.drags.each() {
-                if self.haste == Haste::Urgent || self.peer.is_behind(scope, dot) {
-                    gathered.conditions.insert(scope, dot);
-                }
-            }
-            // A node that gets a crossing takes all earlier moves of that lane for seen. So to have had one early is not enough.
-            let exits = basis.crossings.iter().map(|it| it.exit);
-            let exits = exits.map(|it| (it.scope, Dot::new(it.writer, it.position)));
-            let exits =
-                exits.filter(|it| self.haste == Haste::Urgent || self.peer.is_behind(it.0, it.1));
-            let exits = BTreeSet::from_iter(exits);
-            for &(scope, dot) in basis.dots.union(&exits) {
+            for &(scope, dot) in &basis.dots {
                 let owner = self.owner(scope, dot);
                 let is_taken = owner.is_some_and(|it| self.taken.contains(&it));
                 // All that overtakes goes as one parcel.
@@ -513,9 +492,7 @@ impl<'a> Search<'a> {
                     continue;
                 }
                 if let Some(owner) = owner.filter(|it| *it >= oldest && !is_taken)
-                    && let Some(its) = self.basis(owner)?
-                    // Fewer nodes can take a parcel that has a move.
-                    && (!its.copies.are_of_a_move() || self.peer.lacks(scope, dot))
+                    && self.basis(owner)?.is_some()
                 {
                     added += positions(&self.footprints[owner].dots);
                     if added > limit {
@@ -528,9 +505,6 @@ impl<'a> Search<'a> {
                 gathered.conditions.insert(scope, dot);
                 if self.haste == Haste::Overtaking {
                     return Ok(Some(gathered));
-                }
-                if exits.contains(&(scope, dot)) {
-                    (gathered.conditions).insert_range((scope, dot.writer), 0, dot.position);
                 }
             }
         }
@@ -547,7 +521,6 @@ impl<'a> Search<'a> {
             added += positions(dots);
             parcel.dots.insert_all(dots);
             parcel.crossings.extend(&basis.crossings);
-            parcel.copies.absorb(&basis.copies);
             self.rows.extend(&basis.rows);
             self.taken.insert(*index);
         }
@@ -568,7 +541,7 @@ impl<'a> Search<'a> {
         }
         // A value that has been overwritten by NULL rests on its column all the same.
         for (lane, from, to) in parcel.dots.ranges() {
-            for item in snapshot.committed_items(lane, (from, to), &parcel.copies) {
+            for item in snapshot.committed_items(lane, (from, to)) {
                 let Item { key, cells, .. } = item?;
                 rows.push((key, Document::from_cells(cells)));
             }
@@ -610,16 +583,16 @@ impl<'a> Search<'a> {
             return Ok(None);
         }
         let traces = footprint.traces()?;
-        let (mut dots, mut copies) = (BTreeSet::from_iter(traces.read.each()), Copies::default());
-        if let Some(forwarded) = &traces.forwarded {
-            dots.extend(forwarded.carried.each());
-            copies = Copies::of(forwarded, &traces.written);
-        }
-        let Some(changes) = Changes::read(snapshot, &footprint.dots, &traces, &copies)? else {
+        let Some(changes) = Changes::read(snapshot, &footprint.dots, &traces)? else {
             return Ok(None);
         };
+        let mut dots = BTreeSet::from_iter(traces.read.each());
         if self.haste == Haste::Overtaking {
             dots.extend(traces.replaced.each());
+        }
+        // A node that gets a crossing in its own scopes takes that move for seen.
+        for Crossing { exit, .. } in &traces.crossings {
+            dots.insert((exit.scope, Dot::new(exit.writer, exit.position)));
         }
 
         let mut written = Vec::new();
@@ -669,9 +642,7 @@ impl<'a> Search<'a> {
         }
         Ok(Some(Basis {
             dots,
-            drags: traces.drags,
             crossings: traces.crossings,
-            copies,
             rows: [traces.written, traces.parents].concat(),
         }))
     }
@@ -694,27 +665,16 @@ struct Changes {
 }
 
 impl Changes {
-    /// `None` if some cell is the store's own, and no move's.
-    fn read(
-        snapshot: &Snapshot,
-        dots: &DotSet,
-        traces: &Traces,
-        copies: &Copies,
-    ) -> Result<Option<Self>> {
-        let is_of_move =
-            |it: ColumnId| copies.are_of_a_move() && (it.is_location() || it.is_link());
+    /// `None` if some cell is not [plain](ColumnId::is_plain), as a move goes only with a whole snapshot.
+    fn read(snapshot: &Snapshot, dots: &DotSet, traces: &Traces) -> Result<Option<Self>> {
         let (mut count, mut of_rows) = (0, BTreeMap::<_, Vec<_>>::new());
         let mut key_columns = BTreeMap::new();
         for (lane, from, to) in dots.ranges() {
-            for item in snapshot.committed_items(lane, (from, to), copies) {
+            for item in snapshot.committed_items(lane, (from, to)) {
                 let Item { key, mut cells, .. } = item?;
-                if !cells
-                    .iter()
-                    .all(|it| it.column.is_plain() || is_of_move(it.column))
-                {
+                if !cells.iter().all(|cell| cell.column.is_plain()) {
                     return Ok(None);
                 }
-                cells.retain(is_essential);
                 count += cells.len() as u64;
                 let columns = key_columns.entry(key.table);
                 let columns = columns.or_insert_with(|| snapshot.schema().key_columns(key.table));

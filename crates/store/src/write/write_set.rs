@@ -22,7 +22,6 @@ use crate::read::snapshot::Snapshot;
 use crate::size::Size;
 use crate::write::changes::{Changes, join_rows, stamp, value_bytes};
 use crate::write::commit_hook::Attempt;
-use crate::write::early_moves::is_essential;
 use crate::write::editing::{Assignment, Editor, IsSame};
 use crate::write::evolution::evolve;
 use crate::write::footprint::Footprint;
@@ -105,7 +104,7 @@ pub struct WriteSet {
     needed_marks: NeededMarks,
     /// `None` once the transaction cannot have one. On a node that holds everything only an urgent one has.
     pub(crate) footprint: Option<Footprint>,
-    /// How many [essential](is_essential) ones have been written.
+    /// How many have been written.
     pub(crate) cells: u64,
 }
 
@@ -678,7 +677,7 @@ impl WriteSet {
         let home = change.scope();
         for cell in change.all_cells() {
             self.references.add(key, cell);
-            self.cells += u64::from(is_essential(cell));
+            self.cells += 1;
             let is_move = cell.column == ColumnId::RELOCATION || cell.column.is_link();
             let is_old_half =
                 is_move && home.is_some_and(|home| home != cell.scope && change.has_fragment(home));

@@ -127,33 +127,29 @@ impl ParcelFrame {
             && self.early.may_come_from(self.author(), &self.scopes())
     }
 
-    /// The large values that its rows refer to, each with whether it is an attachment.
+    /// The large values that its rows refer to, each with whether it is an attachment. Fails if it has a move.
     pub(crate) fn blobs(&self) -> Result<Vec<(BlobId, bool)>> {
         let mut blobs = BTreeSet::new();
         self.visit_items(|item| {
             blobs.extend(item.cells.iter().filter_map(|cell| cell.blob(item.key)));
-            Ok(())
+            let is_plain = item.cells.iter().all(|cell| cell.column.is_plain());
+            if is_plain { Ok(()) } else { Err(UNSOUND) }
         })?;
         Ok(Vec::from_iter(blobs))
     }
 
-    /// Its part in `scopes`, which must have some. The heads still say that there is more. `None` if it has a move,
-    /// which only a node with all of its scopes can complete.
+    /// Its part in `scopes`, which must have some. The heads still say that there is more.
     pub(crate) fn narrowed(&self, scopes: &ScopeSet) -> Result<Option<Self>> {
         let mut lanes = Vec::from_iter(self.spans.iter().copied().zip(self.heads.iter().cloned()));
         lanes.retain(|(span, _)| scopes.contains(span.lane.0));
         if lanes.len() == self.spans.len() {
             return Ok(Some(self.clone()));
         }
-        let (mut items, mut has_move) = (Vec::new(), false);
+        let mut items = Vec::new();
         self.visit_items(|item| {
-            has_move |= item.cells.iter().any(|cell| !cell.column.is_plain());
             items.extend(scopes.contains(item.scope).then_some(Ok(item)));
             Ok(())
         })?;
-        if has_move {
-            return Ok(None);
-        }
         let mut early = self.early.clone();
         for (lane, from, to) in self.early.dots.ranges() {
             if !scopes.contains(lane.0) {

@@ -39,8 +39,6 @@ pub(crate) struct Packer {
 
 struct State {
     writers: [Option<Reissuer>; WRITERS],
-    /// For the parcels with moves, which some nodes never get.
-    mover: Option<Reissuer>,
     parcels_made: usize,
     budget: f64,
     budgeted_at: Instant,
@@ -53,7 +51,6 @@ impl Packer {
             looked_through: AtomicU64::new(0),
             state: Mutex::new(State {
                 writers: Default::default(),
-                mover: None,
                 parcels_made: 0,
                 budget: BUDGET_BYTES,
                 budgeted_at: now,
@@ -157,10 +154,7 @@ impl State {
         writes: &mut ParcelWrites,
     ) -> Result<Option<ParcelFrame>> {
         let store = &replica.store;
-        let slot = match parcel.copies.are_of_a_move() {
-            true => &mut self.mover,
-            false => &mut self.writers[self.parcels_made % WRITERS],
-        };
+        let slot = &mut self.writers[self.parcels_made % WRITERS];
         slot.take_if(|writer| !writer.is_current(store));
         let writer = slot.get_or_insert_with(|| replica.reissuers.make(store));
         let reissue = writer.reissue(store, parcel, &writes.own_heads)?;
@@ -172,7 +166,7 @@ impl State {
         }
         let items = reissue.spans().into_iter();
         let items = items.flat_map(|span| reissue.items(snapshot, span));
-        let early = early(snapshot, parcel.copies.without_drags(parcel.dots.clone()))?;
+        let early = early(snapshot, parcel.dots.clone())?;
         let items = items.map(|item| Ok(item?));
         let frame = ParcelFrame::encode(&parcel.conditions, early, lanes, items)?;
         if frame.is_some() {

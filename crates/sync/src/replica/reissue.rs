@@ -17,8 +17,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use siding_store::{
-    Copies, Dependency, Dot, DotSet, Head, Item, Origin, Parcel, PeerView, ScopeId, Seq, Snapshot,
-    Store, VersionVector, WriterId,
+    Dependency, Dot, DotSet, Head, Item, Origin, Parcel, PeerView, ScopeId, Seq, Snapshot, Store,
+    VersionVector, WriterId,
 };
 
 use crate::error::Result;
@@ -184,23 +184,10 @@ impl Reissuer {
                 lane.head.require(*dependency);
             }
             for crossing in &parcel.crossings {
-                let (mut crossing, exit) = (*crossing, crossing.exit);
-                // The receiver knows a move that goes along only by its new dot.
-                if parcel
-                    .dots
-                    .contains(exit.scope, Dot::new(exit.writer, exit.position))
-                {
-                    let own = reach.iter().find(|it| it.scope == exit.scope);
-                    crossing.exit = *own.expect("each scope of its dots has a lane");
-                }
-                lane.head.moves.name(crossing);
+                lane.head.moves.name(*crossing);
             }
         }
-        Ok(Reissue {
-            writer,
-            lanes,
-            copies: parcel.copies.clone(),
-        })
+        Ok(Reissue { writer, lanes })
     }
 }
 
@@ -208,7 +195,6 @@ impl Reissuer {
 pub(crate) struct Reissue {
     writer: WriterId,
     lanes: BTreeMap<ScopeId, ReissuedLane>,
-    copies: Copies,
 }
 
 struct ReissuedLane {
@@ -254,7 +240,7 @@ impl Reissue {
         originals.flat_map(move |&(at, original)| {
             let first = original.from + part.from.saturating_sub(at);
             let last = original.to.min(original.from + (part.to - at));
-            let items = snapshot.items_to_send_ahead(original.lane, (first, last), &self.copies);
+            let items = snapshot.items_to_send_ahead(original.lane, (first, last));
             items.map(move |item| {
                 let mut item = item?;
                 item.place = Dot::new(self.writer, at + (item.place.position - original.from));

@@ -7,7 +7,6 @@ use siding_store::{Assignment, BlobId, ColumnId, Location, RowKey, TableId, Writ
 use crate::blobs::{PHOTOS, draft_photo, noise};
 use crate::collection::{collect_hastily, delete};
 use crate::fleet::{Fleet, TABLE, Tuning, UNIQUE_TABLE, VALUE, scope};
-use crate::forwarding::{scatter, shows};
 use crate::ledger::lost_updates;
 use crate::link::Step;
 use crate::undertaker::tombstones;
@@ -458,69 +457,6 @@ fn its_attachments_pass_a_backlog_of_rows_and_of_offers_but_not_without_end() {
 }
 
 #[test]
-fn a_move_brings_no_row_back_that_has_left_a_tablets_scopes() {
-    for other_rows in [0, 600] {
-        let (mut fleet, old) = fleet_of(&["all", "ab", "ab"]);
-        scatter(&fleet, DEPOT, &[(old[0], 'c')]);
-        fleet.update(DEPOT, &old[..2], b"both");
-        fleet.sync(MATE, DEPOT);
-        fleet.pass(Duration::from_secs(10));
-        fleet.urgently(TABLET, |it, draft| {
-            let seen = it.store(TABLET).snapshot().document(old[0]).unwrap();
-            (draft.update(old[0], &seen, in_scope('b'), [(NOTE, b"moved")])).unwrap();
-            (0..other_rows).for_each(|_| _ = it.add(TABLET, draft, in_scope('b'), b""));
-        });
-        fleet.connect(TABLET, MATE);
-        fleet.pass_backlogs();
-        assert!(!fleet.is_shown(MATE, old[0]));
-        fleet.connect_all();
-        fleet.settle_slowly();
-        fleet.assert_all_agree_in_the_end();
-        assert!(shows(&fleet, MATE, old[0], b"both"));
-    }
-}
-
-#[test]
-fn a_move_goes_ahead_with_what_it_carries_to_the_nodes_that_have_both_scopes() {
-    for other_rows in [0, 600] {
-        move_urgently(other_rows);
-    }
-}
-
-fn move_urgently(other_rows: usize) {
-    let (mut fleet, old) = fleet_of(&["all", "ab", "ab", "all", "b"]);
-    let backlog = fleet.insert(TABLET, "ab", 3000)[0];
-    let child = fleet.commit_with(TABLET, |it, draft| {
-        it.note(TABLET, draft, old[0], b"carried");
-        it.note(TABLET, draft, old[1], b"beside it");
-        let under_row = Location {
-            parent: Some(old[0]),
-            ..in_scope('a')
-        };
-        it.add(TABLET, draft, under_row, b"child")
-    });
-    let alarm = fleet.urgently(TABLET, |it, draft| {
-        let seen = it.store(TABLET).snapshot().document(old[0]).unwrap();
-        (draft.update(old[0], &seen, in_scope('b'), [(VALUE, b"moved")])).unwrap();
-        (0..other_rows).for_each(|_| _ = it.add(TABLET, draft, in_scope('b'), b""));
-        it.add(TABLET, draft, in_scope('b'), b"alarm")
-    });
-    fleet.connect_all();
-    for node in [DEPOT, MATE, OTHER_DEPOT] {
-        let snapshot = fleet.store(node).snapshot();
-        for row in [old[0], child, alarm].map(|it| snapshot.document(it).unwrap()) {
-            assert!(row.is_visible() && row.scope() == Some(scope('b')));
-        }
-        assert_eq!(fleet.note_of(node, old[0]).unwrap(), "carried");
-        assert_eq!(fleet.note_of(node, old[1]).unwrap(), "beside it");
-        assert!(!fleet.is_shown(node, backlog) && snapshot.tables_in_doubt().is_empty());
-    }
-    assert_eq!(fleet.rows(4), 0);
-    fleet.settle();
-    assert!((1..4).all(|node| fleet.agree(DEPOT, node, "*ab")) && fleet.agree(DEPOT, 4, "*b"));
-}
-
-#[test]
 fn a_backlog_that_comes_after_marks_were_dropped_lists_no_urgent_value_that_was_replaced() {
     // The second has the copy while the dropper knows nothing of it.
     for replacer in [DEPOT, OTHER_DEPOT] {
@@ -586,30 +522,4 @@ fn a_late_parcel_lists_its_value_only_if_that_was_not_replaced_before_marks_were
         let lost = row.unshown_edits();
         assert_eq!(lost.iter().any(|it| *it.value == *b"cracked"), !was_seen);
     }
-}
-
-#[test]
-fn an_edit_of_a_child_waits_for_the_drag_that_its_author_made() {
-    let (mut fleet, old) = fleet_of(&["all", "ab"]);
-    let under_row = Location {
-        parent: Some(old[0]),
-        ..in_scope('a')
-    };
-    let child = fleet.commit_with(DEPOT, |it, draft| it.add(DEPOT, draft, under_row, b"child"));
-    fleet.sync(TABLET, DEPOT);
-    // The depot takes it from its parent, and so will not drag it.
-    scatter(&fleet, DEPOT, &[(child, 'a')]);
-    fleet.urgently(TABLET, |it, draft| {
-        let seen = it.store(TABLET).snapshot().document(old[0]).unwrap();
-        (draft.update(old[0], &seen, in_scope('b'), [(NOTE, b"moved")])).unwrap();
-    });
-    let alarm = fleet.urgently(TABLET, |it, draft| {
-        it.note(TABLET, draft, child, b"broken");
-        it.add(TABLET, draft, in_scope('b'), b"alarm")
-    });
-    fleet.connect_all();
-    assert_eq!(fleet.note_of(DEPOT, old[0]).unwrap(), "moved");
-    assert!(!fleet.is_shown(DEPOT, alarm));
-    fleet.assert_all_agree_in_the_end();
-    assert_eq!(fleet.note_of(DEPOT, child).unwrap(), "broken");
 }

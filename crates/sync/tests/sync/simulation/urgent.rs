@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use rand::Rng;
-use siding_store::{ColumnId, Direction, Location, RowKey, ScopeId, TableId, Version, WriterId};
+use siding_store::{Direction, Location, RowKey, ScopeId, TableId, Version};
 
 use super::{Simulation, run_seeds_with, seeds};
 use crate::fleet::VALUE;
@@ -36,8 +36,6 @@ const KINDS: [Kind; 13] = [
 
 /// How often a node has shown a transaction at other dots than its own.
 static SHOWN_EARLY: AtomicU64 = AtomicU64::new(0);
-/// The same for a move.
-static MOVED_EARLY: AtomicU64 = AtomicU64::new(0);
 
 pub(super) struct Urgency {
     script: fn(&mut Simulation),
@@ -63,7 +61,7 @@ impl Simulation {
         self
     }
 
-    /// Most nodes can take each other's moves, and lack some scope that a row can have gone to meanwhile.
+    /// Most nodes have both ends of some moves, and lack some scope that a row can have gone to meanwhile.
     fn overlapping(seed: u64, is_traced: bool) -> Self {
         let nodes = ["all", "all", "ab", "ab", "bc", "ac", "b"];
         let mut simulation = Self::with_nodes(seed, is_traced, nodes);
@@ -133,9 +131,6 @@ impl Simulation {
             assert_eq!(count, rows.len(), "the index of node {node} is wrong");
         }
         for (key, row) in rows {
-            let location = row.cell(ColumnId::RELOCATION);
-            let is_early = location.is_some_and(|it| it.place.writer <= WriterId::LAST_REISSUER);
-            MOVED_EARLY.fetch_add(is_early.into(), Ordering::Relaxed);
             for cell in row.columns() {
                 assert!(
                     !self.lacks_schema(node, cell.version.transaction()),
@@ -164,7 +159,7 @@ fn urgent_transactions_and_whole_lanes_pass_a_half_together() {
 }
 
 #[test]
-fn moves_that_go_ahead_tear_nothing() {
+fn urgent_transactions_among_moves_tear_nothing() {
     const KINDS: [Kind; 4] = [
         (Simulation::moving, Simulation::run_moving),
         (Simulation::regional, Simulation::run_regional),
@@ -174,7 +169,4 @@ fn moves_that_go_ahead_tear_nothing() {
     let simulation =
         |seed, is_traced| Simulation::urgent_kind(KINDS[seed as usize / 11 % 4], seed, is_traced);
     run_seeds_with(simulation, Simulation::run_urgent);
-    let count = MOVED_EARLY.load(Ordering::Relaxed);
-    println!("{count} moves were seen ahead of their backlogs");
-    assert!(count > 0 || seeds().len() == 1);
 }
