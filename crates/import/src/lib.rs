@@ -9,9 +9,11 @@
 //! dump.rs       pg_dump's text, as single statements
 //! scopes.rs     the scope rules, and the order of tables that they call for
 //! rehearsal.rs  what the node refuses, and what will differ
+//! causes.rs     the refusals, gathered by cause
 //! rows.rs       the copy
 //! ```
 
+mod causes;
 mod dump;
 mod rehearsal;
 mod rows;
@@ -22,6 +24,7 @@ mod target;
 use anyhow::{Context, Result, ensure};
 use siding_syntax::ast::Statement;
 
+pub use crate::causes::{Cause, Causes};
 use crate::dump::{Section, Step};
 pub use crate::rehearsal::{Finding, Findings};
 use crate::scopes::Rules;

@@ -6,6 +6,7 @@ use anyhow::{Result, bail};
 use postgres::error::SqlState;
 use serde::Deserialize;
 
+use crate::causes::Causes;
 use crate::dump::Step;
 use crate::source::{Source, Table};
 use crate::target::{Advice, Failure, Target};
@@ -23,7 +24,7 @@ static NAME_IS_TAKEN: LazyLock<[SqlState; 4]> = LazyLock::new(|| {
 #[derive(Default)]
 pub struct Findings {
     /// What would be left out.
-    pub refused: Vec<Finding>,
+    pub refused: Causes,
     /// What is taken, or is no part of the data, but will not behave as it did.
     pub different: Vec<Finding>,
     /// The scope rules, in words.
@@ -73,11 +74,8 @@ pub(crate) fn rehearse(
     for table in std::mem::take(tables) {
         if target.has_relation(&table.sql_name)? {
             tables.push(table);
-        } else if table.rows > 0 {
-            let object = format!("the rows of {} (about {})", table.sql_name, table.rows);
-            findings
-                .refused
-                .push(Finding::new(object, "their table is left out"));
+        } else {
+            findings.leave_out(target, &table)?;
         }
     }
     findings.advice = target.advice()?;
@@ -132,14 +130,31 @@ impl Findings {
                 let cause = self
                     .refused
                     .iter()
-                    .map(|earlier| format!("\n  {}: {}", earlier.object, earlier.reason));
+                    .map(|earlier| format!("\n  {earlier}"));
                 bail!(
                     "nothing was changed, because the node refuses\n  {}: {failure}{}",
                     step.object,
                     String::from_iter(cause)
                 )
             }
-            _ => self.refused.push(Finding::new(&step.object, failure)),
+            _ => self.refused.add(&step.object, &failure.to_string()),
+        }
+        Ok(())
+    }
+
+    /// A table fails at its first cause, so each of its types is tried alone for the others.
+    fn leave_out(&mut self, target: &mut Target, table: &Table) -> Result<()> {
+        let name = format!("{}.{}", table.schema, table.name);
+        for column in &table.columns {
+            if let Some(failure) = attempt(target, &format!("SELECT NULL::{}", column.sql_type))?
+                && failure.state == Some(SqlState::FEATURE_NOT_SUPPORTED)
+            {
+                self.refused.add(&format!("table {name}"), &failure.to_string());
+            }
+        }
+        let rows = format!("the rows of {} (about {})", table.sql_name, table.rows);
+        if table.rows > 0 && self.refused.block(&rows, &name).is_none() {
+            self.refused.add(&rows, "their table is left out");
         }
         Ok(())
     }
@@ -208,10 +223,7 @@ impl Findings {
         } in source.rows(&query)?
         {
             if large_objects > 0 {
-                self.refused.push(Finding::new(
-                    format!("{large_objects} large objects"),
-                    "keep them in bytea columns",
-                ));
+                self.refused.add(&format!("{large_objects} large objects"), "keep them in bytea columns");
             }
             let mut note = |applies: bool, object: String, reason| {
                 self.different

@@ -62,6 +62,7 @@ impl Table {
 pub(crate) struct Column {
     pub name: String,
     pub sql_name: String,
+    pub sql_type: String,
     pub is_generated: bool,
     /// Whether its type is `double precision`.
     pub is_float: bool,
@@ -95,6 +96,7 @@ impl Source {
             "SELECT n.nspname AS schema, c.relname AS name, c.oid::regclass::text AS sql_name,
                     greatest(c.reltuples, 0)::int8 AS rows,
                     ARRAY(SELECT jsonb_build_object('name', attname, 'sql_name', quote_ident(attname),
+                                                    'sql_type', format_type(atttypid, atttypmod),
                                                     'is_generated', attgenerated <> '',
                                                     'is_float', atttypid = 'float8'::regtype)
                           FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped

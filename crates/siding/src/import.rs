@@ -120,7 +120,7 @@ fn describe(import: &Import) {
             .collect()
     };
     let (findings, (tables, rows)) = (&import.findings, import.size());
-    list("Siding cannot take:", lines(&findings.refused));
+    list("Siding cannot take:", findings.refused.iter().map(ToString::to_string).collect());
     list("What will be different:", lines(&findings.different));
     list(
         "Scopes (all other tables go to every node):",

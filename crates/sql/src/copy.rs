@@ -1,5 +1,6 @@
 //! COPY between a client and a table, in text, CSV or binary.
 
+mod encoding;
 mod options;
 mod reader;
 mod writer;
@@ -11,7 +12,7 @@ use reader::{Reader, Record};
 use siding_query::Loader;
 use siding_syntax::ast::{self, CopyDirection, CopyStatement, DataStatement, NamedOption};
 use siding_tables::{Table, TableLock};
-use siding_values::{Coercion, Context, Expr, Field, Result, Type, Value, bail, validate_utf8};
+use siding_values::{Coercion, Context, Error, Expr, Field, Result, Type, Value, bail, error, validate_utf8};
 
 use crate::names::column_position;
 use crate::runner::Runner;
@@ -239,7 +240,7 @@ impl<'a> Import<'a> {
                 if line == 1 && self.options.header != Header::Absent {
                     self.check_header(&record)?;
                 } else {
-                    self.convert(&record, line, &mut values)?;
+                    self.convert(&record, (line, reader.line()), &mut values)?;
                     self.insert(&mut loader, &mut values)
                         .map_err(|error| error.with_context(self.place(line)))?;
                 }
@@ -263,36 +264,40 @@ impl<'a> Import<'a> {
         Ok(())
     }
 
-    fn convert(&self, record: &Record, line: u64, values: &mut Vec<Value>) -> Result<()> {
+    /// An error's context, with the text that it is about.
+    fn quoting(&self, place: String, text: &[u8]) -> String {
+        const SHOWN_BYTES: usize = 100;
+        if self.options.format == CopyFormat::Binary {
+            return place;
+        }
+        let text = String::from_utf8_lossy(text).replace('\0', "");
+        let more = if text.len() > SHOWN_BYTES { "..." } else { "" };
+        format!("{place}: \"{}{more}\"", &text[..text.floor_char_boundary(SHOWN_BYTES)])
+    }
+
+    fn convert(&self, record: &Record, (line, text): (u64, &[u8]), values: &mut Vec<Value>) -> Result<()> {
+        let in_line = |error: Error| Err(error.with_context(self.quoting(self.place(line), text)));
         let count = record.fields().len();
         let no_columns = self.fields.is_empty()
-            && record
-                .fields()
-                .all(|field| field.is_none_or(<[u8]>::is_empty));
-        if count != self.fields.len() && !no_columns {
-            let error = match self.fields.get(count) {
-                Some(field) => {
-                    siding_values::error!(
-                        BAD_COPY_FILE_FORMAT,
-                        "missing data for column \"{}\"",
-                        field.name
-                    )
-                }
-                None => siding_values::error!(
-                    BAD_COPY_FILE_FORMAT,
-                    "extra data after last expected column"
-                ),
-            };
-            return Err(error.with_context(self.place(line)));
+            && record.fields().all(|field| field.is_none_or(<[u8]>::is_empty));
+        if count > self.fields.len() && !no_columns {
+            return in_line(error!(BAD_COPY_FILE_FORMAT, "extra data after last expected column"));
         }
         values.clear();
         for (bytes, field) in record.fields().zip(&self.fields) {
             let value = read_value(self.runner, bytes, &field.ty, self.options.value_format());
             values.push(value.map_err(|error| {
-                error.with_context(format!("{}, column {}", self.place(line), field.name))
+                let place = format!("{}, column {}", self.place(line), field.name);
+                error.with_context(match bytes {
+                    Some(bytes) => self.quoting(place, bytes),
+                    None => place + ": null input",
+                })
             })?);
         }
-        Ok(())
+        match self.fields.get(count) {
+            Some(field) => in_line(error!(BAD_COPY_FILE_FORMAT, "missing data for column \"{}\"", field.name)),
+            None => Ok(()),
+        }
     }
 
     fn insert(&self, loader: &mut Loader, values: &mut Vec<Value>) -> Result<()> {

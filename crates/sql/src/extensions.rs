@@ -21,7 +21,7 @@ pub struct Available {
     missing: &'static str,
 }
 
-pub static AVAILABLE: [Available; 6] = [
+pub static AVAILABLE: [Available; 7] = [
     Available {
         name: "citext",
         version: "1.6",
@@ -56,6 +56,14 @@ pub static AVAILABLE: [Available; 6] = [
         missing: "armor dearmor decrypt decrypt_iv encrypt encrypt_iv pgp_armor_headers pgp_key_id pgp_pub_decrypt \
             pgp_pub_decrypt_bytea pgp_pub_encrypt pgp_pub_encrypt_bytea pgp_sym_decrypt pgp_sym_decrypt_bytea \
             pgp_sym_encrypt pgp_sym_encrypt_bytea",
+    },
+    Available {
+        name: "tablefunc",
+        version: "1.0",
+        comment: "functions that manipulate whole tables, including crosstab",
+        ty: None,
+        functions: "crosstab",
+        missing: "connectby crosstab2 crosstab3 crosstab4 normal_rand",
     },
     Available {
         name: "unaccent",

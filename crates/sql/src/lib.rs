@@ -18,10 +18,12 @@ mod session;
 mod state;
 
 // Statements.
+mod aggregates;
 mod authors;
 mod collations;
 mod commands;
 mod copy;
+mod crosstab;
 mod ddl;
 mod names;
 mod portal;

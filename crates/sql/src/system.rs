@@ -114,7 +114,7 @@ impl Reader<'_> {
     /// Fills a relation whose rows are the same for every session, and says whether this is one.
     fn fill_from_catalog(&self, name: &str, rows: &mut Rows) -> bool {
         match name {
-            "pg_aggregate" => pg_routines::pg_aggregate(rows),
+            "pg_aggregate" => pg_routines::pg_aggregate(&self.catalog, rows),
             "pg_am" => pg_objects::pg_am(rows),
             "pg_attrdef" => self.pg_attrdef(rows),
             "pg_attribute" => self.pg_attribute(rows),

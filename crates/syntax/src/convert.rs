@@ -184,6 +184,10 @@ pub fn type_name(name: Option<&nodes::TypeName>) -> Result<TypeName> {
 fn element_type_name(name: &nodes::TypeName) -> Result<TypeName> {
     refuse_if(name.pct_type, "%TYPE")?;
     let modifiers = each(name.typmods(), |modifier| {
+        if let Node::ColumnRef(_) = modifier {
+            let name = typed_words(name.names()).join(".");
+            return Err(Error::unsupported(format_args!("the type {name} with a word for a modifier")));
+        }
         let value = if let Node::A_Const(constant) = modifier {
             constant.val()
         } else {

@@ -90,6 +90,8 @@ fn declared(from: &Type, to: &Type) -> Option<Coercion> {
         | (NAME | CHAR | PG_NODE_TREE, TEXT) => Implicit,
         (CITEXT, TEXT | VARCHAR) => Implicit,
         (HSTORE, JSON | JSONB) => Explicit,
+(MACADDR, MACADDR8) | (MACADDR8, MACADDR) => Implicit,
+(INT4 | INT8 | NUMERIC, MONEY) | (MONEY, NUMERIC) => Assignment,
         (NAME | CHAR, VARCHAR | BPCHAR) | (TEXT | VARCHAR | BPCHAR, CHAR) => Assignment,
         (BOOL | INET | CIDR, TEXT | VARCHAR | BPCHAR) => Assignment,
         (BOOL | CHAR, INT4) | (INT4, BOOL | CHAR) | (XID8, XID) => Explicit,

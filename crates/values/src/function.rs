@@ -113,8 +113,13 @@ impl Function {
         match self.body {
             Body::Compare(_) => true,
             Body::Host => false,
-            _ => NAMES.contains(&self.name.as_str()),
+            _ => NAMES.contains(&self.builtin_name()),
         }
+    }
+
+    /// Its name if it is PostgreSQL's own, and else empty: a user's `max` may mean anything.
+    pub fn builtin_name(&self) -> &str {
+        if self.schema == "pg_catalog" { &self.name } else { "" }
     }
 
     pub fn is_operator(&self) -> bool {

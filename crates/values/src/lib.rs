@@ -19,8 +19,10 @@ mod function;
 mod hstore;
 mod json;
 mod large;
+mod money;
 mod network;
 mod numeric;
+mod point;
 mod quote;
 mod range;
 mod regex;
@@ -29,6 +31,7 @@ pub mod terms;
 mod text_search;
 mod types;
 mod value;
+mod xml;
 
 pub use array::{Array, Dimension};
 pub use cast::{BuiltinCast, Coercion, builtin_casts, can_coerce, common_type};

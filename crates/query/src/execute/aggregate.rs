@@ -70,7 +70,7 @@ fn needs_whole_group(call: &AggregateCall) -> bool {
 
 /// Whether the call asks nothing of a value but whether it is NULL.
 fn only_counts(call: &AggregateCall) -> bool {
-    call.aggregate.function.name == "count" && !needs_whole_group(call)
+    call.aggregate.function.builtin_name() == "count" && !needs_whole_group(call)
 }
 
 /// Gives a call's sort keys for a row, and then its arguments.
@@ -408,7 +408,7 @@ pub fn known_count(aggregate: &Aggregate, input: &Node, shared: &Shared) -> Opti
     ) else {
         return None;
     };
-    let counts_all = call.aggregate.function.name == "count" && call.expressions().next().is_none();
+    let counts_all = call.aggregate.function.builtin_name() == "count" && call.expressions().next().is_none();
     let count = (counts_all && matches!(scan.access, Access::Full))
         .then(|| shared.snapshot.count(&scan.slots.table))??;
     Some(KnownCount {

@@ -98,7 +98,7 @@ impl<'p> Windowing<'p> {
         };
         // The number of buckets is read once, from the first row that has one. The buckets start at that row.
         let mut buckets = None;
-        if call.function.function.name == "ntile" {
+        if call.function.function.builtin_name() == "ntile" {
             for row in 0..partition.rows.len() {
                 let count = partition.value(&call.function.arguments[0], row, run, frame)?;
                 if let Some(count) = count.as_int() {

@@ -169,7 +169,7 @@ impl Planner<'_> {
     }
 
     fn end(&self, input: &Node, call: &AggregateCall) -> Option<Node> {
-        let order = match call.aggregate.function.name.as_str() {
+        let order = match call.aggregate.function.builtin_name() {
             "min" => Order::ASCENDING,
             "max" => Order::DESCENDING,
             _ => return None,

@@ -119,7 +119,7 @@ impl Planner<'_> {
         );
         for call in &whole.calls {
             let (name, arguments) = (
-                call.aggregate.function.name.as_str(),
+                call.aggregate.function.builtin_name(),
                 &call.aggregate.arguments,
             );
             let is_exact = arguments

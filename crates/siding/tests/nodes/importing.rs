@@ -180,15 +180,16 @@ fn what_cannot_be_taken_is_listed_before_anything_is_changed() {
     let site = Move::start(
         "CREATE TABLE plain (id int PRIMARY KEY, region int); INSERT INTO plain VALUES (1, NULL);
          ALTER TABLE plain ENABLE ROW LEVEL SECURITY;
-         CREATE TABLE shapes (place point); INSERT INTO shapes VALUES ('(1,2)'); CREATE VIEW places AS TABLE shapes;
+         CREATE TABLE shapes (place polygon, reach circle, id serial PRIMARY KEY); INSERT INTO shapes VALUES ('(1,2)');
+         CREATE VIEW places AS TABLE shapes;
          CREATE FUNCTION words(text) RETURNS text LANGUAGE sql AS 'SELECT xmlcomment($1)::text';
          CREATE USER app; SELECT lo_create(0)",
     );
     let printed = refuses(&mut site.import(&[]));
     for words in [
-        "table public.shapes: ",
-        "view public.places: ",
-        "the rows of public.shapes (about 1)",
+        "table public.shapes: the type polygon is not supported\n    That blocks: view public.places, \
+         the rows of public.shapes (about 1), constraint (1), default (1)",
+        "table public.shapes: the type circle is not supported",
         "row security public.plain: ",
         "1 large objects",
         "function public.words(text): it may fail",

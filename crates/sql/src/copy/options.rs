@@ -3,6 +3,7 @@
 use siding_syntax::ast::{NamedOption, OptionValue};
 use siding_values::{Error, Result, bail};
 
+use super::encoding::Encoding;
 use crate::settings::parse_boolean;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,6 +26,8 @@ pub enum Header {
 pub struct Options {
     pub format: CopyFormat,
     pub header: Header,
+/// `None` for UTF-8.
+pub encoding: Option<Encoding>,
     pub delimiter: u8,
     pub null: String,
     pub quote: u8,
@@ -54,6 +57,7 @@ impl Options {
         let mut options = Self {
             format,
             header: Header::Absent,
+encoding: None,
             delimiter: if csv { b',' } else { b'\t' },
             null: if csv { "" } else { "\\N" }.to_owned(),
             quote: b'"',
@@ -94,7 +98,8 @@ impl Options {
                     )
                 }
                 "encoding" if crate::settings::is_utf8(text(option)?) => {}
-                "encoding" => return Err(Error::unsupported("an encoding other than UTF8")),
+                "encoding" if binary => return Err(Error::unsupported("an encoding in BINARY mode")),
+"encoding" => options.encoding = Some(Encoding::named(text(option)?)?),
                 _ => bail!(SYNTAX_ERROR, "option \"{name}\" not recognized"),
             }
         }

@@ -56,6 +56,8 @@ pub struct Reader<'a> {
     /// How far past `start` the search for the end of a line has come, and whether that is inside quotes.
     searched: usize,
     in_quotes: bool,
+/// Where the last record was.
+line: Range<usize>,
     line_end: Option<LineEnd>,
     header_due: bool,
     input_ended: bool,
@@ -73,6 +75,7 @@ impl<'a> Reader<'a> {
             start: 0,
             searched: 0,
             in_quotes: false,
+line: 0..0,
             line_end: None,
             header_due,
             input_ended: false,
@@ -92,6 +95,7 @@ impl<'a> Reader<'a> {
         }
         match piece {
             Some(_) if self.finished => {}
+Some(piece) if let Some(encoding) = self.options.encoding => self.buffer.extend_from_slice(encoding.decode(piece)?.as_bytes()),
             Some(piece) => self.buffer.extend_from_slice(piece),
             None => self.input_ended = true,
         }
@@ -110,6 +114,7 @@ impl<'a> Reader<'a> {
         let Some(line) = self.next_line()? else {
             return Ok(false);
         };
+self.line = line.clone();
         let line = &self.buffer[line];
         if line == b"\\." {
             self.finished = true;
@@ -127,6 +132,11 @@ impl<'a> Reader<'a> {
             split_text(line, self.options, record);
         }
         Ok(!self.finished)
+    }
+
+    /// The text of the record that has just been read. A binary one has none.
+    pub fn line(&self) -> &[u8] {
+        &self.buffer[self.line.clone()]
     }
 
     fn next_line(&mut self) -> Result<Option<Range<usize>>> {

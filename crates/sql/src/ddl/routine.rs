@@ -58,21 +58,27 @@ impl Runner {
         );
         let mut routine = self.routine(create)?;
         self.bind_body(&name, &mut routine, &create.body)?;
+        self.store_routine(schema, name, routine, create.or_replace)
+    }
+
+    pub(super) fn store_routine(&self, schema: Oid, name: String, routine: Routine, or_replace: bool) -> Result<()> {
+        // In a fork, an aggregate must not become one with a function.
+        let kind = if routine.aggregate.is_some() { " aggregate" } else { "" };
         let catalog = self.catalog();
         let same = |other: &&Arc<Function>| input_types(&other.routine) == input_types(&routine);
         let oid = match catalog.functions_named(schema, &name).iter().find(same) {
             None => self.transaction.new_oid(
                 ObjectKind::Function,
                 schema,
-                &with_arguments(&name, &routine),
+                &(with_arguments(&name, &routine) + kind),
             )?,
-            Some(_) if !create.or_replace => {
+            Some(_) if !or_replace => {
                 bail!(
                     DUPLICATE_FUNCTION,
                     "function \"{name}\" already exists with same argument types"
                 )
             }
-            Some(old) if old.routine.is_procedure != routine.is_procedure => {
+            Some(old) if old.routine.is_procedure != routine.is_procedure || old.routine.aggregate.is_some() != routine.aggregate.is_some() => {
                 bail!(WRONG_OBJECT_TYPE, "cannot change routine kind")
             }
             Some(old) => check_replacement(&old.routine, &routine).map(|()| old.oid)?,
@@ -95,7 +101,7 @@ impl Runner {
             )
             .with_hint("Cast the arguments there to the types of the function that is meant."));
         }
-        if self.values().get("check_function_bodies") == Some("on") {
+        if self.values().get("check_function_bodies") == Some("on") && function.routine.aggregate.is_none() {
             self.check_body(&function)
         } else {
             Ok(())
@@ -210,6 +216,7 @@ impl Runner {
             security_definer: false,
             settings: Vec::new(),
             advice: Default::default(),
+aggregate: None,
         };
         if routine
             .inputs()
@@ -238,7 +245,7 @@ impl Runner {
         }
     }
 
-    fn parameter(&self, written: &ast::FunctionParameter) -> Result<Parameter> {
+    pub(super) fn parameter(&self, written: &ast::FunctionParameter) -> Result<Parameter> {
         let data_type = self.signature_type(&written.type_name)?.without_typmod();
         let bind = |expr: &_| {
             self.bind_default(
@@ -263,7 +270,7 @@ impl Runner {
         })
     }
 
-    fn apply_function_options(
+    pub(super) fn apply_function_options(
         &self,
         routine: &mut Routine,
         options: &ast::FunctionOptions,
@@ -382,8 +389,8 @@ impl Runner {
                     name.name
                 )
             }
-            (Some(function), _) => match (signature.kind, function.routine.is_procedure) {
-                (RoutineKind::Function, true) | (RoutineKind::Procedure, false) => {
+            (Some(function), _) => match (signature.kind, function.routine.is_procedure, function.routine.aggregate.is_some()) {
+                (RoutineKind::Function, true, _) | (RoutineKind::Function, _, true) | (RoutineKind::Procedure, false, _) | (RoutineKind::Aggregate, _, false) => {
                     bail!(
                         WRONG_OBJECT_TYPE,
                         "{} is not a {noun}",

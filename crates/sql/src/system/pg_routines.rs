@@ -75,7 +75,17 @@ fn mode_letter(mode: ParameterMode) -> char {
     }
 }
 
-pub fn pg_aggregate(rows: &mut Rows) {
+pub fn pg_aggregate(catalog: &siding_tables::Catalog, rows: &mut Rows) {
+    let oid_of = |call: &siding_values::Expr| crate::aggregates::called(call).map_or(0, |it| it.oid);
+    for function in catalog.functions() {
+        if let Some(aggregate) = &function.routine.aggregate {
+            row!(rows,
+                aggfnoid: function.oid, aggkind: 'n', aggtransfn: oid_of(&aggregate.step),
+                aggfinalfn: aggregate.finish.as_ref().map_or(0, oid_of), aggtranstype: aggregate.step.ty.oid(),
+                agginitval: aggregate.initial.as_ref(),
+            );
+        }
+    }
     for function in declared() {
         match function.body {
             Body::Aggregate(_) => row!(rows, aggfnoid: function.oid, aggkind: 'n'),

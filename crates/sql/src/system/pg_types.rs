@@ -27,6 +27,8 @@ impl Layout {
         let alignment = match (base.oid(), length) {
             (oid::NAME | oid::UUID, _) | (_, 1 | -2) => 'c',
             (oid::TID, _) | (_, 2) => 's',
+(oid::MACADDR8, _) => 'i',
+(oid::POINT, _) => 'd',
             (oid::INTERVAL | oid::TIMETZ | oid::ANYARRAY | oid::ANYCOMPATIBLEARRAY, _) | (_, 8) => {
                 'd'
             }
@@ -62,11 +64,12 @@ pub fn codec_prefix(ty: &Type) -> String {
         (Some(Definition::Domain(_)), _) => "domain_".into(),
         (Some(_), _) => "record_".into(),
         _ if ty.subtype().is_some() => "range_".into(),
-        (None, REFCURSOR) => "text".into(),
+        (None, MONEY) => "cash_".into(),
+(None, REFCURSOR) => "text".into(),
         (
             None,
             JSON | JSONB | JSONPATH | PG_NODE_TREE | CIDR | INET | MACADDR | BIT | VARBIT | NUMERIC
-            | UUID | PG_LSN | HSTORE,
+            | UUID | PG_LSN | HSTORE | MACADDR8 | POINT | XML,
         ) => ty.name() + "_",
         _ if matches!(
             ty.category(),

@@ -61,6 +61,7 @@ pub enum Definition {
         options: FunctionOptions,
     },
     CreateTrigger(CreateTrigger),
+    CreateAggregate(Box<CreateAggregate>),
     CreateCollation {
         name: Name,
         if_not_exists: bool,
@@ -218,6 +219,7 @@ pub enum RoutineKind {
     Function,
     Procedure,
     Routine,
+    Aggregate,
 }
 
 /// An existing function or procedure.
@@ -381,4 +383,17 @@ pub enum CollationSource {
     Copy(Name),
     /// Names and values.
     Options(Vec<(String, String)>),
+}
+
+/// CREATE AGGREGATE.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CreateAggregate {
+    pub name: Name,
+    pub or_replace: bool,
+    pub parameters: Vec<FunctionParameter>,
+    pub state: TypeName,
+    pub initial: Option<String>,
+    pub step: Name,
+    pub finish: Option<Name>,
+    pub options: FunctionOptions,
 }

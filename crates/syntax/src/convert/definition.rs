@@ -69,6 +69,7 @@ pub(super) fn definition(node: Node) -> Result<Definition> {
         Node::DefineStmt(define) if define.kind == ObjectType::OBJECT_COLLATION => {
             create_collation(define)?
         }
+Node::DefineStmt(define) if define.kind == ObjectType::OBJECT_AGGREGATE => Definition::CreateAggregate(Box::new(function::create_aggregate(define)?)),
         Node::CreateExtensionStmt(create) => create_extension(create)?,
         Node::DropStmt(drop) => Definition::Drop {
             objects: each(drop.objects(), |node| object(drop.remove_type, node))?,
@@ -136,7 +137,7 @@ fn unsupported_statement(node: Node) -> Error {
         Node::AlterDatabaseStmt(_) => "this form of ALTER DATABASE",
         Node::AlterSystemStmt(_) => "ALTER SYSTEM",
         Node::DefineStmt(_) => {
-            "defining an aggregate, a base type, an operator or an object of text search"
+            "defining a base type, an operator or an object of text search"
         }
         Node::CreateCastStmt(_) => "CREATE CAST",
         Node::CreateRangeStmt(_) => "defining a range type",
@@ -377,7 +378,7 @@ pub(super) fn object(kind: ObjectType::Type, node: Node) -> Result<Object> {
         OBJECT_SCHEMA => Object::Schema(word(node)?),
         OBJECT_TYPE => Object::Type(object_name(node)?),
         OBJECT_DOMAIN => Object::Domain(object_name(node)?),
-        OBJECT_FUNCTION | OBJECT_PROCEDURE | OBJECT_ROUTINE => Object::Function(
+        OBJECT_FUNCTION | OBJECT_PROCEDURE | OBJECT_ROUTINE | OBJECT_AGGREGATE => Object::Function(
             function::signature(kind, expect_node!(ObjectWithArgs, node))?,
         ),
         OBJECT_COLLATION => Object::Collation(object_name(node)?),

@@ -44,6 +44,38 @@ pub(super) fn create_function(create: &nodes::CreateFunctionStmt) -> Result<Crea
     })
 }
 
+pub(super) fn create_aggregate(define: &nodes::DefineStmt) -> Result<CreateAggregate> {
+    refuse_if(define.oldstyle, "CREATE AGGREGATE with BASETYPE")?;
+    // The grammar gives the parameters, and then how many come before ORDER BY.
+    let arguments: Vec<Node> = each(define.args(), Ok)?;
+    refuse_if(matches!(arguments.get(1), Some(Node::Integer(direct)) if direct.ival >= 0), "an ordered-set aggregate")?;
+    let parameters = match arguments.first() {
+        None | Some(Node::None) => Vec::new(),
+        Some(written) => each(list(*written)?, |it| parameter(expect_node!(FunctionParameter, it)))?,
+    };
+    let (mut state, mut initial, mut step, mut finish) = (None, None, None, None);
+    let mut options = FunctionOptions::default();
+    for option in define.definition() {
+        let named = || type_name(Some(expect_node!(TypeName, option.arg())));
+        match option_name(option) {
+            "stype" => state = Some(named()?),
+            "initcond" => initial = Some(simple_value(option.arg())?),
+            "sfunc" => step = Some(named()?.name),
+            "finalfunc" => finish = Some(named()?.name),
+            "parallel" => add_option(&mut options, option)?,
+            other => return Err(Error::unsupported(format_args!("the aggregate option \"{other}\""))),
+        }
+    }
+    let (Some(state), Some(step)) = (state, step) else {
+        bail!(INVALID_FUNCTION_DEFINITION, "aggregate stype and sfunc must be specified");
+    };
+    Ok(CreateAggregate {
+        name: super::name_from_parts(typed_words(define.defnames()), -1)?,
+        or_replace: define.replace,
+        parameters, state, initial, step, finish, options,
+    })
+}
+
 fn signature_type(written: &nodes::TypeName) -> Result<SignatureType> {
     if !written.pct_type {
         return element_type_name(written).map(SignatureType::Named);
@@ -174,6 +206,7 @@ pub(super) fn signature(
     let kind = match kind {
         ObjectType::OBJECT_FUNCTION => RoutineKind::Function,
         ObjectType::OBJECT_PROCEDURE => RoutineKind::Procedure,
+ObjectType::OBJECT_AGGREGATE => RoutineKind::Aggregate,
         _ => RoutineKind::Routine,
     };
     let arguments = each(function.objargs(), |argument| {

@@ -298,13 +298,13 @@ fn represents(value: &Value, ty: &Type) -> bool {
         (
             Value::Text(_),
             TEXT | VARCHAR | CHAR | JSON | JSONPATH | PG_NODE_TREE | ACLITEM | REFCURSOR | TSVECTOR
-            | TSQUERY,
+            | TSQUERY | XML,
         ) => true,
         (Value::Text(bits), BIT | VARBIT) => bits.bytes().all(|bit| bit == b'0' || bit == b'1'),
-        (Value::Int(_), XID | XID8 | CID | TID | PG_LSN) => true,
+        (Value::Int(_), XID | XID8 | CID | TID | PG_LSN | MONEY) => true,
         (Value::Jsonb(_), HSTORE) => true,
         (Value::Range(range), _) => fits_range(range, ty),
-        (Value::Bytes(bytes), MACADDR) => bytes.len() == 6,
+        (Value::Bytes(bytes), MACADDR | MACADDR8 | POINT) => bytes.len() == ty.length() as usize,
         _ => natural_type(value).is(ty),
     }
 }

@@ -65,7 +65,8 @@ impl Value {
                 oid::CHAR => out.push(cast::byte_of(text)),
                 oid::BIT | oid::VARBIT => write_bits(text, out),
                 oid::JSONPATH => out.extend([JSONB_VERSION].into_iter().chain(text.bytes())),
-                oid::TSVECTOR => Vector::parse(text)?.write_binary(out),
+                oid::XML => self.write_text(ty, context, out),
+oid::TSVECTOR => Vector::parse(text)?.write_binary(out),
                 oid::TSQUERY => Query::parse(text)?.write_binary(out),
                 oid::ACLITEM => bail!(
                     UNDEFINED_FUNCTION,
@@ -185,7 +186,7 @@ fn read(reader: &mut Reader, ty: &Type, context: &dyn Context) -> Result<Value> 
         oid::BOOL => (reader.array::<1>()? != [0]).into(),
         oid::INT2 => (reader.u16()? as i16).into(),
         oid::INT4 => reader.i32()?.into(),
-        oid::INT8 | oid::XID8 => reader.i64()?.into(),
+        oid::INT8 | oid::XID8 | oid::MONEY => reader.i64()?.into(),
         oid::PG_LSN => (reader.i64()? ^ i64::MIN).into(),
         oid::TID => (i64::from(reader.u32()?) << 16 | i64::from(reader.u16()?)).into(),
         oid::OID | oid::XID | oid::CID => reader.u32()?.into(),
@@ -194,7 +195,7 @@ fn read(reader: &mut Reader, ty: &Type, context: &dyn Context) -> Result<Value> 
         oid::NUMERIC => Numeric::read_binary(reader)?.into(),
         oid::CHAR => cast::single_byte(reader.array::<1>()?[0]),
         oid::BYTEA => reader.rest().into(),
-        oid::MACADDR => reader.take(6)?.into(),
+        oid::MACADDR | oid::MACADDR8 | oid::POINT => reader.take(ty.length() as usize)?.into(),
         oid::UUID => Value::Uuid(reader.array()?),
         oid::DATE => match reader.i32()? {
             days if is_finite_date(days) => Value::Date(checked_date(days.into())?),

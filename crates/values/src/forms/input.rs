@@ -84,7 +84,10 @@ impl Value {
             oid::TSQUERY => Query::parse(text)?.to_value()?,
             oid::JSONB => Json::parse(text, context)?.into(),
             oid::INET | oid::CIDR => Inet::parse(text, ty.is(&Type::CIDR))?.into(),
-            oid::MACADDR => parse_mac_address(text)
+            oid::XML => crate::xml::validate(text, context).map(|()| text.into())?,
+oid::POINT => crate::point::parse(text)?,
+oid::MONEY => crate::money::parse(text)?.into(),
+oid::MACADDR | oid::MACADDR8 => parse_mac_address(text, ty)
                 .ok_or_else(|| invalid_syntax(ty, text))?
                 .into(),
             oid::BIT | oid::VARBIT => parse_bits(text)?.into(),
@@ -241,10 +244,13 @@ fn parse_uuid(text: &str) -> Option<[u8; 16]> {
     rest.is_empty().then_some(number.to_be_bytes())
 }
 
-fn parse_mac_address(text: &str) -> Option<Vec<u8>> {
-    parse_hex(&text.replace([':', '-', '.'], " "))
-        .ok()
-        .filter(|bytes| bytes.len() == 6)
+fn parse_mac_address(text: &str, ty: &Type) -> Option<Vec<u8>> {
+    let bytes = parse_hex(&text.replace([':', '-', '.'], " ")).ok()?;
+    match (bytes.len(), ty.oid()) {
+        (6, oid::MACADDR) | (8, oid::MACADDR8) => Some(bytes),
+        (6, _) => crate::network::resize_mac_address(&bytes).ok(),
+        _ => None,
+    }
 }
 
 /// Reads binary digits, or hexadecimal ones after an `x`.

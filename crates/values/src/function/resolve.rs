@@ -210,8 +210,8 @@ fn prefer_for_unknowns(candidates: &mut Vec<Candidate>, actual: &[Type]) {
 
 /// Whether the function is one of PostgreSQL's that belongs to a feature that we lack.
 fn is_missing(name: &str) -> bool {
-    let patterns = "xml* *_to_xml xpath* *multirange range_agg \
-        range_intersect_agg lo_* point lseg box circle polygon to_ascii";
+    let patterns = "xml* *_to_xml *multirange range_agg \
+        range_intersect_agg lo_* lseg box circle polygon to_ascii";
     patterns
         .split_whitespace()
         .any(|pattern| match pattern.split_once('*') {

@@ -65,11 +65,15 @@ builtin_types! {
     CID 29 1012 "cid" "cid" 4 User;
     OIDVECTOR 30 1013 "oidvector" "oidvector" -1 Array;
     JSON 114 199 "json" "json" -1 User;
+    XML 142 143 "xml" "xml" -1 User;
     PG_NODE_TREE 194 0 "pg_node_tree" "pg_node_tree" -1 Internal;
+    POINT 600 1017 "point" "point" 16 Geometric;
     CIDR 650 651 "cidr" "cidr" -1 Network;
     FLOAT4 700 1021 "float4" "real" 4 Numeric;
     FLOAT8 701 1022 "float8" "double precision" 8 Numeric;
     UNKNOWN 705 0 "unknown" "unknown" -2 Unknown;
+    MACADDR8 774 775 "macaddr8" "macaddr8" 8 User;
+    MONEY 790 791 "money" "money" 8 Numeric;
     MACADDR 829 1040 "macaddr" "macaddr" 6 User;
     INET 869 1041 "inet" "inet" -1 Network;
     ACLITEM 1033 1034 "aclitem" "aclitem" 12 User;

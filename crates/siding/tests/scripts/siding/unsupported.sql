@@ -1,5 +1,5 @@
 -- What is missing fails with 0A000, and is never ignored.
-CREATE TABLE t (a point);
+CREATE TABLE t (a polygon);
 > ERROR 0A000
 CREATE TABLE t (a text COLLATE "en_US");
 > ERROR 0A000

@@ -76,6 +76,8 @@ const EPOCH: ColumnId = ColumnId(46);
 /// A table's [`Priority`].
 const PRIORITY: ColumnId = ColumnId(52);
 const SET_ASIDE: ColumnId = ColumnId(53);
+/// A function's [`Aggregation`].
+const AGGREGATION: ColumnId = ColumnId(54);
 /// A generated column's expression, as listed below.
 pub(crate) const GENERATED: ColumnId = ColumnId(40);
 const FIELDS_AND_SPELLINGS: Range<u32> = 32..160;
@@ -355,6 +357,9 @@ pub(crate) fn encode(definition: &Definition) -> Cells {
                 cells.insert(IS_LOCAL, Vec::new());
             }
         }
+        Definition::Function(function) => {
+            cells.extend(function.routine.aggregate.as_ref().map(|it| (AGGREGATION, to_bytes(&Some(it)))));
+        }
         Definition::Enum(definition) => {
             cells.extend(
                 definition
@@ -440,6 +445,7 @@ pub(crate) fn decode(oid: Oid, cells: &Cells) -> Option<Definition> {
     }
     let members = cells.range(FIRST_MEMBER..);
     match &mut definition {
+Definition::Function(function) => function.routine.aggregate = optional_field(cells, AGGREGATION)?,
         Definition::Table(table) => {
             table.replication = Replication {
                 mode: optional_field(cells, MODE)?,

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use siding_syntax::ast::{ParameterMode, Timing};
-use siding_values::{Type, Volatility};
+use siding_values::{Expr, Type, Volatility};
 
 use super::{Deferral, Oid};
 use crate::schema::catalog::RoutineAdvice;
@@ -33,6 +33,19 @@ pub struct Routine {
     /// Its `SET` clauses.
     pub settings: Vec<(String, String)>,
     pub advice: RoutineAdvice,
+    /// Set for an aggregate. It is stored in a cell of its own.
+    #[serde(skip)]
+    pub aggregate: Option<Aggregation>,
+}
+
+/// How a user's aggregate folds rows. In its calls, column 0 is the state and the arguments follow.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Aggregation {
+    /// The text of the first state.
+    pub initial: Option<String>,
+    pub step: Expr,
+    pub finish: Option<Expr>,
+    pub depends_on: Vec<Oid>,
 }
 
 /// What is kept of a body that is bound as a view is, besides its statements.
@@ -46,6 +59,9 @@ pub struct BoundBody {
 impl Routine {
     /// The objects that its body keeps from being dropped.
     pub fn depends_on(&self) -> &[Oid] {
+        if let Some(aggregate) = &self.aggregate {
+            return &aggregate.depends_on;
+        }
         self.bound_body
             .as_ref()
             .map_or(&[], |body| &body.depends_on)
