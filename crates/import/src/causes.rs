@@ -6,7 +6,15 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 /// The kinds of object that are only counted when they go with their table.
-const PARTS: [&str; 7] = ["comment", "constraint", "default", "fk constraint", "index", "sequence", "trigger"];
+const PARTS: [&str; 7] = [
+    "comment",
+    "constraint",
+    "default",
+    "fk constraint",
+    "index",
+    "sequence",
+    "trigger",
+];
 
 /// One reason, with all that is left out for it.
 pub struct Cause {
@@ -48,16 +56,29 @@ impl Causes {
     pub(crate) fn block(&mut self, object: &str, needed: &str) -> Option<usize> {
         let place = *self.by_name.get(needed)?;
         let cause = &mut self.all[place];
-        if !cause.refused.iter().chain(&cause.blocked).any(|it| it == object) {
+        if !cause
+            .refused
+            .iter()
+            .chain(&cause.blocked)
+            .any(|it| it == object)
+        {
             cause.blocked.push(object.to_owned());
         }
         Some(place)
     }
 
     fn refuse(&mut self, object: &str, reason: &str) -> usize {
-        let place = self.all.iter().position(|it| it.reason == reason).unwrap_or(self.all.len());
+        let place = self
+            .all
+            .iter()
+            .position(|it| it.reason == reason)
+            .unwrap_or(self.all.len());
         if place == self.all.len() {
-            self.all.push(Cause { reason: reason.to_owned(), refused: Vec::new(), blocked: Vec::new() });
+            self.all.push(Cause {
+                reason: reason.to_owned(),
+                refused: Vec::new(),
+                blocked: Vec::new(),
+            });
         }
         let refused = &mut self.all[place].refused;
         if !refused.iter().any(|it| it == object) {
@@ -84,7 +105,11 @@ impl fmt::Display for Cause {
                 None => listed.push(object.clone()),
             }
         }
-        listed.extend(counts.iter().map(|(kind, count)| format!("{kind} ({count})")));
+        listed.extend(
+            counts
+                .iter()
+                .map(|(kind, count)| format!("{kind} ({count})")),
+        );
         if listed.is_empty() {
             return Ok(());
         }

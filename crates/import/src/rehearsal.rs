@@ -127,10 +127,7 @@ impl Findings {
                 )
             }
             Some(state) if step.is_required || *state == SqlState::INSUFFICIENT_PRIVILEGE => {
-                let cause = self
-                    .refused
-                    .iter()
-                    .map(|earlier| format!("\n  {earlier}"));
+                let cause = self.refused.iter().map(|earlier| format!("\n  {earlier}"));
                 bail!(
                     "nothing was changed, because the node refuses\n  {}: {failure}{}",
                     step.object,
@@ -149,7 +146,8 @@ impl Findings {
             if let Some(failure) = attempt(target, &format!("SELECT NULL::{}", column.sql_type))?
                 && failure.state == Some(SqlState::FEATURE_NOT_SUPPORTED)
             {
-                self.refused.add(&format!("table {name}"), &failure.to_string());
+                self.refused
+                    .add(&format!("table {name}"), &failure.to_string());
             }
         }
         let rows = format!("the rows of {} (about {})", table.sql_name, table.rows);
@@ -223,7 +221,10 @@ impl Findings {
         } in source.rows(&query)?
         {
             if large_objects > 0 {
-                self.refused.add(&format!("{large_objects} large objects"), "keep them in bytea columns");
+                self.refused.add(
+                    &format!("{large_objects} large objects"),
+                    "keep them in bytea columns",
+                );
             }
             let mut note = |applies: bool, object: String, reason| {
                 self.different

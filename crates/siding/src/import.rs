@@ -120,7 +120,10 @@ fn describe(import: &Import) {
             .collect()
     };
     let (findings, (tables, rows)) = (&import.findings, import.size());
-    list("Siding cannot take:", findings.refused.iter().map(ToString::to_string).collect());
+    list(
+        "Siding cannot take:",
+        findings.refused.iter().map(ToString::to_string).collect(),
+    );
     list("What will be different:", lines(&findings.different));
     list(
         "Scopes (all other tables go to every node):",

@@ -27,8 +27,15 @@ struct Fold {
 fn with_definition<T>(call: &Call, work: impl FnOnce(&Aggregation) -> Result<T>) -> Result<T> {
     let runner: &Runner = call.host()?;
     let catalog = runner.catalog();
-    let found = catalog.function(call.function.oid).and_then(|it| it.routine.aggregate.as_ref());
-    let found = found.ok_or_else(|| error!(UNDEFINED_FUNCTION, "aggregate {} does not exist", call.function.name))?;
+    let found = catalog
+        .function(call.function.oid)
+        .and_then(|it| it.routine.aggregate.as_ref());
+    let found = found.ok_or_else(|| {
+        error!(
+            UNDEFINED_FUNCTION,
+            "aggregate {} does not exist", call.function.name
+        )
+    })?;
     // Another role may have chosen its functions.
     runner.foreign_if(true, || work(found))
 }
@@ -50,12 +57,14 @@ impl Accumulator for Fold {
             if is_strict && call.values.iter().any(Value::is_null) {
                 return Ok(());
             }
-            self.state = Some(if is_strict && self.state.is_none() && aggregate.initial.is_none() {
-                call.value(0).clone()
-            } else {
-                let row = [&[self.state(aggregate, call)?], call.values].concat();
-                aggregate.step.eval(&row, call.context)?
-            });
+            self.state = Some(
+                if is_strict && self.state.is_none() && aggregate.initial.is_none() {
+                    call.value(0).clone()
+                } else {
+                    let row = [&[self.state(aggregate, call)?], call.values].concat();
+                    aggregate.step.eval(&row, call.context)?
+                },
+            );
             Ok(())
         })
     }

@@ -12,7 +12,9 @@ use reader::{Reader, Record};
 use siding_query::Loader;
 use siding_syntax::ast::{self, CopyDirection, CopyStatement, DataStatement, NamedOption};
 use siding_tables::{Table, TableLock};
-use siding_values::{Coercion, Context, Error, Expr, Field, Result, Type, Value, bail, error, validate_utf8};
+use siding_values::{
+    Coercion, Context, Error, Expr, Field, Result, Type, Value, bail, error, validate_utf8,
+};
 
 use crate::names::column_position;
 use crate::runner::Runner;
@@ -272,16 +274,29 @@ impl<'a> Import<'a> {
         }
         let text = String::from_utf8_lossy(text).replace('\0', "");
         let more = if text.len() > SHOWN_BYTES { "..." } else { "" };
-        format!("{place}: \"{}{more}\"", &text[..text.floor_char_boundary(SHOWN_BYTES)])
+        format!(
+            "{place}: \"{}{more}\"",
+            &text[..text.floor_char_boundary(SHOWN_BYTES)]
+        )
     }
 
-    fn convert(&self, record: &Record, (line, text): (u64, &[u8]), values: &mut Vec<Value>) -> Result<()> {
+    fn convert(
+        &self,
+        record: &Record,
+        (line, text): (u64, &[u8]),
+        values: &mut Vec<Value>,
+    ) -> Result<()> {
         let in_line = |error: Error| Err(error.with_context(self.quoting(self.place(line), text)));
         let count = record.fields().len();
         let no_columns = self.fields.is_empty()
-            && record.fields().all(|field| field.is_none_or(<[u8]>::is_empty));
+            && record
+                .fields()
+                .all(|field| field.is_none_or(<[u8]>::is_empty));
         if count > self.fields.len() && !no_columns {
-            return in_line(error!(BAD_COPY_FILE_FORMAT, "extra data after last expected column"));
+            return in_line(error!(
+                BAD_COPY_FILE_FORMAT,
+                "extra data after last expected column"
+            ));
         }
         values.clear();
         for (bytes, field) in record.fields().zip(&self.fields) {
@@ -295,7 +310,10 @@ impl<'a> Import<'a> {
             })?);
         }
         match self.fields.get(count) {
-            Some(field) => in_line(error!(BAD_COPY_FILE_FORMAT, "missing data for column \"{}\"", field.name)),
+            Some(field) => in_line(error!(
+                BAD_COPY_FILE_FORMAT,
+                "missing data for column \"{}\"", field.name
+            )),
             None => Ok(()),
         }
     }

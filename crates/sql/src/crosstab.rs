@@ -13,20 +13,34 @@ type TextRow = Vec<Option<String>>;
 
 pub fn declare(library: &mut Library) {
     for arguments in ["text", "text, int4", "text, text"] {
-        library.set(&format!("crosstab({arguments}) -> record"), crosstab).volatile();
+        library
+            .set(&format!("crosstab({arguments}) -> record"), crosstab)
+            .volatile();
     }
 }
 
 fn crosstab(call: &Call) -> Result<Rows> {
     let runner = runner(call)?;
     // Values are not traced through its queries, so a copy of its result could take a scope's rows to every tablet.
-    if runner.catalog().tables().any(|it| it.scope != ScopeRule::Global) {
-        return Err(Error::unsupported("crosstab in a database with scopes").with_hint("Use aggregates with FILTER."));
+    if runner
+        .catalog()
+        .tables()
+        .any(|it| it.scope != ScopeRule::Global)
+    {
+        return Err(Error::unsupported("crosstab in a database with scopes")
+            .with_hint("Use aggregates with FILTER."));
     }
     let Some(fields) = call.result.fields() else {
-        return Err(Error::unsupported("crosstab without a column definition list"));
+        return Err(Error::unsupported(
+            "crosstab without a column definition list",
+        ));
     };
-    let categories = call.values.get(1).and_then(Value::as_str).map(|sql| query(call, sql)).transpose()?;
+    let categories = call
+        .values
+        .get(1)
+        .and_then(Value::as_str)
+        .map(|sql| query(call, sql))
+        .transpose()?;
     let (source, mut rows) = (query(call, call.text(0))?, Vec::new());
     for group in source.chunk_by(|one, next| one.first() == next.first()) {
         let texts = match &categories {
@@ -34,16 +48,28 @@ fn crosstab(call: &Call) -> Result<Rows> {
             None => in_order(group, fields.len()),
         };
         let Some(texts) = texts.filter(|it| it.len() == fields.len()) else {
-            bail!(SYNTAX_ERROR, "the queries of crosstab do not fit its return type");
+            bail!(
+                SYNTAX_ERROR,
+                "the queries of crosstab do not fit its return type"
+            );
         };
-        let values = texts.iter().zip(fields).map(|(text, field)| read_value(runner, text.as_deref().map(str::as_bytes), &field.ty, Format::Text));
+        let values = texts.iter().zip(fields).map(|(text, field)| {
+            read_value(
+                runner,
+                text.as_deref().map(str::as_bytes),
+                &field.ty,
+                Format::Text,
+            )
+        });
         rows.push(call.record(values.collect::<Result<_>>()?));
     }
     call.rows(rows)
 }
 
 fn in_order(group: &[TextRow], width: usize) -> Option<TextRow> {
-    let [name, _, _] = &group[0][..] else { return None };
+    let [name, _, _] = &group[0][..] else {
+        return None;
+    };
     let mut texts = vec![name.clone()];
     texts.extend(group.iter().map(|row| row[2].clone()));
     texts.resize(width, None);
@@ -54,7 +80,9 @@ fn by_category(group: &[TextRow], categories: &[TextRow]) -> Option<TextRow> {
     let place = group[0].len().checked_sub(3)? + 1;
     let mut texts = group[0][..place].to_vec();
     for category in categories {
-        let [category] = &category[..] else { return None };
+        let [category] = &category[..] else {
+            return None;
+        };
         let last = group.iter().rfind(|row| row[place] == *category);
         texts.push(last.and_then(|row| row[place + 1].clone()));
     }

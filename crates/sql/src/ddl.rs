@@ -167,7 +167,7 @@ impl Runner {
             Written::AlterDomain { name, action } => self.alter_domain(name, action),
             Written::CreateFunction(create) => self.create_function(create),
             Written::AlterFunction { function, options } => self.alter_function(function, options),
-Written::CreateAggregate(create) => self.create_aggregate(create),
+            Written::CreateAggregate(create) => self.create_aggregate(create),
             Written::CreateTrigger(create) => self.create_trigger(create),
             Written::CreateCollation {
                 name,
@@ -337,7 +337,7 @@ fn tag(statement: &Written) -> Cow<'static, str> {
         Written::AlterDomain { .. } => "ALTER DOMAIN",
         Written::CreateFunction(create) if create.procedure => "CREATE PROCEDURE",
         Written::CreateFunction(_) => "CREATE FUNCTION",
-Written::CreateAggregate(_) => "CREATE AGGREGATE",
+        Written::CreateAggregate(_) => "CREATE AGGREGATE",
         Written::CreateTrigger(_) => "CREATE TRIGGER",
         Written::CreateCollation { .. } => "CREATE COLLATION",
         Written::CreateExtension { .. } => "CREATE EXTENSION",

@@ -21,7 +21,15 @@ pub struct Available {
     missing: &'static str,
 }
 
-pub static AVAILABLE: [Available; 7] = [
+pub static AVAILABLE: [Available; 8] = [
+    Available {
+        name: "btree_gist",
+        version: "1.7",
+        comment: "support for indexing common datatypes in GiST",
+        ty: None,
+        functions: "",
+        missing: "",
+    },
     Available {
         name: "citext",
         version: "1.6",

@@ -19,7 +19,7 @@ pub fn library() -> &'static Library {
         declare_sequences(&mut library);
         declare_advisory_locks(&mut library);
         crate::administration::declare(&mut library);
-crate::crosstab::declare(&mut library);
+        crate::crosstab::declare(&mut library);
         library
     });
     &LIBRARY

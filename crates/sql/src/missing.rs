@@ -28,7 +28,10 @@ pub fn function(name: &Name) -> Option<Error> {
 pub fn data_type(name: &Name) -> Option<Error> {
     // These are in whichever schema their extension was created in.
     if lists("box2d box3d geography geometry raster", &name.name) {
-        return Some(Error::unsupported(format_args!("PostGIS's type {}", name.name)));
+        return Some(Error::unsupported(format_args!(
+            "PostGIS's type {}",
+            name.name
+        )));
     }
     built_in("type", include_str!("missing/types.txt"), name)
 }

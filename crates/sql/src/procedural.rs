@@ -340,7 +340,10 @@ impl Runner {
                 .and_then(|output| output.name.clone()),
             volatility: routine.volatility,
             strict: routine.strict,
-body: match routine.aggregate { Some(_) => siding_values::Body::Aggregate(crate::aggregates::start), None => siding_values::Body::Host },
+            body: match routine.aggregate {
+                Some(_) => siding_values::Body::Aggregate(crate::aggregates::start),
+                None => siding_values::Body::Host,
+            },
             ..siding_values::Function::host(
                 function.oid,
                 &schema,

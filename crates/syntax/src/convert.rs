@@ -186,7 +186,9 @@ fn element_type_name(name: &nodes::TypeName) -> Result<TypeName> {
     let modifiers = each(name.typmods(), |modifier| {
         if let Node::ColumnRef(_) = modifier {
             let name = typed_words(name.names()).join(".");
-            return Err(Error::unsupported(format_args!("the type {name} with a word for a modifier")));
+            return Err(Error::unsupported(format_args!(
+                "the type {name} with a word for a modifier"
+            )));
         }
         let value = if let Node::A_Const(constant) = modifier {
             constant.val()

@@ -6,6 +6,7 @@ pub mod catalog;
 pub(crate) mod checks;
 pub(crate) mod choices;
 pub(crate) mod conversions;
+pub(crate) mod exclusion;
 pub(crate) mod keys;
 pub(crate) mod large;
 pub(crate) mod late_defaults;

@@ -53,8 +53,8 @@ pub(crate) fn declare(library: &mut Library) {
     crypto::declare(library);
     text_search::declare(library);
     trigrams::declare(library);
-crate::money::declare(library);
-crate::point::declare(library);
-crate::xml::declare(library);
-operator_names::declare(library);
+    crate::money::declare(library);
+    crate::point::declare(library);
+    crate::xml::declare(library);
+    operator_names::declare(library);
 }

@@ -113,13 +113,22 @@ impl Function {
         match self.body {
             Body::Compare(_) => true,
             Body::Host => false,
+            _ if self.name.starts_with("regexp_")
+                || ["~", "~*", "!~", "!~*", "substring"].contains(&self.builtin_name()) =>
+            {
+                true
+            }
             _ => NAMES.contains(&self.builtin_name()),
         }
     }
 
     /// Its name if it is PostgreSQL's own, and else empty: a user's `max` may mean anything.
     pub fn builtin_name(&self) -> &str {
-        if self.schema == "pg_catalog" { &self.name } else { "" }
+        if self.schema == "pg_catalog" {
+            &self.name
+        } else {
+            ""
+        }
     }
 
     pub fn is_operator(&self) -> bool {

@@ -14,15 +14,26 @@ pub(crate) fn format(cents: i64) -> String {
 }
 
 pub(crate) fn parse(text: &str) -> Result<i64> {
-    let number = text.trim_matches(|it| is_space(it) || "$+-()".contains(it)).replace(',', "");
+    let number = text
+        .trim_matches(|it| is_space(it) || "$+-()".contains(it))
+        .replace(',', "");
     let (whole, fraction) = number.split_once('.').unwrap_or((&number, ""));
-    if !whole.bytes().chain(fraction.bytes()).all(|it| it.is_ascii_digit()) {
+    if !whole
+        .bytes()
+        .chain(fraction.bytes())
+        .all(|it| it.is_ascii_digit())
+    {
         return Err(invalid_syntax("money", text));
     }
     let sign = if text.contains(['-', '(']) { -1 } else { 1 };
     let tenths = format!("{whole}{fraction:0<3.3}").parse::<i128>().ok();
     let cents = tenths.and_then(|it| i64::try_from(it.saturating_add(5) / 10 * sign).ok());
-    cents.ok_or_else(|| error!(NUMERIC_VALUE_OUT_OF_RANGE, "value \"{text}\" is out of range for type money"))
+    cents.ok_or_else(|| {
+        error!(
+            NUMERIC_VALUE_OUT_OF_RANGE,
+            "value \"{text}\" is out of range for type money"
+        )
+    })
 }
 
 fn in_range(cents: Option<i64>) -> Result<i64> {
@@ -45,19 +56,34 @@ pub(crate) fn declare(library: &mut Library) {
     fn exact(call: &Call, operation: fn(i64, i64) -> Option<i64>) -> Result<Value> {
         in_range(operation(call.int(0), call.int(1))).map(Value::from)
     }
-    library.scalar("+(money, money) -> money", |call| exact(call, i64::checked_add));
-    library.scalar("-(money, money) -> money", |call| exact(call, i64::checked_sub));
+    library.scalar("+(money, money) -> money", |call| {
+        exact(call, i64::checked_add)
+    });
+    library.scalar("-(money, money) -> money", |call| {
+        exact(call, i64::checked_sub)
+    });
     for operands in ["money, T", "T, money"] {
-        library.scalar(&format!("*({operands}) -> money for int2 int4 int8"), |call| exact(call, i64::checked_mul));
+        library.scalar(
+            &format!("*({operands}) -> money for int2 int4 int8"),
+            |call| exact(call, i64::checked_mul),
+        );
     }
     library.scalar("/(money, T) -> money for int2 int4 int8", |call| {
         divisor(call.int(1) as f64)?;
         exact(call, i64::checked_div)
     });
-    library.scalar("*(money, float8) -> money", |call| rounded(call.int(0) as f64 * call.float(1)));
-    library.scalar("*(float8, money) -> money", |call| rounded(call.float(0) * call.int(1) as f64));
-    library.scalar("/(money, float8) -> money", |call| rounded(call.int(0) as f64 / divisor(call.float(1))?));
-    library.scalar("/(money, money) -> float8", |call| Ok((call.int(0) as f64 / divisor(call.int(1) as f64)?).into()));
+    library.scalar("*(money, float8) -> money", |call| {
+        rounded(call.int(0) as f64 * call.float(1))
+    });
+    library.scalar("*(float8, money) -> money", |call| {
+        rounded(call.float(0) * call.int(1) as f64)
+    });
+    library.scalar("/(money, float8) -> money", |call| {
+        rounded(call.int(0) as f64 / divisor(call.float(1))?)
+    });
+    library.scalar("/(money, money) -> float8", |call| {
+        Ok((call.int(0) as f64 / divisor(call.int(1) as f64)?).into())
+    });
     library.aggregate("sum min max(money) -> money", || Box::new(Total(None)));
 }
 

@@ -155,6 +155,9 @@ pub(crate) fn resize_mac_address(bytes: &[u8]) -> Result<Vec<u8>> {
     match *bytes {
         [a, b, c, d, e, f] => Ok(vec![a, b, c, 0xff, 0xfe, d, e, f]),
         [a, b, c, 0xff, 0xfe, d, e, f] => Ok(vec![a, b, c, d, e, f]),
-        _ => Err(error!(NUMERIC_VALUE_OUT_OF_RANGE, "macaddr8 data out of range to convert to macaddr")),
+        _ => Err(error!(
+            NUMERIC_VALUE_OUT_OF_RANGE,
+            "macaddr8 data out of range to convert to macaddr"
+        )),
     }
 }

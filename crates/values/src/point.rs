@@ -13,13 +13,23 @@ pub(crate) fn coordinates(bytes: &[u8]) -> [f64; 2] {
 }
 
 pub(crate) fn parse(text: &str) -> Result<Value> {
-    let inner = trim(text).strip_prefix('(').and_then(|rest| rest.strip_suffix(')'));
-    let (x, y) = inner.unwrap_or(text).split_once(',').ok_or_else(|| invalid_syntax("point", text))?;
-    Ok(point(parse_float(x, &Type::POINT)?, parse_float(y, &Type::POINT)?))
+    let inner = trim(text)
+        .strip_prefix('(')
+        .and_then(|rest| rest.strip_suffix(')'));
+    let (x, y) = inner
+        .unwrap_or(text)
+        .split_once(',')
+        .ok_or_else(|| invalid_syntax("point", text))?;
+    Ok(point(
+        parse_float(x, &Type::POINT)?,
+        parse_float(y, &Type::POINT)?,
+    ))
 }
 
 pub(crate) fn declare(library: &mut Library) {
-    library.scalar("point(float8, float8) -> point", |call| Ok(point(call.float(0), call.float(1))));
+    library.scalar("point(float8, float8) -> point", |call| {
+        Ok(point(call.float(0), call.float(1)))
+    });
     library.scalar("<->(point, point) -> float8", |call| {
         let [from, to] = [0, 1].map(|index| coordinates(call.bytes(index)));
         let (x, y) = ((from[0] - to[0]).abs(), (from[1] - to[1]).abs());

@@ -90,6 +90,11 @@ impl Range {
         Self((lower <= upper).then_some([lower, upper]))
     }
 
+    pub fn overlaps(&self, other: &Self) -> bool {
+        let ends = self.0.as_ref().zip(other.0.as_ref());
+        ends.is_some_and(|(left, right)| left[0] <= right[1] && right[0] <= left[1])
+    }
+
     /// For cells: nothing if the range is empty, or else each end's value and whether it is included.
     pub(crate) fn to_parts(&self) -> Vec<Value> {
         self.0

@@ -12,7 +12,9 @@ const VISITS_MAX: usize = 20_000_000;
 
 /// What is inside the declaration, and what follows it.
 fn split_declaration(text: &str) -> Option<(&str, &str)> {
-    text.strip_prefix("<?xml")?.strip_prefix(char::is_whitespace)?.split_once("?>")
+    text.strip_prefix("<?xml")?
+        .strip_prefix(char::is_whitespace)?
+        .split_once("?>")
 }
 
 /// As PostgreSQL sends it: with no encoding, and with no declaration that says nothing else.
@@ -24,7 +26,9 @@ pub(crate) fn shown(text: &str) -> Cow<'_, str> {
     match (value("version").unwrap_or("1.0"), value("standalone")) {
         ("1.0", None) => rest.strip_prefix('\n').unwrap_or(rest).into(),
         (version, None) => format!("<?xml version=\"{version}\"?>{rest}").into(),
-        (version, Some(alone)) => format!("<?xml version=\"{version}\" standalone=\"{alone}\"?>{rest}").into(),
+        (version, Some(alone)) => {
+            format!("<?xml version=\"{version}\" standalone=\"{alone}\"?>{rest}").into()
+        }
     }
 }
 
@@ -33,12 +37,18 @@ pub(crate) fn validate(text: &str, context: &dyn Context) -> Result<()> {
     let Err(cause) = check(text) else {
         return Ok(());
     };
-    if context.search_setting("xmloption").is_ok_and(|it| it == "document") {
-        return Err(error!(INVALID_XML_DOCUMENT, "invalid XML document").with_detail(cause.to_string()));
+    if context
+        .search_setting("xmloption")
+        .is_ok_and(|it| it == "document")
+    {
+        return Err(
+            error!(INVALID_XML_DOCUMENT, "invalid XML document").with_detail(cause.to_string())
+        );
     }
     let content = split_declaration(text).map_or(text, |(_, rest)| rest);
-    check(&format!("<content>{content}</content>"))
-        .map_err(|_| error!(INVALID_XML_CONTENT, "invalid XML content").with_detail(cause.to_string()))
+    check(&format!("<content>{content}</content>")).map_err(|_| {
+        error!(INVALID_XML_CONTENT, "invalid XML content").with_detail(cause.to_string())
+    })
 }
 
 pub(crate) fn declare(library: &mut Library) {
@@ -57,12 +67,15 @@ pub(crate) fn declare(library: &mut Library) {
                     texts
                 }
                 XPathValue::Boolean(truth) => vec![truth.to_string()],
-                XPathValue::Number(number) => vec![Value::Float8(number).to_text(&Type::FLOAT8, call.context)],
+                XPathValue::Number(number) => {
+                    vec![Value::Float8(number).to_text(&Type::FLOAT8, call.context)]
+                }
                 XPathValue::String(text) => vec![escape(&text)],
             }))
         });
         library.scalar(&format!("xpath_exists({arguments}) -> bool"), |call| {
-            let is_empty = matches!(evaluate(call)?.1, XPathValue::NodeSet(nodes) if nodes.is_empty());
+            let is_empty =
+                matches!(evaluate(call)?.1, XPathValue::NodeSet(nodes) if nodes.is_empty());
             Ok((!is_empty).into())
         });
     }
@@ -70,28 +83,42 @@ pub(crate) fn declare(library: &mut Library) {
 
 fn evaluate<'a>(call: &Call<'a>) -> Result<(Document<'a>, XPathValue)> {
     let mut evaluator = XPathEvaluator::new().with_max_node_visits(VISITS_MAX);
-    let names = if call.has(2) { call.array(2).elements() } else { &[] };
+    let names = if call.has(2) {
+        call.array(2).elements()
+    } else {
+        &[]
+    };
     for pair in names.chunks(2) {
-        let (Some(prefix), Some(uri)) = (pair[0].as_str(), pair.get(1).and_then(Value::as_str)) else {
+        let (Some(prefix), Some(uri)) = (pair[0].as_str(), pair.get(1).and_then(Value::as_str))
+        else {
             bail!(DATA_EXCEPTION, "invalid array for XML namespace mapping");
         };
         evaluator.add_namespace(prefix, uri);
     }
-    let mut document = uppsala::parse(call.text(1))
-        .map_err(|cause| error!(INVALID_XML_DOCUMENT, "could not parse XML document").with_detail(cause.to_string()))?;
+    let mut document = uppsala::parse(call.text(1)).map_err(|cause| {
+        error!(INVALID_XML_DOCUMENT, "could not parse XML document").with_detail(cause.to_string())
+    })?;
     document.prepare_xpath();
-    let found = evaluator.evaluate(&document, document.root(), call.text(0))
-        .map_err(|cause| error!(DATA_EXCEPTION, "invalid XPath expression").with_detail(cause.to_string()))?;
+    let found = evaluator
+        .evaluate(&document, document.root(), call.text(0))
+        .map_err(|cause| {
+            error!(DATA_EXCEPTION, "invalid XPath expression").with_detail(cause.to_string())
+        })?;
     Ok((document, found))
 }
 
 fn escape(text: &str) -> String {
-    text.replace('&', "&amp;").replace('<', "&lt;").replace('>', "&gt;").replace('\r', "&#x0d;")
+    text.replace('&', "&amp;")
+        .replace('<', "&lt;")
+        .replace('>', "&gt;")
+        .replace('\r', "&#x0d;")
 }
 
 fn write_node(document: &Document, node: NodeId) -> String {
     match document.node_kind_tag_of(node) {
-        Some(NodeKindTag::Text | NodeKindTag::Attribute) => escape(&XPathValue::NodeSet(vec![node]).to_string_value(document)),
+        Some(NodeKindTag::Text | NodeKindTag::Attribute) => {
+            escape(&XPathValue::NodeSet(vec![node]).to_string_value(document))
+        }
         Some(NodeKindTag::Element) => write_element(document, node),
         _ => document.node_to_xml(node),
     }
@@ -112,8 +139,12 @@ fn write_element(document: &Document, top: NodeId) -> String {
         let mut used = vec![(uri, prefix)];
         document.for_each_attribute_full(node, |uri, prefix, _, _| used.push((uri, prefix)));
         for (uri, prefix) in used {
-            let mut path = std::iter::successors(Some(node), |it| document.parent(*it).filter(|_| *it != top));
-            if let Some(uri) = uri && prefix != Some("xml") && !path.any(|it| declares(it, prefix.unwrap_or_default())) {
+            let mut path =
+                std::iter::successors(Some(node), |it| document.parent(*it).filter(|_| *it != top));
+            if let Some(uri) = uri
+                && prefix != Some("xml")
+                && !path.any(|it| declares(it, prefix.unwrap_or_default()))
+            {
                 let name = prefix.map_or("xmlns".to_owned(), |it| format!("xmlns:{it}"));
                 let declaration = format!(" {name}=\"{}\"", escape(uri).replace('"', "&quot;"));
                 if !inherited.contains(&declaration) {

@@ -27,7 +27,7 @@ impl Binder<'_> {
             (None, ConflictAction::Nothing) => table
                 .indexes
                 .iter()
-                .filter(|it| it.unique)
+                .filter(|it| it.forbids_collisions())
                 .map(|it| it.oid)
                 .collect(),
             (None, _) => {
@@ -45,6 +45,13 @@ impl Binder<'_> {
             bail!(
                 OBJECT_NOT_IN_PREREQUISITE_STATE,
                 "ON CONFLICT does not support deferrable unique constraints as arbiters"
+            );
+        }
+        let is_exclusion = |oid: &_| table.index(*oid).is_some_and(|it| it.is_exclusion());
+        if !matches!(clause.action, ConflictAction::Nothing) && indexes.iter().any(is_exclusion) {
+            bail!(
+                WRONG_OBJECT_TYPE,
+                "ON CONFLICT DO UPDATE not supported with exclusion constraints"
             );
         }
         let excluded = self.table_slots(table, "excluded").0.first;

@@ -408,7 +408,8 @@ pub fn known_count(aggregate: &Aggregate, input: &Node, shared: &Shared) -> Opti
     ) else {
         return None;
     };
-    let counts_all = call.aggregate.function.builtin_name() == "count" && call.expressions().next().is_none();
+    let counts_all =
+        call.aggregate.function.builtin_name() == "count" && call.expressions().next().is_none();
     let count = (counts_all && matches!(scan.access, Access::Full))
         .then(|| shared.snapshot.count(&scan.slots.table))??;
     Some(KnownCount {

@@ -8,7 +8,7 @@ use crate::merging::{apart, meet};
 use crate::support::{Sql, assert_says, assert_sound, fleet, succeeds};
 
 /// Checks the answers on a node, and on a new one and a PostgreSQL that its dump is restored into.
-fn expect_after_restores(node: &Node, answers: &[(&str, &str)]) {
+pub fn expect_after_restores(node: &Node, answers: &[(&str, &str)]) {
     let fleet = fleet();
     let (restored, postgres) = (
         fleet.node("restored").start().unwrap(),

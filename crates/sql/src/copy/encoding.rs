@@ -18,7 +18,12 @@ impl Encoding {
             "latin1" | "iso88591" => return Ok(Self::Latin1),
             "latin2" | "iso88592" => "iso-8859-2".to_owned(),
             "latin9" | "iso885915" => "iso-8859-15".to_owned(),
-            other if let Some(number) = other.strip_prefix("windows").or(other.strip_prefix("win")) => format!("windows-{number}"),
+            other
+                if let Some(number) =
+                    other.strip_prefix("windows").or(other.strip_prefix("win")) =>
+            {
+                format!("windows-{number}")
+            }
             _ => String::new(),
         };
         let found = encoding_rs::Encoding::for_label(label.as_bytes()).map(Self::Other);
@@ -28,8 +33,15 @@ impl Encoding {
     pub fn decode(self, bytes: &[u8]) -> Result<Cow<'_, str>> {
         match self {
             Self::Latin1 => Ok(mem::decode_latin1(bytes)),
-            Self::Other(encoding) => encoding.decode_without_bom_handling_and_without_replacement(bytes)
-                .ok_or_else(|| error!(UNTRANSLATABLE_CHARACTER, "the data has a byte that is no character in {}", encoding.name())),
+            Self::Other(encoding) => encoding
+                .decode_without_bom_handling_and_without_replacement(bytes)
+                .ok_or_else(|| {
+                    error!(
+                        UNTRANSLATABLE_CHARACTER,
+                        "the data has a byte that is no character in {}",
+                        encoding.name()
+                    )
+                }),
         }
     }
 
@@ -42,6 +54,11 @@ impl Encoding {
                 (!has_failed).then_some(bytes)
             }
         };
-        bytes.ok_or_else(|| error!(UNTRANSLATABLE_CHARACTER, "a character has no equivalent in the encoding of this COPY"))
+        bytes.ok_or_else(|| {
+            error!(
+                UNTRANSLATABLE_CHARACTER,
+                "a character has no equivalent in the encoding of this COPY"
+            )
+        })
     }
 }

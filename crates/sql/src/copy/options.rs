@@ -26,8 +26,8 @@ pub enum Header {
 pub struct Options {
     pub format: CopyFormat,
     pub header: Header,
-/// `None` for UTF-8.
-pub encoding: Option<Encoding>,
+    /// `None` for UTF-8.
+    pub encoding: Option<Encoding>,
     pub delimiter: u8,
     pub null: String,
     pub quote: u8,
@@ -57,7 +57,7 @@ impl Options {
         let mut options = Self {
             format,
             header: Header::Absent,
-encoding: None,
+            encoding: None,
             delimiter: if csv { b',' } else { b'\t' },
             null: if csv { "" } else { "\\N" }.to_owned(),
             quote: b'"',
@@ -98,8 +98,10 @@ encoding: None,
                     )
                 }
                 "encoding" if crate::settings::is_utf8(text(option)?) => {}
-                "encoding" if binary => return Err(Error::unsupported("an encoding in BINARY mode")),
-"encoding" => options.encoding = Some(Encoding::named(text(option)?)?),
+                "encoding" if binary => {
+                    return Err(Error::unsupported("an encoding in BINARY mode"));
+                }
+                "encoding" => options.encoding = Some(Encoding::named(text(option)?)?),
                 _ => bail!(SYNTAX_ERROR, "option \"{name}\" not recognized"),
             }
         }

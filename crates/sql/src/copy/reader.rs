@@ -56,8 +56,8 @@ pub struct Reader<'a> {
     /// How far past `start` the search for the end of a line has come, and whether that is inside quotes.
     searched: usize,
     in_quotes: bool,
-/// Where the last record was.
-line: Range<usize>,
+    /// Where the last record was.
+    line: Range<usize>,
     line_end: Option<LineEnd>,
     header_due: bool,
     input_ended: bool,
@@ -75,7 +75,7 @@ impl<'a> Reader<'a> {
             start: 0,
             searched: 0,
             in_quotes: false,
-line: 0..0,
+            line: 0..0,
             line_end: None,
             header_due,
             input_ended: false,
@@ -95,7 +95,9 @@ line: 0..0,
         }
         match piece {
             Some(_) if self.finished => {}
-Some(piece) if let Some(encoding) = self.options.encoding => self.buffer.extend_from_slice(encoding.decode(piece)?.as_bytes()),
+            Some(piece) if let Some(encoding) = self.options.encoding => self
+                .buffer
+                .extend_from_slice(encoding.decode(piece)?.as_bytes()),
             Some(piece) => self.buffer.extend_from_slice(piece),
             None => self.input_ended = true,
         }
@@ -114,7 +116,7 @@ Some(piece) if let Some(encoding) = self.options.encoding => self.buffer.extend_
         let Some(line) = self.next_line()? else {
             return Ok(false);
         };
-self.line = line.clone();
+        self.line = line.clone();
         let line = &self.buffer[line];
         if line == b"\\." {
             self.finished = true;

@@ -89,10 +89,12 @@ impl<'a> Writer<'a> {
     }
 
     fn send(&mut self) -> Result<()> {
-match self.options.encoding {
- Some(encoding) => self.client.send(Reply::CopyData(&encoding.encode(&self.line)?))?,
- None => self.client.send(Reply::CopyData(&self.line))?,
-}
+        match self.options.encoding {
+            Some(encoding) => self
+                .client
+                .send(Reply::CopyData(&encoding.encode(&self.line)?))?,
+            None => self.client.send(Reply::CopyData(&self.line))?,
+        }
         self.line.clear();
         Ok(())
     }

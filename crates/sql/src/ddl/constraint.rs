@@ -45,6 +45,7 @@ pub fn rank(constraint: &ast::Constraint) -> u8 {
     match &constraint.kind {
         ast::ConstraintKind::Check(_) => 0,
         ast::ConstraintKind::Key(key) => 2 - u8::from(key.primary),
+        ast::ConstraintKind::Exclusion(_) => 2,
         ast::ConstraintKind::ForeignKey(_) => 3,
     }
 }
@@ -61,8 +62,11 @@ fn deferral_of(constraint: &ast::Constraint) -> Deferral {
     deferral(constraint.deferrable, constraint.initially_deferred)
 }
 
-pub fn key_kind(primary: bool, index: Oid) -> ConstraintKind {
-    if primary {
+pub fn key_kind(primary: bool, owned: &Index) -> ConstraintKind {
+    let index = owned.oid;
+    if owned.is_exclusion() {
+        ConstraintKind::Exclusion { index }
+    } else if primary {
         ConstraintKind::PrimaryKey { index }
     } else {
         ConstraintKind::Unique { index }
@@ -72,9 +76,9 @@ pub fn key_kind(primary: bool, index: Oid) -> ConstraintKind {
 /// What tells a constraint from another that a peer gives the same name.
 pub fn shape_of(table: &Table, kind: &ConstraintKind) -> String {
     match kind {
-        ConstraintKind::PrimaryKey { index } | ConstraintKind::Unique { index } => {
-            index.to_string()
-        }
+        ConstraintKind::PrimaryKey { index }
+        | ConstraintKind::Unique { index }
+        | ConstraintKind::Exclusion { index } => index.to_string(),
         ConstraintKind::Check(condition) => match parse_expression(&condition.sql) {
             Ok(expr) => by_column_oids(table, &expr),
             Err(_) => condition.sql.clone(),
@@ -212,7 +216,15 @@ impl Runner {
             }
             ast::ConstraintKind::Key(key) => {
                 let index = self.index_for_key(&table, written.name.as_ref(), key)?;
-                (index.name, key_kind(key.primary, index.oid))
+                (index.name.clone(), key_kind(key.primary, &index))
+            }
+            ast::ConstraintKind::Exclusion(index) => {
+                let named = ast::CreateIndex {
+                    name: written.name.clone(),
+                    ..ast::CreateIndex::clone(index)
+                };
+                let index = self.build_index(&table, &named, "excl")?;
+                (index.name.clone(), key_kind(false, &index))
             }
             ast::ConstraintKind::ForeignKey(key) => {
                 let name = name_or(&key.columns, "fkey");
@@ -263,6 +275,7 @@ impl Runner {
                     table: ast::Name::bare(&table.name),
                     unique: true,
                     nulls_not_distinct: key.nulls_not_distinct,
+                    exclusion: Vec::new(),
                     concurrently: false,
                     if_not_exists: false,
                     method: "btree".to_owned(),

@@ -68,6 +68,7 @@ pub fn written_with(
         table: ast::Name::bare(&table.name),
         unique: index.unique,
         nulls_not_distinct: index.nulls_not_distinct,
+        exclusion: index.exclusion.clone(),
         concurrently: false,
         if_not_exists: false,
         method: index.method.clone(),
@@ -84,7 +85,7 @@ pub fn written_with(
 
 /// What tells an index from another that a peer gives the same name: the rule that it enforces, if any.
 fn shape_of(table: &Table, written: &ast::CreateIndex) -> String {
-    if !written.unique {
+    if !written.unique && written.exclusion.is_empty() {
         return String::new();
     }
     let keys = Vec::from_iter(
@@ -94,6 +95,9 @@ fn shape_of(table: &Table, written: &ast::CreateIndex) -> String {
             .map(|key| by_column_oids(table, &key.expr)),
     );
     let filter = written.filter.as_ref().map(|it| by_column_oids(table, it));
+    if !written.unique {
+        return format!("{keys:?} {filter:?} {:?}", written.exclusion);
+    }
     format!("{keys:?} {filter:?} {}", written.nulls_not_distinct)
 }
 
@@ -223,7 +227,7 @@ impl Runner {
         predicate
             .iter()
             .try_for_each(|predicate| check_immutable(predicate, message))?;
-        Ok(Index {
+        let index = Index {
             oid,
             table: table.oid,
             name,
@@ -242,7 +246,22 @@ impl Runner {
             unique: written.unique,
             nulls_not_distinct: written.nulls_not_distinct,
             options: storage::parameters(&written.method, &written.storage)?,
-        })
+            exclusion: written.exclusion.clone(),
+        };
+        if index.is_exclusion() && (index.is_inverted() || index.method == "brin") {
+            return Err(Error::unsupported(
+                "this kind of index in an exclusion constraint",
+            ));
+        }
+        for (key, operator) in index.keys.iter().zip(&index.exclusion) {
+            let is_range = index.method == "gist" && key.data_type(table).subtype().is_some();
+            if *operator == ast::ExclusionOperator::Overlap && !is_range {
+                return Err(Error::unsupported(
+                    "&& in an exclusion constraint, unless on a range and USING gist,",
+                ));
+            }
+        }
+        Ok(index)
     }
 
     fn bind_key(&self, table: &Table, method: &str, key: &ast::IndexKey) -> Result<IndexKey> {
@@ -283,6 +302,13 @@ impl Runner {
             // It is the default, but is what marks the index as an inverted one.
             operator_class.get_or_insert_with(|| "tsvector_ops".to_owned());
         }
+        // With `btree_gist`, that method takes the scalars that a B-tree does.
+        let is_scalar = !ty.base().is_array() && !ty.is_record() && operator_class.is_none();
+        let method = if method == "gist" && is_scalar && self.extension("btree_gist").is_ok() {
+            "btree"
+        } else {
+            method
+        };
         storage::check_operator_class(method, operator_class.as_deref(), &ty)?;
         let source = match expression.bound.kind {
             siding_values::ExprKind::Column(position) => KeySource::Column(position),

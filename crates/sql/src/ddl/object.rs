@@ -25,7 +25,7 @@ pub fn noun(object: &Object) -> &'static str {
         Object::Domain(_) | Object::DomainConstraint { .. } => "domain",
         Object::Function(signature) if signature.kind == RoutineKind::Function => "function",
         Object::Function(signature) if signature.kind == RoutineKind::Procedure => "procedure",
-Object::Function(signature) if signature.kind == RoutineKind::Aggregate => "aggregate",
+        Object::Function(signature) if signature.kind == RoutineKind::Aggregate => "aggregate",
         Object::Function(_) => "routine",
         Object::Collation(_) => "collation",
         Object::Extension(_) => "extension",

@@ -61,9 +61,19 @@ impl Runner {
         self.store_routine(schema, name, routine, create.or_replace)
     }
 
-    pub(super) fn store_routine(&self, schema: Oid, name: String, routine: Routine, or_replace: bool) -> Result<()> {
+    pub(super) fn store_routine(
+        &self,
+        schema: Oid,
+        name: String,
+        routine: Routine,
+        or_replace: bool,
+    ) -> Result<()> {
         // In a fork, an aggregate must not become one with a function.
-        let kind = if routine.aggregate.is_some() { " aggregate" } else { "" };
+        let kind = if routine.aggregate.is_some() {
+            " aggregate"
+        } else {
+            ""
+        };
         let catalog = self.catalog();
         let same = |other: &&Arc<Function>| input_types(&other.routine) == input_types(&routine);
         let oid = match catalog.functions_named(schema, &name).iter().find(same) {
@@ -78,7 +88,10 @@ impl Runner {
                     "function \"{name}\" already exists with same argument types"
                 )
             }
-            Some(old) if old.routine.is_procedure != routine.is_procedure || old.routine.aggregate.is_some() != routine.aggregate.is_some() => {
+            Some(old)
+                if old.routine.is_procedure != routine.is_procedure
+                    || old.routine.aggregate.is_some() != routine.aggregate.is_some() =>
+            {
                 bail!(WRONG_OBJECT_TYPE, "cannot change routine kind")
             }
             Some(old) => check_replacement(&old.routine, &routine).map(|()| old.oid)?,
@@ -101,7 +114,9 @@ impl Runner {
             )
             .with_hint("Cast the arguments there to the types of the function that is meant."));
         }
-        if self.values().get("check_function_bodies") == Some("on") && function.routine.aggregate.is_none() {
+        if self.values().get("check_function_bodies") == Some("on")
+            && function.routine.aggregate.is_none()
+        {
             self.check_body(&function)
         } else {
             Ok(())
@@ -216,7 +231,7 @@ impl Runner {
             security_definer: false,
             settings: Vec::new(),
             advice: Default::default(),
-aggregate: None,
+            aggregate: None,
         };
         if routine
             .inputs()
@@ -389,8 +404,15 @@ aggregate: None,
                     name.name
                 )
             }
-            (Some(function), _) => match (signature.kind, function.routine.is_procedure, function.routine.aggregate.is_some()) {
-                (RoutineKind::Function, true, _) | (RoutineKind::Function, _, true) | (RoutineKind::Procedure, false, _) | (RoutineKind::Aggregate, _, false) => {
+            (Some(function), _) => match (
+                signature.kind,
+                function.routine.is_procedure,
+                function.routine.aggregate.is_some(),
+            ) {
+                (RoutineKind::Function, true, _)
+                | (RoutineKind::Function, _, true)
+                | (RoutineKind::Procedure, false, _)
+                | (RoutineKind::Aggregate, _, false) => {
                     bail!(
                         WRONG_OBJECT_TYPE,
                         "{} is not a {noun}",

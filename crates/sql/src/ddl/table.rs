@@ -241,6 +241,8 @@ impl Runner {
             }
             let label = if owner.is_none() {
                 "idx"
+            } else if index.is_exclusion() {
+                "excl"
             } else if primary {
                 "pkey"
             } else {
@@ -252,7 +254,7 @@ impl Runner {
             };
             let index = self.build_index(&target, &written, label)?;
             if let Some(owner) = owner {
-                let kind = constraint::key_kind(primary, index.oid);
+                let kind = constraint::key_kind(primary, &index);
                 let shape = constraint::shape_of(&target, &kind);
                 let oid = self.transaction.new_oid_by_shape(
                     ObjectKind::Constraint,

@@ -122,10 +122,6 @@ impl Reader<'_> {
                 write_key(expression) + &key_options(key, &trigram_schema)
             }
         });
-        let options = index
-            .options
-            .iter()
-            .map(|(name, value)| format!("{name}={}", option_value(value)));
         let mut text = Text::default();
         text.add(if index.unique {
             "CREATE UNIQUE INDEX "
@@ -140,7 +136,7 @@ impl Reader<'_> {
         .add(format!(" USING {} ({})", index.method, commas(keys)))
         .add_list(" INCLUDE ", &column_names(table, &index.include))
         .add_if(index.nulls_not_distinct, " NULLS NOT DISTINCT")
-        .add_list(" WITH ", &commas(options));
+        .add_list(" WITH ", &index_options(index));
         if let Some(predicate) = &index.predicate {
             text.add(" WHERE ").add(write_predicate(predicate));
         }
@@ -233,6 +229,9 @@ impl Reader<'_> {
                 .add_list(" ", &column_names(table, &keys))
                 .add_list(" INCLUDE ", &column_names(table, &index.include))
             }
+            ConstraintKind::Exclusion { index } => {
+                text.add(self.exclusion(table, table.index(*index)?, brackets))
+            }
             ConstraintKind::ForeignKey(key) => text.add(self.foreign_key(table, key)?),
             ConstraintKind::Check(check) => {
                 text.add_list("CHECK ", &self.deparse(&check.bound, table, brackets))
@@ -241,6 +240,35 @@ impl Reader<'_> {
         text.add_deferral(constraint.deferral)
             .add_if(!constraint.validated, " NOT VALID");
         Some(text.0)
+    }
+
+    fn exclusion(&self, table: &Table, index: &Index, brackets: Brackets) -> String {
+        let keys = index
+            .keys
+            .iter()
+            .zip(&index.exclusion)
+            .map(|(key, operator)| {
+                let symbol = match operator {
+                    siding_tables::catalog::ExclusionOperator::Equal => "=",
+                    siding_tables::catalog::ExclusionOperator::Overlap => "&&",
+                };
+                format!(
+                    "{}{} WITH {symbol}",
+                    self.index_key(table, key, brackets),
+                    key_options(key, "")
+                )
+            });
+        let mut text = Text::default();
+        text.add(format!("EXCLUDE USING {} ({})", index.method, commas(keys)))
+            .add_list(" INCLUDE ", &column_names(table, &index.include))
+            .add_list(" WITH ", &index_options(index));
+        if let Some(predicate) = &index.predicate {
+            text.add_list(
+                " WHERE ",
+                &self.deparse(&self.runner.as_declared(table, predicate), table, brackets),
+            );
+        }
+        text.0
     }
 
     fn foreign_key(&self, table: &Table, key: &ForeignKey) -> Option<String> {
@@ -500,4 +528,13 @@ fn option_value(value: &str) -> String {
     } else {
         quote_literal(value)
     }
+}
+
+fn index_options(index: &Index) -> String {
+    commas(
+        index
+            .options
+            .iter()
+            .map(|(name, value)| format!("{name}={}", option_value(value))),
+    )
 }

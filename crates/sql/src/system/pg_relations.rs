@@ -39,7 +39,9 @@ pub fn numbers<'a>(table: &'a Table, positions: &'a [usize]) -> impl Iterator<It
 /// The positions of the columns that a constraint is about.
 pub fn constrained_columns(table: &Table, constraint: &Constraint) -> Vec<usize> {
     match &constraint.kind {
-        ConstraintKind::PrimaryKey { index } | ConstraintKind::Unique { index } => table
+        ConstraintKind::PrimaryKey { index }
+        | ConstraintKind::Unique { index }
+        | ConstraintKind::Exclusion { index } => table
             .index(*index)
             .iter()
             .flat_map(|index| &index.keys)
@@ -203,6 +205,7 @@ impl Reader<'_> {
         match &constraint.kind {
             ConstraintKind::PrimaryKey { index } => set!(rows, contype: 'p', conindid: *index),
             ConstraintKind::Unique { index } => set!(rows, contype: 'u', conindid: *index),
+            ConstraintKind::Exclusion { index } => set!(rows, contype: 'x', conindid: *index),
             ConstraintKind::Check(_) => {
                 set!(rows, contype: 'c', conbin: node_tree("CHECK", constraint.oid), connoinherit: false);
             }
@@ -331,6 +334,7 @@ fn add_index(rows: &mut Rows, table: &Table, index: &Index) {
         indnkeyatts: index.keys.len(), indisunique: index.unique, indnullsnotdistinct: index.nulls_not_distinct,
         indisprimary: constraint.is_some_and(|owner| matches!(owner.kind, ConstraintKind::PrimaryKey { .. })),
         indimmediate: constraint.is_none_or(|owner| owner.deferral == Deferral::NotDeferrable),
+        indisexclusion: index.is_exclusion(),
         indisclustered: table.advice.clustered == Some(index.oid),
         indisreplident: table.advice.replica_identity == ReplicaIdentity::Index(index.oid),
         indkey: Value::vector(key_numbers.chain(numbers(table, &index.include))),

@@ -76,7 +76,8 @@ fn mode_letter(mode: ParameterMode) -> char {
 }
 
 pub fn pg_aggregate(catalog: &siding_tables::Catalog, rows: &mut Rows) {
-    let oid_of = |call: &siding_values::Expr| crate::aggregates::called(call).map_or(0, |it| it.oid);
+    let oid_of =
+        |call: &siding_values::Expr| crate::aggregates::called(call).map_or(0, |it| it.oid);
     for function in catalog.functions() {
         if let Some(aggregate) = &function.routine.aggregate {
             row!(rows,

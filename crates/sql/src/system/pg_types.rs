@@ -27,8 +27,8 @@ impl Layout {
         let alignment = match (base.oid(), length) {
             (oid::NAME | oid::UUID, _) | (_, 1 | -2) => 'c',
             (oid::TID, _) | (_, 2) => 's',
-(oid::MACADDR8, _) => 'i',
-(oid::POINT, _) => 'd',
+            (oid::MACADDR8, _) => 'i',
+            (oid::POINT, _) => 'd',
             (oid::INTERVAL | oid::TIMETZ | oid::ANYARRAY | oid::ANYCOMPATIBLEARRAY, _) | (_, 8) => {
                 'd'
             }
@@ -65,7 +65,7 @@ pub fn codec_prefix(ty: &Type) -> String {
         (Some(_), _) => "record_".into(),
         _ if ty.subtype().is_some() => "range_".into(),
         (None, MONEY) => "cash_".into(),
-(None, REFCURSOR) => "text".into(),
+        (None, REFCURSOR) => "text".into(),
         (
             None,
             JSON | JSONB | JSONPATH | PG_NODE_TREE | CIDR | INET | MACADDR | BIT | VARBIT | NUMERIC

@@ -97,7 +97,9 @@ fn from_catalog(function: &catalog::Function) -> ListedRoutine<'_> {
         name: &function.name,
         kind: if function.routine.is_procedure {
             'p'
-        } else if function.routine.aggregate.is_some() { 'a' } else {
+        } else if function.routine.aggregate.is_some() {
+            'a'
+        } else {
             'f'
         },
         routine: Cow::Borrowed(&function.routine),
@@ -118,7 +120,7 @@ fn from_library(function: &Function) -> ListedRoutine<'_> {
         security_definer: false,
         settings: Vec::new(),
         advice: Default::default(),
-aggregate: None,
+        aggregate: None,
     };
     let kind = match function.body {
         Body::Aggregate(_) | Body::OrderedAggregate(_) => 'a',

@@ -107,6 +107,15 @@ pub enum ConstraintKind {
     /// PRIMARY KEY or UNIQUE.
     Key(Key),
     ForeignKey(ForeignKey),
+    /// EXCLUDE, as the index that enforces it. That has neither a name nor a table.
+    Exclusion(Box<CreateIndex>),
+}
+
+/// How an exclusion constraint compares one key. The catalog stores this, so the order is part of the disk format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ExclusionOperator {
+    Equal,
+    Overlap,
 }
 
 /// PRIMARY KEY or UNIQUE.
@@ -279,6 +288,8 @@ pub struct CreateIndex {
     pub table: Name,
     pub unique: bool,
     pub nulls_not_distinct: bool,
+    /// For an exclusion constraint, each key's operator.
+    pub exclusion: Vec<ExclusionOperator>,
     pub concurrently: bool,
     pub if_not_exists: bool,
     /// `btree` unless another was named.

@@ -69,7 +69,9 @@ pub(super) fn definition(node: Node) -> Result<Definition> {
         Node::DefineStmt(define) if define.kind == ObjectType::OBJECT_COLLATION => {
             create_collation(define)?
         }
-Node::DefineStmt(define) if define.kind == ObjectType::OBJECT_AGGREGATE => Definition::CreateAggregate(Box::new(function::create_aggregate(define)?)),
+        Node::DefineStmt(define) if define.kind == ObjectType::OBJECT_AGGREGATE => {
+            Definition::CreateAggregate(Box::new(function::create_aggregate(define)?))
+        }
         Node::CreateExtensionStmt(create) => create_extension(create)?,
         Node::DropStmt(drop) => Definition::Drop {
             objects: each(drop.objects(), |node| object(drop.remove_type, node))?,
@@ -136,9 +138,7 @@ fn unsupported_statement(node: Node) -> Error {
         }
         Node::AlterDatabaseStmt(_) => "this form of ALTER DATABASE",
         Node::AlterSystemStmt(_) => "ALTER SYSTEM",
-        Node::DefineStmt(_) => {
-            "defining a base type, an operator or an object of text search"
-        }
+        Node::DefineStmt(_) => "defining a base type, an operator or an object of text search",
         Node::CreateCastStmt(_) => "CREATE CAST",
         Node::CreateRangeStmt(_) => "defining a range type",
         Node::CreatePolicyStmt(_) | Node::AlterPolicyStmt(_) => "row-level security",

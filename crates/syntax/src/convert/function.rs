@@ -48,10 +48,15 @@ pub(super) fn create_aggregate(define: &nodes::DefineStmt) -> Result<CreateAggre
     refuse_if(define.oldstyle, "CREATE AGGREGATE with BASETYPE")?;
     // The grammar gives the parameters, and then how many come before ORDER BY.
     let arguments: Vec<Node> = each(define.args(), Ok)?;
-    refuse_if(matches!(arguments.get(1), Some(Node::Integer(direct)) if direct.ival >= 0), "an ordered-set aggregate")?;
+    refuse_if(
+        matches!(arguments.get(1), Some(Node::Integer(direct)) if direct.ival >= 0),
+        "an ordered-set aggregate",
+    )?;
     let parameters = match arguments.first() {
         None | Some(Node::None) => Vec::new(),
-        Some(written) => each(list(*written)?, |it| parameter(expect_node!(FunctionParameter, it)))?,
+        Some(written) => each(list(*written)?, |it| {
+            parameter(expect_node!(FunctionParameter, it))
+        })?,
     };
     let (mut state, mut initial, mut step, mut finish) = (None, None, None, None);
     let mut options = FunctionOptions::default();
@@ -63,16 +68,28 @@ pub(super) fn create_aggregate(define: &nodes::DefineStmt) -> Result<CreateAggre
             "sfunc" => step = Some(named()?.name),
             "finalfunc" => finish = Some(named()?.name),
             "parallel" => add_option(&mut options, option)?,
-            other => return Err(Error::unsupported(format_args!("the aggregate option \"{other}\""))),
+            other => {
+                return Err(Error::unsupported(format_args!(
+                    "the aggregate option \"{other}\""
+                )));
+            }
         }
     }
     let (Some(state), Some(step)) = (state, step) else {
-        bail!(INVALID_FUNCTION_DEFINITION, "aggregate stype and sfunc must be specified");
+        bail!(
+            INVALID_FUNCTION_DEFINITION,
+            "aggregate stype and sfunc must be specified"
+        );
     };
     Ok(CreateAggregate {
         name: super::name_from_parts(typed_words(define.defnames()), -1)?,
         or_replace: define.replace,
-        parameters, state, initial, step, finish, options,
+        parameters,
+        state,
+        initial,
+        step,
+        finish,
+        options,
     })
 }
 
@@ -206,7 +223,7 @@ pub(super) fn signature(
     let kind = match kind {
         ObjectType::OBJECT_FUNCTION => RoutineKind::Function,
         ObjectType::OBJECT_PROCEDURE => RoutineKind::Procedure,
-ObjectType::OBJECT_AGGREGATE => RoutineKind::Aggregate,
+        ObjectType::OBJECT_AGGREGATE => RoutineKind::Aggregate,
         _ => RoutineKind::Routine,
     };
     let arguments = each(function.objargs(), |argument| {

@@ -271,7 +271,7 @@ pub(super) fn constraint(node: &nodes::Constraint, column: Option<&str>) -> Resu
             on_delete: referential_action(node.fk_del_action),
             delete_sets: words(node.fk_del_set_cols())?,
         }),
-        ConstrType::CONSTR_EXCLUSION => return Err(Error::unsupported("an exclusion constraint")),
+        ConstrType::CONSTR_EXCLUSION => ConstraintKind::Exclusion(Box::new(exclusion(node)?)),
         _ => return Err(Error::unsupported("this kind of constraint")),
     };
     Ok(Constraint {
@@ -280,6 +280,43 @@ pub(super) fn constraint(node: &nodes::Constraint, column: Option<&str>) -> Resu
         deferrable: node.deferrable,
         initially_deferred: node.initdeferred,
         not_valid: node.skip_validation,
+    })
+}
+
+fn exclusion(node: &nodes::Constraint) -> Result<CreateIndex> {
+    let pairs: Vec<_> = each(node.exclusions(), |pair| {
+        let parts: Vec<Node> = each(list(pair)?, Ok)?;
+        let [key, operator] = parts[..] else {
+            return Err(unexpected());
+        };
+        let operator = match required(words(list(operator)?)?.pop())?.as_str() {
+            "=" => ExclusionOperator::Equal,
+            "&&" => ExclusionOperator::Overlap,
+            other => {
+                return Err(Error::unsupported(format_args!(
+                    "the operator {other} in an exclusion constraint"
+                )));
+            }
+        };
+        Ok((
+            index_key(expect_node!(IndexElem, key), Depth::TOP)?,
+            operator,
+        ))
+    })?;
+    let (keys, exclusion) = pairs.into_iter().unzip();
+    Ok(CreateIndex {
+        name: None,
+        table: Name::default(),
+        unique: false,
+        nulls_not_distinct: false,
+        exclusion,
+        concurrently: false,
+        if_not_exists: false,
+        method: text(node.access_method()),
+        keys,
+        include: words(node.including())?,
+        filter: optional_expression(node.where_clause())?,
+        storage: storage(node.options())?,
     })
 }
 
@@ -472,6 +509,7 @@ pub(super) fn create_index(index: &nodes::IndexStmt) -> Result<CreateIndex> {
         table: relation(index.relation())?,
         unique: index.unique,
         nulls_not_distinct: index.nulls_not_distinct,
+        exclusion: Vec::new(),
         concurrently: index.concurrent,
         if_not_exists: index.if_not_exists,
         method: text(index.access_method()),

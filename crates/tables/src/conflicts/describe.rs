@@ -127,7 +127,11 @@ impl<'a> Describer<'a> {
                     .position(|other| other.oid == index.oid)
                     .expect("and the table has it");
                 (
-                    "unique",
+                    if index.is_exclusion() {
+                        "exclusion"
+                    } else {
+                        "unique"
+                    },
                     table,
                     &index.name,
                     &table.layout.indexes[place].inputs,

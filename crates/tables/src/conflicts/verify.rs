@@ -207,9 +207,13 @@ pub(crate) fn guilty_rows(snapshot: &Snapshot, suspect: &Suspect) -> Result<Vec<
             while let Some(id) = scan.next(&mut row)? {
                 rows.extend(
                     (index.key(&row, &mut found_key) == Membership::Exclusive && found_key == *key)
-                        .then_some(id),
+                        .then(|| (id, index.extent(&row))),
                 );
             }
+            if index.is_exclusion() {
+                return Ok(crate::schema::exclusion::colliding(&rows));
+            }
+            let rows = Vec::from_iter(rows.into_iter().map(|(id, _)| id));
             let is_its_key = |place: usize| table.indexes[place].oid == index.oid;
             if table.set_aside_key().is_some_and(is_its_key)
                 && let Some(mut duplicates) = Duplicates::new(snapshot, table)

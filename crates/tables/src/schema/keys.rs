@@ -148,15 +148,17 @@ impl Index {
             has_null |= value.is_null();
             key::encode(value, order, out);
         };
-        for part in &self.keys {
+        for (place, part) in self.keys.iter().enumerate() {
             match part.source {
+                _ if self.exclusion.get(place)
+                    == Some(&super::catalog::ExclusionOperator::Overlap) => {}
                 KeySource::Column(position) => encode(&row[position], part.order()),
                 KeySource::Expression(..) => {
                     encode(&part.value(row).unwrap_or_default(), part.order())
                 }
             }
         }
-        if self.unique && (!has_null || self.nulls_not_distinct) {
+        if self.forbids_collisions() && (!has_null || self.nulls_not_distinct) {
             Membership::Exclusive
         } else {
             Membership::Shared

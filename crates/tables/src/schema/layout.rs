@@ -195,6 +195,7 @@ impl IndexLayout {
                     .map(|key| stable_hash(&(key.term_class() as u8))),
             );
         }
+        parts.extend(index.exclusion.iter().map(stable_hash));
         let orders: Vec<_> = index.keys.iter().map(|key| key.order()).collect();
         Self {
             inputs,

@@ -86,7 +86,29 @@ impl Violation<'_> {
         self.about(error).with_constraint(name)
     }
 
+    pub fn existing_overlap(self, index: &Index) -> Error {
+        let error = error!(
+            EXCLUSION_VIOLATION,
+            "could not create exclusion constraint \"{}\"", index.name
+        );
+        self.about(error).with_constraint(&index.name)
+    }
+
     pub fn duplicate(self, index: &Index, row: &[Value], context: &dyn Context) -> Error {
+        if index.is_exclusion() {
+            let error = error!(
+                EXCLUSION_VIOLATION,
+                "conflicting key value violates exclusion constraint \"{}\"", index.name
+            );
+            let detail = format!(
+                "Key {} conflicts with an existing key.",
+                self.index_key(index, row, context)
+            );
+            return self
+                .about(error)
+                .with_constraint(&index.name)
+                .with_detail(detail);
+        }
         let error = error!(
             UNIQUE_VIOLATION,
             "duplicate key value violates unique constraint \"{}\"", index.name

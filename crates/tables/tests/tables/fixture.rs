@@ -76,6 +76,7 @@ pub fn create_index(transaction: &Transaction, table: Oid, name: &str, keys: Vec
         predicate: None,
         unique: false,
         nulls_not_distinct: false,
+        exclusion: Vec::new(),
         options: Vec::new(),
     };
     transaction

@@ -137,7 +137,32 @@ fn declare_for_citext(library: &mut Library) {
 }
 
 fn compile(call: &Call, flags: &str) -> Result<Rc<Regex>> {
-    Regex::cached(call.text(1), flags)
+    let pattern = call.text(1);
+    if call.collation().is_some()
+        && !(call.text(0).is_ascii() && pattern.is_ascii())
+        && may_classify(pattern, flags)
+    {
+        let feature = "a regular expression that ignores case or has classes, on text beyond ASCII under an ICU collation,";
+        return Err(crate::Error::unsupported(feature)
+            .with_hint("Use lower(), or COLLATE \"C\" for ASCII's letters."));
+    }
+    Regex::cached(pattern, flags)
+}
+
+/// Whether a match may depend on what counts as a letter, a digit or a space, or on a letter's other case.
+fn may_classify(pattern: &str, flags: &str) -> bool {
+    let embedded = pattern
+        .trim_start_matches("***:")
+        .strip_prefix("(?")
+        .unwrap_or_default();
+    let mut options = embedded
+        .chars()
+        .take_while(char::is_ascii_lowercase)
+        .chain(flags.chars());
+    let mut escapes = pattern.split('\\').skip(1);
+    options.any(|it| it == 'i')
+        || pattern.contains("[:")
+        || escapes.any(|rest| rest.starts_with(|it| "dDsSwWmMyY".contains(it)))
 }
 
 fn is_match(call: &Call, flags: &str) -> Result<bool> {

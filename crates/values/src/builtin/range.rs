@@ -54,7 +54,9 @@ pub(super) fn declare(library: &mut Library) {
     relation("<@", |call| {
         Ok(contains(ends(call, 1), ends(call, 0)).into())
     });
-    relation("&&", |call| both(call, overlap));
+    relation("&&", |call| {
+        Ok(call.range(0).overlaps(call.range(1)).into())
+    });
     relation("<<", |call| both(call, |left, right| left[1] < right[0]));
     relation(">>", |call| both(call, |left, right| left[0] > right[1]));
     relation("&<", |call| both(call, |left, right| left[1] <= right[1]));

@@ -49,9 +49,13 @@ fn change(
             to_string(value, from, to, context)
         }
 
-(Int(_) | Numeric(_), oid::MONEY) => Value::parse(&value.to_text(from, context), to, context)?,
-(Int(cents), _) if from.is(&Type::MONEY) => Numeric(format!("{cents}e-2").parse()?),
-(Bytes(bytes), oid::MACADDR | oid::MACADDR8) => crate::network::resize_mac_address(bytes)?.into(),
+        (Int(_) | Numeric(_), oid::MONEY) => {
+            Value::parse(&value.to_text(from, context), to, context)?
+        }
+        (Int(cents), _) if from.is(&Type::MONEY) => Numeric(format!("{cents}e-2").parse()?),
+        (Bytes(bytes), oid::MACADDR | oid::MACADDR8) => {
+            crate::network::resize_mac_address(bytes)?.into()
+        }
         (Int(number), oid::INT2 | oid::INT4 | oid::INT8) => match (from.is_integer(), to.oid()) {
             (false, oid::INT4) => (*number as i32).into(),
             _ => fit_integer(Some(*number), to)?,

@@ -108,7 +108,8 @@ impl Problem {
             Self::FieldOverflow => error!(
                 DATETIME_FIELD_OVERFLOW,
                 "date/time field value out of range: \"{text}\""
-            ).with_hint("Perhaps you need a different \"datestyle\" setting."),
+            )
+            .with_hint("Perhaps you need a different \"datestyle\" setting."),
             Self::OffsetOverflow => {
                 error!(
                     INVALID_TIME_ZONE_DISPLACEMENT_VALUE,

@@ -66,7 +66,7 @@ impl Value {
                 oid::BIT | oid::VARBIT => write_bits(text, out),
                 oid::JSONPATH => out.extend([JSONB_VERSION].into_iter().chain(text.bytes())),
                 oid::XML => self.write_text(ty, context, out),
-oid::TSVECTOR => Vector::parse(text)?.write_binary(out),
+                oid::TSVECTOR => Vector::parse(text)?.write_binary(out),
                 oid::TSQUERY => Query::parse(text)?.write_binary(out),
                 oid::ACLITEM => bail!(
                     UNDEFINED_FUNCTION,

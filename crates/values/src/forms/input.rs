@@ -85,9 +85,9 @@ impl Value {
             oid::JSONB => Json::parse(text, context)?.into(),
             oid::INET | oid::CIDR => Inet::parse(text, ty.is(&Type::CIDR))?.into(),
             oid::XML => crate::xml::validate(text, context).map(|()| text.into())?,
-oid::POINT => crate::point::parse(text)?,
-oid::MONEY => crate::money::parse(text)?.into(),
-oid::MACADDR | oid::MACADDR8 => parse_mac_address(text, ty)
+            oid::POINT => crate::point::parse(text)?,
+            oid::MONEY => crate::money::parse(text)?.into(),
+            oid::MACADDR | oid::MACADDR8 => parse_mac_address(text, ty)
                 .ok_or_else(|| invalid_syntax(ty, text))?
                 .into(),
             oid::BIT | oid::VARBIT => parse_bits(text)?.into(),

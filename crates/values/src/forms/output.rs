@@ -20,7 +20,7 @@ impl Value {
             Self::Large(large) => large.load_late().write_text(ty, context, out),
             Self::Bool(value) => out.push(if *value { b't' } else { b'f' }),
             Self::Int(cents) if ty.is(&Type::MONEY) => put(out, crate::money::format(*cents)),
-Self::Int(number) => write_integer(*number, ty, context, out),
+            Self::Int(number) => write_integer(*number, ty, context, out),
             Self::Float4(number) => {
                 float::write(*number, context.settings().extra_float_digits, out)
             }
@@ -32,17 +32,20 @@ Self::Int(number) => write_integer(*number, ty, context, out),
                 put(out, format_args!("\\{:03o}", crate::cast::byte_of(text)))
             }
             Self::Text(text) if ty.is(&Type::XML) => put(out, crate::xml::shown(text)),
-Self::Text(text) => out.extend_from_slice(text.as_bytes()),
+            Self::Text(text) => out.extend_from_slice(text.as_bytes()),
             Self::Collated(collated) => out.extend_from_slice(collated.text.as_bytes()),
             Self::Padded(text) | Self::Caseless(text) => out.extend_from_slice(text.as_bytes()),
             Self::Bytes(bytes) if ty.is(&Type::POINT) => {
- for (before, number) in [b'(', b','].into_iter().zip(crate::point::coordinates(bytes)) {
-   out.push(before);
-   float::write(number, context.settings().extra_float_digits, out);
- }
- out.push(b')');
-}
-Self::Bytes(bytes) if ty.is(&Type::MACADDR) || ty.is(&Type::MACADDR8) => put(
+                for (before, number) in [b'(', b',']
+                    .into_iter()
+                    .zip(crate::point::coordinates(bytes))
+                {
+                    out.push(before);
+                    float::write(number, context.settings().extra_float_digits, out);
+                }
+                out.push(b')');
+            }
+            Self::Bytes(bytes) if ty.is(&Type::MACADDR) || ty.is(&Type::MACADDR8) => put(
                 out,
                 bytes
                     .iter()

@@ -16,6 +16,7 @@ impl Reader<'_> {
             table
                 .constraints
                 .iter()
+                .filter(|it| !matches!(it.kind, ConstraintKind::Exclusion { .. }))
                 .map(|constraint| (&**table, &**constraint))
         })
     }
@@ -49,6 +50,7 @@ impl Reader<'_> {
                 ConstraintKind::PrimaryKey { .. } => set!(rows, constraint_type: "PRIMARY KEY"),
                 ConstraintKind::ForeignKey(_) => set!(rows, constraint_type: "FOREIGN KEY"),
                 ConstraintKind::Check(_) => set!(rows, constraint_type: "CHECK"),
+                ConstraintKind::Exclusion { .. } => {}
                 ConstraintKind::Unique { index } => {
                     let distinct = table
                         .index(index)

@@ -77,7 +77,8 @@ impl Transaction {
             return UpdateInputs::default();
         }
         let indexes = table.indexes.iter().zip(&table.layout.indexes);
-        let unique_keys = indexes.filter_map(|(index, it)| index.unique.then_some(&it.inputs));
+        let unique_keys =
+            indexes.filter_map(|(index, it)| index.forbids_collisions().then_some(&it.inputs));
         let foreign_keys = table.foreign_keys().map(|(_, key)| &key.columns);
         let checks = table.layout.checks.iter().map(|check| &check.inputs);
         let constraints = unique_keys.chain(foreign_keys).chain(checks);

@@ -33,11 +33,13 @@ impl Change<'_> {
         let Some(new) = self.new else { return Ok(()) };
         let (mut key, mut old_key) = (Vec::new(), Vec::new());
         for (index, layout) in self.table.indexes.iter().zip(&self.table.layout.indexes) {
-            if index.unique
+            if index.forbids_collisions()
                 && self.touches(&layout.inputs)
                 && index.key(new, &mut key) == Membership::Exclusive
                 && !self.old.is_some_and(|old| {
-                    index.key(old, &mut old_key) == Membership::Exclusive && old_key == key
+                    index.unique
+                        && index.key(old, &mut old_key) == Membership::Exclusive
+                        && old_key == key
                 })
             {
                 visit(index, &key)?;
@@ -65,7 +67,7 @@ impl Transaction {
         for oid in indexes {
             let index = table.index(*oid).ok_or_else(|| vanished(*oid))?;
             if index.key(values, &mut key) == Membership::Exclusive
-                && let Some(row) = self.claim(table, index, &key, None)?
+                && let Some(row) = self.claim(table, index, (&key, values), None)?
             {
                 self.release_locks_from(held);
                 let is_hidden = match self.pinned() {
@@ -125,7 +127,8 @@ impl Transaction {
         context: &dyn Context,
     ) -> Result<()> {
         let table = change.table;
-        let Some(other) = self.claim(table, index, key, Some(change.row))? else {
+        let values = change.new.expect("a key is of a new version");
+        let Some(other) = self.claim(table, index, (key, values), Some(change.row))? else {
             return Ok(());
         };
         // In no serial order could a transaction find a key free and then taken.
@@ -146,11 +149,7 @@ impl Transaction {
             catalog: &self.catalog(),
             table,
         }
-        .duplicate(
-            index,
-            change.new.expect("a key is of a new version"),
-            context,
-        ))
+        .duplicate(index, values, context))
     }
 
     /// Claims a key, or else gives a row that has it.
@@ -158,7 +157,7 @@ impl Transaction {
         &self,
         table: &Arc<Table>,
         index: &Index,
-        key: &[u8],
+        (key, values): (&[u8], &[Value]),
         except: Option<RowId>,
     ) -> Result<Option<RowId>> {
         let is_private = self.is_private(table);
@@ -168,7 +167,8 @@ impl Transaction {
                 self.acquire(Subject::Key(index.oid, key), Mode::CLAIM, Wait::Block)?;
             }
             let latest = self.latest();
-            let Some(other) = self.holder_of_key(&latest, table, (index, key), except)? else {
+            let Some(other) = self.holder_of_key(&latest, table, (index, key), values, except)?
+            else {
                 return Ok(None);
             };
             // The row's writer may want the key again, so it is not held while waiting.
@@ -176,7 +176,7 @@ impl Transaction {
             if self.has_other_writer(other, Wait::Skip)? {
                 self.has_other_writer(other, Wait::Block)?;
             } else if !self.is_outdated(&latest)
-                || self.latest().has_key(table, index, key, other)?
+                || index.unique && self.latest().has_key(table, index, key, other)?
             {
                 return Ok(Some(other));
             }
@@ -189,6 +189,7 @@ impl Transaction {
         latest: &Snapshot,
         table: &Arc<Table>,
         (index, key): (&Index, &[u8]),
+        values: &[Value],
         except: Option<RowId>,
     ) -> Result<Option<RowId>> {
         let mut duplicates = Duplicates::new(latest, table);
@@ -199,7 +200,7 @@ impl Transaction {
             {
                 // Other nodes will list the two, so this one must too.
                 self.state.lock().keeps_notes = true;
-            } else if Some(row) != except {
+            } else if Some(row) != except && latest.overlaps(table, index, row, values)? {
                 return Ok(Some(row));
             }
         }
@@ -208,6 +209,23 @@ impl Transaction {
 }
 
 impl Snapshot {
+    /// Whether a row that has the key of `values` collides with them.
+    fn overlaps(
+        &self,
+        table: &Arc<Table>,
+        index: &Index,
+        row: RowId,
+        values: &[Value],
+    ) -> Result<bool> {
+        if !index.is_exclusion() {
+            return Ok(true);
+        }
+        let place = table.indexes.iter().position(|it| it.oid == index.oid);
+        let inputs = &table.layout.indexes[place.ok_or_else(|| vanished(index.oid))?].inputs;
+        let other = self.row(table, row, inputs)?;
+        Ok(other.is_some_and(|other| index.extent(&other).overlaps(&index.extent(values))))
+    }
+
     fn has_key(&self, table: &Arc<Table>, index: &Index, key: &[u8], row: RowId) -> Result<bool> {
         let mut rows = self.rows_with_key(table, index.oid, key)?;
         rows.try_fold(false, |found, other| Ok(found || other? == row))

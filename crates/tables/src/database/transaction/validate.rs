@@ -197,8 +197,11 @@ impl Transaction {
         expressions
             .iter()
             .try_for_each(|expression| require_portable(&expression.bound, "an index"))?;
-        if !index.unique && expressions.is_empty() {
+        if !index.forbids_collisions() && expressions.is_empty() {
             return Ok(());
+        }
+        if index.is_exclusion() {
+            return self.validate_exclusion(catalog, table, place);
         }
         // Hashes take a third of the memory of keys, and at 128 bits they do not collide.
         let (mut seen, mut key) = (HashSet::default(), Vec::new());
@@ -219,6 +222,37 @@ impl Transaction {
                 Ok(())
             },
         )
+    }
+
+    fn validate_exclusion(
+        &self,
+        catalog: &Catalog,
+        table: &Arc<Table>,
+        place: usize,
+    ) -> Result<()> {
+        let index = &table.indexes[place];
+        let (mut groups, mut key) = (std::collections::BTreeMap::<_, Vec<_>>::new(), Vec::new());
+        self.for_each_row(
+            table,
+            (Rule::Unique(index.oid), &table.layout.indexes[place].inputs),
+            |row| {
+                index.evaluate(row)?;
+                if index.key(row, &mut key) == Membership::Exclusive {
+                    groups
+                        .entry(key.clone())
+                        .or_default()
+                        .push(((), index.extent(row)));
+                }
+                Ok(())
+            },
+        )?;
+        if groups
+            .values()
+            .any(|rows| !crate::schema::exclusion::colliding(rows).is_empty())
+        {
+            return Err(Violation { catalog, table }.existing_overlap(index));
+        }
+        Ok(())
     }
 
     fn validate_constraint(

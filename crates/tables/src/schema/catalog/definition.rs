@@ -14,7 +14,7 @@ mod table;
 pub use constraint::*;
 pub use routine::*;
 use serde::{Deserialize, Serialize};
-pub use siding_syntax::ast::{ParameterMode, ReferentialAction, Timing};
+pub use siding_syntax::ast::{ExclusionOperator, ParameterMode, ReferentialAction, Timing};
 use siding_values::{Expr, Type};
 pub use table::*;
 

@@ -462,7 +462,9 @@ impl Catalog {
                 ConstraintKind::Check(condition) => {
                     self.fit_or_disable(&mut condition.bound, columns)
                 }
-                ConstraintKind::Unique { .. } | ConstraintKind::ForeignKey(_) => {}
+                ConstraintKind::Unique { .. }
+                | ConstraintKind::Exclusion { .. }
+                | ConstraintKind::ForeignKey(_) => {}
             }
             let is_taken = |name: &str| constraints.iter().any(|other| other.name == name);
             constraint.name = free_name(&constraint.name, constraint.oid, is_taken);

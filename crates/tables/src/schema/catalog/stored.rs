@@ -76,6 +76,8 @@ const EPOCH: ColumnId = ColumnId(46);
 /// A table's [`Priority`].
 const PRIORITY: ColumnId = ColumnId(52);
 const SET_ASIDE: ColumnId = ColumnId(53);
+/// An index's operators of exclusion.
+const EXCLUSION: ColumnId = ColumnId(55);
 /// A function's [`Aggregation`].
 const AGGREGATION: ColumnId = ColumnId(54);
 /// A generated column's expression, as listed below.
@@ -219,7 +221,7 @@ formats! {
         32: name; 33: table; 34: number; 35: data_type; 36: collation; 37: not_null; 38: default; 39: identity;
         40: generated; 41: advice; 42: storage; 43: is_attachment;
     }
-    3 Index(Index) { 32: name; 33: table; 34: method, keys, include, predicate, unique, nulls_not_distinct; 35: options; }
+    3 Index(Index, exclusion) { 32: name; 33: table; 34: method, keys, include, predicate, unique, nulls_not_distinct; 35: options; }
     4 Constraint(Constraint) { 32: name; 33: table; 34: kind; 35: deferral; 36: validated; }
     5 Trigger(Trigger) {
         32: name; 33: table; 34: enabled;
@@ -357,8 +359,17 @@ pub(crate) fn encode(definition: &Definition) -> Cells {
                 cells.insert(IS_LOCAL, Vec::new());
             }
         }
+        Definition::Index(index) if index.is_exclusion() => {
+            cells.insert(EXCLUSION, to_bytes(&Some(&index.exclusion)));
+        }
         Definition::Function(function) => {
-            cells.extend(function.routine.aggregate.as_ref().map(|it| (AGGREGATION, to_bytes(&Some(it)))));
+            cells.extend(
+                function
+                    .routine
+                    .aggregate
+                    .as_ref()
+                    .map(|it| (AGGREGATION, to_bytes(&Some(it)))),
+            );
         }
         Definition::Enum(definition) => {
             cells.extend(
@@ -445,7 +456,12 @@ pub(crate) fn decode(oid: Oid, cells: &Cells) -> Option<Definition> {
     }
     let members = cells.range(FIRST_MEMBER..);
     match &mut definition {
-Definition::Function(function) => function.routine.aggregate = optional_field(cells, AGGREGATION)?,
+        Definition::Index(index) => {
+            index.exclusion = optional_field(cells, EXCLUSION)?.unwrap_or_default()
+        }
+        Definition::Function(function) => {
+            function.routine.aggregate = optional_field(cells, AGGREGATION)?
+        }
         Definition::Table(table) => {
             table.replication = Replication {
                 mode: optional_field(cells, MODE)?,

@@ -1,7 +1,7 @@
 //! The definitions of constraints, and of the indexes that keys rest on.
 
 use serde::{Deserialize, Serialize};
-use siding_syntax::ast::ReferentialAction;
+use siding_syntax::ast::{ExclusionOperator, ReferentialAction};
 use siding_values::Type;
 
 use super::{Expression, Oid};
@@ -20,6 +20,8 @@ pub struct Index {
     /// Local writes may not add duplicates. A merge may, so nothing can be concluded from this.
     pub unique: bool,
     pub nulls_not_distinct: bool,
+    /// For an exclusion constraint, each key's operator. See `schema/exclusion.rs`.
+    pub exclusion: Vec<ExclusionOperator>,
     pub options: Vec<(String, String)>,
 }
 
@@ -99,13 +101,16 @@ pub enum ConstraintKind {
     Unique { index: Oid },
     ForeignKey(ForeignKey),
     Check(Expression),
+    Exclusion { index: Oid },
 }
 
 impl Constraint {
     /// The index that a primary key or unique constraint owns.
     pub fn index(&self) -> Option<Oid> {
         match self.kind {
-            ConstraintKind::PrimaryKey { index } | ConstraintKind::Unique { index } => Some(index),
+            ConstraintKind::PrimaryKey { index }
+            | ConstraintKind::Unique { index }
+            | ConstraintKind::Exclusion { index } => Some(index),
             ConstraintKind::ForeignKey(_) | ConstraintKind::Check(_) => None,
         }
     }

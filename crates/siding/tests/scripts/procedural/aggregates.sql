@@ -1,0 +1,22 @@
+CREATE TABLE t (g int, n numeric, b bool);
+INSERT INTO t VALUES (1, 1, false), (1, NULL, NULL), (1, 2.5, true), (2, NULL, NULL);
+CREATE INDEX ON t (b);
+CREATE AGGREGATE total(numeric) (sfunc = numeric_add, stype = numeric);
+CREATE FUNCTION note(text, numeric) RETURNS text LANGUAGE sql AS $$SELECT concat($1, '/', $2)$$;
+CREATE AGGREGATE notes(numeric) (sfunc = note, stype = text, initcond = 'x', finalfunc = upper);
+SELECT g, total(n), notes(n ORDER BY n DESC) FROM t GROUP BY g ORDER BY g;
+SELECT total(n), notes(n) FROM t WHERE false;
+SELECT total(n) OVER (ORDER BY n ROWS 1 PRECEDING) FROM t ORDER BY 1;
+-- A name of PostgreSQL's own may mean something else.
+CREATE FUNCTION least_of(bool, bool) RETURNS bool STRICT LANGUAGE sql AS 'SELECT $1 AND $2';
+CREATE AGGREGATE max(bool) (sfunc = least_of, stype = bool);
+SELECT max(b) FROM t;
+ALTER FUNCTION note RENAME TO noted;
+SELECT notes(1);
+DROP FUNCTION noted;
+DROP FUNCTION total(numeric);
+CREATE AGGREGATE wrong(int) (sfunc = noted, stype = date);
+CREATE VIEW v AS SELECT total(n) FROM t;
+DROP AGGREGATE total(numeric);
+DROP AGGREGATE notes(numeric);
+DROP FUNCTION noted;
