@@ -111,6 +111,18 @@ impl Available {
     }
 }
 
+/// Newer releases of `psql` call this rather than read the view.
+pub fn declare(library: &mut siding_values::Library) {
+    let signature = "pg_available_extensions() -> (name name, default_version text, comment text)";
+    library
+        .set(signature, |call| {
+            let known = AVAILABLE.iter().map(|it| [it.name, it.version, it.comment]);
+            let all = known.chain([["plpgsql", "1.0", "PL/pgSQL procedural language"]]);
+            call.rows(all.map(|row| call.record(row.map(Into::into).to_vec())))
+        })
+        .stable();
+}
+
 /// The extensions that have been created.
 pub fn installed(catalog: &Catalog) -> impl Iterator<Item = (&Extension, &'static Available)> {
     let known = |name: &str| AVAILABLE.iter().find(|available| available.name == name);

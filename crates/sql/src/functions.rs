@@ -20,6 +20,7 @@ pub fn library() -> &'static Library {
         declare_advisory_locks(&mut library);
         crate::administration::declare(&mut library);
         crate::crosstab::declare(&mut library);
+        crate::extensions::declare(&mut library);
         library
     });
     &LIBRARY

@@ -23,6 +23,8 @@ const RECORD_LIMIT: usize = 256 << 20;
 /// One row's fields, without their quotes and escapes.
 #[derive(Default)]
 pub struct Record {
+    /// The line as it came, if it has too few fields or too many.
+    pub misfit: Vec<u8>,
     bytes: Vec<u8>,
     fields: Vec<Option<Range<usize>>>,
 }
@@ -32,6 +34,10 @@ impl Record {
         self.fields
             .iter()
             .map(|field| field.clone().map(|range| &self.bytes[range]))
+    }
+
+    pub fn size(&self) -> usize {
+        self.bytes.len() + size_of_val(&self.fields[..])
     }
 
     /// Ends the field whose bytes began at `start`.
@@ -56,8 +62,7 @@ pub struct Reader<'a> {
     /// How far past `start` the search for the end of a line has come, and whether that is inside quotes.
     searched: usize,
     in_quotes: bool,
-    /// Where the last record was.
-    line: Range<usize>,
+
     line_end: Option<LineEnd>,
     header_due: bool,
     input_ended: bool,
@@ -75,7 +80,7 @@ impl<'a> Reader<'a> {
             start: 0,
             searched: 0,
             in_quotes: false,
-            line: 0..0,
+
             line_end: None,
             header_due,
             input_ended: false,
@@ -116,7 +121,7 @@ impl<'a> Reader<'a> {
         let Some(line) = self.next_line()? else {
             return Ok(false);
         };
-        self.line = line.clone();
+
         let line = &self.buffer[line];
         if line == b"\\." {
             self.finished = true;
@@ -133,12 +138,10 @@ impl<'a> Reader<'a> {
         } else {
             split_text(line, self.options, record);
         }
+        if record.fields.len() != self.options.force_null.len() {
+            line.clone_into(&mut record.misfit);
+        }
         Ok(!self.finished)
-    }
-
-    /// The text of the record that has just been read. A binary one has none.
-    pub fn line(&self) -> &[u8] {
-        &self.buffer[self.line.clone()]
     }
 
     fn next_line(&mut self) -> Result<Option<Range<usize>>> {

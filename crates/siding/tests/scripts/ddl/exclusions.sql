@@ -30,3 +30,11 @@ CREATE TABLE uses (line int REFERENCES lines, hours int4range, EXCLUDE USING gis
 INSERT INTO lines VALUES (1);
 INSERT INTO uses VALUES (1, '[1,2)');
 DELETE FROM lines;
+-- Nor in an inverted one.
+CREATE EXTENSION pg_trgm;
+CREATE TABLE crews (name text PRIMARY KEY);
+CREATE TABLE shifts (crew text REFERENCES crews);
+CREATE INDEX ON shifts USING gin (crew gin_trgm_ops);
+INSERT INTO crews VALUES ('north');
+INSERT INTO shifts VALUES ('north');
+DELETE FROM crews;
