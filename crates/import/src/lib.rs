@@ -7,6 +7,7 @@
 //! ```text
 //! source.rs     the snapshot, the catalogs and the rows
 //! dump.rs       pg_dump's text, as single statements
+//! partitions.rs what stands for the partitions of a table
 //! scopes.rs     the scope rules, and the order of tables that they call for
 //! rehearsal.rs  what the node refuses, and what will differ
 //! causes.rs     the refusals, gathered by cause
@@ -15,6 +16,7 @@
 
 mod causes;
 mod dump;
+mod partitions;
 mod rehearsal;
 mod rows;
 mod scopes;
@@ -77,12 +79,21 @@ impl Import {
         let rules = Rules::new(&options, &source, &tables)?;
         let mut before = dump::steps(&source.dump(Section::BeforeRows, &tables)?);
         let mut after = dump::steps(&source.dump(Section::AfterRows, &tables)?);
+        let mut partitioned = Vec::new();
+        for table in tables.iter().filter(|table| table.partitions.is_some()) {
+            partitioned.push((
+                table.sql_name.clone(),
+                partitions::add_steps(&source, table, &mut before, &mut after)?,
+            ));
+        }
         before.extend(after.extract_if(.., |step| rules.need(step)));
         before.extend(rules.steps());
         after.extend(rules_as_steps(&options.rules).context("the file of rules cannot be used")?);
         let mut findings = rehearsal::rehearse(&mut target, &mut before, &mut after, &mut tables)?;
         findings.add_what_no_dump_has(&source)?;
-        findings.add_partitioned(&tables);
+        for (table, lost) in partitioned {
+            findings.add_partitioned(&table, &lost);
+        }
         findings.add_generated_floats(&tables);
         findings.different.extend(rules.strays());
         findings.scoped = rules.describe();

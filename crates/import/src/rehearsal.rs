@@ -175,13 +175,13 @@ impl Findings {
         Ok(())
     }
 
-    pub(crate) fn add_partitioned(&mut self, tables: &[Table]) {
-        let reason = "it becomes one plain table. Its partitions' own names, indexes, constraints and triggers are left out";
-        let partitioned = tables.iter().filter(|table| table.partitions.is_some());
+    pub(crate) fn add_partitioned(&mut self, table: &str, lost: &[String]) {
+        let mut reason = "it becomes one plain table, and its partitions views of that".to_owned();
+        if !lost.is_empty() {
+            reason = format!("{reason}. Left out: {}", lost.join(", "));
+        }
         self.different
-            .extend(partitioned.map(|table| {
-                Finding::new(format!("partitioned table {}", table.sql_name), reason)
-            }));
+            .push(Finding::new(format!("partitioned table {table}"), reason));
     }
 
     pub(crate) fn add_generated_floats(&mut self, tables: &[Table]) {

@@ -161,7 +161,8 @@ fn a_partitioned_table_becomes_a_plain_one() {
          CREATE TABLE all_old_visits PARTITION OF \"Old visits\" FOR VALUES WITH (MODULUS 1, REMAINDER 0);
          CREATE TABLE new_visits PARTITION OF visits DEFAULT;
          CREATE TABLE notes (id int NOT NULL, year int, FOREIGN KEY (id, year) REFERENCES visits);
-         CREATE INDEX ON visits (year);
+         CREATE INDEX ON visits (year); CREATE UNIQUE INDEX ON new_visits (id);
+         CREATE VIEW recent AS TABLE new_visits; ALTER TABLE new_visits ADD CONSTRAINT positive CHECK (id > 0);
          INSERT INTO visits SELECT n, n % 3 FROM generate_series(1, 100) n; INSERT INTO notes TABLE visits",
     );
     let printed = succeeds(&mut site.import(&["--scope", "visits.year", "--scope-children"]));
@@ -170,6 +171,13 @@ fn a_partitioned_table_becomes_a_plain_one() {
         "partitioned table public.visits: it becomes one plain table",
     );
     assert_says(&printed, "Imported 2 tables with 200 rows");
+    assert_says(&printed, "Left out: positive, public.all_old_visits");
+    site.assert_same("TABLE recent ORDER BY id");
+    site.assert_same("TABLE \"Old visits\" ORDER BY id");
+    site.depot
+        .fails("INSERT INTO new_visits VALUES (2, 7)", "23505");
+    site.depot
+        .fails("INSERT INTO new_visits VALUES (500, 1)", "44000");
     site.assert_same("SELECT * FROM visits JOIN notes USING (id, year) ORDER BY id");
     site.depot
         .fails("INSERT INTO visits VALUES (1, 1)", "23505");

@@ -62,7 +62,6 @@ pub struct Reader<'a> {
     /// How far past `start` the search for the end of a line has come, and whether that is inside quotes.
     searched: usize,
     in_quotes: bool,
-
     line_end: Option<LineEnd>,
     header_due: bool,
     input_ended: bool,
@@ -80,7 +79,6 @@ impl<'a> Reader<'a> {
             start: 0,
             searched: 0,
             in_quotes: false,
-
             line_end: None,
             header_due,
             input_ended: false,
@@ -121,7 +119,6 @@ impl<'a> Reader<'a> {
         let Some(line) = self.next_line()? else {
             return Ok(false);
         };
-
         let line = &self.buffer[line];
         if line == b"\\." {
             self.finished = true;

@@ -1,0 +1,94 @@
+//! A partitioned table becomes one table, and each of its partitions a view of that.
+//!
+//! A row is then one document whichever partition it is in, so two nodes that change its key cannot make two of it.
+
+use anyhow::Result;
+use serde::Deserialize;
+
+use crate::dump::{Step, object};
+use crate::source::{Source, Table, literal};
+
+#[derive(Deserialize)]
+struct Partition {
+    sql_name: String,
+    columns: String,
+    /// What its rows meet, with the bounds of those above it.
+    condition: String,
+    /// Those that it does not share with its parent.
+    unique_indexes: Vec<UniqueIndex>,
+    other_rules: Vec<String>,
+}
+
+#[derive(Deserialize)]
+struct UniqueIndex {
+    sql_name: String,
+    definition: String,
+    is_partial: bool,
+}
+
+/// Adds the steps that stand for the partitions of `table`, and names the rules of theirs that nothing stands for.
+pub(crate) fn add_steps(
+    source: &Source,
+    table: &Table,
+    before: &mut Vec<Step>,
+    after: &mut Vec<Step>,
+) -> Result<Vec<String>> {
+    let partitions: Vec<Partition> = source.rows(&format!(
+        "SELECT relid::text AS sql_name, coalesce(pg_get_partition_constraintdef(relid), 'true') AS condition,
+            (SELECT string_agg(quote_ident(attname), ', ' ORDER BY attnum) FROM pg_attribute
+             WHERE attrelid = relid AND attnum > 0 AND NOT attisdropped) AS columns,
+            ARRAY(SELECT jsonb_build_object('sql_name', quote_ident(relname), 'definition', pg_get_indexdef(oid),
+                                            'is_partial', indpred IS NOT NULL)
+                  FROM pg_index JOIN pg_class ON oid = indexrelid
+                  WHERE indrelid = relid AND indisunique AND indimmediate AND NOT relispartition) AS unique_indexes,
+            ARRAY(SELECT conname FROM pg_constraint
+                  WHERE conrelid = relid AND coninhcount = 0 AND (contype IN ('c', 'f', 'x') OR condeferrable)
+                  UNION SELECT tgname FROM pg_trigger t WHERE tgrelid = relid AND NOT tgisinternal
+                  AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = parentrelid AND tgname = t.tgname)
+                  ORDER BY 1) AS other_rules
+         FROM pg_partition_tree({}) WHERE level > 0",
+        literal(&table.sql_name)
+    ))?;
+    // They come right after their table, since other views may read them.
+    let creation = object("TABLE", &table.schema, &table.name);
+    let place = before
+        .iter()
+        .rposition(|step| step.object == creation)
+        .map_or(before.len(), |at| at + 1);
+    let (parent, mut lost) = (&table.sql_name, Vec::new());
+    for Partition {
+        sql_name,
+        columns,
+        condition,
+        unique_indexes,
+        other_rules,
+    } in partitions
+    {
+        lost.extend(other_rules);
+        // Only PostgreSQL can compute its hashes.
+        if condition.contains("satisfies_hash_partition(") {
+            lost.push(sql_name);
+            lost.extend(unique_indexes.into_iter().map(|index| index.sql_name));
+            continue;
+        }
+        before.insert(place, Step {
+            object: format!("partition {sql_name}"),
+            sql: format!("CREATE VIEW {sql_name} AS SELECT {columns} FROM {parent} WHERE {condition} WITH CHECK OPTION"),
+            is_required: false,
+        });
+        for index in unique_indexes {
+            let definition = index.definition.replacen(" ON ONLY ", " ON ", 1).replacen(
+                &format!(" ON {sql_name} "),
+                &format!(" ON {parent} "),
+                1,
+            );
+            let joint = if index.is_partial { "AND" } else { "WHERE" };
+            after.push(Step {
+                object: format!("index {}", index.sql_name),
+                sql: format!("{definition} {joint} ({condition})"),
+                is_required: false,
+            });
+        }
+    }
+    Ok(lost)
+}
