@@ -166,9 +166,10 @@ impl Reader<'_> {
             "pg_stat_all_indexes" | "pg_stat_user_indexes" | "pg_statio_user_indexes" => {
                 self.pg_stat_user_indexes(rows)
             }
-            "pg_stat_all_tables" | "pg_stat_user_tables" | "pg_statio_user_tables" => {
-                self.pg_stat_user_tables(rows)
-            }
+            "pg_stat_all_tables"
+            | "pg_stat_user_tables"
+            | "pg_statio_all_tables"
+            | "pg_statio_user_tables" => self.pg_stat_user_tables(rows),
             "pg_tables" => self.pg_tables(rows),
             "pg_timezone_names" => self.pg_timezone_names(rows),
             "pg_views" => self.pg_views(rows),

@@ -19,15 +19,15 @@ fn rows_that_a_merge_makes_overlap_are_listed_until_they_are_mended() {
     other.run("UPDATE t SET hours = '[4,9)' WHERE id = 2; INSERT INTO t VALUES (5, 2, '[4,6)'), (6, 2, '[6,7)')");
     meet(&depot, &other, &link);
     for node in [&depot, &other] {
-        node.expect(LISTED, "4");
-        node.expect("SELECT count(*) FROM t WHERE line = 2", "3");
+        node.expect(LISTED, &["4"]);
+        node.expect("SELECT count(*) FROM t WHERE line = 2", &["3"]);
         node.fails("INSERT INTO t VALUES (7, 1, '[8,10)')", "23P01");
         assert_sound(node);
     }
     depot.run("UPDATE t SET id = -id; DELETE FROM t WHERE id = -5");
-    depot.expect(LISTED, "2");
+    depot.expect(LISTED, &["2"]);
     depot.run("UPDATE t SET hours = '[1,4)' WHERE id = -1");
-    depot.expect(LISTED, "0");
+    depot.expect(LISTED, &["0"]);
     let definition = "SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE contype = 'x'";
     expect_after_restores(&depot, &[(definition, RULE)]);
 }
@@ -39,7 +39,7 @@ fn a_row_written_without_knowing_the_constraint_is_listed() {
     other.run("INSERT INTO t VALUES (4, 1, '[2,8)')");
     meet(&depot, &other, &link);
     for node in [&depot, &other] {
-        node.expect(LISTED, "3");
+        node.expect(LISTED, &["3"]);
         assert_sound(node);
     }
 }

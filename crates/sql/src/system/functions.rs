@@ -30,6 +30,7 @@ pub(crate) fn functions() -> &'static Library {
             definitions,
             descriptions,
             absent_features,
+            updatability,
             codecs::declare,
             privileges::declare,
             sizes::declare,
@@ -59,6 +60,33 @@ fn brackets(call: &Call) -> Brackets {
     } else {
         Brackets::All
     }
+}
+
+fn updatability(library: &mut Library) {
+    stable(
+        library,
+        &["pg_relation_is_updatable(regclass, bool) -> int4"],
+        |call| {
+            const UPDATE_INSERT_DELETE: [i32; 3] = [4, 8, 16];
+            let reader = reader(call)?;
+            let is_plain = reader
+                .relation(call.oid(0))
+                .is_some_and(|it| reader.is_updatable(&it, None));
+            let mut allowed = [is_plain; 3];
+            for trigger in reader.catalog.triggers(call.oid(0)) {
+                if call.bool(1) && trigger.timing == siding_tables::catalog::Timing::InsteadOf {
+                    allowed[0] |= trigger.events.update;
+                    allowed[1] |= trigger.events.insert;
+                    allowed[2] |= trigger.events.delete;
+                }
+            }
+            let bits = UPDATE_INSERT_DELETE.into_iter().zip(allowed);
+            Ok(bits
+                .filter_map(|(bit, is_allowed)| is_allowed.then_some(bit))
+                .sum::<i32>()
+                .into())
+        },
+    );
 }
 
 fn names(library: &mut Library) {
