@@ -87,6 +87,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [Statements that outgrow memory](spilling.md)
 - [Collations](collations.md)
 - [Text search and inverted indexes](text-search.md)
+- [Exclusion constraints, partitions and real schemas](real-schemas.md)
 - [Sessions, DDL and procedural code](sessions.md)
 - [COMMIT in a procedure, and what stored SQL means](procedures-and-stored-sql.md)
 - [The system catalogs](system-catalogs.md)

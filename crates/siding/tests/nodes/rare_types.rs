@@ -12,14 +12,14 @@ fn they_reach_a_peer_and_survive_its_dump() {
     depot.run(
         "INSERT INTO t (survey) VALUES ('<a>c</a>');
          CREATE FUNCTION joined(text, text) RETURNS text STRICT LANGUAGE sql AS 'SELECT $1 || $2';
-         CREATE AGGREGATE glue(text) (sfunc = joined, stype = text, finalfunc = upper, initcond = 'a');
+         CREATE AGGREGATE glue(text) (sfunc = joined, stype = text, finalfunc = reverse, initcond = 'a');
          CREATE VIEW v AS SELECT glue((xpath('/a/text()', survey))[1]::text ORDER BY cost) FROM t",
     );
     meet(&depot, &other, &link);
     let row = "<a>b</a>|(1.5,-2)|08:00:2b:ff:fe:01:02:03|$1,234.50";
     let answers = [
         ("SELECT * FROM t WHERE cost IS NOT NULL", row),
-        ("TABLE v", "ABC"),
+        ("TABLE v", "cba"),
     ];
     expect_after_restores(&depot, &answers);
     expect_after_restores(&other, &answers);

@@ -55,7 +55,7 @@ fn what_the_tree_cannot_hold_is_refused() {
         "SELECT 1 ORDER BY 1 USING ~<~",
         "CREATE TABLE t (a int) PARTITION BY RANGE (a)",
         "CREATE TABLE t (a int) INHERITS (u)",
-        "CREATE TABLE t (a int, EXCLUDE USING gist (a WITH =))",
+        "CREATE TABLE t (a int, EXCLUDE USING gist (a WITH <>))",
         "CREATE TABLE t (a int CHECK (a > 0) NOT ENFORCED)",
         "CREATE TABLE t (a int GENERATED ALWAYS AS (1) VIRTUAL)",
         "CREATE INDEX ON t (a) TABLESPACE fast",

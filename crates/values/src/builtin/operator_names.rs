@@ -2,14 +2,13 @@
 
 use crate::Library;
 
-const NAMES: [(&str, &str, &str); 7] = [
+const NAMES: [(&str, &str, &str); 6] = [
     ("int4pl", "+", "int4"),
     ("int8pl", "+", "int8"),
     ("float8pl", "+", "float8"),
     ("float8mul", "*", "float8"),
     ("numeric_add", "+", "numeric"),
     ("numeric_mul", "*", "numeric"),
-    ("textcat", "||", "text"),
 ];
 
 pub(super) fn declare(library: &mut Library) {

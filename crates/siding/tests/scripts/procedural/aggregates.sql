@@ -1,22 +1,48 @@
 CREATE TABLE t (g int, n numeric, b bool);
+> CREATE TABLE
 INSERT INTO t VALUES (1, 1, false), (1, NULL, NULL), (1, 2.5, true), (2, NULL, NULL);
+> INSERT 0 4
 CREATE INDEX ON t (b);
+> CREATE INDEX
 CREATE AGGREGATE total(numeric) (sfunc = numeric_add, stype = numeric);
+> CREATE AGGREGATE
 CREATE FUNCTION note(text, numeric) RETURNS text LANGUAGE sql AS $$SELECT concat($1, '/', $2)$$;
-CREATE AGGREGATE notes(numeric) (sfunc = note, stype = text, initcond = 'x', finalfunc = upper);
+> CREATE FUNCTION
+CREATE AGGREGATE notes(numeric) (sfunc = note, stype = text, initcond = 'x', finalfunc = reverse);
+> CREATE AGGREGATE
 SELECT g, total(n), notes(n ORDER BY n DESC) FROM t GROUP BY g ORDER BY g;
+> ERROR 42P22
 SELECT total(n), notes(n) FROM t WHERE false;
+> ERROR 42P22
 SELECT total(n) OVER (ORDER BY n ROWS 1 PRECEDING) FROM t ORDER BY 1;
+> total numeric
+> 1
+> 2.5
+> 3.5
+> NULL
 -- A name of PostgreSQL's own may mean something else.
 CREATE FUNCTION least_of(bool, bool) RETURNS bool STRICT LANGUAGE sql AS 'SELECT $1 AND $2';
+> CREATE FUNCTION
 CREATE AGGREGATE max(bool) (sfunc = least_of, stype = bool);
+> CREATE AGGREGATE
 SELECT max(b) FROM t;
+> max bool
+> f
 ALTER FUNCTION note RENAME TO noted;
+> ALTER FUNCTION
 SELECT notes(1);
+> ERROR 42P22
 DROP FUNCTION noted;
+> ERROR 2BP01
 DROP FUNCTION total(numeric);
+> ERROR 42809
 CREATE AGGREGATE wrong(int) (sfunc = noted, stype = date);
+> ERROR 42883
 CREATE VIEW v AS SELECT total(n) FROM t;
+> CREATE VIEW
 DROP AGGREGATE total(numeric);
+> ERROR 2BP01
 DROP AGGREGATE notes(numeric);
+> DROP AGGREGATE
 DROP FUNCTION noted;
+> DROP FUNCTION

@@ -85,3 +85,9 @@ CREATE FUNCTION kind(text) RETURNS text RETURN 'text';
 > CREATE FUNCTION
 CREATE FUNCTION kind(int) RETURNS text RETURN 'int';
 > ERROR 0A000
+SELECT 'É' COLLATE "fr-x-icu" ~* 'é';
+> ERROR 0A000
+CREATE TABLE signals (place public.geometry(Point, 27700));
+> ERROR 0A000
+CREATE TABLE signals (place public.geography);
+> ERROR 0A000
