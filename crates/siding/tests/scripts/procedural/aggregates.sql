@@ -11,9 +11,12 @@ CREATE FUNCTION note(text, numeric) RETURNS text LANGUAGE sql AS $$SELECT concat
 CREATE AGGREGATE notes(numeric) (sfunc = note, stype = text, initcond = 'x', finalfunc = reverse);
 > CREATE AGGREGATE
 SELECT g, total(n), notes(n ORDER BY n DESC) FROM t GROUP BY g ORDER BY g;
-> ERROR 42P22
+> g int4 | total numeric | notes text
+> 1 | 3.5 | 1/5.2//x
+> 2 | NULL | /x
 SELECT total(n), notes(n) FROM t WHERE false;
-> ERROR 42P22
+> total numeric | notes text
+> NULL | x
 SELECT total(n) OVER (ORDER BY n ROWS 1 PRECEDING) FROM t ORDER BY 1;
 > total numeric
 > 1
@@ -31,7 +34,8 @@ SELECT max(b) FROM t;
 ALTER FUNCTION note RENAME TO noted;
 > ALTER FUNCTION
 SELECT notes(1);
-> ERROR 42P22
+> notes text
+> 1/x
 DROP FUNCTION noted;
 > ERROR 2BP01
 DROP FUNCTION total(numeric);

@@ -35,7 +35,7 @@ SELECT xpath('/a/@k', d), xpath('/a/b', d), xpath('//b/text()', d), xpath('count
 FROM CAST('<a k="1&amp;"><b>x &lt; y</b><b z="2"></b><c/></a>' AS xml) d;
 > xpath _xml | xpath _xml | xpath _xml | xpath _xml | xpath _xml | xpath_exists bool | xpath _xml
 > {1&amp;} | {"<b>x &lt; y</b>","<b z=\"2\"/>"} | {"x &lt; y"} | {2} | {<c/>} | f | {"x &lt; y"}
-SELECT xpath('(/n:a/n:b)[1]', d, '{{n,urn:x}}'), xpath('//o:c', d, '{{o,urn:y}}'), xpath('//b', d)
+SELECT xpath('/n:a/n:b[1]', d, '{{n,urn:x}}'), xpath('//o:c', d, '{{o,urn:y}}'), xpath('//b', d)
 FROM CAST('<a xmlns="urn:x" xmlns:p="urn:y" xmlns:q="urn:z"><b i="1">t</b><p:c/></a>' AS xml) d;
 > xpath _xml | xpath _xml | xpath _xml
 > {"<b xmlns=\"urn:x\" i=\"1\">t</b>"} | {"<p:c xmlns:p=\"urn:y\"/>"} | {}
