@@ -4,7 +4,7 @@
 //! lost more depots than it sees, since it is then more likely to be cut off itself, and would try to hold everything.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use siding_store::NodeId;
 
@@ -13,6 +13,10 @@ use crate::depot::CopyPolicy;
 
 /// A depot that answers a mark from beyond this one's sight is given this many times as long before the next.
 const BACK_OFF: u32 = 4;
+/// One mark is enough, and each goes to every node. So the depots with the lowest keys mark at once, and the others in
+/// turns that double in size.
+const FIRST_MARKERS: usize = 5;
+const TURN: Duration = Duration::from_secs(5);
 
 /// The other depots that one is in touch with.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -105,11 +109,16 @@ impl Lookout {
         let may_judge_since = *self.may_judge_since.get_or_insert(now);
         let absent_after =
             (census.policy).map_or(CopyPolicy::DEFAULT_ABSENT_AFTER, |it| it.absent_after);
+        let rank = self.seen.range(..self.node).count();
+        let turns = (rank / FIRST_MARKERS)
+            .checked_ilog2()
+            .map_or(0, |it| it + 1);
         let mut marks = Vec::new();
         for node in unmarked {
             let lost = &self.lost[&node];
             let patience =
                 absent_after.saturating_mul(BACK_OFF.saturating_pow(lost.unseen_returns));
+            let patience = patience.saturating_add(turns * TURN);
             match lost.since.max(may_judge_since).checked_add(patience) {
                 Some(due) if due <= now => marks.push((node, lost.returns)),
                 due => self.deadline = self.deadline.into_iter().chain(due).min(),

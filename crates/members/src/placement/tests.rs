@@ -189,3 +189,22 @@ fn a_depot_that_answers_from_out_of_sight_is_marked_less_and_less_often() {
         (depot.mark, depot.state.returns) = (Some(returns), returns + 1);
     }
 }
+
+#[test]
+fn few_depots_of_a_large_fleet_mark_an_absent_one_unless_their_marks_fail_to_come() {
+    let (census, start) = (census(40, 1, &[]), Instant::now());
+    let markers_after = |seconds| {
+        let marks = |own: &usize| {
+            let near = BTreeSet::from_iter((0..39).filter(|it| it != own).map(node));
+            let sight = Sight {
+                contacts: near.clone(),
+                near,
+            };
+            let mut lookout = Lookout::new(node(*own), (0..40).map(node));
+            lookout.review(&census, &sight, start);
+            !(lookout.review(&census, &sight, start + Duration::from_secs(seconds))).is_empty()
+        };
+        (0..39).filter(marks).count()
+    };
+    assert_eq!([59, 60, 65, 75].map(markers_after), [0, 5, 10, 39]);
+}
