@@ -40,6 +40,9 @@ The changes were not measured apart, and the later runs had two hosts.
 That is 1.34 and 1.45 times, not 1.2. The difference is 0.35 s and 47 kB, against 28 s and 5.3 MB for a depot with 15 tablets below, so we expect it to vanish with 75.
 The marks still silenced 2,000 ends of links, for 20 s where it was 40.
 
+So five depots now mark at once, and the others in turns if no mark comes. In one more run of 40, 39 ends fell silent, there were two copies again after 24 s, and a depot's morning took 1.11 s and 151 kB.
+That binary also had other changes to merging. The first `set_copies`, after which all 40 state their copies together, still silences 2,700 ends for 30 s on these three cores.
+
 **The mesh is still full.** With 10 regions each, a depot shares one with about 16 of 39 others, and visitors would add about 8. So calling fewer would save a third at 40 depots (reasoned), and would change who sees an absence
 and where enquiries stop. It pays only with hundreds.
 
