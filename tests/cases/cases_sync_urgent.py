@@ -2,7 +2,7 @@
 import itertools
 import random
 
-from rig import Profile, case, errors, until
+from rig import Profile, case, until
 from steps_photos import ATTACH, SCOPE, TABLE
 from steps_sync import DEFECTS, comes_to, founder
 
