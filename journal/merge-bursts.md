@@ -24,10 +24,14 @@ The bytes written did not change: 440 an item with eight steps together, and 600
 
 **Plain rows** skip the sieve, forwarding, and the keys of moves and tombstones. They are joined by the one `Document::join`, and a property test compares the two ways.
 The profile promised a seventh of the merge, and they gave half of that. Our guess is that the cache misses only moved to the next function that touches the cells.
+A small commit takes the short way too. A transaction of two rows cost its node 406, 497 and 405 µs of CPU with it, and 409, 485 and 395 without.
 
 **Gathering** saves no CPU. It moves compaction to after the last merge. Once its trigger was reached, RocksDB took in each older tier that was no larger than the newer ones together.
 A crew's week is about as large as a tablet's tiers, so that could be the whole database. Now a burst of up to 24 merges is not compacted. A longer one sets the least and the greatest width of a compaction to the
 number of its new files, so each is rewritten once. `CompactFiles` would say that directly, but the Rust binding lacks it.
+
+It costs queries that miss the page cache. Beginning an index scan took 25 µs after ten merges and 48 after eighty, against 4 to 5 once they were compacted, in one run each. That was not timed under the old rule.
+A small merge once took 7 s to prepare just after a burst. The limit on files fell back with the pace, so it probably waited for the whole compaction. The limit now stays until the files are gone.
 
 **Memory for runs.** At full size 3 GB of waiting batches took all of it, so each merge spilt its own 800 MB too. Batches now leave half, and runs get what the memtables cannot use of their quarter.
 That is 2.8 GB rather than 1 with `--cache-mb 8192`. This recording is too small to show a gain from it.

@@ -112,6 +112,8 @@ pub(crate) struct Engine {
     file_bytes: AtomicU64,
     /// How many files compaction is waiting for, while it is deferred.
     files_put_off: AtomicU64,
+    /// The most that it has waited for, until it has caught up with those.
+    files_tolerated: AtomicU64,
     retry: Mutex<Retry>,
     /// Last, so that the folder stays locked until RocksDB has closed.
     pub(crate) folder: Folder,
@@ -207,6 +209,7 @@ impl Engine {
             lasting_bytes: AtomicU64::new(room.used),
             file_bytes: AtomicU64::new(room.file_bytes()),
             files_put_off,
+            files_tolerated: AtomicU64::new(0),
             retry: Mutex::default(),
             folder,
         }
@@ -450,6 +453,8 @@ impl Engine {
         let pace = if self.is_levelled { Pace::Usual } else { pace };
         self.files_put_off
             .store(pace.files_put_off(), Ordering::Relaxed);
+        self.files_tolerated
+            .fetch_max(pace.files_put_off(), Ordering::Relaxed);
         // This fails only on a bad disk, where compaction cannot run anyway.
         _ = self.db.set_options(
             &pace
@@ -477,13 +482,22 @@ impl Engine {
         value.ok().flatten().unwrap_or(0)
     }
 
+    /// A burst's files are allowed for until they are compacted, so that a latecomer does not wait for that.
+    pub(crate) fn level_0_files_max(&self) -> u64 {
+        let put_off = self.files_put_off.load(Ordering::Relaxed);
+        if self.level_0_files() <= LEVEL_0_FILES_MAX / 2 {
+            self.files_tolerated.store(put_off, Ordering::Relaxed);
+        }
+        LEVEL_0_FILES_MAX + 2 * put_off.max(self.files_tolerated.load(Ordering::Relaxed))
+    }
+
     /// Holds a publish back while compaction is behind. RocksDB's own stalls are off, since they stop small commits too.
     pub(crate) fn throttle(&self, size: Size) -> Result<()> {
         if self.is_levelled {
             self.wait_for_retry()?;
         }
         let start = Instant::now();
-        let mut files_max = LEVEL_0_FILES_MAX + 2 * self.files_put_off.load(Ordering::Relaxed);
+        let mut files_max = self.level_0_files_max();
         let (mut longest, mut compacting_at) = (THROTTLE_MAX, start);
         if size == Size::Medium {
             files_max += MEDIUM_EXTRA_FILES;

@@ -5,25 +5,28 @@ use std::time::{Duration, Instant};
 
 use crate::keys;
 use crate::rocks::deferred_compaction::{GATHERED_MERGES, HUGE_ROWS};
-use crate::rocks::tuning::Metadata;
+use crate::rocks::engine::Engine;
+use crate::rocks::tuning::{Metadata, Pace};
 use crate::size::Size;
 use crate::{Options, Store, Unindexed};
+
+/// Adds a file with `count` keys, which overlaps all the others.
+fn ingest(engine: &Engine, count: u32) {
+    let mut file = engine.sorted_file(Metadata::Resident).unwrap();
+    for number in 0..count {
+        let key = keys::prefixed(keys::LOCAL, &number.to_be_bytes());
+        file.add(&key, Some(&key)).unwrap();
+    }
+    engine
+        .ingest(&[file.finish().unwrap()], Size::Large)
+        .unwrap();
+}
 
 #[test]
 fn rocksdb_gathers_the_newest_files_and_leaves_a_smaller_old_one() {
     let folder = tempfile::tempdir().unwrap();
     let store = Store::open(folder.path(), Options::default(), Arc::new(Unindexed)).unwrap();
     let (engine, deferred) = (&store.shared.engine, &store.shared.deferred_compaction);
-    let ingest = |count: u32| {
-        let mut file = engine.sorted_file(Metadata::Resident).unwrap();
-        for number in 0..count {
-            let key = keys::prefixed(keys::LOCAL, &number.to_be_bytes());
-            file.add(&key, Some(&key)).unwrap();
-        }
-        engine
-            .ingest(&[file.finish().unwrap()], Size::Large)
-            .unwrap();
-    };
     let has_file_of = |count| {
         engine
             .db
@@ -34,11 +37,11 @@ fn rocksdb_gathers_the_newest_files_and_leaves_a_smaller_old_one() {
     };
 
     let _burst = deferred.begin_merge(engine, HUGE_ROWS, 2);
-    ingest(100_000);
-    ingest(2000);
+    ingest(engine, 100_000);
+    ingest(engine, 2000);
     for _ in 1..GATHERED_MERGES {
         deferred.begin_merge(engine, HUGE_ROWS, 2);
-        ingest(1000);
+        ingest(engine, 1000);
     }
     assert!(engine.level_0_files() >= GATHERED_MERGES / 2);
     deferred.begin_merge(engine, HUGE_ROWS, 2);
@@ -51,4 +54,24 @@ fn rocksdb_gathers_the_newest_files_and_leaves_a_smaller_old_one() {
         std::thread::sleep(Duration::from_millis(10));
     }
     assert!(has_file_of(100_000) && has_file_of(2000));
+}
+
+#[test]
+fn a_latecomer_does_not_wait_for_the_files_of_a_burst_that_has_ended() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = Store::open(folder.path(), Options::default(), Arc::new(Unindexed)).unwrap();
+    let engine = &store.shared.engine;
+    let usual = engine.level_0_files_max();
+    engine
+        .db
+        .set_options(&[("disable_auto_compactions", "true")])
+        .unwrap();
+    engine.set_pace(Pace::Deferred { files: 2 * usual });
+    while engine.level_0_files() <= usual {
+        ingest(engine, 1);
+    }
+    engine.set_pace(Pace::Usual);
+    assert!(engine.level_0_files() < engine.level_0_files_max());
+    engine.db.compact_range(None::<&[u8]>, None::<&[u8]>);
+    assert_eq!(engine.level_0_files_max(), usual);
 }
