@@ -336,7 +336,11 @@ impl Strictness {
                 let promise = &self.promises[&copy.id];
                 assert!(
                     promise.has_writer_lost_disk && node.clerk.is_forgotten(&copy),
-                    "node {index} keeps a copy for ever"
+                    "node {index} keeps a copy of {:?} for ever. Its writer is {}, has lost its disk: {}, has forgotten it: {}",
+                    copy.id,
+                    promise.node,
+                    promise.has_writer_lost_disk,
+                    node.clerk.is_forgotten(&copy)
                 );
             }
         }
