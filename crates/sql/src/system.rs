@@ -114,7 +114,7 @@ impl Reader<'_> {
     /// Fills a relation whose rows are the same for every session, and says whether this is one.
     fn fill_from_catalog(&self, name: &str, rows: &mut Rows) -> bool {
         match name {
-            "pg_aggregate" => pg_routines::pg_aggregate(rows),
+            "pg_aggregate" => pg_routines::pg_aggregate(&self.catalog, rows),
             "pg_am" => pg_objects::pg_am(rows),
             "pg_attrdef" => self.pg_attrdef(rows),
             "pg_attribute" => self.pg_attribute(rows),
@@ -166,9 +166,10 @@ impl Reader<'_> {
             "pg_stat_all_indexes" | "pg_stat_user_indexes" | "pg_statio_user_indexes" => {
                 self.pg_stat_user_indexes(rows)
             }
-            "pg_stat_all_tables" | "pg_stat_user_tables" | "pg_statio_user_tables" => {
-                self.pg_stat_user_tables(rows)
-            }
+            "pg_stat_all_tables"
+            | "pg_stat_user_tables"
+            | "pg_statio_all_tables"
+            | "pg_statio_user_tables" => self.pg_stat_user_tables(rows),
             "pg_tables" => self.pg_tables(rows),
             "pg_timezone_names" => self.pg_timezone_names(rows),
             "pg_views" => self.pg_views(rows),

@@ -23,6 +23,8 @@ const RECORD_LIMIT: usize = 256 << 20;
 /// One row's fields, without their quotes and escapes.
 #[derive(Default)]
 pub struct Record {
+    /// The line as it came, if it has too few fields or too many.
+    pub misfit: Vec<u8>,
     bytes: Vec<u8>,
     fields: Vec<Option<Range<usize>>>,
 }
@@ -96,6 +98,9 @@ impl<'a> Reader<'a> {
         }
         match piece {
             Some(_) if self.finished => {}
+            Some(piece) if let Some(encoding) = self.options.encoding => self
+                .buffer
+                .extend_from_slice(encoding.decode(piece)?.as_bytes()),
             Some(piece) => self.buffer.extend_from_slice(piece),
             None => self.input_ended = true,
         }
@@ -129,6 +134,9 @@ impl<'a> Reader<'a> {
             return Ok(true);
         } else {
             split_text(line, self.options, record);
+        }
+        if record.fields.len() != self.options.force_null.len() {
+            line.clone_into(&mut record.misfit);
         }
         Ok(!self.finished)
     }
