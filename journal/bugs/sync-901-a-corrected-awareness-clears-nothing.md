@@ -1,9 +1,9 @@
 # SYNC-901: a corrected awareness clears nothing
 
-**How it shows.** A regional depot's tables stay in doubt until it hears from a full depot.
+**How it shows.** Until it hears from a full depot, a tablet holds a mate's batches back, or a regional depot's tables stay in doubt. Seed 557061 found it.
 
 **Cause.** A node's awareness excused some of its writes from needing a clearance. When it corrected that awareness it wrote none, and no other node nearby could.
 
 **Fix.** The correction now has the clerk look at that border's clearances again (`store/src/borders/clerk.rs`).
 
-**Test.** No directed one. Seed 557061 of `moves_that_go_ahead_tear_nothing` fails before commit `f4428f0a`, and passes with it.
+**Test.** `a_mate_needs_no_depot_after_a_write_to_a_row_that_has_come_back`.

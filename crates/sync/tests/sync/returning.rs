@@ -278,3 +278,22 @@ fn meet_a_damaged_mate(other_rows: usize) {
     assert!(shows(&fleet, TABLET, row, b"in z"));
     assert!(fleet.agree(TABLET, DEPOT, "*ab"));
 }
+
+#[test]
+fn a_mate_needs_no_depot_after_a_write_to_a_row_that_has_come_back() {
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "ab", "ac"]);
+    let [row, stays, other] = ["c", "c", "a"].map(|it| fleet.insert(DEPOT, it, 1)[0]);
+    scatter(&fleet, DEPOT, &[(row, 'a')]);
+    fleet.sync(IN_A, DEPOT);
+    // Only its writer's awareness excuses this.
+    fleet.update(IN_A, &[stays, other], b"early");
+    scatter(&fleet, DEPOT, &[(row, 'c')]);
+    fleet.sync(IN_A, DEPOT);
+    fleet.sync(TABLET, DEPOT);
+
+    fleet.update(IN_A, &[row], b"back");
+    fleet.update(IN_A, &[other], b"late");
+    fleet.connect(TABLET, IN_A);
+    fleet.settle();
+    assert!(shows(&fleet, TABLET, other, b"late"));
+}
