@@ -36,6 +36,7 @@ const FORGET_AFTER: Duration = Duration::from_secs(60);
 const PACKET_BUFFER: usize = 2048;
 /// Room for a sender's burst, so that only the model drops packets.
 const SOCKET_BUFFER: usize = 4 << 20;
+const NICENESS: i32 = -20;
 
 static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
     let threads = std::thread::available_parallelism().map_or(1, |cores| (cores.get() / 8).max(1));
@@ -43,10 +44,17 @@ static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
     builder
         .worker_threads(threads)
         .thread_name("link")
+        .on_thread_start(take_precedence)
         .enable_all()
         .build()
         .expect("the links' threads should start")
 });
+
+/// Has this thread run before the nodes' threads, where the system allows that. It needs little time, but after each wake-up it
+/// would otherwise queue behind them, which on a busy machine adds up to a second to every packet of every link.
+fn take_precedence() {
+    _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), NICENESS);
+}
 
 /// An emulated link to one address. It closes when dropped.
 pub struct Link {
