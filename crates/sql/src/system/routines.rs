@@ -97,6 +97,8 @@ fn from_catalog(function: &catalog::Function) -> ListedRoutine<'_> {
         name: &function.name,
         kind: if function.routine.is_procedure {
             'p'
+        } else if function.routine.aggregate.is_some() {
+            'a'
         } else {
             'f'
         },
@@ -118,6 +120,7 @@ fn from_library(function: &Function) -> ListedRoutine<'_> {
         security_definer: false,
         settings: Vec::new(),
         advice: Default::default(),
+        aggregate: None,
     };
     let kind = match function.body {
         Body::Aggregate(_) | Body::OrderedAggregate(_) => 'a',
