@@ -428,6 +428,7 @@ impl Runner {
                         .is_some_and(|it| it.schema == schema)
                 {
                     found.extend_from_slice(builtins().named(&name.name));
+                    found.extend_from_slice(functions::library().named(&name.name));
                 }
                 for function in catalog.functions_named(schema, &name.name) {
                     if !function.routine.is_procedure || self.binding_call.get() {

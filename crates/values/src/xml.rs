@@ -99,12 +99,47 @@ fn evaluate<'a>(call: &Call<'a>) -> Result<(Document<'a>, XPathValue)> {
         error!(INVALID_XML_DOCUMENT, "could not parse XML document").with_detail(cause.to_string())
     })?;
     document.prepare_xpath();
-    let found = evaluator
-        .evaluate(&document, document.root(), call.text(0))
-        .map_err(|cause| {
-            error!(DATA_EXCEPTION, "invalid XPath expression").with_detail(cause.to_string())
-        })?;
+    let found = select(&evaluator, &document, document.root(), call.text(0), 0)?;
     Ok((document, found))
+}
+
+/// The library lacks paths of the form `(nodes)[n]/rest`, so those are taken in two steps.
+fn select(
+    evaluator: &XPathEvaluator,
+    document: &Document,
+    from: NodeId,
+    path: &str,
+    depth: u32,
+) -> Result<XPathValue> {
+    let cause = match evaluator.evaluate(document, from, path) {
+        Ok(found) => return Ok(found),
+        Err(cause) => cause.to_string(),
+    };
+    let Some((nodes, index, rest)) =
+        split_position(path).filter(|_| depth < uppsala::xpath::DEFAULT_MAX_XPATH_DEPTH)
+    else {
+        if path.contains(")[") || path.contains(")/") {
+            return Err(
+                crate::Error::unsupported("this XPath filter expression").with_detail(cause)
+            );
+        }
+        return Err(error!(DATA_EXCEPTION, "invalid XPath expression").with_detail(cause));
+    };
+    match select(evaluator, document, from, nodes, depth + 1)?
+        .as_node_set()
+        .get(index)
+    {
+        Some(node) => select(evaluator, document, *node, &format!(".{rest}"), depth + 1),
+        None => Ok(XPathValue::NodeSet(Vec::new())),
+    }
+}
+
+fn split_position(path: &str) -> Option<(&str, usize, &str)> {
+    let (nodes, rest) = path.strip_prefix('(')?.rsplit_once(")[")?;
+    let (position, rest) = rest.split_once(']')?;
+    let index = position.parse::<usize>().ok()?.checked_sub(1)?;
+    (rest.is_empty() || rest.starts_with('/') && !rest.contains(['|', ' ', '=', '<', '>', '+']))
+        .then_some((nodes, index, rest))
 }
 
 fn escape(text: &str) -> String {

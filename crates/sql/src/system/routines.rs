@@ -41,6 +41,7 @@ impl Reader<'_> {
     pub(super) fn routines(&self) -> impl Iterator<Item = ListedRoutine<'_>> {
         let built_in = declared()
             .filter(|function| !function.is_operator())
+            .filter(|function| !crate::extensions::is_dormant(&self.catalog, &function.name))
             .map(|function| from_library(function));
         self.catalog
             .functions()

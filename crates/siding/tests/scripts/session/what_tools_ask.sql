@@ -15,3 +15,6 @@ SELECT * FROM pg_available_extensions() WHERE name IN ('btree_gist', 'plpgsql', 
 > btree_gist | 1.7 | support for indexing common datatypes in GiST
 > plpgsql | 1.0 | PL/pgSQL procedural language
 > tablefunc | 1.0 | functions that manipulate whole tables, including crosstab
+SELECT count(*) FROM pg_proc WHERE proname IN ('unaccent', 'similarity');
+> count int8
+> 0

@@ -35,7 +35,7 @@ SELECT xpath('/a/@k', d), xpath('/a/b', d), xpath('//b/text()', d), xpath('count
 FROM CAST('<a k="1&amp;"><b>x &lt; y</b><b z="2"></b><c/></a>' AS xml) d;
 > xpath _xml | xpath _xml | xpath _xml | xpath _xml | xpath _xml | xpath_exists bool | xpath _xml
 > {1&amp;} | {"<b>x &lt; y</b>","<b z=\"2\"/>"} | {"x &lt; y"} | {2} | {<c/>} | f | {"x &lt; y"}
-SELECT xpath('/n:a/n:b[1]', d, '{{n,urn:x}}'), xpath('//o:c', d, '{{o,urn:y}}'), xpath('//b', d)
+SELECT xpath('((/n:a)[1]/n:b)[1]', d, '{{n,urn:x}}'), xpath('//o:c', d, '{{o,urn:y}}'), xpath('//b', d)
 FROM CAST('<a xmlns="urn:x" xmlns:p="urn:y" xmlns:q="urn:z"><b i="1">t</b><p:c/></a>' AS xml) d;
 > xpath _xml | xpath _xml | xpath _xml
 > {"<b xmlns=\"urn:x\" i=\"1\">t</b>"} | {"<p:c xmlns:p=\"urn:y\"/>"} | {}
@@ -47,7 +47,7 @@ CREATE TABLE s (crew text, year int, km numeric);
 > CREATE TABLE
 INSERT INTO s VALUES ('a', 1, 1.5), ('a', 2, 2), ('b', 2, 3);
 > INSERT 0 3
-SELECT * FROM crosstab('SELECT * FROM s ORDER BY 1, 2') c(crew text, one numeric, two numeric);
+SELECT * FROM public.crosstab('SELECT * FROM s ORDER BY 1, 2') c(crew text, one numeric, two numeric);
 > crew text | one numeric | two numeric
 > a | 1.5 | 2
 > b | 3 | NULL
