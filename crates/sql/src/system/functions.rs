@@ -6,6 +6,7 @@
 mod codecs;
 mod introspection;
 mod privileges;
+mod rights_lists;
 mod sizes;
 
 use std::sync::LazyLock;
@@ -35,6 +36,7 @@ pub(crate) fn functions() -> &'static Library {
             privileges::declare,
             sizes::declare,
             introspection::declare,
+            rights_lists::declare,
         ];
         parts.into_iter().for_each(|declare| declare(&mut library));
         library

@@ -18,3 +18,7 @@ SELECT * FROM pg_available_extensions() WHERE name IN ('btree_gist', 'plpgsql', 
 SELECT count(*) FROM pg_proc WHERE proname IN ('unaccent', 'similarity');
 > count int8
 > 0
+SELECT grantee, privilege_type FROM aclexplode(ARRAY[('=ra/' || current_user)::aclitem]);
+> grantee oid | privilege_type text
+> 0 | INSERT
+> 0 | SELECT
