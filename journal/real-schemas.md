@@ -43,3 +43,10 @@ An aggregate is a function's document with one more cell, which holds its calls 
 The planner knew `min`, `max` and `count` by name alone, which would have given wrong answers for a user's `max(uuid)`. It now asks for the schema too.
 
 `crosstab` runs SQL from a string, past the tracing that keeps a scope's values from being copied to every tablet. It is refused once a table has a scope.
+
+## Tools
+
+Sequelize lacked only `pg_statio_all_tables`. Tryton looks in `pg_proc` for `unaccent`, which listed it before its extension was created.
+PostGraphile 4 needed `pg_relation_is_updatable` and `aclexplode`, and still fails because the catalogs have no row types.
+
+The XML library cannot parse `(path)[1]/rest`, which AdventureWorks uses, so that form is evaluated in two steps.

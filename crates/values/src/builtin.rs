@@ -53,6 +53,7 @@ pub(crate) fn declare(library: &mut Library) {
     crypto::declare(library);
     text_search::declare(library);
     trigrams::declare(library);
+    comparison::declare_later(library);
     crate::money::declare(library);
     crate::point::declare(library);
     crate::xml::declare(library);
