@@ -64,3 +64,9 @@ All are reasoned from those profiles.
 | Sparing the old tiers after a burst too | 2 µs and 200 bytes on a tablet | The next few flushes would set off the whole compaction anyway, so it would only hide the work from `replay`. |
 
 Larger merges remain the one large gain: a tablet takes 23 µs an item in 80 merges, 17 in ten and 14 in one.
+
+## What a burst takes of the disk
+
+A depot updated every row of a table of 21 MB again and again, and a tablet merged each update. In one run each, with room to spare, the tablet's folder reached 193 MB in 40 merges before gathering, and 341 MB with it.
+It was 370 MB after 47, since each gathering leaves one more copy. On a disk of 130 MB both builds stayed under 75 MB and refused no write in 60 merges.
+With a twentieth of the rows in each update and a disk of five times the folder, both restarted once to compact by levels.

@@ -30,3 +30,11 @@ so a sync that ends too early now passes if the second or third makes up for it,
 Forty-eight fleets still take about 4,800 file descriptors, so a limit of 1,024 is too low.
 
 Since that reading only `claimed_keys` is given the further tries. Every other transcript must agree after one sync, as before.
+
+**Five tests of full disks, the fault run and `an_idle_tablet_tells_a_restored_depot_that_it_is_old_before_that_answers`** failed in one run, at a load of 100 on 32 cores. Transfers of 3 to 20 MB did not end in 120 s,
+and the nodes agreed after 69 s. The wrong guess was the new ration of a crowd's windows. The logs showed a single packet taking 0.4 to 1.2 s over links with no delay, in unrelated tests at once.
+All links of a process share a few threads. With 24 such tests on two busy cores, `schedstat` had those threads waiting 35 s for a core, and running for 0.8. At a niceness of -20, side by side, they waited 1.3 s.
+They now ask for that. It needs root or `CAP_SYS_NICE`, and without either these tests still need a machine that is not overloaded.
+
+The idle tablet's test failed on those two cores even so. A restored depot waits 2 s for callers whose keepalives are 1.92 s apart, and 0.7 s for each step of a call, and the starved nodes took 1.6 to 2.3 s to connect.
+That is the documented limit of the promise, so this test's two nodes now run before other programs too. No check, limit or seed has changed.

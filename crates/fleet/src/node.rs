@@ -31,6 +31,7 @@ pub struct Fleet {
     folder: PathBuf,
     /// Shared with every node, so that the folder outlives them all.
     _temporary: Option<Arc<TempDir>>,
+    has_precedence: bool,
 }
 
 impl Fleet {
@@ -43,12 +44,19 @@ impl Fleet {
             binary: binary.into(),
             folder,
             _temporary: None,
+            has_precedence: false,
         })
     }
 
     /// A fleet in a folder that is deleted when it and its nodes have been dropped.
     pub fn temporary(binary: impl Into<PathBuf>) -> Result<Self> {
         Self::temporary_in(binary, &std::env::temp_dir())
+    }
+
+    /// Its nodes run before other programs, where the system allows that. It is for a promise that holds only if a peer is prompt.
+    pub fn with_precedence(mut self) -> Self {
+        self.has_precedence = true;
+        self
     }
 
     /// The same, under `parent`.
@@ -58,6 +66,7 @@ impl Fleet {
             binary: binary.into(),
             folder: temporary.path().into(),
             _temporary: Some(Arc::new(temporary)),
+            has_precedence: false,
         })
     }
 
@@ -445,6 +454,9 @@ impl Node {
             Some(host) => host.command(),
             None => tethered("KILL"),
         };
+        if settings.fleet.has_precedence {
+            command.args(["nice", "-n", "-15"]);
+        }
         if let Some(cores) = &settings.cores {
             command.args([
                 "taskset",

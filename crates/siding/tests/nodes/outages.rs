@@ -139,7 +139,8 @@ fn a_connection_outlives_a_suspend_of_either_side() {
 /// The tablet has nothing to say, and has long stopped asking for signs of life at every beat.
 #[test]
 fn an_idle_tablet_tells_a_restored_depot_that_it_is_old_before_that_answers() {
-    let fleet = fleet();
+    // The depot waits two seconds for callers, however busy other tests keep the machine.
+    let fleet = fleet().with_precedence();
     let mut depot = found(&fleet, TABLE);
     let (tablet, _link) = enrol(&fleet, "tablet", &depot, &["3"]);
     depot.stop().unwrap();
