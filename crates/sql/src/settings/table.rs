@@ -215,6 +215,7 @@ pub const DEFINITIONS: &[Definition] = {
         "transaction_deferrable" = "off": Boolean,
         "transaction_isolation" = "read committed": ISOLATION,
         "transaction_read_only" = "off": Boolean,
+        "transaction_timeout" = "0": DefaultOnly,
         "transform_null_equals" = "off": DefaultOnly,
         "vacuum_cost_delay" = "0": Real,
         "wal_level" = "minimal": Fixed,

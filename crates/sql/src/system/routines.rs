@@ -41,6 +41,7 @@ impl Reader<'_> {
     pub(super) fn routines(&self) -> impl Iterator<Item = ListedRoutine<'_>> {
         let built_in = declared()
             .filter(|function| !function.is_operator())
+            .filter(|function| !crate::extensions::is_dormant(&self.catalog, &function.name))
             .map(|function| from_library(function));
         self.catalog
             .functions()
@@ -97,6 +98,8 @@ fn from_catalog(function: &catalog::Function) -> ListedRoutine<'_> {
         name: &function.name,
         kind: if function.routine.is_procedure {
             'p'
+        } else if function.routine.aggregate.is_some() {
+            'a'
         } else {
             'f'
         },
@@ -118,6 +121,7 @@ fn from_library(function: &Function) -> ListedRoutine<'_> {
         security_definer: false,
         settings: Vec::new(),
         advice: Default::default(),
+        aggregate: None,
     };
     let kind = match function.body {
         Body::Aggregate(_) | Body::OrderedAggregate(_) => 'a',

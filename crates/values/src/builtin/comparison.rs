@@ -26,3 +26,11 @@ pub(super) fn declare(library: &mut Library) {
         }
     }
 }
+
+/// Those of later types, which come last so that earlier functions keep their OIDs.
+pub(super) fn declare_later(library: &mut Library) {
+    for comparison in Comparison::ALL {
+        let signature = format!("{}(T, T) -> bool for macaddr8 money", comparison.symbol());
+        library.declare(&signature, Body::Compare(comparison));
+    }
+}
