@@ -98,6 +98,37 @@ fn mark(scope: ScopeId, word: Word, digests: CellValue) -> Cell {
     }
 }
 
+/// Tells the cells of a row that may be its key, as an [`epitaph`] has announced it again.
+#[derive(Default)]
+pub struct AnnouncedKey {
+    /// Empty if the row has no epitaph.
+    columns: Vec<ColumnId>,
+    epitaphs: Vec<Dot>,
+}
+
+impl AnnouncedKey {
+    /// `parts` are all that is known of the row.
+    pub fn of(parts: &[&Document], key_columns: impl FnOnce() -> Vec<ColumnId>) -> Self {
+        if parts.iter().all(|it| it.cell(ColumnId::ROOTLESS).is_none()) {
+            return Self::default();
+        }
+        let cells = parts.iter().flat_map(|it| it.cells());
+        let epitaphs = cells.filter(|it| it.column == ColumnId::ROOTLESS);
+        Self {
+            columns: key_columns(),
+            epitaphs: epitaphs.map(|it| it.place).collect(),
+        }
+    }
+
+    pub fn may_include(&self, cell: &Cell) -> bool {
+        // A reissuer repeats only clients' transactions. One other writer in 4,096 has an id like theirs.
+        let is_reissued = cell.place != Dot::PENDING
+            && cell.place.writer <= WriterId::LAST_REISSUER
+            && !self.epitaphs.contains(&cell.place);
+        self.columns.contains(&cell.column) && !is_reissued
+    }
+}
+
 /// What to announce of a collected row that was `gone`, so that its `late` writes are listed rightly and with its key.
 pub fn epitaph(gone: &Document, late: &Document, key_columns: &[ColumnId]) -> Document {
     let has_late_writes = late.has_fragments()

@@ -14,6 +14,7 @@
 //! Without it a late write is listed as unseen, which is the safe side.
 
 use siding_crdt::document::find;
+use siding_crdt::rootless::AnnouncedKey;
 use siding_crdt::{
     Cell, ColumnId, Document, Dot, RowId, RowKey, ScopeId, ScopeSet, TableId, Version,
 };
@@ -167,13 +168,10 @@ pub(crate) fn judge_late_writes(
     let is_write = |cell: &&Cell| cell.column.is_user() && !cell.erased && cell.may_win();
     let mut late = Vec::from_iter(change.proven_cells().filter(is_write));
     // A late node announces the key again on purpose, for its writes to be listed with. That is at a place of its own.
-    let has_word = |row: &Document| row.cell(ColumnId::ROOTLESS).is_some();
     let key_columns = snapshot.schema().key_columns(key.table);
-    if has_word(stored) || has_word(change) {
-        let is_original =
-            |cell: &Cell| cell.edit.is_some() && cell.place.writer == cell.version.author;
-        late.retain(|cell| !key_columns.contains(&cell.column) || is_original(cell));
-    }
+    let announced = AnnouncedKey::of(&[stored, change], || key_columns.clone());
+    let is_original = |cell: &Cell| cell.edit.is_some() && cell.place.writer == cell.version.author;
+    late.retain(|cell| !announced.may_include(cell) || is_original(cell));
     let mut erasures = Vec::new();
     for late in late.chunk_by(|one, next| one.scope == next.scope) {
         let seen = read(snapshot, late[0].scope, key)?;

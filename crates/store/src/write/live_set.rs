@@ -23,7 +23,7 @@ use std::sync::Arc;
 use roaring::RoaringTreemap;
 use siding_crdt::bytes::{Reader, put_varint};
 use siding_crdt::provenance::{is_forged, unsigned_link};
-use siding_crdt::rootless::{epitaph, has_epitaph, join_epitaphs};
+use siding_crdt::rootless::{AnnouncedKey, epitaph, has_epitaph, join_epitaphs};
 use siding_crdt::tombstone::is_tombstone_in;
 use siding_crdt::version_vector::is_covered;
 use siding_crdt::{
@@ -585,8 +585,8 @@ fn may_be_partly_collected(stored: &Document, change: &Document) -> bool {
 struct Repeats {
     /// A copy that was forwarded here has no original in this scope.
     may_be_forwarded: bool,
-    /// The key's columns, if those have been announced again for late writes to be listed with.
-    announced: Vec<ColumnId>,
+    /// The key is announced again on purpose, for late writes to be listed with.
+    announced: AnnouncedKey,
 }
 
 impl Repeats {
@@ -594,7 +594,7 @@ impl Repeats {
     fn in_row(key: RowKey, parts: &[&Document], schema: &dyn Schema) -> Self {
         let mut repeats = Self {
             may_be_forwarded: false,
-            announced: Vec::new(),
+            announced: AnnouncedKey::of(parts, || schema.key_columns(key.table)),
         };
         for part in parts {
             let is_elsewhere = |cell: &Cell| !key.row.is_born_in(cell.scope);
@@ -602,9 +602,6 @@ impl Repeats {
             let is_deleted = part.cell(ColumnId::DELETED).is_some();
             repeats.may_be_forwarded |=
                 is_deleted || part.has_moved() || part.all_cells().any(is_elsewhere);
-            if part.cell(ColumnId::ROOTLESS).is_some() {
-                repeats.announced = schema.key_columns(key.table);
-            }
         }
         repeats
     }
@@ -615,7 +612,7 @@ impl Repeats {
             && !cell.erased
             && cell.place != Dot::PENDING
             && cell.place.writer != cell.version.author
-            && !self.announced.contains(&cell.column)
+            && !self.announced.may_include(cell)
     }
 }
 

@@ -409,6 +409,39 @@ fn its_attachment_is_the_next_to_reach_each_depot() {
 }
 
 #[test]
+fn a_restored_tablets_parcel_lists_no_replaced_key_of_a_collected_row() {
+    let (mut fleet, old) = crew();
+    let key = old[0];
+    let rekey = |fleet: &Fleet, node, draft: &mut WriteSet, value: &[u8]| {
+        let seen = fleet.store(node).snapshot().document(key).unwrap();
+        let values = [(VALUE, value, Assignment::Change)];
+        (draft.assign(key, &seen, in_scope('a'), values, &|_, _| false)).unwrap();
+    };
+    fleet.urgently(TABLET, |it, draft| rekey(it, TABLET, draft, b"first"));
+    fleet.back_up(TABLET);
+    fleet.sync(TABLET, DEPOT);
+    fleet.commit_with(DEPOT, |it, draft| rekey(it, DEPOT, draft, b"second"));
+    delete(&mut fleet, DEPOT, &[key]);
+    collect_hastily(&fleet, DEPOT);
+    assert_eq!(tombstones(&fleet), 0);
+    // This gives the row an epitaph, which announces a key again.
+    fleet.commit_with(MATE, |it, draft| it.note(MATE, draft, key, b"late"));
+    fleet.sync(MATE, DEPOT);
+
+    fleet.restore(TABLET);
+    fleet.connect(TABLET, OTHER_DEPOT);
+    fleet.pass_backlogs();
+    fleet.links.clear();
+    fleet.sync(OTHER_DEPOT, DEPOT);
+    fleet.connect_all();
+    fleet.assert_all_agree_in_the_end();
+    let row = fleet.store(DEPOT).snapshot().document(key).unwrap();
+    let listed = lost_updates(&row).filter(|it| !row.was_seen_by_delete(it));
+    let listed = Vec::from_iter(listed.chain(row.unshown_edits()).map(|it| &*it.value));
+    assert_eq!(listed, [b"late"], "{row:?}");
+}
+
+#[test]
 fn a_tombstone_that_has_ended_its_value_stays_until_the_backlog_has_come() {
     for is_overwritten in [false, true] {
         let (mut fleet, old) = fleet_of(&["all", "a", "a"]);
