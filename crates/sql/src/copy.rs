@@ -1,5 +1,6 @@
 //! COPY between a client and a table, in text, CSV or binary.
 
+mod encoding;
 mod options;
 mod read_ahead;
 mod reader;
@@ -13,7 +14,9 @@ use reader::{Reader, Record};
 use siding_query::Loader;
 use siding_syntax::ast::{self, CopyDirection, CopyStatement, DataStatement, NamedOption};
 use siding_tables::{Table, TableLock};
-use siding_values::{Coercion, Context, Expr, Field, Result, Type, Value, bail, validate_utf8};
+use siding_values::{
+    Coercion, Context, Error, Expr, Field, Result, Type, Value, bail, error, validate_utf8,
+};
 
 use crate::names::column_position;
 use crate::runner::Runner;
@@ -248,6 +251,20 @@ impl<'a> Import<'a> {
         Ok(())
     }
 
+    /// An error's context, with the text that it is about.
+    fn quoting(&self, place: String, text: &[u8]) -> String {
+        const SHOWN_BYTES: usize = 100;
+        if self.options.format == CopyFormat::Binary {
+            return place;
+        }
+        let text = String::from_utf8_lossy(text).replace('\0', "");
+        let more = if text.len() > SHOWN_BYTES { "..." } else { "" };
+        format!(
+            "{place}: \"{}{more}\"",
+            &text[..text.floor_char_boundary(SHOWN_BYTES)]
+        )
+    }
+
     /// `ready` has the values that have been read already, if any.
     fn convert(
         &self,
@@ -255,26 +272,18 @@ impl<'a> Import<'a> {
         line: u64,
         values: &mut Vec<Value>,
     ) -> Result<()> {
+        let in_line =
+            |error: Error| Err(error.with_context(self.quoting(self.place(line), &record.misfit)));
         let count = record.fields().len();
         let no_columns = self.fields.is_empty()
             && record
                 .fields()
                 .all(|field| field.is_none_or(<[u8]>::is_empty));
-        if count != self.fields.len() && !no_columns {
-            let error = match self.fields.get(count) {
-                Some(field) => {
-                    siding_values::error!(
-                        BAD_COPY_FILE_FORMAT,
-                        "missing data for column \"{}\"",
-                        field.name
-                    )
-                }
-                None => siding_values::error!(
-                    BAD_COPY_FILE_FORMAT,
-                    "extra data after last expected column"
-                ),
-            };
-            return Err(error.with_context(self.place(line)));
+        if count > self.fields.len() && !no_columns {
+            return in_line(error!(
+                BAD_COPY_FILE_FORMAT,
+                "extra data after last expected column"
+            ));
         }
         values.clear();
         for (bytes, field) in record.fields().zip(&self.fields) {
@@ -284,10 +293,20 @@ impl<'a> Import<'a> {
             }
             let value = read_value(self.runner, bytes, &field.ty, self.options.value_format());
             values.push(value.map_err(|error| {
-                error.with_context(format!("{}, column {}", self.place(line), field.name))
+                let place = format!("{}, column {}", self.place(line), field.name);
+                error.with_context(match bytes {
+                    Some(bytes) => self.quoting(place, bytes),
+                    None => place + ": null input",
+                })
             })?);
         }
-        Ok(())
+        match self.fields.get(count) {
+            Some(field) => in_line(error!(
+                BAD_COPY_FILE_FORMAT,
+                "missing data for column \"{}\"", field.name
+            )),
+            None => Ok(()),
+        }
     }
 
     fn insert(&self, loader: &mut Loader, values: &mut Vec<Value>) -> Result<()> {

@@ -421,6 +421,7 @@ fn a_restored_tablets_parcel_lists_no_replaced_key_of_a_collected_row() {
     fleet.back_up(TABLET);
     fleet.sync(TABLET, DEPOT);
     fleet.commit_with(DEPOT, |it, draft| rekey(it, DEPOT, draft, b"second"));
+    fleet.sync(MATE, DEPOT);
     delete(&mut fleet, DEPOT, &[key]);
     collect_hastily(&fleet, DEPOT);
     assert_eq!(tombstones(&fleet), 0);
