@@ -433,13 +433,17 @@ fn a_restored_tablets_parcel_lists_no_replaced_key_of_a_collected_row() {
     fleet.connect(TABLET, OTHER_DEPOT);
     fleet.pass_backlogs();
     fleet.links.clear();
+    let assert_lists_only_the_note = |fleet: &Fleet| {
+        let row = fleet.store(DEPOT).snapshot().document(key).unwrap();
+        let listed = lost_updates(&row).filter(|it| !row.was_seen_by_delete(it));
+        let listed = Vec::from_iter(listed.chain(row.unshown_edits()).map(|it| &*it.value));
+        assert_eq!(listed, [b"late"], "{row:?}");
+    };
     fleet.sync(OTHER_DEPOT, DEPOT);
+    assert_lists_only_the_note(&fleet);
     fleet.connect_all();
     fleet.assert_all_agree_in_the_end();
-    let row = fleet.store(DEPOT).snapshot().document(key).unwrap();
-    let listed = lost_updates(&row).filter(|it| !row.was_seen_by_delete(it));
-    let listed = Vec::from_iter(listed.chain(row.unshown_edits()).map(|it| &*it.value));
-    assert_eq!(listed, [b"late"], "{row:?}");
+    assert_lists_only_the_note(&fleet);
 }
 
 #[test]
