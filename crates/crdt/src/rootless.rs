@@ -159,6 +159,15 @@ pub fn extend_epitaph(document: &Document, ended: &[Version]) -> Option<Cell> {
     (all.len() > known.len()).then(|| mark(scope, Word::known_after(&[document]), all))
 }
 
+/// Adds the `ended` writes to a mark that has been [inferred](word_on_root), and says whether it lacked any.
+pub fn add_digests(mark: &mut Cell, ended: &[Version]) -> bool {
+    assert_eq!(Word::of(mark), Some(Word::Inferred), "any other has a rank");
+    let digests = Vec::from_iter(ended.iter().flat_map(|version| version.digest()));
+    let before = mark.value.len();
+    mark.value = union(&mark.value, &digests);
+    mark.value.len() > before
+}
+
 fn known_digests(document: &Document) -> Option<&[u8]> {
     let digests = document.value(ColumnId::ROOTLESS)?;
     has_epitaph(document).then_some(digests)

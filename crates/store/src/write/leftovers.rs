@@ -14,7 +14,7 @@
 use std::collections::BTreeSet;
 
 use siding_crdt::provenance::needs_no_link;
-use siding_crdt::rootless::{extend_epitaph, has_epitaph};
+use siding_crdt::rootless::{add_digests, extend_epitaph, has_epitaph, word_on_root};
 use siding_crdt::{
     Cell, ColumnId, Document, Dot, Location, RowKey, ScopeId, ScopeSet, ScopeTag, TableId, Version,
 };
@@ -30,23 +30,25 @@ pub(crate) fn end_leftovers(
     key: RowKey,
     row: &mut Document,
 ) -> Result<()> {
+    if !row.has_moved() || key.table < TableId::FIRST_USER {
+        return Ok(());
+    }
     let is_deleted = row.cell(ColumnId::DELETED).is_some();
-    if !(is_deleted || has_epitaph(row)) || !row.has_moved() || key.table < TableId::FIRST_USER {
+    if !is_deleted && !has_epitaph(row) {
+        // The mover may have lost the old scope, and then no node that had the row will ever say more.
+        if let Some(mut mark) =
+            word_on_root(row).filter(|it| !it.erased && holdings.contains(it.scope))
+        {
+            let ended = ended_in(snapshot, live_sets, (key, row), mark.scope)?;
+            if row.location().is_some() && add_digests(&mut mark, &ended) {
+                row.join_cell(mark);
+            }
+        }
         return Ok(());
     }
     let mut ended = Vec::new();
     for scope in collected_scopes(snapshot, (holdings, live_sets), key, row)? {
-        let holes = snapshot.holes(scope)?;
-        for version in copies_without_original(key, row, scope) {
-            let head = snapshot.head(scope, version.author)?;
-            let is_arriving = |it: &LiveSet| it.scope() == scope && it.covers(version);
-            let has_come =
-                head.is_some_and(|it| it.covers(version)) || live_sets.iter().any(is_arriving);
-            let may_be_lost = holes.ranges_of((scope, version.author)).next().is_some();
-            if has_come && !may_be_lost {
-                ended.push(version);
-            }
-        }
+        ended.extend(ended_in(snapshot, live_sets, (key, row), scope)?);
     }
     if is_deleted {
         let key_columns = snapshot.schema().key_columns(key.table);
@@ -60,6 +62,27 @@ pub(crate) fn end_leftovers(
         row.join_cell(mark);
     }
     Ok(())
+}
+
+/// The transactions whose edits of the row have come in `scope`, and of which only copies are left.
+fn ended_in(
+    snapshot: &Snapshot,
+    live_sets: &[LiveSet],
+    (key, row): (RowKey, &Document),
+    scope: ScopeId,
+) -> Result<Vec<Version>> {
+    let (holes, mut ended) = (snapshot.holes(scope)?, Vec::new());
+    for version in copies_without_original(key, row, scope) {
+        let head = snapshot.head(scope, version.author)?;
+        let is_arriving = |it: &LiveSet| it.scope() == scope && it.covers(version);
+        let has_come =
+            head.is_some_and(|it| it.covers(version)) || live_sets.iter().any(is_arriving);
+        let may_be_lost = holes.ranges_of((scope, version.author)).next().is_some();
+        if has_come && !may_be_lost {
+            ended.push(version);
+        }
+    }
+    Ok(ended)
 }
 
 /// The scopes that this node holds, and in which the row has been collected.

@@ -27,8 +27,8 @@ use siding_crdt::rootless::{epitaph, has_epitaph, join_epitaphs};
 use siding_crdt::tombstone::is_tombstone_in;
 use siding_crdt::version_vector::is_covered;
 use siding_crdt::{
-    Cell, CellValue, ColumnId, Document, Dot, DotSet, Horizon, Location, RowKey, ScopeId, Seq,
-    TableId, Version, WriterId, marks,
+    Cell, CellValue, ColumnId, Document, Dot, DotSet, Horizon, Location, RowId, RowKey, ScopeId,
+    Seq, TableId, Version, WriterId, marks,
 };
 use siding_disk::Result;
 
@@ -585,6 +585,8 @@ fn may_be_partly_collected(stored: &Document, change: &Document) -> bool {
 struct Repeats {
     /// A copy that was forwarded here has no original in this scope.
     may_be_forwarded: bool,
+    has_moved: bool,
+    row: RowId,
     /// The key's columns, if those have been announced again for late writes to be listed with.
     announced: Vec<ColumnId>,
 }
@@ -594,6 +596,8 @@ impl Repeats {
     fn in_row(key: RowKey, parts: &[&Document], schema: &dyn Schema) -> Self {
         let mut repeats = Self {
             may_be_forwarded: false,
+            has_moved: parts.iter().any(|part| part.has_moved()),
+            row: key.row,
             announced: Vec::new(),
         };
         for part in parts {
@@ -610,7 +614,12 @@ impl Repeats {
     }
 
     fn may_include(&self, cell: &Cell) -> bool {
-        !self.may_be_forwarded
+        // An edit says where it was written, whatever else is left of its row.
+        let is_reissued_edit = cell.place.writer <= WriterId::LAST_REISSUER
+            && cell.is_edit_with_value()
+            && cell.edit.is_some_and(|edit| { edit.away_in }.is_none())
+            && self.row.is_born_in(cell.scope);
+        (!self.may_be_forwarded || (is_reissued_edit && !self.has_moved))
             && cell.column.is_user()
             && !cell.erased
             && cell.place != Dot::PENDING

@@ -5,7 +5,7 @@ use std::time::Duration;
 use siding_store::{Assignment, BlobId, ColumnId, Location, RowKey, TableId, WriteSet};
 
 use crate::blobs::{PHOTOS, draft_photo, noise};
-use crate::collection::{collect_hastily, delete};
+use crate::collection::{collect_hastily, delete, relocate};
 use crate::fleet::{Fleet, TABLE, Tuning, UNIQUE_TABLE, VALUE, scope};
 use crate::forwarding::{scatter, shows};
 use crate::ledger::lost_updates;
@@ -585,5 +585,76 @@ fn a_late_parcel_lists_its_value_only_if_that_was_not_replaced_before_marks_were
         let row = fleet.store(DEPOT).snapshot().document(key).unwrap();
         let lost = row.unshown_edits();
         assert_eq!(lost.iter().any(|it| *it.value == *b"cracked"), !was_seen);
+    }
+}
+
+/// Whether the depot lists `value` as a lost update of the row.
+fn lists(fleet: &Fleet, key: RowKey, value: &[u8]) -> bool {
+    let row = fleet.store(DEPOT).snapshot().document(key).unwrap();
+    row.unshown_edits().iter().any(|it| *it.value == *value)
+}
+
+/// The same, once all nodes have met.
+fn lists_in_the_end(fleet: &mut Fleet, key: RowKey, value: &[u8]) -> bool {
+    fleet.connect_all();
+    for _ in 0..3 {
+        fleet.settle();
+        fleet.pass(Duration::from_secs(20));
+    }
+    assert!(fleet.agree(DEPOT, OTHER_DEPOT, "*ab") && fleet.agree(DEPOT, MATE, "*a"));
+    lists(fleet, key, value)
+}
+
+#[test]
+fn a_late_parcel_lists_no_value_that_a_collected_delete_saw_although_another_delete_did_not() {
+    let (mut fleet, old) = crew();
+    let key = old[0];
+    let new = fleet.commit_with(TABLET, |it, draft| {
+        it.note(TABLET, draft, key, b"cracked");
+        it.add(TABLET, draft, in_scope('a'), b"new")
+    });
+    fleet.back_up(TABLET);
+    delete(&mut fleet, TABLET, &[key]);
+    collect_hastily(&fleet, TABLET);
+    fleet.pass(Duration::from_secs(60));
+    fleet.commit_with(MATE, |it, draft| it.note(MATE, draft, key, b"mended"));
+    delete(&mut fleet, MATE, &[key]);
+    fleet.sync(MATE, DEPOT);
+    fleet.sync(TABLET, DEPOT);
+
+    // The tablet forgets that its note has arrived, and so takes it along.
+    fleet.restore(TABLET);
+    fleet.urgently(TABLET, |it, draft| it.note(TABLET, draft, new, b"urgent"));
+    fleet.connect(TABLET, OTHER_DEPOT);
+    fleet.pass_backlogs();
+    fleet.links.clear();
+    assert_eq!(fleet.note_of(OTHER_DEPOT, key).unwrap(), "cracked");
+    fleet.sync(OTHER_DEPOT, DEPOT);
+    assert!(!lists(&fleet, key, b"cracked"));
+    assert!(!lists_in_the_end(&mut fleet, key, b"cracked"));
+}
+
+#[test]
+fn a_late_move_by_a_tablet_that_then_loses_the_scope_lists_only_what_the_collected_delete_missed() {
+    for was_seen in [true, false] {
+        let (mut fleet, old) = fleet_of(&["all", "ab", "a", "all"]);
+        let key = old[0];
+        fleet.commit_with(TABLET, |it, draft| it.note(TABLET, draft, key, b"cracked"));
+        fleet.pass(Duration::from_secs(60));
+        fleet.commit_with(MATE, |it, draft| it.note(MATE, draft, key, b"mended"));
+        fleet.sync(TABLET, MATE);
+        if was_seen {
+            fleet.sync(MATE, DEPOT);
+        }
+        delete(&mut fleet, DEPOT, &[key]);
+        collect_hastily(&fleet, DEPOT);
+        relocate(&mut fleet, TABLET, key, 'b');
+        fleet.set_scopes(TABLET, "b");
+        (0..4).for_each(|node| fleet.inform(node));
+        fleet.sync(TABLET, DEPOT);
+        let row = fleet.store(DEPOT).snapshot().document(key).unwrap();
+        assert!(row.has_moved() && row.is_deleted());
+        assert_eq!(lists(&fleet, key, b"cracked"), !was_seen);
+        assert_eq!(lists_in_the_end(&mut fleet, key, b"cracked"), !was_seen);
     }
 }
