@@ -6,6 +6,7 @@ use anyhow::{Result, bail};
 use postgres::error::SqlState;
 use serde::Deserialize;
 
+use crate::causes::Causes;
 use crate::dump::Step;
 use crate::source::{Source, Table};
 use crate::target::{Advice, Failure, Target};
@@ -23,7 +24,7 @@ static NAME_IS_TAKEN: LazyLock<[SqlState; 4]> = LazyLock::new(|| {
 #[derive(Default)]
 pub struct Findings {
     /// What would be left out.
-    pub refused: Vec<Finding>,
+    pub refused: Causes,
     /// What is taken, or is no part of the data, but will not behave as it did.
     pub different: Vec<Finding>,
     /// The scope rules, in words.
@@ -73,11 +74,8 @@ pub(crate) fn rehearse(
     for table in std::mem::take(tables) {
         if target.has_relation(&table.sql_name)? {
             tables.push(table);
-        } else if table.rows > 0 {
-            let object = format!("the rows of {} (about {})", table.sql_name, table.rows);
-            findings
-                .refused
-                .push(Finding::new(object, "their table is left out"));
+        } else {
+            findings.leave_out(target, &table)?;
         }
     }
     findings.advice = target.advice()?;
@@ -129,17 +127,32 @@ impl Findings {
                 )
             }
             Some(state) if step.is_required || *state == SqlState::INSUFFICIENT_PRIVILEGE => {
-                let cause = self
-                    .refused
-                    .iter()
-                    .map(|earlier| format!("\n  {}: {}", earlier.object, earlier.reason));
+                let cause = self.refused.iter().map(|earlier| format!("\n  {earlier}"));
                 bail!(
                     "nothing was changed, because the node refuses\n  {}: {failure}{}",
                     step.object,
                     String::from_iter(cause)
                 )
             }
-            _ => self.refused.push(Finding::new(&step.object, failure)),
+            _ => self.refused.add(&step.object, &failure.to_string()),
+        }
+        Ok(())
+    }
+
+    /// A table fails at its first cause, so each of its types is tried alone for the others.
+    fn leave_out(&mut self, target: &mut Target, table: &Table) -> Result<()> {
+        let name = format!("{}.{}", table.schema, table.name);
+        for column in &table.columns {
+            if let Some(failure) = attempt(target, &format!("SELECT NULL::{}", column.sql_type))?
+                && failure.state == Some(SqlState::FEATURE_NOT_SUPPORTED)
+            {
+                self.refused
+                    .add(&format!("table {name}"), &failure.to_string());
+            }
+        }
+        let rows = format!("the rows of {} (about {})", table.sql_name, table.rows);
+        if table.rows > 0 && self.refused.block(&rows, &name).is_none() {
+            self.refused.add(&rows, "their table is left out");
         }
         Ok(())
     }
@@ -162,13 +175,13 @@ impl Findings {
         Ok(())
     }
 
-    pub(crate) fn add_partitioned(&mut self, tables: &[Table]) {
-        let reason = "it becomes one plain table. Its partitions' own names, indexes, constraints and triggers are left out";
-        let partitioned = tables.iter().filter(|table| table.partitions.is_some());
+    pub(crate) fn add_partitioned(&mut self, table: &str, lost: &[String]) {
+        let mut reason = "it becomes one plain table, and its partitions views of that".to_owned();
+        if !lost.is_empty() {
+            reason = format!("{reason}. Left out: {}", lost.join(", "));
+        }
         self.different
-            .extend(partitioned.map(|table| {
-                Finding::new(format!("partitioned table {}", table.sql_name), reason)
-            }));
+            .push(Finding::new(format!("partitioned table {table}"), reason));
     }
 
     pub(crate) fn add_generated_floats(&mut self, tables: &[Table]) {
@@ -208,10 +221,10 @@ impl Findings {
         } in source.rows(&query)?
         {
             if large_objects > 0 {
-                self.refused.push(Finding::new(
-                    format!("{large_objects} large objects"),
+                self.refused.add(
+                    &format!("{large_objects} large objects"),
                     "keep them in bytea columns",
-                ));
+                );
             }
             let mut note = |applies: bool, object: String, reason| {
                 self.different

@@ -21,7 +21,15 @@ pub struct Available {
     missing: &'static str,
 }
 
-pub static AVAILABLE: [Available; 6] = [
+pub static AVAILABLE: [Available; 8] = [
+    Available {
+        name: "btree_gist",
+        version: "1.7",
+        comment: "support for indexing common datatypes in GiST",
+        ty: None,
+        functions: "",
+        missing: "",
+    },
     Available {
         name: "citext",
         version: "1.6",
@@ -56,6 +64,14 @@ pub static AVAILABLE: [Available; 6] = [
         missing: "armor dearmor decrypt decrypt_iv encrypt encrypt_iv pgp_armor_headers pgp_key_id pgp_pub_decrypt \
             pgp_pub_decrypt_bytea pgp_pub_encrypt pgp_pub_encrypt_bytea pgp_sym_decrypt pgp_sym_decrypt_bytea \
             pgp_sym_encrypt pgp_sym_encrypt_bytea",
+    },
+    Available {
+        name: "tablefunc",
+        version: "1.0",
+        comment: "functions that manipulate whole tables, including crosstab",
+        ty: None,
+        functions: "crosstab",
+        missing: "connectby crosstab2 crosstab3 crosstab4 normal_rand",
     },
     Available {
         name: "unaccent",
@@ -93,6 +109,18 @@ impl Available {
             .as_ref()
             .is_some_and(|own| own.is(ty) || own.array().is_ok_and(|array| array.is(ty)))
     }
+}
+
+/// Newer releases of `psql` call this rather than read the view.
+pub fn declare(library: &mut siding_values::Library) {
+    let signature = "pg_available_extensions() -> (name name, default_version text, comment text)";
+    library
+        .set(signature, |call| {
+            let known = AVAILABLE.iter().map(|it| [it.name, it.version, it.comment]);
+            let all = known.chain([["plpgsql", "1.0", "PL/pgSQL procedural language"]]);
+            call.rows(all.map(|row| call.record(row.map(Into::into).to_vec())))
+        })
+        .stable();
 }
 
 /// The extensions that have been created.

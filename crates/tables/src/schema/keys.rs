@@ -105,6 +105,11 @@ impl Index {
         self.method == "gin" || self.method == "gist" && self.keys.iter().any(is_of_text)
     }
 
+    /// Whether each entry has all of a row's keys, in their order, so that it can be found by them.
+    pub fn is_ordered(&self) -> bool {
+        !self.is_inverted() && !self.is_exclusion()
+    }
+
     fn admits(&self, row: &[Value]) -> bool {
         self.predicate.as_ref().is_none_or(|predicate| {
             evaluate(&predicate.bound, row, &NoSession).is_ok_and(|it| it.is_true())
@@ -148,15 +153,17 @@ impl Index {
             has_null |= value.is_null();
             key::encode(value, order, out);
         };
-        for part in &self.keys {
+        for (place, part) in self.keys.iter().enumerate() {
             match part.source {
+                _ if self.exclusion.get(place)
+                    == Some(&super::catalog::ExclusionOperator::Overlap) => {}
                 KeySource::Column(position) => encode(&row[position], part.order()),
                 KeySource::Expression(..) => {
                     encode(&part.value(row).unwrap_or_default(), part.order())
                 }
             }
         }
-        if self.unique && (!has_null || self.nulls_not_distinct) {
+        if self.forbids_collisions() && (!has_null || self.nulls_not_distinct) {
             Membership::Exclusive
         } else {
             Membership::Shared
@@ -328,6 +335,9 @@ impl KeyDecoder {
         place: usize,
         wanted: impl Iterator<Item = usize> + Clone,
     ) -> Option<Self> {
+        if table.indexes[place].is_exclusion() {
+            return None;
+        }
         let keys = &table.indexes[place].keys;
         let part_of = |position| {
             keys.iter()
@@ -516,7 +526,7 @@ impl Link<'_> {
             .child
             .indexes
             .iter()
-            .filter(|index| index.predicate.is_none());
+            .filter(|index| index.predicate.is_none() && index.is_ordered());
         let ranges = whole.map(|index| {
             (
                 index.oid,

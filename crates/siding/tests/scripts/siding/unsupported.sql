@@ -1,5 +1,5 @@
 -- What is missing fails with 0A000, and is never ignored.
-CREATE TABLE t (a point);
+CREATE TABLE t (a polygon);
 > ERROR 0A000
 CREATE TABLE t (a text COLLATE "en_US");
 > ERROR 0A000
@@ -84,4 +84,10 @@ CREATE TABLE kinds (a text DEFAULT kind(1));
 CREATE FUNCTION kind(text) RETURNS text RETURN 'text';
 > CREATE FUNCTION
 CREATE FUNCTION kind(int) RETURNS text RETURN 'int';
+> ERROR 0A000
+SELECT 'É' COLLATE "fr-x-icu" ~* 'é';
+> ERROR 0A000
+CREATE TABLE signals (place public.geometry(Point, 27700));
+> ERROR 0A000
+CREATE TABLE signals (place public.geography);
 > ERROR 0A000
