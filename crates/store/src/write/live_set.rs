@@ -27,8 +27,8 @@ use siding_crdt::rootless::{AnnouncedKey, epitaph, has_epitaph, join_epitaphs};
 use siding_crdt::tombstone::is_tombstone_in;
 use siding_crdt::version_vector::is_covered;
 use siding_crdt::{
-    Cell, CellValue, ColumnId, Document, Dot, DotSet, Horizon, Location, RowKey, ScopeId, Seq,
-    TableId, Version, WriterId, marks,
+    Cell, CellValue, ColumnId, Document, Dot, DotSet, Horizon, Location, RowId, RowKey, ScopeId,
+    Seq, TableId, Version, WriterId, marks,
 };
 use siding_disk::Result;
 
@@ -587,6 +587,8 @@ struct Repeats {
     may_be_forwarded: bool,
     /// The key is announced again on purpose, for late writes to be listed with.
     announced: AnnouncedKey,
+    has_moved: bool,
+    row: RowId,
 }
 
 impl Repeats {
@@ -595,6 +597,8 @@ impl Repeats {
         let mut repeats = Self {
             may_be_forwarded: false,
             announced: AnnouncedKey::of(parts, || schema.key_columns(key.table)),
+            has_moved: parts.iter().any(|part| part.has_moved()),
+            row: key.row,
         };
         for part in parts {
             let is_elsewhere = |cell: &Cell| !key.row.is_born_in(cell.scope);
@@ -607,7 +611,12 @@ impl Repeats {
     }
 
     fn may_include(&self, cell: &Cell) -> bool {
-        !self.may_be_forwarded
+        // An edit says where it was written, whatever else is left of its row.
+        let is_reissued_edit = cell.place.writer <= WriterId::LAST_REISSUER
+            && cell.is_edit_with_value()
+            && cell.edit.is_some_and(|edit| { edit.away_in }.is_none())
+            && self.row.is_born_in(cell.scope);
+        (!self.may_be_forwarded || (is_reissued_edit && !self.has_moved))
             && cell.column.is_user()
             && !cell.erased
             && cell.place != Dot::PENDING
