@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use siding_store::{Doubt, NodeId, ScopeId, ScopeSet, Seq};
+use siding_store::{Doubt, ScopeId, ScopeSet, Seq};
 
 use crate::apply::readiness::{Group, catalog_of};
 use crate::authority::Authority;
@@ -120,18 +120,18 @@ fn brings(transfer: &Transfer, doubt: &Doubt) -> Option<ScopeId> {
     found.map(|it| it.0.0)
 }
 
-/// The transfers of `peer` in `group`, and those that have nothing more. Its batches may have left out what these bring.
+/// The transfers in `group` that have nothing more than `batches`, which may have left out what these bring.
 pub(super) fn covered_by(
-    peer: NodeId,
+    batches: &[&Transfer],
     group: &Group<'_>,
     view: &InboxView,
 ) -> Result<Vec<TransferId>> {
     let mut heads = BTreeMap::<Lane, Seq>::new();
-    for head in group
-        .transfers
+    let earlier = batches.first().map(|it| view.transfers.heads_before(it));
+    for head in batches
         .iter()
-        .filter(|it| it.peer == peer)
         .flat_map(|it| it.basis())
+        .chain(earlier.unwrap_or_default())
     {
         let known = heads.entry(head.lane()).or_default();
         *known = head.position.max(*known);

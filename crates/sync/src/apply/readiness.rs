@@ -275,7 +275,7 @@ impl<'a> Judge<'a> {
     /// Leaves out the transfers that are blocked or bring a doubt, until none does.
     ///
     /// Two peers' transfers may bring a doubt only together. So each peer in turn has the others' left out first, until that leaves
-    /// something to apply.
+    /// something to apply. So may one peer's, if it has been restored in between. Each peer's newest batch therefore has a turn too.
     fn shrink(
         &self,
         transfers: Vec<&'a Transfer>,
@@ -290,8 +290,16 @@ impl<'a> Judge<'a> {
         let mut first_try = None;
         // A peer with a new scope comes first, and then the depots.
         let rank = |it: &&Transfer| (it.manifest.whole_in.is_none(), !it.is_from_depot, it.peer);
+        let (mut tries, mut newest) = (Vec::new(), Vec::new());
         for (.., peer) in BTreeSet::from_iter(peers.map(rank)) {
-            let favoured = covered_by(peer, &unblocked, self.view)?;
+            let mut batches = unblocked.transfers.clone();
+            batches.retain(|it| it.peer == peer);
+            let all = covered_by(&batches, &unblocked, self.view)?;
+            let last = covered_by(&batches[batches.len() - 1..], &unblocked, self.view)?;
+            newest.extend((last != all).then_some(last));
+            tries.push(all);
+        }
+        for favoured in tries.into_iter().chain(newest) {
             let mut group = unblocked.clone();
             loop {
                 let blamed = doubter.blame(&group, &favoured);

@@ -278,3 +278,35 @@ fn meet_a_damaged_mate(other_rows: usize) {
     assert!(shows(&fleet, TABLET, row, b"in z"));
     assert!(fleet.agree(TABLET, DEPOT, "*ab"));
 }
+
+/// The tablet shows a row that has come from a. It holds back the second depot's transaction in a and b, which that depot then loses.
+#[test]
+fn a_batch_in_doubt_that_its_depot_has_lost_holds_no_later_one_back() {
+    const SECOND: usize = 2;
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "b", "all"]);
+    let [moved, in_a, in_b] = ["a", "a", "b"].map(|name| fleet.insert(DEPOT, name, 1)[0]);
+    fleet.sync(SECOND, DEPOT);
+    fleet.back_up(SECOND);
+    scatter(&fleet, DEPOT, &[(moved, 'b')]);
+    fleet.sync(TABLET, DEPOT);
+    fleet.update(SECOND, &[in_a, in_b], b"lost");
+    // The link breaks before the second depot has merged the move.
+    fleet.connect(TABLET, SECOND);
+    while fleet.exchange().unwrap() {}
+    fleet.links.clear();
+    fleet.restore(SECOND);
+    fleet.settle();
+    let wait = fleet.nodes[&TABLET].replica.doubt(&fleet.id(SECOND));
+    assert!(wait.is_some(), "the batch is held back");
+
+    // The lost transaction puts this move in doubt too.
+    fleet.sync(SECOND, DEPOT);
+    scatter(&fleet, SECOND, &[(in_a, 'b')]);
+    let link = fleet.connect(TABLET, SECOND);
+    for _ in 0..5 {
+        fleet.settle();
+        fleet.pass(Duration::from_secs(5));
+    }
+    assert!(fleet.agree(TABLET, SECOND, "*b"), "the tablet is stuck");
+    assert!(fleet.status(link, 0).in_sync && !shows(&fleet, TABLET, in_b, b"lost"));
+}

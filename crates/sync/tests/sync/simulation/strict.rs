@@ -93,6 +93,7 @@ impl Simulation {
             self.poll_clients(1.0);
             self.settle();
         }
+        self.trace_waits();
         self.strictness.assert_nothing_is_in_doubt(&self.fleet);
     }
 }
