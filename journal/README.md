@@ -105,4 +105,5 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [The promise checks](promise-checks.md), and [those of 0.3.0](promise-checks-0.3.md)
 - [A second reading of the tests that changed for 0.4.0](second-reading.md)
 - [What the bug pages had left](remainders.md)
-- [Running on other kernels](platforms.md)
+- [Running on other kernels](platforms.md), and [on ARM, on Windows and inside an application](embedding.md)
+- [The main job at full size](full-size.md)

@@ -27,3 +27,21 @@ A third of a tablet's CPU was compaction. The tablets' machines were full too, s
 1. With compaction put off and whole crews merged together, and two cores for each tablet, what is left? That takes twenty machines.
 2. Does `monday` meet its times with all 3,040 nodes? On one machine 40 depots stall together at each change of the membership, and only cores of their own can tell starvation from a storm.
    The tablets need about 200 GB and 60 cores, so this takes the same twenty.
+
+## At c3224de7, on twenty machines
+
+The same test of CPU took 0.52 to 0.79 s, and an fsync 0.20 to 0.49 ms. The depot's machine had 0.59 s and 0.31 ms. One profiled run, with seed 92:
+
+| slowest tablet | fastest | depot has all | link floor | depot's CPU; until quiet | most CPU on a tablet; until quiet | depot's commits, p99 | largest tablet |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 52.2 s | 43 s | 80 s | 47.3 s | 487; 724 s | 94; 105 s | 33 ms | 386 MB |
+
+Every row was right, the depot's after a restart. **The tablets' gain cannot be divided between the code and their second core**, since both changed. The depot had the same eight.
+It now [decodes first](rush.md), so its tablets no longer wait for its merges, but it still needs 22 µs a row before it shows everything, where 52 s leaves it 18. Only six of its cores were busy on average.
+Until quiet, 39% merged, 22% decoded and served sessions, 21% compacted and 10% looked for conflicts.
+
+A run with `--stragglers` gave no figures. The depot restarted for its small disk after three minutes, and that ended the lab's own committer. By then it had spent 880 s of CPU.
+So on 24 GB of disk three of four runs ended in that restart, with a database of 8 to 9 GB and the lab's snapshot and kept copy holding old files. The next run needs a larger disk, or a committer that reconnects.
+
+While the depot was loading, the other machines ran 15,507 new seeds of the simulation, at 9eb10fe4. 26 failed: 18 of 5,188 with urgent moves, 4 of 3,297 with other urgent work, and 4 of 7,022 crossed ones.
+528 seeds on three cores had just passed. Urgent moves were taken out for it, and it led to STORE-610, SYNC-610, SYNC-901, PROM-312 and PROM-320.

@@ -97,3 +97,23 @@ We have not found the rest. The depot keeps about six of its eight cores busy, w
 and one for its pack, and that is the first thing to examine. Other changes landed between those runs too, and these machines' speed drifts by a fifth.
 
 [docs/benchmarks.md](../docs/benchmarks.md) has every run.
+
+## The full-size runs up to 0.2.0
+
+Full size, on `poor`, with `--stall`. The 40M-row depot had a virtual machine with 8 cores and 32 GB to itself. Ten more like it ran the
+tablets, 7 or 8 on each, so a tablet had about one core rather than two. Traffic between machines went through tunnels that use the same
+cores, and the machines' speed drifted by a third within the hour.
+
+Every row of every node was right in each run. CPU is counted until a node is quiet again, so compaction and the search for conflicts are in it.
+The link floor of `week-end` was 49 to 51 s. Each row is one run.
+
+| `week-end`: commit, seed | slowest tablet | depot has all | depot's CPU | most on a tablet | depot's commits: p99, max |
+| --- | --- | --- | --- | --- | --- |
+| target | 60 s | 60 s | half of `f01b2e4`'s | the same | 25, 100 ms |
+| `f01b2e4`, 21 | **70.1 s** | **93.5 s** | 886 s | 85 s | 22, 36 ms |
+| `f01b2e4`, 23 | **67.9 s** | **93.3 s** | 832 s | 100 s | 23, 78 ms |
+| `f01b2e4`, 24, on eleven other machines | **67.8 s** | **119.9 s** | 1,154 s | 97 s | **29, 147 ms** |
+| `3c8b440`, 22: before rows were packed | 57.7 s | 49.0 s | 440 s | **53 s** | 15, 28 ms |
+| `30ce4bb`, 23: packed, and repacked afterwards | **61.3 s** | **63.3 s** | **672 s** | **74 s** | 17, 29 ms |
+| `8aec007`, 23, with a profiler running | **61.2 s** | **64.2 s** | **519 s** | **56 s** | 18, 36 ms |
+| `8aec007`, 24, on those other machines | **61.5 s** | 56.7 s | 488 s | **57 s** | 15, 32 ms |
