@@ -27,7 +27,7 @@ The test's heap also grew by 10 kB a round, and stopped doing so when glibc's ca
 ## Windows
 
 Reading found most of what differs, and Wine would have hidden much of it: only a handle that may write can be flushed, an append-only handle cannot be locked, a locked file cannot be read by others,
-and a symbolic link takes a privilege. The upgrade's link to the blobs is gone on all systems. We had no Windows and did not reread its documents, so all of that rests on what we know of it.
+and a symbolic link takes a privilege. The upgrade's link to the blobs is gone on all systems. We had no Windows. We read Microsoft's pages on `FlushFileBuffers` and `NtFlushBuffersFileEx`, which do not say what flushing a directory commits; the rest is from memory.
 
 The tests found two more. A backup could not replace the earlier one that it had open, and bad settings left a folder behind.
 
@@ -39,3 +39,6 @@ The tests found two more. A backup could not replace the earlier one that it had
 
 Of 386 node tests that were run under qemu-user, 383 passed. Two are exceptions now. The third counted more bytes on a link than it allows; we suspect resent packets, and did not rerun it.
 Under Wine 378 were run, and all but the exceptions have passed. Three did so only at a second try: twice a killed node's sockets stayed open in Wine's server, and once an HTTP connection was reset.
+
+A host opened and closed a syncing node 1,000 times. Closed, it had 1 thread, 8 idle ones of RocksDB's and 7 descriptors throughout, and its heap went from 1,770,528 to 1,777,488 bytes. Sixty rounds add as much.
+All 147 SQL scripts give their expected output under both emulators. A service under Wine served a folder that the Windows and ARM programs had written in turn, and stopped when asked.

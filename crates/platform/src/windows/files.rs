@@ -1,7 +1,7 @@
 //! Files and directories.
 //!
-//! `FlushFileBuffers` takes only a handle that may write. On NTFS it also commits the file's entry in its directory, or the entries of
-//! the directory that it is given.
+//! `FlushFileBuffers` takes only a handle that may write. It writes the file's data and metadata, and has the disk empty
+//! its cache.
 
 use std::fs::{self, File, Metadata, OpenOptions};
 use std::io;
