@@ -7,7 +7,8 @@ All figures are single runs on a busy machine. Only the chosen options were buil
 
 "No roster is cached" ([membership.md](membership.md)) held for one node's rights. But six chores read every member after any change: the census, the slots, revocations, namesakes, who stands, and the list of depots.
 Two had pauses of their own to hide that. One `Directory` now reads all once, and then only the rows beyond the heads that it has seen. Keeping an old snapshot to compare with would have been
-simpler, but pins deleted data. A repair moves no head, so it makes the directory read all again.
+simpler, but pins deleted data. A repair moves no head, so it makes the directory read all again. A counter of repairs first told it so, but rose only after the repair was announced,
+so the review that this woke could miss a revocation. The snapshot's own `last_backfill` has no such gap.
 
 `siding-lab members`, with 30,402 members. The later binary was an incremental build, which is somewhat slower.
 

@@ -40,7 +40,6 @@ pub(crate) struct Editions {
 /// How far the membership has been read.
 struct Bookmark {
     sequence: u64,
-    repairs: u64,
     /// The heads of the global scope.
     positions: HashMap<WriterId, Seq>,
 }
@@ -62,16 +61,14 @@ struct Listing {
 impl Directory {
     /// Brings it up to the newest snapshot.
     pub(crate) fn update(&mut self, store: &Store) -> Result<()> {
-        // First, so that the snapshot has all that those brought.
-        let repairs = store.global_repairs();
         let roster = Roster::new(&store.snapshot());
-        let mut bookmark = self.bookmark.take().filter(|it| it.repairs == repairs);
+        let mut bookmark = self.bookmark.take();
         let changes = bookmark.as_mut().map(|it| it.advance(store, &roster));
         match changes.transpose()?.flatten() {
             Some(rows) => self.take_in(&roster, store.node(), rows)?,
             None => {
                 self.read_all(&roster, store.node())?;
-                bookmark = Some(Bookmark::at(&roster, repairs)?);
+                bookmark = Some(Bookmark::at(&roster)?);
             }
         }
         self.bookmark = bookmark;
@@ -179,14 +176,13 @@ impl Directory {
 }
 
 impl Bookmark {
-    fn at(roster: &Roster, repairs: u64) -> Result<Self> {
+    fn at(roster: &Roster) -> Result<Self> {
         let heads = roster
             .snapshot
             .heads(ScopeId::GLOBAL, WriterId::MIN..=WriterId::MAX);
         let positions = heads.map(|found| found.map(|(writer, head)| (writer, head.position)));
         Ok(Self {
             sequence: roster.snapshot.sequence(),
-            repairs,
             positions: positions.collect::<siding_store::Result<_>>()?,
         })
     }
@@ -202,6 +198,9 @@ impl Bookmark {
         };
         // The same lanes have the rows of the unscoped tables.
         let has_changed = roster.has_changed_since(self.sequence);
+        if has_changed && snapshot.last_backfill() > self.sequence {
+            return Ok(None);
+        }
         for (scope, writer) in heads.into_iter().filter(|it| it.0 == ScopeId::GLOBAL) {
             let now = snapshot.head(scope, writer)?.map_or(0, |it| it.position);
             let before = self.positions.insert(writer, now).unwrap_or(0);

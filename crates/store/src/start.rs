@@ -277,7 +277,6 @@ impl Store {
             gate,
             sequel: OnceLock::new(),
             own_merges: AtomicU64::new(0),
-            global_repairs: AtomicU64::new(0),
             survey_turn: Mutex::default(),
             salvage_turn,
             salvage_lacked_room: AtomicBool::new(false),

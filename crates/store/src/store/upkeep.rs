@@ -5,7 +5,6 @@
 //! salvage could drop the repaired rows.
 
 use std::collections::BTreeSet;
-use std::sync::atomic::Ordering;
 
 use siding_crdt::{Dot, ScopeId};
 use siding_disk::{Error, Result};
@@ -89,17 +88,7 @@ impl<'a> Upkeep<'a> {
                 scopes.insert(scope);
             }
         }
-        if scopes.contains(&ScopeId::GLOBAL) {
-            self.store.global_repairs.fetch_add(1, Ordering::AcqRel);
-        }
         survey(self.store, scopes)
-    }
-}
-
-impl Store {
-    /// How many merges of this run have changed the global scope behind its heads.
-    pub fn global_repairs(&self) -> u64 {
-        self.global_repairs.load(Ordering::Acquire)
     }
 }
 
