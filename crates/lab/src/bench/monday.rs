@@ -156,10 +156,12 @@ pub fn monday(options: &Options, monday: &MondayOptions) -> Result<Report> {
     let pulses = live_through(&morning, &mut watchers, victim, &mut report)?;
     eprintln!("{}", report.unchecked());
 
-    let depots = nodes.depots.values();
-    watchers.extend(parallel::map(depots, parallel::connections(), |it| {
-        watch_all_regions(it, digest)
-    })?);
+    let depots = nodes.depots.iter();
+    watchers.extend(parallel::map(
+        depots,
+        parallel::connections(),
+        |(number, depot)| watch_all_regions(depot, &plan.own_regions(*number), digest),
+    )?);
     parallel::map(&mut watchers, parallel::connections(), |it| {
         pulses::expect(it.node(), it.regions(), &pulses)
     })?;
@@ -233,10 +235,16 @@ fn live_through(
     setting.hosts.gather(pulses)
 }
 
-/// A watcher that has waited for all the regions that `depot` holds by now.
-fn watch_all_regions<'a>(depot: &'a Node, digest: &Digest) -> Result<Watcher<'a>> {
+/// A watcher that has waited for all the regions that `depot` holds by now, which must include its `own`.
+fn watch_all_regions<'a>(depot: &'a Node, own: &[Region], digest: &Digest) -> Result<Watcher<'a>> {
     loop {
-        let mut watcher = Watcher::new(depot, pulses::regions_shown(depot)?, digest)?;
+        let shown = pulses::regions_shown(depot)?;
+        ensure!(
+            own.iter().all(|it| shown.contains(it)),
+            "wrong answer: {} shows the regions {shown:?}, and was invited for {own:?}",
+            depot.name()
+        );
+        let mut watcher = Watcher::new(depot, shown, digest)?;
         watcher.wait(POLL_INTERVAL)?;
         // A third copy may have come meanwhile, to keep a tablet's two regions together.
         if pulses::regions_shown(depot)? == watcher.regions() {
