@@ -159,7 +159,7 @@ pub(crate) struct Rescoping {
     pub invite: InviteId,
     pub node: NodeId,
     pub scopes: Scopes,
-    /// One more than the greatest that its signer had seen, so that a change beats those before it.
+    /// More than the greatest that its signer had seen, so that a change beats those before it.
     pub number: u32,
     pub signer: NodeId,
     signature: Signature,

@@ -11,7 +11,7 @@
 use serde::{Deserialize, Serialize};
 use siding_store::{Cell, Item, NodeId, ScopeId, ScopeSet, Store, TableId};
 
-use crate::certificate::{Certificate, InviteId};
+use crate::certificate::{Certificate, InviteId, digest};
 use crate::disowning::{self, Verdict};
 use crate::layout::{self, Kind, decode, node_row, takes_schema_right};
 use crate::roster::History;
@@ -24,11 +24,12 @@ const GRACE: u64 = 30 * 86_400;
 /// until they change.
 pub(crate) type Standing = (InviteId, Option<(u32, NodeId)>);
 
-/// A node's word that under these terms it has handed over all that it once had and has no longer.
+/// A node's word that it has handed over all that it once had and has no longer. It is a digest of its terms, since a restored
+/// depot can give two changes one [`Standing`].
 ///
 /// A depot writes it down. The node has new writers after each hand-over, so each word of its own would leave a head on every node.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Relinquishment(pub(crate) Standing);
+pub struct Relinquishment([u8; 32]);
 
 impl Member {
     /// `now` is in seconds since 1970, here and below.
@@ -86,6 +87,12 @@ impl History {
                 .map(|change| (change.number, change.signer)),
         )
     }
+
+    /// What the node says once it has handed over under its present terms.
+    pub fn relinquishment(&self, invite: InviteId) -> Relinquishment {
+        let terms = (invite, self.latest_change(invite));
+        Relinquishment(digest("relinquishment", &terms))
+    }
 }
 
 impl Roster {
@@ -109,7 +116,7 @@ impl Roster {
         {
             return Ok(Some(0));
         }
-        if !is_out && !history.has_relinquished(standing) {
+        if !is_out && !history.has_relinquished(invite) {
             return Ok(None);
         }
         // The node's own word has no part in the time, since it could put any time on it.

@@ -13,7 +13,7 @@
 //!                            given(hash)          names         the same: scopes that it is rescoped to for the first time
 //!                            distrusted(terms)    -             the same
 //!                            disowned(invite)     -             the same
-//!                          * HANDED_OVER          terms         a depot, on the node's word
+//!                          * HANDED_OVER          digest        a depot, on the node's word
 //!                            relinquished(terms)  -             the node itself, in earlier releases
 //!                            namesake(node)       NodeId        the node itself
 //!                            placed(hash)         names         a depot, about itself: scopes that it takes on for the first time

@@ -32,6 +32,9 @@ const SPARE_ENROLMENT: &str = "enrolment";
 /// In seconds. A crew is back by then.
 const ABSENCE: u64 = 8 * 86_400;
 
+/// A wrong clock must leave numbers for later changes of scopes. In seconds since 1970, this is in 2096.
+const LAST_NUMBER_BY_CLOCK: u32 = 4_000_000_000;
+
 /// Who made a call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Caller {
@@ -580,6 +583,8 @@ impl Membership {
             let number = history
                 .latest_change(claim.invite)
                 .map_or(0, |last| last.number.saturating_add(1));
+            // So that it also beats the earlier changes that this node has not heard of, or has forgotten.
+            let number = number.max(self.now().min(LAST_NUMBER_BY_CLOCK.into()) as u32);
             let rescoping = Rescoping::new(claim, scopes.clone(), number, self.store.key());
             change.replace(
                 node,
@@ -683,7 +688,7 @@ impl Membership {
         let Some((Certificate { claim, .. }, None)) = roster.current(&history)? else {
             return Ok(None);
         };
-        let terms = history.standing(claim.invite);
+        let word = history.relinquishment(claim.invite);
         let rights_ever = history
             .warrants()
             .fold(own.rights, |all, warrant| all.union(warrant.rights()));
@@ -692,23 +697,19 @@ impl Membership {
         if !has_lost || own.holdings.union(roster.snapshot.holdings()) != own.holdings {
             return Ok(None);
         }
-        Ok(Some(Relinquishment(terms)))
+        Ok(Some(word))
     }
 
     /// A depot's part: writes down what `peer` has told it, if that is news and is about its present terms.
-    pub fn note_relinquishment(
-        &self,
-        peer: NodeId,
-        Relinquishment(terms): Relinquishment,
-    ) -> Result<()> {
+    pub fn note_relinquishment(&self, peer: NodeId, word: Relinquishment) -> Result<()> {
         let (roster, _) = self.administrator()?;
         let history = roster.history(peer)?;
         if let Some((Certificate { claim, .. }, None)) = roster.current(&history)?
-            && history.standing(claim.invite) == terms
-            && !history.has_relinquished(terms)
+            && history.relinquishment(claim.invite) == word
+            && !history.has_relinquished(claim.invite)
         {
             let mut change = Change::default();
-            change.replace(peer, layout::HANDED_OVER, &terms);
+            change.replace(peer, layout::HANDED_OVER, &word);
             self.commit(change)?;
         }
         Ok(())

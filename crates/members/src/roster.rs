@@ -14,7 +14,7 @@ use crate::admission::Enrolment;
 use crate::bookings::usable_slot;
 use crate::certificate::{Certificate, Claim, InviteId, Rescoping, Warrant};
 use crate::depot::{Depot, DepotState, StatedPolicy};
-use crate::lapse::Standing;
+use crate::lapse::{Relinquishment, Standing};
 use crate::layout::{self, Kind, decode, invite_row, node_row, release_row};
 use crate::{Refusal, Result, Rights, Scopes};
 
@@ -384,7 +384,7 @@ pub(crate) struct History {
     change_columns: Vec<ColumnId>,
     /// The scopes of all its changes, of which later ones may have taken the place.
     pub ever_given: BTreeSet<String>,
-    handed_over: Option<Standing>,
+    handed_over: Option<Relinquishment>,
     namesakes: Vec<NodeId>,
     pub ever_placed: BTreeSet<String>,
     depot_state: DepotState,
@@ -491,8 +491,10 @@ impl History {
         first.chain(later).collect()
     }
 
-    pub fn has_relinquished(&self, terms: Standing) -> bool {
-        self.handed_over == Some(terms) || self.states(Kind::Relinquished.column(&terms))
+    /// Under its present terms.
+    pub fn has_relinquished(&self, invite: InviteId) -> bool {
+        self.handed_over == Some(self.relinquishment(invite))
+            || self.states(Kind::Relinquished.column(&self.standing(invite)))
     }
 
     /// In seconds since 1970.

@@ -326,19 +326,55 @@ fn a_hand_over_counts_only_for_the_present_terms_and_cannot_be_taken_back() {
     let tablet = Node::with(&founder.invite());
     founder.admit(&tablet).unwrap();
     let (membership, node) = (&founder.membership, tablet.store.node());
+    let present_word = || {
+        let history = membership.roster().history(node).unwrap();
+        history.relinquishment(history.certificates[0].claim.invite)
+    };
+    let old_word = present_word();
     membership
         .set_scopes("tablet", &Scopes::only(["4"]))
         .unwrap();
-    let history = membership.roster().history(node).unwrap();
-    let invite = history.certificates[0].claim.invite;
-    let after_word = |terms: crate::lapse::Standing| {
-        membership
-            .note_relinquishment(node, crate::Relinquishment(terms))
-            .unwrap();
+    let after_word = |word| {
+        membership.note_relinquishment(node, word).unwrap();
         membership.roster().member(node).unwrap().unwrap()
     };
-    assert_eq!(after_word((invite, None)).lapses_at, None);
-    let member = after_word(history.standing(invite));
+    assert_eq!(after_word(old_word).lapses_at, None);
+    let member = after_word(present_word());
     assert!(member.lapses_at.is_some());
-    assert_eq!(after_word((invite, None)).lapses_at, member.lapses_at);
+    assert_eq!(after_word(old_word).lapses_at, member.lapses_at);
+}
+
+#[test]
+fn the_directory_has_what_a_repair_brings_as_soon_as_that_is_announced() {
+    let founder = Node::founder();
+    let tablet = Node::with(&founder.invite());
+    founder.admit(&tablet).unwrap();
+    founder.membership.revoke("tablet").unwrap();
+    let (store, node) = (&founder.store, tablet.store.node());
+    let (sound, history) = (
+        store.snapshot(),
+        founder.membership.roster().history(node).unwrap(),
+    );
+    let rows = [
+        node_row(node),
+        crate::layout::invite_row(history.certificates[0].claim.invite),
+    ];
+    store.lose_rows(rows.into()).unwrap();
+
+    let next_run = Arc::new(Membership::new(store.clone()));
+    assert!(!next_run.directory().unwrap().is_standing(node));
+    let (listener, (answer, answers)) = (Arc::downgrade(&next_run), std::sync::mpsc::channel());
+    store.listen(move |_| {
+        if let Some(membership) = listener.upgrade() {
+            _ = answer.send(membership.directory().unwrap().is_standing(node));
+        }
+    });
+    for (key, is_standing) in rows.into_iter().zip([true, false]) {
+        let mut batch = store.batch();
+        batch.add_row(key, sound.document(key).unwrap()).unwrap();
+        let mut repair = siding_store::Publication::new(vec![batch], Default::default());
+        repair.mends = Some(store.snapshot().sequence());
+        store.publish(repair).unwrap();
+        assert_eq!(answers.try_iter().last(), Some(is_standing));
+    }
 }
