@@ -140,3 +140,29 @@ The 78 usual seeds of `settled_late` and of `any_mixture` pass. It was not count
 | The damaged mate in `returning.rs` | Its assertions are the same, and it has a second size. Its batches are now in one piece, which a single row's were anyway. |
 | SQL-83's case | It still demands 53200 of sums that outgrow the limit. Groups that start large now wait on disk, so its own start small. |
 | Making `pay` local | It is still refused, now for its parent and not because the mode was missing. |
+
+## Mondays, hand-overs and collected rows
+
+A model that wrote none of them read the other changes to existing checks since 8bd4d744.
+
+**Weaker, and made strict again.** The small Monday asked each depot which regions it shows, and checked only those. One that showed none would have passed.
+Each must now show the regions of its invite. Its placed ones are still taken on its word. This change has had no second reading.
+
+**Weaker, and accepted.**
+
+| check | what it no longer shows | why it stands |
+| --- | --- | --- |
+| `is_collected`, with `was_collected_unmoved` | That a write is there, once any node has collected a later delete in its scope. | The row must be deleted on this node too, and have no root in that scope, so its table shows the same either way. |
+| `release_all` | That a tablet's wait for what it has handed over ends by itself. It does not ask whether that write was really lost, and any release ends the checks of halves and causes. | Only runs that lose a depot release, and the guarantees tell an operator to. |
+| `an_idle_tablet_tells_a_restored_depot_…`, whose nodes now run before other programs | That it holds on starved cores. There it failed. | The guarantees give a peer 2 s to call. That is a limit, and no fix. |
+
+**As strict as before.**
+
+| check | why |
+| --- | --- |
+| The small Monday's size and `absent_after` | It has 12 tablets for 9, and the same 4 depots and regions. It set no `absent_after` before, and now also demands new copies for the dead depot's. |
+| The new known differences in `values/oracle.rs` | They name new types and functions. The order of `tsvector` and `tsquery` is not compared, which docs/text.md states. |
+| `polygon`, `xmlcomment` and `<>` as examples of what is refused | The old examples now work. |
+| `ddl/advice.sql` | Notices are off for one statement, which has a new one. |
+| `strictness.rs`, the simulation's index, and the roles in `chunk/tests.rs` | The first has a longer message, and the others cover more. |
+| `crossed_load.py` leaves `labels` out of its listing. | No older run has that table. |
