@@ -155,6 +155,7 @@ Each must now show the regions of its invite. Its placed ones are still taken on
 | `is_collected`, with `was_collected_unmoved` | That a write is there, once any node has collected a later delete in its scope. | The row must be deleted on this node too, and have no root in that scope, so its table shows the same either way. |
 | `release_all` | That a tablet's wait for what it has handed over ends by itself. It does not ask whether that write was really lost, and any release ends the checks of halves and causes. | Only runs that lose a depot release, and the guarantees tell an operator to. |
 | `an_idle_tablet_tells_a_restored_depot_…`, whose nodes now run before other programs | That it holds on starved cores. There it failed. | The guarantees give a peer 2 s to call. That is a limit, and no fix. |
+| `record.py` lets `dismiss` fail with `55000`. | That a dismissal of a closed row of `later` works off the full depots. | docs/lost-updates.md has that rule, and the error must name the table as closed. |
 
 **As strict as before.**
 
