@@ -23,12 +23,12 @@ use std::sync::Arc;
 use roaring::RoaringTreemap;
 use siding_crdt::bytes::{Reader, put_varint};
 use siding_crdt::provenance::{is_forged, unsigned_link};
-use siding_crdt::rootless::{epitaph, has_epitaph, join_epitaphs};
+use siding_crdt::rootless::{AnnouncedKey, epitaph, has_epitaph, join_epitaphs};
 use siding_crdt::tombstone::is_tombstone_in;
 use siding_crdt::version_vector::is_covered;
 use siding_crdt::{
-    Cell, CellValue, ColumnId, Document, Dot, DotSet, Horizon, Location, RowKey, ScopeId, Seq,
-    TableId, Version, WriterId, marks,
+    Cell, CellValue, ColumnId, Document, Dot, DotSet, Horizon, Location, RowId, RowKey, ScopeId,
+    Seq, TableId, Version, WriterId, marks,
 };
 use siding_disk::Result;
 
@@ -585,8 +585,10 @@ fn may_be_partly_collected(stored: &Document, change: &Document) -> bool {
 struct Repeats {
     /// A copy that was forwarded here has no original in this scope.
     may_be_forwarded: bool,
-    /// The key's columns, if those have been announced again for late writes to be listed with.
-    announced: Vec<ColumnId>,
+    /// The key is announced again on purpose, for late writes to be listed with.
+    announced: AnnouncedKey,
+    has_moved: bool,
+    row: RowId,
 }
 
 impl Repeats {
@@ -594,7 +596,9 @@ impl Repeats {
     fn in_row(key: RowKey, parts: &[&Document], schema: &dyn Schema) -> Self {
         let mut repeats = Self {
             may_be_forwarded: false,
-            announced: Vec::new(),
+            announced: AnnouncedKey::of(parts, || schema.key_columns(key.table)),
+            has_moved: parts.iter().any(|part| part.has_moved()),
+            row: key.row,
         };
         for part in parts {
             let is_elsewhere = |cell: &Cell| !key.row.is_born_in(cell.scope);
@@ -602,20 +606,22 @@ impl Repeats {
             let is_deleted = part.cell(ColumnId::DELETED).is_some();
             repeats.may_be_forwarded |=
                 is_deleted || part.has_moved() || part.all_cells().any(is_elsewhere);
-            if part.cell(ColumnId::ROOTLESS).is_some() {
-                repeats.announced = schema.key_columns(key.table);
-            }
         }
         repeats
     }
 
     fn may_include(&self, cell: &Cell) -> bool {
-        !self.may_be_forwarded
+        // An edit says where it was written, whatever else is left of its row.
+        let is_reissued_edit = cell.place.writer <= WriterId::LAST_REISSUER
+            && cell.is_edit_with_value()
+            && cell.edit.is_some_and(|edit| { edit.away_in }.is_none())
+            && self.row.is_born_in(cell.scope);
+        (!self.may_be_forwarded || (is_reissued_edit && !self.has_moved))
             && cell.column.is_user()
             && !cell.erased
             && cell.place != Dot::PENDING
             && cell.place.writer != cell.version.author
-            && !self.announced.contains(&cell.column)
+            && !self.announced.may_include(cell)
     }
 }
 
