@@ -75,7 +75,8 @@ New seeds still find bugs, and a few hundred are too few to judge a change to mo
 | --- | --- | --- |
 | `8bd4d744` | 250 each of the crossed, urgent, stepping and racing runs, from 300000 | One: [SYNC-900](bugs/sync-900-a-doubt-that-no-head-named.md) |
 | `9eb10fe4` | 704 urgent runs with moves, from 320000 | None |
-| `9eb10fe4` | 15,507 of many kinds, on a cluster | 26. About half came from [urgent moves](urgent.md#moves), which were taken out. |
+| `9eb10fe4` | 15,507 of many kinds, on a cluster | 26. We put about half down to [urgent moves](urgent.md#moves), which were taken out. |
+| `bb125958` | 704 urgent runs of three kinds, from 600000 | One: [SYNC-902](bugs/sync-902-regional-depots-wait-for-each-others-departures.md) |
 
 Each definition in the urgent runs' schema moves a real index. Changes of types and enums meet steps and urgent work only on real nodes, in `cases_sync_urgent.py`.
 

@@ -57,7 +57,7 @@ It passed 704 seeds once three tears were mended:
 - The receiver's drag of a child is not as good as the author's. It may have the child deleted, and then a later edit in the new scope counts for nothing.
 
 Then 15,507 seeds showed 11 deadlocks in rings of regional depots, and some tablets in doubt. A crossing says that all earlier moves of its lane were seen. So one that named a move in the same parcel was rewritten to the
-reissuer's dot, which no depot of a ring ever recorded. Another attempt should start there.
+reissuer's dot, which no depot of a ring ever recorded. Another attempt should start there, and with [SYNC-902](bugs/sync-902-regional-depots-wait-for-each-others-departures.md), which looks alike and may have been some of the 11.
 
 ## Not built
 

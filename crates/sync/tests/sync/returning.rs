@@ -329,3 +329,47 @@ fn a_batch_in_doubt_that_its_depot_has_lost_holds_no_later_one_back() {
     assert!(fleet.agree(TABLET, SECOND, "*b"), "the tablet is stuck");
     assert!(fleet.status(link, 0).in_sync && !shows(&fleet, TABLET, in_b, b"lost"));
 }
+
+#[test]
+#[should_panic(expected = "they wait for each other")] // Open bug: SYNC-902
+fn a_ring_of_regional_depots_takes_a_write_of_two_rows_that_a_merge_has_dragged() {
+    let (depots @ [_, _, writer], courier) = ([1, 2, 3], 4);
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "ab", "ac", "bc", "z"]);
+    for depot in depots {
+        fleet.make_regional_depot(depot);
+    }
+    let [parents, rows] = ["*", "a"].map(|it| fleet.insert(DEPOT, it, 2));
+    scatter(&fleet, DEPOT, &[(rows[0], '*'), (rows[1], '*')]);
+    fleet.sync(writer, DEPOT);
+    scatter(&fleet, writer, &[(parents[0], 'b'), (parents[1], 'c')]);
+    fleet.commit_with(DEPOT, |it, draft| {
+        for (&row, &parent) in rows.iter().zip(&parents) {
+            let seen = it.store(DEPOT).snapshot().document(row).unwrap();
+            let mut under = seen.location().unwrap();
+            under.parent = Some(parent);
+            (draft.update(row, &seen, under, [(VALUE, b"child")])).unwrap();
+        }
+    });
+    for node in [depots[0], depots[1], courier] {
+        fleet.sync(node, DEPOT);
+    }
+    fleet.sync(courier, writer);
+    fleet.update(writer, &rows, b"both");
+
+    for (caller, called) in [(0, 1), (1, 2), (2, 0)] {
+        fleet.connect(depots[caller], depots[called]);
+    }
+    let has_spread = |fleet: &mut Fleet| {
+        for _ in 0..12 {
+            fleet.settle();
+            fleet.pass(Duration::from_secs(5));
+        }
+        (0..2).all(|it| shows(fleet, depots[it], rows[it], b"both"))
+    };
+    let needs_no_head_office = has_spread(&mut fleet);
+    for depot in depots {
+        fleet.connect(depot, DEPOT);
+    }
+    assert!(has_spread(&mut fleet));
+    assert!(needs_no_head_office, "they wait for each other");
+}

@@ -33,7 +33,11 @@ fn crew() -> (Fleet, Vec<RowKey>) {
 }
 
 impl Fleet {
-    fn commit_with<T>(&mut self, node: usize, write: impl FnOnce(&Self, &mut WriteSet) -> T) -> T {
+    pub(crate) fn commit_with<T>(
+        &mut self,
+        node: usize,
+        write: impl FnOnce(&Self, &mut WriteSet) -> T,
+    ) -> T {
         self.pass(Duration::from_millis(1));
         let store = self.store(node);
         let mut draft = store.draft(&store.snapshot());
