@@ -223,7 +223,8 @@ def snapshot(run, sql, rng, is_final=False):
     if is_final or rng.random() < 0.15:
         event["batches"] = sql(BATCHES)
     if is_final:
-        event["listed"] = [entry for entry in sql(LOST) if entry[1] != "bins"] + sql(CONFLICTS)  # crossed_policies.py judges those rows.
+        # crossed_policies.py and regional_indexes.py judge the rows that are left out.
+        event["listed"] = [entry for entry in sql(LOST) if entry[1] not in ("bins", "labels")] + [entry for entry in sql(CONFLICTS) if entry[1] != "labels"]
         event["rules"] = sql("SELECT object, rule, value FROM siding.rules")
         event["turn"] = sql(TURN)[0][0]
         event["history"] = sql("SELECT table_name, operation, old_data, new_data, written_by FROM siding.history WHERE operation <> 'insert' AND has_won")

@@ -17,6 +17,8 @@ from functools import partial
 
 import crossed
 import crossed_load
+import crossed_policies as policies
+import regional_indexes as indexes
 import regional_load as load
 import rig
 from record import RECEIPTS, REGIONS, Client, clock
@@ -61,11 +63,11 @@ class Run(crossed.Run):
         return node
 
     def look_further(self, sql, is_final):
-        return load.look(sql, is_final)
+        return load.look(sql, is_final) | policies.look(sql) | indexes.look(sql)
 
     def set_up(self):
         office = self.add(OFFICE, "full", [], None)
-        office.run(crossed_load.SCHEMA + load.SCHEMA)
+        office.run(crossed_load.SCHEMA + load.SCHEMA + policies.SCHEMA + indexes.SCHEMA)
         with Client(office) as sql, crossed_load.Transaction(self, sql, random.Random(0), "fill").recorded() as t:
             crossed_load.fill(t)
         for name, scopes in DEPOTS.items():
@@ -86,6 +88,7 @@ class Run(crossed.Run):
             clients.append((node, "reader", partial(crossed_load.snapshot, self), 0.4))
             if self.has_writers(node):
                 clients.append((node, "writer", partial(load.request, self, load.WRITES), 0.25))
+                clients.append((node, "adder", partial(load.request, self, policies.WRITES | indexes.WRITES), 0.3))
             if node.role == "tablet":
                 clients.append((node, "asker", partial(load.ask_what_has_reached_a_depot, self), 0.2))
                 clients.append((node, "waiter", partial(load.wait_for_sync, self), 2))

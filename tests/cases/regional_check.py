@@ -3,6 +3,7 @@ from bisect import bisect_left
 from collections import defaultdict
 
 import crossed_check
+import regional_indexes
 from record import holds
 from regional_load import PIECES
 
@@ -18,6 +19,7 @@ class Checker(crossed_check.Checker):
             for _, _, row_id in t.get("scrapped", ()):
                 self.scrapped[row_id].append(t)
         self.undoings()
+        regional_indexes.check(self)
         self.shown = {node: [*self.with_receipts(node)] for node in self.nodes}
         for snapshots in self.shown.values():
             for s, receipts in snapshots:

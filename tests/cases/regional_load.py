@@ -90,7 +90,7 @@ def request(run, kinds, sql, rng):
     kind = rng.choices([*kinds], [*kinds.values()])[0]
     level = "REPEATABLE READ" if kind in (crossed.delete, crossed.delete_late) else "READ COMMITTED"
     with crossed.Transaction(run, sql, rng, kind.__name__).recorded(level) as t:
-        if kind in WRITES and rng.random() < 0.2:
+        if kind not in DDL and rng.random() < 0.2:
             sql("SET LOCAL siding.priority = 'urgent'")
             t.event["is_urgent"] = True
         kind(t)
