@@ -1,4 +1,6 @@
 """A depot's history has all that it applies, and every row says who last wrote it."""
+from concurrent.futures import ThreadPoolExecutor
+
 from rig import answer, case, connect, until
 from steps_photos import go_offline
 from steps_schema import arrives
@@ -134,3 +136,18 @@ def rows_that_get_new_ids_leave_no_entry(f):
         arrives(f, second, f"SELECT count(*), count(row_data) FROM siding.changes('{position}')", [(str(2 * rows), str(rows))])
         for node in depot, second:
             f.expect((got := node.rows(ENTRIES)) == before, f"history: {node.name} has {[it for it in got if it not in before][:3]}")
+
+
+@case("promise", "PROM-500")
+def tablet_keeps_no_entry_of_a_merge_that_shares_its_commit(f):
+    """A third client keeps the log busy, so that merges and commits of one row wait together."""
+    depot, tablet = f.pair("CREATE TABLE hot (id int PRIMARY KEY, a int, b int)", "INSERT INTO hot VALUES (1, 0, 0), (2, 0, 0)")
+
+    def count_up(node, column, row):
+        node.run([f"UPDATE hot SET {column} = {column} + 1 WHERE id = {row}"] * 1000)
+
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(count_up, [depot, tablet, tablet], "abb", [1, 1, 2]))
+    f.sync()
+    found = tablet.rows("SELECT written_by, count(*) FROM siding.history GROUP BY 1")
+    f.expect(found == [("tablet", 2000)], f"D57: the tablet's history has {found}")

@@ -1,4 +1,5 @@
 """A node restarts inside its process, and can do so only once everything has let go of its store."""
+import random
 import signal
 import socket
 import subprocess
@@ -8,7 +9,7 @@ from contextlib import ExitStack, suppress
 import psycopg
 from fleet import free_port
 from rig import answer, case, connect, until
-from steps_store import READINGS, insert, log, preloaded
+from steps_store import READINGS, flip, insert, log, preloaded, records, salvage, tables
 
 FAILING_SYNCS = """
 #include <errno.h>
@@ -108,3 +109,57 @@ def busy_depot_restarts(f):
 @case("held")
 def busy_tablet_restarts(f):
     restarts_under_load(f, *reversed(f.pair(*READINGS, insert(1, 2000))))
+
+
+@case("held")
+def busy_strict_tablet_restarts(f):
+    depot, tablet = f.pair(*READINGS, insert(1, 2000))
+    tablet.flags = ["--strict"]
+    restarts_under_load(f, tablet, depot)
+
+
+@case("held")
+def busy_tablet_restarts_for_damage(f):
+    depot, tablet = f.pair(*READINGS, insert(1, 60_000))
+    tablet.cut()
+    tablet.rows(insert(100_001, 100_010))
+    tablet.stop()
+    flip(tables(tablet)[-1], tables(tablet)[-1].stat().st_size // 2)
+    with_failing_disk(f, tablet.start())
+    f.require(until(lambda: "is damaged" in log(tablet), 60), "set-up: the damage was not found")
+    with ExitStack() as stack:
+        hold_on_to(f, tablet, stack)
+        tablet.heal()
+        is_mended = until(lambda: answer(tablet, "SELECT * FROM siding.check()") == [], 120, 0.5)
+        f.require(is_mended, f"D40: the node is not mended: {log(tablet)[-400:]}")
+    f.sync()
+    f.expect(depot.one("SELECT count(*) FROM readings") == tablet.one("SELECT count(*) FROM readings") == 60_010, "D40: rows are lost")
+
+
+@case("held")
+def damage_to_either_file_of_the_last_commit_loses_nothing_silently(f):
+    """An offline tablet is killed after commits of mixed sizes, whose copies lie differently in the watermark."""
+    _, tablet = f.pair(*READINGS)
+    tablet.cut()
+    rng, rows = random.Random(f.opts.seed), 0
+    for turn in range(12):
+        sizes = [rng.choice([1, 3, 20, 100]) for _ in range(rng.randrange(1, 4))]
+        for size in *sizes, sizes[-1]:
+            tablet.rows(insert(rows + 1, rows := rows + size))
+        tablet.kill()
+        if turn % 2:
+            watermark = tablet.dir / "rows" / "WATERMARK"
+            flip(watermark, rng.randrange(min(watermark.stat().st_size, 4096)))
+        else:
+            wal = max(path for path in (tablet.dir / "rows").glob("*.log") if records(path))
+            flip(wal, rng.randrange(*records(wal)[-1]))
+            logged = len(log(tablet))
+            tablet.start(wait=False)
+            until(lambda logged=logged: " started " in log(tablet)[logged:], 60)
+            f.require("is damaged" in log(tablet)[logged:], f"D40: the damage of turn {turn} was not found")
+            tablet.stop()
+            salvage(f, tablet)
+        found = tablet.start().one("SELECT count(*) FROM readings")
+        is_listed = tablet.rows("SELECT siding.dismiss(row_id) FROM siding.conflicts WHERE kind = 'incomplete'")
+        f.require(found == rows or (not turn % 2 and is_listed and found == rows - sizes[-1]), f"B8: {found} of {rows} rows in turn {turn}")
+        rows = found

@@ -84,3 +84,21 @@ def late_additions_outlast_migrations_and_undo(f):
         f.sync()
         until(lambda: not depot.rows("SELECT FROM siding.rules WHERE rule IN ('awaits', 'closed_rows')"), 60)
         expect_total(f, total, migration)
+
+
+@case("wrong", "PROM-501")
+def undo_takes_back_all_of_an_addition_that_overflowed(f):
+    depot, tablet = f.pair(*SCHEMA)
+    for undone, migration in ("tablet", "SELECT"), ("depot", "SELECT"), ("tablet", MIGRATIONS[0]):
+        tablet.cut()
+        amounts = {"depot": 2_000_000_000, "tablet": 1_000_000_000}
+        for node in depot, tablet:
+            node.rows(ADD.format(amounts[node.name]))
+        tablet.heal()
+        expect_total(f, 2**31 - 1, "the overflow")
+        depot.rows(migration)
+        depot.rows("SELECT siding.undo((SELECT transaction_id FROM siding.history WHERE written_by = %s ORDER BY written_at DESC LIMIT 1))", [undone])
+        left = sum(amounts.values()) - amounts[undone]
+        expect_total(f, left, f"the undo of the {undone}'s")
+        depot.rows(ADD.format(-left))
+        expect_total(f, 0, "taking the rest")

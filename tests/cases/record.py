@@ -1327,6 +1327,8 @@ class Checker:
             allowed |= {"42501", "23503", "58P01"} if e["node"] == "roamer" else set()
             allowed |= {"55P03"} if kind in ("schema", "migrate") and "the right to change the schema" in e.get("error", "") else set()
             allowed |= {"55000"} if kind == "later" and "is closed until" in e.get("error", "") else set()
+            is_closed = 'table "later" that is closed until' in e.get("error", "")
+            allowed |= {"55000"} if kind == "dismiss" and is_closed and not e["node"].startswith("depot") else set()
             self.figures[f"state {e.get('state')}"] += "state" in e
             if e.get("state") not in allowed:
                 self.broke("D41", f"{kind} #{e.get('id')} on {e['node']} got {e['state']}: {e['error']}")

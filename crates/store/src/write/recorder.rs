@@ -264,7 +264,8 @@ impl<'a> Recorder<'a> {
         writes.retain(|write| match write.operation {
             Operation::LostUpdate => self.recording.is_of_everything,
             Operation::Dismissal => was_deleted && row.client.is_some(),
-            _ => true,
+            // A small merge may have written the row in the same group commit as the client.
+            _ => self.recording.is_of_everything || row.is_clients(write),
         });
         self.push_writes(row, writes);
     }
@@ -472,6 +473,11 @@ impl<'r> Row<'r> {
         self.new.has_fragment(rival.scope)
             && !self.old.all_cells().any(is_same)
             && !writes.iter().filter_map(|write| write.new).any(is_same)
+    }
+
+    fn is_clients(&self, write: &Write) -> bool {
+        self.client
+            .is_some_and(|client| client.author == write.transaction.author)
     }
 
     fn deleter(&self) -> Version {

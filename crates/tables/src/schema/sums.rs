@@ -158,7 +158,11 @@ fn split_seen(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
 
 /// The total of the tallies that a base has seen.
 fn seen_by(base: Option<&Cell>) -> Numeric {
-    let parts = base.and_then(|base| split_seen(cell::split_conversion(&base.value).1));
+    base.map_or(Numeric::ZERO, |base| seen_in(&base.value))
+}
+
+fn seen_in(base: &[u8]) -> Numeric {
+    let parts = split_seen(cell::split_conversion(base).1);
     let seen = parts.and_then(|(seen, _)| decode_number(seen));
     seen.unwrap_or(Numeric::ZERO)
 }
@@ -276,6 +280,19 @@ impl Sum<'_> {
         }
     }
 
+    /// How far the true total is beyond what `row` reads. That is zero unless it has overflowed.
+    pub fn excess(self, row: &Document) -> Numeric {
+        self.excess_of(self.base(row), &total_of(&row.tallies(self.cells.tallies)))
+    }
+
+    fn excess_of(self, base: Option<&Cell>, added: &Numeric) -> Numeric {
+        let total = self.total(base, added);
+        match (self.exact(base, added), finite(&total.value)) {
+            (Some(exact), Some(limit)) if total.has_overflowed => add(&exact, &limit.negated()),
+            _ => Numeric::ZERO,
+        }
+    }
+
     /// What must be added to `row` for an update to `new`. `None` if no addition will do.
     ///
     /// The two ways differ only after an overflow. `qty = qty - 5` then takes 5 off the true total, and `qty = 90` makes it 90.
@@ -357,10 +374,17 @@ impl Sum<'_> {
 pub(crate) struct RecordedSum(pub Column, pub SumCells);
 
 impl RecordedSum {
+    /// A total is recorded as the base that would make it with no tallies. So one beyond its type shows the limit, and is still exact.
     fn encode(&self, base: Option<&Cell>, added: &Numeric) -> CellValue {
         let (column, cells) = (&self.0, self.1);
         let sum = Sum { column, cells };
-        sum.encode_base(&sum.total(base, added).value, &Numeric::ZERO)
+        let excess = sum.excess_of(base, added);
+        sum.encode_base(&sum.total(base, added).value, &excess.negated())
+    }
+
+    /// How far a recorded total is beyond the value that it shows.
+    pub fn excess(total: &[u8]) -> Numeric {
+        seen_in(total).negated()
     }
 }
 

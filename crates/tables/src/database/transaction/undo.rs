@@ -11,8 +11,9 @@ use siding_store::{
     Attempt, BlobRef, Cell, CellValue, ColumnId, HistoryEntry, HistorySearch, HistoryValue,
     Operation, RowKey, ScopeId, Version,
 };
-use siding_values::{Context, Error, Result, Value, error};
+use siding_values::{Context, Error, Numeric, Result, Value, error};
 
+use super::rows::SetColumns;
 use super::{Locked, LockedRow, Transaction};
 use crate::conflicts::transaction_id;
 use crate::database::locks::{RowLock, Subject, TableLock, Wait};
@@ -23,8 +24,8 @@ use crate::schema::catalog::{Catalog, Oid, Table};
 use crate::schema::large;
 use crate::schema::late_defaults::FILLED_AT;
 use crate::schema::layout::Decoder;
-use crate::schema::row_version::{RowVersion, push_change};
-use crate::schema::sums;
+use crate::schema::row_version::{CellList, RowVersion, push_change};
+use crate::schema::sums::{self, RecordedSum};
 
 /// One transaction that is being undone.
 struct Undo<'a> {
@@ -217,12 +218,15 @@ impl Undo<'_> {
         };
         let mut old = self.old_values(table, update)?;
         let (mut values, mut is_changed) = (row.values.clone(), false);
-        let as_left = self.columns_as_left(&row, update)?;
+        let (as_left, mut overflowed) = (self.columns_as_left(&row, update)?, Vec::new());
         for &(cell, position) in &table.layout.cells {
             if !(update.values.iter()).any(|it| it.column == cell && it.old != it.new) {
                 continue;
             } else if let Some(rest) = self.without_addition(&row, position, update)? {
                 values[position] = rest;
+                if !excess(&row, position)?.is_zero() {
+                    overflowed.push(position);
+                }
             } else if as_left.contains(&position) {
                 values[position] = std::mem::take(&mut old[position]);
             } else {
@@ -231,7 +235,12 @@ impl Undo<'_> {
             is_changed = true;
         }
         if is_changed {
-            self.by.update(table, &row, &mut values, self.context)?;
+            // Otherwise only the step from the type's limit would be taken off their totals.
+            let set = SetColumns {
+                replaced_sums: &overflowed,
+                ..SetColumns::default()
+            };
+            (self.by).update_columns(table, &row, &mut values, set, self.context)?;
         }
         Ok(is_changed)
     }
@@ -264,6 +273,13 @@ impl Undo<'_> {
         else {
             return Ok(None);
         };
+        let recorded = (update.values.iter()).find(|it| it.column == column.storage.cell);
+        let exact = |shown: Numeric, bytes: Option<&CellValue>| {
+            shown.add(&bytes.map_or(Numeric::ZERO, |it| RecordedSum::excess(it)))
+        };
+        let old = exact(old, recorded.and_then(|it| it.old.as_ref()))?;
+        let new = exact(new, recorded.and_then(|it| it.new.as_ref()))?;
+        let now = now.add(&excess(row, position)?)?;
         sums::fit(now.add(&old.subtract(&new)?)?, &column.data_type).map(Some)
     }
 
@@ -362,6 +378,16 @@ impl Undo<'_> {
             self.note(Shortfall::MissingBytes);
         }
         Ok(values)
+    }
+}
+
+/// How far the true total of the sum at `position` is beyond the row's value.
+fn excess(row: &LockedRow, position: usize) -> Result<Numeric> {
+    let column = &row.table.columns[position];
+    let is_replaced = CellList::SET.has(&row.version, column.storage.cell);
+    match column.as_sum().filter(|_| !is_replaced) {
+        Some(sum) => Ok(sum.excess(&row.version.seen()?)),
+        None => Ok(Numeric::ZERO),
     }
 }
 
