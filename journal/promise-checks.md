@@ -73,3 +73,28 @@ The machine's load was 1 to 3 times its cores. Every fleet that was not stuck ag
 
 It does not check that urgent work or an upload is quick, or that nothing waits for the head office. It never restores the head office or a depot that has writers, and does not run `siding export`.
 Depots that advertise call each other past the emulator, so only odd seeds cut them off from each other.
+
+## Policies, inverted indexes and restarts in the process
+
+`regional.py` now has the sums, groups, local rows and NULL scopes of `crossed.py`, and a table with three inverted indexes whose collated key sets duplicates aside. A fifth of those writes are urgent, moves among them.
+No spoiler tests the checks of that table yet. The machine's load was 3 to 6 times its cores.
+
+| build | passed | failed |
+| --- | --- | --- |
+| 15b6cf31 | `regional.py` 22 (`--lose tablets --roaming`) and 23 (`--lose depots --roaming`) | `crossed.py` 901 (`--restores --roaming`) and `regional.py` 21 (`--lose depots`): [PROM-500](bugs/prom-500-tablet-keeps-a-peers-entry.md). `record.py` 9201: its checker did not know that a closed row refuses a dismissal, as the manual says. That record passes now. |
+| with PROM-500 and 501 fixed | `regional.py` 21 | `crossed.py` 901: [PROM-502](bugs/prom-502-strict-commit-with-no-author.md), which is open |
+
+Cases crossed what the recorders do not. Only [PROM-501](bugs/prom-501-undo-of-an-overflow.md) came of them.
+
+| cases | what they cross |
+| --- | --- |
+| `promises_restarts` | Failed fsyncs and damage, beside 13 stuck clients, a stopped backup, a large batch and strict commits. A flipped bit in the last commit's WAL record, or in the watermark. |
+| `promises_sums` | Merges under open transactions, savepoints, 14 migrations with late additions, and undo |
+| `promises_loads` | COPY's keys after DDL and rollbacks, and large updates with savepoints and a trigger, against PostgreSQL |
+
+Beside the same stuck clients, `siding_close` took 0.1 to 0.5 s five times, and 4 s once, while a strict commit was cut off from its peer.
+
+Two guesses were wrong. A COPY with both a duplicate and a malformed number may report either, so that case no longer sends both. And a damaged last WAL record is not restored from the watermark's copy
+once the level names it: an offline tablet then needs `siding salvage`, as before.
+
+Nothing here forces a crew to pool its links, a relay to pass between depots, or a lane to pass half a transaction, and no record says whether they did.

@@ -1,7 +1,9 @@
 """Sums and `together` groups where they meet merges, savepoints, undo and migrations."""
 import random
+import time
+from concurrent.futures import ThreadPoolExecutor
 
-from rig import answer, case, connect, until
+from rig import Skip, answer, by_hand, case, connect, expected_failure, until
 
 SCHEMA = [
     "CREATE TABLE stock (id int PRIMARY KEY, region int, n int NOT NULL, m int NOT NULL, x int, y int, note int)",
@@ -102,3 +104,25 @@ def undo_takes_back_all_of_an_addition_that_overflowed(f):
         expect_total(f, left, f"the undo of the {undone}'s")
         depot.rows(ADD.format(-left))
         expect_total(f, 0, "taking the rest")
+
+
+@by_hand("one commit must begin to wait for its peer shortly before another gives up")
+@expected_failure
+@case("promise", "PROM-502")
+def strict_commit_between_two_refused_additions_has_an_author(f):
+    depot = f.add("depot")
+    depot.run(SCHEMA)
+    tablet = f.add("tablet", [depot], (1,), flags=["--strict"])
+    f.settle()
+    tablet.cut()
+    f.require(tablet.state(ADD.format(1)) == "58000", "set-up: the addition was not refused")
+    with ThreadPoolExecutor() as pool:
+        refused = pool.submit(tablet.state, ADD.format(1))
+        time.sleep(2.4)  # A refusal takes 3 s.
+        waiting = pool.submit(tablet.state, "INSERT INTO stock VALUES (2, 1, 0, 0)")
+        refused.result()
+        tablet.heal()
+    if waiting.result():
+        raise Skip("the link came back too late")
+    found = depot.rows("SELECT written_by FROM siding.history WHERE new_data ->> 'id' = '2'")
+    f.expect(found == [("tablet",)], f"D68: the history has {found} as the author")
