@@ -5,7 +5,7 @@ use std::time::Duration;
 use siding_store::{Assignment, BlobId, ColumnId, Location, RowKey, TableId, WriteSet};
 
 use crate::blobs::{PHOTOS, draft_photo, noise};
-use crate::collection::{collect_hastily, delete};
+use crate::collection::{collect_hastily, delete, relocate};
 use crate::fleet::{Fleet, TABLE, Tuning, UNIQUE_TABLE, VALUE, scope};
 use crate::ledger::lost_updates;
 use crate::link::Step;
@@ -33,7 +33,11 @@ fn crew() -> (Fleet, Vec<RowKey>) {
 }
 
 impl Fleet {
-    fn commit_with<T>(&mut self, node: usize, write: impl FnOnce(&Self, &mut WriteSet) -> T) -> T {
+    pub(crate) fn commit_with<T>(
+        &mut self,
+        node: usize,
+        write: impl FnOnce(&Self, &mut WriteSet) -> T,
+    ) -> T {
         self.pass(Duration::from_millis(1));
         let store = self.store(node);
         let mut draft = store.draft(&store.snapshot());
@@ -408,6 +412,44 @@ fn its_attachment_is_the_next_to_reach_each_depot() {
 }
 
 #[test]
+fn a_restored_tablets_parcel_lists_no_replaced_key_of_a_collected_row() {
+    let (mut fleet, old) = crew();
+    let key = old[0];
+    let rekey = |fleet: &Fleet, node, draft: &mut WriteSet, value: &[u8]| {
+        let seen = fleet.store(node).snapshot().document(key).unwrap();
+        let values = [(VALUE, value, Assignment::Change)];
+        (draft.assign(key, &seen, in_scope('a'), values, &|_, _| false)).unwrap();
+    };
+    fleet.urgently(TABLET, |it, draft| rekey(it, TABLET, draft, b"first"));
+    fleet.back_up(TABLET);
+    fleet.sync(TABLET, DEPOT);
+    fleet.commit_with(DEPOT, |it, draft| rekey(it, DEPOT, draft, b"second"));
+    fleet.sync(MATE, DEPOT);
+    delete(&mut fleet, DEPOT, &[key]);
+    collect_hastily(&fleet, DEPOT);
+    assert_eq!(tombstones(&fleet), 0);
+    // This gives the row an epitaph, which announces a key again.
+    fleet.commit_with(MATE, |it, draft| it.note(MATE, draft, key, b"late"));
+    fleet.sync(MATE, DEPOT);
+
+    fleet.restore(TABLET);
+    fleet.connect(TABLET, OTHER_DEPOT);
+    fleet.pass_backlogs();
+    fleet.links.clear();
+    let assert_lists_only_the_note = |fleet: &Fleet| {
+        let row = fleet.store(DEPOT).snapshot().document(key).unwrap();
+        let listed = lost_updates(&row).filter(|it| !row.was_seen_by_delete(it));
+        let listed = Vec::from_iter(listed.chain(row.unshown_edits()).map(|it| &*it.value));
+        assert_eq!(listed, [b"late"], "{row:?}");
+    };
+    fleet.sync(OTHER_DEPOT, DEPOT);
+    assert_lists_only_the_note(&fleet);
+    fleet.connect_all();
+    fleet.assert_all_agree_in_the_end();
+    assert_lists_only_the_note(&fleet);
+}
+
+#[test]
 fn a_tombstone_that_has_ended_its_value_stays_until_the_backlog_has_come() {
     for is_overwritten in [false, true] {
         let (mut fleet, old) = fleet_of(&["all", "a", "a"]);
@@ -521,5 +563,76 @@ fn a_late_parcel_lists_its_value_only_if_that_was_not_replaced_before_marks_were
         let row = fleet.store(DEPOT).snapshot().document(key).unwrap();
         let lost = row.unshown_edits();
         assert_eq!(lost.iter().any(|it| *it.value == *b"cracked"), !was_seen);
+    }
+}
+
+/// Whether the depot lists `value` as a lost update of the row.
+fn lists(fleet: &Fleet, key: RowKey, value: &[u8]) -> bool {
+    let row = fleet.store(DEPOT).snapshot().document(key).unwrap();
+    row.unshown_edits().iter().any(|it| *it.value == *value)
+}
+
+/// The same, once all nodes have met.
+fn lists_in_the_end(fleet: &mut Fleet, key: RowKey, value: &[u8]) -> bool {
+    fleet.connect_all();
+    for _ in 0..3 {
+        fleet.settle();
+        fleet.pass(Duration::from_secs(20));
+    }
+    assert!(fleet.agree(DEPOT, OTHER_DEPOT, "*ab") && fleet.agree(DEPOT, MATE, "*a"));
+    lists(fleet, key, value)
+}
+
+#[test]
+fn a_late_parcel_lists_no_value_that_a_collected_delete_saw_although_another_delete_did_not() {
+    let (mut fleet, old) = crew();
+    let key = old[0];
+    let new = fleet.commit_with(TABLET, |it, draft| {
+        it.note(TABLET, draft, key, b"cracked");
+        it.add(TABLET, draft, in_scope('a'), b"new")
+    });
+    fleet.back_up(TABLET);
+    delete(&mut fleet, TABLET, &[key]);
+    collect_hastily(&fleet, TABLET);
+    fleet.pass(Duration::from_secs(60));
+    fleet.commit_with(MATE, |it, draft| it.note(MATE, draft, key, b"mended"));
+    delete(&mut fleet, MATE, &[key]);
+    fleet.sync(MATE, DEPOT);
+    fleet.sync(TABLET, DEPOT);
+
+    // The tablet forgets that its note has arrived, and so takes it along.
+    fleet.restore(TABLET);
+    fleet.urgently(TABLET, |it, draft| it.note(TABLET, draft, new, b"urgent"));
+    fleet.connect(TABLET, OTHER_DEPOT);
+    fleet.pass_backlogs();
+    fleet.links.clear();
+    assert_eq!(fleet.note_of(OTHER_DEPOT, key).unwrap(), "cracked");
+    fleet.sync(OTHER_DEPOT, DEPOT);
+    assert!(!lists(&fleet, key, b"cracked"));
+    assert!(!lists_in_the_end(&mut fleet, key, b"cracked"));
+}
+
+#[test]
+fn a_late_move_by_a_tablet_that_then_loses_the_scope_lists_only_what_the_collected_delete_missed() {
+    for was_seen in [true, false] {
+        let (mut fleet, old) = fleet_of(&["all", "ab", "a", "all"]);
+        let key = old[0];
+        fleet.commit_with(TABLET, |it, draft| it.note(TABLET, draft, key, b"cracked"));
+        fleet.pass(Duration::from_secs(60));
+        fleet.commit_with(MATE, |it, draft| it.note(MATE, draft, key, b"mended"));
+        fleet.sync(TABLET, MATE);
+        if was_seen {
+            fleet.sync(MATE, DEPOT);
+        }
+        delete(&mut fleet, DEPOT, &[key]);
+        collect_hastily(&fleet, DEPOT);
+        relocate(&mut fleet, TABLET, key, 'b');
+        fleet.set_scopes(TABLET, "b");
+        (0..4).for_each(|node| fleet.inform(node));
+        fleet.sync(TABLET, DEPOT);
+        let row = fleet.store(DEPOT).snapshot().document(key).unwrap();
+        assert!(row.has_moved() && row.is_deleted());
+        assert_eq!(lists(&fleet, key, b"cracked"), !was_seen);
+        assert_eq!(lists_in_the_end(&mut fleet, key, b"cracked"), !was_seen);
     }
 }
