@@ -166,6 +166,22 @@ def depots_that_return_with_old_or_empty_disks_copy_their_scopes_again(f):
     f.expect(all(has_only_its_scopes(it, "defects", 100) for it in depots), "complete: a depot lacks rows")
 
 
+@case("wrong", "OTHER-400")
+def restored_depot_shows_no_copy_as_complete_that_it_is_about_to_doubt(f):
+    regions = 1, 2, 3
+    office = founder(f, *DEFECTS, name="office")
+    first, second, _ = depots = mesh(f, office, regions)
+    back_up(f, second)
+    office.run(["INSERT INTO defects SELECT i, 1 + i % 3, 'a' FROM generate_series(1, 300) i", "SELECT siding.set_copies(2, '1 hour')"])
+    f.require(until(lambda: all(is_settled(it, regions, 2) for it in depots), 60), f"placed: {placement(first)}")
+    f.settle()
+    office.kill()
+
+    restore(f, second, wait=False)
+    f.require(until(lambda: second.usable() and is_settled(second, regions, 2), 60, 0.002), "restored: it never has its copies")
+    f.expect(not until(lambda: second.name in holders(second, 2, "copying"), 3, 0.002), "complete: it took that back")
+
+
 @case("stuck")
 def scopes_that_rows_move_between_get_depots_with_both(f):
     """So a late edit of a moved row arrives while the head office is down."""

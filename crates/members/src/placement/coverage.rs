@@ -61,7 +61,8 @@ pub struct Coverage {
 }
 
 impl Placer {
-    pub fn coverage(&self, census: &Census) -> Coverage {
+    /// While this node [doubts its copies](Placer::doubts_copies), it shows none of them as complete, whatever it has stated.
+    pub fn coverage(&self, census: &Census, is_doubting: bool) -> Coverage {
         let mut regional = Vec::from_iter(census.regional_depots());
         if regional.is_empty() {
             return Coverage::default();
@@ -78,6 +79,7 @@ impl Placer {
             for name in depot.scopes().names() {
                 let state = match depot.is_complete_in(ScopeId::named(name)) {
                     _ if is_absent(depot) => CopyState::Absent,
+                    _ if is_doubting && depot.node == self.node => CopyState::Copying,
                     true => CopyState::Complete,
                     false => CopyState::Copying,
                 };

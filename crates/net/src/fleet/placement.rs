@@ -85,8 +85,11 @@ pub(crate) async fn keep_placing(node: Arc<Node>) {
 
 impl Node {
     pub fn coverage(&self) -> Result<Coverage> {
+        // First, so that the census has the statement that ended the doubt.
+        let disk = self.disk()?;
+        let is_doubting = self.placement.placer.lock().doubts_copies(&disk);
         let census = self.authority.census()?;
-        Ok(self.placement.placer.lock().coverage(&census))
+        Ok(self.placement.placer.lock().coverage(&census, is_doubting))
     }
 
     /// Tells when to look again if nothing changes.
@@ -118,7 +121,7 @@ impl Node {
         // The review that ends a doubt leaves the copies to the next.
         let was_doubting = placer.doubts_copies(disk);
         let statements = placer.review(&census, (sight, disk), &mut has_copied, now);
-        let (coverage, deadline) = (placer.coverage(&census), placer.deadline());
+        let (coverage, deadline) = (placer.coverage(&census, was_doubting), placer.deadline());
         drop(placer);
 
         self.ask_sources(&mut driver, &asked);

@@ -1,0 +1,10 @@
+# OTHER-400: a restored depot showed copies as complete that it then doubted
+
+A restored depot takes back what it has stated of its copies, and checks them against a complete holder. It took logins before that review, and for under 0.1 s `siding.placement` showed them as `complete`.
+
+`depots_that_return_with_old_or_empty_disks_copy_their_scopes_again` once believed that, and emptied the only other holder while the head office was down. Both then stayed `copying`.
+Emptying it during the doubt gave the same in three runs of three. Both depots had every row, and were complete again once the head office was back.
+
+The depot now shows its own copies as `copying` from the moment that it knows that it was restored. Other depots show its old statement until the new one reaches them.
+
+Test: `restored_depot_shows_no_copy_as_complete_that_it_is_about_to_doubt`.
