@@ -42,3 +42,4 @@ Under Wine 378 were run, and all but the exceptions have passed. Three did so on
 
 A host opened and closed a syncing node 1,000 times. Closed, it had 1 thread, 8 idle ones of RocksDB's and 7 descriptors throughout, and its heap went from 1,770,528 to 1,777,488 bytes. Sixty rounds add as much.
 All 147 SQL scripts give their expected output under both emulators. A service under Wine served a folder that the Windows and ARM programs had written in turn, and stopped when asked.
+One fault run of 60 s, in which each start of its seven nodes drew a platform, found no violation (seed 31). Faults that need the preloaded library probably missed the emulated nodes.

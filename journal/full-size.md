@@ -45,3 +45,17 @@ So on 24 GB of disk three of four runs ended in that restart, with a database of
 
 While the depot was loading, the other machines ran 15,507 new seeds of the simulation, at 9eb10fe4. 26 failed: 18 of 5,188 with urgent moves, 4 of 3,297 with other urgent work, and 4 of 7,022 crossed ones.
 528 seeds on three cores had just passed. Urgent moves were taken out for it, and it led to STORE-610, SYNC-610, SYNC-901, PROM-312 and PROM-320.
+
+## Monday at 62aefd32, on the same machines
+
+The stalls on one machine did not carry over into missed times: one tablet of 3,000 was over its target. [The figures](../docs/benchmarks.md#monday-wide) are in the manual. The whole run took 17 minutes.
+The first machine had no idle CPU for about 20 s at the peak. The cost for each node was not compared with that among ten depots. For that comparison, the run reported:
+
+| | a depot's CPU | its backbone | a tablet's CPU | its radio |
+| --- | --- | --- | --- | --- |
+| the morning, 377 s | 177 s | 38.7 MB | 5.2 s | 1.2 MB |
+| a minute afterwards | 19 s | 1.6 MB | 0.63 s | 60 kB |
+
+The largest depot took 469 MB and the largest tablet 213. The head office spent 35 µs on each row, while its depots' machines also ran the simulation at the lowest priority.
+
+That second sweep, at 190e3cf5, had 12,877 new seeds, of which 9 failed: 2 of 2,975 with urgent work among moves, 1 of 3,534 with other urgent work, and 6 of 6,368 crossed ones.

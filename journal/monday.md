@@ -58,3 +58,19 @@ one copy was 1.17 rows for each, and the head office took 14 µs of CPU for a ro
 
 With 75 tablets and 20 regions on each of 40 depots, do tablets meet their targets, and does a depot cost what it does in a fleet of 10? Depots that share three cores stall together,
 which no real fleet does. The 3,000 tablets need about 200 GB and 60 cores, so it takes 20 machines of 8 cores.
+
+## Four depots and sixty tablets
+
+One run of `monday --seed 5 --scale 0.1 --regions-each 2 --tablets-each 15 --table-scale 0.01 --absent-after 120`: 4 depots and 60 tablets in crews of 7 and 8, on three cores of a busy machine.
+
+| | slowest, s | its link floor, s |
+| --- | --- | --- |
+| A visitor | 68 | 71 |
+| A tablet of the dead depot | 78 | 70 |
+| A tablet of two regions | 104 | 138 |
+| Any other | 73 | 81 |
+
+A floor includes the bytes that crossed before the crew's last link-up. Work showed on a second live depot within 2 s of the first, and the dead depot's regions had two copies 11 s after `absent_after`.
+Tablets that named two depots sent 1.35 rows for each that they had changed, and those that named one 1.45. The head office caught up at 44,000 rows a second, with 23 µs of CPU for each.
+
+With 30,402 members (`members`, on the same cores), a reconnection takes 7.8 kB. A join takes 22 MB and 11 s of the tablet's CPU, and costs each other tablet 2.3 kB.
