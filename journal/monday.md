@@ -48,7 +48,7 @@ and where enquiries stop. It pays only with hundreds.
 
 ## Whole crews
 
-`--seed 5 --scale 0.1 --regions-each 2 --tablets-each 15 --table-scale 0.01 --absent-after 120` has the figures in [benchmarks.md](../docs/benchmarks.md#a-small-monday). Every kind of tablet was bound by its link.
+`--seed 5 --scale 0.1 --regions-each 2 --tablets-each 15 --table-scale 0.01 --absent-after 120` has the figures [below](#four-depots-and-sixty-tablets). Every kind of tablet was bound by its link.
 A shallow week takes more bytes for each row, and the applications' commits are not shrunk, so the floors are 70 to 80 s and flatter the target.
 
 The deepest run was `--seed 6 --scale 0.075 --regions-each 1 --tablets-each 3 --depth 0.2 --table-scale 0.1 --spread 30 --absent-after 60 --depot-hosts 1`. The slowest of its nine tablets took 29 s,
@@ -72,5 +72,3 @@ One run of `monday --seed 5 --scale 0.1 --regions-each 2 --tablets-each 15 --tab
 
 A floor includes the bytes that crossed before the crew's last link-up. Work showed on a second live depot within 2 s of the first, and the dead depot's regions had two copies 11 s after `absent_after`.
 Tablets that named two depots sent 1.35 rows for each that they had changed, and those that named one 1.45. The head office caught up at 44,000 rows a second, with 23 µs of CPU for each.
-
-With 30,402 members (`members`, on the same cores), a reconnection takes 7.8 kB. A join takes 22 MB and 11 s of the tablet's CPU, and costs each other tablet 2.3 kB.
