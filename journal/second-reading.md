@@ -167,3 +167,16 @@ Each must now show the regions of its invite. Its placed ones are still taken on
 | `ddl/advice.sql` | Notices are off for one statement, which has a new one. |
 | `strictness.rs`, the simulation's index, and the roles in `chunk/tests.rs` | The first has a longer message, and the others cover more. |
 | `crossed_load.py` leaves `labels` out of its listing. | No older run has that table. |
+
+## What that reading left
+
+Another model read these, and had written none of them. It ran none. It agrees with the verdicts above on `dismiss` and on the idle tablet.
+
+| check | as strict? | why |
+| --- | --- | --- |
+| Each depot of a Monday must show its own regions (81c4c8c6). | Stricter than just before, but **weaker than at 8bd4d744**. | It only adds a demand, with the list that the invite was made from. But the final check of rows used to take both copies of a region from the plan. It still skips a placed copy that shows none of its region's pulses. Of a copy from before the morning, only the arrival of each week is then checked, and of a later one nothing. It should also demand the regions that `siding.placement` has for that depot. |
+| The link emulator's threads run before other programs. | Yes. | No limit, seed or link has changed, and links keep closer to their stated delays. But no test now meets the chance delays of a starved link. Where the system refuses the priority, nothing says so. |
+| One more client on each writing node of `regional.py` and `crossed.py` | Yes. | The older clients keep their weights, pauses and limits, and `kind not in DDL` makes the same kinds of theirs urgent. The load is higher, so an old seed is another run. |
+| `crossed_load.py` leaves `labels` out of its listing. | Yes, but the new table's check has a gap. | `regional_indexes.py` checks that no key shows twice and that searches agree with a scan. Nodes' lists are compared with each other, but nothing checks that the rows which are set aside are in them, which is half of D83. |
+| `return --postgres` counts IP bytes, and not TCP's payload. | Yes. | Every row is still verified. PostgreSQL's bytes now include headers and acknowledgements, so they cannot be compared with its earlier ones. |
+| STORE-21's two older cases of a power cut | Yes, on the path that they still take. | They are unchanged, but make a run's first commit of its size, for whose copy the watermark has no room yet. The usual path has two new cases and three new tests in `damage.rs`. Those spoil the record alone, tear both it and its copy, and spoil both. |
