@@ -403,7 +403,8 @@ impl WriteSet {
         let Some(scope) = seen.scope() else {
             return Ok(());
         };
-        self.depend_on(seen, ColumnId::is_location);
+        // A dismissal writes only erasures, which must not show without the delete that it has seen.
+        self.depend_on(seen, |it| it.is_location() || it == ColumnId::DELETED);
         let mut cells = Vec::new();
         if seen.cell(ColumnId::DELETED).is_none() {
             let mut deleted = self.cell(seen, scope, ColumnId::DELETED, seen.digests());

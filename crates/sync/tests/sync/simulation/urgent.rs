@@ -158,6 +158,13 @@ fn urgent_transactions_and_whole_lanes_pass_a_half_together() {
     run_seeds_with(simulation, Simulation::run_urgent);
 }
 
+/// SYNC-930.
+#[test]
+fn a_dismissal_does_not_go_ahead_of_its_delete() {
+    let kind: Kind = (Simulation::moving, Simulation::run_moving);
+    Simulation::urgent_kind(kind, 748004, false).run_urgent();
+}
+
 #[test]
 fn urgent_transactions_among_moves_tear_nothing() {
     const KINDS: [Kind; 4] = [
