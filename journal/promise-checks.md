@@ -82,7 +82,7 @@ No spoiler tests the checks of that table yet. The machine's load was 3 to 6 tim
 | build | passed | failed |
 | --- | --- | --- |
 | 15b6cf31 | `regional.py` 22 (`--lose tablets --roaming`) and 23 (`--lose depots --roaming`) | `crossed.py` 901 (`--restores --roaming`) and `regional.py` 21 (`--lose depots`): [PROM-500](bugs/prom-500-tablet-keeps-a-peers-entry.md). `record.py` 9201: its checker did not know that a closed row refuses a dismissal, as the manual says. That record passes now. |
-| with PROM-500 and 501 fixed | `regional.py` 21; `crossed.py` 902 (`--forks`) | `crossed.py` 901: [PROM-502](bugs/prom-502-strict-commit-with-no-author.md). `record.py` 9202: [PROM-503](bugs/prom-503-mates-wait-for-each-other.md). Both are open. |
+| with PROM-500 and 501 fixed | `regional.py` 21; `crossed.py` 902 (`--forks`) | `crossed.py` 901: [PROM-502](bugs/prom-502-strict-commit-with-no-author.md). `record.py` 9202: [PROM-503](bugs/prom-503-mates-wait-for-each-other.md), which is open. |
 
 Cases crossed what the recorders do not. Only [PROM-501](bugs/prom-501-undo-of-an-overflow.md) came of them.
 

@@ -3,7 +3,7 @@ import random
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from rig import Skip, answer, by_hand, case, connect, expected_failure, until
+from rig import Skip, answer, by_hand, case, connect, until
 
 SCHEMA = [
     "CREATE TABLE stock (id int PRIMARY KEY, region int, n int NOT NULL, m int NOT NULL, x int, y int, note int)",
@@ -107,7 +107,6 @@ def undo_takes_back_all_of_an_addition_that_overflowed(f):
 
 
 @by_hand("one commit must begin to wait for its peer shortly before another gives up")
-@expected_failure
 @case("promise", "PROM-502")
 def strict_commit_between_two_refused_additions_has_an_author(f):
     depot = f.add("depot")

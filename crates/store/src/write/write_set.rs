@@ -115,7 +115,7 @@ impl WriteSet {
         let is_thinned = drafted_at.facts().last_collection > checked_at;
         let (changes, checked_at) = (Changes::new(&shared), Some(checked_at));
         let has_every_row = *drafted_at.holdings() == ScopeSet::Everything;
-        let editor = shared.writers.read().ids[0];
+        let editor = shared.writers.read().editor;
         Self {
             editor,
             has_tallies: false,
