@@ -1,0 +1,20 @@
+# SYNC-921: a mate keeps a batch that no depot will ask for (open)
+
+**How it shows.** In seed 814139 of `moves_late_scoping_restores_and_salvage_hold_when_crossed`, at `190e3cf5`, a tablet of B reaches a depot only through a mate of A and B. After the heal and a release on both depots,
+each still holds the other's batch. The tablet's work is not delivered, and one of its tables stays in doubt, which on a real node fails its readers with `55P03`. No check found a tear, and the run ends before the nodes are all compared.
+
+**Cause.** The trace shows this much.
+
+1. A depot wrote transaction 49 in A, B and C. Only the tablet got its part, and the depot was then restored to before it.
+2. The tablet salvaged. It now has both rows that have come from C and heads that name the lost position of C, so it is in doubt.
+3. The mate has a row from C too, and holds the tablet's batch for that position.
+4. The depots release the lost position of A, of which the mate has told them. They never release that of C.
+
+The rest is reasoned from the code. `Judge::wants` names only scopes that the node holds, so no depot hears of C's position. `Passer::doubted_spans` would pass the batch on, but leaves out one that `is_one_part`,
+since a depot asks for that once it has the other part. Here the other part is lost, so none asks. A direct link to a full depot, and `siding.release` there, should end the wait.
+
+[PROM-503](prom-503-mates-wait-for-each-other.md) looks the same from outside. Its cause has not been traced, and may be another.
+
+**Fix.** Not tried. Pass such a batch on too once it has been held for some seconds, or delete the exception if its bytes allow. The depot then awaits C's position itself, `siding.release` reaches it, and the depot writes the clearance.
+
+**Test.** None yet.
