@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use parking_lot::Mutex;
-use siding_crdt::{Document, Dot, RowKey, ScopeId, ScopeSet, Version};
+use siding_crdt::{Document, RowKey, ScopeId, ScopeSet, Version};
 use siding_disk::Result;
 
 use crate::borders::arrivals::home_of_moved;
@@ -19,7 +19,7 @@ use crate::write::forwarding::{Sources, forward, is_dragged_away, rescue, source
 use crate::write::hidden::sift_shown;
 use crate::write::leftovers::end_leftovers;
 use crate::write::live_set::Sieve;
-use crate::write::placer::Placer;
+use crate::write::placer::{Placer, needs_place};
 use crate::write::rewrite::Rewriter;
 use crate::write::round::Follow;
 use crate::write::staged::{Plan, Spool, Staged};
@@ -64,10 +64,15 @@ impl<'a, 'p> ChunkMerger<'a, 'p> {
             if self.version != Version::PENDING {
                 stamp(&mut change, self.version);
             }
-            let Some((new, sources)) = self.joiner.join(key, &old, change)? else {
+            let is_write = self.version != Version::PENDING && needs_place(&change);
+            let joined = self.joiner.join(key, &old, change)?;
+            let is_placed = joined.as_ref().is_none_or(|(new, _)| !needs_place(new));
+            if is_write && is_placed {
+                self.placer.lock().note_lost_write();
+            }
+            let Some((new, sources)) = joined else {
                 continue;
             };
-            let is_placed = new.all_cells().all(|cell| cell.place != Dot::PENDING);
             if is_placed && sources.is_empty() && home_of_moved(key, &new).is_none() {
                 // At once, while the row is in the processor's cache.
                 self.write(key, &old, &new)?;

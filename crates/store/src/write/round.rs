@@ -24,7 +24,7 @@ use crate::write::forwarding::{
 use crate::write::hidden::sift_shown;
 use crate::write::leftovers::end_leftovers;
 use crate::write::live_set::Sieve;
-use crate::write::placer::Placer;
+use crate::write::placer::{Placer, needs_place};
 use crate::write::rewrite::Rewriter;
 use crate::write::room::{displace, displace_overfull};
 use crate::write::staged::{Prepared, Staged, child_of_any};
@@ -162,21 +162,26 @@ impl<'a> Round<'a> {
         sieve: &mut Sieve<'_>,
         placer: &mut Placer,
     ) -> Result<()> {
-        let hidden = self.hidden();
+        let (hidden, is_write) = (self.hidden(), needs_place(&change));
         let stored = &mut self.load(key)?.new;
         sift_shown(sieve, key, (stored, &mut change), hidden)?;
         let was_in = stored.scope();
-        self.merge(key, change, was_in, placer)
+        let has_taken_position = self.merge(key, change, was_in, placer)?;
+        if is_write && !has_taken_position {
+            placer.note_lost_write();
+        }
+        Ok(())
     }
 
     /// Merges `change` into the row `key`, which this node has so far known to be in the scope `was_in`.
+    /// Says whether the row has taken a position.
     fn merge(
         &mut self,
         key: RowKey,
         change: Document,
         was_in: Option<ScopeId>,
         placer: &mut Placer,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         let (now, hidden) = (self.now, self.hidden());
         let holdings = &*without_hidden(self.holdings(), hidden);
         self.note_interim_places(key, placer.writer())?;
@@ -199,6 +204,7 @@ impl<'a> Round<'a> {
             holdings,
             placer.scopes_to_redo(),
         )?);
+        let takes_position = needs_place(document);
         placer.place(key, document, &sources, was_in)?;
         if location
             != document
@@ -207,7 +213,7 @@ impl<'a> Round<'a> {
         {
             self.look_into(key);
         }
-        Ok(())
+        Ok(takes_position)
     }
 
     /// To be called before the row `key` is changed. `writer` is the one whose places the round gives out.

@@ -1,9 +1,11 @@
 //! What regional depots do while the head office, node 0, is down.
 
-use siding_store::{BlobId, Location};
+use std::time::Duration;
+
+use siding_store::{BlobId, Location, RowKey};
 
 use crate::blobs::{PHOTO, noise};
-use crate::fleet::{Fleet, Tuning, holdings, scope};
+use crate::fleet::{Fleet, TABLE, Tuning, VALUE, holdings, scope};
 
 /// The first of `scopes` is the head office, and the next `depots` are regional depots.
 fn fleet(depots: usize, scopes: &[&str]) -> Fleet {
@@ -140,6 +142,45 @@ fn a_half_whose_author_is_away_stops_no_other_work_between_depots() {
     fleet.connect(1, 2);
     fleet.settle_slowly();
     assert_eq!(fleet.rows(2), 1, "later work is held back");
+}
+
+#[test]
+fn a_transaction_whose_delete_lost_at_its_commit_waits_for_the_winner() {
+    // The second is too many for a group commit.
+    let counts = [2, 600];
+    let rows = counts.map(|inserts| {
+        let mut fleet = fleet(2, &["all", "a", "ab", "ab", "a"]);
+        let doomed = fleet.insert(0, "a", 1)[0];
+        for node in 1..=4 {
+            fleet.sync(node, 0);
+        }
+        let mut replace = |node, name, inserts| {
+            // Longer than the clocks are apart, so that the second delete wins.
+            fleet.pass(Duration::from_secs(10));
+            let (store, snapshot) = (fleet.store(node), fleet.store(node).snapshot());
+            let (mut draft, seen) = (store.draft(&snapshot), snapshot.document(doomed).unwrap());
+            draft.delete(doomed, &seen, &[]).unwrap();
+            for _ in 0..inserts {
+                let key = RowKey::new(TABLE, store.new_row_id(TABLE, scope(name)));
+                let location = Location::of(scope(name));
+                draft.insert(key, location, [(VALUE, b"new")]).unwrap();
+            }
+            store.propose(draft).unwrap()
+        };
+        let (loser, winner) = (replace(4, 'a', inserts), replace(3, 'b', 1));
+        fleet.store(3).decide(winner).unwrap();
+        fleet.sync(3, 1);
+        fleet.sync(4, 1);
+        fleet.store(4).decide(loser).unwrap();
+        fleet.sync(4, 1);
+        fleet.connect(1, 2);
+        fleet.settle_slowly();
+        let while_held = fleet.rows(2);
+        fleet.connect(3, 2);
+        fleet.settle_slowly();
+        (while_held, fleet.rows(2))
+    });
+    assert_eq!(rows, counts.map(|inserts| (1, inserts + 1)));
 }
 
 #[test]
