@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use siding_store::{Dependency, NodeId, ScopeId, ScopeSet};
+use siding_store::{Dependency, NodeId, ScopeId, ScopeSet, Snapshot};
 
 use crate::apply::readiness::Judge;
 use crate::error::Result;
@@ -32,6 +32,7 @@ pub(crate) struct Wants {
     /// A hidden scope that is given back is not fetched before a depot has taken it over. But the
     /// depot may hold this node's batch back for rows of that very scope, from a tablet that reaches
     /// it only through this node. So those rows are fetched, and are passed on if they cannot be applied.
+    /// The same goes for one of the [`returning_scopes`], which is not fetched before the other new ones are gained.
     pub scopes_to_carry: Mutex<BTreeSet<ScopeId>>,
     survey: Mutex<Option<Arc<Survey>>>,
 }
@@ -44,6 +45,13 @@ pub(crate) struct Survey {
     pub moment: Moment,
     taken_at: Instant,
     pub wants: Vec<(Option<NodeId>, Want)>,
+}
+
+/// The scopes that the node has written in and given up, and does not hold again yet.
+pub(crate) fn returning_scopes(snapshot: &Snapshot) -> Result<BTreeSet<ScopeId>> {
+    let mut scopes = BTreeSet::from_iter(snapshot.handed_over_writes()?.iter().map(|it| it.scope));
+    scopes.retain(|scope| !snapshot.holdings().contains(*scope));
+    Ok(scopes)
 }
 
 impl Wants {

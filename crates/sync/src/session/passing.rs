@@ -37,7 +37,7 @@ use crate::proto::manifest::{Lane, Manifest, PassedOn};
 use crate::proto::message::Want;
 use crate::reconcile::sets::is_within;
 use crate::replica::Replica;
-use crate::replica::wants::Moment;
+use crate::replica::wants::{Moment, returning_scopes};
 use crate::session::narrowing::{Narrowing, narrow_cursor};
 use crate::staging::files::OpenFile;
 use crate::staging::transfer::{Transfer, TransferId};
@@ -86,10 +86,12 @@ impl Passer {
                 "it waits for a scope that the two nodes do not share".into(),
             ));
         }
-        if !self.replica.store.snapshot().hidden_scopes().is_empty() {
-            let to_carry = &mut self.replica.wants.scopes_to_carry.lock();
-            to_carry.extend(wants.iter().map(|want| want.span.lane.0));
+        let snapshot = self.replica.store.snapshot();
+        let mut to_carry = BTreeSet::from_iter(wants.iter().map(|want| want.span.lane.0));
+        if snapshot.hidden_scopes().is_empty() {
+            to_carry = &to_carry & &returning_scopes(&snapshot)?;
         }
+        self.replica.wants.scopes_to_carry.lock().extend(to_carry);
         let mut heard = self.replica.wants.heard.lock();
         if wants.is_empty() {
             heard.remove(&self.number);

@@ -23,6 +23,7 @@ use crate::reconcile::reconciler::{Point, Reconciler, Turn};
 use crate::reconcile::sets::{HeadSet, SharedSnapshot, head_point, is_within};
 use crate::reconcile::takeovers::ScopeDrop;
 use crate::replica::Replica;
+use crate::replica::wants::returning_scopes;
 use crate::session::courier::Courier;
 use crate::session::job::{Demand, Job, Work};
 use crate::session::overtaking::Requester;
@@ -105,6 +106,10 @@ impl Permissions {
         if !hidden.is_empty() && !may_hand_over {
             fetches = fetches.union(&to_carry);
         }
+        // The new scopes may wait for a tablet's rows of one that was put off for them. Depots still offer them without it.
+        if hidden.is_empty() && !authority.may_be_in_doubt(peer) {
+            fetches = fetches.union(&to_carry);
+        }
         Ok(Self {
             scopes,
             fetches,
@@ -126,9 +131,7 @@ fn new_scopes_first(snapshot: &Snapshot, wanted: ScopeSet, peers: &ScopeSet) -> 
     if is_within(&wanted, held) {
         return Ok(wanted);
     }
-    let mut returning =
-        BTreeSet::from_iter(snapshot.handed_over_writes()?.iter().map(|it| it.scope));
-    returning.retain(|scope| !held.contains(*scope));
+    let returning = returning_scopes(snapshot)?;
     let others = without_hidden(&wanted, &returning).into_owned();
     let has_other_news = !is_within(&others.intersection(peers), held);
     Ok(if has_other_news { others } else { wanted })
