@@ -98,3 +98,9 @@ Two guesses were wrong. A COPY with both a duplicate and a malformed number may 
 once the level names it: an offline tablet then needs `siding salvage`, as before.
 
 Nothing here forces a crew to pool its links, a relay to pass between depots, or a lane to pass half a transaction, and no record says whether they did.
+
+## After SYNC-920, 930 and 940
+
+One run of 50 s each at 34e7ea96, on a busy machine. `crossed` (seed 9932) and `regional` (9933) passed. **`record.py` (9931) failed B11:** two minutes after the load, nodes still differed.
+All three depots held batches of `tablet23` or its mates for a part of a transaction in scope 1, and `tablet23` held theirs for word of rows that had moved "from scope 2 to scope 2".
+It reported no other violation. It resembles PROM-101 and SYNC-921, but we did not trace it, or try `siding.release`. Its faults: kill: 10, cut_link: 3, cut: 3, sync_mode: 4, slow: 2, restore_sole_depot: 8, copy: 2, revoke: 2, new_scopes: 1, restart: 5, pause: 2, wrong_clock: 1 folders replaced: [depot3, depot1, depot2].
