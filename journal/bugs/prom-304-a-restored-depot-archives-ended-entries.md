@@ -19,8 +19,13 @@ An entry is withdrawn while it is stale and not upheld. It is kept, because the 
 
 **A wrong guess.** The first version took a row for collected only if the value's dot was behind its writer's horizon. But a value that has been ended is no longer in the tombstone, and so raises none.
 
+**The dropper recorded nothing.** A local commit keeps notes only if a merge has raced with it. So at first only the depots that *heard* of a drop upheld its stubs, and a lone depot upheld none.
+After a restore, an entry that nobody had ended was then withdrawn. `entries_that_a_restored_depot_archives_again_stay_listed` failed so once, under load. By reasoning, the surviving depot had dropped
+the stub, and the other was lost before its verdict had been sent. A commit that drops marks now keeps its notes.
+
 **What no node can know.** If the only full depot had archived a value and its disk was lost, a tablet that has forgotten the stub cannot tell that from an end. The entry is withdrawn, as a repair would have erased it.
+The same holds if its only copy, a backup or a new depot, was made between the drop and the reading of that note, which is usually a few seconds later.
 
 **Cost.** A stub has 4 to 15 more bytes, and a depot writes one more cell for each archived value, when its stub goes. A collection now keeps notes.
 
-**Tests.** `restored_depot_archives_entries_that_had_been_ended`, and `entries_that_a_restored_depot_archives_again_stay_listed`.
+**Tests.** `restored_depot_archives_entries_that_had_been_ended`, `depot_does_not_uphold_the_stubs_that_it_drops`, and `entries_that_a_restored_depot_archives_again_stay_listed`.

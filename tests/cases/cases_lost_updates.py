@@ -394,6 +394,39 @@ def entries_that_a_restored_depot_archives_again_stay_listed(f):
     f.agree([depot, other], ["SELECT siding.fingerprint()", LOST])
 
 
+@case("loss", "PROM-304")
+def depot_does_not_uphold_the_stubs_that_it_drops(f):
+    """No other depot sees the stub go, so one that joins later has only the dropper's word for it."""
+    depot, tablet = f.pair(*DEFECTS, flags=["--collect-every-ms", "100"])
+    elsewhere = f.add("elsewhere", [depot], (3,))
+    race(f, depot, tablet, "UPDATE defects SET note = 'typo'", "UPDATE defects SET note = 'ok'")
+    back_up(f, depot)
+    clutter(f, tablet, 1)
+    days_later(31, depot, tablet, elsewhere)
+    comes_to(f, "set-up", tablet, LOST, [])
+    clutter(f, tablet, 1)
+    days_later(70, depot, tablet, elsewhere)
+    f.require(tidied_until(depot, lambda: tablet.one(ITEMS) <= 3), f"set-up: {tablet.one(ITEMS)} items")
+    # A depot reads its notes before it archives another entry.
+    race(f, depot, elsewhere, "UPDATE defects SET note = 'typo'", "UPDATE defects SET note = 'fine' WHERE id = 3")
+    comes_to(f, "set-up", elsewhere, LOST_IDS, [("3",)])
+    days_later(101, depot, tablet, elsewhere)
+    comes_to(f, "set-up", elsewhere, LOST, [])
+    other = f.add("other", [depot], start=False)
+    other.env = depot.env
+    other.enrol()
+    f.sync()
+
+    for node in tablet, other:
+        node.stop()
+    restore_and_archive(f, depot, elsewhere)
+    tablet.start()
+    comes_to(f, "withdrawn", depot, LOST, [], 30)
+    other.start()
+    comes_to(f, "kept", depot, LOST_IDS, [("1 3",)], 30)
+    f.agree([depot, other], ["SELECT siding.fingerprint()", LOST])
+
+
 @by_hand("it only measures, for a comparison with another --bin")
 @case("held")
 def ten_weeks_of_seven_mates(f):

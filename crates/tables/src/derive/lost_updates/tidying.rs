@@ -389,6 +389,8 @@ fn tidy(store: &Store, stored: &Snapshot, rows: &[RowKey], (due, now): (u64, u64
             draft
                 .end_edits(key, &document, is_old_repeat)
                 .map_err(from_store)?;
+            // The stubs that go are upheld, and no other depot may be left to record that.
+            draft.keep_notes();
             draft
                 .drop_marks(key, &document, until)
                 .map_err(from_store)?;
