@@ -155,6 +155,21 @@ def tablet_that_joins_while_a_scoped_value_is_missing_gets_it(f):
     f.expect((found := read(crew, 1)) == digest(1, MB), f"kept: a tablet of region 2 gives {found}")
 
 
+@case("hole", "PHOTO-202")
+def part_of_a_missing_value_goes_with_its_row(f):
+    """A tablet has a row without its value, and is fetching that over a slow link when the row goes."""
+    depot, mate, author = mate_delivers_without_the_value(f)
+    mate.stop()
+    crew = f.add("crew", [depot], (1,), PROMPT)
+    f.sync(crew)
+    crew.heal(Profile(0.3, 100, 0))
+    author.start()
+    f.require(until(lambda: files(crew), 90), f"set-up: {errors(crew)}")
+    depot.rows("DELETE FROM photos")
+    f.require(until(lambda: not count(crew), 60), f"converges: {errors(crew)}")
+    f.expect(until(lambda: not files(crew), 60), f"freed: the tablet keeps {files(crew)}")
+
+
 @case("hole", "PHOTO-29")
 def mates_pass_a_spared_value_to_another_region(f):
     """The depot lacks the value, and its author reaches only a mate. The row stays closed, and once it has moved no new tablet of region 1 gets the value."""

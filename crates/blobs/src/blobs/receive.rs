@@ -10,7 +10,7 @@ use std::io::{Seek, SeekFrom, Write};
 use siding_crdt::BlobId;
 use siding_disk::{Error, Result, check_scratch_room};
 
-use crate::blobs::{Blobs, Form, RECEIVE_LOCKS};
+use crate::blobs::{Blobs, Form, RECEIVE_LOCKS, remove_if_present};
 use crate::file::{self, BlobSlice};
 
 impl Blobs {
@@ -22,6 +22,15 @@ impl Blobs {
         let stored = fs::metadata(self.path(id, Form::Partial)).map_or(0, |file| file.len());
         // A crash may have come before the file was synced. Its last block then finishes it again.
         file::whole_blocks(stored.min(u64::from(id.length).saturating_sub(1)))
+    }
+
+    /// Removes what has come of an unfinished blob, unless it is pinned, as it is during a transfer.
+    pub fn discard_partial(&self, id: &BlobId) -> Result<()> {
+        let pins = self.pins.lock();
+        if !pins.contains_key(&self.pin_key(id)) {
+            remove_if_present(&self.path(id, Form::Partial))?;
+        }
+        Ok(())
     }
 
     /// Checks a slice from a peer and stores it. Returns what [`Blobs::received`] then would, which

@@ -411,8 +411,12 @@ impl Exchange {
             chores.has_arrivals |= state.wants.contains_key(&id);
             state.finish(id, None);
         } else if state.wants.contains_key(&id) || (priority.is_some() && has_room) {
-            state.want(id, reference).own_priority = priority;
+            let earlier = std::mem::replace(&mut state.want(id, reference).own_priority, priority);
             state.advance(id);
+            if earlier == Some(Priority::Rows) && reference.is_none() {
+                // Its row may have left this node's scopes. After an error the collector sees to it.
+                _ = state.blobs.discard_partial(&id);
+            }
         } else if priority.is_some() {
             chores.first_skipped = Some(chores.first_skipped.map_or(id, |first| first.min(id)));
         }
