@@ -9,11 +9,13 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 
 - [The main job, and the number to watch](main-job.md)
 - [Benchmarks that cannot flatter us](benchmarks.md)
+- [Benchmark runs before 0.4.0](benchmark-runs.md)
 - [What Harrowgate's full size showed](scale.md)
 - [What a row costs a depot](depot-throughput.md)
 - [A week for 75 tablets in 60 seconds](week-end.md)
 - [The CPU of merging](merge-cpu.md)
 - [Compaction in a burst, and a short way for plain rows](merge-bursts.md)
+- [Removing passes from a merge](merge-passes.md)
 - [Small commits](small-commits.md)
 - [One large COPY, and enrolment](copy.md)
 
@@ -29,6 +31,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [A cache of key ranges above RocksDB](page-cache.md)
 - [A row that changes scope](moves.md)
 - [Whole transactions across moves](borders.md)
+- [What many moves cost](cost-of-many-moves.md)
 - [How rows leave the global scope](closing.md)
 - [Scope rules for schemas that were not made for them](null-scopes.md)
 - [Large values on one node](large-values.md)
@@ -56,8 +59,10 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [A silent peer delays nobody](silent-peers.md)
 - [Any depot serves any tablet](roaming.md)
 - [A backlog that shows in steps](steps.md)
+- [The waits of one tablet's return](return.md)
 - [Passing a crew's work on as it came, and live commits](relays.md)
 - [What a depot does first when 75 tablets return](rush.md)
+- [What else a depot does while a crowd's rows wait](swamped.md)
 - [A crew's links together](pools.md)
 - [Membership without agreement](membership.md)
 - [Monday for the whole fleet](monday.md), and [what grows with a fleet](growth.md)
@@ -100,10 +105,13 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 
 - [Moving in, watching and backing up](operating.md)
 - [Upgrading in place](upgrades.md)
+- [Converting the data of 0.1.0](converting-format-2.md)
 - [The simulation](simulation.md)
 - [Fault runs](fault-runs.md)
 - [The promise checks](promise-checks.md), and [those of 0.3.0](promise-checks-0.3.md)
 - [A second reading of the tests that changed for 0.4.0](second-reading.md)
-- [What the bug pages had left](remainders.md)
+- [What the bug pages had left](remainders.md), and [the evidence for the open bugs](open-reports.md)
+- [Runs against PostgreSQL and other projects' suites](compatibility-runs.md)
+- [A manual for strangers](manual.md)
 - [Running on other kernels](platforms.md), and [on ARM, on Windows and inside an application](embedding.md)
 - [The main job at full size](full-size.md)

@@ -74,7 +74,7 @@ the sessions took the same, publishing 5% more, and compaction 40% more, which w
 build arrays; [memory-limits.md](memory-limits.md) has that, and JSON.
 
 Those runs of `return` took 10.85, 10.57 and 9.18 s before, and 11.30, 11.07 and 9.32 s after. On an idle machine, at full size, the times
-[overlapped](../docs/benchmarks.md#one-tablet-returns), but the tablet's CPU rose from a median of 6.9 s to 10.3, which the table above had led us not to expect.
+[overlapped](benchmark-runs.md#one-tablet-returns), but the tablet's CPU rose from a median of 6.9 s to 10.3, which the table above had led us not to expect.
 It was not profiled. The tablet has everything after 4.3 s and is counted until 9, so one guess is that compaction now starts within that time.
 
 C code has since been given a single `malloc` arena, which the SQL parser might have contended for. It does not. With 32 clients and five runs each,

@@ -44,7 +44,10 @@ Publishing used to be safe in any order. Now a client's move can make a judged m
 ## What waits
 
 With links that are mostly down and a move in every few transactions, the simulation's tablets hold some batch back for 15 to 35% of the time, and the ring's regional depots are in doubt for about 30%.
-That says little about a real fleet. [guarantees.md](../docs/guarantees.md#rows-that-change-scope) has the figures for connected nodes.
+That says little about a real fleet.
+
+For connected nodes, `scripts/cases --case sync_moves_load` measures the waits. Six tablets on links of 60 ms write across scopes twice a second each, and move a row a second between them, for a minute.
+At a full depot, none held a batch back. At three regional depots they did so for 1% of the time, for 25 ms at the median and 0.16 s at most, and no query on a depot took over 50 ms. Those are single runs, sampled every 20 ms.
 
 **Not built.** Late edits do not follow a chain of moves hop by hop. So a row that went from A to B to C needs a node with A and C if a write in A was concurrent with it, and the model says that such rings stick without the head office.
 A dependency on another writer's lane has no awareness either, so a new move out of A needs a clearance for each other destination of A that its readers hold. Placement can give each such pair a depot. Records are never retired.

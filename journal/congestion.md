@@ -106,6 +106,14 @@ The real connections went from 40% to 9.7%, in one run each on three busy cores.
 `yard --regions 2 --scale 0.15 --table-scale 0.01 --link-scale 0.1 --latecomer` has 16 tablets on 10 Mbit/s, so half the room for each. It overflowed by 16%, and the latecomer's row took 0.6 s at the median and 2.9 s at worst.
 The slowest tablet took 75 s against a floor of 53, which is what its three cores needed. Below about three packets for each sender the ration is at its least, and only pacing could do more.
 
+`yard --regions 1 --scale 0.2 --table-scale 0.004 --link-scale 0.107 --latecomer` gives each of eight tablets the room that it has at full size, and three cores can just carry it. Every answer was right.
+
+| seed | slowest tablet, against the floor | overflow | a latecomer's row: median, slowest |
+| --- | --- | --- | --- |
+| 61 | 1.12 | 6.6% | 0.4, 1.6 s |
+| 62 | 1.14 | 10.1% | 0.4, 0.7 s |
+| 63 | 1.154 | 9.0% | 0.4, 3.3 s |
+
 ## Still open
 
 - A connection's first 48 packets leave before any rate is known. At 250 kbit/s with a short round trip they are 2.4 s of queue, once.

@@ -43,3 +43,12 @@ Under Wine 378 were run, and all but the exceptions have passed. Three did so on
 A host opened and closed a syncing node 1,000 times. Closed, it had 1 thread, 8 idle ones of RocksDB's and 7 descriptors throughout, and its heap went from 1,770,528 to 1,777,488 bytes. Sixty rounds add as much.
 All 147 SQL scripts give their expected output under both emulators. A service under Wine served a folder that the Windows and ARM programs had written in turn, and stopped when asked.
 One fault run of 60 s, in which each start of its seven nodes drew a platform, found no violation (seed 31). Faults that need the preloaded library probably missed the emulated nodes.
+
+## What Android and iOS would need
+
+Neither has been built. Both would use the library, and need:
+
+| | |
+| --- | --- |
+| Android | A build with the NDK. Its C library lacks some of what `platform/src/linux` calls, and applications may not watch the network by netlink, so they must call `siding_network_changed`. Syncing in the background takes a foreground service. |
+| iOS | A third folder in `platform`. Only `F_FULLFSYNC` is durable there, and RocksDB must be built to use it. The system closes a suspended application's sockets, so `siding_resume` would have to open them again. |

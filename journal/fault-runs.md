@@ -125,7 +125,7 @@ When the run was widened to scopes, backups, collection and lost files, it found
 - It first allowed no `schema` conflicts. But a row that is inserted offline gets the default of a column that is being dropped, and is rightly
   listed. It now demands the entry where the row came after the drop, and forbids it where the row never had a dropped column.
 - Its bulk loads compressed to almost nothing, so that few transfers were long enough to be interrupted.
-- It held lost updates of collected rows to the rule for all others, and so twice reported what [collection's limits](../docs/collection.md#limits)
+- It held lost updates of collected rows to the rule for all others, and so twice reported what [collection's limits](../docs/corner-cases.md#deleted-rows)
   allow: an entry without its key, and one for a write that a later one had beaten. It now allows them only from a node that collection can
   have overlooked, and also checks which write each entry shows.
 - Its clients of other machines had no keepalives, so three of them waited for good on a machine whose power had been cut.

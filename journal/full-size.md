@@ -48,7 +48,7 @@ While the depot was loading, the other machines ran 15,507 new seeds of the simu
 
 ## Monday at 62aefd32, on the same machines
 
-The stalls on one machine did not carry over into missed times: one tablet of 3,000 was over its target. [The figures](../docs/benchmarks.md#monday-wide) are in the manual. The whole run took 17 minutes.
+The stalls on one machine did not carry over into missed times: one tablet of 3,000 was over its target. [The figures](benchmark-runs.md#monday-wide) are on another page. The whole run took 17 minutes.
 The first machine had no idle CPU for about 20 s at the peak. The cost for each node was not compared with that among ten depots. For that comparison, the run reported:
 
 | | a depot's CPU | its backbone | a tablet's CPU | its radio |
@@ -59,3 +59,53 @@ The first machine had no idle CPU for about 20 s at the peak. The cost for each 
 The largest depot took 469 MB and the largest tablet 213. The head office spent 35 µs on each row, while its depots' machines also ran the simulation at the lowest priority.
 
 That second sweep, at 190e3cf5, had 12,877 new seeds, of which 9 failed: 2 of 2,975 with urgent work among moves, 1 of 3,534 with other urgent work, and 6 of 6,368 crossed ones.
+
+## The last questions before 0.4.0
+
+1. How does the release compare with 44c84449 when both have two cores for each tablet, and what do stragglers, hotspots and a dead depot cost at full size? That takes the same twenty machines.
+   A twenty-first holds the other release's depot, and the second depot of `failover`, since no disk there has room for two.
+2. Can regional depots take whole weeks (`monday`, deep), and is a node's cost the same among 10 depots and 40? Neither fits on one machine, for the reasons above.
+
+### The release against 44c84449
+
+The test of CPU took 0.49 to 0.64 s at first and 0.50 to 0.76 s later, and an fsync 0.18 to 0.62 ms. The new depot's machine had 0.59 and 0.55 s, and the old one's 0.57 and 0.54.
+These are all the runs of `week-end --stall --seed 93`, in their order. Every row was right in each, and no node restarted.
+
+| commit | slowest tablet | depot has all | link floor | depot's CPU; until quiet | most CPU on a tablet; until quiet | p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 44c84449 | 63.8 s | 65.1 s | 52.3 s | 406; 548 s | 55; 65 s | 21 ms |
+| 6bf0bb9b, profiled | 60.0 s | 63.6 s | 45.6 s | 398; 629 s | 85; 118 s | 406 ms |
+| 05d1c44e, profiled | 52.7 s | 55.0 s | 45.7 s | 334; 548 s | 62; 95 s | 27 ms |
+| 44c84449 | 63.5 s | 80.6 s | 52.9 s | 506; 808 s | 68; 69 s | 23 ms |
+| 92bca749 | 52.6 s | 54.2 s | 45.9 s | 330; 510 s | 66; 97 s | 23 ms |
+| d5892618 | 53.4 s | 49.7 s | 45.8 s | 311; 489 s | 61; 100 s | 23 ms |
+
+A third run of 44c84449 never began, since one host's connection was reset at the meeting.
+
+**44c84449 had no cliff here.** Its 278 and 293 s were on eleven machines, one of them slow, where a tablet had one core. So the gain on equal terms is about a sixth, most of it from fewer bytes, and a tablet spends half as much CPU again.
+We did not run either release on eleven machines today. [The swamped depot](swamped.md) and [the merge's passes](merge-passes.md) explain the step from 6bf0bb9b to 05d1c44e.
+
+One machine was lost before 92bca749. Its four tablets were enrolled anew and all weeks written again, so the later runs have four silent members more.
+
+Whole-program optimisation gained nothing. With fat LTO and one code unit, one crew's depot took 14.3, 12.7, 13.1 and 12.2 s of CPU until quiet, against 12.8, 12.3, 12.5 and 13.2, in turn on an idle machine.
+
+### The other scenarios
+
+All had one run at 05d1c44e, but deep `monday` at 6bf0bb9b. The manual has their figures. Its `return`, `writes` and small `enrol` are of affab415, and its bad links, `idle`, `quiet`, `repair`, `strict` and upgrade of 17eaf216.
+
+- **Stragglers** double the depot's CPU, to 1,158 s until quiet, over a run that lasts 192 s. Its commits' p99 was 241 ms, and 28 ms even before link-up. We have not profiled it.
+- **Hotspots** cut the radio's bytes down from 2.0 GB to 0.38. But the slowest tablet took 73 s, longer than without them, and the busiest 89 s of CPU. We do not know whether pooling costs that CPU or the mates' batches merge in smaller pieces.
+- **`failover --week`** uploaded 571 MB where `week-end` has 313. The depot was killed at 33 s, when our guess is that most uploads were in but not yet passed on. The survivor had everything at 81 s, and the slowest tablet at 110.
+- **`monday`** with 40 depots and with 10: a depot's morning took 133 and 164 s of CPU, and 35 MB of backbone in both. A tablet's took 3.7 and 4.1 s, and 1.1 MB. Those 26 further machines tested at 0.46 to 0.66 s and 0.16 to 0.55 ms.
+  Deep at full size needs about 30 GB on each depot, which these machines lack. The head office spent 12 µs on a row there, 13 among 10 depots, and 30 among 40.
+- A full-size `live` filled one machine's disk while enrolling, and an attempt to time `local`, `scan` and the photographs against 44c84449 ran out of time through a mistake in our script. Neither gave figures.
+
+### Seeds and fault runs
+
+| commit | simulation: failed, of new seeds | fault runs with 20 nodes |
+| --- | --- | --- |
+| 17eaf216 | 5 of 26,260 | The only one hung (SYNC-952). |
+| ddfe1f6c | 6 of 24,290 | 16 of 21 were clean. Two kept tombstones, one was PROM-802, one SYNC-954, and we ended one too early. |
+| d5892618 | 3 of 25,782: PROM-870, and two mistakes of the check | All 21 were clean, seeds 7900 to 7920, with the weaker check of tombstones. The slowest agreed after 28 s. |
+
+CI's small fault run then failed once on the same code ([KNOWN-15](bugs/known-15-a-closing-read-took-two-minutes.md)). To reproduce that we ran it 63 more times, three to a machine. All passed, within 15 s.

@@ -56,3 +56,51 @@ It changes the stored form of a seal, and was not built.
 4. **Whatever still reads every member:** a start, `create_invite`, and `set_scopes` on the node that runs it, at 0.1 to 0.9 s each.
 
 Serial values did not break: beyond the 4,096 slots a depot and two tablets each borrowed and took 1,000 distinct values. But by the code a depot without a slot has no bank, so its tablets' loans wait for the head office.
+
+## What a depot among forty spends
+
+A depot of the wide Monday took 19 s of CPU in a minute after the morning, and we took that for the price of the mesh. That was wrong: its tablets go on committing.
+We ran a head office and 40 regional depots with two copies of 400 regions, and gave one depot its 75 tablets. They had plain loopback and three cores of an overloaded machine.
+
+| CPU | the depot with tablets | each of the others |
+| --- | --- | --- |
+| A minute with no commit | 0.8 s | 0.2 s |
+| A minute in which the first merges 50 commits a second | 13 s | 0.9 s |
+| One row of an unscoped table | 75 ms | 28 ms |
+| One invite; one change of `set_copies` that moves no scope | 79; 79 ms | 32; 33 ms |
+
+So a commit costs 4 ms with its passing on, and the 39 other connections cost under a tenth of the whole. A change of the membership costs what any change in the global scope does, 0.7 ms for each connection.
+When 40 depots each make one, that comes to 50 s of CPU if none are gathered. It would explain their stall on three cores, and is about a second on cores of their own. So the mesh stays full.
+
+The profile was flat but for three things. Their shares are from before and after. They were timed only together.
+
+| change | what it touches | share |
+| --- | --- | --- |
+| Sets of scopes are shared, and a union or an intersection that equals one side is that side. | Checking a session's permissions, which is done as often as before | 12%, then 7% |
+| Each of a connection's 15 loops has its own waker. | Polling lanes for frames | 5.3%, then 2.8% |
+| A round or an audit seeks only the scopes that the two share. | Listing scopes, on a head office that catches up | 8%, then under 1.4% |
+
+To keep the permissions until something changes was only reasoned about. They have a dozen inputs, the clock among them, and one that was missed would delay a revocation.
+
+| that depot's CPU, in alternate runs | before | after |
+| --- | --- | --- |
+| The busy minute | 14.2, 16.0, 14.9 s | 12.8, 14.3, 13.3 s |
+| An invite | 73, 93, 89 ms | 59, 80, 55 ms |
+
+The other nodes kept the old binary, and their CPU varied by up to 40% between those runs. So a tenth is likely, and not proven.
+
+## The head office
+
+The same 40 depots wrote 2M rows in ten plain tables while the head office was down. It then caught up from one saved folder, in alternate runs, sharing the three cores with them.
+
+| | before | after those three changes |
+| --- | --- | --- |
+| Seconds | 13.9, 18.5, 14.7 | 10.1, 12.0, 11.5 |
+| Its CPU, s | 17.5, 32.4, 23.7 | 14.2, 19.6, 16.7 |
+| Rows received, for each that it lacked | 1.6, 2.0, 1.8 | 1.1, 1.1, 1.1; and 1.4 while profiled |
+
+We did not trace why fewer rows came twice. Three cores cannot show how it scales. By the profile and the code, these would hold 32 cores back:
+
+- A node uses at most 16 threads for a merge, and 8 for compaction. `replay --threads` measures what more would gain.
+- Choosing what to merge takes one thread, and 4 to 9% of the CPU. It mostly runs beside the merges, but 0.1 to 0.5 s passed between two of them. At the target, a whole portion has a second.
+- Batches that overlap are read by one thread before their merge (`separate` in `store/src/write/room.rs`). That was 4.7% with 1.5 copies, and did not show afterwards.

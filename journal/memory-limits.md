@@ -75,3 +75,7 @@ Peak resident memory of a fresh node with the same limits, which starts at about
 The price is that the largest value is half of a session's limit. A `string_agg` of 125 MB used to succeed there, at a peak of 398 MB, and now fails.
 
 **Still loose.** Functions whose result is at most a few times their argument, such as `upper` or a cast to text, do not ask first.
+
+## What sync takes outside the limits
+
+With `--cache-mb 256`, a node stayed under 400 MB with rows of 500 kB, and reached about 3 GB with rows of 50 to 105 MB.

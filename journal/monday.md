@@ -59,6 +59,15 @@ one copy was 1.17 rows for each, and the head office took 14 µs of CPU for a ro
 With 75 tablets and 20 regions on each of 40 depots, do tablets meet their targets, and does a depot cost what it does in a fleet of 10? Depots that share three cores stall together,
 which no real fleet does. The 3,000 tablets need about 200 GB and 60 cores, so it takes 20 machines of 8 cores.
 
+## Deep, on small disks
+
+When one of three depots dies, each survivor holds everything, so the full size needs about 30 GB on each. In a trial as six hosts on loopback, with 24 tablets and a million changed rows, a starting row took about 125 bytes.
+A changed one added 165 on a depot and 260 on the head office. So 24 GB take `--depth 0.25`, or whole weeks with `--table-scale 0.05` and no head office.
+
+Every answer was right in that trial, and every tablet in time. But its three visitors uploaded 2.06 copies. With three depots the dead one is on most visitors' way, which may be why.
+
+**Placed copies** had been checked only where a depot showed them. Now each depot must show all that `siding.placement` calls complete there, and each region must have been checked on two live depots.
+
 ## Four depots and sixty tablets
 
 One run of `monday --seed 5 --scale 0.1 --regions-each 2 --tablets-each 15 --table-scale 0.01 --absent-after 120`: 4 depots and 60 tablets in crews of 7 and 8, on three cores of a busy machine.

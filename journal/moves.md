@@ -105,7 +105,7 @@ on one thread. A depot's batches are not checked again. The times are single run
 A tablet can edit, or fetch back, a row that once lived in its scope, and the children that the row has had since then follow it. An honest
 tablet does the same when it changes a row's parent or scope offline, and the merge rule says that the later write wins. Refusing that would
 change the rule, so it stays.
-[security.md](../docs/security.md#rows-that-change-scope) has the full list.
+[security.md](../docs/threat-model.md#rows-that-change-scope) has the full list.
 
 ### Keys are a way in too
 
@@ -140,7 +140,7 @@ after. A load of 100,000 parents and as many children took 2.66 to 3.09 before a
 
 **Rows that a fleet gives scopes** stay open to every tablet. Signing their moves would not help: a late edit of the scope column must count, and fetches the row.
 Giving them new ids, as a lone node does, would lose every offline edit. That is harmless once all tablets have synced, which only the operator can decide, so
-[security.md](../docs/security.md#rows-that-change-scope) gives the statements and `forgeries.rs` runs them.
+[security.md](../docs/threat-model.md#rows-that-change-scope) gives the statements and `forgeries.rs` runs them.
 
 ### A wrong guess
 

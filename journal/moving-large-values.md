@@ -70,7 +70,7 @@ no index or check reads can be one. A receiver that applied the batch without th
 
 ## Measurements
 
-[docs/benchmarks.md](../docs/benchmarks.md#photographs) has the scenarios, which met their targets with the first design, so no other was built.
+[docs/benchmarks.md](benchmark-runs.md#photographs) has the scenarios, which met their targets with the first design, so no other was built.
 
 A new depot copied 5,000 values of 40 kB over loopback in 10.6 s when each file was synced before the next slice was read, and in 6.7 s with eight synced side
 by side. With the values inside the rows, at `94e6311`, it took 8.9 s, and the sender peaked at 478 MB against 71 MB now. Each is one run at a load of over 80,

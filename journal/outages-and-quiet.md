@@ -27,7 +27,7 @@ Two things that QUIC would have done had to be decided again:
 - **A new path may take smaller packets.** Finding a black hole took QUIC 6-8 s. After a move to another host, or two answered probes with no acknowledgement,
   the router gives QUIC a buffer of 1,200 bytes, for the rest of the connection. By arithmetic that costs 0.5% more bytes. Growing again was not built.
 - **A new address is not challenged.** That would hold the depot's direction back for a round trip after each outage. Only a member is sent more than a few packets,
-  and no more than a window before it counts as silent. [security.md](../docs/security.md#limits-on-peers) says so.
+  and no more than a window before it counts as silent. [security.md](../docs/threat-model.md#limits-on-peers) says so.
 
 ## Probes of four bytes
 
@@ -65,7 +65,7 @@ heads moving, and the dialler never hears of that. The listener now keeps the la
 
 ## What it costs
 
-The figures are in [benchmarks.md](../docs/benchmarks.md#bad-links-and-a-quiet-tablet). The router costs a transfer nothing that we could see: `goodput` with 4.3 MB up and 1.5 down on
+The figures are in [benchmarks.md](benchmark-runs.md#bad-links-and-a-quiet-tablet). The router costs a transfer nothing that we could see: `goodput` with 4.3 MB up and 1.5 down on
 `poor` had a median of 7.80 s over 12 seeds, against the 7.76 s that was recorded before.
 
 Probes first left every 640 ms. That left too little of the two wake-ups for all else, so they leave every 768 ms. A tablet with two absent peers, or with a name to look up, was still at

@@ -44,7 +44,7 @@ The simulation sends every bulk frame of its `pooled` runs through real pools an
 - Chunks that differ by one row share nothing. Mates that are at different places in a lane are each sent their own, though over all links.
 - A carrier's outage makes its pieces late. With `--link flapping --crew 4 --met-before` the links carried 5.4 MB up and 8.1 down, which is about 1.5 and 2.4 copies.
 
-## Open: a crew that is short of CPU uploads more than once
+## A crew that is short of CPU uploaded more than once
 
 `week-end --regions 1 --scale 0.5 --table-scale 0.02 --hotspots` on three busy cores gives each tablet a sixth of its two cores, and links at their full rate. One copy is about 17 MB.
 Two runs uploaded 38 and 41 MB, in 119 and 108 s. They downloaded under 1 MB, and every answer was right.
@@ -53,4 +53,17 @@ The logs show offers and races going wrong. A mate's transfer drags, so the tabl
 Promises then count on each other, and one that stalls has several others thrown away. Some carried pieces were late too, and the two were not measured apart.
 
 **Wrong guess: that the challenge after 10 s was the cause.** A far nearer tablet now has 40 s, as any transfer can. Two runs then uploaded 31 and 49 MB, so it gained nothing that shows.
-The next things to try are a challenge that leaves the other direction's batches running, and not counting the time that a frame waits for the receiver's own CPU.
+
+**The cause** was in the log of challenges. Most were for a stall, of a mate that was not silent. A frame counted as arrived only once it had had its turn to be decoded, so a node blamed its peers for its own queue. Three things changed, and were measured only together:
+
+- A frame that waits a second for this node counts as arriving, and its transfer may drag for 30 s more.
+- A far nearer tablet is not challenged for a pause within its 40 s, unless it is silent. It could hold others up that long before, by trickling.
+- An empty batch no longer ends a session's doubt of a peer. A depot with only relays began each round with one, so its next relay was trimmed by the same source again. One tablet opened eleven rounds in five seconds.
+
+`week-end --regions 1 --scale 0.3 --table-scale 0.01 --hotspots --seed 21`, one run each. Every answer was right.
+
+| nine nodes on | challenges | MB up | MB down | slowest node, s |
+| --- | --- | --- | --- | --- |
+| three cores, before | 7 | 9.7 | 0.2 | 51 |
+| one core, before | 38 | 15.0 | 2.7 | 170 |
+| one core, after | 0 | 9.4 | 0.3 | 127 |

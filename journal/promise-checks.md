@@ -82,7 +82,7 @@ No spoiler tests the checks of that table yet. The machine's load was 3 to 6 tim
 | build | passed | failed |
 | --- | --- | --- |
 | 15b6cf31 | `regional.py` 22 (`--lose tablets --roaming`) and 23 (`--lose depots --roaming`) | `crossed.py` 901 (`--restores --roaming`) and `regional.py` 21 (`--lose depots`): [PROM-500](bugs/prom-500-tablet-keeps-a-peers-entry.md). `record.py` 9201: its checker did not know that a closed row refuses a dismissal, as the manual says. That record passes now. |
-| with PROM-500 and 501 fixed | `regional.py` 21; `crossed.py` 902 (`--forks`) | `crossed.py` 901: [PROM-502](bugs/prom-502-strict-commit-with-no-author.md). `record.py` 9202: [PROM-503](bugs/prom-503-mates-wait-for-each-other.md), which is open. |
+| with PROM-500 and 501 fixed | `regional.py` 21; `crossed.py` 902 (`--forks`) | `crossed.py` 901: [PROM-502](bugs/prom-502-strict-commit-with-no-author.md). `record.py` 9202: [PROM-503](bugs/prom-503-mates-wait-for-each-other.md). |
 
 Cases crossed what the recorders do not. Only [PROM-501](bugs/prom-501-undo-of-an-overflow.md) came of them.
 
@@ -104,3 +104,68 @@ Nothing here forces a crew to pool its links, a relay to pass between depots, or
 One run of 50 s each at 34e7ea96, on a busy machine. `crossed` (seed 9932) and `regional` (9933) passed. **`record.py` (9931) failed B11:** two minutes after the load, nodes still differed.
 All three depots held batches of `tablet23` or its mates for a part of a transaction in scope 1, and `tablet23` held theirs for word of rows that had moved "from scope 2 to scope 2".
 It reported no other violation. It resembles PROM-101 and SYNC-921, but we did not trace it, or try `siding.release`. Its faults: kill: 10, cut_link: 3, cut: 3, sync_mode: 4, slow: 2, restore_sole_depot: 8, copy: 2, revoke: 2, new_scopes: 1, restart: 5, pause: 2, wrong_clock: 1 folders replaced: [depot3, depot1, depot2].
+
+**That wait was right.** The same seed stalled again at its first repeat, at c5757dc3, this time for scope 3. One transaction on `depot1` had deleted an asset and two parts there, 3.6 s before that depot's folder was put back.
+After `siding.release` all nodes agreed in 4.5 s, and the checker then found one of the two parts gone, without the rest of that transaction. So a half was really lost, and to go on unasked would have shown it.
+The first run's record is gone, so that it had the same cause rests on its messages. [PROM-78](bugs/prom-78-move-splits-a-lost-transaction.md) has the change to the recorder.
+With that, and the fix of PROM-503, eight runs of 50 s passed: seed 9931 three times, and 9944 to 9948. They ended once the nodes agreed, and so left out the final crash of all and the new nodes.
+
+## Pools, relays, halves, power cuts and upgrades
+
+**Problem.** No recorder forced a crew to pool its links, a batch to be relayed between depots, or half of a transaction to wait. None began on an earlier release, and the Python ones only killed their nodes.
+The last work on 0.4.0 changed large merges, a swamped depot's turns, group commit and urgent sending, so those were the paths to doubt.
+
+`rush.py` builds on `regional.py`, and takes its power cuts from the fault run's library. Growing the fault run was the other option, but that has no regional depots.
+Its own tables use nothing that 0.1.0 lacks, so the same clients work before, during and after an upgrade. From the stubs in a snapshot, the checker works out the count and the sum of every sheet of rows, and what an index must give.
+It notices all 5 ways in which `--corrupt` spoils a record. The node itself was not broken on purpose.
+
+| seed, options | build | power cuts | deaths at a table's fsync | deaths amid commits | late pooled pieces | relays from a depot | depots' snapshots without a half (with work that passed it) | upgrades cut short |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | c5757dc3 | 21 | 4 | 4 | 1 | 10 | 7 (2) | |
+| 2, from 0.3.0 | c5757dc3 | 32 | 8 | 6 | 0 | 4 | 0 | 6 |
+| 3, `--lose depots` | 17eaf216 | 34 | 8 | 5 | 3 | 6 | 1 (0) | |
+| 4, from 0.1.0, `--lose tablets` | fc3536f3 | 35 | 8 | 10 | 5 | 16 | 0 | 11 |
+| 5, from 0.2.0, `--lose depots` | fc3536f3 | 40 | 5 | 4 | 1 | 6 | 15 (4) | 9 |
+| 7, `--lose tablets` | A | 44 | 11 | 10 | 3 | 27 | 21 (4) | |
+
+All of these passed. The log tells of a pooled piece only if it is late, so that column shows that links were pooled, and not how much. The even seeds reached no half, probably because placement gives the narrow depot both regions.
+Nothing shows whether a depot counted as swamped, and no run lasts long enough to archive a lost update.
+
+A is 3be7300f merged with 144f15e9, afb0a409, b394e458 and 839e1f68, before those had landed. Each seed was run once, on five cores of a machine whose load was 2 to 9 times its cores.
+
+| build | passed | failed |
+| --- | --- | --- |
+| 17eaf216 | `record.py` 10001 | The fault run, 1200001 |
+| fc3536f3 | `regional.py` 10002 (`--lose depots --roaming`), `crossed.py` 10003 (`--restores --roaming`) | |
+| 6bf0bb9b | | The fault run, 7700 |
+| A | `record.py` 10004, `regional.py` 10005 (`--lose tablets`), `crossed.py` 10006 (`--forks --restores`). The fault run, 1200002, with ten nodes and mostly bad disks. | |
+| 537d4f65 with a61ccabd and 31d8af3b | `rush.py` 9 (from 0.3.0, `--lose depots`). The fault run, 1200003. | |
+| f0c84d02 | | `regional.py` 10008 (`--lose depots --roaming`): [PROM-801](bugs/prom-801-a-group-commit-misnames-an-urgent-write.md) |
+| 05d1c44e | `rush.py` 11 (from 0.1.0, `--lose tablets`) | `crossed.py` 10009 (all three options): [PROM-800](bugs/prom-800-open-update-of-a-row-that-passes-the-null-scope.md) |
+| 05d1c44e, too | `record.py` 10010. The fault run, 1200004, with 12 nodes for 60 s. | |
+| ddfe1f6c | | The fault run, 7805: [PROM-802](bugs/prom-802-an-urgent-delete-passes-a-drop.md) |
+| 6502da7a with e5ede1f0, which has all three fixes | `crossed.py` 10009 and `regional.py` 10008 again, `rush.py` 13 (`--lose depots`). The fault run, 1200005, with 12 nodes for 60 s. | |
+
+**1200001: nine nodes kept nine or ten tombstones of one scope.** A tablet had lost its folder, and was later revoked by name, which took its first key too. On a copy of a depot's folder they stayed with all other nodes revoked, and went once its clock was 420 days ahead.
+So they are those that `gc/ahead.rs` keeps for a backlog whose urgent work has come. That is a stated limit, and the check asks for more. The record could not tell those tombstones from others, so `siding.collection` now counts them.
+
+**7700: a note of a deleted site was not listed.** One tablet wrote three notes and deleted the site. The delete went ahead with an urgent transaction, and a restore then took the last two notes. The tablet had knowingly replaced the first,
+so it is rightly not listed. The checker had taken it that whatever a visible delete saw is visible. It now also counts a note as seen if its own node went on to write the lost note that the delete saw.
+The manual had the same gap: it let only the urgent transaction pass what it overwrote, and not those that go with it.
+
+**7800, at ddfe1f6c, has no verdict.** It was stopped after 290 s. One large transaction had taken 71 s, and an emptied depot on slow links refused logins until 241 s. The nodes had then had at most 49 of their 60 s to agree.
+
+## After the last fix, at d5892618
+
+A model that wrote none of the code ran each recorder once, with a new seed and `--seconds 50`. Two ran at a time, on a release build. **All four passed.**
+
+| `scripts/promises` | faults | seconds until the nodes agreed |
+| --- | --- | --- |
+| `--seed 21101` | 16, none of which replaced a folder | 1.8 |
+| `crossed --seed 21102 --restores --forks --roaming` | 6, with a fork, a restore and the loss of the head office | 0.1 |
+| `regional --seed 21103 --lose depots --roaming` | 24, with a replaced depot and four backlogs | 0.1 |
+| `rush --seed 21105 --lose tablets` | 26, with seven returns of the crew | 0.1 |
+
+The rush had 35 power cuts, 18 deaths at a table's fsync and 3 amid commits. It counted 8 late pooled pieces, 13 relays from a depot, and 10 snapshots of a depot without a half.
+
+These runs had no upgrade, and the fault run and the check of migrations were not among them. Nothing shows that they reached the rare histories of the last fixes, which rest on their own tests and [a second reading](second-reading.md#the-fixes-after-that).

@@ -105,6 +105,19 @@ transfers. A rush has a thousand. Those with large values now have an index. Tha
 In the last run each tablet's backlog came as one batch, and all 75 became relays. The steps that were read from the store had 192,000 rows, of which 174,000 went to one tablet, probably the latecomer, which keeps reconnecting.
 Nothing was done for `yard` itself, and its targets are not shown.
 
+### Do they earn their place beside steps?
+
+Steps already let a depot pass on the first of a week before it has the last, and the chunk cache encodes a row once for mates that are level. So we turned relays off, by having `may_be_relayed` refuse every batch.
+
+`week-end --regions 1 --scale 0.3 --table-scale 0.01 --link-scale 0.3 --seed 21` ran three times each way, in turn, with one binary. All nine nodes shared three busy cores with other runs, and the link floor is 44 to 46 s. Every answer was right.
+
+| | the depot's CPU, s | its memory, MB | slowest tablet, s | the depot shows all, s | MB down |
+| --- | --- | --- | --- | --- | --- |
+| Steps alone | 39.2, 27.1, 33.6 | 865, 868, 853 | 66.6, 58.9, 64.0 | 18, 14, 20 | 66.5, 65.4, 66.4 |
+| With relays | 15.6, 14.5, 17.8 | 670, 743, 674 | 59.6, 52.7, 59.6 | 48, 19, 32 | 68.2, 65.4, 68.9 |
+
+They stay. They halve the CPU of the node that limits the main job, for 2% more bytes and 12% more of a tablet's CPU. The depot showed everything later with them. We take that to come from its tablets, which are then merging on the same cores.
+
 ### What the simulation found
 
 A pinned seed took a new path, and listed a value that had been ended. No relay was near it. A node had got nothing of a collected row but a mark, and a live set was applied only to a row with a winning cell.

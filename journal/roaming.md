@@ -68,6 +68,9 @@ All nodes shared three busy cores, and needed about 85 s of them, so the times s
 **What it costs.** Both depots now offer a tablet each relay, and one that a death breaks off is sent again whole. The downloads were 10 to 21% over the 66.7 MB of one depot.
 One tablet's log showed its downlink idle for 11 s after the death. A depot is not challenged within 10 s over a link with a round trip above 300 ms, which a queue had made of this one.
 
+Three later runs of `failover --week --regions 2 --scale 0.1 --table-scale 0.004 --link-scale 0.1`, with seeds 81 to 83 on three overloaded cores, each took 82 s. They uploaded 8.3, 9.7 and 8.6 MB, where `week-end` with the first seed took 62 s and 8.0 MB.
+Their queues overflowed by 32 to 42%, against its 11%. We have not looked into that.
+
 ## A small Monday
 
 One run of `siding-lab monday --scale 0.01 --table-scale 0.3 --depth 0.02 --spread 20`, with the first `--peer` first: 4 depots, 30 tablets and 165,000 changed rows, on links of 100 kbit/s. Every row was right.

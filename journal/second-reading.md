@@ -180,3 +180,103 @@ Another model read these, and had written none of them. It ran none. It agrees w
 | `crossed_load.py` leaves `labels` out of its listing. | Yes, but the new table's check has a gap. | `regional_indexes.py` checks that no key shows twice and that searches agree with a scan. Nodes' lists are compared with each other, but nothing checks that the rows which are set aside are in them, which is half of D83. |
 | `return --postgres` counts IP bytes, and not TCP's payload. | Yes. | Every row is still verified. PostgreSQL's bytes now include headers and acknowledgements, so they cannot be compared with its earlier ones. |
 | STORE-21's two older cases of a power cut | Yes, on the path that they still take. | They are unchanged, but make a run's first commit of its size, for whose copy the watermark has no room yet. The usual path has two new cases and three new tests in `damage.rs`. Those spoil the record alone, tear both it and its copy, and spoil both. |
+
+## From c5757dc3 to the release
+
+A model that wrote none of these changes read them. Its own four repairs, in the first table, have had no second reading.
+
+**Weaker, and made strict again.**
+
+| check | what was lost | now |
+| --- | --- | --- |
+| The benchmarks' watchers and steady writer outlast a node's own restart. | Only the group runs counted restarts. `return`, `live`, `fleet`, `monday` and others would have passed although a node had restarted before its clock stopped. | Every check of rows on ordinary disks, and `live`, fails if the node's log has a restart. |
+| `ledger/causes.rs`, from before | One transaction that had passed a held batch was excused for everything that it could have read, on every node. | Each missing write must be on a regional depot that this depot holds back. Other nodes are excused only for that pair of transactions. The usual seeds of `halved`, `without_the_head_office` and `when_crossed` pass, as does SYNC-923's. |
+| `55000` for `dismiss` in `record.py`, from before | Any dismissal of a row of `later` could fail off the full depots. | A transaction that sets the rule must have begun and not failed, and the row must have been inserted by a node that had no rule. That the row is *still* closed is not checked. |
+| `55000` for writes of `later` there | The error could name any table, at any time. | It must name `later`, and follow such a transaction. |
+
+**Weaker, and accepted.**
+
+| check | what it no longer shows | why it stands |
+| --- | --- | --- |
+| `keep_apart_from_moves` in `record.py` | What follows when a folder is lost with its own write of a row that has moved. | That loses half of a transaction, after which the guarantees ask for `siding.release`. The checker is unchanged. The narrowing lasts only while a folder is about to go, and is less than that of the option which it replaces. |
+| `kept_for_lost_backlogs` in the simulation | That no tombstone is left, in runs with losses. | docs/collection.md has the rule, and exactly that many must be left. It repeats the node's own reasoning, so it would not notice a mistake in that. |
+| "Keeps tombstones" in the fault run | That those which `siding.collection` calls `kept` are collected. | It is the same rule. The run trusts the node's figure, which only the simulation checks. |
+| A settled copy's doubt in `waits.rs` | That a tablet has no doubt about the scope to which such a row has moved on. | It needs an excused doubt of the same tablet and origin, and ends with the doubt. It is wider than its reason, since any row that has been in the first scope will do. |
+| The rolling upgrade, from 0.1.0 only | That both sides say which node to upgrade. | docs/upgrading.md states the limit. Nothing was checked for 0.1.0 before. |
+
+**As strict as before, or stricter.**
+
+| check | why |
+| --- | --- |
+| `check_whole(0)` after a salvage | It adds a check of the depot. That can enter an excuse, but only one that a check at any other moment would. |
+| The last check of a Monday | It now demands and reads the placed copies, and two live ones of each region, which closes the gap named above. |
+| "Most crossed and not shown" in `windows` | It subtracts the smaller of the old figure and a new one. |
+| The rings of SYNC-902, and `lone_node_of_0_1_0` | Two expected failures now have to pass, with the same steps. The case only gains checks. |
+| `is_lost_successor` in the fault run | It is this reader's own, and another model read it. It excuses only a note that its own node had replaced, with one that a deleter saw and that was then lost. |
+| The saved fleet of 0.1.0 | It was an expected failure. A `_row_id` must follow the documented conversion, and only its six new digits are not compared. |
+| `damaged_folder_of_0_1_0_is_refused_unchanged` | It replaces the case in which a sound folder was refused, and still demands an unchanged folder. |
+
+## A move of a collected row
+
+Seed 5375091 of `urgent_transactions_among_moves_tear_nothing` failed in `ledger/causes.rs`. The model that changed the check wrote this. Its second reading is [below](#the-fixes-after-that).
+
+A depot deleted a row in C. Another, unaware, moved it to B in transaction 76. A tablet of A and B got both, and collected the tombstone. It then passed 76 and its successor 83 to a tablet of B and C, which already had the delete.
+That tablet lacked 76's location cell, so the check said that 83 had come without its cause. The row is deleted there with or without that cell, and the rest of 76 had come.
+
+The check already excused such a write if the node itself had collected the row. It now also excuses a move, and no other write, if the node has the very delete that some node has collected.
+That is weaker by one cell of a deleted row. The seed then passes every other check, and all nodes agree in the end.
+
+## Cells that a depot has passed
+
+The repair of `ledger/causes.rs` above was stricter than the guarantees: it failed a tablet for a write that its depot had lawfully passed, if the depot's own rows did not miss that write ([SYNC-975](bugs/sync-975-the-check-misses-what-a-depot-passed.md)).
+The new excuse needs the same evidence as the old one, a regional depot that is held back and has the write. It also needs the depot's head to be short of that write, and it covers one cell for one transaction.
+What a transaction overwrote, deleted or locked is still never excused. Its second reading is [below](#the-fixes-after-that).
+
+## The last fixes to the product
+
+A model that wrote none of them read these, from c5757dc3 to affab415. Its own fixes, of PROM-801 and STRICT-140, are below.
+
+| change | what was asked | verdict |
+| --- | --- | --- |
+| STRICT-110, in `strict/prepared.rs` | Does anything else take one cell for a whole transaction? | Yes: settling did, and after a release even the writer's own cell is no proof. That is [STRICT-140](bugs/strict-140-settling-after-a-release.md), now fixed. Within one scope, settling still takes an erasure or a move's copy as proof. No history was found in which that is wrong. |
+| The thread of commits | Can there be two leaders or none, a blocked answer, or a thread that outlives the store? | Nothing found. The lead is given up under the lock that adds requests. A caller's channel is empty whenever it is sent to. A group's panic is caught, and the queue joins its thread. |
+| PROM-660, `origin_for` | Can two placers share a former writer, or can it count a place twice? | Nothing found. Each size has its own writers and its own lock, and a group with two writers is split before anything is written. |
+| `read/sweep.rs` | Can a kept cursor skip a pack, or an error leave a row half read? | Nothing found. A stretch that begins in the last one's window seeks again. An error drops the cursor, and unsettled rows are forgotten and looked up. |
+| `fingerprint/batch.rs` | Are the hashes the same on every platform, and is any sum read before its items are hashed? | Nothing found. The flags are those of a keyed hash of one chunk, the byte order is explicit, and the library's portable and NEON entries take any number of whole blocks. Sums are read only after `finish`. It was read, and not run, for ARM and Windows. The library does not promise these functions, so only `Cargo.lock` and the batch's test guard an update. |
+
+## STRICT-140, and a check of photographs
+
+A model that had not written b9bcc923 read it, and found that a moved row still passed for a scope that had not come. That is [STRICT-141](bugs/strict-141-a-moved-row-passed-for-two-scopes.md), now fixed.
+The stated cost did not show in the one history that was tried: an insert is settled, deleted, and settled on a second peer after a collection. Its tombstone had stayed. That is now a test.
+
+The same model changed one check. That change, and its fixes of STRICT-141 and [STORE-141](bugs/store-141-a-sound-table-had-a-gap.md), are in the next section.
+
+In seed 5565045 of the urgent runs, two tablets kept a file. They had got it as an ordinary value. It was then written again as an attachment, its row left their scope, and it was overwritten there.
+A node has custody of a value that becomes an attachment, so it waits for a second keeper's word, as an author does ([PHOTO-131](bugs/photo-131-freed-on-one-keepers-word.md)). That fleet has one keeper.
+The check excused only authors and former keepers, and so asked for the loss that PHOTO-131 ended.
+
+It now also excuses a value that was once written as an ordinary one and is an attachment on that node. The other conditions stay: there is one keeper, and the node's own row still refers to the file and has left.
+That is wider than its reason by a reader's copy of such a value. With two keepers the check is unchanged. A new test runs the seed, adds a second keeper, and demands that the files go.
+
+## The fixes after that
+
+Another model read these, and had written none of them. It also ran throwaway cases on real nodes, once each, on a build with the fixes of PROM-800 to 802 and of the converter. Those showed no loss and no wrong answer.
+
+| change | what was asked | verdict |
+| --- | --- | --- |
+| PROM-801 (75fba8bd) | Can a place be given to the wrong change of a group? | Sound, by reading. A change's reach has only places that it took, and the changes are in order, so the first that covers a place took it. A cell that was already stored is nobody's. |
+| PROM-800 (e5ede1f0) | Does it refuse ordinary commits, or miss another way to a new id? | Sound. Local and temporary tables, a transaction's own inserts, and open updates of rows that have left the tablet's scopes still commit. An open delete, and an update across a rule that is removed and set again, get `40001`. So does an open `DROP COLUMN` if one row was deleted and collected meanwhile. The manual lacked these refusals, and now has them. |
+| PROM-802 (630c984e) | What else can an urgent delete pass? | Sound. Nine variants listed no conflict early. They had changes of type, drops of edited, raced, summed and cascaded columns, and plain overwrites. The delete still passed the backlog in the three with no DDL. |
+| PROM-860 (cae1be2e) | Is a grave now closed that has left the global scope? | Sound, by reading. `is_closed` still asks that the row's present scope be the global one, so graves now follow the rule of live rows. |
+| STRICT-140 (b9bcc923) | Does a second settling bring back collected rows, as its page fears? | Not in two cases, with one scope and with two. Two depots had a copy, and the second settled it after the row was collected. The row stayed deleted. This reading missed STRICT-141. |
+| Forgotten roots (4cf88ccd, fc9ac4b5) | Does a later move make such a row pass for collected again? | Nothing found. The saved lone node's rows were moved, put under their first rule, moved again and unscoped. Each time, tombstones were collected and a depot and a tablet enrolled, and all nine nodes kept all rows. Only rows of 0.1.0 take the new paths. The fix's price, a deleted row that may come back, is a known issue with no test. The number UPGRADE-21 was already taken by [another bug](bugs/upgrade-21-queries-left-out-an-unreadable-column.md). |
+| "Keeps tombstones" in the fault run (c8f02968) | Is it as strict? | **Weaker, and accepted.** The old check demanded more than docs/collection.md promises. The sweep counts a tombstone as `kept` only if it is due and `may_need` holds it, so a stalled roll call still fails. A `may_need` that keeps too much would pass. So would one that never lets go, and that seeds 7808 and 7814 failed only for this rule is reasoned. The figure is in memory, and is 0 from a restart until the next sweep, which errs towards failing. |
+| SYNC-970 (215187f3) | Is any parent left whose children nobody looks at? | Sound, by reading. If the parent had wandered before the merge, its moved child is looked at. If it first wanders in the merge, it now looks for its children. The change only adds such looks. It does not search for children that were stranded earlier. |
+| `passed_cells` in the simulation (b53e1e51) | Is it as strict? | **Slightly weaker, and accepted.** The guarantees allow what it excuses. It needs a held-back regional depot that has the cell beyond the depot's head, and covers one cell that one transaction could read. Like the older excuse, it then holds on every node, and not only behind that depot. |
+| `is_collected_move` in the simulation (31c2eaef) | Is it as strict? | **Slightly weaker, and accepted.** It excuses only the relocation of a row that this node shows as deleted, by the very delete that some node has collected. The move's other writes are still demanded. It does not ask that the collector be this node's source, nor in which scope the grave's entries are listed. |
+| `has_become_attachment` in the simulation (f7f1ac04) | Is it as strict? | **Slightly weaker, and accepted.** `blobs/custody.rs` states that rule. It excuses only a file that stays, and never one that is lost. |
+| STORE-141 (96bb538d) | Can it drop a real block of data? | Sound, by reading. Data comes first in a table, and the same figure already decided whether its last block had been found. |
+| STRICT-141 (96bb538d) | What if the half that has come has no value? | **It undid part of STRICT-140**, by reading. A half that only deletes left `shown` empty, as if nothing had come. `is_worth_keeping` then dropped the only copy of the other half, once the writer came back without the outcome. |
+| The fix of that (d5892618) | Does it drop or settle anything that it did not before? | Sound, by reading. A copy is now also kept if a held scope lacks one of its values and no head there covers it. That can only keep more copies, and settling decides as before. Its test has that history. |
+
+The 13 expected failures and the 13 lines in the first three tables of docs/known-issues.md match one to one. What is left of SEC-41 shares the line of SEC-19, and has no test of its own.

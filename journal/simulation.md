@@ -77,6 +77,7 @@ New seeds still find bugs, and a few hundred are too few to judge a change to mo
 | `9eb10fe4` | 704 urgent runs with moves, from 320000 | None |
 | `9eb10fe4` | 15,507 of many kinds, on a cluster | 26. We put about half down to [urgent moves](urgent.md#moves), which were taken out. |
 | `bb125958` | 704 urgent runs of three kinds, from 600000 | One: [SYNC-902](bugs/sync-902-regional-depots-wait-for-each-others-departures.md) |
+| `17eaf216` | About 26,300 crossed and urgent runs, on a cluster | Five: SYNC-902 twice, [SYNC-950](bugs/sync-950-a-hand-over-comes-before-its-writes.md), and [two of the check's own](bugs/sync-951-two-checks-knew-too-little.md) |
 
 Each definition in the urgent runs' schema moves a real index. Changes of types and enums meet steps and urgent work only on real nodes, in `cases_sync_urgent.py`.
 

@@ -52,3 +52,27 @@ A group of one insert writes 18 keys, of which 7 are summaries.
 
 - Writing it to RocksDB unsynced leaves several records in doubt at once. If the memtable is switched between two of them, a power cut can keep the later and lose the earlier, which the start takes for damage. And a full disk could no longer be answered with `53100`.
 - Only reading and deriving it overlaps about 40% of the leader's CPU. It needs a snapshot that is not yet durable, with the tally, the cuts and the borders ahead of the one that readers have.
+
+## A second round
+
+**The target is still missed.** These are transactions a second in three turns of 2 s, on three cores of a machine with a load of 100 to 180. Each pair is one binary with a switch.
+
+| | inserts, 32 clients | TPC-B, 8 |
+| --- | --- | --- |
+| Each group is led by its first sender | 3,675, 4,366, 4,112 | 834, 854, 780 |
+| **One thread leads while any are waiting** | 7,310, 6,252, 8,810 | 1,173, 1,099, 841 |
+| PostgreSQL 15 | 9,499, 8,474, 10,631 | 2,648, 2,419, 2,393 |
+| The first two again, on tmpfs | 11,881, 9,303, 9,084; 11,298, 10,489, 10,136 | 1,747, 1,669, 2,455; 1,778, 1,765, 2,773 |
+
+Waking the next leader had taken 0.3 to 0.5 ms of each group's 3, and it began with cold caches. Those runs had precedence over other work on their cores. In earlier ones without it,
+the thread gained nothing on disk: 4,199, 3,875 and 2,965 inserts became 3,059, 2,695 and 3,017. A lone client still writes for itself.
+
+**Preparing the next group during the WAL's fsync lost** (`c2205a1a`). A write was shown once its copy was on disk, and the WAL was synced while the next group was read and derived. But the two fsyncs then
+follow each other, and each took as long as both together had. Inserts fell from 2,858, 2,931 and 3,615 to 2,460, 2,186 and 2,393. Even answering clients before the WAL's fsync only drew level.
+
+**A busy machine flatters PostgreSQL.** Linux shares the cores among sessions, and each of PostgreSQL's processes begins one. All of Siding's threads have one share.
+
+What is left is CPU, and it is spread thin. On tmpfs an insert takes 200 µs and a TPC-B transaction 600 to 950, where PostgreSQL and its client together take at most 100 and 300.
+The leader has 30% of TPC-B's: 8% in the memtable, 5% in the fsync, and 4% in reading the stored rows.
+
+With all of this, `writes --seconds 1 --seed 7` ran once on the busy machine, and every answer was right: 1.14 and 0.57 of PostgreSQL's speed for inserts, 0.30 and 0.64 for TPC-B, and 0.52 for COPY.

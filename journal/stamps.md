@@ -75,7 +75,7 @@ All of these but the last were only reasoned about.
 | **A ceiling beyond all clocks that rises with the receiver's** | Built. |
 
 What the thief got in at one moment is under everybody's ceiling a moment later, together with the writes over it. Wrong clocks upset that, so a depot's
-times have a far higher ceiling, and a time just above what the row already has is always taken. [One case remains](../docs/security.md#forged-times).
+times have a far higher ceiling, and a time just above what the row already has is always taken. [One case remains](../docs/threat-model.md#forged-times).
 The greatest author is harmless, because a conversion carries from the author into the time.
 
 ## Versions before positions

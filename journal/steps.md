@@ -44,6 +44,10 @@ keeping and without. An update of an older value keeps nothing.
 
 In `siding-lab windows --table-scale 0.05`, the most that had crossed and did not show was 1.1 s of the link on the way up, and 13.3 s on the way down. The windows took 1.28 times the bytes of a steady link.
 
+That measure flattered. It now also counts all bytes since the last step showed, and three whole weeks with moves gave 7.8, 5.3 and 3.1 s up, and 11.7, 10.5 and 14.8 s down, with 1.18 to 1.22 times the bytes.
+A smaller run's log had a step of 33,686 rows among others of about 6,000, just after an outage, when two receipts had come together. A slow link's steps now go by no more than the transport's rate.
+Three runs at a scale of 0.3 then gave 2.7, 4.0 and 0.3 s up. Whole weeks have not been run since.
+
 ## Wrong guesses
 
 - **Steps cost 6% more bytes.** They cost 15%. There are 11% more items, and they compress a little worse.

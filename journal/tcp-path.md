@@ -59,7 +59,7 @@ times each. The link was up for 83-95 s before and 65-66 s after, against 64 s b
 ## The shaped link
 
 The emulator passes only UDP, and the kernel that we had lacks netem. So two TUN devices hand IP packets to the emulator's model (`ShapedCable`), and the
-kernel's TCP meets the same rate, queue and loss as QUIC does. [docs/benchmarks.md](../docs/benchmarks.md#where-udp-is-blocked) has the figures of `fallback`.
+kernel's TCP meets the same rate, queue and loss as QUIC does. [docs/benchmarks.md](benchmark-runs.md#where-udp-is-blocked) has the figures of `fallback`.
 
 ## Left open
 

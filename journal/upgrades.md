@@ -59,23 +59,7 @@ namespace kept the dead file system alive. Copying the image at the cut needs no
 
 Staged transfers were at first dropped, since their frames are in the old protocol. That lost a held batch whose sender was gone, so they are now [rewritten](bugs/upgrade-20-a-held-batch-was-dropped.md).
 
-## Format 2 is not built
-
-A wrong one-way conversion strands data, where a refusal leaves it usable. We worked through these on paper, and each has a hole. None was run.
-
-| design | what it still lacks |
-| --- | --- |
-| Give every row an id of the global scope, so that no move needs a proof | Any tablet could then claim any old row whose id it can guess, and one row that has moved in gives away its whole series. 0.1.0 itself was safer. |
-| One depot signs all anew, and the others mend from it | A tablet that carries a mate's undelivered move or membership cell cannot sign for it. If the mate is gone, the tablet's own work waits behind that for good. Signers also mean something, in `lapse.rs` and `succession.rs`. |
-| Every node translates alike, and old signatures are checked by translating back | It is no module apart. It needs lasting code in `verified_signer`, `is_authentic`, the decoding of columns and the check of moves, which must take an unsigned link from a sender that could have signed it. Depots must then sign those links anew, or no mate can pass a moved row on. |
-
-The third looks soundest, since seals and heads' signatures are in no fingerprint, and a depot's own links are not checked again. Any design must also see to these:
-
-- A child names its parent's id, whose birthmark depends on a row that the node may lack.
-- An era can become a floor beyond every clock. A delete's digests cannot be translated, since the versions are gone.
-- Heads have `proofs`, which are signed. Members' columns have a four-bit kind, and a booking has no end to its territory.
-- A column that was rewritten names its cell by a count, where it now takes that from its conversions.
-- Sequences are divided otherwise, and tables 17, 18 and 20 have other records.
+Format 2 needs [a converter of its own](converting-format-2.md).
 
 ## Formats that cannot change unnoticed
 
@@ -89,4 +73,4 @@ Definitions held the executor's `Expr` and `Type` as serde derived them, so movi
 | **A recorded shape of every type that derives serde's traits** (`structure/formats.txt`) | It reads the source, so a new type is covered unasked. |
 
 The 44 samples in `values/tests/values/stored.tsv` were written before the change, by code whose stored forms were those of 0.3.0.
-The record does not see a hand-written encoder, or a tuple that is made where it is encoded. The saved fleets cover those of earlier releases. A fleet of 0.4.0 must be saved when that is released.
+The record does not see a hand-written encoder, or a tuple that is made where it is encoded. The saved fleets cover those.

@@ -38,8 +38,35 @@ The last column includes finding the depot, the handshake and the comparison of 
 
 An urgent photograph of 200 kB was the next to arrive, but after 13 s, where the link needs 6.4. The reads that were under way had been handed to QUIC, and cannot be taken back: that is four round trips of a read, or about 4 s here.
 
-Commit `eeb13e61` set aside a change that sends parcels with a connection's first message, and gives QUIC little at a time. In one run it took the three times from link-up to 1.6, 1.8 and 4.5 s,
-and the photograph to 8.5 s. Six more runs spread from 1.6 to 2.4 s for one hop, and from 2.1 to 4.7 s for two.
+## From link-up, and the photograph
+
+Each row is six runs of `windows --scale 0.05 --table-scale 0.002` with seeds 31 to 36, and adds one change to the row above. They ran at once on three busy cores. Times are seconds of signal.
+
+| | from link-up, a mate shows it so much later than the depot | the photograph (mean) |
+| --- | --- | --- |
+| Parcels go with a connection's first message, and QUIC is given little at a time | 0.3, 0.3, 0.4, 0.5, 1.5, 2.3 | 8.3 to 9.1 (8.57) |
+| Other attachments wait while an urgent one is being asked for | 0.7, 1.4, 1.7, 1.7, 2.2, 6.3 | 7.9 to 8.4 (8.14) |
+| The first window shrinks before it leaves | 0.3, 0.4, 0.6, 0.6, 0.6, 0.7 | 7.9 to 8.5 (8.14) |
+
+The 6.3 s includes a restart, during which the lab does not look. By the logs it was 2.9 s.
+
+**Wrong guess: that the small first window was in force.** The controller took it up at its next acknowledgement. But it is asked for after the handshake, and a depot whose comparison ends at once had sent all 70 kB by then.
+
+**What is left from link-up.** With no packet lost, the wait for the next probe is 0 to 0.77 s, the probe takes 0.4, the handshake 0.5 and the first message 0.25. That is 1.2 to 2.0 s up, and 0.25 more down.
+In the 18 runs above, 14 took 1.3 to 2.0 s up. The other four took 2.5 to 3.9 s. Where we read the logs, all of the excess lay before the greeting, as it does when QUIC waits three round trips for a lost packet of the handshake.
+
+| option, only reasoned about | against it |
+| --- | --- |
+| Probe every 0.5 s | An offline tablet already uses 8.2 of its 10 MB a day, and 1.7 of its 2 wake-ups a second. Where the system reports a new link, the probe goes at once. |
+| Send each packet of a handshake twice | About 3 kB and 0.1 s for every connection, to save a second in one of five. |
+
+An outage of under ten minutes keeps its connection, and needs no handshake.
+
+**What is left of the photograph.** By the sender's log its slices leave at 29.6 kB a second, which is 95% of the link. That makes 6.75 s for 200 kB. The offer and the first read take 0.7 s, the last packet 0.2 s, and a loss near the end about 0.5 s.
+So from the commit it gets 75 to 81% of the link, and 85% would be 7.53 s. That would take pushing it unasked, and breaking off the slice that is crossing. By these figures a photograph of 400 kB gets 85%.
+
+**Behind a backlog.** In three runs with `--scale 0.15 --moves` on cores with little else to do, the slowest took 0.5 to 0.8 s over one hop and 1.3 to 2.0 s over two. In seven larger runs on overloaded cores it took up to 3.6 and 5.8 s.
+Two of those were caught by the start of an outage. The others are not explained. **Wrong guess: that packing is slow behind a week.** Ten urgent commits behind 300,000 rows took a tablet 1.2 s of CPU in all, its upload included.
 
 ## Moves
 

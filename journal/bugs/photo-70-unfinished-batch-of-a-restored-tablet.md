@@ -10,7 +10,7 @@ only if its sender has left the fleet.
 (`discard_forsaken_transfers` in `sync/src/session/round.rs`). That waits while any batch is held back, since that one may need its rows.
 
 **Test.** `restored_tablets_unfinished_batch_keeps_a_deleted_value`, which is run by hand. It used to copy the photograph to new rows. Those copies are other values, which arrived for rows that never came, and
-[wait a week](../../docs/attachments.md#in-sql) in case a mate brings the rows. The batch now refers to the very value that is then deleted. The case fails before the fix.
+[wait a week](../../docs/corner-cases.md#large-values) in case a mate brings the rows. The batch now refers to the very value that is then deleted. The case fails before the fix.
 
 **Cost.** If a mate has the rest of such a batch, it sends all of its rows.
 

@@ -31,4 +31,4 @@ A node that gets the delete only that way erases what its digests name, or it wo
 
 **What is left.** The recorded runs above would still wait. Their transactions wrote more, and that is really lost.
 
-**Tests.** The case `lost_delete_holds_a_tablet_of_the_rows_old_scope`, and `the_copy_of_a_delete_stands_for_a_transaction_that_did_nothing_else`. `scripts/promises --without lost_deletes` steps round the wait that is left.
+**Tests.** The case `lost_delete_holds_a_tablet_of_the_rows_old_scope`, and `the_copy_of_a_delete_stands_for_a_transaction_that_did_nothing_else`.

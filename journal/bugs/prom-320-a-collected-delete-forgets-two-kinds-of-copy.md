@@ -15,5 +15,21 @@ Both are of `urgent_transactions_tear_nothing_and_lose_nothing_in_any_kind_of_ru
 
 - **462050** reported a torn transaction, wrongly. A node wrote a row, deleted it and collected it. It then got the row's fragment in another scope, which was deleted too. The checker knew a collected part only by a death record, and a node that
   has not heard of the move leaves none. It now also accepts a later delete in the write's own scope that has been collected, if the row is deleted and has no root there.
-- **534073** is not fixed. A value was written after its row had moved, and was ended by a delete in a third scope. The deleter collected that before any other node had it, which the simulation forces and a roll call prevents.
-  The original was still in its own scope, and no record of its end was left. docs/lost-updates.md has that limit, and the checker does not know it.
+- **534073** is [the limit](../../docs/corner-cases.md#lost-updates) for a value that was written after its row had moved. The checker does not know that limit, and has met it once in 15,507 seeds.
+
+## Seed 534073, traced
+
+1. A row is inserted in the global scope and moved to Y, where the value is written. A restored node moves the row to X instead.
+2. Two nodes each copy the value to X. A tablet of X gets one copy, and the depot keeps the other.
+3. The tablet deletes the row, and collects it before any other node has the delete. The simulation forces that. With a true roll call, every other node would have to be restored afterwards.
+4. The tablet's live set covers neither the original nor the depot's copy. So the depot takes the value for one that the delete missed, and lists it.
+
+`a_value_that_a_collected_delete_saw_in_another_scope_is_listed_only_if_no_witness_is_left` shows the limit with true roll calls. The value is listed only if both depots and the tablet of its scope are all restored to before the delete.
+
+| way to remove it | against it |
+| --- | --- |
+| List no such value | Unsound. The depot gets the same live set if the deleter never had the value, which is then truly lost. |
+| Digests of what the delete saw, in each death record | They would stay for good, and cross with every live set. |
+| Never collect a fragment that has ended another scope's edit | Such rows would stay for good in every scope, of dropped tables too. |
+
+We kept the limit. It errs towards one entry too many, all nodes agree on it, and it can be dismissed.

@@ -9,7 +9,7 @@ Fixed: a refusal needs only a new author of edits, so that the refused tally and
 
 **Cost.** Until the node next gets new writers, each of its edits stores its author, in 8 bytes. That author has no head, so `LaneTies` takes such a row for one that anybody may have written, and its lanes go with all of their scope's that have holes.
 
-A clock that is set back still renews the writers under a waiting commit, which could leave the same gap. That is reasoned, and has not been seen.
+A clock that is set back left the same gap: see [PROM-660](prom-660-a-commit-changed-its-writer.md).
 
 We first meant to place a commit under the writer that proposed it, but a group commit has one writer for all. Refusing such a commit too would make further refusals, and would still race.
 The case is `strict_commit_between_two_refused_additions_has_an_author`.

@@ -15,6 +15,9 @@ In seed 5026 it was an update in region 1, of a row that a tablet had moved to r
 writes a row that others may move: a roaming cell, a tag, or a photograph that exists. The depot still merges and forwards everybody's moves, and the checker excuses nothing new.
 
 Two ways to keep those transactions were rejected. To release whatever is held would hide the needless waits of PROM-4 and SYNC-52. To release only if the record has a lost write of a moved row comes to the same, since nearly every
-such run has one. `record.py` is unchanged, and can still fail in this way.
+such run has one.
+
+`record.py` made the same assumption, and [seed 9931](../promise-checks.md#after-sync-920-930-and-940) failed for it in both of its runs. It now makes it true more narrowly. A node whose folder is about to be lost rolls back a write of a row that anybody has
+moved, or whose parent anybody has, and nobody moves a row that it has written meanwhile. Its checker is unchanged, and `--without lost_deletes` is gone.
 
 **Test.** `control_lost_transaction_of_one_scope_is_split_by_a_move` shows the wait, the release and the entry.

@@ -4,6 +4,6 @@
 
 **Cause.** Only parameters are given to a body. The feature is missing, and nothing said so.
 
-**Fix.** It is still missing, but fails with 0A000 and a hint, and [compatibility.md](../../docs/compatibility.md#missing-statements) lists it.
+**Fix.** It is still missing, but fails with 0A000 and a hint, and [compatibility.md](../../docs/compatibility.md#missing) lists it.
 
 **Test.** The case `polymorphic_function_has_no_variable_for_its_result`, which now expects that error in place of PostgreSQL's answer. It cost nothing.

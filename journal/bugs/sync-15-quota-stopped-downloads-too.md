@@ -27,3 +27,7 @@ The tests are the case `rows_beyond_the_staging_limit_never_arrive` and `a_peer_
 
 **Second reading.** The refusal that the old test asked for was the bug, so it had to go (466ab310). But the new test looked at the disk only on the first day, and no test was left that met
 `StagingFull`. It now bounds the staged bytes on every day, and `what_the_quota_does_not_count_cannot_outgrow_the_staging_space` tests the refusal.
+
+**Later: rows that came another way.** With two depots, a tablet that was over its quota at one delivered through the other, and `siding.wait_for_sync` stayed false until the debt was paid. A round in which the
+peer may send nothing cannot find out that it has nothing to send. The wait now also ends when the batch that was turned away is covered (`session/quota_wait.rs`). The debt stays, so the next batch with rows is turned away again.
+The test is `a_tablet_that_is_over_its_quota_is_in_sync_once_its_rows_have_come_another_way`.

@@ -1,4 +1,4 @@
-# SYNC-921: a mate keeps a batch that no depot will ask for (open)
+# SYNC-921: a mate keeps a batch that no depot will ask for
 
 **How it shows.** In seed 814139 of `moves_late_scoping_restores_and_salvage_hold_when_crossed`, at `190e3cf5`, a tablet of B reaches a depot only through a mate of A and B. After the heal and a release on both depots,
 each still holds the other's batch. The tablet's work is not delivered, and one of its tables stays in doubt, which on a real node fails its readers with `55P03`. No check found a tear, and the run ends before the nodes are all compared.
@@ -13,8 +13,11 @@ each still holds the other's batch. The tablet's work is not delivered, and one 
 The rest is reasoned from the code. `Judge::wants` names only scopes that the node holds, so no depot hears of C's position. `Passer::doubted_spans` would pass the batch on, but leaves out one that `is_one_part`,
 since a depot asks for that once it has the other part. Here the other part is lost, so none asks. A direct link to a full depot, and `siding.release` there, should end the wait.
 
-[PROM-503](prom-503-mates-wait-for-each-other.md) looks the same from outside. Its cause has not been traced, and may be another.
+[PROM-503](prom-503-mates-wait-for-each-other.md) looks the same from outside, and has another cause.
 
-**Fix.** Not tried. Pass such a batch on too once it has been held for some seconds, or delete the exception if its bytes allow. The depot then awaits C's position itself, `siding.release` reaches it, and the depot writes the clearance.
+**Fix.** Such a batch is passed on too, to a depot that holds the other part's scope. That depot holds it back and awaits the position itself. So `siding.release` reaches it, and the depot writes the clearance.
 
-**Test.** None yet.
+**What is left.** A depot that lacks the scope is still not sent it. It would apply the part, and its statements would fail for as long as the rest is away. That can be a week, and nothing tells a part that is away from one that is lost.
+So a tablet behind a mate of such a depot has to call a depot itself before it can be released.
+
+**Tests.** `a_depot_releases_a_part_that_only_a_doubt_waits_for`. `a_release_reaches_a_part_behind_a_mate_whose_depot_lacks_the_lost_scope` is expected to fail.

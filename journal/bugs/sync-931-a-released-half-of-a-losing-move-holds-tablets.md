@@ -1,4 +1,4 @@
-# SYNC-931: the released half of a losing move holds tablets back (open)
+# SYNC-931: the released half of a losing move holds tablets back
 
 **How it shows.** A stall. After a release, all three tablets of one scope hold their full depot's batches back for a move, and nothing is left to release. Seed 724044 of
 `urgent_transactions_among_moves_tear_nothing` found it at `190e3cf5`, and `SIDING_ROW=00f9e19d` traces the row.
@@ -14,7 +14,7 @@ The rest is reasoned. A fragment that says that its row has left is [not told wh
 having last seen it leave for B. That is a [fetch](sync-312-an-open-move-pulls-a-row-back.md), so the merge is called off until the row comes by itself, which it never does.
 The three doubts fit that: each is from B to A, with another arrival on each tablet. They name a reissuer's position in B, but any named position would do, so it should need no urgent transaction.
 
-**Fix.** Not tried. Tell a fragment of the winning location whenever its own names a scope in which the row has no fragment. Only a node that holds that scope can know this.
-Letting the tablet fetch would show a row that lives in C, with old values. Until then, moving the row to A or to the global scope should end the wait.
+**Fix.** A fragment is told the winning location if its own names a scope that has not heard of that move (`leads_nowhere` in `store/src/write/forwarding.rs`). Only a node that holds that scope can know this.
+Our first wording was "a scope in which the row has no fragment", which misses a row that once lived there. Letting the tablet fetch would show a row that lives in C, with old values.
 
-**Test.** None but the seed.
+**Test.** `the_released_half_of_a_move_that_lost_takes_no_row_back`, which needs no urgent transaction.

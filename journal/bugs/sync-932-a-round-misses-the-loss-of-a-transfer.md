@@ -1,4 +1,4 @@
-# SYNC-932: a round misses the loss of a transfer that it goes on from (open)
+# SYNC-932: a round misses the loss of a transfer that it goes on from
 
 **How it shows.** A stall. A tablet holds back all further batches of its depot's, with nothing awaited and no doubt. Seed 824021 of
 `urgent_transactions_tear_nothing_and_lose_nothing_in_any_kind_of_run` found it at `190e3cf5`. By reasoning, a new connection ends it and nothing is lost.
@@ -14,6 +14,6 @@ These are reasoned from the code:
 
 **A wrong guess.** We first blamed an overwritten large value. Only one transfer waited for values after the heal, and it got them.
 
-**Fix.** Not tried. In `Receiver::collect`, drop from `counted_on` only the applied transfers, and clear it once a batch that is no step is applied.
+**Fix.** `Receiver::collect` clears `counted_on` only once a batch that is no step is applied. The seed passes with that, and fails without it.
 
-**Test.** None but the seed.
+**Test.** `a_staged_transfer_that_is_lost_between_two_steps_is_sent_again`. Its first form let 20 s pass, and the unfixed tablet recovered in those. We take it that whole lanes overtook the gap, and did not trace why none did in the seed.

@@ -1,4 +1,4 @@
-# SYNC-933: a released write stays releasable (open)
+# SYNC-933: a released write stays releasable
 
 **How it shows.** Seed 817162 of `moves_late_scoping_restores_and_salvage_hold_when_crossed` ends with "node 1 differs" at `190e3cf5`, and lists no row. That is a false alarm: no node holds a batch back or is in doubt.
 The checks after that one did not run.
@@ -8,6 +8,6 @@ released or not. Each of the simulation's releases is a new row, and nothing syn
 
 On real nodes, by reasoning, `siding.release` of that tablet reports each time that it has released something, and writes the same record again.
 
-**Fix.** Not tried. Leave out of `releasable` what the membership has released. The simulation then needs no change.
+**Fix.** `releasable` leaves out what the membership has released. The simulation is unchanged.
 
-**Test.** None but the seed.
+**Test.** `a_lost_write_in_a_scope_that_was_given_up_is_released_once`.

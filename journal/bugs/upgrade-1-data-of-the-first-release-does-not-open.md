@@ -1,8 +1,9 @@
-# UPGRADE-1: the data of 0.1.0 does not open (open)
+# UPGRADE-1: the data of 0.1.0 did not open
 
-**How it shows.** Its folders, backups and seeds are refused, unchanged. A fleet of 0.1.0 must move by a dump, once every tablet has delivered.
+**How it showed.** Its folders, backups and seeds were refused, unchanged. A fleet of 0.1.0 had to move by a dump, once every tablet had delivered.
 
-**Cause.** What 0.1.0 signed has other layouts, its moves are unsigned, and its row ids name no scope. [Upgrading in place](../upgrades.md#format-2-is-not-built) has
-three designs for a converter, and what each still lacks. None was built.
+**Cause.** What 0.1.0 signed has other layouts, its moves are unsigned, and its row ids name no scope.
 
-**Tests.** `backups_and_seeds_of_0_1_0` opens a fleet that 0.1.0's own binary has saved, and is expected to fail. `data_of_0_1_0_is_refused_unchanged` holds the refusal.
+**Fix.** [A one-way converter](../converting-format-2.md).
+
+**Tests.** `folders_of_0_1_0`, `backups_and_seeds_of_0_1_0` and `odd_fleet_of_0_1_0` open fleets that 0.1.0's own binary has saved.

@@ -427,6 +427,75 @@ def depot_does_not_uphold_the_stubs_that_it_drops(f):
     f.agree([depot, other], ["SELECT siding.fingerprint()", LOST])
 
 
+@case("loss", "PROM-304")
+def entry_is_withdrawn_if_the_depot_that_dropped_its_stub_is_lost(f):
+    """The other depot has the entry and its stub, and hears of the drop only together with the tablet's answer to the restored one."""
+    flags = ["--collect-every-ms", "100"]
+    depot, tablet = f.pair(*DEFECTS, "INSERT INTO defects SELECT generate_series(4, 6), 1", flags=flags)
+    other, elsewhere = f.add("other", [depot], flags=flags), f.add("elsewhere", [depot], (3,))
+    write = "UPDATE defects SET note = '{}' WHERE id = {}"
+    race(f, depot, tablet, write.format("typo", 1), write.format("ok", 1))
+    back_up(f, depot)
+    days_later(31, depot, tablet, elsewhere)
+    comes_to(f, "set-up", tablet, LOST, [])
+    race(f, depot, tablet, write.format("typo", 4), write.format("ok", 4))
+    days_later(40, depot, tablet, elsewhere)
+    clutter(f, tablet, 1)
+    # Archiving the second entry has all acknowledge the first's stub before it is due. That takes as long as collecting a row.
+    days_later(62, depot, tablet, elsewhere)
+    comes_to(f, "set-up", tablet, LOST, [])
+    for id in 5, 6:
+        depot.rows(f"DELETE FROM defects WHERE id = {id}")
+        comes_to(f, "set-up", depot, TOMBSTONES, [("0",)])
+    f.sync()
+    other.stop()
+    other.env = skewed(75 * DAY)
+    days_later(75, depot, tablet, elsewhere)
+    f.require(tidied_until(depot, lambda: tablet.one(ITEMS) < 10), f"set-up: {tablet.one(ITEMS)} items")
+
+    tablet.stop()
+    restore_and_archive(f, depot, elsewhere)
+    tablet.start()
+    comes_to(f, "set-up", depot, LOST, [], 30)
+    other.start()
+    f.sync()
+    for node in depot, other:
+        comes_to(f, "kept", node, LOST_IDS, [("1 4",)], 30)
+    f.agree([depot, other], ["SELECT siding.fingerprint()", LOST])
+
+
+@case("held")
+def ended_entry_is_withdrawn_though_two_restored_depots_archive_it(f):
+    """One's stub replaces the other's, so the tablet answers only one of them."""
+    depot, tablet = f.pair(*DEFECTS)
+    other, elsewhere = f.add("other", [depot]), f.add("elsewhere", [depot], (3,))
+    far = f.add("far", [other], (3,))
+    write = "UPDATE defects SET note = '{}' WHERE id = 1"
+    race(f, depot, tablet, write.format("typo"), write.format("ok"))
+    for node in depot, other:
+        back_up(f, node)
+    tablet.rows("SELECT siding.dismiss_update(_row_id) FROM defects")
+    clutter(f, tablet, 1)
+    days_later(31, depot, tablet, other, elsewhere, far)
+    f.require(tidied_until(depot, lambda: tablet.one(ITEMS) < 10), "set-up: the marks were not dropped")
+
+    for node in tablet, other, far:
+        node.stop()
+    restore_and_archive(f, depot, elsewhere)
+    for node in depot, elsewhere:
+        node.stop()
+    for node in other, far:
+        node.start()
+    restore_and_archive(f, other, far)
+    depot.start()
+    f.agree([depot, other], ["SELECT siding.fingerprint()", LOST])
+    ended = "SELECT row_data->>'note' FROM siding.lost_updates WHERE row_data->>'id' = '1'"
+    comes_to(f, "set-up", depot, ended, [("typo",)])
+    tablet.start()
+    for node in depot, other:
+        comes_to(f, "withdrawn", node, ended, [], 30)
+
+
 @by_hand("it only measures, for a comparison with another --bin")
 @case("held")
 def ten_weeks_of_seven_mates(f):

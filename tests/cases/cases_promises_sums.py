@@ -2,9 +2,16 @@
 import random
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
-from rig import Skip, answer, by_hand, case, connect, until
+import psycopg
+from rig import Profile, Skip, answer, by_hand, case, connect, listed, skewed, until
 
+BINS = [
+    "CREATE TABLE bins (id int PRIMARY KEY, region int, n int NOT NULL)",
+    "SELECT siding.set_scope_column('bins', 'region', nulls => 'everywhere'), siding.set_merge('bins', 'n', 'sum')",
+    "INSERT INTO bins VALUES (1, 1, 0)",
+]
 SCHEMA = [
     "CREATE TABLE stock (id int PRIMARY KEY, region int, n int NOT NULL, m int NOT NULL, x int, y int, note int)",
     "CREATE INDEX ON stock (n)",
@@ -125,3 +132,110 @@ def strict_commit_between_two_refused_additions_has_an_author(f):
         raise Skip("the link came back too late")
     found = depot.rows("SELECT written_by FROM siding.history WHERE new_data ->> 'id' = '2'")
     f.expect(found == [("tablet",)], f"D68: the history has {found} as the author")
+
+
+@case("wrong", "PROM-660")
+def strict_commit_that_waits_while_the_clock_is_set_back_has_an_author(f):
+    depot = f.add("depot")
+    depot.run(SCHEMA)
+    tablet = f.add("tablet", [depot], (1,), flags=["--strict"])
+    switch = Path(f"{tablet.dir}.set-back")
+    tablet.stop()
+    tablet.env = {**skewed(-3600), "SHIM_WHILE": str(switch)}
+    tablet.start()
+    f.settle()
+    tablet.cut()
+    with ThreadPoolExecutor() as pool:
+        waiting = pool.submit(tablet.state, "INSERT INTO stock VALUES (2, 1, 0, 0)")
+        time.sleep(0.4)
+        switch.touch()
+        later = pool.submit(tablet.state, "INSERT INTO stock VALUES (3, 1, 0, 0)")
+        time.sleep(0.4)
+        tablet.heal()
+    if waiting.result() or later.result():
+        raise Skip("the link came back too late")
+    f.sync()
+    found = depot.rows("SELECT written_by FROM siding.history WHERE new_data ->> 'id' IN ('2', '3')")
+    f.expect(found == [("tablet",)] * 2, f"D68: the history has {found} as the authors")
+
+
+@case("wrong", "PROM-800")
+def addition_that_is_open_while_its_row_passes_through_the_null_scope_counts(f):
+    """The tablet answers the roll call with the transaction open. Its commit must then count, or fail."""
+    depot, tablet = f.pair(*BINS)
+    row_id = tablet.one("SELECT _row_id FROM bins")
+    with connect(tablet.port) as session:
+        session.execute("BEGIN; UPDATE bins SET n = n + 5")
+        depot.run(["UPDATE bins SET region = NULL", "UPDATE bins SET region = 1"])
+        until(lambda: tablet.one("SELECT _row_id FROM bins") != row_id, 20)
+        try:
+            session.execute("COMMIT")
+        except psycopg.errors.SerializationFailure:
+            return
+    f.sync()
+    f.expect(until(lambda: depot.one("SELECT n FROM bins") == 5, 3), f"D80: the addition is missing, and the depot lists {listed(depot)}")
+
+
+def pass_through_null_under_an_open_addition(f, depot, tablet, region, is_ready):
+    """Commits once `is_ready()`, and gives what the sum must be."""
+    with connect(tablet.port) as session:
+        session.execute("BEGIN; UPDATE bins SET n = n + 5")
+        depot.run(["UPDATE bins SET region = NULL", f"UPDATE bins SET region = {region}"])
+        f.sync(depot, tablet)
+        f.require(until(is_ready, 30), "set-up: the row is not as the case needs it")
+        try:
+            session.execute("COMMIT")
+        except (psycopg.errors.SerializationFailure, psycopg.errors.ObjectNotInPrerequisiteState):
+            return 0
+    return 5
+
+
+@case("wrong", "PROM-800")
+def open_addition_is_refused_once_its_node_has_answered_the_roll_call(f):
+    """An absent tablet keeps the row closed. The move would not wait for an addition that follows the answer."""
+    depot, tablet = f.pair(*BINS)
+    absent = f.add("absent", [depot], (2,))
+    f.settle()
+    absent.cut()
+    added = pass_through_null_under_an_open_addition(f, depot, tablet, 2, lambda: tablet.one("SELECT region FROM bins") == 2)
+    f.expect(not added, "closed: the commit has changed a closed row")
+
+
+@case("wrong", "PROM-800")
+def open_addition_outlasts_a_collected_move_to_a_scope_that_is_not_held(f):
+    """The tablet has neither the old row's tombstone nor the successor."""
+    depot, tablet = f.pair(*BINS, flags=["--collect-every-ms", "100"])
+    added = pass_through_null_under_an_open_addition(
+        f, depot, tablet, 2, lambda: not tablet.rows("TABLE bins") and not any(node.rows("TABLE siding.collection") for node in f.nodes))
+    f.sync()
+    f.expect(until(lambda: depot.one("SELECT n FROM bins") == added, 3), f"D80: the addition is missing, and the depot lists {listed(depot)}")
+
+
+@case("wrong", "PROM-801")
+def urgent_write_keeps_its_author_in_a_group_commit(f):
+    """Only the tablet writes `a`, ahead of a backlog. The depot's clients keep writing `b` of the same rows."""
+    depot, tablet = f.pair("CREATE TABLE pairs (id int PRIMARY KEY, a int, b int)", "CREATE TABLE ballast (pad text)",
+                           "INSERT INTO pairs SELECT i, 0, 0 FROM generate_series(0, 7) i")
+    tablet.heal(Profile(0.5, 20, 0))
+    tablet.rows("INSERT INTO ballast SELECT md5(i::text) FROM generate_series(1, 200000) i")
+    misnamed = "SELECT old_data, new_data FROM siding.history WHERE table_name = 'pairs' AND operation = 'update' AND new_data ? 'a' AND written_by = 'depot'"
+    is_over = False
+
+    def keep_writing(row):
+        with connect(depot.port) as session:
+            while not is_over:
+                session.execute(f"UPDATE pairs SET b = b + 1 WHERE id = {row}")
+
+    with ThreadPoolExecutor(8) as pool, connect(tablet.port) as session:
+        pool.map(keep_writing, range(8))
+        try:
+            for _ in range(20):
+                for _ in range(20):
+                    session.execute("BEGIN; SET LOCAL siding.priority = 'urgent'; UPDATE pairs SET a = a + 1; COMMIT")
+                    time.sleep(0.03)
+                if found := depot.rows(misnamed):
+                    break
+        finally:
+            is_over = True
+    f.require(depot.one("SELECT max(a) FROM pairs"), "set-up: no urgent write has arrived")
+    f.expect(not found, f"D68: the history gives the depot as the author of {found[:2]}")

@@ -1,5 +1,5 @@
 """An urgent transaction of a row that has left a node's scopes, while that node has yet to hear that it has."""
-from rig import Profile, case, errors, until
+from rig import Profile, answer, case, errors, until
 from steps_sync import DEFECTS, bulk, founder
 
 SIGNED_OFF = "CREATE TABLE signatures (region int NOT NULL); SELECT siding.set_scope_column('signatures', 'region')"
@@ -39,3 +39,20 @@ def urgent_write_of_a_newly_scoped_row_waits_for_its_move(f):
     away.start()
     f.require(until(lambda: depot.one("SELECT _row_id FROM sites") != row_id, 60), "set-up: the row has not moved")
     never_shows_the_signature_beside_the_old_row(f, depot, tablet, "sites")
+
+
+@case("wrong", "PROM-802")
+def urgent_delete_lists_no_value_of_a_dropped_column(f):
+    """The drop is behind a backlog on a slow link, and the delete was made after it."""
+    depot, far = f.pair("CREATE TABLE sites (id int PRIMARY KEY, old int)", "CREATE TABLE ballast (pad text)", "INSERT INTO sites VALUES (1, 7)")
+    near = f.add("near", [depot], (1,))
+    far.cut()
+    depot.run(["INSERT INTO ballast SELECT md5(random()::text) FROM generate_series(1, 12000)"] * 2 + ["ALTER TABLE sites DROP old"])
+    f.sync(near)
+    near.rows("BEGIN; SET LOCAL siding.priority = 'urgent'; DELETE FROM sites; COMMIT")
+    f.sync(near)
+    far.heal(Profile(1, 50, 0))
+    until(lambda: answer(far, "SELECT id FROM sites") == [], 60, 0.02)
+    f.expect(not (found := far.rows("SELECT kind, row_data FROM siding.conflicts")), f"D17: it lists {found}")
+    f.sync()
+    f.expect(not far.rows("TABLE sites"), "delivers: the site is still there")

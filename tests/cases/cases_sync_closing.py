@@ -421,3 +421,25 @@ def open_update_outlasts_a_move_and_the_end_of_its_rule(f):
             pass
     got = tablet.rows("SELECT note, (SELECT count(*) FROM receipts) FROM defects WHERE id = 1")
     f.expect(got in ([("late", 1)], [("open", 0)]), f"whole: the tablet shows {got}, and lists {listed(tablet)}")
+
+
+@case("wrong", "PROM-860")
+def deleted_row_that_once_had_a_scope_leaves_the_global_one(f):
+    """A delete and an edit race the end of the rule, which is then set again. The depot still has cells in the old scope."""
+    depot, deleter = f.pair(*DEFECTS[:2], ROWS)
+    editor, outsider = f.add("editor", [depot], (1,)), f.add("outsider", [depot], (3,))
+    f.settle()
+    for node, statement in (deleter, "DELETE FROM defects"), (editor, "UPDATE defects SET note = 'late'"):
+        node.cut()
+        node.rows(f"{statement} WHERE id = 1")
+    depot.run([UNSET])
+    for node in deleter, editor:
+        node.heal()
+    f.sync()
+    f.require(until(lambda: listed(outsider), 10), "set-up: the entry is not on every node")
+    entries = listed(depot)
+    depot.run([DEFECTS[1]])
+    closed = "SELECT * FROM siding.rules WHERE rule = 'closed_rows'"
+    f.expect(until(lambda: not any(node.rows(closed) for node in f.nodes) and not listed(outsider), 15),
+             f"moved: the outsider has {outsider.rows(closed)}, and lists {listed(outsider)}")
+    f.expect(listed(depot) == entries, f"kept: the depot lists {listed(depot)} for {entries}")

@@ -132,6 +132,23 @@ def quota_stops_downloads_too(f):
     comes_to(f, "receives", tablet, "SELECT count(*) FROM defects WHERE id >= 100000", [("200000",)])
 
 
+@case("stuck", "SYNC-15")
+def quota_outlasts_rows_that_came_through_another_depot(f):
+    """A tablet is over its quota at one depot and delivers through the other. `wait_for_sync` waits until the debt is paid."""
+    frugal = f.add("frugal", flags=["--peer-quota-mb", "100" if CONTROL else "1"])
+    frugal.run(DEFECTS)
+    other = f.add("other", [frugal])
+    tablet = f.add("tablet", [frugal, other], (1,))
+    f.settle()
+    tablet.links["other"].cut()
+    tablet.rows(bulk(1, 30_000))
+    f.require(until(lambda: frugal.one("SELECT count(*) FROM defects") == 30_000, 60), "set-up: the first batch did not arrive")
+    tablet.rows("INSERT INTO defects VALUES (1, 1, 'over the quota')")
+    f.require(CONTROL or until(lambda: "quota" in str(errors(tablet)), 60), "set-up: the tablet is within its quota")
+    tablet.heal()
+    comes_to(f, "synced", tablet, "SELECT siding.wait_for_sync('20 s')", [("t",)])
+
+
 def with_tcp(f, tablet, depot):
     """From now on the tablet's --peer address passes TCP too, at full speed."""
     def pump(source, sink):

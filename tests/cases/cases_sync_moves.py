@@ -264,3 +264,23 @@ def move_that_beats_a_rows_return_shows_half_a_transaction(f):
     tablet.heal(), mate.heal()
     for node in tablet, mate:
         comes_to(f, "converges", node, query, [("closed", "closed")])
+
+
+@case("stuck", "PROM-503")
+def mates_that_reach_a_depot_only_through_a_third_tablet_hold_each_other_back(f):
+    """A tablet gives a part another defect, while the depot takes it to region 2 and closes it together with a note. The tablet then meets only a mate."""
+    depot = founder(f, *DEFECTS, NOTES, "CREATE TABLE parts (id int PRIMARY KEY, defect int NOT NULL REFERENCES defects, note text)",
+                    "SELECT siding.set_scope_parent('parts', 'defect')", "INSERT INTO defects VALUES (1, 2, 'open'), (2, 3, 'open'), (3, 2, 'open')",
+                    "INSERT INTO notes VALUES (1, 'open')", "INSERT INTO parts VALUES (1, 1, 'open')", "UPDATE defects SET region = 3 WHERE id = 1")
+    carrier = listening(f, "carrier", [depot], (3,))
+    mate = listening(f, "mate", [depot, carrier], (3,))
+    tablet = f.add("tablet", [depot, mate], (3,))
+    f.settle()
+    leave(tablet, depot, mate)
+    depot.run(["UPDATE parts SET defect = 3", "UPDATE parts SET note = 'closed'; UPDATE notes SET note = 'closed'"])
+    f.require(until(lambda: mate.one("SELECT note FROM notes") == "closed", 60), "set-up: the mate did not get the note")
+    leave(mate, depot)
+    tablet.rows("UPDATE parts SET defect = 2")
+    tablet.links["mate"].heal()
+    for node in depot, mate, tablet:
+        comes_to(f, "converges", node, "SELECT defect, parts.note, notes.note FROM parts, notes", [("2", "closed", "closed")])

@@ -239,3 +239,29 @@ def undo_brings_large_values_back(f):
     mate = f.add("mate", [depot], (1,))
     arrives(f, mate, "SELECT length(note) FROM photos", [("200000",)] * 2)
     f.expect([read(mate, row) for row in (1, 2)] == [digest(1), digest(2)], "photographs: they are not back")
+
+
+@case("wrong", "PROM-661")
+def undo_on_both_branches_of_a_fork_is_listed(f):
+    """Neither a table with no key nor a sum would show that it was done twice."""
+    depot = f.add("depot")
+    depot.run(["CREATE TABLE notes AS SELECT 1 AS n", "CREATE TABLE stock (id int PRIMARY KEY, n int NOT NULL DEFAULT 0)",
+               "SELECT siding.set_merge('stock', 'n', 'sum')", "INSERT INTO stock VALUES (1, 100)"])
+    second = f.add("second", [depot])
+    f.settle()
+    transaction = run(depot, "DELETE FROM notes; UPDATE stock SET n = n + 5")
+    f.sync()
+    second.cut()
+    second.rows("SELECT siding.take_schema()")
+    f.expect((got := [undo(node, transaction)[0] for node in f.nodes]) == [2, 2], f"count: {got}")
+    undos = [last_id(node) for node in f.nodes]
+    second.heal()
+    f.sync()
+    for node in f.nodes:
+        found = node.rows("SELECT kind, row_data, written_by FROM siding.conflicts")
+        entry = ("schema", {"reason": "both branches of a fork undid the same work", "undos": undos}, "second")
+        f.expect(found == [entry], f"listed: {node.name} has {found}")
+    depot.rows("SELECT siding.undo(row_data -> 'undos' ->> 1), siding.dismiss(row_id) FROM siding.conflicts")
+    f.sync()
+    f.expect((got := second.rows("SELECT * FROM notes, stock")) == [(1, 1, 100)], f"repaired: {got}")
+    f.expect(not listed(second), f"dismissed: {listed(second)}")

@@ -100,6 +100,12 @@ def upgrade_fills_the_disk_at_every_step(f):
     at_every_step(f, "0.2.0", "full")
 
 
+@case("held")
+def conversion_fills_the_disk_at_every_step(f):
+    """The same for a folder of 0.1.0, whose database is made anew."""
+    at_every_step(f, "0.1.0", "full")
+
+
 @contextmanager
 def own_ext4(f, node):
     """Moves the folder to an ext4 image, and gives a function that drops all that has not reached the image."""
@@ -126,14 +132,24 @@ def own_ext4(f, node):
         subprocess.run(["umount", "-l", disk])
 
 
-@case("held")
-def upgrade_loses_power_at_every_step(f):
-    """The same on a file system that then forgets whatever was not synced."""
-    saved, tablet = saved_tablet(f, "0.2.0")
+def lose_power_at_every_step(f, release):
+    saved, tablet = saved_tablet(f, release)
     with own_ext4(f, tablet) as cut_power:
         for _ in cut_short(saved, tablet, "kill"):
             cut_power()
             expect_whole(saved, tablet.start())
+
+
+@case("held")
+def upgrade_loses_power_at_every_step(f):
+    """The same on a file system that then forgets whatever was not synced."""
+    lose_power_at_every_step(f, "0.2.0")
+
+
+@case("held")
+def conversion_loses_power_at_every_step(f):
+    """The same for a folder of 0.1.0."""
+    lose_power_at_every_step(f, "0.1.0")
 
 
 def refusal(node):
@@ -181,14 +197,18 @@ def other_formats_are_refused_unchanged(f):
 
 
 @case("held")
-def data_of_0_1_0_is_refused_unchanged(f):
-    """Its folder and its backup, until they can be converted."""
+def damaged_folder_of_0_1_0_is_refused_unchanged(f):
+    """No row is left out of a conversion: a bad block, a lost WAL or a lost MANIFEST stops it."""
     saved, tablet = saved_tablet(f, "0.1.0")
-    before = contents(tablet.dir)
-    f.expect("format 2, which is from before 0.2.0" in (message := refusal(tablet)), f"refuses: {message}")
-    f.expect(contents(tablet.dir) == before, "unchanged: the folder differs")
-    done = subprocess.run([f.opts.bin, "restore", "--data", f.dir / "restored", f.dir / "head.backup"], capture_output=True, text=True)
-    f.expect("pg_dump" in done.stderr, f"refuses: {done.stderr}")
+    shutil.copytree(tablet.dir, f.dir / "original")
+    rows = tablet.dir / "rows"
+    for damage in (lambda: flip(tables(tablet)[-1], 3000), lambda: max(rows.glob("*.log")).write_bytes(b""), (rows / "CURRENT").unlink):
+        damage()
+        before = contents(tablet.dir)
+        f.expect("`siding salvage` of 0.1.0" in (message := refusal(tablet)), f"refuses: {message}")
+        f.expect(contents(tablet.dir) == before, "unchanged: the folder differs")
+        shutil.copytree(f.dir / "original", tablet.dir, dirs_exist_ok=True)
+    expect_whole(saved, tablet.start())
 
 
 @case("held")

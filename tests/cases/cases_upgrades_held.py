@@ -1,10 +1,12 @@
 """A batch that is held back outlasts an upgrade."""
 import os
 import shutil
+import subprocess
 import tarfile
 import time
 from pathlib import Path
 
+from cases_upgrades_faults import contents, refusal
 from rig import Skip, answer, by_hand, case, errors, listed, skewed, until
 from steps_promises import DEFECTS
 from steps_sync import founder, listening
@@ -41,11 +43,16 @@ def save_held_batch(f):
         archive.add(f.dir / "out", "depot")
 
 
-def release_after_the_upgrade(f, release):
+def saved_depot(f, release):
     depot = f.add("depot", start=False)
     with tarfile.open(RELEASES / f"{release}-held.tar.xz") as archive:
         archive.extractall(f.dir)
         depot.env = skewed(round(archive.getmember("depot").mtime + 3600 - time.time()))
+    return depot
+
+
+def release_after_the_upgrade(f, release):
+    depot = saved_depot(f, release)
     depot.start().kill()
     depot.start()
     f.expect((got := answer(depot, NOTES)) == [("0", "0")], f"held: the depot shows {got}")
@@ -65,3 +72,26 @@ def held_batch_of_0_3_0(f):
 def held_batch_of_0_2_0(f):
     """The same from the release before."""
     release_after_the_upgrade(f, "0.2.0")
+
+
+def package_would_replace(f, node):
+    (f.dir / "etc/siding").mkdir(parents=True, exist_ok=True)
+    (f.dir / "etc/siding/siding.toml").write_text(f'data = "/{node.name}"\n')
+    script = (RELEASES.parent.parent / "packaging/debian/preinst").read_text().replace("@FORMAT@", "8")
+    return subprocess.run(["sh", "-c", script, "preinst", "upgrade"], env={**os.environ, "DPKG_ROOT": f.dir}, capture_output=True).returncode == 0
+
+
+@case("loss", "UPGRADE-20")
+def held_batch_of_0_1_0(f):
+    """It cannot be converted, so the upgrade stops and names it. Without it, the folder opens."""
+    depot = saved_depot(f, "0.1.0")
+    before = contents(depot.dir)
+    f.expect("siding.release" in (message := refusal(depot)), f"refuses: {message}")
+    f.expect(contents(depot.dir) == before, "unchanged: the folder differs")
+    f.expect(not package_would_replace(f, depot), "package: it would leave a node that cannot start")
+    for path in depot.dir.glob("staging/*"):
+        if str(path) in message:
+            # What is left is an unfinished transfer.
+            os.truncate(path, 200)
+    f.expect(package_would_replace(f, depot), "package: it refuses a folder that opens")
+    f.expect((got := answer(depot.start(), NOTES)) == [("0", "0")], f"held: the depot shows {got}")

@@ -47,14 +47,16 @@ def depots_first_and_tablets_as_they_return(f):
         tablet.stop()
         tablet.heal(LAN)
         tablet.start()
-        told = f"SELECT last_error FROM siding.peers WHERE name = '{name}'"
-        f.expect(until(lambda: f"it runs Siding {release} and this node" in str(answer(depot, told)), 30), f"says-which: {answer(depot, told)}")
-        f.expect(until(lambda: "upgrade the older node" in status(f, tablet, old), 30), f"says-which: {status(f, tablet, old)}")
         version = f"SELECT version FROM siding.nodes WHERE name = '{name}'"
-        f.expect(until(lambda: head.one(version) == release, 30), f"version: the head office has {head.one(version)} for {name}")
-        if depot is head:
-            f.expect(f"Upgrade {name}." in status(f, head, new), f"says-which: {status(f, head, new)}")
-            f.expect(f'siding_peer_needs_upgrade{{peer="{name}"}} 1' in metrics(http), f"says-which: no metric names {name}")
+        # 0.1.0 has another key exchange, and never gets as far as the greeting.
+        if release != "0.1.0":
+            told = f"SELECT last_error FROM siding.peers WHERE name = '{name}'"
+            f.expect(until(lambda: f"it runs Siding {release} and this node" in str(answer(depot, told)), 30), f"says-which: {answer(depot, told)}")
+            f.expect(until(lambda: "upgrade the older node" in status(f, tablet, old), 30), f"says-which: {status(f, tablet, old)}")
+            f.expect(until(lambda: head.one(version) == release, 30), f"version: the head office has {head.one(version)} for {name}")
+            if depot is head:
+                f.expect(f"Upgrade {name}." in status(f, head, new), f"says-which: {status(f, head, new)}")
+                f.expect(f'siding_peer_needs_upgrade{{peer="{name}"}} 1' in metrics(http), f"says-which: no metric names {name}")
         tablet.rows(f"CALL note({100 + number}, 'while refused')")
         f.expect(not tablet.one("SELECT siding.reached_depot()"), f"truthful: {name} has delivered to another release")
         tablet.cut()

@@ -5,14 +5,22 @@ import shutil
 import subprocess
 import tarfile
 import time
+import uuid
 from pathlib import Path
 
-from rig import LAN, Skip, answer, by_hand, case, errors, expected_failure, now, skewed, until
+from rig import LAN, Skip, answer, by_hand, case, errors, now, skewed, until
 from steps_security import attempt, log_in, make_code_anew
+from steps_store import log
 from steps_upgrades import answers, build, has_attachments, join, lay_out, summary
 
 RELEASES = Path(__file__).parent.parent / "releases"
 HOUR, YEAR = 3600, 366 * 86400
+
+
+def converted_id(old):
+    """Today's `_row_id` of a defect that 0.1.0 inserted, but for the last six digits."""
+    digits = old.replace("-", "")
+    return str(uuid.UUID(f"{digits[:18]}{int(digits[24:], 16) | 1 << 31:08x}000000"))[:-6]
 
 
 def as_of_today(release, stage, name, sql, lines):
@@ -23,6 +31,9 @@ def as_of_today(release, stage, name, sql, lines):
     if release == "0.2.0" and "siding.conflicts" in sql:
         # Since 0.3.0, a value is listed if its column's type lost to another node's.
         return sorted([*lines, 'schema|crews|NULL|{"id": 1, "van": null, "name": "north", "size": 4}|head'])
+    if release == "0.1.0" and "_row_id" in sql:
+        # Since 0.2.0, an id names the scope of its insert.
+        return sorted(f"{key}|{converted_id(row_id)}" for key, row_id in (line.split("|") for line in lines))
     if name == "regional" and "reached_depot" in sql:
         # Since 0.4.0, a regional depot's own disk counts, as a full depot's does.
         return [line.replace("|f", "|t") for line in lines]
@@ -35,25 +46,33 @@ class Upgraded:
     def __init__(self, f, release, nodes, record):
         self.f, self.release, self.nodes, self.record = f, release, nodes, record
 
+    def summary(self, node, sql):
+        lines = summary(node, sql)
+        return [line[:-6] for line in lines] if self.release == "0.1.0" and "_row_id" in sql else lines
+
     def expect(self, stage, nodes=None, only=("",)):
         """Compares the answers to the queries that have one of the words in `only`."""
         end = now() + 60
         for node in nodes or self.nodes.values():
             name = node.name
             for sql, lines in self.record[stage][name].items():
-                if not any(words in sql for words in only):
+                # 0.1.0 had no `siding.rules`.
+                if not any(words in sql for words in only) or (self.release == "0.1.0" and "siding.rules" in sql):
                     continue
                 wanted = as_of_today(self.release, stage, name, sql, lines)
-                if not until(lambda: summary(node, sql) == wanted, end - now() if stage == "synced" else 0, 0.5):
-                    got = summary(node, sql)
+                if not until(lambda: self.summary(node, sql) == wanted, end - now() if stage == "synced" else 0, 0.5):
+                    got = self.summary(node, sql)
                     lacks, extra = [it for it in wanted if it not in got], [it for it in got if it not in wanted]
                     self.f.expect(False, f"{stage}-{name}: {sql[:70]} lacks {lacks[:3]} and has {extra[:3]}")
 
-    def sync(self):
+    def bring_back(self):
         for node in self.nodes.values():
             node.heal(LAN)
             node.rows("SELECT siding.sync_now()")
         self.f.require(self.f.sync(), f"delivers: the head office says {errors(self.nodes['head'])}")
+
+    def sync(self):
+        self.bring_back()
         self.end_the_roll_call()
         self.expect("synced")
 
@@ -115,8 +134,8 @@ class Upgraded:
 class Saved(Upgraded):
     """A release's saved fleet, unpacked and cut off. Its nodes' clocks show `age` seconds after the saving, whatever the date is."""
 
-    def __init__(self, f, release, age=HOUR):
-        with tarfile.open(RELEASES / f"{release}.tar.xz") as archive:
+    def __init__(self, f, release, age=HOUR, lay_out=lay_out, file=None):
+        with tarfile.open(file or RELEASES / f"{release}.tar.xz") as archive:
             archive.extractall(f.dir)
         super().__init__(f, release, lay_out(f), json.loads((f.dir / "answers.json").read_text()))
         self.env = skewed(round(self.record["saved_at"] + age - time.time()))
@@ -129,6 +148,10 @@ class Saved(Upgraded):
         done = subprocess.run([self.f.opts.bin, "restore", "--data", node.dir, self.f.dir / file],
                               env={**os.environ, **self.env}, capture_output=True, text=True)
         self.f.require(done.returncode == 0, f"restores: {file}: {done.stderr}")
+
+    def restore_backups(self):
+        for name in ("head", "north"):
+            self.restore(self.nodes[name], f"{name}.backup")
 
     def start(self):
         for node in [node.start(wait=False) for node in self.nodes.values()]:
@@ -143,10 +166,13 @@ class Saved(Upgraded):
 
 def backups_and_seeds(f, release):
     saved = Saved(f, release)
-    head, north = saved.nodes["head"], saved.nodes["north"]
-    for node in (head, north):
-        saved.restore(node, f"{node.name}.backup")
+    saved.restore_backups()
     saved.check()
+    start_from_seeds(f, saved)
+
+
+def start_from_seeds(f, saved):
+    head, north = saved.nodes["head"], saved.nodes["north"]
     for name, scopes, like in [("all", None, head), ("one", (1,), north)]:
         node = f.add(name, [head], scopes, start=False)
         node.env = saved.env
@@ -185,10 +211,17 @@ def backups_and_seeds_of_0_2_0(f):
     backups_and_seeds(f, "0.2.0")
 
 
-@expected_failure
+@case("promise", "UPGRADE-1")
+def folders_of_0_1_0(f):
+    """Every node of a fleet of 0.1.0 converts its folder alone and answers as it did, and the fleet then syncs."""
+    Saved(f, "0.1.0").check()
+    for node in f.nodes:
+        f.expect("repairing" not in log(node), f"agree: {node.name} has converted a row otherwise than its peer")
+
+
 @case("promise", "UPGRADE-1")
 def backups_and_seeds_of_0_1_0(f):
-    """The same for a fleet of 0.1.0, whose other nodes start from their folders."""
+    """The same with a depot and a tablet that come from backups. New nodes then start from seeds."""
     backups_and_seeds(f, "0.1.0")
 
 
@@ -198,12 +231,23 @@ def save_release(f):
     """Builds a fleet with --bin, and writes its folders, backups, seeds and answers to the file that SAVE_TO names."""
     if "SAVE_TO" not in os.environ:
         raise Skip("SAVE_TO is not set")
-    nodes, out = build(f), f.dir / "out"
+    nodes = build(f)
+    save(f, nodes, answers, back_up_and_seed(f, nodes), os.environ["SAVE_TO"])
+
+
+def back_up_and_seed(f, nodes):
+    """Gives a new directory with two backups and two seeds."""
+    out = f.dir / "out"
     out.mkdir()
     one_file = ["--one-file"] * has_attachments(nodes["north"])
     for command, name, file, *flags in [("backup", "head", "head.backup"), ("backup", "north", "north.backup", *one_file),
                                         ("seed", "head", "all.seed"), ("seed", "head", "one.seed", "--scopes", "1")]:
         subprocess.run([f.opts.bin, command, "--data", nodes[name].dir, out / file, *flags], check=True, capture_output=True)
+    return out
+
+
+def save(f, nodes, answers, out, file):
+    """Adds the folders of these nodes, which are cut off, and their `answers` to the directory `out`, and packs that into `file`."""
     record = {"apart": answers(nodes), "saved_at": time.time()}
     for name, node in nodes.items():
         node.kill() if name == "crashed" else node.stop()
@@ -217,6 +261,6 @@ def save_release(f):
         record["synced"] = latest
         time.sleep(6)
     (out / "answers.json").write_text(json.dumps(record, indent=1))
-    with tarfile.open(os.environ["SAVE_TO"], "w:xz") as archive:
+    with tarfile.open(file, "w:xz") as archive:
         for path in sorted(out.iterdir()):
             archive.add(path, path.name)

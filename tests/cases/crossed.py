@@ -191,12 +191,12 @@ class Run(record.Faults):
                 clients.append((node, "ddl", partial(load.request, self, self.ddl), 1))
         return clients
 
-    def load(self):
+    def load(self, seconds):
         threads = [threading.Thread(target=self.each, args=args, name=f"{args[0].name} {args[1]}", daemon=True) for args in self.clients()]
         threads += [threading.Thread(target=self.hurt, args=(number,), daemon=True) for number in range(self.faults_at_once)]
         for thread in threads:
             thread.start()
-        time.sleep(self.opts.seconds)
+        time.sleep(seconds)
         self.is_over.set()
         if not rig.until(lambda: not any(thread.is_alive() for thread in threads), 120):
             self.log({"e": "hung", "clients": [thread.name for thread in threads if thread.is_alive()]})
@@ -294,7 +294,7 @@ def run_and_judge(opts, run_type, checker_type):
             run = run_type(opts, nodes, file)
             try:
                 run.set_up()
-                run.load()
+                run.load(opts.seconds)
                 run.finish()
             except Exception:
                 run.log({"e": "rig", "error": traceback.format_exc()})

@@ -16,7 +16,7 @@ Tablets change depots, the depots migrate one table in turn while every node kee
 A seed fixes the choices and the style of a run, and not how the processes interleave. Full disks need the right to mount a tmpfs.
 Give a run two cores: the checks of time allow 5.5 s for a strict commit, 3 s for a small one, and 62 s to agree.
 
-To step round the bugs of cases_promises_*.py: --without lost_deletes,forwarded_halves,new_scopes,photos
+To step round the bugs of cases_promises_*.py: --without forwarded_halves,new_scopes,photos
 """
 import argparse
 import hashlib
@@ -86,6 +86,7 @@ FIELDS = {"refs": "a b", "grid": "region a b", "duty": "region a b", "later": "r
           "codes": "region code lo hi note", "uses": "region code", "notes": "a", "photos": "region a body jpeg", "bulk": "region rows a"}
 FIELDS = {table: names.split() for table, names in FIELDS.items()}
 UNPLACED = ("later", "notes")  # A client cannot tell the scope of these rows. On the way only depots are judged by them, and in the end all nodes.
+MOVABLE = ("assets", "parts", "photos", "bulk")  # Those of `codes` and of UNPLACED move too, and no folder is lost with a write of them.
 VALUES = {"state": "split_part(state::text, '_', 1)", "size": "size::text", "body": "length(body)", "jpeg": "length(jpeg)"}
 BULK = "SELECT uid, max(region), min(region_by), count(*), min(rows_by), max(a), min(a) FROM bulk {} GROUP BY uid"
 CONFLICTS = """SELECT kind, table_name, constraint_name, row_id::text, (row_data - 'body' - 'jpeg')::text, written_by
@@ -200,12 +201,12 @@ class Txn:
             raise Nothing
         if self.rng.random() < 0.02 and self.event["kind"] not in ("load", "pulse", "bulk"):
             self.run.is_over.wait(self.rng.uniform(0.3, 3))  # Merges, migrations and collections pass under some writers.
-        is_spared = "lost_deletes" in self.run.opts.without and any(w["op"] == "delete" for w in self.event["writes"])
-        if len(self.scopes) > 1 or self.event["kind"] in ("schema", "codes") or any("to" in w for w in self.event["writes"]) or is_spared:
+        if len(self.scopes) > 1 or self.event["kind"] in ("schema", "codes") or any("to" in w for w in self.event["writes"]):
             self.is_bare = False
             self.node.wide.add(self.id)
             if self.node.is_narrow:
                 raise Nothing
+        self.keep_apart_from_moves()
         self.event["receipts"] = [] if self.is_bare else sorted(self.scopes)
         for scope in self.event["receipts"]:
             self.sql(f"INSERT INTO receipts VALUES ({self.id}, {scope})" if scope else f"INSERT INTO global_receipts VALUES ({self.id})")
@@ -217,6 +218,22 @@ class Txn:
         finally:
             self.event["t1"] = clock()
         self.event["outcome"] = "yes"
+
+    def keep_apart_from_moves(self):
+        """A move, before a write or after it, spreads that over two scopes. So no row is both moved, and written in a folder that is about to be lost."""
+        writes = [w for w in self.event["writes"] if w["table"] in MOVABLE]
+        moved = {w["uid"] for w in writes if "to" in w}
+        rows = {w["uid"] for w in writes} | {parent for w in writes for parent, _, _ in w["place"]}
+        with self.run.moving:
+            if rows:
+                self.node.wide.add(self.id)
+            if self.node.is_narrow:
+                if rows & self.run.moved:
+                    raise Nothing
+                self.node.at_risk |= rows
+            if any(node.is_narrow and moved & node.at_risk for node in self.run.nodes.values()):
+                raise Nothing
+            self.run.moved |= moved
 
     def wrote(self, op, table, uid, scope, fields, place=(), **more):
         """fields is {field: (value, the stamp that it replaced)}. place is the cells that had put the row in `scope`."""
@@ -410,6 +427,7 @@ def later(t):
     """This table gets its scopes in the middle of the run."""
     choice = t.rng.randrange(6)
     if choice < 2 and len(t.node.shown.get("later", ())) < 30:
+        t.event["had_rule"] = bool(t.sql("SELECT 1 FROM siding.scope_rules WHERE table_name::text = 'later'"))
         t.insert("later", t.region())
     elif choice < 4:
         t.update_many("later", t.pick("later", t.rng.choice([1, 5])), t.rng.choice("ab"))
@@ -453,6 +471,7 @@ def dismiss(t):
     entry = t.rng.choice([c for c in t.node.conflicts if c[0] == "update_delete" and c[1] != "refs"] or [None])
     if not entry or t.node.is_narrow or "uid" not in json.loads(entry[4]):
         raise Nothing
+    t.event["of_row"] = json.loads(entry[4])["uid"]
     t.sql("SELECT siding.dismiss(row_id) FROM siding.conflicts WHERE row_id::text = %s", [entry[3]])
     t.event["dismissed"] = json.loads(entry[4])["uid"]
     t.scopes |= {GLOBAL, *(t.node.scopes or REGIONS)}
@@ -849,7 +868,7 @@ class Faults:
 
     def secure(self, node):
         """Waits until the node's transactions of several scopes are on another depot, so that no half of one is lost for good."""
-        node.is_narrow = True
+        node.at_risk, node.is_narrow = set(), True
         if not rig.until(lambda: not node.wide, 8) or not (asked := clock()):
             return None
         try:
@@ -1075,6 +1094,7 @@ class Run(Load, Faults):
         self.opts, self.fleet, self.file, self.nodes = opts, nodes, open(path, "w"), {}
         self.numbers, self.is_over, self.cuts, self.links = itertools.count(1), threading.Event(), defaultdict(list), {}
         self.log_lock, self.link_lock, self.losing = threading.Lock(), threading.Lock(), threading.Lock()
+        self.moving, self.moved = threading.Lock(), set()
         self.migrating, self.last_migration = threading.Lock(), None
         self.rng, self.gone = random.Random(opts.seed), None
         lean = lambda choices: self.rng.choice(choices) if opts.seed % 4 else 1  # noqa: E731  Most seeds lean towards some kinds.
@@ -1321,14 +1341,17 @@ class Checker:
         ordinary = {None, "40001", "40P01", "57P01", "57P03"}
         expected = {"codes": {"23505", "23503", "23514", "23502"}, "schema": {"23502", "22023", "42703"}, "extra_column": {"42703", "22P02"}, "edit": {"22P02"},
                     "new_asset": {"22P02"}, "new_part": {"23503"}, "new_parent": {"23503"}, "jpeg": {"58P01"}, "body": {"58P01"}, "later": {"42501"}, "notes": {"23503", "42501"}}
+        # A row can be closed only after a rule was made, and only if it was inserted without one.
+        rules = [t["t0"] for t in self.txns.values() if "set_scope_column('later'" in t.get("sql", "") and t["outcome"] != "no"]
+        closable = {w["uid"] for t in self.txns.values() if not t.get("had_rule") for w in t["writes"] if (w["op"], w["table"]) == ("insert", "later")}
         for e in [*self.txns.values(), *self.of["error"], *self.of["look"]]:
             node, kind = self.nodes[e["node"]], e.get("kind") or e.get("in") or e["field"]
             allowed = ordinary | expected.get(kind, set()) | ({"58000", "08007"} if node["quorum"] else set()) | ({"53100", "58030"} if node["on_tmpfs"] else set())
             allowed |= {"42501", "23503", "58P01"} if e["node"] == "roamer" else set()
             allowed |= {"55P03"} if kind in ("schema", "migrate") and "the right to change the schema" in e.get("error", "") else set()
-            allowed |= {"55000"} if kind == "later" and "is closed until" in e.get("error", "") else set()
-            is_closed = 'table "later" that is closed until' in e.get("error", "")
-            allowed |= {"55000"} if kind == "dismiss" and is_closed and not e["node"].startswith("depot") else set()
+            is_closed = 'table "later" that is closed until' in e.get("error", "") and any(t0 < e.get("t1", 0) for t0 in rules)
+            allowed |= {"55000"} if kind == "later" and is_closed else set()
+            allowed |= {"55000"} if kind == "dismiss" and is_closed and e["of_row"] in closable and not e["node"].startswith("depot") else set()
             self.figures[f"state {e.get('state')}"] += "state" in e
             if e.get("state") not in allowed:
                 self.broke("D41", f"{kind} #{e.get('id')} on {e['node']} got {e['state']}: {e['error']}")
@@ -1887,8 +1910,8 @@ def main():
     parser.add_argument("--seconds", type=float, default=90, help="of load and faults")
     parser.add_argument("--ports", default="16384-31999")
     parser.add_argument("--dir", help="where the scratch folders and failed records go")
-    parser.add_argument("--without", default="", type=lambda s: s.split(","), help="faults and kinds of request to leave out, with commas. Two more names step round known bugs:"
-                        " lost_deletes (no delete is lost with a folder of several scopes) and forwarded_halves (see moved_row_brings_half_a_transaction)")
+    parser.add_argument("--without", default="", type=lambda s: s.split(","), help="faults and kinds of request to leave out, with commas. One more name steps round a known bug:"
+                        " forwarded_halves (see moved_row_brings_half_a_transaction)")
     parser.add_argument("--patience", type=float, default=120, help="how long to wait for nodes that do not agree")
     parser.add_argument("--keep", action="store_true", help="keep the folders and the record")
     parser.add_argument("--check", metavar="FILE", help="judge this record, and run nothing")

@@ -44,6 +44,8 @@ SLOW_LINKS = [Profile(0.25, 300, 0.01, 1000), Profile(1, 100, 0.02), Profile(5, 
 
 
 class Run(crossed.Run):
+    DEPOTS, TABLETS = DEPOTS, TABLETS
+
     def __init__(self, opts, nodes, file):
         super().__init__(opts, nodes, file)
         self.faults, self.faults_at_once = FAULTS | LOSSES.get(opts.lose, {}), 4
@@ -66,18 +68,29 @@ class Run(crossed.Run):
         return load.look(sql, is_final) | policies.look(sql) | indexes.look(sql)
 
     def set_up(self):
-        office = self.add(OFFICE, "full", [], None)
+        self.create_tables(self.add(OFFICE, "full", [], None))
+        self.add_depots()
+        self.place_copies()
+        self.add_tablets()
+        self.fleet.settle()
+
+    def create_tables(self, office):
         office.run(crossed_load.SCHEMA + load.SCHEMA + policies.SCHEMA + indexes.SCHEMA)
         with Client(office) as sql, crossed_load.Transaction(self, sql, random.Random(0), "fill").recorded() as t:
             crossed_load.fill(t)
-        for name, scopes in DEPOTS.items():
+
+    def add_depots(self):
+        for name, scopes in self.DEPOTS.items():
             self.add(name, "regional", [OFFICE] if self.is_advertised else [*self.nodes], scopes)
-        office.rows("SELECT siding.set_copies(2, '4 seconds')")
-        for name, (peers, scopes) in TABLETS.items():
+
+    def place_copies(self):
+        self.nodes[OFFICE].rows("SELECT siding.set_copies(2, '4 seconds')")
+
+    def add_tablets(self):
+        for name, (peers, scopes) in self.TABLETS.items():
             self.add(name, "tablet", peers, scopes)
         if self.opts.roaming:
             self.add("roamer", "tablet", ["west"], (2,))
-        self.fleet.settle()
 
     def has_writers(self, node):
         return node.role != "regional" or node.name == WRITING_DEPOT
@@ -184,15 +197,15 @@ class Run(crossed.Run):
             tablet.may_commit = True
 
     def disagreements(self):
-        for depot in map(self.nodes.get, DEPOTS):
+        for depot in map(self.nodes.get, self.DEPOTS):
             given = rig.answer(depot, "SELECT unnest(scopes) FROM siding.nodes WHERE is_local ORDER BY 1")
             depot.scopes = depot.scopes if isinstance(given, str) else tuple(int(scope) for scope, in given)
         return super().disagreements()
 
     def unfinished(self):
         """Work that is on no depot, and scopes with too few complete copies."""
-        odd = [(name, rig.errors(self.nodes[name])) for name in TABLETS if rig.answer(self.nodes[name], "SELECT siding.reached_depot()") != [("t",)]]
-        for depot in map(self.nodes.get, DEPOTS):
+        odd = [(name, rig.errors(self.nodes[name])) for name in self.TABLETS if rig.answer(self.nodes[name], "SELECT siding.reached_depot()") != [("t",)]]
+        for depot in map(self.nodes.get, self.DEPOTS):
             placed = rig.answer(depot, "SELECT scope, depot, state FROM siding.placement")
             if isinstance(placed, str) or any(state != "complete" for *_, state in placed) or any(sum(row[0] == str(it) for row in placed) < 2 for it in REGIONS):
                 odd.append((depot.name, placed, rig.errors(depot)))
@@ -218,7 +231,7 @@ class Run(crossed.Run):
     def missing_at_the_office(self):
         """A key is revoked only after its work has come, since a roll call would otherwise not wait for that."""
         office = set((rig.answer(self.nodes[OFFICE], RECEIPTS)[0][0] or "").split())
-        return [(depot.name, rig.errors(depot), rig.errors(self.nodes[OFFICE])) for depot in map(self.nodes.get, DEPOTS) if {*map(str, depot.receipts)} - office]
+        return [(depot.name, rig.errors(depot), rig.errors(self.nodes[OFFICE])) for depot in map(self.nodes.get, self.DEPOTS) if {*map(str, depot.receipts)} - office]
 
 
 def main():

@@ -138,10 +138,10 @@ def metrics(port):
     return urllib.request.urlopen(f"http://127.0.0.1:{port}/metrics").read().decode()
 
 
-def lay_out(f):
+def lay_out(f, plan=NODES):
     """The nodes and their links, with nothing started."""
     nodes = {}
-    for name, (peers, scopes) in NODES.items():
+    for name, (peers, scopes) in plan.items():
         nodes[name] = f.add(name, [nodes[peer] for peer in peers], scopes, ["--collect-every-ms", "200"], start=False)
     return nodes
 
@@ -188,6 +188,8 @@ def build(f):
     nodes["late"].cut()
     nodes["late"].is_away = True
     make_conflicts(f, **nodes)
+    # Its parent's key is in two scopes, so it is parked on the depots.
+    head.rows("INSERT INTO readings (defect, mm) VALUES (50, 5.0)")
     scope_late_and_copy(f, **nodes)
     f.require(until(lambda: not nodes["borrower"].state("INSERT INTO kinds (name) VALUES ('on loan')"), 60, 0.5), "set-up: no loan came")
     settle(f)
@@ -264,8 +266,6 @@ def make_conflicts(f, head, north, crashed, **_):
     north.heal()
     crashed.heal()
     settle(f)
-    # Its parent's key is in two scopes, so it is parked on the depots.
-    head.rows("INSERT INTO readings (defect, mm) VALUES (50, 5.0)")
 
 
 def scope_late_and_copy(f, head, north, **_):

@@ -15,6 +15,7 @@
 #[cfg(test)]
 mod arbitrary;
 pub mod edit;
+pub mod format_2;
 pub mod location;
 pub mod plain;
 pub mod record;

@@ -12,6 +12,8 @@
 //!
 //! Sums rather than XOR, because a few hundred chosen members can forge any XOR.
 
+pub mod batch;
+
 use std::iter::Sum;
 use std::ops::{Add, AddAssign, Neg, RangeInclusive, Sub};
 
@@ -42,36 +44,12 @@ impl Fingerprint {
     /// The summary of one item. It covers every column, version, value, erasure and edit. `buffer` is scratch space.
     pub fn of_item<'a>(
         fleet: FleetId,
-        (key, scope, place): (RowKey, ScopeId, Dot),
+        item: (RowKey, ScopeId, Dot),
         cells: impl Iterator<Item = &'a Cell>,
         buffer: &mut Vec<u8>,
     ) -> Self {
         buffer.clear();
-        buffer.push(ITEM_TAG);
-        buffer.extend_from_slice(&scope.0.to_be_bytes());
-        buffer.extend_from_slice(&place.to_number().to_be_bytes());
-        buffer.extend_from_slice(&key.to_bytes());
-        let mut version = None;
-        for cell in cells {
-            let is_new = version.replace(cell.version) != Some(cell.version);
-            put_varint(
-                buffer,
-                u64::from(cell.edit.is_some()) << 34
-                    | u64::from(cell.column.0) << 2
-                    | u64::from(is_new) << 1
-                    | u64::from(cell.erased),
-            );
-            if is_new {
-                put_varint(buffer, cell.version.time.floors[0]);
-                put_varint(buffer, cell.version.time.floors[1]);
-                buffer.extend_from_slice(&cell.version.time.micros.to_be_bytes());
-                buffer.extend_from_slice(&cell.version.author.0.to_be_bytes());
-            }
-            put_sized(buffer, &cell.value);
-            if let Some(edit) = cell.edit {
-                edit.encode(cell.version.author, buffer);
-            }
-        }
+        put_item(buffer, item, cells);
         Self::of_bytes(fleet, buffer)
     }
 
@@ -91,10 +69,14 @@ impl Fingerprint {
     }
 
     fn of_bytes(fleet: FleetId, bytes: &[u8]) -> Self {
-        let hash = blake3::keyed_hash(&fleet.0, bytes);
+        Self::of_hash(blake3::keyed_hash(&fleet.0, bytes).as_bytes())
+    }
+
+    #[inline]
+    fn of_hash(hash: &[u8; blake3::OUT_LEN]) -> Self {
         Self {
             count: 1,
-            sum: u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes")),
+            sum: u128::from_le_bytes(*hash.first_chunk().expect("a hash has 32 bytes")),
         }
     }
 
@@ -114,6 +96,40 @@ impl Fingerprint {
             sum: u128::from_be_bytes(sum),
         });
         summary.ok_or(Unreadable("a range summary"))
+    }
+}
+
+/// Appends what is hashed of an item.
+#[inline]
+fn put_item<'a>(
+    buffer: &mut Vec<u8>,
+    (key, scope, place): (RowKey, ScopeId, Dot),
+    cells: impl Iterator<Item = &'a Cell>,
+) {
+    buffer.push(ITEM_TAG);
+    buffer.extend_from_slice(&scope.0.to_be_bytes());
+    buffer.extend_from_slice(&place.to_number().to_be_bytes());
+    buffer.extend_from_slice(&key.to_bytes());
+    let mut version = None;
+    for cell in cells {
+        let is_new = version.replace(cell.version) != Some(cell.version);
+        put_varint(
+            buffer,
+            u64::from(cell.edit.is_some()) << 34
+                | u64::from(cell.column.0) << 2
+                | u64::from(is_new) << 1
+                | u64::from(cell.erased),
+        );
+        if is_new {
+            put_varint(buffer, cell.version.time.floors[0]);
+            put_varint(buffer, cell.version.time.floors[1]);
+            buffer.extend_from_slice(&cell.version.time.micros.to_be_bytes());
+            buffer.extend_from_slice(&cell.version.author.0.to_be_bytes());
+        }
+        put_sized(buffer, &cell.value);
+        if let Some(edit) = cell.edit {
+            edit.encode(cell.version.author, buffer);
+        }
     }
 }
 

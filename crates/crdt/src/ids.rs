@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fmt;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
@@ -56,6 +57,8 @@ impl RowId {
     const BIRTHMARK_BITS: u32 = 24;
     const BIRTHMARK_MASK: u128 = Self::STEP - 1;
     pub const NONCE_BITS: u32 = 40;
+    /// Set in the counter of each row that 0.1.0 inserted.
+    pub const OF_FORMAT_2: u32 = 1 << 31;
 
     #[inline]
     pub fn new(epoch: u32, nonce: u64, counter: u32, scope: ScopeId) -> Self {
@@ -79,6 +82,12 @@ impl RowId {
     #[inline]
     pub fn counter(self) -> u32 {
         (self.0 >> Self::BIRTHMARK_BITS) as u32
+    }
+
+    /// Whether 0.1.0 inserted the row.
+    #[inline]
+    pub fn is_of_format_2(self) -> bool {
+        self.counter() & Self::OF_FORMAT_2 != 0
     }
 
     /// The 96 bits other than the counter, which many rows share, and the counter.
@@ -241,18 +250,26 @@ impl ScopeId {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ScopeSet {
     Everything,
-    Only(BTreeSet<ScopeId>),
+    /// Shared, since every session works out its permissions from these at every turn.
+    Only(Arc<BTreeSet<ScopeId>>),
 }
 
 impl ScopeSet {
+    /// Every set has the first, and none the second.
+    const UNNAMED: [ScopeId; 2] = [ScopeId::GLOBAL, ScopeId::LOCAL];
+
     #[inline]
     pub fn only(scopes: impl IntoIterator<Item = ScopeId>) -> Self {
-        Self::Only(
-            scopes
-                .into_iter()
-                .filter(|scope| ![ScopeId::GLOBAL, ScopeId::LOCAL].contains(scope))
-                .collect(),
-        )
+        let named = scopes.into_iter().filter(|it| !Self::UNNAMED.contains(it));
+        Self::Only(Arc::new(named.collect()))
+    }
+
+    /// The same, without a copy if it can.
+    fn only_shared(scopes: &Arc<BTreeSet<ScopeId>>) -> Self {
+        if Self::UNNAMED.iter().any(|it| scopes.contains(it)) {
+            return Self::only(scopes.iter().copied());
+        }
+        Self::Only(scopes.clone())
     }
 
     #[inline]
@@ -267,6 +284,7 @@ impl ScopeSet {
     /// Whether it has every scope of `other`.
     pub fn includes(&self, other: &Self) -> bool {
         match (self, other) {
+            (Self::Only(ours), Self::Only(theirs)) if Arc::ptr_eq(ours, theirs) => true,
             (Self::Only(ours), Self::Only(theirs)) => theirs
                 .iter()
                 .all(|it| ours.contains(it) || *it == ScopeId::GLOBAL),
@@ -276,6 +294,7 @@ impl ScopeSet {
 
     pub fn union(&self, other: &Self) -> Self {
         match (self, other) {
+            (Self::Only(ours), _) if self.includes(other) => Self::only_shared(ours),
             (Self::Only(ours), Self::Only(theirs)) => Self::only(ours.union(theirs).copied()),
             _ => Self::Everything,
         }
@@ -284,6 +303,10 @@ impl ScopeSet {
     #[inline]
     pub fn intersection(&self, other: &Self) -> Self {
         match (self, other) {
+            (Self::Only(_), Self::Only(theirs)) if self.includes(other) => {
+                Self::only_shared(theirs)
+            }
+            (Self::Only(ours), Self::Only(_)) if other.includes(self) => Self::only_shared(ours),
             (Self::Only(ours), Self::Only(theirs)) => {
                 Self::only(ours.intersection(theirs).copied())
             }
@@ -344,4 +367,24 @@ pub fn digest<const N: usize>(purpose: &str, parts: &[&[u8]]) -> [u8; N] {
     let mut bytes = [0; N];
     hasher.finalize_xof().fill(&mut bytes);
     bytes
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A peer can send a set that names the global scope or the local one.
+    #[test]
+    fn sets_that_are_shared_equal_those_that_are_worked_out() {
+        let all = [ScopeId::GLOBAL, ScopeId(7), ScopeId(8), ScopeId::LOCAL];
+        let subset = |bits: u32| {
+            BTreeSet::from_iter((0..4).filter(|it| bits >> it & 1 == 1).map(|it| all[it]))
+        };
+        for bits in 0..256 {
+            let (one, other) = (subset(bits % 16), subset(bits / 16));
+            let [ours, theirs] = [&one, &other].map(|it| ScopeSet::Only(it.clone().into()));
+            assert_eq!(ours.union(&theirs), ScopeSet::only(&one | &other));
+            assert_eq!(ours.intersection(&theirs), ScopeSet::only(&one & &other));
+        }
+    }
 }

@@ -15,14 +15,19 @@
 //! | the greatest number that an edit of the row has had: 4 | [the sum of the digests of all stubs that were dropped: 8] |
 //! ```
 //!
-//! The number sees to it that no author uses one twice.
+//! The number sees to it that no author uses one twice. It misses edits that the dropper has not had, so an old mark can
+//! end a new edit, which is then not listed (PROM-870).
 //!
 //! A depot that has missed the end of a value may archive it, and cannot know. So a stub says where its value was, and
-//! any node that has had that dot and has no trace of it answers that the stub is [stale](stale_stubs).
+//! any node that has had that dot and has no trace of it answers that the stub is [stale](stale_stubs). Both name the
+//! [`Archiver`], since the value may have been archived rightly by another.
 //!
 //! ```text
-//! | the tag of the value's scope: 2 | its dot's writer, xor its author: varint | its position: varint |
+//! a stub:   | the tag of the value's scope: 2 | its dot's writer, xor its author: varint | its position: varint | [archiver: 8] |
+//! if stale: | archiver: 8 | the time from which archivers are refuted with it: 8 |
 //! ```
+
+use serde::{Deserialize, Serialize};
 
 use crate::bytes::{Reader, put_varint};
 use crate::document::edit::{Edit, Role, ScopeTag};
@@ -60,24 +65,6 @@ impl Document {
             }
         }
         sum
-    }
-
-    /// The stubs of `old`, an earlier state of this row, that have since been dropped or collected. Both wait for every
-    /// member, so none of those found them stale.
-    pub fn stubs_upheld_since<'a>(&self, old: &'a Self) -> impl Iterator<Item = &'a Cell> {
-        old.rivals().iter().filter(|stub| {
-            let scope = stub.scope;
-            let has_gone = || {
-                let mut cells = self.all_cells_in(scope);
-                !cells.any(|it| it.column == stub.column && it.compare_edits(stub).is_some())
-            };
-            // A dropper that had no stub waited for nobody.
-            let has_waited = || {
-                self.dropped_stubs(scope) != old.dropped_stubs(scope)
-                    || self.cell_in(scope, ColumnId::LOCATION).is_none()
-            };
-            stub.role() == Some(Role::Archived) && has_waited() && has_gone()
-        })
     }
 
     /// Whether `cell` is a mark that the fragment in `scope` would drop.
@@ -222,22 +209,72 @@ fn renewed(mark: &Cell, stored: &Document, change: &Document) -> Cell {
     }
 }
 
-/// The value of the stub of `edit`.
-pub fn stub_value(edit: &Cell) -> CellValue {
+/// Names a run of a depot by a time, in microseconds, before which it wrote no stub.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Archiver(pub u64);
+
+/// What a stub says of its value. The archive stores it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Testimony {
+    ArchivedBy(Archiver),
+    /// A node had forgotten the value, and not by losing a stub of `archiver` or of one that is later than `after`.
+    Stale {
+        archiver: Archiver,
+        after: u64,
+    },
+}
+
+impl Testimony {
+    /// `None` unless `cell` is a stub that names its archiver.
+    pub fn of(cell: &Cell) -> Option<Self> {
+        let mut reader = Reader(&cell.value);
+        match cell.role()? {
+            Role::Archived => Some(Self::ArchivedBy(Stub::read(cell)?.archiver)),
+            Role::Stale => Some(Self::Stale {
+                archiver: Archiver(reader.u64()?),
+                after: reader.u64()?,
+            }),
+            _ => None,
+        }
+    }
+
+    /// Whether it shows that the value had left its row without the doing of `other`.
+    pub fn refutes(self, other: Archiver) -> bool {
+        matches!(self, Self::Stale { archiver, after } if other == archiver || other.0 > after)
+    }
+}
+
+/// The value of the stub of `edit`. One that only renews another has no `archiver`.
+pub fn stub_value(edit: &Cell, archiver: Option<Archiver>) -> CellValue {
     let author = edit.edit.expect("only edits are archived").author;
     let mut bytes = ScopeTag::of(edit.scope).0.get().to_be_bytes().to_vec();
     put_varint(&mut bytes, edit.place.writer.0 ^ author.0);
     put_varint(&mut bytes, edit.place.position);
+    if let Some(Archiver(micros)) = archiver {
+        bytes.extend(micros.to_be_bytes());
+    }
     CellValue::from_slice(&bytes)
 }
 
-/// The dot of the value that `stub` stands for, unless that was in another scope.
-fn dot_of_archived(stub: &Cell) -> Option<Dot> {
-    let author = stub.edit.filter(|it| it.role == Role::Archived)?.author;
-    let tag = ScopeTag::of(stub.scope).0.get().to_be_bytes();
-    let mut reader = Reader(stub.value.strip_prefix(&tag)?);
-    let writer = WriterId(reader.varint()? ^ author.0);
-    Some(Dot::new(writer, reader.varint()?))
+/// What [`stub_value`] has written.
+struct Stub {
+    /// That of the value, unless that was in another scope.
+    dot: Option<Dot>,
+    archiver: Archiver,
+}
+
+impl Stub {
+    fn read(stub: &Cell) -> Option<Self> {
+        let author = stub.edit.filter(|it| it.role == Role::Archived)?.author;
+        let (tag, rest) = stub.value.split_first_chunk()?;
+        let mut reader = Reader(rest);
+        let writer = WriterId(reader.varint()? ^ author.0);
+        let dot = Dot::new(writer, reader.varint()?);
+        Some(Self {
+            dot: (u16::from_be_bytes(*tag) == ScopeTag::of(stub.scope).0.get()).then_some(dot),
+            archiver: Archiver(reader.u64()?),
+        })
+    }
 }
 
 /// The [stale](Role::Stale) forms of the new stubs in `change` whose edits this node has had, and has since forgotten:
@@ -250,19 +287,29 @@ pub fn stale_stubs<E>(
 ) -> Result<Vec<Cell>, E> {
     let mut stale = Vec::new();
     for stub in change.rivals() {
-        let (scope, Some(dot)) = (stub.scope, dot_of_archived(stub)) else {
+        let Some(Stub {
+            dot: Some(dot),
+            archiver,
+        }) = Stub::read(stub)
+        else {
             continue;
         };
-        let may_have_forgotten = stored.marks_dropped_until(scope).is_some()
-            || stored.cell_in(scope, ColumnId::LOCATION).is_none();
-        if may_have_forgotten
+        let scope = stub.scope;
+        // Nothing says how late the stubs of a collected row were.
+        let forgotten_until = match stored.cell_in(scope, ColumnId::LOCATION) {
+            Some(_) => stored.marks_dropped_until(scope).map(|it| it.peak()),
+            None => Some(u64::MAX),
+        };
+        if let Some(after) = forgotten_until
             && !has_trace_of(stored, stub)
             && has_had(scope, dot)?
             && !has_had(scope, stub.place)?
         {
             let role = Role::Stale;
             stale.push(Cell {
-                value: CellValue::new(),
+                value: CellValue::from_slice(
+                    [archiver.0, after].map(u64::to_be_bytes).as_flattened(),
+                ),
                 edit: stub.edit.map(|edit| Edit { role, ..edit }),
                 ..renewed(stub, stored, change)
             });

@@ -22,6 +22,11 @@
 //! row enters their scope only now, they were written too early to be honest, and are discarded.
 //!
 //! Sync checks the signatures and the signers' rights as links arrive, so every stored link is good.
+//!
+//! 0.1.0 signed no moves. For its rows, the proof of a move is a link in the fragment that the row came
+//! from, where only a node with that scope can have written it. See [`follow_unsigned_links`].
+
+use std::collections::BTreeSet;
 
 use smallvec::SmallVec;
 
@@ -191,6 +196,38 @@ pub fn needs_no_link(key: RowKey, scope: ScopeId) -> bool {
         || key.row.is_born_in(ScopeId::GLOBAL)
 }
 
+/// Adds to `proven` each scope that links lead to from there or from the birthplace, among the `cells` of a row of 0.1.0.
+///
+/// If they lead to a scope where the row is not known here, it may have gone on from there to any other. Each
+/// fragment with a location is then believed, as 0.1.0 did. A node that holds everything is in that position only if
+/// 0.1.0 forgot the row's first fragment. A root that was written in its stead has no author, and knows too little of the past.
+fn follow_unsigned_links(key: RowKey, cells: &[&Cell], proven: &mut SmallVec<[ScopeId; 8]>) {
+    let located = cells.iter().filter(|cell| cell.column.is_location());
+    let located = BTreeSet::from_iter(located.map(|cell| cell.scope));
+    let links = cells
+        .iter()
+        .filter_map(|cell| Some((cell.scope, Link::of(cell)?.target())));
+    let links = BTreeSet::from_iter(links);
+
+    let is_root = |it: &&&Cell| it.column == ColumnId::LOCATION && key.row.is_born_in(it.scope);
+    let root = cells.iter().find(is_root);
+    let root = root.filter(|root| root.version.author != WriterId::MIN);
+    let birthplace = root.map(|root| &root.scope);
+    let mut reached = BTreeSet::from_iter(proven.iter().chain(birthplace).copied());
+    let mut waiting = Vec::from_iter(reached.iter().copied());
+    while let Some(from) = waiting.pop() {
+        for (_, to) in links.range((from, ScopeId(0))..=(from, ScopeId(u64::MAX))) {
+            if reached.insert(*to) {
+                waiting.push(*to);
+            }
+        }
+    }
+    if birthplace.is_none() || !reached.is_subset(&located) {
+        reached.extend(located);
+    }
+    proven.extend(reached);
+}
+
 impl Document {
     /// A signed link to `scope` from any fragment, which proves that the row was moved there.
     #[inline]
@@ -248,6 +285,10 @@ impl Document {
         }
         let links = self.signed_links().chain(stored.signed_links());
         let mut linked = SmallVec::<[ScopeId; 8]>::from_iter(links.map(Link::target));
+        if key.row.is_of_format_2() {
+            let cells = Vec::from_iter(self.all_cells().chain(stored.all_cells()));
+            follow_unsigned_links(key, &cells, &mut linked);
+        }
         linked.sort_unstable();
         self.partition(|scope| linked.binary_search(&scope).is_ok() || needs_no_link(key, scope));
     }
@@ -356,5 +397,54 @@ impl Mover<'_> {
             return Some(birthplace.0.to_be_bytes().to_vec());
         }
         link.map(|link| link.0.to_vec())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ids::RowId;
+
+    /// The fragments that count of a row that was born in scope 1. Each pair is a fragment, and where its unsigned link leads.
+    fn proven(counter: u32, links: &[(u64, u64)]) -> Vec<u64> {
+        let key = RowKey::new(TableId::FIRST_USER, RowId::new(1, 1, counter, ScopeId(1)));
+        let mut cells = Vec::new();
+        for &(from, to) in links {
+            let link = unsigned_link(ScopeId(from), ScopeId(to));
+            cells.push(Cell {
+                column: ColumnId::LOCATION,
+                value: Location::of(ScopeId(1)).encode(),
+                version: Version {
+                    author: WriterId(7),
+                    ..link.version
+                },
+                ..link.clone()
+            });
+            cells.push(link);
+        }
+        let mut row = Document::from_cells(cells);
+        row.review_fragments(key);
+        row.scopes().map(|scope| scope.0).collect()
+    }
+
+    #[test]
+    fn a_move_of_format_2_is_proven_by_the_scope_that_it_left() {
+        let moves = [(1, 2), (2, 3), (3, 2)];
+        assert_eq!(proven(RowId::OF_FORMAT_2, &moves), [1, 2, 3]);
+        assert_eq!(proven(0, &moves), [1]);
+    }
+
+    #[test]
+    fn a_thief_cannot_link_a_row_of_format_2_to_its_own_scope() {
+        assert_eq!(
+            proven(RowId::OF_FORMAT_2, &[(1, 2), (2, 1), (9, 1), (9, 9)]),
+            [1, 2]
+        );
+    }
+
+    #[test]
+    fn a_row_of_format_2_may_come_through_a_scope_that_is_not_here() {
+        assert_eq!(proven(RowId::OF_FORMAT_2, &[(3, 2)]), [3]);
+        assert_eq!(proven(RowId::OF_FORMAT_2, &[(1, 2), (3, 2)]), [1, 3]);
     }
 }

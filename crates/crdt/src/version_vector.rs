@@ -209,7 +209,7 @@ impl Head {
         let is_signed = |signature: Signature| {
             let signs = |message: [u8; 32]| signature.is_by(self.origin.node, &message);
             signs(self.signed_message(fleet, scope))
-                || self.message_of_format_4(fleet, scope).is_some_and(signs)
+                || self.earlier_message(fleet, scope).is_some_and(signs)
         };
         self.origin.writer() == writer && self.signature.is_some_and(is_signed)
     }
@@ -218,15 +218,19 @@ impl Head {
         self.signature = Some(key.sign(&self.signed_message(fleet, scope)));
     }
 
-    /// What 0.2.0 signed, if the head says no more than one of those could. Its node may be gone for good.
-    fn message_of_format_4(&self, fleet: FleetId, scope: ScopeId) -> Option<[u8; 32]> {
+    /// What 0.1.0 or 0.2.0 signed, if the head says no more than one of those could. Its node may be gone for good.
+    fn earlier_message(&self, fleet: FleetId, scope: ScopeId) -> Option<[u8; 32]> {
         let has_later_fields =
             self.latest > 0 || !self.moves.is_empty() || self.traceable_from.is_some();
-        if !self.redoable.is_empty() || self.tail > 0 || has_later_fields {
+        if self.tail > 0 || has_later_fields {
             return None;
         }
-        let conditions = (&self.needs, &self.undecided);
-        let content = postcard::to_stdvec(&(scope, self.origin, self.position, conditions));
+        let start = (scope, self.origin, self.position, &self.needs);
+        let content = match (&self.redoable[..], &self.undecided[..]) {
+            ([], of_format_4) => postcard::to_stdvec(&(start, of_format_4)),
+            (of_format_2, []) => postcard::to_stdvec(&(start, of_format_2)),
+            _ => return None,
+        };
         Some(digest(
             "head",
             &[&fleet.0, &content.expect("heads serialise")],

@@ -29,7 +29,7 @@ pub enum Error {
     )]
     NewerFormat { found: u32 },
     #[error(
-        "the data has format {found}, which is from before 0.2.0 or from no release, and cannot be upgraded; \
+        "the data has format {found}, which is from no release, and cannot be upgraded; \
          run the Siding that wrote it, and move the rows with pg_dump"
     )]
     OlderFormat { found: u32 },
@@ -42,6 +42,8 @@ pub enum Error {
         "{0}, so nothing was upgraded; go on with the earlier release, and report this as a bug"
     )]
     NotUpgradable(String),
+    #[error("{0}. Nothing was upgraded, and the earlier release still opens the folder")]
+    UpgradeRefused(String),
     #[error("the folder already holds another fleet's data; use an empty folder")]
     OtherFleet,
     #[error("the disk is full; free some space and try again")]
@@ -94,7 +96,10 @@ impl Error {
             Self::InUse(_) | Self::ScopeChanged | Self::BringsDoubt | Self::FetchesRow(_) => {
                 "55006"
             }
-            Self::NewerFormat { .. } | Self::OlderFormat { .. } | Self::OtherFleet => "55000",
+            Self::NewerFormat { .. }
+            | Self::OlderFormat { .. }
+            | Self::UpgradeRefused(_)
+            | Self::OtherFleet => "55000",
             Self::DiskFull | Self::NoRoomToUpgrade { .. } => "53100",
             Self::RowTooBig | Self::ValueTooBig => "54000",
             Self::BlobUnavailable(_) => "58P01",

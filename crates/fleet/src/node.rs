@@ -365,6 +365,25 @@ impl Node {
             .flatten())
     }
 
+    /// Whether its process has been started and has not ended.
+    pub fn is_alive(&self) -> bool {
+        self.process.as_ref().is_some_and(Process::is_alive)
+    }
+
+    /// Whether it has ended and how, and the end of its log.
+    pub fn last_words(&mut self) -> String {
+        let state = match self.exit_status() {
+            Ok(Some(status)) => format!("ended with {status}"),
+            _ if self.is_alive() => "is running".into(),
+            _ => "was stopped".into(),
+        };
+        format!(
+            "{} {state}; its log ends:\n{}",
+            self.name(),
+            self.log_tail()
+        )
+    }
+
     /// Ends it with SIGKILL, as a crash would.
     pub fn kill(&mut self) {
         self.process = None;

@@ -9,7 +9,7 @@ use std::sync::{LazyLock, mpsc};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-use rustix::process::{Pid, Signal};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions};
 
 type Job = Box<dyn FnOnce() + Send>;
 
@@ -81,6 +81,13 @@ impl Process {
 
     pub(crate) fn exit_status(&mut self) -> io::Result<Option<ExitStatus>> {
         self.0.try_wait()
+    }
+
+    /// Unlike [`Self::exit_status`], this leaves the child to be waited for.
+    pub(crate) fn is_alive(&self) -> bool {
+        let how = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+        let ended = rustix::process::waitid(WaitId::Pid(Pid::from_child(&self.0)), how);
+        matches!(ended, Ok(None))
     }
 
     pub(crate) fn wait(&mut self, patience: Duration) -> Result<ExitStatus> {

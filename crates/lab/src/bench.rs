@@ -1,4 +1,4 @@
-//! The benchmarks. docs/benchmarks.md describes each scenario and its target.
+//! The benchmarks. docs/lab.md describes each scenario and its target.
 //!
 //! A scenario drives real processes over real sockets and disks, and fails unless every answer is right. A clock is
 //! stopped by a query, never by a node's own word, unless the figure's name says so.
@@ -27,6 +27,7 @@ mod quiet;
 mod repair;
 mod replay;
 mod report;
+mod restarts;
 mod site;
 mod soak;
 mod steady_writer;

@@ -112,7 +112,7 @@ fn claim_in(cell: &Cell) -> Option<Claim> {
     if Kind::Claim.has(cell.column) {
         decode(&cell.value)
     } else if Kind::Witnessed.has(cell.column) {
-        decode::<Certificate>(&cell.value).map(|certificate| certificate.claim)
+        Certificate::decode(&cell.value).map(|certificate| certificate.claim)
     } else {
         None
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use siding_store::{Document, RowKey};
 
-use crate::layout::{self, Booking, Kind, decode};
+use crate::layout::{self, Booking, Kind};
 use crate::slot::{SLOTS, Slot};
 use crate::slots::{Slots, Use};
 use crate::{Result, Roster};
@@ -81,7 +81,7 @@ impl Roster {
         };
         for row in self.snapshot.rows(layout::INVITES).documents() {
             let (key, invite) = row?;
-            let Some(booking) = invite.value(layout::BOOKING).and_then(decode::<Booking>) else {
+            let Some(booking) = invite.value(layout::BOOKING).and_then(Booking::decode) else {
                 continue;
             };
             let Some(slot) = booking.slot.number() else {

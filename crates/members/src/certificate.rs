@@ -39,6 +39,44 @@ pub(crate) struct Offer {
     pub expires_at: u64,
 }
 
+/// Where the tag of the slot is in the bytes of an [`Offer`].
+pub(crate) const SLOT_IN_OFFER: usize = 64;
+
+impl Offer {
+    /// Whether its bytes are those of an offer of 0.1.0 with no scopes, whose signature must not pass for that of a depot's.
+    pub fn is_misread(&self) -> bool {
+        self.slot.may_be_misread() && self.scopes == Scopes::Everything
+    }
+
+    /// The slot that begins the holder's territory, if it has one. 0.1.0 gave one to whoever might invite, without saying so.
+    pub fn territory(&self) -> Option<u16> {
+        match self.slot {
+            Slot::Territory { first, .. } => Some(first),
+            Slot::Given(first) if self.rights.members || self.scopes == Scopes::Everything => {
+                Some(first)
+            }
+            _ => None,
+        }
+    }
+
+    /// What 0.1.0 signed for it, where that differs.
+    fn message_of_format_2(&self, invite: InviteId) -> Option<[u8; 32]> {
+        let start = (self.fleet, self.issuer);
+        let rest = (
+            &self.scopes,
+            self.rights,
+            self.issued_at,
+            self.expires_at,
+            invite,
+        );
+        match self.slot {
+            Slot::Wished(slot) => Some(digest("grant", &(start, 1u8, slot, rest))),
+            Slot::None => Some(digest("grant", &(start, 2u8, rest))),
+            Slot::Given(_) | Slot::Territory { .. } => None,
+        }
+    }
+}
+
 /// An offer, signed by its issuer for one invite.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Grant {
@@ -55,8 +93,10 @@ impl Grant {
     }
 
     pub fn is_for(&self, invite: InviteId) -> bool {
-        self.signature
-            .is_by(self.offer.issuer, &digest("grant", &(&self.offer, invite)))
+        let signs = |message: [u8; 32]| self.signature.is_by(self.offer.issuer, &message);
+        let is_signed = signs(digest("grant", &(&self.offer, invite)))
+            || self.offer.message_of_format_2(invite).is_some_and(signs);
+        is_signed && !self.offer.is_misread()
     }
 }
 
@@ -90,7 +130,8 @@ pub(crate) struct Certificate {
 impl Certificate {
     /// See [`Member::seat`](crate::Member::seat).
     pub fn seat(&self) -> u64 {
-        if self.offer().slot == Slot::FOUNDER {
+        // The second is what 0.1.0 gave its founder.
+        if [Slot::FOUNDER, Slot::Given(0)].contains(&self.offer().slot) {
             return 0;
         }
         u64::from_be_bytes(

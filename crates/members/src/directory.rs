@@ -11,7 +11,7 @@ use siding_store::{Dot, NodeId, RowId, RowKey, ScopeId, ScopeSet, Seq, Store, Wr
 
 use crate::certificate::digest;
 use crate::depot::{Depot, StatedPolicy};
-use crate::layout::{self, Booking, decode, invite_row};
+use crate::layout::{self, Booking, invite_row};
 use crate::namesakes::are_namesakes;
 use crate::roster::History;
 use crate::{Census, Member, Result, Roster, Scopes};
@@ -98,7 +98,7 @@ impl Directory {
                 self.editions.slots += u64::from(history.has_had_right_to_invite());
             } else {
                 names.extend(self.listing.names_with(key.row));
-                let booking = row.value(layout::BOOKING).and_then(decode::<Booking>);
+                let booking = row.value(layout::BOOKING).and_then(Booking::decode);
                 self.editions.slots +=
                     u64::from(booking.is_some_and(|it| it.slot.number().is_some()));
                 self.editions.revocations += u64::from(row.cell(layout::REVOKED).is_some());

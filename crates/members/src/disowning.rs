@@ -17,7 +17,7 @@ use std::collections::BTreeMap;
 use siding_store::{Cell, ColumnId, Location, NodeId, RowKey, ScopeId, Store};
 
 use crate::certificate::{Certificate, Warrant};
-use crate::layout::{self, Kind, decode, invite_row, node_row};
+use crate::layout::{self, Kind, invite_row, node_row};
 use crate::{Result, Rights, Roster};
 
 /// What a depot makes of a cell that is news, and that rests on a right which has lapsed.
@@ -35,7 +35,7 @@ impl Roster {
         if key.table == layout::INVITES && cell.column == layout::BOOKING {
             return self.judge_late_booking(key, cell);
         }
-        let Some(certificate) = decode::<Certificate>(&cell.value) else {
+        let Some(certificate) = Certificate::decode(&cell.value) else {
             return Ok(Verdict::Refuse);
         };
         let (node, invite) = (certificate.claim.node, certificate.claim.invite);

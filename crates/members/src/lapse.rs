@@ -13,7 +13,7 @@ use siding_store::{Cell, Item, NodeId, ScopeId, ScopeSet, Store, TableId};
 
 use crate::certificate::{Certificate, InviteId, digest};
 use crate::disowning::{self, Verdict};
-use crate::layout::{self, Kind, decode, node_row, takes_schema_right};
+use crate::layout::{self, Kind, node_row, takes_schema_right};
 use crate::roster::History;
 use crate::{Member, Result, Rights, Roster};
 
@@ -252,7 +252,7 @@ fn guarantor(item: &Item, cell: &Cell) -> Option<NodeId> {
     match cell.column {
         _ if takes_schema_right(item.key.table) => Some(signer),
         column if Kind::Witnessed.has(column) => {
-            Some(decode::<Certificate>(&cell.value)?.offer().issuer)
+            Some(Certificate::decode(&cell.value)?.offer().issuer)
         }
         column if Kind::is_own_word(column) && item.key == node_row(signer) => None,
         column if Kind::Admission.has(column) => None,

@@ -20,6 +20,7 @@ mod directory;
 mod disowning;
 mod error;
 mod expulsion;
+mod format_2;
 mod head_office;
 mod invite;
 mod lapse;

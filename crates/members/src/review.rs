@@ -201,7 +201,7 @@ impl Review {
                 decode(&cell.value).is_some_and(|claim| belongs(&claim) && claim.is_authentic())
             );
         }
-        let Some(certificate) = decode::<Certificate>(&cell.value) else {
+        let Some(certificate) = Certificate::decode(&cell.value) else {
             return Ok(false);
         };
         let claim = &certificate.claim;

@@ -405,9 +405,10 @@ impl History {
             .read(document)
             .map(|(node, _)| node)
             .collect();
-        let certificates = Kind::Vouched
-            .read(document)
-            .chain(Kind::Witnessed.read(document));
+        let cells = document.cells().iter();
+        let certificates = cells
+            .filter(|cell| Kind::Vouched.has(cell.column) || Kind::Witnessed.has(cell.column))
+            .filter_map(|cell| Some((Certificate::decode(&cell.value)?, cell)));
         let names = |kind: Kind| {
             let lists = kind.read::<BTreeSet<String>>(document);
             lists.flat_map(|(names, _)| names).collect()

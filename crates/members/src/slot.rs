@@ -24,6 +24,14 @@ impl Slot {
         end: SLOTS,
     };
 
+    /// Whether it is what the bytes of another kind of slot, as 0.1.0 wrote them, would be taken for (see `format_2.rs`).
+    pub fn may_be_misread(self) -> bool {
+        matches!(
+            self,
+            Self::Territory { end: 0 | 1, .. } | Self::Wished(0 | 1)
+        )
+    }
+
     pub fn number(self) -> Option<u16> {
         match self {
             Self::Given(slot) | Self::Wished(slot) | Self::Territory { first: slot, .. } => {

@@ -184,7 +184,7 @@ impl Slots {
             return None;
         }
         (0..SLOTS)
-            .filter(|slot| self.use_of(*slot) == least)
+            .filter(|slot| self.use_of(*slot) == least && !Slot::Wished(*slot).may_be_misread())
             .choose(&mut rand::rng())
     }
 }

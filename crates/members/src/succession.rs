@@ -18,7 +18,6 @@ use siding_store::{NodeId, ScopeSet};
 
 use crate::certificate::{Certificate, fleet_of};
 use crate::layout::{self, invite_row};
-use crate::slot::Slot;
 use crate::{Member, Refusal, Result, Roster, Scopes};
 
 /// A node that may invite, or once might.
@@ -78,7 +77,7 @@ impl Roster {
         let mut slots = BTreeSet::new();
         for issuer in issuers.0.values() {
             for certificate in &issuer.certificates {
-                if let Slot::Territory { first, .. } = certificate.offer().slot
+                if let Some(first) = certificate.offer().territory()
                     && self.heir_of(certificate, issuer, &issuers)? == Some(node)
                 {
                     slots.insert(first);

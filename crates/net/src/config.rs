@@ -43,8 +43,8 @@ pub struct Config {
     pub staging_bytes_per_peer: u64,
     /// What a peer that is not a depot may send in a day, for each scope that it holds.
     pub daily_bytes_per_scope: u64,
-    /// How much the node keeps of attachments that are safe elsewhere. With none, a node that holds
-    /// everything fetches and keeps them all, and any other keeps 2,048 MB.
+    /// How much the node keeps of attachments that are safe elsewhere. With none, a depot
+    /// fetches and keeps all those of its scopes, and a tablet keeps 2,048 MB.
     pub attachment_bytes: Option<u64>,
     /// Memory for encoded rows that several peers are likely to want.
     pub cache_bytes: usize,

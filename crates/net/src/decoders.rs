@@ -1,20 +1,21 @@
-//! The turns to decode a large frame. There is one for each core, and the frame that is due first gets the next.
+//! The turns to decode a large frame. There are a few more than cores, so that none idles between two frames. The frame that is due first gets the next.
 //!
 //! Tablets that return together would otherwise advance side by side, and none of their batches could be passed on until nearly
 //! all were whole.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
+use tokio::time::timeout;
 
 pub(crate) struct Decoders {
     count: usize,
     state: Mutex<State>,
-    /// Told when frames begin to queue, and when most decoders are idle again.
-    on_rush: Box<dyn Fn(bool) + Send + Sync>,
+    /// From when frames begin to queue, until most decoders are idle again.
+    is_crowded: watch::Sender<bool>,
 }
 
 #[derive(Default)]
@@ -23,18 +24,17 @@ struct State {
     /// By when they are due, and then by when they came.
     waiting: BTreeMap<(Instant, u64), oneshot::Sender<Turn>>,
     arrivals: u64,
-    is_rush: bool,
 }
 
 /// Leave to decode, until it is dropped.
 pub(crate) struct Turn(Option<Arc<Decoders>>);
 
 impl Decoders {
-    pub fn new(count: usize, on_rush: impl Fn(bool) + Send + Sync + 'static) -> Arc<Self> {
+    pub fn new(count: usize) -> Arc<Self> {
         Arc::new(Self {
             count,
             state: Mutex::default(),
-            on_rush: Box::new(on_rush),
+            is_crowded: watch::Sender::new(false),
         })
     }
 
@@ -50,15 +50,29 @@ impl Decoders {
             state.arrivals += 1;
             let place = (due, state.arrivals);
             state.waiting.insert(place, sender);
-            self.set_rush(&mut state, true);
+            self.set_crowded(true);
         }
         async { receiver.await.expect("the decoders are borrowed") }
     }
 
-    fn set_rush(&self, state: &mut State, is_rush: bool) {
-        if std::mem::replace(&mut state.is_rush, is_rush) != is_rush {
-            (self.on_rush)(is_rush);
+    pub async fn until_crowded(&self) {
+        _ = self.is_crowded.subscribe().wait_for(|it| *it).await;
+    }
+
+    /// Waits until no frame has queued for the whole of a `lull`.
+    pub async fn until_calm_for(&self, lull: Duration) {
+        let mut is_crowded = self.is_crowded.subscribe();
+        loop {
+            _ = is_crowded.wait_for(|it| !it).await;
+            if timeout(lull, is_crowded.changed()).await.is_err() {
+                return;
+            }
         }
+    }
+
+    fn set_crowded(&self, is_crowded: bool) {
+        self.is_crowded
+            .send_if_modified(|it| std::mem::replace(it, is_crowded) != is_crowded);
     }
 }
 
@@ -77,7 +91,7 @@ impl Drop for Turn {
         }
         state.running -= 1;
         if 2 * state.running < decoders.count {
-            decoders.set_rush(&mut state, false);
+            decoders.set_crowded(false);
         }
     }
 }
@@ -85,9 +99,7 @@ impl Drop for Turn {
 #[cfg(test)]
 mod tests {
     use std::pin::{Pin, pin};
-    use std::sync::atomic::{AtomicBool, Ordering};
     use std::task::{Context, Poll, Waker};
-    use std::time::Duration;
 
     use super::*;
 
@@ -98,22 +110,37 @@ mod tests {
         }
     }
 
+    #[tokio::test]
+    async fn a_lull_counts_from_the_last_queue() {
+        const LULL: Duration = Duration::from_millis(40);
+        let decoders = Decoders::new(1);
+        let mut calm = pin!(decoders.until_calm_for(LULL));
+        assert!(
+            calm.as_mut()
+                .poll(&mut Context::from_waker(Waker::noop()))
+                .is_pending()
+        );
+        std::thread::sleep(LULL / 2);
+        let queued_at = Instant::now();
+        drop([(); 2].map(|()| decoders.turn(queued_at)));
+        calm.await;
+        assert!(queued_at.elapsed() >= LULL);
+    }
+
     #[test]
     fn a_turn_goes_to_the_waiter_that_is_due_first_and_still_there() {
-        let is_rush = Arc::new(AtomicBool::new(false));
-        let told = is_rush.clone();
-        let decoders = Decoders::new(1, move |it| told.store(it, Ordering::Relaxed));
+        let decoders = Decoders::new(1);
         let turn = |seconds| decoders.turn(Instant::now() + Duration::from_secs(seconds));
 
         let first = given(pin!(turn(9000))).unwrap();
-        assert!(!is_rush.load(Ordering::Relaxed));
+        assert!(!*decoders.is_crowded.borrow());
         let (mut late, mut early) = (pin!(turn(2000)), pin!(turn(1000)));
         drop(turn(0));
         drop(first);
         assert!(given(late.as_mut()).is_none());
         drop(given(early.as_mut()).unwrap());
-        assert!(is_rush.load(Ordering::Relaxed));
+        assert!(*decoders.is_crowded.borrow());
         drop(given(late.as_mut()).unwrap());
-        assert!(!is_rush.load(Ordering::Relaxed));
+        assert!(!*decoders.is_crowded.borrow());
     }
 }

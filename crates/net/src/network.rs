@@ -496,15 +496,80 @@ impl Drop for Network {
 
 #[cfg(test)]
 mod tests {
+    use futures_util::FutureExt;
+    use siding_members::{Scopes, Terms};
+    use siding_sync::{Role, Session};
+
     use super::*;
 
-    #[test]
-    fn a_node_whose_task_has_panicked_is_not_ready_and_says_so() {
+    const PATIENCE: Duration = Duration::from_secs(60);
+
+    fn start(configure: impl FnOnce(&mut Config)) -> (Network, tempfile::TempDir) {
         let folder = tempfile::tempdir().unwrap();
         let schema = Arc::new(siding_store::Unindexed);
         let store = Store::open(folder.path(), Default::default(), schema).unwrap();
-        let config = Config::new("depot", folder.path().join("staging"));
-        let network = Network::start(Arc::new(store), config).unwrap();
+        let mut config = Config::new("depot", folder.path().join("staging"));
+        configure(&mut config);
+        (Network::start(Arc::new(store), config).unwrap(), folder)
+    }
+
+    /// Has `to` receive all that `from` has to say just now.
+    fn deliver(from: &Session, to: &Session) {
+        let now = std::time::Instant::now();
+        while let Some(frame) = from.next_control(now).unwrap() {
+            to.receive_control(&frame, now).unwrap();
+        }
+        let mut next = from.next_bulk(now).unwrap();
+        while let Some(job) = next {
+            let (frame, rest) = job.run().unwrap();
+            to.receive_bulk(&frame, now).unwrap();
+            next = rest;
+        }
+    }
+
+    #[test]
+    fn a_node_that_stops_while_a_batch_becomes_ready_lets_go_of_it() {
+        let (depot, _folder) = start(|config| config.listen = "127.0.0.1:0".parse().ok());
+        let invite = || {
+            let terms = Terms::new(Scopes::only(["3"]));
+            depot.membership().create_invites(&terms, 1).unwrap()[0].to_string()
+        };
+        let (tablet, _folder) = start(|config| {
+            (config.name, config.join) = ("tablet".into(), Some(invite()));
+            config.peers = vec![depot.local_address().unwrap().to_string().parse().unwrap()];
+        });
+        assert!(tablet.wait_for_sync(PATIENCE, &|| false));
+        let stopped = tablet
+            .runtimes
+            .lock()
+            .as_ref()
+            .map(|it| it.sessions.handle().clone());
+        tablet.shutdown();
+        invite();
+        let sender = Session::new(depot.node.replica.clone(), tablet.node.id, Role::Listener);
+        let receiver = Session::new(tablet.node.replica.clone(), depot.node.id, Role::Dialler);
+        for _ in 0..8 {
+            deliver(&receiver, &sender);
+            deliver(&sender, &receiver);
+        }
+        let node = tablet.node.clone();
+        assert!(
+            node.replica
+                .next_apply_task(std::time::Instant::now())
+                .is_some()
+        );
+
+        let (has_waited, waits) = std::sync::mpsc::channel();
+        std::thread::spawn(move || {
+            let _context = stopped.as_ref().map(|it| it.enter());
+            has_waited.send(crate::housekeeping::publish(node).now_or_never())
+        });
+        assert_eq!(waits.recv_timeout(PATIENCE), Ok(None));
+    }
+
+    #[test]
+    fn a_node_whose_task_has_panicked_is_not_ready_and_says_so() {
+        let (network, _folder) = start(|_| {});
         let (sender, reasons) = std::sync::mpsc::channel();
         network.on_breakdown(move |reason| sender.send(reason).unwrap());
 
@@ -517,7 +582,7 @@ mod tests {
             .handle()
             .clone();
         sessions.block_on(async { network.node.spawn_vital(async { panic!("a bug") }) });
-        let reason = reasons.recv_timeout(Duration::from_secs(60)).unwrap();
+        let reason = reasons.recv_timeout(PATIENCE).unwrap();
         assert_eq!(network.readiness(), Err(reason));
     }
 }

@@ -189,8 +189,8 @@ impl Node {
             Instant::now(),
         )?;
 
-        let rushed = replica.clone();
-        let decoders = Decoders::new(store.options().threads, move |it| rushed.set_rush(it));
+        let cores = store.options().threads;
+        let decoders = Decoders::new(cores + cores / 4);
         let clerk = Coordinator::new(replica.clone());
         // A directory that cannot record what it is counts as a new one.
         clerk.set_directory(Lineage::of(&store).map_or_else(|_| rand::random(), |it| it.id));

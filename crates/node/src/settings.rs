@@ -103,8 +103,8 @@ pub struct Settings {
     #[arg(long, env = "SIDING_CACHE_MB", value_name = "N", default_value_t = 512)]
     #[arg(value_parser = value_parser!(u32).range(1..))]
     pub cache_mb: u32,
-    /// How much to keep of the attachments that are safe elsewhere, the last used first. By default a node that
-    /// holds everything fetches and keeps them all, and any other keeps 2,048.
+    /// How much to keep of the attachments that are safe elsewhere, the last used first. By default a depot
+    /// fetches and keeps all those of its scopes, and a tablet keeps 2,048.
     #[arg(long, env = "SIDING_ATTACHMENTS_MB", value_name = "N")]
     pub attachments_mb: Option<u32>,
     /// For how many days siding.history keeps all that a depot applies, or what a tablet's clients overwrite or delete. With 0 it keeps nothing.

@@ -6,4 +6,5 @@ pub mod files;
 pub mod machine;
 mod page_cache;
 pub mod process;
+mod slices;
 pub mod sockets;

@@ -29,6 +29,7 @@ impl Collection {
             scope,
             tombstones,
             waiting_for,
+            ..
         } in rows
         {
             scopes.insert(scope, tombstones);

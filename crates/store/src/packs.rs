@@ -83,7 +83,7 @@ impl Window {
     }
 
     /// The least id in the window.
-    fn first_row(&self) -> RowId {
+    pub(crate) fn first_row(&self) -> RowId {
         let mut id = [0; keys::ROW_ID_LEN];
         id[..WINDOW_KEY_LEN - 5].copy_from_slice(&self.0[5..]);
         RowId(u128::from_be_bytes(id))

@@ -1,5 +1,6 @@
 //! Opening the store, and reading what it keeps in memory. RocksDB has recovered by then, so there is nothing to repair.
 
+pub(crate) mod format_2;
 pub(crate) mod progress;
 mod upgrade;
 

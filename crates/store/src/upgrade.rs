@@ -13,6 +13,7 @@
 //! Documents are never rewritten, since they are signed and fingerprinted, and a node cannot sign for others. Postcard has no
 //! names, so add a cell or an enum's last variant, and not a field.
 
+mod format_2;
 mod format_4;
 mod format_7;
 
@@ -40,6 +41,8 @@ pub struct Owner<'a> {
 /// A format that this release can read. Those between two releases were never anybody's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Format {
+    /// That of 0.1.0. Its rows and local records go through [`DatabaseOfFormat2`](crate::DatabaseOfFormat2) first.
+    Two,
     /// That of 0.2.0.
     Four,
     /// That of 0.3.0.
@@ -50,6 +53,7 @@ pub enum Format {
 impl Format {
     pub fn from_number(number: u32) -> Result<Self> {
         match number {
+            2 => Ok(Self::Two),
             4 => Ok(Self::Four),
             7 => Ok(Self::Seven),
             FORMAT => Ok(Self::Present),
@@ -61,6 +65,8 @@ impl Format {
     /// Decodes a [`Head`] as this format serialised it.
     pub fn decode_head(self, bytes: &[u8]) -> Result<Head> {
         let head = match self {
+            Self::Two => postcard::from_bytes::<format_2::StoredHead>(bytes)
+                .map(|head| format_7::StoredHead::from(head).into()),
             Self::Four => postcard::from_bytes::<format_4::StoredHead>(bytes)
                 .map(|head| format_7::StoredHead::from(head).into()),
             Self::Seven => postcard::from_bytes::<format_7::StoredHead>(bytes).map(Head::from),

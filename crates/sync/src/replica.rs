@@ -8,6 +8,7 @@ pub(crate) mod reissue;
 pub(crate) mod shelf;
 pub(crate) mod task;
 pub(crate) mod wants;
+mod ways;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -20,7 +21,7 @@ use siding_store::{Dependency, Doubt, NodeId, ScopeId, ScopeSet, Store};
 use crate::apply::merge::find_refusal;
 use crate::apply::readiness::Judge;
 use crate::apply::rush::Arrivals;
-use crate::apply::scheduler::{ApplyTurn, Scheduler};
+use crate::apply::scheduler::{ApplyTurn, Scheduler, total_size};
 use crate::authority::Authority;
 use crate::blobs::{Exchange, Failure};
 use crate::config::Config;
@@ -78,6 +79,8 @@ pub struct Replica {
     config: Config,
     is_alone: AtomicBool,
     is_rush: AtomicBool,
+    /// Whether a quarter of a portion was ready, when the transfers were last judged.
+    has_backlog: AtomicBool,
 }
 
 /// What is being applied, and what waits to be. Its lock is held while the transfers are judged.
@@ -155,6 +158,7 @@ impl Replica {
             rows_encoded: AtomicU64::new(0),
             is_alone: AtomicBool::new(false),
             is_rush: AtomicBool::new(false),
+            has_backlog: AtomicBool::new(false),
             store,
             authority,
             wake,
@@ -210,6 +214,11 @@ impl Replica {
             (self.wake)();
         }
         tracing::debug!(is_rush, "the queue for decoding has changed");
+    }
+
+    /// Whether peers' rows are waiting for cores, so that any other work makes them later.
+    pub fn is_swamped(&self) -> bool {
+        self.is_rush.load(Ordering::Relaxed) || self.has_backlog.load(Ordering::Relaxed)
     }
 
     /// With `true`, tablets that have begun to follow this node are sent the store as it is now and nothing later, until the next call.
@@ -310,6 +319,8 @@ impl Replica {
         let (authority, staging) = (&*self.authority, &self.config.staging_directory);
         let judge = Judge::new(&view, authority);
         let ready = judge.largest_gaining_group()?;
+        let has_backlog = total_size(&ready.transfers) > self.config.portion_rows() / 4;
+        self.has_backlog.store(has_backlog, Ordering::Relaxed);
         let mut has_new_relays = false;
         if !self.is_alone() && ready.scopes == *judge.held_scopes() {
             let mut relays = self.relays.lock();
@@ -521,11 +532,13 @@ impl Replica {
         let elsewhere = self.wants.awaited_elsewhere(self, peer);
         awaited.extend(elsewhere.unwrap_or_default());
         // It waits for these if a row from there comes to it, and cannot tell this node of a scope that it has given up.
-        let snapshot = self.store.snapshot();
+        let (snapshot, membership) = (self.store.snapshot(), self.authority.review(&[]));
         for write in self.store.borders().writes_handed_over_by(*peer) {
-            let is_missing = position(&snapshot, write.lane()).is_ok_and(|it| it < write.position);
-            awaited
-                .extend((is_missing && snapshot.holdings().contains(write.scope)).then_some(write));
+            let is_missing = snapshot.holdings().contains(write.scope)
+                && position(&snapshot, write.lane()).is_ok_and(|it| it < write.position);
+            if is_missing && !membership.is_released(&write) {
+                awaited.push(write);
+            }
         }
         awaited.sort_unstable_by(|one, other| other.cmp(one));
         awaited.dedup_by_key(|dependency| (dependency.scope, dependency.writer));

@@ -22,7 +22,7 @@ use std::cmp::Ordering;
 use std::collections::BTreeSet;
 
 use siding_members::Roster;
-use siding_store::{BlobId, Direction, Loss, RowId, RowKey, TableId};
+use siding_store::{BlobId, Direction, Loss, RowId, RowKey, ScopeId, TableId};
 use siding_values::{Error, Json, Result, Value};
 
 pub(crate) use self::describe::Describer;
@@ -30,6 +30,7 @@ pub use self::describe::feed::{Feed, FeedRow};
 pub(crate) use self::describe::history::transaction_id;
 pub use self::describe::history::{HistoryRow, HistoryRows, parse_transaction_id};
 pub use self::describe::mass_deletes::{MassDelete, mass_deletes};
+use crate::derive::undone;
 use crate::errors::{from_members, from_store};
 use crate::ownership::casualties;
 use crate::read::snapshot::Snapshot;
@@ -87,7 +88,10 @@ impl Snapshot {
         }
         for key in flawed_rows(&self.stored, None) {
             self.reader.interrupt.check()?;
-            describer.add_flaws(key?)?;
+            let key = key?;
+            if !undone::is_record(key) {
+                describer.add_flaws(key)?;
+            }
         }
 
         self.describe_updates_to_review(&mut describer)?;
@@ -112,6 +116,7 @@ impl Snapshot {
         let mut conflicts = describer.conflicts;
         conflicts.extend(incomplete(&self.stored)?);
         conflicts.extend(dropped_definitions(&self.stored)?);
+        conflicts.extend(repeated_undos(&self.stored)?);
         conflicts.retain(|it| {
             !matches!(it.kind, "update_delete" | "schema" | "incomplete")
                 || !self.dismissed.contains(&it.row_id)
@@ -228,6 +233,42 @@ pub(crate) fn dropped_definitions(stored: &siding_store::Snapshot) -> Result<Vec
             .into(),
             written_by: checker.transpose().map_err(from_members)?,
             written_at: Value::TimestampTz(timestamp(record.version.time.micros)),
+        });
+    }
+    Ok(conflicts)
+}
+
+/// An entry for each set of undos that did the same work on the branches of a fork, and has not been dismissed.
+pub(crate) fn repeated_undos(stored: &siding_store::Snapshot) -> Result<Vec<Conflict>> {
+    let mut repeated = BTreeSet::new();
+    for table in undone::TABLES {
+        for key in flawed_rows(stored, Some(table.0)) {
+            repeated.insert(undone::authors(&stored.document(key?).map_err(from_store)?));
+        }
+    }
+    let (roster, mut conflicts) = (Roster::new(stored), Vec::new());
+    for undos in repeated {
+        let ids = Vec::from_iter(undos.iter().copied().map(transaction_id));
+        let row_id = RowId::named(&[ids.concat().as_bytes()]);
+        let dismissal = stored.document(RowKey::new(DISMISSED_RELEASES, row_id));
+        let is_listed = dismissal.map_err(from_store)?.is_empty();
+        let Some(last) = undos.last().filter(|_| is_listed) else {
+            continue;
+        };
+        let depot = stored.node_of(last.author, ScopeId::DEPOTS);
+        let name = depot.map_err(from_store)?.map(|it| roster.name(it));
+        let reason = Json::String("both branches of a fork undid the same work".into());
+        let ids = ids.iter().map(|id| Json::String(id.as_str().into()));
+        conflicts.push(Conflict {
+            table: None,
+            kind: "schema",
+            table_name: None,
+            constraint_name: None,
+            row_id,
+            row_data: Json::object([("reason", reason), ("undos", Json::Array(ids.collect()))])
+                .into(),
+            written_by: name.transpose().map_err(from_members)?,
+            written_at: Value::TimestampTz(timestamp(last.time.micros)),
         });
     }
     Ok(conflicts)

@@ -32,7 +32,7 @@ use crate::read::sample::Samples;
 use crate::read::serializable::History;
 use crate::read::snapshot::Host;
 use crate::schema::catalog::{Catalog, Oid, identity};
-use crate::sequences::Sequences;
+use crate::sequences::{EarlierCounts, Sequences};
 
 /// A node's tables.
 pub struct Database {
@@ -73,7 +73,7 @@ impl Database {
         closing::Signs::load(&store.snapshot())?;
         let sequences = Arc::new(Sequences::new(&store));
         let ownership = Arc::new(Ownership::new(&store));
-        Ok(Arc::new(Self {
+        let database = Arc::new(Self {
             locks: Locks::default(),
             history: Arc::default(),
             touches: Arc::default(),
@@ -93,7 +93,12 @@ impl Database {
             // It must not come to mean some session's object there, or here after a restart.
             temporary_objects: AtomicU32::new(rand::random()),
             store,
-        }))
+        });
+        if let Some(earlier) = EarlierCounts::read(&database.store)? {
+            let transaction = database.connect().begin(crate::Isolation::ReadCommitted);
+            transaction.take_over_sequences(earlier)?;
+        }
+        Ok(database)
     }
 
     /// To be called at the start of a node that is set up for peers, before any sequence is used. If

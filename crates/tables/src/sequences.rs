@@ -16,6 +16,7 @@
 mod columns;
 mod count;
 mod floors;
+mod format_2;
 mod held;
 mod inheritance;
 mod marks;
@@ -38,6 +39,7 @@ use siding_values::Result;
 
 pub(crate) use self::columns::Columns;
 pub(crate) use self::count::Position;
+pub(crate) use self::format_2::EarlierCounts;
 use self::held::Rows;
 pub(crate) use self::held::index_on;
 use self::inheritance::Inheritance;

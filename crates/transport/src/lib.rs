@@ -11,6 +11,7 @@ mod handshake;
 mod link;
 mod liveness;
 mod meter;
+mod outflow;
 mod pipe;
 mod probe;
 mod route;

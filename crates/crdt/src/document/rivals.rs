@@ -210,6 +210,16 @@ impl Document {
         values.filter(has_been_archived).collect()
     }
 
+    /// The stubs that `old`, an earlier state of this row, lacks.
+    #[inline]
+    pub fn stubs_since<'a>(&'a self, old: &Self) -> impl Iterator<Item = &'a Cell> {
+        let stubs = self.rivals().iter().filter(|cell| cell.is_stub());
+        stubs.filter(|stub| {
+            let at = old.rivals().partition_point(|it| order(it) < order(stub));
+            old.rivals().get(at) != Some(stub)
+        })
+    }
+
     /// Whether the last form of `edit` in any fragment is a [stub](Role::Archived).
     pub fn has_stub_of(&self, edit: &Cell) -> bool {
         self.stubs_of(edit).next().is_some() && !self.has_ended_archived(edit)

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
 use serde::{Deserialize, Serialize};
 
-use crate::document::Cell;
+use crate::document::{Cell, format_2};
 use crate::error::Unreadable;
 use crate::ids::{FleetId, NodeId, RowKey, WriterId, digest};
 
@@ -104,9 +104,12 @@ impl Cell {
     pub fn verified_signer(&self, fleet: FleetId, key: RowKey) -> Option<NodeId> {
         // No signed cell is an edit, so the signature need not cover that.
         let seal = self.seal.as_ref().filter(|_| self.edit.is_none())?;
-        seal.signature
-            .is_by(seal.signer, &self.signed_message(fleet, key))
-            .then_some(seal.signer)
+        let signs = |message: &[u8; 32]| seal.signature.is_by(seal.signer, message);
+        let is_good = signs(&self.signed_message(fleet, key))
+            || format_2::signed_messages(self, fleet, key)
+                .iter()
+                .any(signs);
+        is_good.then_some(seal.signer)
     }
 
     pub fn sign(&mut self, fleet: FleetId, key: RowKey, node: &NodeKey) {

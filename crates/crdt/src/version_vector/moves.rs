@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::ids::{ScopeId, TableId, WriterId};
+use crate::ids::{ScopeId, ScopeSet, TableId, WriterId};
 use crate::stamp::Seq;
 use crate::version_vector::Dependency;
 
@@ -98,6 +98,11 @@ impl Moves {
             Record::Clearance(clearance) => Some(clearance.from),
             _ => None,
         }
+    }
+
+    /// Whether it is a clearance whose arrivals count as exits of their own, from a scope that a node with `holdings` cannot tell.
+    pub fn has_untold_exit(&self, holdings: &ScopeSet) -> bool {
+        matches!(self.record.as_deref(), Some(Record::Clearance(it)) if it.route.is_none() && !holdings.contains(it.from))
     }
 
     /// Adds to the crossings.

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use postgres::Client;
 use siding_fleet::{Node, wait_until};
 
-use super::{PATIENCE, site};
+use super::{PATIENCE, restarts, site};
 use crate::harrowgate::{Dataset, Digest, Record, Region, UNSCOPED};
 use crate::parallel;
 use crate::progress::Progress;
@@ -57,17 +57,19 @@ impl<'a> Watcher<'a> {
     }
 
     pub(super) fn wait(&mut self, interval: Duration) -> Result<Instant> {
-        for query in &self.part.0 {
-            wait_for_row(&mut self.client, query, interval)?;
-        }
-        self.part.1 = Some(Instant::now());
-        for query in &self.queries {
-            wait_for_row(&mut self.client, query, interval)?;
-        }
-        // The first query of the transaction takes its snapshot.
-        self.client
-            .batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM regions")?;
-        Ok(Instant::now())
+        restarts::outlast(self.node, &mut self.client, |client, _| {
+            for query in &self.part.0 {
+                wait_for_row(client, query, interval)?;
+            }
+            self.part.1.get_or_insert_with(Instant::now);
+            for query in &self.queries {
+                wait_for_row(client, query, interval)?;
+            }
+            // The first query of the transaction takes its snapshot.
+            let begin = "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM regions";
+            client.batch_execute(begin)?;
+            Ok(Instant::now())
+        })
     }
 }
 
@@ -118,28 +120,9 @@ pub(super) fn verify_digest(
     digest: &Digest,
     unscoped: bool,
 ) -> Result<()> {
-    let progress = Progress::start(
-        "checking every row in the snapshots that stopped the clock",
-        watchers.len() as u64,
-    );
-    parallel::map(
-        watchers,
-        parallel::connections(),
-        |Watcher {
-             node,
-             mut regions,
-             mut client,
-             ..
-         }| {
-            regions.extend(unscoped.then_some(UNSCOPED));
-            dataset
-                .verify_digest(digest, &mut client, &regions)
-                .with_context(|| node.name().to_owned())?;
-            progress.advance(1);
-            site::verify_conflicts(node)
-        },
-    )?;
-    Ok(())
+    let nodes = Vec::from_iter(watchers.iter().map(Watcher::node));
+    verify_digest_through_restarts(watchers, dataset, digest, unscoped)?;
+    nodes.into_iter().try_for_each(restarts::forbid)
 }
 
 /// The same, but a node that has restarted is checked as it is now. Returns how many had.
@@ -149,25 +132,22 @@ pub(super) fn verify_digest_through_restarts(
     digest: &Digest,
     unscoped: bool,
 ) -> Result<u64> {
-    let restarts = parallel::map(watchers, parallel::connections(), |watcher| {
-        let (node, regions) = (watcher.node, watcher.regions.clone());
-        match verify_digest(vec![watcher], dataset, digest, unscoped) {
-            // A wrong answer is neither of these.
-            Err(error) if error.is::<postgres::Error>() || error.is::<std::io::Error>() => {
-                eprintln!("checking again, after this: {error:#}");
-            }
-            outcome => return outcome.map(|()| 0),
-        }
-        wait_until("the node is back", PATIENCE, || Ok(node.connect().is_ok()))?;
-        verify_digest(
-            vec![Watcher::new(node, regions, digest)?],
-            dataset,
-            digest,
-            unscoped,
-        )?;
-        Ok(1)
+    let progress = Progress::start(
+        "checking every row in the snapshots that stopped the clock",
+        watchers.len() as u64,
+    );
+    let restarted = parallel::map(watchers, parallel::connections(), |mut watcher| {
+        let (node, regions) = (watcher.node, &mut watcher.regions);
+        regions.extend(unscoped.then_some(UNSCOPED));
+        let has_restarted = restarts::outlast(node, &mut watcher.client, |client, is_repeat| {
+            dataset.verify_digest(digest, client, regions)?;
+            site::verify_conflicts(node)?;
+            Ok(is_repeat)
+        });
+        progress.advance(1);
+        has_restarted.with_context(|| node.name().to_owned())
     })?;
-    Ok(restarts.into_iter().sum())
+    Ok(restarted.into_iter().map(u64::from).sum())
 }
 
 /// Repeats a query that counts rows until it finds one.

@@ -16,14 +16,14 @@ use siding_fleet::{Node, Profile};
 use super::arrival::{self, Watcher};
 use super::hosts::{HostOptions, Hosts};
 use super::site::{self, CREWS, Plan, Share, Sharing, Tablet};
-use super::{Options, REGIONS, Report, WEEK, steady_writer};
+use super::{Options, REGIONS, Report, WEEK, restarts, steady_writer};
 use crate::harrowgate::{Crew, Dataset, Digest, Lane, Region, UNSCOPED};
 use crate::parallel;
 pub use hotspots::HotspotOptions;
 use hotspots::Hotspots;
 use outcome::Outcome;
 use stragglers::Pace;
-use trouble::Trouble;
+use trouble::{Arrival, Trouble};
 
 const SHIFT: u64 = WEEK / 7;
 
@@ -175,8 +175,23 @@ impl<'a> Run<'a> {
             &self.stage_name(),
             |share| offline::work(hosts, self.plan, share, self.rows_each),
         )?;
+        if self.group.hosts.set_up_only {
+            return Ok(self.describe(hosts, &share.dataset));
+        }
+        let report = self.measure(hosts, &mut share, digest, arrivals);
+        report.inspect_err(|_| share.print_last_words())
+    }
+
+    fn measure(
+        &self,
+        hosts: &Hosts,
+        share: &mut Share,
+        digest: Digest,
+        arrivals: Vec<Arrival>,
+    ) -> Result<Report> {
+        let has_guests = self.group.stall || self.group.latecomer;
         let hotspots = Hotspots::lay_out(self.options, &self.group.crews, &mut share.tablets)?;
-        let mut victim = self.trouble.prepare(&mut share);
+        let mut victim = self.trouble.prepare(share);
         let Share {
             dataset,
             depots,
@@ -184,7 +199,7 @@ impl<'a> Run<'a> {
             tablets,
             latecomer,
             ..
-        } = &mut share;
+        } = share;
         let (dataset, depots, tablets) = (&*dataset, &*depots, &*tablets);
         let mut report = self.describe(hosts, dataset);
 
@@ -275,10 +290,18 @@ impl<'a> Run<'a> {
         parallel::map(all_tablets, tablets.len() + 1, |tablet| {
             tablet.node.wait_for_sync()
         })?;
-        nodes.iter().try_for_each(|node| {
-            dataset.verify_digest(&meanwhile, &mut node.connect()?, &[UNSCOPED])
-        })?;
-        hosts.keep_step()?;
+        for node in &nodes {
+            restarts::outlast(node, &mut restarts::connect(node)?, |client, _| {
+                dataset.verify_digest(&meanwhile, client, &[UNSCOPED])
+            })?;
+        }
+        let restarts = hosts.gather(nodes.iter().map(|node| restarts::count(node)))?;
+        let restarts = restarts.into_iter().sum();
+        if self.group.hosts.small_disks {
+            report.count("times that a node restarted by itself", restarts);
+        } else {
+            ensure!(restarts == 0, "nodes restarted {restarts} times");
+        }
         Ok(report)
     }
 

@@ -28,9 +28,12 @@ pub struct HostOptions {
     /// The TCP port on the first host at which they all meet.
     #[arg(long, value_name = "PORT", default_value_t = 9900)]
     pub meeting_port: u16,
-    /// A node whose disk runs short restarts, and loses the snapshot that stopped its clock. Check a group's node as it is after that, rather than fail.
+    /// A node whose disk runs short restarts, and loses the snapshot that stopped its clock. Carry on and count it, and check a group's node as it is afterwards.
     #[arg(long)]
     pub small_disks: bool,
+    /// Only make what --keep keeps for a group, and time nothing.
+    #[arg(long)]
+    pub set_up_only: bool,
 }
 
 pub(super) struct Hosts {

@@ -28,6 +28,7 @@ pub fn live(options: &Options) -> Result<Report> {
     let crew = Crew::new(&site.dataset, 0, UNSCOPED, Lane::ONLY);
     let ((before, after), record) =
         steady_writer::during(vec![(&site.depot, crew)], &mut report, watch)?;
+    super::restarts::forbid(&site.depot)?;
     let commits = WATCH.div_duration_f64(steady_writer::INTERVAL);
     for (index, (name, _)) in nodes.iter().enumerate() {
         let cpu = (after[index].cpu - before[index].cpu).as_secs_f64();

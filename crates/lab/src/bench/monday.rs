@@ -21,13 +21,14 @@ use siding_fleet::Node;
 
 use super::arrival::{self, POLL_INTERVAL, Watcher};
 use super::hosts::{HostOptions, Hosts};
-use super::{Options, REGIONS, Report, TABLET_ROWS, WEEK};
+use super::{Options, REGIONS, Report, TABLET_ROWS, WEEK, restarts};
 use crate::harrowgate::{Crew, Dataset, Digest, Record, Region};
 use crate::parallel;
 use crate::progress::Progress;
 use costs::Meter;
 use morning::{Morning, join};
 use nodes::{Nodes, Tablet};
+use placement::Placement;
 use plan::Plan;
 
 const DEPOTS: u64 = 40;
@@ -156,16 +157,33 @@ pub fn monday(options: &Options, monday: &MondayOptions) -> Result<Report> {
     let pulses = live_through(&morning, &mut watchers, victim, &mut report)?;
     eprintln!("{}", report.unchecked());
 
-    let depots = nodes.depots.iter();
-    watchers.extend(parallel::map(
-        depots,
-        parallel::connections(),
-        |(number, depot)| watch_all_regions(depot, &plan.own_regions(*number), digest),
-    )?);
-    parallel::map(&mut watchers, parallel::connections(), |it| {
-        pulses::expect(it.node(), it.regions(), &pulses)
+    let verify = |watchers: Vec<Watcher>| {
+        let nodes = watchers.iter().map(|it| (it.node(), it.regions()));
+        parallel::map(nodes, parallel::connections(), |(node, regions)| {
+            pulses::expect(node, regions, &pulses)
+        })?;
+        if monday.hosts.small_disks {
+            arrival::verify_digest_through_restarts(watchers, dataset, digest, true).map(drop)
+        } else {
+            arrival::verify_digest(watchers, dataset, digest, true)
+        }
+    };
+    verify(watchers)?;
+    let copies = parallel::map(&nodes.depots, parallel::connections(), |(number, depot)| {
+        restarts::outlast(depot, &mut restarts::connect(depot)?, |_, _| {
+            let watcher = watch_all_regions(plan, (*number, depot), digest)?;
+            let regions = watcher.regions().to_vec();
+            verify(vec![watcher]).map(|()| regions)
+        })
     })?;
-    arrival::verify_digest(watchers, dataset, digest, true)?;
+    let copies = hosts.gather(copies.concat())?;
+    for region in 1..=plan.regions {
+        let count = copies.iter().filter(|it| **it == region).count();
+        ensure!(
+            count >= 2,
+            "wrong answer: region {region} is on {count} live depots"
+        );
+    }
     nodes.tablets.clear();
     hosts.keep_step()?;
     if let Some(mut office) = office {
@@ -184,8 +202,8 @@ pub fn monday(options: &Options, monday: &MondayOptions) -> Result<Report> {
         );
         let cpu = office.usage()?.cpu.as_secs_f64();
         report.add("head office, cpu a row", 1e6 * cpu / rows, "µs");
-        pulses::expect(&office, &dataset.regions(), &pulses)?;
-        arrival::verify_digest(vec![watcher], dataset, digest, true)?;
+        eprintln!("{}", report.unchecked());
+        verify(vec![watcher])?;
     }
     hosts.keep_step()?;
     Ok(report)
@@ -209,6 +227,7 @@ fn live_through(
             let meter = Meter::start(nodes)?;
             morning.run(watchers, report)?;
             meter.report_totals("morning", setting, nodes, report)?;
+            eprintln!("{}", report.unchecked());
             let times = setting.hosts.gather(join(loss)?)?;
             let longest = times.into_iter().max().expect("some host has a depot");
             report.seconds("two copies again, from absent_after", longest);
@@ -235,13 +254,25 @@ fn live_through(
     setting.hosts.gather(pulses)
 }
 
-/// A watcher that has waited for all the regions that `depot` holds by now, which must include its `own`.
-fn watch_all_regions<'a>(depot: &'a Node, own: &[Region], digest: &Digest) -> Result<Watcher<'a>> {
+/// A watcher that has waited for all the regions that `depot` holds by now. Those must include its own, and all of which
+/// `siding.placement` says that it has a complete copy.
+fn watch_all_regions<'a>(
+    plan: &Plan,
+    (number, depot): (usize, &'a Node),
+    digest: &Digest,
+) -> Result<Watcher<'a>> {
+    let placed =
+        || Placement::wait_for_two_copies(depot, plan.regions).map(|it| it.regions_of(number));
     loop {
-        let shown = pulses::regions_shown(depot)?;
+        let (mut due, shown) = (placed()?, pulses::regions_shown(depot)?);
+        // It may have given a third copy up meanwhile.
+        if placed()? != due {
+            continue;
+        }
+        due.extend(plan.own_regions(number));
         ensure!(
-            own.iter().all(|it| shown.contains(it)),
-            "wrong answer: {} shows the regions {shown:?}, and was invited for {own:?}",
+            due.iter().all(|it| shown.contains(it)),
+            "wrong answer: {} shows the regions {shown:?}, and should have {due:?}",
             depot.name()
         );
         let mut watcher = Watcher::new(depot, shown, digest)?;

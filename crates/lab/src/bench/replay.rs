@@ -50,6 +50,9 @@ pub struct ReplayOptions {
     /// Keep no history, to show what that costs.
     #[arg(long)]
     pub no_history: bool,
+    /// How many threads the depot merges on. A head office has more cores than a regional depot.
+    #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u16).range(1..))]
+    pub threads: u16,
 }
 
 impl ReplayOptions {
@@ -76,7 +79,11 @@ pub fn replay(options: &Options, replay: &ReplayOptions) -> Result<Report> {
     let mut node = settings.stopped()?;
     let mut store_options = siding_store::Options {
         cache_bytes: replay.cache_bytes(),
-        threads: if replay.tablet { 2 } else { 8 },
+        threads: if replay.tablet {
+            2
+        } else {
+            replay.threads.into()
+        },
         ..Default::default()
     };
     if replay.no_history {

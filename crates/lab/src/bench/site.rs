@@ -297,6 +297,15 @@ impl Share {
         })
     }
 
+    /// Says what became of the depots, and of any tablet that has ended. Their logs go with their folders.
+    pub(super) fn print_last_words(&mut self) {
+        let tablets = self.tablets.iter_mut().chain(&mut self.latecomer);
+        let ended = tablets.map(|it| &mut it.node).filter(|it| !it.is_alive());
+        for node in self.depots.iter_mut().map(|(_, it)| it).chain(ended) {
+            eprintln!("--- {}", node.last_words());
+        }
+    }
+
     pub(super) fn go_offline(&mut self) -> Result<()> {
         let tablets = Vec::from_iter(self.tablets.iter_mut().chain(&mut self.latecomer));
         go_offline(self.depots.iter().map(|(_, depot)| depot), tablets)

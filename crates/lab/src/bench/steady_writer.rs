@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use siding_fleet::Node;
 
-use super::Report;
+use super::{Report, restarts};
 use crate::harrowgate::{Crew, Record};
 
 /// 50 transactions a second.
@@ -62,7 +62,13 @@ fn write_steadily(node: &Node, mut crew: Crew, stop: &AtomicBool) -> Result<(Rec
         crew.plan(ROWS);
         due += INTERVAL;
         thread::sleep(due.saturating_duration_since(Instant::now()));
-        crew.commit(&mut client)?;
+        restarts::outlast(node, &mut client, |client, is_repeat| {
+            if is_repeat {
+                crew.commit_in_doubt(client)
+            } else {
+                crew.commit(client)
+            }
+        })?;
         commits.push(Commit {
             due,
             took: due.elapsed(),

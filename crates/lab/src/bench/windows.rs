@@ -57,10 +57,14 @@ pub fn windows(options: &Options, variant: &WindowsOptions) -> Result<Report> {
     for (way, name) in ["up", "down"].into_iter().enumerate() {
         let bytes = crossing.bytes[way];
         let unseen = crossing.outages.iter().map(|ways| {
-            let Progress { crossed, shown } = ways[way];
-            crossed
-                .min(bytes)
-                .saturating_sub((shown * bytes as f64) as u64)
+            let Progress {
+                crossed,
+                shown,
+                crossed_when_shown,
+            } = ways[way];
+            // The share alone would flatter an early window, if later ones waste more.
+            let bytes_shown = crossed_when_shown.min((shown * bytes as f64) as u64);
+            crossed.min(bytes).saturating_sub(bytes_shown)
         });
         let most = profile.time_to_send(unseen.max().unwrap_or(0));
         report.seconds(format!("{name}: most crossed and not shown"), most);
@@ -101,6 +105,8 @@ struct Progress {
     crossed: u64,
     /// As a share of the week.
     shown: f64,
+    /// The bytes that had crossed when that share first showed.
+    crossed_when_shown: u64,
 }
 
 /// How a backlog crossed. Each pair is for up and down.
@@ -239,6 +245,7 @@ impl Backlog {
                 crossing.outages.push([0, 1].map(|way| Progress {
                     crossed: crossed[way],
                     shown: shown[way],
+                    crossed_when_shown: crossing.bytes[way],
                 }));
             }
             let signal = profile.time_up(link_up.elapsed());

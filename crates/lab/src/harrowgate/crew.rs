@@ -10,6 +10,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt::Write;
+use std::io::BufRead;
 
 use anyhow::{Context, Result, bail, ensure};
 use postgres::{Client, SimpleQueryMessage};
@@ -47,6 +48,29 @@ impl Lane {
 enum Statement {
     Insert { table: usize, cells: Vec<String> },
     Edit(Place, Edit),
+}
+
+fn without_descriptions(
+    answers: &[SimpleQueryMessage],
+) -> impl Iterator<Item = &SimpleQueryMessage> {
+    let is_description = |it: &&_| matches!(it, SimpleQueryMessage::RowDescription(_));
+    answers.iter().filter(move |it| !is_description(it))
+}
+
+/// The key of a row that has these other `cells`.
+fn find_key(client: &mut Client, table: &Table, cells: &[String]) -> Result<Option<String>> {
+    let mut found = None;
+    for row in client
+        .copy_out(&format!("COPY {} TO STDOUT", table.name))?
+        .lines()
+    {
+        let row = row?;
+        let key = row.split('\t').next().unwrap_or_default();
+        if line(key, cells) == row {
+            found = Some(key.to_owned());
+        }
+    }
+    Ok(found)
 }
 
 /// One stream of transactions in one region.
@@ -215,19 +239,41 @@ impl<'a> Crew<'a> {
 
     /// Commits what several crews have planned, as one transaction.
     pub fn commit_together(client: &mut Client, crews: &mut [&mut Self]) -> Result<()> {
-        let sql: String = crews
-            .iter_mut()
-            .map(|crew| std::mem::take(&mut crew.sql))
-            .collect();
+        let sql: String = crews.iter().map(|crew| crew.sql.as_str()).collect();
         let answers = client.simple_query(&sql).with_context(|| sql.clone())?;
-        let mut answers = answers
-            .iter()
-            .filter(|answer| !matches!(answer, SimpleQueryMessage::RowDescription(_)));
+        let mut answers = without_descriptions(&answers);
         crews[0].record.transactions += 1;
         crews
             .iter_mut()
-            .try_for_each(|crew| crew.take_answers(&mut answers))
+            .try_for_each(|crew| crew.take_answers(&mut answers, crew.earlier.is_some()))
             .context(sql)
+    }
+
+    /// Follows a [`Self::commit`] whose answer was lost. Commits the transaction, unless its new rows show that it has been.
+    pub fn commit_in_doubt(&mut self, client: &mut Client) -> Result<()> {
+        let mut keys = Vec::new();
+        for statement in &self.statements {
+            if let Statement::Insert { table, cells } = statement {
+                keys.push(find_key(client, &TABLES[*table], cells)?);
+            }
+        }
+        if keys.iter().all(Option::is_none) {
+            // Edits alone may be sent twice, but a delete then finds no row.
+            let answers = client.simple_query(&self.sql)?;
+            self.take_answers(&mut without_descriptions(&answers), keys.is_empty())?;
+        } else {
+            let mut keys = keys.into_iter();
+            self.sql.clear();
+            for statement in std::mem::take(&mut self.statements) {
+                if let Statement::Insert { table, cells } = statement {
+                    let key = keys.next().flatten().context("a transaction is torn")?;
+                    self.note_insert(table, &key, &cells);
+                }
+                self.record.writes += 1;
+            }
+        }
+        self.record.transactions += 1;
+        Ok(())
     }
 
     /// A query that counts 1 wherever its latest insert has arrived.
@@ -240,31 +286,34 @@ impl<'a> Crew<'a> {
     fn take_answers<'m>(
         &mut self,
         answers: &mut impl Iterator<Item = &'m SimpleQueryMessage>,
+        may_miss_rows: bool,
     ) -> Result<()> {
+        self.sql.clear();
         self.now = self.now.plus(self.random.random_range(0..120_000));
-        for statement in self.statements.drain(..) {
+        for statement in std::mem::take(&mut self.statements) {
             if let Statement::Insert { table, cells } = statement {
                 let Some(SimpleQueryMessage::Row(row)) = answers.next() else {
                     bail!("an insert returned no row")
                 };
                 let key = row.try_get(0)?.context("an insert returned no key")?;
-                self.record
-                    .inserts
-                    .entry((table, self.region))
-                    .or_default()
-                    .push(line(key, &cells));
-                self.last_insert = Some((self.region, table, key.into()));
+                self.note_insert(table, key, &cells);
             }
             let Some(&SimpleQueryMessage::CommandComplete(rows)) = answers.next() else {
                 bail!("an answer is missing")
             };
             ensure!(
-                rows == 1 || rows == 0 && self.earlier.is_some(),
+                rows == 1 || rows == 0 && may_miss_rows,
                 "a statement on one key changed {rows} rows"
             );
             self.record.writes += rows;
         }
         Ok(())
+    }
+
+    fn note_insert(&mut self, table: usize, key: &str, cells: &[String]) {
+        let lines = self.record.inserts.entry((table, self.region)).or_default();
+        lines.push(line(key, cells));
+        self.last_insert = Some((self.region, table, key.into()));
     }
 
     /// The first draw of a row that has changed before is written as well, but does not count.

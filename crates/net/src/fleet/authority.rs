@@ -137,7 +137,12 @@ impl Authority {
             let changed = self.store.changed_heads(cache.sequence);
             if changed.is_none_or(|heads| heads.iter().any(|(scope, _)| *scope == ScopeId::GLOBAL))
             {
-                cache.members.clear();
+                // The same lanes have the rows of the unscoped tables.
+                if Roster::new(&snapshot).has_changed_since(cache.sequence) {
+                    cache.members.clear();
+                }
+                // This node's own record rests on more than those rows.
+                cache.members.remove(&self.store.node());
             }
             cache.sequence = snapshot.sequence();
         }

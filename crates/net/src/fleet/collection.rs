@@ -12,29 +12,37 @@ use siding_transport::timer;
 use crate::Result;
 use crate::node::Node;
 
+/// A pass reads the tombstones that a crowd has just brought, and none of those can go yet.
+const SWAMPED_INTERVAL: Duration = Duration::from_secs(120);
+
 /// A scope with tombstones, and one node that keeps them from being collected.
 pub struct Collection {
     /// `None` for the tables that have no scope. A scope that no node is limited to is known only by its id.
     pub scope: Option<String>,
     pub tombstones: u64,
+    /// See [`siding_sync::Collection::kept`].
+    pub kept: u64,
     /// The node's name, and since when it has been asked.
     pub waiting_for: Option<(String, SystemTime)>,
 }
 
 pub(crate) async fn keep_collecting(node: Arc<Node>, interval: Duration) {
-    let mut has_failed = false;
+    let (mut has_failed, mut last_pass) = (false, Instant::now());
     loop {
         timer::sleep(interval).await;
-        if node.catch_up.waiting().is_some() {
+        let is_put_off = node.replica.is_swamped() && last_pass.elapsed() < SWAMPED_INTERVAL;
+        if node.catch_up.waiting().is_some() || is_put_off {
             continue;
         }
-        let began = Instant::now();
+        last_pass = Instant::now();
         let outcome = node
             .blocking(move |node| node.replica.collect(interval))
             .await;
         match &outcome {
             Ok(0) => {}
-            Ok(count) => tracing::debug!(count, took = ?began.elapsed(), "collected tombstones"),
+            Ok(count) => {
+                tracing::debug!(count, took = ?last_pass.elapsed(), "collected tombstones")
+            }
             Err(_) if has_failed => {}
             Err(error) => {
                 tracing::warn!(%error, "could not collect tombstones, and will keep trying")
@@ -92,6 +100,7 @@ impl Node {
         for siding_sync::Collection {
             scope,
             tombstones,
+            kept,
             waiting_for,
             since,
         } in collections
@@ -112,6 +121,7 @@ impl Node {
             rows.extend(awaited.into_iter().map(|waiting_for| Collection {
                 scope: scope.clone(),
                 tombstones,
+                kept,
                 waiting_for,
             }));
         }

@@ -4,6 +4,8 @@ use std::path::Path;
 
 use rustix::process::{Resource, getrlimit};
 
+pub use super::slices::LongSlices;
+
 /// For a system that does not say how much memory it has.
 const IF_UNKNOWN: usize = 4 << 30;
 

@@ -45,3 +45,12 @@ pub fn memory() -> usize {
 
 /// Windows interrupts no thread.
 pub fn block_signals_on_this_thread() {}
+
+/// It does nothing, since Windows favours a thread that wakes anyway.
+pub struct LongSlices;
+
+impl LongSlices {
+    pub fn begin() -> Self {
+        Self
+    }
+}

@@ -212,6 +212,7 @@ fn on_two_hosts(scenario: impl Fn(HostOptions) -> anyhow::Result<Report> + Sync)
             host,
             meeting_port,
             small_disks: false,
+            set_up_only: false,
         })
         .unwrap()
     };
@@ -251,6 +252,7 @@ fn recorded_uploads_replay_to_the_right_rows() {
         together: 5,
         by_region: true,
         no_history: false,
+        threads: 8,
     };
     let report = bench::replay(&options(0.005, 0.0002), &replay).unwrap();
     assert_eq!(report.figure("uploads"), Some(12.0));

@@ -1,4 +1,4 @@
-//! A short fault run. docs/guarantees.md says what it checks, and how to run it for longer.
+//! A short fault run. docs/testing.md says what it checks, and how to run it for longer.
 
 use siding_lab::faults::{Options, run};
 

@@ -64,40 +64,32 @@ transcripts!(
     together
 );
 
-#[test]
-fn the_examples_of_the_guide_to_conflicts() {
-    run_examples(include_str!("../../../../docs/conflicts.md"));
+/// One test for each page of the manual, which runs its SQL blocks in order.
+macro_rules! pages {
+    ($($name:ident: $page:literal),* $(,)?) => {$(
+        #[test]
+        fn $name() {
+            run_examples(include_str!(concat!("../../../../docs/", $page)));
+        }
+    )*};
 }
 
-#[test]
-fn the_examples_of_the_guide_to_lost_updates() {
-    run_examples(include_str!("../../../../docs/lost-updates.md"));
-}
-
-#[test]
-fn the_examples_of_the_guide_to_merge_policies() {
-    run_examples(include_str!("../../../../docs/merge-policies.md"));
-}
-
-#[test]
-fn the_examples_of_the_guide_to_the_schema() {
-    run_examples(include_str!("../../../../docs/schema.md"));
-}
-
-#[test]
-fn the_examples_of_the_guide_to_history() {
-    run_examples(include_str!("../../../../docs/history.md"));
-}
-
-#[test]
-fn the_examples_of_the_guide_to_the_feed() {
-    run_examples(include_str!("../../../../docs/feed.md"));
-}
-
-#[test]
-fn the_examples_of_the_guide_to_moving_in() {
-    run_examples(include_str!("../../../../docs/moving-in.md"));
-}
+pages!(
+    the_manual_on_attachments: "attachments.md",
+    the_manual_on_conflicts: "conflicts.md",
+    the_manual_on_feed: "feed.md",
+    the_manual_on_history: "history.md",
+    the_manual_on_keys: "keys.md",
+    the_manual_on_lost_updates: "lost-updates.md",
+    the_manual_on_merge_policies: "merge-policies.md",
+    the_manual_on_migrations: "migrations.md",
+    the_manual_on_moving_in: "moving-in.md",
+    the_manual_on_replication: "replication.md",
+    the_manual_on_schema: "schema.md",
+    the_manual_on_scoping: "scoping.md",
+    the_manual_on_text: "text.md",
+    the_manual_on_urgent: "urgent.md",
+);
 
 fn run_examples(guide: &str) {
     let blocks = guide.split("```sql").skip(1);

@@ -89,6 +89,16 @@ impl Change<'_> {
         }
         let heads = Vec::from_iter(self.heads.iter().map(|(lane, head)| (*lane, head)));
         let mut previews = borders.preview(&heads, end_review || are_scopes_new);
+        for &(lane @ (scope, _), head) in &heads {
+            // The word of a hand-over is in the global scope, and so may have come before the writes that it lists.
+            let border = borders.by_origin.get(&scope);
+            if let Some(last) = border.and_then(|it| it.last_handed_over(head.origin.node, lane))
+                && self.stored_position(lane)? < last
+            {
+                let preview = borders.preview_of(&mut previews, scope);
+                preview.changed_in.insert(ScopeId::GLOBAL);
+            }
+        }
         if !findings.arrivals.0.is_empty() {
             // This may be the first move.
             borders.add_to_previews(&mut previews, &heads);
@@ -188,7 +198,7 @@ impl Change<'_> {
     }
 
     fn stored_position(&self, (scope, writer): Lane) -> Result<Seq> {
-        Ok(self.now.head(scope, writer)?.map_or(0, |it| it.position))
+        Ok(self.now.outline(scope, writer)?.map_or(0, |it| it.position))
     }
 
     fn position(&self, lane: Lane) -> Result<Seq> {
@@ -232,7 +242,7 @@ impl Clerk<'_> {
     fn keep(&mut self, preview: Preview) -> Result<()> {
         let Preview {
             mut border,
-            changed_in,
+            mut changed_in,
         } = preview;
         let (from, shown) = (border.scope, self.change.shown);
         let entered = self.record_arrivals(&mut border)?;
@@ -242,6 +252,11 @@ impl Clerk<'_> {
         }
         if !self.known.contains(from) {
             return self.vouch_before_leaving(&mut border, &entered);
+        }
+        // A hand-over may have listed a crossing before this node could clear it.
+        let stored = self.borders.by_origin.get(&from);
+        if stored.is_some_and(|it| border.tells_of_handed_over_exit(it)) {
+            changed_in.insert(ScopeId::GLOBAL);
         }
         let noticing = self.companions(changed_in);
         for to in Vec::from_iter(border.destinations.keys().copied()) {
@@ -568,7 +583,7 @@ impl Clerk<'_> {
             return ScopeSet::Everything;
         }
         let own = match self.change.shown {
-            ScopeSet::Only(own) => Some(own),
+            ScopeSet::Only(own) => Some(&**own),
             ScopeSet::Everything => None,
         };
         let mut companions = scopes.clone();
@@ -577,7 +592,7 @@ impl Clerk<'_> {
                 companions.extend(group);
             }
         }
-        ScopeSet::Only(companions)
+        ScopeSet::Only(companions.into())
     }
 
     fn recent_writers(&mut self, scope: ScopeId) -> Vec<WriterId> {

@@ -1,20 +1,18 @@
 //! Reading many rows' documents at once, as merging and sending do.
 //!
-//! A look-up asks every tier of files, and for a row that is new it has to ask them all twice. But rows that were inserted together
-//! have ids that lie close, and one short scan finds all of those, or shows that none is here yet.
+//! Those that lie close together are [swept](super::sweep), and the others looked up.
 
 use std::ops::Range;
 
-use siding_crdt::{Document, RowId, RowKey};
+use siding_crdt::{Document, RowKey};
 use siding_disk::{Error, Result};
 
 use crate::keys;
-use crate::read::snapshot::{Snapshot, row_key};
+use crate::read::snapshot::Snapshot;
+use crate::read::sweep::{Sweep, is_near};
 
-/// How far apart two ids may be for stepping over the rows between them to be cheaper than a look-up.
-const NEAR: u128 = 8 * RowId::STEP;
-/// A scan has to be placed in every file, which costs about as much as this many look-ups.
-const SCANNED_ROWS_MIN: usize = 48;
+/// A cursor has to be placed in every file, which costs about as much as this many look-ups.
+const SWEPT_ROWS_MIN: usize = 48;
 /// Rows that come to more than this are large, and gain nothing by being read together.
 const TOGETHER_BYTES_MAX: usize = 4 << 20;
 /// RocksDB looks up no more keys than this at once in any case.
@@ -75,6 +73,10 @@ impl Found {
         Ok(())
     }
 
+    fn forget(&mut self, index: usize) {
+        self.ranges[index] = 0..0;
+    }
+
     fn is_too_much(&self) -> bool {
         self.bytes > TOGETHER_BYTES_MAX
     }
@@ -83,12 +85,29 @@ impl Found {
 impl Snapshot {
     /// [`Snapshot::document`] for each of `rows`, which may be in any order.
     pub fn documents(&self, rows: &[RowKey]) -> Result<Documents> {
+        DocumentReader::new(self).documents(rows)
+    }
+}
+
+/// For calling [`Snapshot::documents`] again and again. It is quickest if the rows of each call follow those of the last.
+pub(crate) struct DocumentReader<'a> {
+    snapshot: &'a Snapshot,
+    sweeps: [Sweep<'a>; 2],
+}
+
+impl<'a> DocumentReader<'a> {
+    pub(crate) fn new(snapshot: &'a Snapshot) -> Self {
+        let sweeps = [keys::DOCUMENT, keys::GRAVE].map(|space| Sweep::new(snapshot, space));
+        Self { snapshot, sweeps }
+    }
+
+    pub(crate) fn documents(&mut self, rows: &[RowKey]) -> Result<Documents> {
         let (found, unread) = match self.read_together(rows)? {
             Some(found) => (found, Vec::new()),
             None => (Found::default(), rows.to_vec()),
         };
         Ok(Documents {
-            snapshot: self.clone(),
+            snapshot: self.snapshot.clone(),
             records: found.records,
             read: found.ranges.into_iter(),
             unread: unread.into_iter(),
@@ -96,59 +115,51 @@ impl Snapshot {
     }
 
     /// `None` if they turn out to be large.
-    fn read_together(&self, rows: &[RowKey]) -> Result<Option<Found>> {
+    fn read_together(&mut self, rows: &[RowKey]) -> Result<Option<Found>> {
         let mut found = Found {
             ranges: vec![0..0; rows.len()],
             ..Found::default()
         };
         let mut missing = Vec::from_iter(rows.iter().copied().zip(0..));
         missing.sort_unstable();
-        for space in [keys::DOCUMENT, keys::GRAVE] {
+        for sweep in &mut self.sweeps {
             let mut scattered = Vec::new();
-            for neighbours in missing.chunk_by(|(one, _), (next, _)| is_near(*one, *next)) {
-                if neighbours.len() < SCANNED_ROWS_MIN {
-                    scattered.extend(neighbours);
-                } else if !found.is_too_much() {
-                    self.scan_for(space, neighbours, &mut found)?;
+            for mut stretch in missing.chunk_by(|(one, _), (next, _)| is_near(*one, *next)) {
+                if stretch.len() >= SWEPT_ROWS_MIN && !found.is_too_much() {
+                    // It may fail at a key that is not wanted. Otherwise the look-up fails too.
+                    _ = sweep.read(&mut stretch, |index, record| {
+                        match record {
+                            Some(record) => found.add(index, record)?,
+                            None => found.forget(index),
+                        }
+                        Ok(!found.is_too_much())
+                    });
+                    for (_, index) in stretch {
+                        found.forget(*index);
+                    }
                 }
+                scattered.extend(stretch);
             }
-            let (sample, rest) = scattered.split_at(scattered.len().min(SAMPLE_ROWS));
-            for some in [sample]
-                .into_iter()
-                .filter(|sample| !sample.is_empty())
-                .chain(rest.chunks(LOOK_UPS_AT_ONCE))
-            {
-                if !found.is_too_much() {
-                    let wanted = Vec::from_iter(some.iter().map(|(row, _)| keys::row(space, *row)));
-                    self.read_sorted(&wanted, |number, bytes| found.add(some[number].1, bytes))?;
-                }
-            }
+            look_up(self.snapshot, sweep.space, &scattered, &mut found)?;
             missing.retain(|(_, index)| found.ranges[*index].is_empty());
         }
         Ok((!found.is_too_much()).then_some(found))
     }
-
-    /// `wanted` has rows in order, each with its place among the documents.
-    fn scan_for(&self, space: u8, mut wanted: &[(RowKey, usize)], found: &mut Found) -> Result<()> {
-        let mut cursor = self.scan_between(
-            &keys::row(space, wanted[0].0),
-            &keys::row(space, wanted[wanted.len() - 1].0),
-        );
-        while let Some((key, bytes)) = cursor.advance()?.filter(|_| !found.is_too_much()) {
-            let stored = row_key(key)?;
-            while let Some(((row, index), rest)) =
-                wanted.split_first().filter(|((row, _), _)| *row <= stored)
-            {
-                if *row == stored {
-                    found.add(*index, bytes)?;
-                }
-                wanted = rest;
-            }
-        }
-        Ok(())
-    }
 }
 
-fn is_near(one: RowKey, next: RowKey) -> bool {
-    one.table == next.table && next.row.0 - one.row.0 <= NEAR
+/// `rows` are in order, each with its place among the documents.
+fn look_up(
+    snapshot: &Snapshot,
+    space: u8,
+    rows: &[(RowKey, usize)],
+    found: &mut Found,
+) -> Result<()> {
+    let (sample, rest) = rows.split_at(rows.len().min(SAMPLE_ROWS));
+    for some in [sample].into_iter().chain(rest.chunks(LOOK_UPS_AT_ONCE)) {
+        if !some.is_empty() && !found.is_too_much() {
+            let wanted = Vec::from_iter(some.iter().map(|(row, _)| keys::row(space, *row)));
+            snapshot.read_sorted(&wanted, |number, bytes| found.add(some[number].1, bytes))?;
+        }
+    }
+    Ok(())
 }

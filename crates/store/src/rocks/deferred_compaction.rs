@@ -2,7 +2,7 @@
 //!
 //! Compacting after each merge rewrites the same rows over and over, on the cores that the
 //! returning tablets are waiting for. So during a burst of large merges, files are left to pile up.
-//! Reads are slower meanwhile, so a long burst has the files of each two dozen merges gathered
+//! Reads are slower meanwhile, so a long burst has the files of each 32 merges gathered
 //! into one. That takes in no older file, and so costs the same however large the database is.
 //!
 //! A burst lasts while a large merge runs, or while the rows of the next one are arriving. A few
@@ -19,7 +19,7 @@ use crate::rocks::tuning::Pace;
 
 const LULL: Duration = Duration::from_secs(3);
 /// The files of this many merges are gathered at a time.
-pub(crate) const GATHERED_MERGES: u64 = 24;
+pub(crate) const GATHERED_MERGES: u64 = 32;
 /// A merge of fewer rows counts twice. It finds few of them side by side, so each more file costs it more (`journal/merge-cpu.md`).
 const SPARSE_ROWS: usize = 32 << 10;
 /// A merge of this many rows has its files written by all threads.

@@ -466,7 +466,11 @@ impl Engine {
 
     /// Whether files are piling up, or being compacted. Reads are slower until that is over.
     pub(crate) fn is_compaction_behind(&self) -> bool {
-        self.files_put_off.load(Ordering::Relaxed) > 0 || self.is_compacting()
+        self.is_compaction_deferred() || self.is_compacting()
+    }
+
+    pub(crate) fn is_compaction_deferred(&self) -> bool {
+        self.files_put_off.load(Ordering::Relaxed) > 0
     }
 
     pub(crate) fn is_compacting(&self) -> bool {
@@ -555,8 +559,7 @@ impl Engine {
             .db
             .property_int_value("rocksdb.num-files-at-level0")
             .map_err(from_rocksdb)?;
-        let is_deferred = self.files_put_off.load(Ordering::Relaxed) > 0;
-        Ok(!is_deferred && files <= Some(LEVEL_0_FILES_MAX / 2))
+        Ok(!self.is_compaction_deferred() && files <= Some(LEVEL_0_FILES_MAX / 2))
     }
 
     pub(crate) fn scratch(&self) -> PathBuf {

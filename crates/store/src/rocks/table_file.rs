@@ -115,7 +115,7 @@ impl TableFile {
         let (mut blocks, mut gaps, mut properties) = (Vec::new(), Vec::new(), None);
         let (mut last_key, mut last_sequence) = (bounds.first.clone(), 0);
         let mut first_sequence = u64::MAX;
-        let (mut at, mut data_end) = (0, 0);
+        let (mut at, mut data_end, mut found_blocks) = (0, 0, Vec::new());
         while at < length && salt.is_some() {
             let Some(block) = window.block(at).filter(|block| Some(block.salt) == salt) else {
                 at += 1;
@@ -127,20 +127,29 @@ impl TableFile {
             } else if let Some(changes) = changes(entries)
                 && let (Some(first), Some(last)) = (changes.first(), changes.last())
             {
-                if at != data_end {
-                    gaps.push(Gap {
-                        first: last_key,
-                        last: first.key.clone(),
-                    });
-                }
-                let spaces = [first.key[0], last.key[0]];
-                blocks.push(Block { at, spaces });
-                (last_key, data_end) = (last.key.clone(), block.end);
                 let sequences = changes.iter().map(|change| change.sequence);
-                first_sequence = sequences.clone().fold(first_sequence, u64::min);
-                last_sequence = sequences.fold(last_sequence, u64::max);
+                let lowest = sequences.clone().fold(u64::MAX, u64::min);
+                let keys = [first.key.clone(), last.key.clone()];
+                found_blocks.push((at..block.end, keys, [lowest, sequences.fold(0, u64::max)]));
             }
             at = block.end;
+        }
+        // A filter or an index can happen to read as changes.
+        if let Some(properties) = &properties {
+            found_blocks.retain(|(bytes, ..)| bytes.start < properties.data_bytes);
+        }
+        for (bytes, [first, last], [lowest, highest]) in found_blocks {
+            let (at, spaces) = (bytes.start, [first[0], last[0]]);
+            if at != data_end {
+                gaps.push(Gap {
+                    first: last_key,
+                    last: first,
+                });
+            }
+            blocks.push(Block { at, spaces });
+            (last_key, data_end) = (last, bytes.end);
+            first_sequence = first_sequence.min(lowest);
+            last_sequence = last_sequence.max(highest);
         }
         let has_last_block = match &properties {
             Some(properties) => properties.data_bytes == data_end,

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::path::Path;
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -52,17 +53,35 @@ impl Progress {
 
     /// `rows` is about how many there are.
     pub(crate) fn show(&self, step: Step, rows: u64) {
+        self.say(|| match step {
+            Step::Read { rows: done } => {
+                format!("step 1 of 2, {} of {rows} rows read", done.min(rows))
+            }
+            Step::Compared { keys } => format!("step 2 of 2, {keys} index entries compared"),
+        });
+    }
+
+    /// For a `step` that tells nothing of itself.
+    pub(crate) fn while_running<T>(&self, step: &str, work: impl FnOnce() -> T) -> T {
+        let began = Instant::now();
+        std::thread::scope(|threads| {
+            let (_running, ended) = mpsc::channel::<()>();
+            threads.spawn(move || {
+                while ended.recv_timeout(INTERVAL) == Err(RecvTimeoutError::Timeout) {
+                    self.say(|| format!("{step}, for {} s so far", began.elapsed().as_secs()));
+                }
+            });
+            work()
+        })
+    }
+
+    pub(crate) fn say(&self, text: impl FnOnce() -> String) {
         let mut shown_at = self.shown_at.lock();
         if shown_at.elapsed() < INTERVAL {
             return;
         }
         *shown_at = Instant::now();
-        let text = match step {
-            Step::Read { rows: done } => {
-                format!("step 1 of 2, {} of {rows} rows read", done.min(rows))
-            }
-            Step::Compared { keys } => format!("step 2 of 2, {keys} index entries compared"),
-        };
+        let text = text();
         tracing::info!("upgrading the folder: {text}");
         self.write(&text);
     }

@@ -32,9 +32,11 @@ use crate::rocks::data_directory::{
 use crate::rocks::engine::{Engine, Writes};
 use crate::rocks::errors::from_rocksdb;
 use crate::rocks::health::{bytes_in, room_for};
+use crate::start::format_2::{DatabaseOfFormat2, refuse_held_batches};
 use crate::start::progress::Progress;
 use crate::store::Store;
 use crate::upgrade::{Format, Locals, Owner, node_id};
+use crate::write::batch::Batch;
 
 pub(crate) const WORK: &str = "upgrade";
 const FINISHED: &str = "rows.upgraded";
@@ -72,6 +74,13 @@ pub(crate) fn upgrade_folder(
         Err(error) => {
             discard_work(&folder)?;
             match error {
+                // The salvage cannot read that format.
+                Error::Damaged(reason) if format == Format::Two => {
+                    return Err(Error::UpgradeRefused(format!(
+                        "the database is damaged, and cannot be converted: {reason}. \
+                         Run `siding salvage` of 0.1.0 on it, and start again"
+                    )));
+                }
                 Error::Damaged(reason) => {
                     tracing::error!(%reason, "the database is damaged, and will be salvaged as it is");
                     leave_to_salvage(&folder, number)?;
@@ -95,7 +104,10 @@ fn is_table(file: &Path) -> bool {
 fn bytes_needed(folder: &Folder, format: Format) -> u64 {
     let files = fs::read_dir(folder.rows()).into_iter().flatten().flatten();
     let copied = bytes_in(files.map(|it| it.path()).filter(|it| !is_table(it)));
-    let sorted = if format.has_other_derived_keys() {
+    let sorted = if format == Format::Two {
+        // Nothing is shared with the new database, and both rows and derived keys are sorted on the way.
+        3 * room_for(&folder.rows()).used
+    } else if format.has_other_derived_keys() {
         room_for(&folder.rows()).used
     } else {
         0
@@ -119,18 +131,22 @@ fn make_twin(
     let open_work = || Folder::open(&path).map(|work| work.with_blobs_of(folder));
     let work = open_work()?;
     let progress = Progress::start(&path)?;
-    for name in [KEY_FILE, LIMPING] {
-        if let Some(bytes) = folder.read(name)? {
-            work.write(name, &bytes)?;
+    let store = if format == Format::Two {
+        convert(folder, work, options, schema, &progress)?
+    } else {
+        for name in [KEY_FILE, LIMPING] {
+            if let Some(bytes) = folder.read(name)? {
+                work.write(name, &bytes)?;
+            }
         }
-    }
-    if folder.rows().exists() {
-        mirror(&folder.rows(), &work.rows())?;
-    }
-    rewrite_records(&salvage::open_or_replace(work, options)?, format)?;
+        if folder.rows().exists() {
+            mirror(&folder.rows(), &work.rows())?;
+        }
+        rewrite_records(&salvage::open_or_replace(work, options)?, format)?;
 
-    // Opening it also shows that this release can start on it, while there is still a way back.
-    let store = Store::open_as_it_is(open_work()?, options.clone(), schema.clone())?;
+        // Opening it also shows that this release can start on it, while there is still a way back.
+        Store::open_as_it_is(open_work()?, options.clone(), schema.clone())?
+    };
     store.shared.engine.read_only.clone().map_or(Ok(()), Err)?;
     store.check_definitions()?;
     if format.has_other_derived_keys() {
@@ -142,6 +158,31 @@ fn make_twin(
     fs::rename(path.join("rows"), folder.path().join(FINISHED))?;
     sync_directory(path)?;
     folder.sync()
+}
+
+/// Format 2 can share nothing with its twin, which is therefore filled as a restored folder is.
+fn convert(
+    folder: &Folder,
+    work: Folder,
+    options: &Options,
+    schema: &Arc<dyn Schema>,
+    progress: &Progress,
+) -> Result<Store> {
+    refuse_held_batches(folder.path())?;
+    let old = DatabaseOfFormat2::open(&folder.rows(), options)?;
+    let spare_key = folder.read(KEY_FILE)?.and_then(|it| it.try_into().ok());
+    let options = Options {
+        key: old.key()?.or(spare_key),
+        ..options.clone()
+    };
+    let store = Store::open_as_it_is(work, options, schema.clone())?;
+    let show = |rows| progress.say(|| format!("step 1 of 2, {rows} rows converted"));
+    let publication = old.into_publication(&store, &show)?;
+    let rows: usize = publication.batches.iter().map(Batch::len).sum();
+    progress.while_running(&format!("step 2 of 2, indexing {rows} rows"), || {
+        store.publish(publication)
+    })?;
+    Ok(store)
 }
 
 /// RocksDB never changes a table, so the two databases can share those.

@@ -5,7 +5,7 @@ use std::ops::Bound;
 use siding_crdt::ScopeSet;
 use siding_disk::Result;
 
-use crate::cuts::{Generation, HEAD, KEPT, StoredCut, VALUE};
+use crate::cuts::{HEAD, KEPT, VALUE};
 use crate::keys::{self, Direction, Sink};
 use crate::read::snapshot::Cursor;
 use crate::rocks::engine::Writes;
@@ -54,6 +54,7 @@ impl Store {
             expiry = expiry.min(unsynced.oldest_time);
         }
         self.expire_cuts(expiry)?;
+        self.remove_kept_cells()?;
 
         // A change makes a cut if the last is a day old. So this node has been idle since before the expiry.
         let is_idle = |cutter: &Cutter| {
@@ -102,13 +103,19 @@ impl Store {
         }
         self.shared.engine.write(writes)?;
         cutter.lock().expire(due.len(), bases);
+        cutter.lock().unremoved.extend(expired);
         drop(locks);
         tracing::debug!(cuts = due.len(), "the oldest cuts have expired");
-        self.remove_kept_cells(generation, &expired)
+        Ok(())
     }
 
     /// A cut's own record goes last, so that the work is taken up after a crash.
-    fn remove_kept_cells(&self, generation: Generation, expired: &[StoredCut]) -> Result<()> {
+    fn remove_kept_cells(&self) -> Result<()> {
+        let is_in_burst = self.shared.engine.is_compaction_deferred();
+        let Some((generation, expired)) = self.shared.cutter.lock().take_removable(is_in_burst)
+        else {
+            return Ok(());
+        };
         let (now, mut removal) = (self.snapshot(), Removal::new(self));
         for cut in expired {
             for &(lane, from, to) in &cut.lanes {

@@ -8,7 +8,9 @@ use crate::rocks::deferred_compaction::{GATHERED_MERGES, HUGE_ROWS};
 use crate::rocks::engine::Engine;
 use crate::rocks::tuning::{Metadata, Pace};
 use crate::size::Size;
-use crate::{Options, Store, Unindexed};
+use crate::{
+    ColumnId, FleetId, Location, Options, RowKey, ScopeId, ScopeSet, Store, TableId, Unindexed,
+};
 
 /// Adds a file with `count` keys, which overlaps all the others.
 fn ingest(engine: &Engine, count: u32) {
@@ -74,4 +76,55 @@ fn a_latecomer_does_not_wait_for_the_files_of_a_burst_that_has_ended() {
     assert!(engine.level_0_files() < engine.level_0_files_max());
     engine.db.compact_range(None::<&[u8]>, None::<&[u8]>);
     assert_eq!(engine.level_0_files_max(), usual);
+}
+
+/// RocksDB compacts a file of deletions at once, and with it all that the burst has piled up.
+#[test]
+fn cuts_that_expire_in_a_burst_leave_their_cells_until_it_ends() {
+    const ROWS: usize = 30_000;
+    let folder = tempfile::tempdir().unwrap();
+    let options = Options {
+        cut_bytes: Some(4 << 20),
+        ..Options::default()
+    };
+    let store = Store::open(folder.path(), options, Arc::new(Unindexed)).unwrap();
+    store.enrol(FleetId([1; 32]), ScopeSet::Everything).unwrap();
+    store.keep_cuts().unwrap();
+    let (engine, table) = (&store.shared.engine, TableId::FIRST_USER);
+    engine.set_pace(Pace::Deferred { files: 100 });
+    let rows = Vec::from_iter(
+        (0..ROWS).map(|_| RowKey::new(table, store.new_row_id(table, ScopeId::GLOBAL))),
+    );
+    for value in 0..2 {
+        let snapshot = store.snapshot();
+        let mut draft = store.draft(&snapshot);
+        for (key, seen) in rows.iter().zip(snapshot.documents(&rows).unwrap()) {
+            let cells = [(ColumnId::FIRST_USER, [value; 8])];
+            match value {
+                0 => draft.insert(*key, Location::GLOBAL, cells).unwrap(),
+                _ => draft
+                    .update(*key, &seen.unwrap(), Location::GLOBAL, cells)
+                    .unwrap(),
+            };
+        }
+        store.commit(draft).unwrap();
+    }
+    let keys_after_trimming = || {
+        store.trim_cuts().unwrap();
+        // Removals show from the next change on.
+        let mut draft = store.draft(&store.snapshot());
+        draft.put_local(b"now", b"");
+        store.commit(draft).unwrap();
+        store
+            .snapshot()
+            .scan_prefix(&[keys::CUTS], 0)
+            .decoded(|_, _| Ok(()))
+            .count()
+    };
+
+    assert!(store.has_cut_since(0));
+    assert!(keys_after_trimming() > ROWS);
+    assert!(!store.has_cut_since(0));
+    engine.set_pace(Pace::Usual);
+    assert_eq!(keys_after_trimming(), 0);
 }

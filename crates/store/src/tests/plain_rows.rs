@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use proptest::prelude::*;
 use siding_crdt::{
-    Cell, ColumnId, Document, Dot, HybridTimestamp, Location, RowKey, ScopeId, TableId, Version,
-    WriterId,
+    Cell, ColumnId, Document, Dot, HybridTimestamp, Location, Record, RowKey, ScopeId, TableId,
+    Version, WriterId,
 };
 
 use crate::keys::Sink;
@@ -83,7 +83,15 @@ fn the_short_way_gives_a_plain_row_what_the_long_way_does() {
         let scope = joiner.sieve.scope_of_plain_news(key, &old, &change).unwrap();
         prop_assert!(scope == Some(SCOPE) || change.rivals().iter().any(Cell::is_stub));
         let joined = joiner.join(key, &old, change.clone()).unwrap();
-        prop_assert_eq!(&joined, &joiner.join_any(key, &old, change).unwrap());
+        prop_assert_eq!(&joined, &joiner.join_any(key, &old, change.clone()).unwrap());
+        if joiner.is_stored_as_it_came(key, &old, &change).unwrap() {
+            let ((new, _), mut record) = (joined.as_ref().unwrap(), Vec::new());
+            change.encode(&mut record);
+            prop_assert_eq!(
+                written(&|out| out.encoded_insert(&Unindexed, key, &change, Record(&record))),
+                written(&|out| out.row(&Unindexed, key, &old, new))
+            );
+        }
         if let Some((new, _)) = joined {
             let long_way = written(&|out| {
                 out.document(key, &old, &new);

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use siding_crdt::bytes::Reader;
-use siding_crdt::{Document, RowKey, TableId, Version};
+use siding_crdt::{Document, Record, RowKey, TableId, Version};
 use siding_disk::Result;
 
 use crate::keys::Sink;
@@ -155,6 +155,9 @@ impl Chunk {
                     break;
                 }
                 last_start = bytes.len();
+                if last_start == 0 {
+                    bytes.reserve(CHUNK_BYTES + CHUNK_BYTES / 4);
+                }
                 put_entry(&mut bytes, entry);
                 merge.skip()?;
             }
@@ -194,16 +197,26 @@ impl Chunk {
 
     /// One document for each row: the join of all that the chunk has for it. Each is decoded when its turn comes.
     pub(crate) fn rows(&self) -> impl Iterator<Item = Result<(RowKey, Document)>> {
+        let rows = self.rows_with_records();
+        rows.map(|row| row.map(|(key, document, _)| (key, document)))
+    }
+
+    /// The same, each with its encoding unless it was joined from several.
+    pub(crate) fn rows_with_records(
+        &self,
+    ) -> impl Iterator<Item = Result<(RowKey, Document, Option<Record<'_>>)>> {
         let mut entries = self.entries().peekable();
         let mut next = move || {
             let Some((key, first)) = entries.next() else {
                 return Ok(None);
             };
             let mut joined = Document::decode(first.unwrap_or_default())?;
+            let mut record = first.map(Record);
             while let Some((_, more)) = entries.next_if(|(next, _)| *next == key) {
                 joined.join(Document::decode(more.unwrap_or_default())?);
+                record = None;
             }
-            Ok(Some((row_key(key)?, joined)))
+            Ok(Some((row_key(key)?, joined, record)))
         };
         std::iter::from_fn(move || next().transpose())
     }

@@ -1,7 +1,7 @@
 //! Joining a large change's rows into the stored ones, on one thread.
 //!
 //! A change that is news to a [plain](siding_crdt::document::plain) row, or the insert of one, is only joined. Any other is
-//! first sifted, and then has its fragments brought into line.
+//! first sifted, and then has its fragments brought into line. A peer's plain insert is not even encoded again.
 
 use std::collections::BTreeSet;
 
@@ -13,9 +13,12 @@ use crate::borders::arrivals::home_of_moved;
 use crate::gc::deaths::keep_dead;
 use crate::gc::forget::without_hidden;
 use crate::keys;
+use crate::read::lookup::DocumentReader;
 use crate::read::snapshot::Snapshot;
 use crate::write::changes::{Chunk, stamp, value_bytes};
-use crate::write::forwarding::{Sources, forward, is_dragged_away, rescue, sources_of_delete};
+use crate::write::forwarding::{
+    Sources, forward, has_wandered, is_dragged_away, rescue, sources_of_delete,
+};
 use crate::write::hidden::sift_shown;
 use crate::write::leftovers::end_leftovers;
 use crate::write::live_set::Sieve;
@@ -32,6 +35,7 @@ type Unplaced = (RowKey, Document, Document, Sources);
 
 pub(crate) struct ChunkMerger<'a, 'p> {
     joiner: Joiner<'a>,
+    stored: DocumentReader<'a>,
     placer: &'a Mutex<&'p mut Placer>,
     /// What cells without a version are given.
     version: Version,
@@ -49,6 +53,7 @@ impl<'a, 'p> ChunkMerger<'a, 'p> {
         let to_redo = placer.lock().scopes_to_redo().clone();
         Self {
             joiner: Joiner::new(&staged.plan, &staged.basis, to_redo),
+            stored: DocumentReader::new(&staged.basis),
             placer,
             version,
             out,
@@ -57,12 +62,19 @@ impl<'a, 'p> ChunkMerger<'a, 'p> {
     }
 
     pub(crate) fn merge(&mut self, chunk: &Chunk) -> Result<()> {
-        let stored = self.joiner.basis.documents(&chunk.keys()?)?;
+        let stored = self.stored.documents(&chunk.keys()?)?;
         let (mut unplaced, mut bytes) = (Vec::new(), 0);
-        for (row, old) in chunk.rows().zip(stored) {
-            let ((key, mut change), old) = (row?, old?);
+        for (row, old) in chunk.rows_with_records().zip(stored) {
+            let ((key, mut change, record), old) = (row?, old?);
             if self.version != Version::PENDING {
                 stamp(&mut change, self.version);
+            } else if let Some(record) = record
+                && self.joiner.is_stored_as_it_came(key, &old, &change)?
+            {
+                self.out
+                    .encoded_insert(&*self.joiner.plan.schema, key, &change, record);
+                self.note_location(key, &change)?;
+                continue;
             }
             let is_write = self.version != Version::PENDING && needs_place(&change);
             let joined = self.joiner.join(key, &old, change)?;
@@ -100,13 +112,19 @@ impl<'a, 'p> ChunkMerger<'a, 'p> {
     }
 
     fn write(&mut self, key: RowKey, old: &Document, new: &Document) -> Result<()> {
-        let Joiner { plan, basis, .. } = self.joiner;
-        self.out.row(&*plan.schema, key, old, new);
-        if old.location_cell() != new.location_cell() {
-            // A parent that moves in this very publish looks for its children itself.
-            let may_be_left_behind = is_dragged_away(new) || parent_has_wandered(basis, new)?;
-            self.to_follow.add_move(key, new, may_be_left_behind);
+        self.out.row(&*self.joiner.plan.schema, key, old, new);
+        // A move that loses leaves the location as it is, and may still have taken children along.
+        if old.location_cell() != new.location_cell() || (has_wandered(new) && !has_wandered(old)) {
+            self.note_location(key, new)?;
         }
+        Ok(())
+    }
+
+    fn note_location(&mut self, key: RowKey, new: &Document) -> Result<()> {
+        // A parent that moves in this very publish looks for its children itself.
+        let may_be_left_behind =
+            is_dragged_away(new) || parent_has_wandered(self.joiner.basis, new)?;
+        self.to_follow.add_move(key, new, may_be_left_behind);
         Ok(())
     }
 }
@@ -148,15 +166,32 @@ impl<'a> Joiner<'a> {
         old: &Document,
         change: Document,
     ) -> Result<Option<(Document, Sources)>> {
-        let scope = self.sieve.scope_of_plain_news(key, old, &change)?;
-        if self.alters_rows || !scope.is_some_and(|scope| self.shown.contains(scope)) {
+        if !self.only_joins(key, old, &change)? {
             return self.join_any(key, old, change);
         }
         let mut new = old.clone();
         Ok(new.join(change).then(|| (new, Sources::new())))
     }
 
-    /// The same for any row and change.
+    /// Whether `change` is a peer's insert that [`Self::join`] would give back as it is.
+    #[inline]
+    pub(crate) fn is_stored_as_it_came(
+        &mut self,
+        key: RowKey,
+        old: &Document,
+        change: &Document,
+    ) -> Result<bool> {
+        let is_insert = old.all_cells().next().is_none() && change.rivals().is_empty();
+        Ok(is_insert && !needs_place(change) && self.only_joins(key, old, change)?)
+    }
+
+    #[inline]
+    fn only_joins(&mut self, key: RowKey, old: &Document, change: &Document) -> Result<bool> {
+        let scope = self.sieve.scope_of_plain_news(key, old, change)?;
+        Ok(!self.alters_rows && scope.is_some_and(|scope| self.shown.contains(scope)))
+    }
+
+    /// The same as [`Self::join`] for any row and change.
     #[inline(never)]
     pub(crate) fn join_any(
         &mut self,

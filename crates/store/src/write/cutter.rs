@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use siding_crdt::Seq;
+use siding_crdt::{NodeId, Seq};
 use siding_disk::{Result, disk_size};
 
 use crate::cuts::{
@@ -48,6 +48,8 @@ pub(crate) struct Cutter {
     limit: u64,
     /// Whether keys of earlier generations may be left.
     pub(crate) has_garbage: bool,
+    /// Those that have expired, and are still stored. After a restart they are among `cuts` again, with no heads to be sent by.
+    pub(crate) unremoved: Vec<StoredCut>,
 }
 
 #[derive(Clone, Copy)]
@@ -157,6 +159,19 @@ impl Cutter {
         }
     }
 
+    /// The expired cuts to remove now. RocksDB compacts a file of deletions at once, and with it all that a burst of merges has
+    /// piled up. So during one they stay, unless they come to the limit themselves.
+    pub(crate) fn take_removable(
+        &mut self,
+        is_in_burst: bool,
+    ) -> Option<(Generation, Vec<StoredCut>)> {
+        let bytes: u64 = self.unremoved.iter().map(|cut| cut.bytes).sum();
+        if self.unremoved.is_empty() || (is_in_burst && bytes < self.limit) {
+            return None;
+        }
+        Some((self.generation?, std::mem::take(&mut self.unremoved)))
+    }
+
     /// For a change of this `size` to the snapshot `now`.
     pub(crate) fn keeper(&self, now: &Snapshot, size: Size) -> Option<Keeper> {
         Some(Keeper {
@@ -182,7 +197,7 @@ impl Cutter {
     pub(crate) fn prepare(
         &self,
         change: Change<'_>,
-        options: &Options,
+        (node, options): (NodeId, &Options),
         commits: impl FnOnce() -> Commits,
         sink: &mut impl Sink,
     ) -> Result<Outcome> {
@@ -214,7 +229,11 @@ impl Cutter {
         let rows_due = options.cut_rows * lane_count.max(LANES_OF_A_CUT) / LANES_OF_A_CUT;
         // Cells expire with the cut that follows them, so a quiet node must make one now and then.
         let is_old = time.saturating_sub(self.opened_at().unwrap_or(time)) > DAY_MICROS;
-        let is_due = self.open_rows.saturating_add(rows) >= rows_due || is_old;
+        // Peers must be able to hear of such an exit apart from the transactions that wait for them to have heard.
+        let has_untold_exit = (kept.heads.iter()).any(|(_, _, head)| {
+            head.moves.has_untold_exit(now.holdings()) && head.origin.node == node
+        });
+        let is_due = self.open_rows.saturating_add(rows) >= rows_due || is_old || has_untold_exit;
 
         let mut cut = None;
         // The next run's sequences go on from those of the heads, so a cut that moved none could have its name given again.

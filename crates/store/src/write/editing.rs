@@ -1,6 +1,6 @@
 //! Giving a local update its [edits](Edit), and the marks that end what it has knowingly replaced.
 
-use siding_crdt::marks::stub_value;
+use siding_crdt::marks::{Archiver, stub_value};
 use siding_crdt::{Cell, CellValue, Document, Edit, Role, ScopeTag, WriterId};
 use smallvec::SmallVec;
 
@@ -28,6 +28,8 @@ pub(crate) struct Editor<'a> {
     author: WriterId,
     /// See [`Edit::away_in`].
     pub(crate) away_in: Option<ScopeTag>,
+    /// Whom its stubs name.
+    pub(crate) archiver: Option<Archiver>,
     standing: SmallVec<[&'a Cell; 8]>,
     ended: SmallVec<[&'a Cell; 4]>,
 }
@@ -39,6 +41,7 @@ impl<'a> Editor<'a> {
             seen,
             author,
             away_in: None,
+            archiver: None,
             standing: seen.standing_edits(),
             ended: SmallVec::new(),
         }
@@ -146,7 +149,7 @@ impl<'a> Editor<'a> {
             cells.push(Cell {
                 column: run[0].column,
                 value: match role {
-                    Role::Archived => stub_value(run[0]),
+                    Role::Archived => stub_value(run[0], self.archiver),
                     _ => CellValue::new(),
                 },
                 edit: Some(Edit {

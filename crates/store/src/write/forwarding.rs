@@ -22,7 +22,7 @@
 use std::collections::BTreeSet;
 
 use siding_crdt::document::location::{RANK_STEP_LEN, is_drag, is_location_in};
-use siding_crdt::provenance::{Mover, needs_no_link};
+use siding_crdt::provenance::{Mover, needs_no_link, unsigned_link};
 use siding_crdt::rootless::word_on_root;
 use siding_crdt::{
     Cell, ColumnId, Dependency, Document, Dot, Link, Location, RowKey, ScopeId, ScopeSet, TableId,
@@ -48,7 +48,7 @@ pub(crate) type Sources = SmallVec<[(ScopeId, Dot); 2]>;
 /// away is told of a new parent, or it would take the row back when the old one returns.
 ///
 /// So are the scopes `to_redo`, in which the old half of some move has not come. That may be this row's
-/// winning move, and the scope may have been told of another that raced it.
+/// winning move, and the scope may have been told of another that raced it. So is one whose word [leads nowhere](leads_nowhere).
 pub(crate) fn forward(
     now: &Snapshot,
     key: RowKey,
@@ -93,7 +93,9 @@ pub(crate) fn forward(
         for scope in document.fragments().map(|fragment| fragment[0].scope) {
             let own_view = document.location_cell_in(scope);
             let is_misled = |view: &Cell| {
-                let must_know = may_be_undone(view) || to_redo.contains(&scope);
+                let must_know = may_be_undone(view)
+                    || to_redo.contains(&scope)
+                    || leads_nowhere(document, view, holdings);
                 is_location_in(view, scope) || (must_know && view.version < relocation.version)
             };
             if scope != home && own_view.is_none_or(is_misled) {
@@ -184,6 +186,25 @@ pub(crate) fn forward(
         document.join_cell(list);
     }
     Ok(sources)
+}
+
+/// A lone node of 0.1.0 that changed a scope rule forgot its rows' first fragments. A move of such a `row` back there
+/// must also write these cells, or the row would pass for one that was collected.
+pub(crate) fn forgotten_root(key: RowKey, row: &Document, to: ScopeId) -> Vec<Cell> {
+    let is_old = key.row.is_of_format_2();
+    let returns = is_old && key.row.is_born_in(to) && !row.has_fragment(to) && row.is_visible();
+    let Some(copy) = row.cell(ColumnId::LOCATION).filter(|_| returns) else {
+        return Vec::new();
+    };
+    let mut root = Cell {
+        scope: to,
+        place: Dot::PENDING,
+        ..copy.clone()
+    };
+    // Under its real author, a peer would go by what that writer's horizon says of collection.
+    root.version.author = siding_crdt::WriterId::MIN;
+    let links = row.scopes().map(|scope| unsigned_link(to, scope));
+    links.chain([root]).collect()
 }
 
 /// If the row is just being moved to `home`: the values elsewhere that are overwritten on the way, and so are not copied.
@@ -373,11 +394,31 @@ fn may_be_undone(cell: &Cell) -> bool {
     is_drag(cell) && cell.scope != ScopeId::GLOBAL
 }
 
+/// Whether `location` names a scope that has not heard of that move, as after a release of its half there. A tablet of that scope
+/// would fetch the row.
+fn leads_nowhere(document: &Document, location: &Cell, holdings: &ScopeSet) -> bool {
+    let Some(Location { scope, .. }) = Location::decode(&location.value) else {
+        return false;
+    };
+    let is_unaware = |there: &Cell| there.version < location.version;
+    holdings.contains(scope)
+        && document.location_cell_in(scope).is_none_or(is_unaware)
+        // Its fragment there may have been collected.
+        && !document.is_deleted()
+}
+
 /// Whether `child` has followed its parent out of this node's sight, and would come back with it.
 pub(crate) fn is_dragged_away(child: &Document) -> bool {
     let Some(current) = child.location_cell().filter(|cell| is_drag(cell)) else {
         return false;
     };
+    // 0.1.0 signed no drag, and did not tell the old scope of a later delete. To undo one could revive the child.
+    if let Some(home) = child.scope()
+        && child.cell(ColumnId::link(home)).is_some()
+        && child.proof_of(home).is_none()
+    {
+        return false;
+    }
     let is_word = |cell: &Cell| may_be_undone(cell) && cell.compare_writes(current).is_eq();
     !child.is_here() && !child.is_deleted() && child.cells().iter().any(is_word)
 }
@@ -546,7 +587,9 @@ pub(crate) fn drag(
         return None;
     }
     let link = mover.link(key, child, to.scope);
-    Some(Document::from_cells(vec![dragged, link]))
+    let mut cells = forgotten_root(key, child, to.scope);
+    cells.extend([dragged, link]);
+    Some(Document::from_cells(cells))
 }
 
 fn rank_step(version: Version) -> [u8; RANK_STEP_LEN] {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use siding_crdt::{Cell, Document, Head, RowKey, Seq};
+use siding_crdt::{Cell, Document, Dot, Head, RowKey, ScopeId, Seq};
 
 use crate::cuts::{Generation, KEPT, VALUE};
 use crate::keys::Sink;
@@ -51,10 +51,11 @@ pub(crate) struct Keeper {
 }
 
 impl Keeper {
-    /// Takes in that the row goes from `old` to `new`.
+    /// Takes in that the row goes from `old` to `new`, which are `differing` at these places.
     pub(crate) fn keep(
         &self,
         (key, old, new): (RowKey, &Document, &Document),
+        differing: &[(ScopeId, Dot)],
         kept: &mut Kept,
         sink: &mut impl Sink,
     ) {
@@ -63,7 +64,7 @@ impl Keeper {
         if (!is_long && old.all_cells().next().is_none()) || new.is_local() {
             return;
         }
-        for (scope, dot) in old.places_differing_from(new) {
+        for &(scope, dot) in differing {
             let lane = (scope, dot.writer);
             let (before, after) = (old.cells_at(scope, dot), new.cells_at(scope, dot));
             if before.clone().next().is_none() {

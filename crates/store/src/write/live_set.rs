@@ -822,13 +822,13 @@ impl<'a> Sieve<'a> {
                 && root.place.position <= self.head(root.scope, root.place.writer)?.1.position;
         }
         if has_root && !may_be_collected {
-            return self.expose_copy(change);
+            return self.expose_copy(key, change);
         }
         let last_words = self.epitaph_from_old_cells(key, stored, change)?;
         self.drop_old_cells(key, stored, change)?;
         change.join(last_words);
         // What is left may be a new move, which came in one step with the old root.
-        self.expose_copy(change)
+        self.expose_copy(key, change)
     }
 
     /// Whether this node has had what was at `dot`, or something that replaced it. A salvage may have lost what is in a
@@ -1124,14 +1124,19 @@ impl<'a> Sieve<'a> {
 
     /// A move can come without its half in the scope of the insert, if that was lost for good and released. The copy of the
     /// root must not then pass for the real one, which may have been collected here.
-    fn expose_copy(&mut self, change: &mut Document) -> Result<()> {
+    ///
+    /// A row whose root [was forgotten](super::forwarding::forgotten_root) always comes like that, and has no link to that scope.
+    fn expose_copy(&mut self, key: RowKey, change: &mut Document) -> Result<()> {
         let Some(copy) = change.cell(ColumnId::LOCATION) else {
             return Ok(());
         };
         let birthplace =
             Location::decode(&copy.value).map_or(copy.scope, |location| location.scope);
+        let may_be_forgotten =
+            key.row.is_of_format_2() && change.cell(ColumnId::link(birthplace)).is_none();
         if change.cell_in(birthplace, ColumnId::LOCATION).is_none()
             && change.cell(ColumnId::DELETED).is_none()
+            && !may_be_forgotten
             && self.may_have_collected(birthplace, copy.version)?
         {
             change.join_cell(unsigned_link(birthplace, copy.scope));

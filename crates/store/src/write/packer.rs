@@ -21,6 +21,7 @@ use crate::keys;
 use crate::packs::format::{Pack, PackBuilder, Slots, is_packable};
 use crate::packs::{MARKER, ROW_KEY_LEN, WINDOW_ROWS, Window};
 use crate::read::snapshot::{Cursor, Snapshot};
+use crate::read::sweep::is_near;
 use crate::write::run::Merge;
 
 /// A window with more changes than this has long rows or made-up ids, and is left loose for now.
@@ -241,9 +242,7 @@ impl<'a> Packer<'a> {
         let stored = self
             .stored
             .get_or_insert_with(|| basis.scan_keys(window.key(), &[keys::DOCUMENT + 1]));
-        if stored.peek()?.is_some_and(|(key, _)| key < window.key()) {
-            stored.seek_stored(window.key());
-        }
+        move_up_to(stored, window)?;
         let (mut rows, mut had_pack) = (BTreeMap::<Key, Row>::new(), false);
         let mut unchanged_keys = 0;
         while let Some((key, value)) = stored.peek()?
@@ -320,6 +319,22 @@ impl<'a> Packer<'a> {
         self.packed.push(window);
         Ok(())
     }
+}
+
+/// Moves `stored` on to the first key of `window`, unless it is there or beyond. A seek asks every file, and a step only one.
+fn move_up_to(stored: &mut Cursor, window: Window) -> Result<()> {
+    let first_row = |window: Window| RowKey::new(window.table(), window.first_row());
+    let mut steps = 0;
+    while let Some((key, _)) = stored.peek()?.filter(|(key, _)| *key < window.key()) {
+        let is_close = |behind| is_near(first_row(behind), first_row(window));
+        if steps == WINDOW_ROWS || !Window::around(key).is_some_and(is_close) {
+            stored.seek_stored(window.key());
+            break;
+        }
+        stored.next_stored()?;
+        steps += 1;
+    }
+    Ok(())
 }
 
 /// Copies `record` to the end of `records`, and says where it is.

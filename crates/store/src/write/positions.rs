@@ -8,22 +8,36 @@ use foldhash::HashMap;
 use siding_crdt::Seq;
 
 const WORD_BITS: u64 = u64::BITS as u64;
+/// A word has mostly left the processor's cache by its next turn, so this many bits are set together.
+const RECENT_MAX: usize = 8192;
 
 /// A bitmap that has only the words which are not zero.
 #[derive(Default)]
 pub(crate) struct Positions {
     words: HashMap<u64, u64>,
+    /// Those that are not in `words` yet.
+    recent: Vec<Seq>,
     first: Option<Seq>,
 }
 
 impl Positions {
     #[inline]
     pub(crate) fn insert(&mut self, position: Seq) {
-        *self.words.entry(position / WORD_BITS).or_default() |= 1 << (position % WORD_BITS);
+        self.recent.push(position);
+        if self.recent.len() >= RECENT_MAX {
+            self.set_recent();
+        }
         self.first = Some(self.first.map_or(position, |first| first.min(position)));
     }
 
+    fn set_recent(&mut self) {
+        set_bits(&mut self.words, &self.recent);
+        self.recent.clear();
+    }
+
     pub(crate) fn absorb(&mut self, mut other: Self) {
+        self.set_recent();
+        other.set_recent();
         if self.words.len() < other.words.len() {
             std::mem::swap(self, &mut other);
         }
@@ -38,12 +52,22 @@ impl Positions {
     }
 }
 
+fn set_bits(words: &mut HashMap<u64, u64>, positions: &[Seq]) {
+    for position in positions {
+        *words.entry(position / WORD_BITS).or_default() |= 1 << (position % WORD_BITS);
+    }
+}
+
 /// Those of `range` that none of `filled` has, in order. It is none at all if they are more than `most`.
 pub(crate) fn unfilled(range: RangeInclusive<Seq>, filled: &[&Positions], most: u64) -> Vec<Seq> {
-    let mut empty = Vec::new();
+    let (mut empty, mut recent) = (Vec::new(), HashMap::default());
+    for positions in filled {
+        set_bits(&mut recent, &positions.recent);
+    }
     // However long the range is, each word is stored or brings `most` nearer.
     for index in range.start() / WORD_BITS..=range.end() / WORD_BITS {
         let words = filled.iter().filter_map(|it| it.words.get(&index));
+        let words = words.chain(recent.get(&index));
         let mut gaps = !words.fold(0, |all, word| all | word);
         while gaps != 0 {
             let position = index * WORD_BITS + u64::from(gaps.trailing_zeros());

@@ -9,8 +9,8 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use siding_crdt::{
-    BlobId, BlobRef, Cell, ColumnId, Document, HybridTimestamp, Location, RowKey, ScopeId,
-    ScopeSet, TableId, Version,
+    BlobId, BlobRef, Cell, ColumnId, Dependency, Document, HybridTimestamp, Location, RowKey,
+    ScopeId, ScopeSet, TableId, Version,
 };
 use smallvec::SmallVec;
 
@@ -19,6 +19,7 @@ use crate::history::page::{HistoryEntry, HistoryValue, Operation, Page};
 use crate::keys::Sink;
 use crate::read::schema::{Schema, Sum};
 use crate::write::recording::Recording;
+use crate::write::terms::Terms;
 
 /// A search reads whole pages.
 const PAGE_BYTES: u64 = 16 << 10;
@@ -32,6 +33,9 @@ struct Columns {
     sums: Vec<Box<dyn Sum>>,
 }
 
+/// The changes of a group commit in their order, each with the last places that it has taken.
+type Group<'a> = &'a [(&'a Terms, Vec<Dependency>)];
+
 /// A row on its way from `old` to `new`.
 #[derive(Clone, Copy)]
 struct Row<'r> {
@@ -41,6 +45,7 @@ struct Row<'r> {
     scopes: (ScopeId, ScopeId),
     /// The transaction of this node's client that writes it, if any.
     client: Option<Version>,
+    group: Group<'r>,
     sums: Option<&'r SumChanges>,
 }
 
@@ -62,6 +67,7 @@ pub(crate) struct Recorder<'a> {
     scopes: ScopeSet,
     /// In a group commit, the rows that clients write, each with its transaction.
     clients: HashMap<RowKey, Version>,
+    group: Group<'a>,
     /// No page of this recorder's has a lower serial.
     first_serial: u32,
     columns: Option<Columns>,
@@ -81,6 +87,7 @@ impl<'a> Recorder<'a> {
         recording: &Arc<Recording<'a>>,
         scopes: ScopeSet,
         clients: HashMap<RowKey, Version>,
+        group: Group<'a>,
     ) -> Option<Self> {
         let has_client = recording.client.get().is_some() || !clients.is_empty();
         let is_needed = (recording.is_of_everything || has_client) && !recording.is_first_copy();
@@ -89,6 +96,7 @@ impl<'a> Recorder<'a> {
             recording: Arc::clone(recording),
             scopes,
             clients,
+            group,
             columns: None,
             page: Page::default(),
             blobs: Vec::new(),
@@ -129,6 +137,7 @@ impl<'a> Recorder<'a> {
             new,
             scopes,
             client,
+            group: self.group,
             sums: sums.as_ref(),
         };
         if old.is_empty() {
@@ -263,7 +272,7 @@ impl<'a> Recorder<'a> {
         let mut writes = row.writes(is_deleted);
         writes.retain(|write| match write.operation {
             Operation::LostUpdate => self.recording.is_of_everything,
-            Operation::Dismissal => was_deleted && row.client.is_some(),
+            Operation::Dismissal => was_deleted && row.is_clients(write),
             // A small merge may have written the row in the same group commit as the client.
             _ => self.recording.is_of_everything || row.is_clients(write),
         });
@@ -293,7 +302,7 @@ impl<'a> Recorder<'a> {
                 && erasure.column < ColumnId::SUCCESSOR
                 && row.old.cell(erasure.column).map(time) != Some(time(erasure))
         };
-        let is_partial = row.client.is_none() && row.new.columns().any(was_never_here);
+        let is_partial = Some(deleter) != row.client && row.new.columns().any(was_never_here);
         self.push(row, Operation::Delete, deleter, is_partial);
     }
 
@@ -491,7 +500,7 @@ impl<'r> Row<'r> {
         if !cell.erased && cell.version.author == cell.place.writer {
             return cell.version.transaction();
         }
-        self.client.unwrap_or_else(|| {
+        self.client_that_placed(cell).unwrap_or_else(|| {
             if cell.erased || is_derived(cell, self.new) {
                 Version {
                     time: HybridTimestamp::at(0),
@@ -501,6 +510,22 @@ impl<'r> Row<'r> {
                 cell.version.transaction()
             }
         })
+    }
+
+    /// Several changes of a group can write one row, and only a cell's place tells which has written it.
+    fn client_that_placed(&self, cell: &Cell) -> Option<Version> {
+        let client = self.client?;
+        if self.group.len() <= 1 || cell.scope == ScopeId::LOCAL {
+            return Some(client);
+        }
+        let covers = |it: &Dependency| {
+            (it.scope, it.writer) == (cell.scope, cell.place.writer)
+                && it.position >= cell.place.position
+        };
+        let (terms, _) = (self.group.iter()).find(|(_, reach)| reach.iter().any(covers))?;
+        let has_its_place = |it: &Cell| (it.scope, it.place) == (cell.scope, cell.place);
+        let is_new = !self.old.all_cells().any(has_its_place);
+        terms.clients_version().filter(|_| is_new)
     }
 }
 

@@ -12,7 +12,7 @@
 
 use std::borrow::Cow;
 use std::cmp::Ordering;
-use std::collections::binary_heap::{BinaryHeap, PeekMut};
+use std::collections::BinaryHeap;
 use std::fs::File;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -28,6 +28,7 @@ const BLOCK_BYTES: usize = 16 << 10;
 const BOUND_BYTES: usize = 256;
 /// Handling one more entry is about as much work as this many more bytes.
 const ENTRY_WEIGHT: usize = 200;
+const CACHE_LINE_BYTES: usize = 64;
 
 /// A key with its value, or with none if it is to be deleted.
 pub(crate) type Entry<'a> = (&'a [u8], Option<&'a [u8]>);
@@ -39,7 +40,7 @@ pub(crate) fn put_entry(out: &mut Vec<u8>, (key, value): Entry<'_>) {
     out.extend_from_slice(value.unwrap_or_default());
 }
 
-#[inline]
+#[inline(always)]
 pub(crate) fn read_entry<'a>(reader: &mut Reader<'a>) -> Option<Entry<'a>> {
     let key = reader.sized()?;
     match reader.varint()? {
@@ -49,7 +50,7 @@ pub(crate) fn read_entry<'a>(reader: &mut Reader<'a>) -> Option<Entry<'a>> {
 }
 
 /// The key of the entry that `bytes` start with.
-#[inline]
+#[inline(always)]
 pub(crate) fn key_of(bytes: &[u8]) -> &[u8] {
     Reader(bytes).sized().expect("an entry starts with its key")
 }
@@ -60,9 +61,19 @@ pub fn abbreviate(key: &[u8]) -> u128 {
     if let Some(front) = key.first_chunk() {
         return u128::from_be_bytes(*front);
     }
-    // A loop is quicker than a call of `memcpy`, whose result would then be read back from memory.
+    // Both ways are quicker than a call of `memcpy`, whose result would then be read back from memory.
+    if let (Some(front), Some(back)) = (key.first_chunk(), key.last_chunk()) {
+        let rest = u64::from_be_bytes(*back).unbounded_shl(8 * (16 - key.len() as u32));
+        return u128::from(u64::from_be_bytes(*front)) << 64 | u128::from(rest);
+    }
     let bytes = key.iter().fold(0, |sum, byte| sum << 8 | u128::from(*byte));
     bytes.unbounded_shl(8 * (16 - key.len() as u32))
+}
+
+/// Brings `bytes` into the processor's cache. It waits for many at once in so short a loop, and for one at a time in a long one.
+#[inline]
+fn fetch<'a>(bytes: impl Iterator<Item = &'a u8>) {
+    std::hint::black_box(bytes.fold(0, |all, byte| all ^ byte));
 }
 
 /// Where a node keeps its runs.
@@ -117,6 +128,19 @@ impl RunFile {
             folder: folder.to_owned(),
         })
     }
+
+    fn append(&mut self, block: &[u8]) -> Result<Content> {
+        let (packed, offset) = (lz4_flex::compress_prepend_size(block), self.len);
+        check_scratch_room(&self.folder, offset, packed.len())?;
+        self.file.write_all_at(&packed, offset)?;
+        self.len += packed.len() as u64;
+        Ok(Content::Disk {
+            file: Arc::clone(&self.file),
+            offset,
+            len: packed.len(),
+            checksum: crc32fast::hash(&packed),
+        })
+    }
 }
 
 enum Content {
@@ -156,6 +180,7 @@ struct Block {
 }
 
 /// Entries in key order. Equal keys are in the order in which they were added.
+#[derive(Default)]
 pub(crate) struct Run {
     blocks: Vec<Block>,
     /// Its blocks, unless they are in a file.
@@ -177,65 +202,69 @@ impl Run {
             Medium::Memory(bytes, reservation) => (bytes, reservation, None),
             Medium::File(file) => (BLOCK_BYTES, None, Some(file)),
         };
-        let mut run = Self {
-            blocks: Vec::new(),
-            memory: Vec::with_capacity(capacity),
-            _reservation: reservation,
-            bytes: 0,
-            largest_block_bytes: 0,
-        };
-        let (mut block_bytes, mut count, mut last) = (0, 0, &[][..]);
-        for entry in entries {
-            if count > 0 && block_bytes + entry.len() > BLOCK_BYTES && key_of(entry) != key_of(last)
-            {
-                run.end_block(block_bytes, count, key_of(last), file.as_deref_mut())?;
-                (block_bytes, count) = (0, 0);
+        let mut memory = Vec::with_capacity(capacity);
+        let run = Self::cut(entries, |block, range| {
+            fetch(block.iter().map(|entry| &entry[entry.len() / 2]));
+            for entry in block {
+                memory.extend_from_slice(entry);
             }
-            run.memory.extend_from_slice(entry);
-            (block_bytes, count, last) = (block_bytes + entry.len(), count + 1, entry);
-        }
-        if count > 0 {
-            run.end_block(block_bytes, count, key_of(last), file)?;
-        }
-        run.memory.shrink_to_fit();
-        Ok(run)
+            let Some(file) = &mut file else {
+                return Ok(Content::Memory(range));
+            };
+            let content = file.append(&memory);
+            memory.clear();
+            content
+        })?;
+        Ok(run.holding(memory, reservation))
     }
 
-    /// Makes a block of the last `bytes` of `memory`, and moves them to `file` if there is one.
-    fn end_block(
-        &mut self,
-        bytes: usize,
-        entries: usize,
-        last_key: &[u8],
-        file: Option<&mut RunFile>,
-    ) -> Result<()> {
-        let range = self.memory.len() - bytes..self.memory.len();
-        let first_key = front::<BOUND_BYTES>(key_of(&self.memory[range.clone()])).into();
-        let content = match file {
-            None => Content::Memory(range),
-            Some(RunFile { file, len, folder }) => {
-                let (packed, offset) = (lz4_flex::compress_prepend_size(&self.memory), *len);
-                check_scratch_room(folder, offset, packed.len())?;
-                file.write_all_at(&packed, offset)?;
-                *len += packed.len() as u64;
-                self.memory.clear();
-                Content::Disk {
-                    file: file.clone(),
-                    offset,
-                    len: packed.len(),
-                    checksum: crc32fast::hash(&packed),
-                }
+    /// The same without a copy, for entries of these `lengths` that are in order in `memory`.
+    pub(crate) fn adopt(
+        memory: Vec<u8>,
+        lengths: impl Iterator<Item = usize>,
+        reservation: Option<Reservation>,
+    ) -> Result<Self> {
+        let mut reader = Reader(&memory);
+        let entries = lengths.map(|len| reader.take(len).expect("the entries are in the memory"));
+        let run = Self::cut(entries, |_, range| Ok(Content::Memory(range)))?;
+        Ok(run.holding(memory, reservation))
+    }
+
+    fn holding(self, mut memory: Vec<u8>, reservation: Option<Reservation>) -> Self {
+        memory.shrink_to_fit();
+        Self {
+            memory,
+            _reservation: reservation,
+            ..self
+        }
+    }
+
+    /// Cuts `entries` into blocks. `keep` is given those of each, and where they are among all of the run's bytes.
+    fn cut<'a>(
+        entries: impl Iterator<Item = &'a [u8]>,
+        mut keep: impl FnMut(&[&'a [u8]], Range<usize>) -> Result<Content>,
+    ) -> Result<Self> {
+        let (mut run, mut entries, mut block) = (Self::default(), entries.peekable(), Vec::new());
+        while let Some(first) = entries.next() {
+            let (mut bytes, mut last) = (first.len(), first);
+            block.clear();
+            block.push(first);
+            while let Some(entry) =
+                entries.next_if(|it| bytes + it.len() <= BLOCK_BYTES || key_of(it) == key_of(last))
+            {
+                block.push(entry);
+                (bytes, last) = (bytes + entry.len(), entry);
             }
-        };
-        self.bytes += bytes;
-        self.largest_block_bytes = self.largest_block_bytes.max(bytes);
-        self.blocks.push(Block {
-            first_key,
-            last_key: upper_bound(last_key),
-            weight: bytes + entries * ENTRY_WEIGHT,
-            content,
-        });
-        Ok(())
+            run.blocks.push(Block {
+                content: keep(&block, run.bytes..run.bytes + bytes)?,
+                first_key: front::<BOUND_BYTES>(key_of(first)).into(),
+                last_key: upper_bound(key_of(last)),
+                weight: bytes + block.len() * ENTRY_WEIGHT,
+            });
+            run.bytes += bytes;
+            run.largest_block_bytes = run.largest_block_bytes.max(bytes);
+        }
+        Ok(run)
     }
 
     /// Calls `found` with each entry that starts with one of the ascending `prefixes`, and the number of that prefix.
@@ -286,7 +315,11 @@ impl Block {
     /// `memory` is its run's.
     fn read<'a>(&self, memory: &'a [u8]) -> Result<Cow<'a, [u8]>> {
         match &self.content {
-            Content::Memory(range) => Ok(Cow::Borrowed(&memory[range.clone()])),
+            Content::Memory(range) => {
+                let block = &memory[range.clone()];
+                fetch(block.iter().take(BLOCK_BYTES).step_by(CACHE_LINE_BYTES));
+                Ok(Cow::Borrowed(block))
+            }
             Content::Disk {
                 file,
                 offset,
@@ -335,6 +368,15 @@ pub(crate) fn split_keys_by_cost(
     keys
 }
 
+/// The first 32 bytes of a key. Neighbouring rows and items differ only after the first 16.
+type LongAbbreviation = (u128, u128);
+
+#[inline(always)]
+fn abbreviate_long(key: &[u8]) -> LongAbbreviation {
+    let rest = key.get(size_of::<u128>()..).unwrap_or_default();
+    (abbreviate(key), abbreviate(rest))
+}
+
 /// One run's place in a [`Merge`].
 struct Source<'a> {
     unread: &'a [Block],
@@ -344,24 +386,32 @@ struct Source<'a> {
     /// A block is not read until its first key is the least of all. Till then `block` has only that key.
     waiting: Option<&'a Block>,
     block: Cow<'a, [u8]>,
-    abbreviation: u128,
+    /// The merge's end, if the block may reach that.
+    end: Option<&'a [u8]>,
+    abbreviation: LongAbbreviation,
     key: Range<usize>,
     value: Option<Range<usize>>,
     /// Where the entry after this one starts.
     next: usize,
 }
 
-impl Source<'_> {
+impl<'a> Source<'a> {
+    #[inline]
     fn key(&self) -> &[u8] {
         &self.block[self.key.clone()]
     }
 
+    #[inline(always)]
+    fn entry(&self) -> Entry<'_> {
+        let value = self.value.clone().map(|range| &self.block[range]);
+        (self.key(), value)
+    }
+
     /// Moves to the next entry, and tells whether there is one. Its value is there only after [`Source::wake`].
-    #[inline]
+    #[inline(always)]
     fn step(&mut self) -> bool {
         if self.next < self.block.len() {
-            self.read_entry();
-            return true;
+            return self.read_entry();
         }
         self.waiting = self.unread.split_off_first();
         let Some(Block { first_key, .. }) = self.waiting else {
@@ -369,30 +419,35 @@ impl Source<'_> {
         };
         (self.block, self.abbreviation, self.key) = (
             Cow::Borrowed(&first_key[..]),
-            abbreviate(first_key),
+            abbreviate_long(first_key),
             0..first_key.len(),
         );
         true
     }
 
-    fn wake(&mut self) -> Result<()> {
-        if let Some(block) = self.waiting.take() {
-            (self.block, self.next) = (block.read(self.memory)?, 0);
-            self.read_entry();
-        }
-        Ok(())
+    /// Reads the block that it waits at, if any, and tells whether it still has an entry before `end`.
+    fn wake(&mut self, end: Option<&'a [u8]>) -> Result<bool> {
+        let Some(block) = self.waiting.take() else {
+            return Ok(true);
+        };
+        (self.block, self.next) = (block.read(self.memory)?, 0);
+        self.end = end.filter(|end| *block.last_key >= **end);
+        Ok(self.read_entry())
     }
 
-    #[inline]
-    fn read_entry(&mut self) {
+    /// Tells whether the entry is before the end.
+    #[inline(always)]
+    fn read_entry(&mut self) -> bool {
         let mut reader = Reader(&self.block[self.next..]);
         let (key, value) = read_entry(&mut reader).expect("a block is whole entries");
         let range = |part: &[u8]| {
             let start = part.as_ptr().addr() - self.block.as_ptr().addr();
             start..start + part.len()
         };
-        (self.abbreviation, self.key, self.value) = (abbreviate(key), range(key), value.map(range));
+        (self.key, self.value) = (range(key), value.map(range));
+        self.abbreviation = abbreviate_long(key);
         self.next = self.block.len() - reader.0.len();
+        self.end.is_none_or(|end| key < end)
     }
 }
 
@@ -409,6 +464,7 @@ impl Ord for Source<'_> {
 }
 
 impl PartialOrd for Source<'_> {
+    #[inline]
     fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
         Some(self.cmp(other))
     }
@@ -424,10 +480,13 @@ impl Eq for Source<'_> {}
 
 /// The entries of many runs in key order. Equal keys come in the order of their runs.
 pub(crate) struct Merge<'a> {
+    /// The source of the next entry. It is apart from the others, since it mostly has the one after too.
+    least: Option<Box<Source<'a>>>,
     /// Boxed so that the heap moves pointers.
-    sources: BinaryHeap<Box<Source<'a>>>,
+    others: BinaryHeap<Box<Source<'a>>>,
     end: Option<&'a [u8]>,
-    latest: (Vec<u8>, Vec<u8>),
+    latest_key: Vec<u8>,
+    latest_value: Vec<u8>,
 }
 
 impl<'a> Merge<'a> {
@@ -446,14 +505,15 @@ impl<'a> Merge<'a> {
                 rank,
                 waiting: None,
                 block: Cow::default(),
-                abbreviation: 0,
+                end,
+                abbreviation: (0, 0),
                 key: 0..0,
                 value: None,
                 next: 0,
             };
             while source.step() {
-                if source.key() < start {
-                    source.wake()?;
+                if source.key() < start && !source.wake(end)? {
+                    break;
                 }
                 if source.key() >= start {
                     sources.push(Box::new(source));
@@ -462,61 +522,77 @@ impl<'a> Merge<'a> {
             }
         }
         let mut merge = Self {
-            sources,
+            least: sources.pop(),
+            others: sources,
             end,
-            latest: Default::default(),
+            latest_key: Vec::new(),
+            latest_value: Vec::new(),
         };
-        merge.wake_least().map(|()| merge)
+        merge.settle(true).map(|()| merge)
     }
 
-    #[inline]
-    fn wake_least(&mut self) -> Result<()> {
-        // A block's first key may turn out greater than its front, and another is then the least.
-        while self.sources.peek().is_some_and(|it| it.waiting.is_some()) {
-            self.sources.peek_mut().expect("it was just seen").wake()?;
+    /// Finds the least source anew after it has moved, and wakes that.
+    #[inline(always)]
+    fn settle(&mut self, mut has_entry: bool) -> Result<()> {
+        loop {
+            if !has_entry {
+                self.least = self.others.pop();
+            }
+            let Some(least) = &mut self.least else {
+                return Ok(());
+            };
+            if let Some(mut other) = self.others.peek_mut().filter(|other| **other > *least) {
+                std::mem::swap(least, &mut *other);
+            }
+            if least.waiting.is_none() {
+                return Ok(());
+            }
+            // A block's first key may turn out greater than its front, and another is then the least.
+            has_entry = least.wake(self.end)?;
         }
-        Ok(())
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn peek(&self) -> Option<Entry<'_>> {
-        let source = self
-            .sources
-            .peek()
-            .filter(|source| self.end.is_none_or(|end| source.key() < end))?;
-        Some((
-            source.key(),
-            source.value.clone().map(|range| &source.block[range]),
-        ))
+        self.least.as_deref().map(Source::entry)
     }
 
-    #[inline]
     pub(crate) fn skip(&mut self) -> Result<()> {
-        if let Some(mut source) = self.sources.peek_mut()
-            && !source.step()
-        {
-            PeekMut::pop(source);
-        }
-        self.wake_least()
+        let has_entry = self.least.as_mut().is_some_and(|least| least.step());
+        self.settle(has_entry)
     }
 
     /// The next key, with the last of its values.
     #[inline]
     pub(crate) fn next_latest(&mut self) -> Result<Option<Entry<'_>>> {
-        let (mut key, mut value) = std::mem::take(&mut self.latest);
-        let mut found = None;
-        while let Some((next_key, next_value)) = self.peek() {
-            match found {
-                None => next_key.clone_into(&mut key),
-                Some(_) if next_key != key => break,
-                Some(_) => {}
+        let Some(mut least) = self.least.as_ref() else {
+            return Ok(None);
+        };
+        let abbreviation = least.abbreviation;
+        self.latest_key.clear();
+        self.latest_key.extend_from_slice(least.key());
+        loop {
+            let (_, value) = least.entry();
+            let has_value = value.is_some();
+            self.latest_value.clear();
+            if let Some(value @ [_, ..]) = value {
+                self.latest_value.extend_from_slice(value);
             }
-            next_value.unwrap_or_default().clone_into(&mut value);
-            found = Some(next_value.is_some());
             self.skip()?;
+            match &self.least {
+                Some(next)
+                    if next.abbreviation == abbreviation && next.key() == self.latest_key =>
+                {
+                    least = next;
+                }
+                _ => {
+                    return Ok(Some((
+                        &self.latest_key,
+                        has_value.then_some(&self.latest_value),
+                    )));
+                }
+            }
         }
-        self.latest = (key, value);
-        Ok(found.map(|has_value| (&self.latest.0[..], has_value.then_some(&self.latest.1[..]))))
     }
 }
 
@@ -535,6 +611,15 @@ mod tests {
         }));
         let medium = file.map_or(Medium::Memory(0, None), Medium::File);
         Run::write(encoded.iter().map(Vec::as_slice), medium)
+    }
+
+    #[test]
+    fn an_abbreviation_is_the_front_of_its_key_filled_up_with_zeros() {
+        let key = Vec::from_iter(200..220);
+        for len in 0..key.len() {
+            let filled = [&key[..len], &[0; 16]].concat();
+            assert_eq!(abbreviate(&key[..len]).to_be_bytes(), filled[..16]);
+        }
     }
 
     #[test]
@@ -595,8 +680,9 @@ mod tests {
         for key in &keys {
             assert!(
                 merge
-                    .sources
+                    .others
                     .iter()
+                    .chain(&merge.least)
                     .map(|source| source.block.len())
                     .sum::<usize>()
                     < 2 * huge.len()

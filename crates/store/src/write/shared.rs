@@ -56,12 +56,29 @@ impl Writers {
         self.origins[size as usize]
     }
 
+    /// Who writes a commit that got its version from `proposer`. That is the proposer even if it has been replaced since, so
+    /// that a head has the times of its own writer alone. But it would count from 1 again in a scope that has come back.
+    pub(crate) fn origin_for(
+        &self,
+        proposer: Origin,
+        size: Size,
+        now: &Snapshot,
+    ) -> Result<Origin> {
+        let current = self.origin(size);
+        if proposer == current {
+            return Ok(current);
+        }
+        let dropped = now.dropped_heads(proposer.writer())?;
+        let has_come_back = dropped.iter().any(|it| now.holdings().contains(it.scope));
+        Ok(if has_come_back { current } else { proposer })
+    }
+
     /// Replaces all writers with ones that have never written.
     pub(crate) fn renew(&mut self) {
         *self = Self::new(self.origins[0].node, self.ids.map(|id| id.0));
     }
 
-    /// Replaces the editor with one that has never edited. The writers stay, so commits that have their versions get their heads.
+    /// Replaces the editor with one that has never edited. The writers stay.
     pub(crate) fn renew_editor(&mut self) {
         // Inverted, or a later `renew` would come to the same id.
         let (node, nonce) = (self.origins[0].node, !self.editor.0);
@@ -140,7 +157,7 @@ impl Shared {
     ) -> Result<Outcome> {
         let commits = || self.tally.lock().commits_with(uncounted);
         let cutter = self.cutter.lock();
-        cutter.prepare(change, &self.options, commits, sink)
+        cutter.prepare(change, (self.key.id(), &self.options), commits, sink)
     }
 
     /// Shows what was just written. `heads` are those that it moved.

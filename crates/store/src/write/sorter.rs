@@ -37,6 +37,8 @@ pub(crate) struct Sorter {
     spare: usize,
     entries: Vec<u8>,
     slots: Vec<Slot>,
+    /// Whether the buffer's entries came in order, as a merge's rows do. They are then neither sorted nor copied.
+    is_in_order: bool,
     file: Option<RunFile>,
     runs: Vec<Run>,
     /// Kept for [`Sorter::finish`], since deriving entries has no way to fail.
@@ -52,6 +54,7 @@ impl Sorter {
             spare: 0,
             entries: Vec::new(),
             slots: Vec::new(),
+            is_in_order: true,
             file: None,
             runs: Vec::new(),
             failure: None,
@@ -72,6 +75,8 @@ impl Sorter {
         if start > DOUBLED_BYTES_MAX && self.entries.capacity() < self.budget {
             self.entries.reserve_exact(self.budget);
         }
+        let follows = |last: &Slot| key_of(last.entry(&self.entries)) <= entry.0;
+        self.is_in_order = self.is_in_order && self.slots.last().is_none_or(follows);
         put_entry(&mut self.entries, entry);
         let end = u32::try_from(self.entries.len()).expect("no row comes near 4 GB");
         self.slots.push(Slot {
@@ -115,12 +120,19 @@ impl Sorter {
         }
         self.entries.clear();
         self.slots.clear();
+        self.is_in_order = true;
     }
 
     fn write_run(&mut self, stays_in_memory: bool) -> Result<()> {
         let bytes = self.entries.len();
         let reservation = self.scratch.reserve(bytes, self.spare);
         let medium = if stays_in_memory || reservation.is_some() {
+            if self.is_in_order {
+                let lengths = self.slots.iter().map(|slot| slot.len as usize);
+                let run = Run::adopt(std::mem::take(&mut self.entries), lengths, reservation)?;
+                self.runs.push(run);
+                return Ok(());
+            }
             Medium::Memory(bytes, reservation)
         } else {
             Medium::File(match &mut self.file {
@@ -128,7 +140,9 @@ impl Sorter {
                 none => none.insert(RunFile::create_in(&self.scratch.folder)?),
             })
         };
-        sort(&mut self.slots, &self.entries, 0);
+        if !self.is_in_order {
+            sort(&mut self.slots, &self.entries, 0);
+        }
         let entries = self.slots.iter().map(|slot| slot.entry(&self.entries));
         self.runs.push(Run::write(entries, medium)?);
         Ok(())
@@ -180,12 +194,15 @@ mod tests {
     proptest! {
         #[test]
         fn the_last_value_of_each_key_comes_back_in_order(
-            entries in vec((vec(0..3u8, 0..4), prop::option::of(0..3000usize)), 0..200),
+            mut entries in vec((vec(0..3u8, 0..4), prop::option::of(0..3000usize)), 0..200),
             prefix_len in prop::sample::select(vec![0, 15, 30, 70]),
             budget in 100..200_000usize,
             memory in 0..200_000usize,
             parts in 1..5usize,
+            in_order in 0..400usize,
         ) {
+            let in_order = in_order.min(entries.len()) * (in_order % 2);
+            entries[..in_order].sort_by(|one, other| one.0.cmp(&other.0));
             let folder = tempfile::tempdir().unwrap();
             let scratch = Scratch::new(folder.path().to_owned(), memory);
             let mut sorter = Sorter::new(&scratch, budget);

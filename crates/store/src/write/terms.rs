@@ -3,13 +3,14 @@
 use std::collections::BTreeSet;
 
 use siding_blobs::BlobPin;
-use siding_crdt::{Dependency, ScopeId, ScopeSet, Version, VersionVector};
+use siding_crdt::{Dependency, Origin, ScopeId, ScopeSet, Version, VersionVector};
 use siding_disk::{Error, Result};
 
 use crate::read::snapshot::Snapshot;
+use crate::size::Size;
 use crate::write::footprint::FinishedFootprint;
 use crate::write::placer::Placer;
-use crate::write::shared::CommitLock;
+use crate::write::shared::{CommitLock, Writers};
 use crate::write::undecided::Ticket;
 use crate::write::write_set::LocalWrites;
 
@@ -36,6 +37,7 @@ pub(crate) enum Source {
         checked_at: Option<u64>,
         is_clients: bool,
         version: Version,
+        proposer: Origin,
         /// The scopes in which it says only that rows have left.
         left_scopes: Vec<ScopeId>,
         inherited: Vec<Dependency>,
@@ -71,6 +73,14 @@ impl Terms {
                 ..
             }
         )
+    }
+
+    /// The writer that gives out this change's positions.
+    pub(crate) fn origin(&self, writers: &Writers, size: Size, now: &Snapshot) -> Result<Origin> {
+        match self.source {
+            Source::Local { proposer, .. } => writers.origin_for(proposer, size, now),
+            Source::Peer { .. } => Ok(writers.origin(size)),
+        }
     }
 
     /// The version of a client's transaction.

@@ -51,7 +51,8 @@ impl Undecided {
         let mut times = self.0.lock();
         times.open.insert(micros);
         let is_out_of_order = micros <= times.last_opened;
-        if is_out_of_order {
+        // The former writers' heads still need it, if some of their transactions are open.
+        if times.open.len() == 1 && micros <= times.latest_committed {
             times.latest_committed = 0;
         }
         times.last_opened = micros;

@@ -201,12 +201,18 @@ impl WriteSet {
     ) -> Result<()> {
         let mut ended = seen.unshown_edits();
         ended.retain(|cell| is_ended(cell));
-        self.add_marks(key, seen, &ended, Role::Mark)
+        self.add_marks(key, seen, &ended, Role::Mark, None)
     }
 
     /// Replaces these of the row's unshown edits by [stubs](Role::Archived).
-    pub fn archive_edits(&mut self, key: RowKey, seen: &Document, edits: &[&Cell]) -> Result<()> {
-        self.add_marks(key, seen, edits, Role::Archived)
+    pub fn archive_edits(
+        &mut self,
+        key: RowKey,
+        seen: &Document,
+        edits: &[&Cell],
+        by: marks::Archiver,
+    ) -> Result<()> {
+        self.add_marks(key, seen, edits, Role::Archived, Some(by))
     }
 
     /// Has every node drop the row's marks up to the time `micros`, unless a backlog may need them.
@@ -230,8 +236,8 @@ impl WriteSet {
         let (ended, archived): (Vec<_>, Vec<_>) = (seen.proven_cells())
             .filter(is_left_behind)
             .partition(|cell| !seen.has_stub_of(cell));
-        self.add_marks(key, seen, &ended, Role::Mark)?;
-        self.add_marks(key, seen, &archived, Role::Archived)
+        self.add_marks(key, seen, &ended, Role::Mark, None)?;
+        self.add_marks(key, seen, &archived, Role::Archived, None)
     }
 
     fn add_marks(
@@ -240,6 +246,7 @@ impl WriteSet {
         seen: &Document,
         edits: &[&Cell],
         role: Role,
+        archiver: Option<marks::Archiver>,
     ) -> Result<()> {
         if edits.is_empty() {
             return Ok(());
@@ -250,6 +257,7 @@ impl WriteSet {
         let mut marks = Vec::new();
         for scope in BTreeSet::from_iter(edits.iter().map(|edit| home(edit))) {
             let mut editor = Editor::new(seen, self.editor);
+            editor.archiver = archiver;
             editor.end(edits.iter().copied().filter(|edit| home(edit) == scope));
             editor.write_marks(&self.blank_mark(seen, scope), role, &mut marks);
         }
@@ -356,6 +364,7 @@ impl WriteSet {
                 ..link.clone()
             });
             cells.push(link);
+            cells.extend(super::forwarding::forgotten_root(key, seen, location.scope));
         }
         // Its children are read even if it only changes its parent within one scope.
         let is_relocated = previous.is_some_and(|previous| previous != location);
@@ -405,6 +414,10 @@ impl WriteSet {
         };
         // A dismissal writes only erasures, which must not show without the delete that it has seen.
         self.depend_on(seen, |it| it.is_location() || it == ColumnId::DELETED);
+        // A delete erases nothing twice. Without a dropped column's erasure, that value would seem to be a late update.
+        if !seen.is_deleted() && seen.columns().any(|cell| cell.erased) {
+            self.depend_on(seen, |it| seen.cell(it).is_some_and(|cell| cell.erased));
+        }
         let mut cells = Vec::new();
         if seen.cell(ColumnId::DELETED).is_none() {
             let mut deleted = self.cell(seen, scope, ColumnId::DELETED, seen.digests());

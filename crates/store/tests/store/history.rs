@@ -142,6 +142,42 @@ fn a_row_that_a_large_merge_prepares_twice_counts_once() {
     assert_eq!(replay(entries(&depot, None, None)), visible_rows(&depot));
 }
 
+/// PROM-801. A third node has placed the peer's value, as it does for a reissued or a settled transaction.
+#[test]
+fn a_peers_write_keeps_its_author_in_a_group_with_a_clients_write_of_that_row() {
+    let [depot, author, relay] = [512; 3].map(founded);
+    let row = loop {
+        let rows = depot.insert(Location::GLOBAL, 2);
+        author.pull(&depot);
+        relay.pull(&depot);
+        author.set(&rows[..1], LEFT, 1);
+        let mut change = author.store.snapshot().document(rows[0]).unwrap();
+        change.retain(|cell| cell.column == LEFT);
+        relay.commit(|draft, _| draft.adopt(rows[0], change).unwrap());
+
+        let (publication, stopped) = (depot.fetch(&relay), depot.breakpoint.set(rows[1]));
+        let before = depot.store.snapshot().sequence();
+        std::thread::scope(|scope| {
+            scope.spawn(|| depot.set(&rows[1..], RIGHT, 2));
+            let _hold = stopped.recv().unwrap();
+            scope.spawn(|| depot.store.publish(publication).unwrap());
+            scope.spawn(|| depot.set(&rows[..1], RIGHT, 2));
+            std::thread::sleep(std::time::Duration::from_millis(20));
+        });
+        // Each group is one step of the sequence.
+        if depot.store.snapshot().sequence() == before + 2 {
+            break rows[0];
+        }
+    };
+    let stored = depot.store.snapshot().document(row).unwrap();
+    let written = [LEFT, RIGHT].map(|it| (it, stored.cell(it).unwrap().version.transaction()));
+    let mut recorded = BTreeMap::new();
+    for entry in &entries(&depot, Some(row.row), None)[1..] {
+        recorded.extend(entry.values.iter().map(|it| (it.column, entry.transaction)));
+    }
+    assert_eq!(recorded, BTreeMap::from(written));
+}
+
 #[test]
 fn an_expired_history_leaves_one_step_and_is_indexed_afresh() {
     let depot = founded(2);

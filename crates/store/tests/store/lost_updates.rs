@@ -328,7 +328,12 @@ fn a_node_that_no_drop_waited_for_ends_an_archived_value() {
         let before_stub = tick();
         change(&bob, key, RIGHT, 2);
         [&ann, &bob].iter().for_each(|node| depot.pull(node));
-        depot.commit(|draft, _| draft.archive_edits(key, &row(&depot), &[&lost]).unwrap());
+        let by = siding_store::Archiver(before_stub);
+        depot.commit(|draft, _| {
+            draft
+                .archive_edits(key, &row(&depot), &[&lost], by)
+                .unwrap()
+        });
         let until = if keeps_stub { before_stub } else { tick() };
         depot.commit(|draft, _| draft.drop_marks(key, &row(&depot), until).unwrap());
         assert_eq!(row(&depot).has_dropped_stubs(), !keeps_stub);

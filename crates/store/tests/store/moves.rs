@@ -289,6 +289,38 @@ fn a_scope_is_dropped_only_as_it_was_delivered_and_can_come_back() {
     tablet.assert_sound();
 }
 
+#[test]
+fn a_waiting_commit_keeps_its_writer_unless_a_dropped_scope_has_come_back() {
+    for (rows, scope) in [(1, A), (600, A), (1, B), (600, B)] {
+        let (depot, tablet) = (Node::depot(), Node::new(ScopeSet::only([A, B]), 512));
+        tablet.insert(Location::of(B), rows);
+        depot.pull(&tablet);
+        let store = &tablet.store;
+        let mut draft = store.draft(&store.snapshot());
+        for _ in 0..rows {
+            let key = RowKey::new(TABLE, store.new_row_id(TABLE, scope));
+            let cells = [LEFT, RIGHT].map(|it| (it, 0u64.to_be_bytes()));
+            draft.insert(key, Location::of(scope), cells).unwrap();
+        }
+        let proposal = store.propose(draft).unwrap();
+        let author = proposal.version.author;
+
+        let delivered = store.snapshot();
+        store.drop_scopes(&ScopeSet::only([A]), &delivered).unwrap();
+        if scope == B {
+            let mut regain = Publication::default();
+            regain.gained = Some(ScopeSet::only([B]));
+            store.publish(regain).unwrap();
+        }
+        store.decide(proposal).unwrap();
+        let head = store.snapshot().head(scope, author).unwrap();
+        assert_eq!(head.is_some(), scope == A);
+        depot.pull(&tablet);
+        assert_eq!(depot.rows().len(), 2 * rows);
+        tablet.assert_sound();
+    }
+}
+
 /// Random inserts, edits, moves, changes of parent and deletes on nodes that hold different scopes.
 #[test]
 fn every_row_ends_in_one_scope_with_its_parent() {
@@ -854,5 +886,26 @@ fn the_last_word_on_a_late_move_of_a_collected_row_is_of_whoever_keeps_its_root(
             assert!(node.rows().is_empty());
             node.assert_sound();
         }
+    }
+}
+
+/// The move loses to a new parent in the same scope, so the node has never seen the row anywhere else. SYNC-970.
+#[test]
+fn a_child_comes_back_from_a_move_that_has_lost_in_a_merge_of_any_size() {
+    let home = ScopeId(2);
+    for (away, other_rows) in [(1, 1), (3, 1), (1, 3000), (3, 3000)] {
+        let (node, loser, away) = (Node::depot(), Node::depot(), ScopeId(away));
+        let [parent, grandparent] = [(); 2].map(|()| node.insert(Location::of(home), 1)[0]);
+        let child = node.insert(child_of(parent, home), 1)[0];
+        loser.pull(&node);
+        loser.relocate(parent, Location::of(away));
+        loser.insert(Location::of(away), other_rows);
+        node.relocate(parent, child_of(grandparent, home));
+
+        node.pull(&loser);
+        let rows = node.rows();
+        let scopes = [parent, child].map(|row| rows[&row].0);
+        assert_eq!(scopes, [home; 2], "from {away:?} with {other_rows} rows");
+        node.assert_sound();
     }
 }

@@ -125,6 +125,35 @@ fn record_values(record: Record) -> [u64; 2] {
 }
 
 #[test]
+fn rows_are_read_together_however_much_lies_between_them() {
+    let (node, peer) = (Node::depot(), Node::depot());
+    let keys = node.insert(Location::GLOBAL, 12_800);
+    peer.pull(&node);
+    let every = |step, keys: &[RowKey]| Vec::from_iter(keys.iter().copied().step_by(step));
+    node.set(&every(9, &keys), LEFT, 1);
+    // A sweep that wants few of these long rows gives up among them, with some already taken from a pack that they have outdated.
+    node.commit(|draft, snapshot| {
+        for key in every(5, &keys[3200..9600]) {
+            let (seen, value) = (snapshot.document(key).unwrap(), [(LONG, [1; 3000])]);
+            draft.update(key, &seen, Location::GLOBAL, value).unwrap();
+        }
+    });
+    delete_all(&node, &every(7, &keys));
+    peer.pull(&node);
+
+    let snapshots = [node.store.snapshot(), peer.store.snapshot()];
+    for step in 1..=300 {
+        let wanted = every(step, &keys);
+        for snapshot in &snapshots {
+            let together = snapshot.documents(&wanted).unwrap().map(Result::unwrap);
+            let one_by_one = wanted.iter().map(|it| snapshots[0].document(*it).unwrap());
+            assert!(together.eq(one_by_one), "one row in {step}");
+        }
+    }
+    peer.assert_sound();
+}
+
+#[test]
 fn rows_that_came_together_share_keys_and_so_do_the_others_after_a_while() {
     let (node, peer) = (Node::depot(), Node::depot());
     node.insert(Location::GLOBAL, 6400);

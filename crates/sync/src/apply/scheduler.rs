@@ -154,7 +154,7 @@ impl Scheduler {
     }
 }
 
-fn total_size(transfers: &[&Transfer]) -> u64 {
+pub(crate) fn total_size(transfers: &[&Transfer]) -> u64 {
     let sizes = transfers.iter().map(|transfer| transfer.size());
     sizes.fold(0, u64::saturating_add)
 }

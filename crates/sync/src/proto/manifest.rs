@@ -5,6 +5,7 @@
 //! table of contents and the condition on which any part of the batch may be applied.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use siding_store::{
@@ -206,7 +207,7 @@ impl Manifest {
                 if 2 * sent.len() > asked.len() + LEAST_SAVING =>
             {
                 self.is_inverted = true;
-                ScopeSet::Only(asked - &sent)
+                ScopeSet::Only(Arc::new(&**asked - &sent))
             }
             (scopes, _) => scopes,
         });
@@ -218,7 +219,7 @@ impl Manifest {
             && let (Some(ScopeSet::Only(listed)), ScopeSet::Only(asked)) =
                 (&mut self.whole_in, asked_for)
         {
-            *listed = asked - listed;
+            *listed = Arc::new(&**asked - listed);
         }
     }
 

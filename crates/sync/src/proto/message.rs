@@ -92,6 +92,28 @@ pub(crate) enum Body {
     Received {
         batches: u64,
     },
+    /// Between tablets, while one holds a batch back in doubt.
+    Way(Way),
+}
+
+/// How many links away from the teller some nodes are.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Way {
+    /// The nearest depot. It is told only to a peer that has named a holder.
+    pub to_depot: Option<u8>,
+    /// The nearest tablet that holds a batch back in doubt, and has no depot in reach.
+    pub to_holder: Option<u8>,
+}
+
+impl Way {
+    pub(crate) const NONE: Self = Self {
+        to_depot: None,
+        to_holder: None,
+    };
+    pub(crate) const OF_DEPOT: Self = Self {
+        to_depot: Some(0),
+        to_holder: None,
+    };
 }
 
 /// A part of a lane that some held batch needs.
@@ -128,6 +150,8 @@ pub(crate) struct Terms {
     pub staged: Vec<Staged>,
     /// A batch of yours that I want the rest of. I compare heads as if it were applied.
     pub resume: Option<ResumePoint>,
+    /// Parcels that you probably lack, so that they need not wait for the comparison.
+    pub parcels: Vec<Vec<u8>>,
 }
 
 /// Where an interrupted transfer stopped.

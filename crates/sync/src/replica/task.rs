@@ -3,11 +3,12 @@
 use std::collections::BTreeSet;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
+use std::time::Instant;
 
 use siding_store::{DotSet, ScopeId, ScopeSet};
 
 use crate::apply::merge::{find_forbidden, find_late_change, merge};
-use crate::apply::scheduler::ApplyTurn;
+use crate::apply::scheduler::{ApplyTurn, total_size};
 use crate::error::{Error, Result};
 use crate::reconcile::takeovers::ScopeDrop;
 use crate::replica::Replica;
@@ -51,8 +52,16 @@ impl ApplyTask {
     /// A failure also ends the sessions concerned, so the caller only has to log it. A full or
     /// failing disk is no failure: those sessions wait for room.
     pub fn run(mut self) -> Result<()> {
+        let (began, is_small) = (Instant::now(), self.is_small());
         match &mut self.work {
-            Work::Merge { claimed, gained } => apply(&self.replica, claimed, gained.take()),
+            Work::Merge { claimed, gained } => {
+                let rows = total_size(&Vec::from_iter(claimed.iter().map(|(it, _)| it)));
+                let outcome = apply(&self.replica, claimed, gained.take());
+                if !is_small {
+                    tracing::debug!(rows, took = ?began.elapsed(), "a large turn has ended");
+                }
+                outcome
+            }
             Work::DropScopes(scopes) => drop_scopes(&self.replica, scopes),
             Work::HideScopes(scopes) => Ok(self.replica.store.hide_scopes(scopes)?),
         }

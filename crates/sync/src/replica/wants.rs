@@ -13,9 +13,10 @@ use crate::apply::readiness::Judge;
 use crate::error::Result;
 use crate::proto::message::Want;
 use crate::replica::Replica;
+use crate::replica::ways::Ways;
 
 /// A want goes no further, so one that goes round in a circle dies out.
-const HOPS_MAX: u8 = 8;
+pub(super) const HOPS_MAX: u8 = 8;
 /// How long a survey is used although something has changed.
 const SURVEY_LIFE: Duration = Duration::from_secs(1);
 
@@ -23,10 +24,11 @@ const SURVEY_LIFE: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub(crate) struct Wants {
     is_any_held: AtomicBool,
-    /// Counts the changes to the transfers and to `heard`.
+    /// Counts the changes to the transfers, to `heard` and to `ways`.
     changes: AtomicU64,
     /// By the number of the round's `Passer` that heard them.
     pub heard: Mutex<BTreeMap<u64, (NodeId, Vec<Want>)>>,
+    pub ways: Mutex<Ways>,
     /// The scopes in which peers have waited for something since this node began to hide a scope.
     ///
     /// A hidden scope that is given back is not fetched before a depot has taken it over. But the
@@ -66,7 +68,9 @@ impl Wants {
     }
 
     pub(crate) fn are_none(&self) -> bool {
-        !self.is_any_held.load(Ordering::Relaxed) && self.heard.lock().is_empty()
+        !self.is_any_held.load(Ordering::Relaxed)
+            && self.heard.lock().is_empty()
+            && !self.ways.lock().is_any_sought()
     }
 
     pub(crate) fn moment(&self, replica: &Replica) -> Moment {

@@ -17,11 +17,11 @@
 //! Where the rows of a cut came from tablets, their own batches go as steps instead, just as they came (`fanout/relay.rs`). Such a
 //! step is the join of a cut and a tablet's snapshot.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use siding_store::{CutMark, Cuts, Dependency, ScopeSet, Seq, Snapshot, Store};
+use siding_store::{CutMark, Cuts, Dependency, LaneCuts, NodeId, ScopeSet, Seq, Snapshot, Store};
 
 use crate::blobs::may_read;
 use crate::error::Result;
@@ -40,7 +40,8 @@ pub(crate) struct Backlog {
     /// Each span starts where the next step will.
     pub manifest: Manifest,
     pub rows_taken: u64,
-    cuts: Cuts,
+    /// `None` if the store has forgotten some that the peer lacks. Only relays can then be steps.
+    cuts: Option<Cuts>,
     /// For each span, how far the peer and the earlier batches have its lane. What lies between there and the span comes from
     /// other transfers, and a step must name it as a condition.
     covered: Vec<Seq>,
@@ -50,6 +51,8 @@ pub(crate) struct Backlog {
     bulk_after: Vec<u64>,
     /// The cuts at which no step may end, ordered by their starts.
     voids: Vec<RangeInclusive<u64>>,
+    /// The cuts that no step may pass, unless they are void.
+    stops: BTreeSet<u64>,
     /// Those that can still be steps, each with the cut that must go first, or 0.
     relays: Vec<(Arc<Relay>, u64)>,
 }
@@ -81,16 +84,11 @@ impl Backlog {
         if needs_newest || manifest.positions() <= lanes * POSITIONS_FOR_EACH_LANE {
             return Ok(None);
         }
-        let Some(cuts) = snapshot.cuts()? else {
-            return Ok(None);
+        let (cuts, mut lanes) = match cuts_from(snapshot, starts)? {
+            Some((cuts, lanes)) => (Some(cuts), lanes),
+            None if manifest.whole_in.is_some() => return Ok(None),
+            None => (None, starts.iter().map(|_| LaneCuts::default()).collect()),
         };
-        let mut lanes = Vec::new();
-        for &(lane, start) in starts {
-            match cuts.marks(lane, start)? {
-                Some(found) => lanes.push(found),
-                None => return Ok(None),
-            }
-        }
         let (mut marks, mut voids) = (Vec::new(), Vec::new());
         for head in staged {
             if let Some(span) = manifest.find(head.lane())
@@ -119,8 +117,24 @@ impl Backlog {
             marks: marks.into(),
             bulk_after: lanes.iter().map(|lane| lane.bulk_after).collect(),
             voids,
+            stops: BTreeSet::new(),
             relays: Vec::new(),
         }))
+    }
+
+    /// Has a step end wherever `node` has recorded rows from a scope that it lacks. Only a peer that applies that can tell the
+    /// scope, and later transactions wait for the scope to be told. So two peers that got all in one batch could wait for each other.
+    pub(crate) fn stop_at_untold_exits(&mut self, node: NodeId) -> Result<()> {
+        let mut is_stop = Vec::new();
+        for span in &self.manifest.spans {
+            let head = self.snapshot.head(span.lane.0, span.lane.1)?;
+            let own = head.filter(|it| it.origin.node == node);
+            let from = own.and_then(|it| it.moves.cleared_origin());
+            is_stop.push(from.is_some_and(|it| !self.snapshot.holdings().contains(it)));
+        }
+        let stops = self.marks.iter().filter(|(_, span)| is_stop[*span]);
+        self.stops = stops.map(|(mark, _)| mark.cut).collect();
+        Ok(())
     }
 
     /// Has it use `relays`, which its snapshot has applied. The peer is sent `scopes`, and has been sent the snapshot `sent` of `store`.
@@ -133,6 +147,7 @@ impl Backlog {
         'relays: for relay in relays {
             let cut = match sent {
                 Some(sent) if sent >= relay.sequence => Some(0),
+                _ if self.cuts.is_none() => None,
                 _ => store.first_cut_from(relay.sequence),
             };
             let cut = cut.filter(|cut| *cut <= self.snapshot.sequence());
@@ -280,7 +295,7 @@ impl Backlog {
             }
         }
         Step {
-            cut: chosen.map(|(cut, _)| (self.cuts.clone(), cut)),
+            cut: self.cuts.clone().zip(chosen.map(|(cut, _)| cut)),
             manifest,
             starts,
             rows,
@@ -295,6 +310,7 @@ impl Backlog {
         let (mut best, mut rows) = (None::<(u64, u64)>, 0u64);
         let (mut voids, mut void_until) = (self.voids.iter().peekable(), None);
         let (mut marks, mut is_at_relay) = (self.marks.iter().peekable(), false);
+        let mut must_stop = false;
         while let Some(next @ (CutMark { cut, .. }, _)) = marks.next() {
             is_at_relay = is_at_relay || self.is_relayed(next);
             if is_at_relay && best.is_some() {
@@ -304,6 +320,7 @@ impl Backlog {
             while let Some(void) = voids.next_if(|void| void.start() <= cut) {
                 void_until = void_until.max(Some(void.end()));
             }
+            must_stop |= self.stops.contains(cut);
             let is_whole = marks.peek().is_none_or(|(mark, _)| mark.cut != *cut);
             if !is_whole || (rows == 0 && self.relays.is_empty()) || void_until >= Some(cut) {
                 continue;
@@ -312,6 +329,9 @@ impl Backlog {
                 break;
             }
             best = Some((*cut, rows));
+            if must_stop {
+                return best;
+            }
         }
         // A last batch that is far smaller than a step would only compress badly.
         best.filter(|_| !self.relays.is_empty() || left > size.saturating_add(size / 8))
@@ -346,4 +366,19 @@ impl Backlog {
         }
         (self.manifest.positions(), bulk)
     }
+}
+
+/// The cuts of `snapshot`, and what they have of each lane after its start, unless one of those is behind them all.
+fn cuts_from(snapshot: &Snapshot, starts: &[(Lane, Seq)]) -> Result<Option<(Cuts, Vec<LaneCuts>)>> {
+    let Some(cuts) = snapshot.cuts()? else {
+        return Ok(None);
+    };
+    let mut lanes = Vec::new();
+    for &(lane, start) in starts {
+        match cuts.marks(lane, start)? {
+            Some(found) => lanes.push(found),
+            None => return Ok(None),
+        }
+    }
+    Ok(Some((cuts, lanes)))
 }

@@ -13,6 +13,8 @@
 //! A node also tells its other peers what it has heard, so the two need not be neighbours. A depot
 //! so learns what any node waits for, and `siding.release` can give that up.
 //!
+//! A tablet's batch that is held for a row that has moved is passed on unasked, towards a depot that can clear it (`replica/ways.rs`).
+//!
 //! A batch is *passed on* just as it came, but for the scopes that the peer lacks (`narrowing.rs`),
 //! and is checked like a relayed one. It left out what its
 //! first receiver had, so it follows that node's own batches, and names the staged ones that it
@@ -25,7 +27,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use siding_store::{BlobId, Error as StoreError, NodeId, ScopeSet, Seq};
+use siding_store::{BlobId, Doubt, Error as StoreError, NodeId, ScopeSet, Seq};
 
 use crate::apply::merge::check_rights;
 use crate::apply::readiness::{Judge, catalog_of};
@@ -34,7 +36,7 @@ use crate::blobs::Loan;
 use crate::error::{Error, Result};
 use crate::proto::frame::Frame;
 use crate::proto::manifest::{Lane, Manifest, PassedOn};
-use crate::proto::message::Want;
+use crate::proto::message::{Want, Way};
 use crate::reconcile::sets::is_within;
 use crate::replica::Replica;
 use crate::replica::wants::{Moment, returning_scopes};
@@ -56,7 +58,10 @@ pub(crate) struct Passer {
     number: u64,
     /// What the peer was last told, and of which moment.
     told: Vec<Want>,
+    told_way: Way,
     considered: Option<Moment>,
+    heard_way: Way,
+    is_silent: bool,
     pub due: Option<Instant>,
     /// The transfers that have been queued for the peer.
     passed: BTreeSet<TransferId>,
@@ -69,7 +74,10 @@ impl Passer {
             replica,
             peer,
             told: Vec::new(),
+            told_way: Way::NONE,
             considered: None,
+            heard_way: Way::NONE,
+            is_silent: false,
             due: None,
             passed: BTreeSet::new(),
         }
@@ -104,10 +112,49 @@ impl Passer {
         Ok(())
     }
 
-    /// Whether it is time to call [`Passer::news`] and [`Passer::bundles`].
+    pub(crate) fn hear_way(&mut self, way: Way) {
+        self.heard_way = way;
+        self.share_way();
+    }
+
+    pub(crate) fn set_silent(&mut self, is_silent: bool) {
+        self.is_silent = is_silent;
+        if !self.replica.wants.are_none() {
+            self.share_way();
+        }
+    }
+
+    /// Lets a tablet's other sessions know where this peer leads.
+    fn share_way(&self) {
+        let way = if self.is_silent || self.is_depot(self.replica.store.node()) {
+            Way::NONE
+        } else if self.is_depot(self.peer) {
+            Way::OF_DEPOT
+        } else {
+            self.heard_way
+        };
+        self.set_way(way);
+    }
+
+    fn set_way(&self, way: Way) {
+        let wants = &self.replica.wants;
+        if wants.ways.lock().set(self.number, self.peer, way) {
+            wants.count_change();
+            (self.replica.wake)();
+        }
+    }
+
+    fn is_depot(&self, node: NodeId) -> bool {
+        self.replica.authority.may_be_in_doubt(&node)
+    }
+
+    /// Whether it is time to call [`Passer::news`], [`Passer::news_of_way`] and [`Passer::bundles`].
     pub(crate) fn take_turn(&mut self, now: Instant) -> bool {
         let wants = &self.replica.wants;
-        let is_quiet = self.told.is_empty() && wants.are_none();
+        let is_quiet = self.told.is_empty() && self.told_way == Way::NONE && wants.are_none();
+        if !is_quiet {
+            self.share_way();
+        }
         if is_quiet || self.considered == Some(wants.moment(&self.replica)) {
             self.due = None;
             return false;
@@ -149,6 +196,31 @@ impl Passer {
         Ok(Some(wants))
     }
 
+    /// This tablet's distances, if the peer is a mate and has been told others. The two share `scopes`.
+    pub(crate) fn news_of_way(&mut self, scopes: &ScopeSet) -> Option<Way> {
+        let are_mates = !self.is_depot(self.replica.store.node())
+            && !self.is_depot(self.peer)
+            && *scopes != ScopeSet::only([]);
+        let mut way = Way::NONE;
+        if are_mates {
+            let transfers = self.replica.inbox.lock().transfers.clone();
+            let is_holder = transfers.iter().any(|it| self.doubt_to_clear(it).is_some());
+            way = self
+                .replica
+                .wants
+                .ways
+                .lock()
+                .for_mate(self.peer, is_holder);
+        }
+        (std::mem::replace(&mut self.told_way, way) != way).then_some(way)
+    }
+
+    /// The doubt that `transfer` is held back for, unless a depot has had its batch already.
+    fn doubt_to_clear(&self, transfer: &Transfer) -> Option<Doubt> {
+        let doubt = transfer.doubt()?;
+        (!self.is_depot(transfer.first_sender())).then_some(doubt)
+    }
+
     /// The transfers that the peer waits for and has not been sent. It may be sent `scopes`.
     pub(crate) fn bundles(&mut self, scopes: &ScopeSet) -> Result<Vec<Bundle>> {
         let heard = self.replica.wants.heard.lock().get(&self.number).cloned();
@@ -165,32 +237,37 @@ impl Passer {
         Ok(bundles)
     }
 
-    /// What is held back for a row that has moved, as if the peer wanted it, if the peer is a depot that can take it further. Only a
-    /// node that has had such a batch can clear it, and this one may be its sender's only way there.
-    fn doubted_spans(&self, view: &InboxView, scopes: &ScopeSet) -> Vec<Want> {
-        let authority = &*self.replica.authority;
-        let is_depot = authority.may_be_in_doubt(&self.replica.store.node());
-        let mut wants = Vec::new();
-        let rights = authority.rights(&self.peer);
-        let Some(rights) = rights.filter(|_| authority.may_be_in_doubt(&self.peer)) else {
-            return wants;
+    /// Whether the peer can take `transfer` further, if that is held back for a row that has moved. Only a node that has had such a
+    /// batch can clear it, and this one may be its sender's only way there.
+    fn can_help(&self, transfer: &Transfer) -> bool {
+        let Some(doubt) = self.doubt_to_clear(transfer) else {
+            return false;
         };
-        for transfer in view.transfers.iter() {
-            let Some(doubt) = transfer.doubt() else {
-                continue;
-            };
-            let is_for_peer = !is_depot || rights.read.contains(doubt.to);
-            let is_from_depot = authority.may_be_in_doubt(&transfer.first_sender());
-            // The peer asks for one part of a transaction by itself, once it has the other.
-            let is_one_part = doubt.named.scope == doubt.from
-                && !doubt.has_new_arrival()
-                && transfer
-                    .manifest
-                    .find((doubt.named_in, doubt.named.writer))
-                    .is_some();
-            if !is_for_peer || is_from_depot || is_one_part {
-                continue;
-            }
+        if !self.is_depot(self.peer) {
+            return self
+                .replica
+                .wants
+                .ways
+                .lock()
+                .is_downhill(transfer.peer, self.peer);
+        }
+        let Some(rights) = self.replica.authority.rights(&self.peer) else {
+            return false;
+        };
+        // A depot that lacks the rest's scope would apply this part, and be in doubt for as long as its author is away.
+        let is_one_part = doubt.named.scope == doubt.from
+            && !doubt.has_new_arrival()
+            && (transfer.manifest)
+                .find((doubt.named_in, doubt.named.writer))
+                .is_some();
+        (!is_one_part || rights.read.contains(doubt.from))
+            && (!self.is_depot(self.replica.store.node()) || rights.read.contains(doubt.to))
+    }
+
+    /// What is held back for a row that has moved, as if the peer wanted it.
+    fn doubted_spans(&self, view: &InboxView, scopes: &ScopeSet) -> Vec<Want> {
+        let mut wants = Vec::new();
+        for transfer in view.transfers.iter().filter(|it| self.can_help(it)) {
             let spans = transfer.manifest.spans.iter();
             wants.extend(
                 spans
@@ -208,6 +285,7 @@ impl Passer {
 
 impl Drop for Passer {
     fn drop(&mut self) {
+        self.set_way(Way::NONE);
         let wants = &self.replica.wants;
         if wants.heard.lock().remove(&self.number).is_some() {
             wants.count_change();

@@ -96,7 +96,7 @@ impl Permissions {
         let keep = if is_peer_trusted {
             ours.read.clone()
         } else {
-            ours.read.union(&ScopeSet::Only(hidden.clone()))
+            ours.read.union(&ScopeSet::Only(hidden.clone().into()))
         };
         let may_hand_over =
             !is_within(&involved, &keep) && authority.may_take_over(peer) && !peer_may_go_back;
@@ -207,10 +207,15 @@ impl Round {
             is_alone,
             ..
         } = &setting;
-        let (reads, courier) = (
+        let (reads, mut courier) = (
             permissions.fetches.intersection(&scopes),
             Courier::new(replica),
         );
+        let mut parcels = Vec::new();
+        if setting.is_first {
+            let scopes = scopes.intersection(&permissions.peer_reads);
+            parcels = courier.first_parcels(replica, *peer, scopes)?;
+        }
         // An earlier connection may be half way through checking a frame, which is then not asked
         // for again.
         let mut inbox = replica.inbox.lock_after_loans(|_, sender| sender == *peer);
@@ -269,6 +274,7 @@ impl Round {
                 is_over_quota: setting.is_over_quota,
                 staged,
                 resume: resume_point,
+                parcels,
             }),
             peer_terms: None,
             resumption: None,
@@ -385,6 +391,7 @@ impl Round {
             (Body::Take { lengths }, Some(sender)) => sender.receive_take(&lengths)?,
             (Body::Overtake(request), Some(sender)) => sender.responder.receive(request)?,
             (Body::Awaits { wants }, _) => self.passer.hear(wants, &self.scopes)?,
+            (Body::Way(way), _) => self.passer.hear_way(way),
             (Body::GcEpochs { news }, _) => {
                 self.setting
                     .replica
@@ -611,12 +618,12 @@ impl Round {
     }
 
     /// Queues the held batches that the peer waits for, and tells it what is awaited here.
-    pub(crate) fn next_wants(&mut self, now: Instant) -> Result<Option<Body>> {
+    pub(crate) fn next_wants(&mut self, now: Instant) -> Result<Vec<Body>> {
         let Some(sender) = &mut self.sender else {
-            return Ok(None);
+            return Ok(Vec::new());
         };
         if !self.passer.take_turn(now) {
-            return Ok(None);
+            return Ok(Vec::new());
         }
         if sender.is_live() {
             let bundles = self.passer.bundles(&sender.scopes)?;
@@ -638,7 +645,9 @@ impl Round {
             scopes = self.scopes.intersection(fetches).intersection(peer_reads);
         }
         let wants = self.passer.news(&scopes, now)?;
-        Ok(wants.map(|wants| Body::Awaits { wants }))
+        let mut bodies = Vec::from_iter(wants.map(|wants| Body::Awaits { wants }));
+        bodies.extend(self.passer.news_of_way(&self.scopes).map(Body::Way));
+        Ok(bodies)
     }
 
     pub(crate) fn next_epochs(&mut self) -> Option<Body> {
@@ -702,7 +711,7 @@ impl Round {
         if !self.setting.permissions.is_peer_trusted
             && let ScopeSet::Only(shown) = hand_over.delivered.shown_scopes()
         {
-            to_hide.extend(shown.into_iter().filter(|it| !hand_over.keep.contains(*it)));
+            to_hide.extend(shown.iter().filter(|it| !hand_over.keep.contains(**it)));
         }
         if to_hide.is_empty() {
             let schedule = &mut *replica.schedule.lock();
@@ -743,15 +752,15 @@ impl Round {
         {
             return;
         }
-        let ScopeSet::Only(mut lost) = snapshot.shown_scopes() else {
+        let ScopeSet::Only(shown) = snapshot.shown_scopes() else {
             return;
         };
         let is_handing_over = self.is_handing_over() && !sender.is_held_back;
-        lost.retain(|scope| {
+        let lost = shown.iter().copied().filter(|scope| {
             let will_go = is_handing_over && sender.scopes.contains(*scope);
             !permissions.reads.contains(*scope) && !will_go
         });
-        replica.hide_scopes(lost);
+        replica.hide_scopes(lost.collect());
     }
 
     /// It stays so until dropping or hiding the scopes ends the round.

@@ -226,7 +226,8 @@ impl Timing {
 
     pub(crate) fn note_arrival(&mut self, now: Instant) {
         self.interval = now.saturating_duration_since(self.last_arrival);
-        self.last_arrival = now;
+        // `now` dates from before the frame was decoded.
+        self.last_arrival = self.last_arrival.max(now);
     }
 }
 

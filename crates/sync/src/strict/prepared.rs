@@ -7,7 +7,7 @@
 //! doubt/ | writer: 32 | micros: 8 | author: 8             Header, once all parts are in
 //! ```
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -153,22 +153,98 @@ pub(super) fn is_worth_keeping(snapshot: &Snapshot, name: PreparedKey) -> Result
     if snapshot.local(&name.header())?.is_none() {
         return Ok(false);
     }
-    let (mut parts, mut has_news) = (snapshot.locals(&name.header()), false);
+    let (mut parts, mut traces) = (snapshot.locals(&name.header()), Traces::default());
+    parts.advance()?;
+    while let Some((_, part)) = parts.advance()?.filter(|_| !traces.has_original) {
+        for (key, change) in decode::<Rows>(part)? {
+            traces.add(
+                name.id,
+                &snapshot.document(key)?,
+                &Document::decode(&change)?,
+            );
+        }
+    }
+    Ok(traces.is_lacking() || !arrival(snapshot, name)?.to_come.is_empty())
+}
+
+/// How much of a prepared transaction has come by sync. After a `siding.release`, that can be some of its scopes.
+struct Arrival {
+    /// Whether one of its values is here. A part that only deletes has none.
+    has_value: bool,
+    /// The scopes in which its values have not come.
+    to_come: BTreeSet<ScopeId>,
+}
+
+fn arrival(snapshot: &Snapshot, name: PreparedKey) -> Result<Arrival> {
+    let (mut shown, mut lacking) = (BTreeSet::new(), BTreeSet::new());
+    let mut parts = snapshot.locals(&name.header());
     parts.advance()?;
     while let Some((_, part)) = parts.advance()? {
         for (key, change) in decode::<Rows>(part)? {
-            let stored = snapshot.document(key)?;
-            let mut versions = stored.all_cells().map(|cell| cell.version);
-            if versions.any(|version| version.transaction() == name.id) {
-                return Ok(false);
-            }
-            for cell in Document::decode(&change)?.all_cells() {
-                let known = stored.cell(cell.column);
-                has_news |= known.is_none_or(|known| known.version < cell.version);
+            let (stored, change) = (snapshot.document(key)?, Document::decode(&change)?);
+            let mut traces = Traces::default();
+            traces.add(name.id, &stored, &change);
+            if (stored.columns()).any(|cell| cell.version.transaction() == name.id) {
+                // A row that it moved proves nothing of the scope that the row has left.
+                shown.extend(change.scopes().filter(|&scope| {
+                    stored.all_cells().any(|cell| {
+                        cell.scope == scope
+                            && cell.version.transaction() == name.id
+                            && cell.column.is_user()
+                            && !cell.is_mark()
+                    })
+                }));
+            } else if traces.lacks_value {
+                lacking.extend(change.scopes());
             }
         }
     }
-    Ok(has_news)
+    let mut to_come = BTreeSet::new();
+    for &scope in lacking.difference(&shown) {
+        let head = snapshot.head(scope, name.id.author)?;
+        if snapshot.holdings().contains(scope) && !head.is_some_and(|it| it.covers(name.id)) {
+            to_come.insert(scope);
+        }
+    }
+    let has_value = !shown.is_empty();
+    Ok(Arrival { has_value, to_come })
+}
+
+/// What a node's rows show of one transaction.
+///
+/// Another node can give the transaction's version to cells of its own, which may arrive first: marks, erasures, and the copies
+/// that a move makes. So only a cell that its own writer has placed proves that it has come.
+#[derive(Default)]
+struct Traces {
+    has_original: bool,
+    /// Whether another node has placed one of its values, by a move or by settling it.
+    has_copy: bool,
+    lacks_value: bool,
+    /// No column shows a mark or a repeat, so these seem to be lacking even once it is settled.
+    seems_to_lack_other_cell: bool,
+}
+
+impl Traces {
+    fn add(&mut self, id: Version, stored: &Document, change: &Document) {
+        for cell in stored.all_cells() {
+            if cell.version.transaction() == id {
+                self.has_original |= cell.place.writer == id.author;
+                self.has_copy |= !cell.is_mark() && !cell.erased;
+            }
+        }
+        for cell in change.all_cells() {
+            let known = stored.cell(cell.column);
+            if known.is_none_or(|known| known.version < cell.version) {
+                self.lacks_value |= cell.may_win();
+                self.seems_to_lack_other_cell |= !cell.may_win();
+            }
+        }
+    }
+
+    fn is_lacking(&self) -> bool {
+        !self.has_original
+            && (self.lacks_value || (self.seems_to_lack_other_cell && !self.has_copy))
+    }
 }
 
 pub(super) fn remove(replica: &Replica, writer: NodeId, ids: &[Version]) -> Result<()> {
@@ -333,25 +409,27 @@ impl Coordinator {
             ));
         }
         let (mut write_set, mut rows, mut would_revive) = (store.draft(&snapshot), 0, false);
-        let mut parts = snapshot.locals(
-            &PreparedKey {
-                writer: prepared.writer,
-                id: prepared.id,
-            }
-            .header(),
-        );
+        let name = PreparedKey {
+            writer: prepared.writer,
+            id: prepared.id,
+        };
+        let Arrival { has_value, to_come } = arrival(&snapshot, name)?;
+        let to_come = has_value.then_some(to_come);
+        if to_come.as_ref().is_some_and(BTreeSet::is_empty) {
+            return Ok(Ok(()));
+        }
+        let mut parts = snapshot.locals(&name.header());
         parts.advance()?;
         while let Some((_, part)) = parts.advance()? {
             for (key, change) in decode::<Rows>(part)? {
                 let change = Document::from_cells(Document::decode(&change)?.into_all_cells());
-                let stored = snapshot.document(key)?;
-                // It has come by sync after all, and so is here entirely.
-                if stored
-                    .columns()
-                    .any(|cell| cell.version.transaction() == prepared.id)
+                rows += 1;
+                if let Some(to_come) = &to_come
+                    && !change.scopes().any(|scope| to_come.contains(&scope))
                 {
-                    return Ok(Ok(()));
+                    continue;
                 }
+                let stored = snapshot.document(key)?;
                 if let Some(root) = change.cell(ColumnId::LOCATION)
                     && !stored.has_root()
                     && let Some(head) = snapshot.head(root.scope, prepared.id.author)?
@@ -369,7 +447,6 @@ impl Coordinator {
                     ));
                 }
                 write_set.adopt(key, change)?;
-                rows += 1;
             }
         }
         if rows != prepared.rows {
@@ -409,5 +486,45 @@ impl Coordinator {
     /// Forgets a prepared transaction without committing it.
     pub fn discard_prepared(&self, prepared: &PreparedTransaction) -> Result<()> {
         remove(&self.replica, prepared.writer, &[prepared.id])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use siding_store::{Cell, ColumnId, Dot, ScopeId};
+
+    use super::*;
+
+    /// STRICT-110.
+    #[test]
+    fn a_moves_copy_of_one_value_does_not_pass_for_the_whole_transaction() {
+        let (author, mover) = (WriterId(1 << 20), WriterId(2 << 20));
+        let version = |micros| Version {
+            time: HybridTimestamp::at(micros),
+            author,
+        };
+        let row = |micros, placer| {
+            Document::from_cells(vec![Cell {
+                scope: ScopeId(1),
+                column: ColumnId::FIRST_USER,
+                version: version(micros),
+                place: Dot::new(placer, 1),
+                erased: false,
+                value: [7][..].into(),
+                seal: None,
+                edit: None,
+            }])
+        };
+        let is_lacking = |stored: [Document; 2]| {
+            let mut traces = Traces::default();
+            for stored in &stored {
+                traces.add(version(200), stored, &row(200, author));
+            }
+            traces.is_lacking()
+        };
+        assert!(is_lacking([row(200, mover), row(100, author)]));
+        assert!(!is_lacking([row(200, mover), row(200, mover)]));
+        assert!(!is_lacking([row(200, mover), row(300, author)]));
+        assert!(!is_lacking([row(200, author), Document::default()]));
     }
 }

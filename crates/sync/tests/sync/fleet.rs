@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use siding_store::{
     BlobFetcher, BlobId, ColumnId, Derived, Document, Dot, FleetId, Location, NodeId, Options,
-    RowKey, Schema, ScopeId, ScopeSet, Store, TableId,
+    RowKey, Schema, ScopeId, ScopeSet, Snapshot, Store, TableId,
 };
 use siding_store::{Seq, WriterId};
 use siding_sync::blobs::{BlobChannel, BlobConfig, Exchange};
@@ -371,13 +371,17 @@ impl Fleet {
         self.inform(node);
     }
 
-    /// Whether `node` is a depot, and holds back a batch of a regional one.
-    pub fn holds_a_regional_depot_back(&self, node: usize) -> bool {
+    /// What each regional depot has of which `node` holds a batch back, if `node` is a depot.
+    pub fn regional_depots_held_back(&self, node: usize) -> Vec<Snapshot> {
         let regional = self.regional_depots.lock().clone();
         let is_full = *self.store(node).snapshot().holdings() == ScopeSet::Everything;
         let replica = &self.nodes[&node].replica;
-        let is_held = |peer| !replica.awaited(peer).is_empty() || replica.doubt(peer).is_some();
-        (is_full || regional.contains(&self.id(node))) && regional.iter().any(is_held)
+        let is_held =
+            |peer: &NodeId| !replica.awaited(peer).is_empty() || replica.doubt(peer).is_some();
+        let is_depot = is_full || regional.contains(&self.id(node));
+        let mut held = Vec::from_iter(self.nodes.keys().copied().filter(|_| is_depot));
+        held.retain(|peer| regional.contains(&self.id(*peer)) && is_held(&self.id(*peer)));
+        Vec::from_iter(held.into_iter().map(|peer| self.store(peer).snapshot()))
     }
 
     /// Tells a node everybody's present rights.

@@ -352,6 +352,38 @@ fn a_tablet_that_is_over_its_quota_receives_and_goes_on_by_itself() {
 }
 
 #[test]
+fn a_tablet_that_is_over_its_quota_is_in_sync_once_its_rows_have_come_another_way() {
+    let tuning = Tuning {
+        daily_bytes_per_scope: 100_000,
+        ..Tuning::REAL
+    };
+    let mut fleet = Fleet::new(tuning, &["all", "a", "all"]);
+    let link = fleet.connect(1, 0);
+    for count in [2000, 1] {
+        fleet.insert(1, "a", count);
+        fleet.settle();
+    }
+    fleet.sync(2, 0);
+    for rows in [2001, 2002] {
+        let ticket = fleet.link(link).ends[0].session.ask();
+        for has_come in [false, true] {
+            fleet.pass(Duration::from_secs(10));
+            fleet.settle();
+            let session = &fleet.link(link).ends[0].session;
+            assert_eq!(session.is_answered(ticket), has_come);
+            assert_eq!(session.status().in_sync, has_come);
+            assert_eq!(session.status().over_peers_quota, !has_come);
+            assert_eq!(fleet.rows(0), rows - u64::from(!has_come));
+            fleet.sync(1, 2);
+            fleet.sync(2, 0);
+        }
+        // The debt is still there.
+        fleet.insert(1, "a", 1);
+        fleet.settle();
+    }
+}
+
+#[test]
 fn another_version_of_the_protocol_is_named_as_such() {
     let mut fleet = Fleet::new(Tuning::REAL, &["all", "a"]);
     let (link, now) = (fleet.connect(1, 0), fleet.now);

@@ -77,6 +77,20 @@ fn a_mate_that_is_connected_and_brought_nothing_is_sent_the_same() {
 }
 
 #[test]
+fn a_depot_with_no_room_for_cuts_still_passes_a_week_on_as_it_came() {
+    let (mut fleet, counter) = after_a_week();
+    fleet.tuning.cut_bytes = Some(0);
+    fleet.restart(DEPOT);
+    fleet.connect(MATES[0], DEPOT);
+    fleet.settle();
+    fleet.connect(AUTHOR, DEPOT);
+    assert!(watch(&mut fleet, MATES[0], counter, QUICK).len() > 5);
+    assert!(fleet.agree(AUTHOR, MATES[0], "a"));
+    let encoded = fleet.nodes[&DEPOT].replica.rows_encoded();
+    assert!(encoded < WEEK / 50, "{encoded}");
+}
+
+#[test]
 fn steps_with_large_values_are_relayed_unless_a_value_has_been_overwritten() {
     for is_overwritten in [false, true] {
         let (mut fleet, counter) = after_a_week();
@@ -139,4 +153,40 @@ fn a_relay_that_is_damaged_or_gone_costs_at_most_one_connection() {
     assert!(failure.to_string().contains("staging file"), "{failure}");
     fleet.links.clear();
     fetch(&mut fleet, MATES[0], counter);
+}
+
+/// The depot leaves out what a mate had begun to send. The tablet gives that up after a relay, which did not need it.
+#[test]
+fn a_staged_transfer_that_is_lost_between_two_steps_is_sent_again() {
+    let [mate, tablet] = MATES;
+    let take_a_step = |fleet: &mut Fleet| {
+        let before = fleet.rows(tablet);
+        fleet.connect(tablet, DEPOT);
+        while fleet.rows(tablet) == before {
+            assert!(carry_one_frame(fleet, QUICK));
+        }
+        assert!(fleet.rows(tablet) < WEEK);
+    };
+    let (mut fleet, _) = after_a_week();
+    upload(&mut fleet);
+    // The first is no relay.
+    take_a_step(&mut fleet);
+    fleet.links.clear();
+    fleet.insert(mate, "a", 3000);
+    let link = fleet.connect(tablet, mate);
+    while fleet.status(link, 0).rows_received == 0 {
+        assert!(carry_one_frame(&mut fleet, QUICK));
+    }
+    fleet.links.clear();
+    fleet.sync(mate, DEPOT);
+    // This makes a cut that has the mate's rows.
+    fleet.insert(DEPOT, "a", 3000);
+
+    fleet.nodes[&tablet].replica.set_alone(true);
+    take_a_step(&mut fleet);
+    fleet.pass(Duration::from_secs(15 * 24 * 3600));
+    fleet.publish();
+    // No more time passes, so nothing overtakes the gap.
+    fleet.settle();
+    assert!(fleet.agree(tablet, DEPOT, "a"), "the tablet is stuck");
 }

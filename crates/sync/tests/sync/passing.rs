@@ -2,8 +2,11 @@
 
 use std::time::Duration;
 
+use siding_store::{Location, RowKey};
+
 use crate::blobs::noise;
-use crate::fleet::{Fleet, Tuning};
+use crate::fleet::{Fleet, Tuning, scope};
+use crate::forwarding::{scatter, shows};
 use crate::membership::release;
 
 fn wait(fleet: &mut Fleet, seconds: u64) {
@@ -153,4 +156,142 @@ fn halves_meet_at_such_hubs_wherever_their_first_transfers_broke() {
         wait(&mut fleet, 20);
         assert_eq!((fleet.rows(2), fleet.rows(3)), (2100, 2100));
     }
+}
+
+#[test]
+fn a_lost_write_in_a_scope_that_was_given_up_is_released_once() {
+    let (depot, lost, tablet) = (0, 1, 2);
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "all", "ab"]);
+    let moved = fleet.insert(depot, "a", 1)[0];
+    scatter(&fleet, depot, &[(moved, 'c')]);
+    fleet.insert(tablet, "a", 1);
+    fleet.set_scopes(tablet, "b");
+    (depot..=tablet).for_each(|node| fleet.inform(node));
+    fleet.sync(tablet, lost);
+    fleet.sync(tablet, depot);
+
+    let releasable = || fleet.nodes[&depot].replica.releasable(&fleet.id(tablet));
+    assert_eq!(releasable().len(), 1);
+    release(fleet.store(depot), &releasable());
+    assert_eq!(releasable(), []);
+}
+
+const DEPOT: usize = 0;
+const TABLET: usize = 1;
+const MATE: usize = 2;
+
+/// The tablet has given a row a new parent. Meanwhile the depot has moved that row away and updated it with an unscoped one, which
+/// the mate and the `others` show. Only the depot can clear that race.
+fn crew_with_a_race(others: &[&str]) -> (Fleet, [RowKey; 2]) {
+    let mut fleet = Fleet::new(Tuning::REAL, &[&["all", "a", "a"], others].concat());
+    let [row, parent, unscoped] = ["a", "a", "*"].map(|name| fleet.insert(DEPOT, name, 1)[0]);
+    fleet.sync(TABLET, DEPOT);
+    scatter(&fleet, DEPOT, &[(row, 'z')]);
+    fleet.update(DEPOT, &[row, unscoped], b"both");
+    for node in MATE..fleet.nodes.len() {
+        fleet.sync(node, DEPOT);
+    }
+    fleet.pass(Duration::from_secs(5));
+    fleet.commit_with(TABLET, |fleet, draft| {
+        let seen = fleet.store(TABLET).snapshot().document(row).unwrap();
+        let location = Location {
+            scope: scope('a'),
+            parent: Some(parent),
+        };
+        draft.update::<&[u8]>(row, &seen, location, []).unwrap();
+    });
+    (fleet, [row, unscoped])
+}
+
+#[test]
+fn a_batch_in_doubt_reaches_a_depot_through_other_tablets() {
+    for carriers in [&["ab"][..], &["a"], &["ab", "a", "ac"]] {
+        let (mut fleet, keys) = crew_with_a_race(carriers);
+        let last = MATE + carriers.len();
+        for node in TABLET..last {
+            fleet.connect(node, node + 1);
+        }
+        wait(&mut fleet, 30);
+        let doubt = fleet.nodes[&MATE].replica.doubt(&fleet.id(TABLET));
+        assert!(doubt.is_some(), "the mate holds the tablet back");
+
+        fleet.connect(last, DEPOT);
+        for _ in 0..40 {
+            wait(&mut fleet, 1);
+            let [row, unscoped] = keys.map(|key| shows(&fleet, TABLET, key, b"both"));
+            assert_eq!(row, unscoped, "torn");
+        }
+        for node in TABLET..=last {
+            assert!(fleet.agree(node, DEPOT, "*a"), "{node} of {carriers:?}");
+            assert!(fleet.staging_files(node).is_empty());
+        }
+    }
+}
+
+#[test]
+fn a_batch_in_doubt_goes_round_a_depot_that_has_fallen_silent() {
+    let carrier = 3;
+    let (mut fleet, _) = crew_with_a_race(&["a"]);
+    let direct = fleet.connect(MATE, DEPOT);
+    fleet.settle();
+    fleet.link(direct).is_silent = true;
+    (fleet.links[&direct].ends[0].session).set_silent(true, fleet.now);
+    for (node, peer) in [(TABLET, MATE), (MATE, carrier), (carrier, DEPOT)] {
+        fleet.connect(node, peer);
+    }
+    wait(&mut fleet, 30);
+    assert!(fleet.agree(TABLET, DEPOT, "*a"));
+}
+
+#[test]
+fn a_crew_with_no_way_to_a_depot_passes_no_batch_round_and_falls_quiet() {
+    let (mut fleet, _) = crew_with_a_race(&["a", "a", "a"]);
+    for node in TABLET..fleet.nodes.len() {
+        for peer in TABLET..node {
+            fleet.connect(node, peer);
+        }
+    }
+    wait(&mut fleet, 40);
+    let bytes = |fleet: &Fleet| Vec::from_iter(fleet.links.values().map(|link| link.bytes()));
+    let before = bytes(&fleet);
+    wait(&mut fleet, 40);
+    assert_eq!(bytes(&fleet), before);
+    for node in TABLET..fleet.nodes.len() {
+        assert!(fleet.staging_files(node).is_empty());
+    }
+}
+
+/// The mate shows a row that has come from c, and so holds back the part in b of a transaction whose part in c is lost. It calls a
+/// regional depot of the scopes `names`.
+fn release_a_part_behind_a_mate(names: &str) {
+    let (lost, regional) = (3, 4);
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "b", "ab", "all", names]);
+    fleet.make_regional_depot(regional);
+    let moved = fleet.insert(DEPOT, "c", 1)[0];
+    scatter(&fleet, DEPOT, &[(moved, 'a')]);
+    fleet.insert(lost, "bc", 1);
+    fleet.sync(TABLET, lost);
+    for (node, peer) in [(regional, DEPOT), (MATE, regional), (TABLET, MATE)] {
+        fleet.connect(node, peer);
+        wait(&mut fleet, 10);
+    }
+    assert_eq!([DEPOT, regional, MATE].map(|it| fleet.rows(it)), [1; 3]);
+
+    let awaited = fleet.nodes[&DEPOT].replica.releasable(&fleet.id(TABLET));
+    assert!(!awaited.is_empty(), "no depot has heard");
+    release(fleet.store(DEPOT), &awaited);
+    wait(&mut fleet, 10);
+    assert_eq!([DEPOT, regional, MATE].map(|it| fleet.rows(it)), [2; 3]);
+    assert!(fleet.agree(TABLET, DEPOT, "*b"));
+}
+
+#[test]
+fn a_depot_releases_a_part_that_only_a_doubt_waits_for() {
+    release_a_part_behind_a_mate("abc");
+}
+
+#[test]
+#[should_panic(expected = "no depot has heard")] // Open bug: SYNC-921
+fn a_release_reaches_a_part_behind_a_mate_whose_depot_lacks_the_lost_scope() {
+    release_a_part_behind_a_mate("ab");
 }

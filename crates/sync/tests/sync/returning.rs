@@ -6,6 +6,7 @@ use siding_store::{Error, Location, RowKey};
 
 use crate::fleet::{Fleet, TABLE, Tuning, VALUE, scope};
 use crate::forwarding::{scatter, shows};
+use crate::membership::release;
 use crate::settling::{prepare, settle_copies};
 
 const DEPOT: usize = 0;
@@ -330,18 +331,78 @@ fn a_batch_in_doubt_that_its_depot_has_lost_holds_no_later_one_back() {
     assert!(fleet.status(link, 0).in_sync && !shows(&fleet, TABLET, in_b, b"lost"));
 }
 
+/// The row has gone by `route` to b. A lost depot's move to a has left only its unscoped half, which a move to c has beaten.
 #[test]
-#[should_panic(expected = "they wait for each other")] // Open bug: SYNC-902
-fn a_ring_of_regional_depots_takes_a_write_of_two_rows_that_a_merge_has_dragged() {
-    let (depots @ [_, _, writer], courier) = ([1, 2, 3], 4);
-    let mut fleet = Fleet::new(Tuning::REAL, &["all", "ab", "ac", "bc", "z"]);
-    for depot in depots {
+fn the_released_half_of_a_move_that_lost_takes_no_row_back() {
+    let (lost, witness) = (2, 3);
+    for route in ["*", "a*"] {
+        let mut fleet = Fleet::new(Tuning::REAL, &["all", "a", "all", "z"]);
+        let row = fleet.insert(DEPOT, &route[..1], 1)[0];
+        for name in route.chars().skip(1) {
+            scatter(&fleet, DEPOT, &[(row, name)]);
+        }
+        fleet.sync(lost, DEPOT);
+        for (depot, to, reader) in [
+            (DEPOT, 'b', TABLET),
+            (lost, 'a', witness),
+            (DEPOT, 'c', TABLET),
+        ] {
+            fleet.pass(Duration::from_secs(5));
+            scatter(&fleet, depot, &[(row, to)]);
+            fleet.sync(reader, depot);
+        }
+        fleet.connect(witness, DEPOT);
+        fleet.settle();
+        let awaited = fleet.nodes[&DEPOT].replica.releasable(&fleet.id(witness));
+        assert_eq!(awaited.len(), 1);
+        release(fleet.store(DEPOT), &awaited);
+
+        fleet.connect(TABLET, DEPOT);
+        fleet.settle_slowly();
+        assert!(fleet.agree(TABLET, DEPOT, "*a"), "stuck after {route}");
+        assert_eq!(fleet.rows(TABLET), 0);
+    }
+}
+
+/// Regional depots of two scopes each. The last lacks a, and the courier carries only what has no scope.
+const RING: [usize; 3] = [1, 2, 3];
+const COURIER: usize = 4;
+
+fn ring(tuning: Tuning) -> Fleet {
+    let fleet = Fleet::new(tuning, &["all", "ab", "ac", "bc", "z"]);
+    for depot in RING {
         fleet.make_regional_depot(depot);
     }
+    fleet
+}
+
+/// The last depot has an update of a row of b and one of c, and the others must show that without the head office.
+fn assert_ring_takes_a_write(fleet: &mut Fleet, rows: &[RowKey]) {
+    for (caller, called) in [(0, 1), (1, 2), (2, 0)] {
+        fleet.connect(RING[caller], RING[called]);
+    }
+    let has_spread = |fleet: &mut Fleet| {
+        for _ in 0..12 {
+            fleet.settle();
+            fleet.pass(Duration::from_secs(5));
+        }
+        (0..2).all(|it| shows(fleet, RING[it], rows[it], b"both"))
+    };
+    let needs_no_head_office = has_spread(fleet);
+    for depot in RING {
+        fleet.connect(depot, DEPOT);
+    }
+    assert!(has_spread(fleet));
+    assert!(needs_no_head_office, "they wait for each other");
+}
+
+#[test]
+fn a_ring_of_regional_depots_takes_a_write_of_two_rows_that_a_merge_has_dragged() {
+    let mut fleet = ring(Tuning::REAL);
     let [parents, rows] = ["*", "a"].map(|it| fleet.insert(DEPOT, it, 2));
     scatter(&fleet, DEPOT, &[(rows[0], '*'), (rows[1], '*')]);
-    fleet.sync(writer, DEPOT);
-    scatter(&fleet, writer, &[(parents[0], 'b'), (parents[1], 'c')]);
+    fleet.sync(RING[2], DEPOT);
+    scatter(&fleet, RING[2], &[(parents[0], 'b'), (parents[1], 'c')]);
     fleet.commit_with(DEPOT, |it, draft| {
         for (&row, &parent) in rows.iter().zip(&parents) {
             let seen = it.store(DEPOT).snapshot().document(row).unwrap();
@@ -350,26 +411,92 @@ fn a_ring_of_regional_depots_takes_a_write_of_two_rows_that_a_merge_has_dragged(
             (draft.update(row, &seen, under, [(VALUE, b"child")])).unwrap();
         }
     });
-    for node in [depots[0], depots[1], courier] {
+    for node in [RING[0], RING[1], COURIER] {
         fleet.sync(node, DEPOT);
     }
-    fleet.sync(courier, writer);
-    fleet.update(writer, &rows, b"both");
+    fleet.sync(COURIER, RING[2]);
+    fleet.update(RING[2], &rows, b"both");
+    assert_ring_takes_a_write(&mut fleet, &rows);
+}
 
-    for (caller, called) in [(0, 1), (1, 2), (2, 0)] {
-        fleet.connect(depots[caller], depots[called]);
-    }
-    let has_spread = |fleet: &mut Fleet| {
-        for _ in 0..12 {
-            fleet.settle();
-            fleet.pass(Duration::from_secs(5));
+/// The last depot moves two unscoped rows to b and c, hears that this has beaten their moves to a, and updates both.
+fn write_rows_that_have_won_races(tuning: Tuning) {
+    let (mut fleet, writer) = (ring(tuning), RING[2]);
+    let rows = fleet.insert(RING[0], "*", 2);
+    fleet.sync(writer, RING[0]);
+    scatter(&fleet, RING[0], &[(rows[0], 'a'), (rows[1], 'a')]);
+    fleet.pass(Duration::from_secs(5));
+    scatter(&fleet, writer, &[(rows[0], 'b'), (rows[1], 'c')]);
+    fleet.sync(COURIER, RING[0]);
+    fleet.sync(COURIER, writer);
+    fleet.update(writer, &rows, b"both");
+    assert_ring_takes_a_write(&mut fleet, &rows);
+}
+
+#[test]
+fn a_ring_of_regional_depots_takes_a_write_of_two_rows_whose_moves_have_won_races() {
+    write_rows_that_have_won_races(Tuning::REAL);
+}
+
+#[test]
+#[should_panic(expected = "they wait for each other")] // Open bug: SYNC-902
+fn a_ring_of_regional_depots_takes_such_a_write_from_one_with_no_room_for_cuts() {
+    write_rows_that_have_won_races(Tuning {
+        cut_bytes: Some(0),
+        ..Tuning::REAL
+    });
+}
+
+/// The tablet writes a row of a, there or in c, and hands that scope over to the second depot. The first hears so from the tablet.
+#[test]
+fn a_depot_clears_a_handed_over_write_that_comes_after_the_word_of_it() {
+    const SECOND: usize = 2;
+    for given_up in ['a', 'c'] {
+        let mut fleet = Fleet::new(Tuning::REAL, &["all", &format!("b{given_up}"), "all"]);
+        let [moved, written] = [DEPOT, SECOND].map(|depot| fleet.insert(depot, "a", 1)[0]);
+        if given_up != 'a' {
+            scatter(&fleet, SECOND, &[(written, given_up)]);
         }
-        (0..2).all(|it| shows(fleet, depots[it], rows[it], b"both"))
-    };
-    let needs_no_head_office = has_spread(&mut fleet);
-    for depot in depots {
-        fleet.connect(depot, DEPOT);
+        fleet.sync(TABLET, SECOND);
+        fleet.update(TABLET, &[written], b"last");
+        fleet.set_scopes(TABLET, "b");
+        (DEPOT..=SECOND).for_each(|node| fleet.inform(node));
+        fleet.sync(TABLET, SECOND);
+        scatter(&fleet, DEPOT, &[(moved, 'b')]);
+        fleet.connect(TABLET, DEPOT);
+        fleet.settle();
+        assert_eq!(fleet.rows(TABLET), 0);
+
+        // The second depot is gone before it could clear that itself.
+        fleet.connect(SECOND, DEPOT);
+        while fleet.exchange().unwrap() {}
+        fleet.stop(SECOND);
+        fleet.settle_slowly();
+        assert_eq!(
+            [fleet.rows(DEPOT), fleet.rows(TABLET)],
+            [2, 1],
+            "{given_up}"
+        );
     }
-    assert!(has_spread(&mut fleet));
-    assert!(needs_no_head_office, "they wait for each other");
+}
+
+/// Each of the depot's batches is made before the tablet's latest move has reached it, and names a later position of the row's old scope.
+#[test]
+#[should_panic(expected = "it has received nothing")] // Open bug: SYNC-953
+fn a_tablet_that_moves_rows_in_every_round_trip_keeps_receiving() {
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "bc"]);
+    let row = fleet.insert(DEPOT, "a", 1)[0];
+    scatter(&fleet, DEPOT, &[(row, 'b')]);
+    fleet.connect(TABLET, DEPOT);
+    fleet.settle();
+    for to in "cb".chars().cycle().take(60) {
+        fleet.insert(DEPOT, "ab", 1);
+        scatter(&fleet, TABLET, &[(row, to)]);
+        fleet.flight().unwrap();
+        fleet.pass(Duration::from_secs(1));
+    }
+    let meanwhile = fleet.rows(TABLET);
+    fleet.settle_slowly();
+    assert_eq!(fleet.rows(TABLET), 61);
+    assert!(meanwhile > 1, "it has received nothing");
 }

@@ -32,6 +32,24 @@ fn a_week_is_merged_once_all_of_it_is_here() {
 }
 
 #[test]
+fn a_depot_is_swamped_until_the_rows_of_its_rush_are_merged() {
+    let (mut fleet, _) = after_work(&["all", "a"], AUTHOR, 2 * COMMITS);
+    let depot = fleet.nodes[&DEPOT].replica.clone();
+    depot.set_rush(true);
+    assert!(depot.is_swamped());
+    let link = fleet.connect(AUTHOR, DEPOT);
+    while fleet.status(link, 1).rows_received < 3 * COMMITS * ROWS / 2 {
+        assert!(carry_one_frame(&mut fleet, QUICK));
+    }
+    depot.set_rush(false);
+    let merge = depot.next_apply_task(fleet.now).unwrap();
+    assert!(depot.is_swamped());
+    merge.run().unwrap();
+    fleet.settle();
+    assert!(!depot.is_swamped());
+}
+
+#[test]
 fn steps_wait_no_longer_than_the_rush_the_link_or_twenty_seconds() {
     for ending in 0..3 {
         let (mut fleet, _) = amid_an_upload("a");

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use siding_store::{ColumnId, RowKey, ScopeSet, Snapshot, WriterId};
+use siding_crdt::tombstone::awaiting;
+use siding_store::{ColumnId, RowKey, ScopeId, ScopeSet, Snapshot, WriterId};
 
 use crate::fleet::{Fleet, TABLE};
 use crate::ledger::{Ledger, visible_rows};
@@ -146,4 +147,42 @@ pub fn tombstones(fleet: &Fleet) -> u64 {
         .values()
         .map(|node| count(node.store.snapshot()))
         .sum()
+}
+
+/// How many of those stay for a year. They are of edited rows that a backlog could have written, which a transaction has gone ahead
+/// of. Its author has lost that backlog, and is no longer asked in that scope.
+pub fn kept_for_lost_backlogs(fleet: &Fleet) -> u64 {
+    let mut count = 0;
+    for snapshot in fleet.nodes.values().map(|node| node.store.snapshot()) {
+        for (key, row) in snapshot.graves(TABLE).documents().map(Result::unwrap) {
+            let root = row.cell(ColumnId::LOCATION);
+            let inserted_at = root.map_or(0, |it| it.version.time.micros);
+            let is_edited = row.all_cells().any(|cell| cell.edit.is_some());
+            for scope in awaiting(key, &row) {
+                let backlog = end_of_lost_backlog(fleet, &snapshot, scope);
+                count += u64::from(is_edited && backlog >= Some(inserted_at));
+            }
+        }
+    }
+    count
+}
+
+fn end_of_lost_backlog(fleet: &Fleet, snapshot: &Snapshot, scope: ScopeId) -> Option<u64> {
+    let heads = snapshot.heads(scope, WriterId::MIN..=WriterId::MAX);
+    let mut heads = Vec::from_iter(heads.map(|found| found.unwrap().1));
+    let has_left = |node| {
+        fleet
+            .roll
+            .get(&node)
+            .is_some_and(|it| !it.read.contains(scope))
+    };
+    heads.retain(|head| has_left(head.origin.node));
+    let ends = heads.iter().filter_map(|early| {
+        let end = early.reissued_from()?;
+        let mut authors = heads
+            .iter()
+            .filter(|it| it.origin.node == early.origin.node);
+        authors.all(|it| it.latest < end).then_some(end)
+    });
+    ends.max()
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use siding_store::{Assignment, BlobId, ColumnId, Location, RowKey, TableId, WriteSet};
 
 use crate::blobs::{PHOTOS, draft_photo, noise};
-use crate::collection::{collect_hastily, delete, relocate};
+use crate::collection::{collect, collect_hastily, delete, relocate};
 use crate::fleet::{Fleet, TABLE, Tuning, UNIQUE_TABLE, VALUE, scope};
 use crate::ledger::lost_updates;
 use crate::link::Step;
@@ -481,6 +481,28 @@ fn a_tombstone_that_has_ended_its_value_stays_until_the_backlog_has_come() {
 }
 
 #[test]
+fn it_goes_with_the_first_message_of_a_connection_and_only_once() {
+    let (mut fleet, _) = crew();
+    let alarms = [TABLET, DEPOT].map(|node| fleet.alarm(node));
+    let (link, now) = (fleet.connect(TABLET, DEPOT), fleet.now);
+    for (end, receiver) in [(0, DEPOT), (1, TABLET)] {
+        for (end, step) in [
+            (end, Step::HandleParcels),
+            (1 - end, Step::HandleParcels),
+            (end, Step::SendControl),
+            (end, Step::DeliverControl),
+            (1 - end, Step::HandleParcels),
+        ] {
+            fleet.link(link).step(end, step, now).unwrap();
+        }
+        while fleet.publish() {}
+        assert!(fleet.is_shown(receiver, alarms[end]));
+    }
+    fleet.settle();
+    assert!(fleet.link(link).ends.iter().all(|it| it.parcel_bytes == 0));
+}
+
+#[test]
 fn its_attachments_pass_a_backlog_of_rows_and_of_offers_but_not_without_end() {
     let (mut fleet, _) = fleet_of(&["all", "a"]);
     for seed in 0..600 {
@@ -634,5 +656,53 @@ fn a_late_move_by_a_tablet_that_then_loses_the_scope_lists_only_what_the_collect
         assert!(row.has_moved() && row.is_deleted());
         assert_eq!(lists(&fleet, key, b"cracked"), !was_seen);
         assert_eq!(lists_in_the_end(&mut fleet, key, b"cracked"), !was_seen);
+    }
+}
+
+/// With no witness, this is the limit that docs/lost-updates.md states.
+#[test]
+fn a_value_that_a_collected_delete_saw_in_another_scope_is_listed_only_if_no_witness_is_left() {
+    for birthplace in ["a", "*"] {
+        for witness in [Some(DEPOT), Some(OTHER_DEPOT), Some(MATE), None] {
+            let (mut fleet, _) = fleet_of(&["all", "a", "b", "all"]);
+            let key = fleet.insert(DEPOT, birthplace, 1)[0];
+            relocate(&mut fleet, DEPOT, key, 'b');
+            fleet.sync(MATE, DEPOT);
+            fleet.commit_with(MATE, |it, draft| it.note(MATE, draft, key, b"cracked"));
+            fleet.pass(Duration::from_secs(60));
+            fleet.commit_with(DEPOT, |it, draft| it.note(DEPOT, draft, key, b"mended"));
+            fleet.sync(MATE, DEPOT);
+            fleet.sync(OTHER_DEPOT, DEPOT);
+            assert!(lists(&fleet, key, b"cracked"));
+            let mut restored = vec![DEPOT, OTHER_DEPOT, MATE];
+            restored.retain(|node| Some(*node) != witness);
+            for node in &restored {
+                fleet.back_up(*node);
+            }
+
+            relocate(&mut fleet, DEPOT, key, 'a');
+            fleet.sync(TABLET, DEPOT);
+            delete(&mut fleet, TABLET, &[key]);
+            fleet.connect_all();
+            collect(&mut fleet, Duration::from_secs(20));
+            let on_tablet = fleet.store(TABLET).snapshot().document(key).unwrap();
+            assert!(on_tablet.is_empty());
+
+            for node in &restored {
+                fleet.restore(*node);
+            }
+            fleet.links.clear();
+            fleet.sync(TABLET, DEPOT);
+            fleet.connect_all();
+            collect(&mut fleet, Duration::from_secs(20));
+            assert!(fleet.agree(DEPOT, OTHER_DEPOT, "*ab") && fleet.agree(DEPOT, MATE, "*b"));
+            let row = fleet.store(DEPOT).snapshot().document(key).unwrap();
+            assert!(row.is_empty() || row.is_deleted());
+            assert_eq!(
+                lists(&fleet, key, b"cracked"),
+                witness.is_none(),
+                "born in {birthplace}, with the witness {witness:?}"
+            );
+        }
     }
 }

@@ -210,7 +210,8 @@ pub(crate) fn is_closed_grave(catalog: &Catalog, key: RowKey, row: &Document) ->
             .is_some()
             || !Columns::new(catalog, key.table.0).lost(row).is_empty()
     };
-    row.cells().last().is_some_and(is_global)
+    // Cells that it has left in an earlier scope must not matter, since only some nodes have those.
+    row.cells().first().is_some_and(is_global)
         && catalog
             .table(key.table.0)
             .is_some_and(|it| is_closed(catalog, it, row))

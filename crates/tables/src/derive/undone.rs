@@ -5,11 +5,14 @@
 //! reach a depot apart if one was released, and one row for the whole.
 //!
 //! Each deleted row that has been put back has a record too. Another node's delete of it can arrive at any time, and be undone.
+//!
+//! In a fork two depots have the right, and both can undo. Each writes a column of its own, so a record with two shows that.
 
 use std::collections::BTreeSet;
 
 use siding_store::{
     ColumnId, Document, Location, RowId, RowKey, ScopeId, Snapshot, TableId, Version, WriteSet,
+    WriterId,
 };
 use siding_values::{Result, Value, cell};
 
@@ -17,6 +20,10 @@ use crate::errors::from_store;
 
 const TABLE: TableId = TableId(30);
 const RESTORED_ROWS: TableId = TableId(31);
+pub(crate) const TABLES: [TableId; 2] = [TABLE, RESTORED_ROWS];
+
+/// Enough that no two depots choose the same.
+const COLUMNS: u32 = 1 << 28;
 
 /// The row for one scope's part of a transaction, or for any part.
 pub(crate) fn key(transaction: Version, scope: Option<ScopeId>) -> RowKey {
@@ -40,10 +47,20 @@ pub(crate) fn has(stored: &Snapshot, key: RowKey) -> Result<bool> {
     Ok(stored.document(key).map_err(from_store)?.is_visible())
 }
 
-pub(crate) fn write(key: RowKey, draft: &mut WriteSet) -> Result<()> {
-    let values = [(ColumnId::FIRST_USER, cell::to_vec(&Value::Bool(true)))];
+pub(crate) fn write(key: RowKey, writer: WriterId, draft: &mut WriteSet) -> Result<()> {
+    let column = ColumnId(ColumnId::FIRST_USER.0 + writer.0 as u32 % COLUMNS);
+    let values = [(column, cell::to_vec(&Value::Bool(true)))];
     let written = draft.update(key, Document::EMPTY, Location::of(ScopeId::DEPOTS), values);
     written.map_err(from_store)
+}
+
+pub(crate) fn is_record(key: RowKey) -> bool {
+    TABLES.contains(&key.table)
+}
+
+/// The transactions that have written a record. There are several only after a fork.
+pub(crate) fn authors(record: &Document) -> BTreeSet<Version> {
+    BTreeSet::from_iter(record.columns().map(|cell| cell.version.transaction()))
 }
 
 /// The transactions that have undone others.
@@ -51,7 +68,7 @@ pub(crate) fn undoers(stored: &Snapshot) -> Result<BTreeSet<Version>> {
     let mut undoers = BTreeSet::new();
     for row in stored.rows(TABLE).documents() {
         let (_, document) = row.map_err(from_store)?;
-        undoers.extend(document.columns().map(|cell| cell.version.transaction()));
+        undoers.extend(authors(&document));
     }
     Ok(undoers)
 }

@@ -8,6 +8,7 @@ mod addition;
 mod advice;
 mod definition;
 mod forks;
+mod format_2;
 pub(crate) mod identity;
 mod kept;
 mod objects;

@@ -357,6 +357,8 @@ impl Column {
         let value = sums::without_seen(value);
         if bytes.is_empty() {
             Ok(Value::Null)
+        } else if self.storage.was_cast_in_format_2 && named.is_none() {
+            self.read_as_format_2(value)
         } else if named == history.current() {
             cell::decode(value, &self.data_type)
         } else {
@@ -694,6 +696,7 @@ impl Decoder {
             let shortcut = |column: &Column| match column.storage.history.current() {
                 // A cell that looks as if it were of the present type may still need converting.
                 Some(_) => Shortcut::None,
+                None if column.storage.was_cast_in_format_2 => Shortcut::None,
                 None => Shortcut::new(&column.data_type),
             };
             self.shortcuts = columns.map(shortcut).collect();
@@ -841,6 +844,10 @@ impl<'a> LazyRow<'a> {
                     (Some(it), _) => {
                         evaluate(&it.bound, self.with(&it.bound.columns()), &NoSession)
                             .unwrap_or_default()
+                    }
+                    // Passing the value through the results of `read` would cost more than decoding it.
+                    (None, Some(bytes)) if BlobRef::decode(bytes).is_none() => {
+                        column.try_read(bytes).unwrap_or_default()
                     }
                     (None, Some(bytes)) => self
                         .read(column, bytes, ByteUse::Expression)

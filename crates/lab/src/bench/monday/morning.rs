@@ -5,6 +5,7 @@ use std::thread::{self, ScopedJoinHandle};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use postgres::Client;
 use serde::{Deserialize, Serialize};
 use siding_fleet::{Direction, Node, Profile, wait_until};
 
@@ -13,7 +14,7 @@ use super::placement::Placement;
 use super::plan::Post;
 use super::{Setting, pulses};
 use crate::bench::arrival::Watcher;
-use crate::bench::{PATIENCE, Report};
+use crate::bench::{PATIENCE, Report, restarts};
 use crate::harrowgate::{Digest, Region};
 use crate::parallel;
 use crate::progress::Progress;
@@ -94,7 +95,8 @@ impl Morning<'_> {
         let due = plan.peak() + Duration::from_secs(monday.absent_after);
         self.sleep_until(due);
         wait_until("the dead depot is missed", PATIENCE, || {
-            let placement = Placement::wait_for_two_copies(witness, plan.regions)?;
+            let read = |_: &mut _, _| Placement::wait_for_two_copies(witness, plan.regions);
+            let placement = restarts::outlast(witness, &mut restarts::connect(witness)?, read)?;
             Ok(placement.regions_of(plan.busiest_depot()).is_empty())
         })?;
         Ok(Some(self.start.elapsed() - due))
@@ -126,27 +128,38 @@ impl Morning<'_> {
     fn watch_depots(&self) -> Result<Vec<(Work, Duration)>> {
         let depots = &self.nodes.depots;
         let arrivals = parallel::map(depots, depots.len(), |(number, depot)| {
-            let (mut client, mut awaited, mut arrivals) =
-                (depot.connect()?, Vec::new(), Vec::new());
-            for region in self.nodes.placement.regions_of(*number) {
-                for (position, query) in self.digest.arrival_queries(&[region]).iter().enumerate() {
-                    awaited.push(((region, position), client.prepare(query)?));
-                }
-            }
-            wait_until("a depot shows everything", PATIENCE, || {
-                thread::sleep(DEPOT_POLL_INTERVAL);
-                for (work, query) in std::mem::take(&mut awaited) {
-                    if client.query_one(&query, &[])?.try_get::<_, i64>(0)? == 0 {
-                        awaited.push((work, query));
-                    } else {
-                        arrivals.push((work, self.start.elapsed()));
-                    }
-                }
-                Ok(awaited.is_empty())
+            let mut arrivals = BTreeMap::new();
+            restarts::outlast(depot, &mut depot.connect()?, |client, _| {
+                self.watch_depot(*number, client, &mut arrivals)
             })?;
-            Ok(arrivals)
+            Ok(Vec::from_iter(arrivals))
         })?;
         Ok(arrivals.concat())
+    }
+
+    fn watch_depot(
+        &self,
+        number: usize,
+        client: &mut Client,
+        arrivals: &mut BTreeMap<Work, Duration>,
+    ) -> Result<()> {
+        let mut awaited = Vec::new();
+        for region in self.nodes.placement.regions_of(number) {
+            for (position, query) in self.digest.arrival_queries(&[region]).iter().enumerate() {
+                awaited.push(((region, position), client.prepare(query)?));
+            }
+        }
+        wait_until("a depot shows everything", PATIENCE, || {
+            thread::sleep(DEPOT_POLL_INTERVAL);
+            for (work, query) in std::mem::take(&mut awaited) {
+                if client.query_one(&query, &[])?.try_get::<_, i64>(0)? == 0 {
+                    awaited.push((work, query));
+                } else {
+                    arrivals.entry(work).or_insert(self.start.elapsed());
+                }
+            }
+            Ok(awaited.is_empty())
+        })
     }
 
     /// A position in [`KINDS`].

@@ -3,8 +3,8 @@
 //! Loading 40 million rows takes many minutes. So the nodes are prepared once and stopped, and each run starts from a
 //! copy of their folders. RocksDB never changes a table file, so those are linked rather than copied.
 
-use std::fs;
 use std::path::{Path, PathBuf};
+use std::{fs, io};
 
 use anyhow::Result;
 use serde::Serialize;
@@ -195,6 +195,17 @@ fn remove_folder(folder: &Path) -> Result<()> {
     Ok(())
 }
 
+/// Kept folders may have been moved to another disk. A copy is synced, so that writing it is not charged to the run.
+fn link_or_copy(source: &Path, copy: &Path) -> io::Result<()> {
+    match fs::hard_link(source, copy) {
+        Err(error) if error.kind() == io::ErrorKind::CrossesDevices => {
+            fs::copy(source, copy)?;
+            fs::File::open(copy)?.sync_all()
+        }
+        linked => linked,
+    }
+}
+
 fn copy_folder(from: &Path, to: &Path) -> Result<()> {
     fs::create_dir(to)?;
     fs::set_permissions(to, fs::metadata(from)?.permissions())?;
@@ -207,7 +218,7 @@ fn copy_folder(from: &Path, to: &Path) -> Result<()> {
             .extension()
             .is_some_and(|extension| extension == "sst")
         {
-            fs::hard_link(source, copy)?;
+            link_or_copy(&source, &copy)?;
         } else {
             fs::copy(source, copy)?;
         }

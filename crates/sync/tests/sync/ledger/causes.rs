@@ -76,16 +76,38 @@ pub struct Checked {
     readable: BTreeSet<Version>,
 }
 
+/// Whether `depot` lacks `write` in its scope, and one of `held_back` has it there at a place that `depot` has yet to cover.
+fn is_held_back(
+    write: &Write,
+    depot: &Snapshot,
+    rows: &Rows,
+    held_back: impl Fn() -> Vec<Snapshot>,
+) -> bool {
+    let place_in = |row: &Document| {
+        let cell = row.cell_in(write.scope, write.column)?;
+        (cell.version >= write.version).then_some(cell.place)
+    };
+    let is_ahead = |regional: &Snapshot| {
+        place_in(&regional.document(write.key).unwrap()).is_some_and(|place| {
+            let head = depot.head(write.scope, place.writer).unwrap();
+            head.is_none_or(|head| head.position < place.position)
+        })
+    };
+    depot.shown_scopes().contains(write.scope)
+        && rows.get(&write.key).and_then(place_in).is_none()
+        && held_back().iter().any(is_ahead)
+}
+
 impl Ledger {
-    /// Describes a transaction that `snapshot` shows without one of its causes, if there is one. `is_passed` says that the node is a depot
-    /// and holds a regional depot's batch back.
+    /// Describes a transaction that `snapshot` shows without one of its causes, if there is one. `held_back` has the regional depots
+    /// whose batches the node holds back, if it is a depot. Only what one of those has may be passed.
     pub fn find_missing_cause(
         &mut self,
         snapshot: &Snapshot,
         checked: &mut Checked,
-        is_passed: impl Fn() -> bool,
+        held_back: impl Fn() -> Vec<Snapshot>,
     ) -> Option<String> {
-        let (rows, mut passed) = (all_rows(snapshot), Vec::new());
+        let (rows, mut passed, mut passed_cells) = (all_rows(snapshot), Vec::new(), Vec::new());
         let is_missing = |write: &&Write| {
             snapshot.shown_scopes().contains(write.scope) && self.is_missing(snapshot, write, &rows)
         };
@@ -125,15 +147,31 @@ impl Ledger {
             // One that has overtaken a held batch is at another node's places until that batch is shown.
             if is_at_own_place {
                 checked.readable.insert(*version);
-                if let Some(missing) = causes.readable.iter().find(is_missing) {
-                    if !self.passed_between_depots.contains(version) && !is_passed() {
-                        return Some(format!("transaction {number} could read {missing:?}"));
+                for write in &causes.readable {
+                    let cell = (*version, write.key, write.column);
+                    if !is_missing(&write) {
+                        // The depot may have the value in the row's old scope, or nothing of a deleted row. Its tablets can still miss it.
+                        if is_held_back(write, snapshot, &rows, &held_back) {
+                            passed_cells.push(cell);
+                        }
+                        continue;
                     }
-                    passed.push(*version);
+                    let pair = (*version, write.version.transaction());
+                    let has_it = |it: &Snapshot| !self.is_missing(it, write, &all_rows(it));
+                    if !self.passed_between_depots.contains(&pair)
+                        && !held_back().iter().any(has_it)
+                    {
+                        if self.passed_cells.contains(&cell) {
+                            continue;
+                        }
+                        return Some(format!("transaction {number} could read {write:?}"));
+                    }
+                    passed.push(pair);
                 }
             }
         }
         self.passed_between_depots.extend(passed);
+        self.passed_cells.extend(passed_cells);
         None
     }
 
@@ -141,8 +179,13 @@ impl Ledger {
     fn is_missing(&self, snapshot: &Snapshot, write: &Write, rows: &Rows) -> bool {
         let row = rows.get(&write.key).unwrap_or(Document::EMPTY);
         let is_collected = self.is_collected(snapshot, write, row);
+        // A mate that has collected a tombstone passes on no move of that row. This node shows the same delete, so no query can tell.
+        let is_collected_move = write.column == ColumnId::RELOCATION
+            && (row.cell(ColumnId::DELETED))
+                .is_some_and(|delete| self.collected.contains(&(write.key, delete.version)));
         let cell = row.cell(write.column);
         !is_collected
+            && !is_collected_move
             && !self.damaged.contains(&write.key)
             && cell.is_none_or(|cell| cell.version < write.version)
     }

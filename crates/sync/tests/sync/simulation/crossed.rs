@@ -55,6 +55,8 @@ impl Simulation {
         let others = std::mem::take(&mut self.fleet.links);
         self.fleet.sync(node, 0);
         self.fleet.links = others;
+        // The depot may have applied other batches meanwhile, and the copy has those.
+        self.check_whole(0);
         let replica = &self.fleet.nodes[&node].replica;
         replica.salvage(&rights.write).unwrap();
         self.may_be_in_doubt.insert(node);
@@ -65,4 +67,44 @@ impl Simulation {
 #[test]
 fn moves_late_scoping_restores_and_salvage_hold_when_crossed() {
     run_seeds_with(Simulation::crossed, Simulation::run_crossed);
+}
+
+/// SYNC-922.
+#[test]
+fn a_tablet_that_was_given_everything_passes_no_lanes_to_a_depot_that_has_not_heard() {
+    for seed in [782045, 846036] {
+        Simulation::crossed(seed, false).run_crossed();
+    }
+}
+
+/// SYNC-923.
+#[test]
+fn lanes_may_pass_a_held_batch_while_a_tablet_salvages() {
+    Simulation::crossed(846006, false).run_crossed();
+}
+
+/// SYNC-975.
+#[test]
+fn lanes_may_pass_a_cell_that_only_a_tablet_misses() {
+    for seed in [5240010, 5310182] {
+        Simulation::crossed(seed, false).run_crossed();
+    }
+}
+
+/// STRICT-110.
+#[test]
+fn a_strict_copy_outlasts_another_nodes_mark_with_its_version() {
+    Simulation::crossed(920022, false).run_crossed();
+}
+
+/// SYNC-951.
+#[test]
+fn the_doubt_of_a_settled_copy_goes_with_its_row() {
+    Simulation::crossed(3610123, false).run_crossed();
+}
+
+/// STORE-141.
+#[test]
+fn a_salvage_finds_no_gap_in_a_sound_table() {
+    Simulation::crossed(5070127, false).run_crossed();
 }

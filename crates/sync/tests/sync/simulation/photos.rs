@@ -40,6 +40,8 @@ pub(super) struct Photographer {
 struct Photo {
     author: usize,
     is_attachment: bool,
+    /// Whether any write of it was as an ordinary value, which goes to every node that has its row.
+    was_ordinary: bool,
     /// Whether its row has been written again, so that it may rightly be freed.
     is_superseded: bool,
     /// Whether its author's disk has gone back in time or been damaged, which ends the custody.
@@ -196,6 +198,7 @@ impl Simulation {
         let photo = Photo {
             author: node,
             is_attachment,
+            was_ordinary: !is_attachment || earlier.is_some_and(|it| it.was_ordinary),
             is_superseded: !is_new,
             is_orphaned: earlier.is_some_and(|it| it.is_orphaned || self.troubles.restores),
             keepers: BTreeSet::new(),
@@ -371,7 +374,11 @@ impl Simulation {
                 let may_stay = depot.refers_to(id).unwrap() || self.troubles.losses;
                 // An overwrite that the author cannot see may be lost with the only keeper.
                 // A former keeper answers for all that it has, as an author does.
-                let is_answerable = node == photo.author || photo.keepers.contains(&node);
+                // So does a node for an ordinary value that has become an attachment.
+                let has_become_attachment =
+                    photo.was_ordinary && own.blobs(None).any(|it| it.unwrap() == (*id, true));
+                let is_answerable =
+                    node == photo.author || photo.keepers.contains(&node) || has_become_attachment;
                 let is_last_resort = (has_regional_keeper || (has_one_keeper && is_answerable))
                     && own.refers_to(id).unwrap()
                     && !own.document(id.row).unwrap().is_here();
@@ -416,4 +423,16 @@ impl Simulation {
 #[test]
 fn regional_depots_keep_the_photographs_of_their_scopes_and_none_is_lost() {
     run_seeds(Simulation::photographing_in_regions);
+}
+
+#[test]
+fn an_overwritten_value_that_had_become_an_attachment_is_freed_on_a_second_keepers_word() {
+    let mut simulation = Simulation::urgent(5565045, false);
+    simulation.run_urgent();
+    assert!(!simulation.is_keeper(1));
+    simulation.fleet.configure(1, None, true);
+    assert!(simulation.is_keeper(1));
+    simulation.fleet.connect(1, 0);
+    simulation.settle();
+    simulation.assert_deleted_photos_are_freed();
 }

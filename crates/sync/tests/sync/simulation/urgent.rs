@@ -158,6 +158,12 @@ fn urgent_transactions_and_whole_lanes_pass_a_half_together() {
     run_seeds_with(simulation, Simulation::run_urgent);
 }
 
+#[test]
+#[should_panic(expected = "listed and lost")] // Open bug: PROM-870
+fn a_dropped_mark_ends_no_later_edit() {
+    Simulation::urgent(8565033, false).run_urgent();
+}
+
 /// SYNC-930.
 #[test]
 fn a_dismissal_does_not_go_ahead_of_its_delete() {

@@ -2,7 +2,7 @@
 
 use std::ops::AddAssign;
 
-use siding_store::{ScopeSet, Snapshot};
+use siding_store::{Document, ScopeSet, Snapshot};
 use siding_sync::Authority;
 
 use super::Simulation;
@@ -56,6 +56,17 @@ impl Simulation {
             } else if !self.may_be_in_doubt.contains(index) && self.thief.is_none() {
                 let doubts = snapshot.tables_in_doubt().iter();
                 let doubts = Vec::from_iter(doubts.map(|it| (*index, it.from, it.to)));
+                for &(_, from, to) in &doubts {
+                    let was_excused = |scope| self.settled_doubts.contains(&(*index, from, scope));
+                    // Such a row takes its doubt along when it is moved on.
+                    let has_moved_on = |row: &Document| {
+                        row.scope() == Some(to)
+                            && row.fragments().any(|it| was_excused(it[0].scope))
+                    };
+                    if !was_excused(to) && all_rows(&snapshot).values().any(has_moved_on) {
+                        self.settled_doubts.insert((*index, from, to));
+                    }
+                }
                 let is_excused = doubts.iter().all(|it| self.settled_doubts.contains(it));
                 assert!(is_excused, "a tablet is in doubt: {doubts:?}");
                 // An excuse ends with its doubt, unless a backup may have that too.

@@ -327,7 +327,11 @@ impl Transaction {
         }
         let (mut sweeps, dismissed) = (state.sweeps.clone(), state.dismissed.clone());
         for record in state.undone.keys() {
-            crate::derive::undone::write(*record, &mut draft)?;
+            crate::derive::undone::write(
+                *record,
+                self.database().store().writers()[0],
+                &mut draft,
+            )?;
         }
         let may_leave_orphans = state.keeps_notes;
         let answered = state.rescoping.answered.clone();

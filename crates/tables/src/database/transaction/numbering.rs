@@ -10,7 +10,7 @@ use crate::errors::vanished;
 use crate::read::snapshot::Snapshot;
 use crate::schema::catalog::{Oid, Sequence, TEMPORARY_SCHEMA, Table};
 use crate::schema::keys::KeyRange;
-use crate::sequences::{Columns, Keys, Position, Restart, Subject, index_on};
+use crate::sequences::{Columns, EarlierCounts, Keys, Position, Restart, Subject, index_on};
 
 impl Transaction {
     /// `nextval`.
@@ -72,11 +72,7 @@ impl Transaction {
             Ok(())
         };
         self.with_sequence(oid, set_temporary, |subject| {
-            let keys = ColumnKeys {
-                snapshot: self.latest(),
-                columns: Columns::of(subject.catalog).filled_by(oid),
-                is_ascending: subject.sequence.increment > 0,
-            };
+            let keys = self.keys_of(subject);
             let sequences = &self.database().sequences;
             let mut warning = None;
             if is_restart {
@@ -89,6 +85,29 @@ impl Transaction {
             self.note_use(oid, warning);
             Ok(())
         })
+    }
+
+    fn keys_of<'a>(&self, subject: Subject<'a>) -> ColumnKeys<'a> {
+        ColumnKeys {
+            snapshot: self.latest(),
+            columns: Columns::of(subject.catalog).filled_by(subject.sequence.oid),
+            is_ascending: subject.sequence.increment > 0,
+        }
+    }
+
+    /// Has each sequence go on from where 0.1.0 left it.
+    pub(crate) fn take_over_sequences(&self, earlier: EarlierCounts) -> Result<()> {
+        let (database, catalog) = (self.database(), self.catalog());
+        for sequence in catalog.sequences() {
+            let subject = Subject {
+                store: database.store(),
+                catalog: &catalog,
+                sequence,
+            };
+            let keys = self.keys_of(subject);
+            database.sequences.take_over(subject, &earlier, &keys)?;
+        }
+        earlier.remove(database.store())
     }
 
     /// A sequence's `last_value` and `is_called`, on this node.

@@ -57,6 +57,7 @@ impl Transaction {
             _ if key.table == DISMISSED_RELEASES => {
                 let mut rowless = conflicts::incomplete(&latest.stored)?;
                 rowless.extend(conflicts::dropped_definitions(&latest.stored)?);
+                rowless.extend(conflicts::repeated_undos(&latest.stored)?);
                 let unsalvaged = conflicts::salvage_losses(&latest.stored)?;
                 let mut records = Vec::new();
                 if rowless.iter().any(|entry| entry.row_id == row)

@@ -475,24 +475,29 @@ pub(super) struct ClosedRows<'a> {
 
 impl ClosedRows<'_> {
     pub fn allow_write(self, key: RowKey, seen: &Document) -> Result<()> {
-        if !closing::may_have_closed_rows(&self.latest.stored)
-            || seen.scope() != Some(ScopeId::GLOBAL)
-        {
+        if !closing::may_have_closed_rows(&self.latest.stored) || seen.is_empty() {
             return Ok(());
         }
         let table = self.catalog.table(key.table.0);
         let Some(table) = table.filter(|it| it.materialized.is_none()) else {
             return Ok(());
         };
-        let mut is_closed = closing::is_confined(self.catalog, table);
-        if closing::has_open_rows(self.catalog, table) {
-            let now = self.latest.stored.document(key).map_err(from_store)?;
-            is_closed = closing::is_closed(self.catalog, table, &now);
-        }
+        let now = self.latest.stored.document(key).map_err(from_store)?;
+        let is_closed = if seen.scope() != Some(ScopeId::GLOBAL) {
+            // It may have gone to every node since, by a NULL or by the end of its rule.
+            now.is_visible() && closing::is_closed(self.catalog, table, &now)
+        } else if closing::has_open_rows(self.catalog, table) {
+            closing::is_closed(self.catalog, table, &now)
+        } else {
+            closing::is_confined(self.catalog, table)
+        };
         if !self.holds_schema && is_closed {
             Err(closing::refusal(table, "change"))
-        } else if self.latest.has_successor(table, key.row)? {
+        } else if now.successor(key).is_some() {
             Err(concurrent("move of a row to its scope"))
+        } else if !now.has_root() {
+            // It has been collected. A successor may be in a scope that this node does not hold.
+            Err(concurrent("delete or move of a row"))
         } else {
             Ok(())
         }

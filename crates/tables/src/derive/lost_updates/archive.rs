@@ -7,19 +7,20 @@
 //! value, and the row then [says so](Document::has_ended_archived).
 //!
 //! A depot that has missed the end of a value archives it all the same, and some node then finds its stub
-//! [stale](Role::Stale). That node cannot tell whether the value was ended, or archived once before. So the archive records
-//! which values have had a stub that every member let stand, and withdraws a stale value unless it is one of those.
+//! [stale](Role::Stale). That node cannot tell whether the value was ended, or archived once before. So an archiver signs
+//! the entry before it writes the stub, and a value is withdrawn only while all of its archivers are
+//! [refuted](Testimony::refutes). One whose stub took the value's place never is, so nothing need be recorded when stubs go.
 //!
 //! ```text
 //! each lost value's own cell    its bytes, or none once it has been ended
 //! HEADER                        a `Header`, in postcard's format
-//! a `Verdict` | a value's cell   one byte, if some stub of that value has had that verdict
+//! FIRST_FACT + its hash         a value's column and a `Fact`, in postcard's format
 //! ```
 
 use serde::{Deserialize, Serialize};
 use siding_store::{
-    Cell, ColumnId, Document, Edit, Location, NodeId, Role, RowId, RowKey, ScopeId, Store, TableId,
-    Version, WriteSet, WriterId,
+    Archiver, Cell, ColumnId, Document, Edit, Location, NodeId, Role, RowId, RowKey, ScopeId,
+    Store, TableId, Testimony, Version, WriteSet, WriterId,
 };
 use siding_values::Result;
 
@@ -34,19 +35,23 @@ pub(crate) const TABLE: TableId = TableId(28);
 
 /// No column is stored in this cell.
 const HEADER: ColumnId = ColumnId(1 << 28);
+const FIRST_FACT: ColumnId = ColumnId(1 << 29);
 const LOCATION: Location = Location::of(ScopeId::DEPOTS);
 
-/// What has become of a value's stub. The numbers are stored.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Verdict {
-    /// See [`Document::stubs_upheld_since`].
-    Upheld = 1,
-    Stale = 2,
+/// What is known of an archived value. Each fact has a cell of its own, so none is overwritten and their order does not matter.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+enum Fact {
+    Stub(Testimony),
+    Ended,
 }
 
-impl Verdict {
-    fn column_for(self, value: &Cell) -> ColumnId {
-        ColumnId(HEADER.0 * self as u32 + value.column.0)
+impl Fact {
+    /// The cell that says this of `value`.
+    fn about(self, value: &Cell) -> (ColumnId, Vec<u8>) {
+        let bytes = to_bytes(&(value.column, self));
+        let [a, b, c, d, ..] = *blake3::hash(&bytes).as_bytes();
+        let offset = u32::from_be_bytes([a, b, c, d]) % FIRST_FACT.0;
+        (ColumnId(FIRST_FACT.0 + offset), bytes)
     }
 }
 
@@ -89,11 +94,12 @@ pub(crate) fn subject(key: RowKey, document: &Document) -> Option<(RowKey, bool)
     Some((entry.header.row, is_withdrawn))
 }
 
-/// Adds one of the entries of `row`, unless the archive has had it.
+/// Adds one of the entries of `row`, unless the archive has had it. Its `archiver` is yet to write the stubs.
 pub(crate) fn add(
     stored: &siding_store::Snapshot,
     (row, document): (RowKey, &Document),
     entry: &[&Cell],
+    archiver: Option<Archiver>,
     draft: &mut WriteSet,
 ) -> Result<()> {
     let EntryId {
@@ -127,8 +133,11 @@ pub(crate) fn add(
         node: stored.written_by(document, entry[0]).map_err(from_store)?,
         key: Vec::from_iter(key_cells.iter().map(|it| (it.column, it.value.to_vec()))),
     });
-    let values = entry.iter().map(|cell| (cell.column, &cell.value[..]));
-    let values = values.chain([(HEADER, &header[..])]);
+    let mut values = vec![(HEADER, header)];
+    for cell in entry {
+        values.push((cell.column, cell.value.to_vec()));
+        values.extend(archiver.map(|it| Fact::Stub(Testimony::ArchivedBy(it)).about(cell)));
+    }
     draft.insert(key, LOCATION, values).map_err(from_store)
 }
 
@@ -144,10 +153,10 @@ pub(crate) fn end_outdated(
     Ok(())
 }
 
-/// Records the `verdict` on these `stubs` of `row`.
+/// Records what these `stubs` of `row` say.
 pub(crate) fn record(
     stored: &siding_store::Snapshot,
-    (row, verdict): (RowKey, Verdict),
+    row: RowKey,
     stubs: &[Cell],
     draft: &mut WriteSet,
 ) -> Result<()> {
@@ -155,8 +164,12 @@ pub(crate) fn record(
         let entry = archived?;
         let mut cells = Vec::new();
         for value in entry.unended() {
-            if stubs.iter().any(|it| it.is_form_of(&value)) && !entry.has(verdict, &value) {
-                cells.push((verdict.column_for(&value), [1]));
+            let own = stubs.iter().filter(|it| it.is_form_of(&value));
+            for fact in own.filter_map(Testimony::of).map(Fact::Stub) {
+                let cell = fact.about(&value);
+                if !entry.facts(value.column).any(|it| it == fact) && !cells.contains(&cell) {
+                    cells.push(cell);
+                }
             }
         }
         if !cells.is_empty() {
@@ -226,16 +239,33 @@ impl Archived {
 
     /// The lost values, as edits with the entry's [id](EntryId::of).
     pub fn cells(&self) -> impl Iterator<Item = Cell> {
-        self.unended()
-            .filter(|value| self.has(Verdict::Upheld, value) || !self.has(Verdict::Stale, value))
+        self.unended().filter(|it| !self.is_withdrawn(it.column))
     }
 
-    fn has(&self, verdict: Verdict, value: &Cell) -> bool {
-        let bytes = self.document.value(verdict.column_for(value));
-        bytes.is_some_and(|it| !it.is_empty())
+    fn is_withdrawn(&self, column: ColumnId) -> bool {
+        let is_refuted = |archiver| {
+            (self.facts(column)).any(|fact| matches!(fact, Fact::Stub(it) if it.refutes(archiver)))
+        };
+        let mut is_stale = false;
+        for fact in self.facts(column) {
+            match fact {
+                Fact::Stub(Testimony::ArchivedBy(it)) if !is_refuted(it) => return false,
+                Fact::Stub(Testimony::Stale { .. }) => is_stale = true,
+                _ => {}
+            }
+        }
+        is_stale
     }
 
-    /// The lost values and the withdrawn ones, which another depot may yet turn out to have upheld.
+    /// What is known of the value of `column`.
+    fn facts(&self, column: ColumnId) -> impl Iterator<Item = Fact> {
+        let cells = self.document.cells().iter();
+        (cells.filter(|cell| cell.column >= FIRST_FACT))
+            .filter_map(|cell| postcard::from_bytes::<(ColumnId, Fact)>(&cell.value).ok())
+            .filter_map(move |(about, fact)| (about == column).then_some(fact))
+    }
+
+    /// The lost values and the withdrawn ones, which another depot may yet turn out to have archived rightly.
     fn unended(&self) -> impl Iterator<Item = Cell> {
         let role = match self.header.is_repeat {
             true => Role::LostRepeat,
@@ -250,7 +280,8 @@ impl Archived {
                 role,
                 away_in: None,
             };
-            (!cell.value.is_empty()).then(|| Cell {
+            let is_ended = self.facts(it.column).any(|fact| fact == Fact::Ended);
+            (!is_ended && !cell.value.is_empty()).then(|| Cell {
                 version: it.version,
                 edit: Some(edit),
                 ..cell.clone()
@@ -267,9 +298,9 @@ impl Archived {
         let outcome = if kept.is_empty() {
             draft.delete(self.key, &self.document, &[])
         } else {
-            // A depot that has missed this may write the value again, and then it must not count as upheld.
-            let columns = |cell: &Cell| [cell.column, Verdict::Upheld.column_for(cell)];
-            let values = ended.iter().flat_map(columns).map(|column| (column, []));
+            // Emptying it is not enough, since a depot that has missed this may write the value again.
+            let cells = |value: &Cell| [(value.column, Vec::new()), Fact::Ended.about(value)];
+            let values = ended.iter().flat_map(cells);
             draft.update(self.key, &self.document, LOCATION, values)
         };
         outcome.map_err(from_store)

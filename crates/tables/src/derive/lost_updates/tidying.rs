@@ -17,12 +17,11 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use siding_members::{Roster, Scopes};
 use siding_store::{
-    BlobRef, Cell, CellValue, ColumnId, Derived, Document, NotePage, Role, RowKey, ScopeId,
-    ScopeSet, Snapshot, Store, WriteSet,
+    Archiver, BlobRef, Cell, CellValue, ColumnId, Derived, Document, NotePage, Role, RowKey,
+    ScopeId, ScopeSet, Snapshot, Store, WriteSet,
 };
 use siding_values::Result;
 
-use super::archive::Verdict;
 use super::index::{self, Part, Pointer};
 use super::{Columns, EntryId, archive, entries};
 use crate::derive::{catalog_of, closing};
@@ -192,21 +191,15 @@ pub(crate) fn note_ended(key: RowKey, old: &Document, new: &Document, out: &mut 
     note_cells(ENDED_TAG, key, cells, out);
 }
 
-/// Each is followed by a row's key, and a record of the stubs with that verdict.
-const UPHELD_TAG: &[u8] = b"h";
-const STALE_TAG: &[u8] = b"z";
+/// Is followed by a row's key, and a record of some stubs.
+const STUBS_TAG: &[u8] = b"z";
 
-/// Notes the stubs that get a verdict as a row goes from `old` to `new`.
+/// Notes the stubs that a row gains as it goes from `old` to `new`.
 #[inline]
-pub(crate) fn note_verdicts(key: RowKey, old: &Document, new: &Document, out: &mut Derived) {
-    let is_newly_stale =
-        |cell: &&Cell| cell.role() == Some(Role::Stale) && !old.rivals().contains(cell);
-    let stale = Vec::from_iter(new.rivals().iter().filter(is_newly_stale).cloned());
-    let upheld = Vec::from_iter(new.stubs_upheld_since(old).cloned());
-    for (tag, stubs) in [(STALE_TAG, stale), (UPHELD_TAG, upheld)] {
-        if !stubs.is_empty() {
-            note_cells(tag, key, stubs, out);
-        }
+pub(crate) fn note_stubs(key: RowKey, old: &Document, new: &Document, out: &mut Derived) {
+    let stubs = Vec::from_iter(new.stubs_since(old).cloned());
+    if !stubs.is_empty() {
+        note_cells(STUBS_TAG, key, stubs, out);
     }
 }
 
@@ -216,17 +209,15 @@ fn note_cells(tag: &[u8], key: RowKey, cells: Vec<Cell>, out: &mut Derived) {
     out.note(&note);
 }
 
-/// The cells that `pages` note under `tag`, by row.
-fn noted_cells(pages: &[NotePage], tag: &[u8]) -> Result<BTreeMap<RowKey, Document>> {
-    let mut rows = BTreeMap::<RowKey, Document>::new();
+/// The cells that `pages` note under `tag`, each with their row.
+fn noted_cells(pages: &[NotePage], tag: &[u8]) -> Result<Vec<(RowKey, Document)>> {
+    let mut rows = Vec::new();
     for note in pages.iter().flat_map(NotePage::notes) {
         let parts = note.strip_prefix(tag);
         if let Some((key, record)) = parts.and_then(|it| it.split_at_checked(RowKey::LEN))
             && let Some(key) = RowKey::from_bytes(key)
         {
-            rows.entry(key)
-                .or_default()
-                .join(Document::decode(record).map_err(from_store)?);
+            rows.push((key, Document::decode(record).map_err(from_store)?));
         }
     }
     Ok(rows)
@@ -246,23 +237,30 @@ pub(crate) fn archive_noted(store: &Store, pages: &[NotePage]) -> Result<()> {
         let mut lost = Vec::from_iter(values.all_cells());
         lost.sort_unstable_by_key(|cell| EntryId::of(cell));
         for entry in entries(&lost) {
-            archive::add(&stored, (note.row, &outline), entry, &mut draft)?;
+            archive::add(&stored, (note.row, &outline), entry, None, &mut draft)?;
         }
     }
     store.commit(draft).map_err(from_store)?;
 
     let stored = store.snapshot();
     let mut draft = new_draft(store, &stored);
-    for (tag, verdict) in [(UPHELD_TAG, Verdict::Upheld), (STALE_TAG, Verdict::Stale)] {
-        for (key, stubs) in noted_cells(pages, tag)? {
-            archive::record(&stored, (key, verdict), stubs.rivals(), &mut draft)?;
-        }
+    // They are not joined, since a stub that has been replaced still counts.
+    let mut stubs = BTreeMap::<RowKey, Vec<Cell>>::new();
+    for (key, noted) in noted_cells(pages, STUBS_TAG)? {
+        stubs.entry(key).or_default().extend(noted.into_all_cells());
+    }
+    for (key, stubs) in stubs {
+        archive::record(&stored, key, &stubs, &mut draft)?;
     }
     store.commit(draft).map_err(from_store)?;
 
     let stored = store.snapshot();
     let mut draft = new_draft(store, &stored);
-    for (key, row) in &noted_cells(pages, ENDED_TAG)? {
+    let mut rows = BTreeMap::<RowKey, Document>::new();
+    for (key, noted) in noted_cells(pages, ENDED_TAG)? {
+        rows.entry(key).or_default().join(noted);
+    }
+    for (key, row) in &rows {
         archive::end_outdated(&stored, (*key, row), &mut draft)?;
     }
     store.commit(draft).map(drop).map_err(from_store)
@@ -285,6 +283,8 @@ struct Pass {
     /// How long it has read the index.
     reading: Duration,
     rests_until: Option<Instant>,
+    /// It changes only if the clock is set back, so that entries share their columns.
+    archiver: Option<Archiver>,
 }
 
 impl Tidier {
@@ -331,7 +331,12 @@ impl Tidier {
                     },
             );
         }
-        tidy(store, &stored, &rows, (due, now))
+        if rows.is_empty() {
+            return Ok(());
+        }
+        let archiver = Archiver(pass.archiver.map_or(now, |it| it.0.min(now)));
+        pass.archiver = Some(archiver);
+        tidy(store, &stored, &rows, (due, now), archiver)
     }
 }
 
@@ -345,7 +350,13 @@ fn count_earlier_depots(store: &Store, stored: &Snapshot) -> Result<u64> {
 }
 
 /// Takes from `rows` what has been in them since the time `due`.
-fn tidy(store: &Store, stored: &Snapshot, rows: &[RowKey], (due, now): (u64, u64)) -> Result<()> {
+fn tidy(
+    store: &Store,
+    stored: &Snapshot,
+    rows: &[RowKey],
+    (due, now): (u64, u64),
+    archiver: Archiver,
+) -> Result<()> {
     let mut copies = new_draft(store, stored);
     // One commit for each scope, so that none depends on another.
     let mut ends = BTreeMap::<Option<ScopeId>, WriteSet>::new();
@@ -362,11 +373,11 @@ fn tidy(store: &Store, stored: &Snapshot, rows: &[RowKey], (due, now): (u64, u64
             .or_insert_with(|| new_draft(store, stored));
         let (lost, mut archived) = (columns.lost(&document), Vec::new());
         for (_, entry) in archivable(columns, &document, &lost).filter(|(since, _)| *since <= due) {
-            archive::add(stored, (key, &document), entry, &mut copies)?;
+            archive::add(stored, (key, &document), entry, Some(archiver), &mut copies)?;
             archived.extend(entry);
         }
         draft
-            .archive_edits(key, &document, &archived)
+            .archive_edits(key, &document, &archived, archiver)
             .map_err(from_store)?;
 
         let (stubs, scope) = (

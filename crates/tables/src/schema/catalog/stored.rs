@@ -10,6 +10,7 @@
 //! 22        the digest of a function as a superuser last wrote it; it is as good as whoever signed the cell
 //! 23        the names of a dropped extension's functions (see `kept.rs`)
 //! 24        the scopes of a function's earlier authors, if an earlier release's `ALTER FUNCTION` has signed their code anew
+//! 26        present if it is a column that was created in format 2
 //! 27        the functions that are written out in an index or a generated column, each with its body of that time
 //! 28        present once a table is local, which no other branch of a fork can then undo
 //! 29        present once a column has been a sum
@@ -59,6 +60,7 @@ pub(crate) const REVIVED: ColumnId = ColumnId(21);
 pub(crate) const ENDORSEMENT: ColumnId = ColumnId(22);
 pub(crate) const FUNCTIONS: ColumnId = ColumnId(23);
 pub(crate) const EARLIER_AUTHORS: ColumnId = ColumnId(24);
+pub(super) const OF_FORMAT_2: ColumnId = ColumnId(26);
 pub(crate) const BODIES: ColumnId = ColumnId(27);
 const IS_LOCAL: ColumnId = ColumnId(28);
 const HAS_BEEN_SUM: ColumnId = ColumnId(29);
@@ -109,6 +111,7 @@ pub(crate) fn cells_of(document: &Document) -> Cells {
         cells.entry(column).or_insert_with(|| cell.value.to_vec());
     }
     cells.extend(created_at);
+    format_2::translate(&mut cells);
     // A creation had no cells of its own then.
     if kind == [10] && document.cell(ColumnId(NAME.0 + CREATION_OFFSET)).is_none() {
         cells.insert(OF_FORMAT_4, Vec::new());
@@ -173,6 +176,7 @@ pub(crate) fn cells_to_write(seen: &Document, changes: &[(Option<usize>, Cells)]
             written.insert(place.unwrap_or(cell), value.clone());
         }
     }
+    format_2::keep_translation(&known, &mut written);
     written
 }
 
@@ -517,7 +521,11 @@ pub(crate) fn decode(oid: Oid, cells: &Cells) -> Option<Definition> {
                 column.storage.sum = Some(SumCells::of(column));
             }
             column.storage.retyped = members.count() > 1;
-            column.storage.has_rival_type = cells.range(FIRST_MEMBER..FIRST_CONVERSION).count() > 1;
+            let has_other_types = cells.range(FIRST_MEMBER..FIRST_CONVERSION).count() > 1;
+            match cells.contains_key(&OF_FORMAT_2) {
+                true => column.storage.was_cast_in_format_2 = has_other_types,
+                false => column.storage.has_rival_type = has_other_types,
+            }
         }
         _ => {}
     }

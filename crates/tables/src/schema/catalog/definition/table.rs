@@ -193,6 +193,9 @@ pub(crate) struct Storage {
     /// Whether two nodes created the column with different types, so that reading a cell may cast it.
     #[serde(skip)]
     pub has_rival_type: bool,
+    /// Whether 0.1.0 has changed its type, which left no conversion.
+    #[serde(skip)]
+    pub was_cast_in_format_2: bool,
     /// Whether it was added after its table was created. Another node may have added it with a default.
     #[serde(skip)]
     pub was_added: bool,
@@ -227,6 +230,7 @@ impl Storage {
             history,
             retyped: false,
             has_rival_type: false,
+            was_cast_in_format_2: false,
             was_added: false,
             sum: None,
             byte_use: ByteUse::None,
