@@ -1,0 +1,68 @@
+"""Restored and seeded nodes answer only once they have caught up."""
+import shutil
+
+from rig import answer, case, errors, expected_failure, until
+from steps_sync import DEFECTS, TWO_DEFECTS, back_up, founder, leave, siding
+
+
+def restore_while_the_link_stalls(f, seconds):
+    depot, tablet = f.pair(*DEFECTS, TWO_DEFECTS)
+    back_up(f, depot)
+    depot.rows("UPDATE defects SET note = 'broken rail' WHERE id = 1")
+    f.sync()
+    depot.kill()
+    if seconds:
+        tablet.cut()
+    shutil.rmtree(depot.dir)
+    siding(f, "restore", "--data", depot.dir, f"{depot.dir}.backup")
+    depot.start(wait=False)
+    if not (seconds and until(depot.usable, seconds, 0.05)):
+        tablet.heal()
+        depot.ready()
+    got = answer(depot, "SELECT note FROM defects WHERE id = 1")
+    tablet.heal()
+    f.expect(got == [("broken rail",)], f"caught-up: the first answer is {got}")
+
+
+@expected_failure
+@case("wrong", "LEFT-7")
+def restored_depot_answers_from_its_backup_while_a_link_stalls(f):
+    """`siding restore` has made the folder, so it can know that it is old. The link is away for five seconds at most."""
+    restore_while_the_link_stalls(f, 5)
+
+
+@case("held", "LEFT-7")
+def restored_depot_catches_up_first_over_a_sound_link(f):
+    restore_while_the_link_stalls(f, 0)
+
+
+def start_from_a_narrow_seed(f, is_behind):
+    """The seed has scope 1, and the invite is for 1 and 2."""
+    first = founder(f, *DEFECTS, TWO_DEFECTS, "CREATE TABLE notes (note text)", name="first")
+    second = f.add("second", [first])
+    f.settle()
+    if is_behind:
+        leave(second, first)
+    first.rows("INSERT INTO defects VALUES (3, 1, 'b'), (4, 2, 'b'); INSERT INTO notes VALUES ('b')")
+    is_behind or f.settle()
+    tablet = f.add("tablet", [second], (1, 2), start=False)
+    siding(f, "seed", "--data", first.dir, "--scopes", "1", f.dir / "seed")
+    siding(f, "restore", "--data", tablet.dir, f.dir / "seed")
+    tablet.invite = second.one("SELECT siding.create_invite(ARRAY['1', '2'])")
+    tablet.start(wait=False)
+    if not until(tablet.usable, 40):
+        second.heal()
+        tablet.ready()
+    got = answer(tablet, "SELECT id FROM defects ORDER BY id")
+    f.expect(("2",) in got, f"whole-copy: the tablet's first answer is {got}; {errors(tablet)}")
+
+
+@expected_failure
+@case("wrong", "SUSPECT-3")
+def seeded_tablet_answers_without_a_scope_if_its_depot_is_behind_the_seed(f):
+    start_from_a_narrow_seed(f, True)
+
+
+@case("held", "SUSPECT-3")
+def seeded_tablet_fetches_its_other_scope_before_it_answers(f):
+    start_from_a_narrow_seed(f, False)

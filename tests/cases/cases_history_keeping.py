@@ -1,0 +1,62 @@
+"""The history under a wrong date and on a tight disk."""
+import os
+import shutil
+import time
+
+from rig import answer, case, connect, expected_failure, until
+from steps_store import small_disk
+from steps_expiry import days_later
+
+
+def delete_and_start_once_with_the_clock_ahead(f, days):
+    """The tablet is connected throughout, and its clock is right."""
+    depot, tablet = f.pair("CREATE TABLE readings (id int PRIMARY KEY, mm int)", "INSERT INTO readings SELECT generate_series(1, 500), 10")
+    depot.rows("DELETE FROM readings")
+    mistake = depot.one("SELECT max(transaction_id) FROM siding.history WHERE operation = 'delete'")
+    days_later(days, depot)
+    time.sleep(3)
+    days_later(0, depot)
+    f.expect((got := answer(depot, f"SELECT siding.undo('{mistake}')")) == [("500",)], f"kept-for-30-days: seconds after the delete, its undo gives {got}")
+
+
+@expected_failure
+@case("loss", "LEFT-1")
+def one_start_with_a_wrong_date_erases_the_history(f):
+    delete_and_start_once_with_the_clock_ahead(f, 31)
+
+
+@case("held", "LEFT-1")
+def one_start_with_a_date_that_is_less_wrong_keeps_the_history(f):
+    delete_and_start_once_with_the_clock_ahead(f, 29)
+
+
+def export_and_delete(f, is_tight):
+    """A tablet's row arrives between a client's export and its DELETE."""
+    depot, tablet = f.pair("CREATE TABLE readings (id int PRIMARY KEY, mm int)", "INSERT INTO readings SELECT generate_series(1, 9), 10")
+    depot.stop()
+    with small_disk(f, depot, 3000) as disk:
+        if is_tight:
+            with open(disk / "other", "wb") as file:
+                os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(disk).free - (140 << 20))
+        depot.start()
+        depot.rows("TABLE readings")
+        tablet.rows("INSERT INTO readings VALUES (10, 7002)")
+        f.sync()
+        f.require(until(lambda: tablet.one("SELECT siding.reached_depot()"), 30), "set-up: the row was not delivered")
+        with connect(depot.port) as conn:
+            conn.add_notice_handler(lambda notice: f.note(notice.severity, notice.message_primary))
+            conn.execute("DELETE FROM readings")
+        f.sync()
+        seen = [answer(node, sql) for node in f.nodes for sql in ("TABLE readings", "SELECT row_data FROM siding.conflicts", "SELECT old_data, new_data FROM siding.history")]
+        f.expect("7002" in str(seen), f"kept-somewhere: the table, the conflicts and the history of both nodes have {seen}")
+
+
+@expected_failure
+@case("loss", "LEFT-1")
+def delete_on_a_tight_disk_leaves_no_trace_of_an_unseen_row(f):
+    export_and_delete(f, True)
+
+
+@case("held", "LEFT-1")
+def delete_on_a_roomy_disk_leaves_an_unseen_row_in_the_history(f):
+    export_and_delete(f, False)

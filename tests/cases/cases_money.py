@@ -1,0 +1,61 @@
+"""`money` through the import and the export, in other locales."""
+
+from rig import answer, case, expected_failure
+from steps_client import export_once, postgres_with_money_of, run_import
+
+
+def import_keeps_money(f, locale):
+    depot = f.add("depot")
+    with postgres_with_money_of(f, locale) as (url, source):
+        source.execute("CREATE TABLE parts (price money); INSERT INTO parts VALUES (1234.56), (19.99)")
+        dry_run, done = run_import(f, url, depot, "--dry-run"), run_import(f, url, depot)
+    if dry_run.returncode == 0 and f.expect(done.returncode == 0, f"imports: the dry run passed, and then {done.stderr[-300:]}"):
+        got = answer(depot, "SELECT price::numeric FROM parts ORDER BY 1")
+        f.expect(got == [("19.99",), ("1234.56",)], f"same-values: 19.99 and 1234.56 have become {got}")
+
+
+@expected_failure
+@case("wrong", "CLIENT-3")
+def import_keeps_money_with_a_decimal_comma(f):
+    """PostgreSQL writes `$ 1.234,56`, which the node reads as 1.23. The import succeeds."""
+    import_keeps_money(f, "es_AR")
+
+
+@expected_failure
+@case("promise", "CLIENT-3")
+def import_keeps_pounds(f):
+    """A British server writes `£19.99`. The dry run passes, and the import fails half way."""
+    import_keeps_money(f, "en_GB")
+
+
+@case("held")
+def import_keeps_dollars(f):
+    import_keeps_money(f, "en_US")
+
+
+def export_keeps_money(f, locale):
+    depot = f.add("depot")
+    depot.run(["CREATE TABLE parts (price money)", "INSERT INTO parts VALUES (19.99)"])
+    with postgres_with_money_of(f, locale) as (url, theirs):
+        f.require((done := export_once(f, depot, url)).returncode == 0, f"exports: {done.stderr}")
+        got = theirs.execute("SELECT price::numeric::text FROM parts").fetchall()
+    f.expect(got == [("19.99",)], f"equal: 19.99 has become {got}")
+
+
+@expected_failure
+@case("wrong", "CLIENT-3")
+def export_keeps_money_with_a_decimal_comma(f):
+    """The depot writes `$19.99`, which PostgreSQL reads as 1999."""
+    export_keeps_money(f, "es_AR")
+
+
+@expected_failure
+@case("stuck", "CLIENT-3")
+def export_keeps_pounds(f):
+    """A British server refuses `$19.99`, so one such value ends the export of all tables."""
+    export_keeps_money(f, "en_GB")
+
+
+@case("held")
+def export_keeps_dollars(f):
+    export_keeps_money(f, "en_US")

@@ -1,0 +1,104 @@
+"""Sums, set-aside rows and local rows in conversions, dumps and salvage."""
+import os
+import subprocess
+
+from rig import Skip, answer, case, expected_failure, fleet, listed, until
+from steps_photos import POSTGRES
+from steps_store import flip, salvage, tables
+from steps_strict import restart
+from steps_expiry import LOST
+
+
+def convert_from_another_column(f, *policy):
+    depot, tablet = f.pair("CREATE TABLE stock (part text PRIMARY KEY, qty int NOT NULL, price int)", *policy, "INSERT INTO stock VALUES ('bolt', 100, 2)")
+    tablet.cut()
+    tablet.rows("UPDATE stock SET qty = qty - 30")
+    depot.rows("ALTER TABLE stock ALTER price TYPE bigint USING price * qty")
+    tablet.heal()
+    f.sync()
+    row = answer(depot, "SELECT qty, price FROM stock")
+    f.expect(row == [("70", "140")] or until(lambda: listed(depot), 5), f"converted-or-listed: the row is {row}, and the lost updates {answer(depot, LOST)}")
+
+
+@expected_failure
+@case("wrong", "LIMIT-22")
+def addition_that_a_conversion_missed_is_not_listed(f):
+    convert_from_another_column(f, "SELECT siding.set_merge('stock', 'qty', 'sum')")
+
+
+@case("held", "LIMIT-22")
+def update_that_a_conversion_missed_is_listed(f):
+    convert_from_another_column(f)
+
+
+def dump_duplicates(f, rule):
+    depot, tablet = f.pair("CREATE TABLE settings (name text PRIMARY KEY, value text)", f"SELECT siding.set_duplicates('settings_pkey', '{rule}')")
+    tablet.cut()
+    depot.rows("INSERT INTO settings VALUES ('units', 'metric')")
+    tablet.rows("INSERT INTO settings VALUES ('units', 'imperial')")
+    tablet.heal()
+    f.sync()
+    dump = subprocess.run([POSTGRES / "pg_dump", "-h", "127.0.0.1", "-p", str(depot.port), "-U", "siding"],
+                          env={**os.environ, "PGPASSWORD": fleet.PASSWORD}, capture_output=True, text=True)
+    f.require("metric" in dump.stdout, f"set-up: {dump.stderr}")
+    f.expect("imperial" in dump.stdout or dump.stderr, "dumped-or-warned: the dump lacks the tablet's row, and says nothing")
+
+
+@expected_failure
+@case("loss", "LIMIT-22")
+def dump_silently_leaves_out_a_row_that_is_set_aside(f):
+    dump_duplicates(f, "set_aside")
+
+
+@case("held", "LIMIT-22")
+def dump_has_a_duplicate_that_is_kept(f):
+    dump_duplicates(f, "keep")
+
+
+def add_to_a_duplicate(f, rule):
+    depot, tablet = f.pair("CREATE TABLE used (part text PRIMARY KEY, qty int NOT NULL)", "SELECT siding.set_merge('used', 'qty', 'sum')",
+                           f"SELECT siding.set_duplicates('used_pkey', '{rule}')")
+    tablet.cut()
+    for node in depot, tablet, tablet:
+        node.rows("INSERT INTO used VALUES ('bolt', 10) ON CONFLICT (part) DO UPDATE SET qty = used.qty + 10")
+    tablet.heal()
+    f.sync()
+    f.expect((total := depot.one("SELECT sum(qty) FROM used")) == 30, f"each-addition-counts: the total is {total}, and {listed(depot)} is listed")
+
+
+@expected_failure
+@case("wrong", "LIMIT-22")
+def additions_to_a_row_that_is_set_aside_do_not_count(f):
+    add_to_a_duplicate(f, "set_aside")
+
+
+@case("held", "LIMIT-22")
+def additions_to_a_duplicate_that_is_kept_count(f):
+    add_to_a_duplicate(f, "keep")
+
+
+def salvage_drafts(f, *mode):
+    """The tablet is offline, so it has the only copy of its rows either way."""
+    depot, tablet = f.pair("CREATE TABLE drafts (id int, body text)", *mode)
+    tablet.cut()
+    tablet.rows("INSERT INTO drafts SELECT i, md5(i::text) || md5((-i)::text) FROM generate_series(1, 40000) i")
+    restart(tablet)
+    tablet.stop()
+    flip(tables(tablet)[-1], tables(tablet)[-1].stat().st_size // 3)
+    said = salvage(f, tablet)
+    tablet.start()
+    count = tablet.one("SELECT count(*) FROM drafts")
+    if count == 40000:
+        raise Skip("the damage hit no row")
+    f.expect("At least 0 " not in said.stdout, f"counted: {40000 - count} rows are gone and {count} kept, the salvage said {said.stdout.splitlines()[0]}, and {listed(tablet)} is listed")
+
+
+@expected_failure
+@case("wrong", "LIMIT-22")
+def salvage_does_not_count_lost_local_rows(f):
+    salvage_drafts(f, "SELECT siding.set_replication('drafts', 'local')")
+
+
+@case("held", "LIMIT-22")
+def salvage_counts_lost_replicated_rows(f):
+    salvage_drafts(f)

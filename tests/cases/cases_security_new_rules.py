@@ -1,0 +1,42 @@
+"""Rows that are written in the transaction of their scope rule."""
+
+from rig import case, connect, expected_failure
+from steps_security import attempt
+from steps_privacy import DEFECTS, expect_not_in_folder
+
+
+def write_after_a_rule(f, rules, write, together):
+    depot, tablet = f.pair(*DEFECTS, "CREATE TABLE sites (id int PRIMARY KEY, region int NOT NULL, note text)",
+                           "CREATE TABLE codes (id int PRIMARY KEY, site int NOT NULL REFERENCES sites, code text)",
+                           "INSERT INTO sites VALUES (2, 2, 'public')")
+    with connect(depot.port) as conn:
+        for sql in ["BEGIN", *rules] + ["COMMIT", "BEGIN"] * (not together):
+            conn.execute(sql)
+        state = attempt(conn, write)
+        assert together or state is None, state
+        attempt(conn, "COMMIT")
+    expect_not_in_folder(f, depot, tablet)
+
+
+SITE_RULES = ["SELECT siding.set_scope_column('sites', 'region')", "SELECT siding.set_scope_parent('codes', 'site')"]
+NEW_CHILD = "INSERT INTO codes SELECT 1, 2, note FROM defects"
+BACKFILL = "UPDATE sites SET note = (SELECT note FROM defects WHERE id = 2)"
+
+
+@expected_failure
+@case("hole", "ACCESS-4")
+def child_inserted_after_its_rule_in_one_transaction_goes_to_every_tablet(f):
+    """A migration gives tables their rules, and then copies scoped values into new rows."""
+    write_after_a_rule(f, SITE_RULES, NEW_CHILD, together=True)
+
+
+@expected_failure
+@case("hole", "ACCESS-4")
+def value_copied_after_its_rule_in_one_transaction_goes_to_every_tablet(f):
+    """The same with an update of the present rows."""
+    write_after_a_rule(f, SITE_RULES, BACKFILL, together=True)
+
+
+@case("held")
+def values_copied_after_their_rules_commit_stay_in_their_scope(f):
+    write_after_a_rule(f, SITE_RULES, f"{NEW_CHILD}; {BACKFILL}", together=False)

@@ -1,0 +1,59 @@
+"""Sessions whose login is demoted or dropped."""
+import psycopg
+
+from rig import case, expected_failure
+from steps_security import log_in
+from steps_privacy import DEFECTS
+
+
+def demote_an_administrator(f, *own_statements):
+    depot = f.add("depot")
+    depot.run(["CREATE USER leaver SUPERUSER PASSWORD 'leaver'"])
+    with log_in(depot, "leaver", "leaver") as leaver:
+        for sql in own_statements:
+            leaver.execute(sql)
+        for number, change in enumerate(["ALTER ROLE leaver NOSUPERUSER", "DROP ROLE leaver"]):
+            depot.run([change])
+            for sql in ["SELECT siding.create_invite()", f"CREATE USER spare{number} SUPERUSER PASSWORD 'spare'"]:
+                try:
+                    leaver.execute(sql)
+                except psycopg.Error:
+                    continue
+                f.expect(False, f"rights: after {change}, its session has run {sql}")
+
+
+@expected_failure
+@case("hole", "ACCESS-1")
+def demoted_administrator_keeps_the_role_that_it_has_set(f):
+    """Taking a right away must reach a session that has run SET ROLE."""
+    demote_an_administrator(f, "SET ROLE siding")
+
+
+@case("held")
+def demoted_administrator_that_has_set_no_role_is_refused(f):
+    demote_an_administrator(f)
+
+
+def drop_a_reader(f, next_name):
+    depot = f.add("depot")
+    depot.run([*DEFECTS, "CREATE USER sam PASSWORD 'old'"])
+    with log_in(depot, "sam", "old") as dropped:
+        depot.run(["DROP USER sam", f"CREATE USER {next_name} SUPERUSER PASSWORD 'new'"])
+        for sql in ["DELETE FROM defects", "SELECT siding.create_invite()"]:
+            try:
+                dropped.execute(sql)
+            except psycopg.Error:
+                continue
+            f.expect(False, f"rights: a dropped reader's session has run {sql}")
+
+
+@expected_failure
+@case("hole", "ACCESS-2")
+def dropped_logins_session_gains_the_rights_of_a_namesake(f):
+    """A new role with an old name is another role."""
+    drop_a_reader(f, "sam")
+
+
+@case("held")
+def dropped_logins_session_gains_nothing_from_another_name(f):
+    drop_a_reader(f, "samuel")

@@ -1,0 +1,33 @@
+"""Tablets that are imaged from one seed."""
+import shutil
+
+from rig import case, expected_failure
+from steps_sync import DEFECTS, bulk, comes_to, founder, siding
+
+
+def tablets_from_a_seed(f, is_imaged):
+    depot, seed, image = founder(f, *DEFECTS, bulk(1, 10)), f.dir / "seed", f.dir / "image"
+    siding(f, "seed", "--data", depot.dir, "--scopes", "1", seed)
+    siding(f, "restore", "--data", image, seed)
+    kept, lost = (f.add(name, [depot], (1,), start=False) for name in ("kept", "lost"))
+    for tablet in kept, lost:
+        shutil.copytree(image, tablet.dir) if is_imaged else siding(f, "restore", "--data", tablet.dir, seed)
+        tablet.invite = depot.one("SELECT siding.create_invite(ARRAY['1'])")
+        tablet.start().sync(20)
+    comes_to(f, "own-node", depot, "SELECT name FROM siding.nodes ORDER BY 1", [("depot",), ("kept",), ("lost",)], 5)
+    lost.stop()
+    depot.state("SELECT siding.revoke('lost')")
+    kept.rows("INSERT INTO defects VALUES (1, 1, 'broken rail')")
+    comes_to(f, "delivers", depot, "SELECT note FROM defects WHERE id = 1", [("broken rail",)], 15)
+
+
+@expected_failure
+@case("promise", "OPS-2")
+def tablets_from_an_image_of_a_seed_are_one_node(f):
+    """A disk image is made from a seed, before any start. Each copy gets its own name and invite, and one is then revoked."""
+    tablets_from_a_seed(f, True)
+
+
+@case("held")
+def tablets_that_each_restore_the_seed_are_two_nodes(f):
+    tablets_from_a_seed(f, False)

@@ -1,0 +1,85 @@
+"""Replaced functions, and time-outs in built-in ones."""
+import select
+
+from rig import case, connect, expected_failure
+from steps_queries import script, session
+
+
+def joined_notes(f, at_first, later):
+    session(f, "CREATE TABLE notes (id int, note text)", "INSERT INTO notes VALUES (1, 'a'), (2, NULL), (3, 'b')",
+            f"CREATE FUNCTION append(text, text) RETURNS text LANGUAGE plpgsql {at_first} AS 'BEGIN RETURN $1 || $2; END'",
+            "CREATE AGGREGATE joined(text) (sfunc = append, stype = text, initcond = '')",
+            f"CREATE OR REPLACE FUNCTION append(text, text) RETURNS text LANGUAGE plpgsql {later} AS 'BEGIN RETURN $1 || $2; END'",
+            ("SELECT joined(note ORDER BY id) FROM notes", "ab"))
+
+
+@expected_failure
+@case("wrong", "QUERY-4")
+def an_aggregate_skips_nulls_once_its_function_is_strict(f):
+    joined_notes(f, "", "STRICT")
+
+
+@case("held", "QUERY-4")
+def an_aggregate_skips_nulls_if_its_function_was_always_strict(f):
+    joined_notes(f, "STRICT", "STRICT")
+
+
+def mended_check(f, at_first):
+    define = "CREATE OR REPLACE FUNCTION is_speed(int) RETURNS bool LANGUAGE plpgsql IMMUTABLE {} AS 'BEGIN RETURN $1 IS NOT NULL AND $1 > 0; END'"
+    node = f.add("node")
+    node.run([define.format(at_first), "CREATE TABLE limits (speed int CHECK (is_speed(speed)))",
+              "CREATE DOMAIN speed AS int CHECK (is_speed(VALUE))", define.format("")])
+    node.stop()
+    with connect(node.start().port) as conn:
+        script(f, conn, ("SELECT is_speed(NULL)", "f"), ("INSERT INTO limits VALUES (NULL)", "ERROR 23514"), ("SELECT NULL::speed", "ERROR 23514"),
+               ("SELECT count(*), (SELECT count(*) FROM siding.conflicts) FROM limits WHERE NOT is_speed(speed)", "0|0"))
+
+
+@expected_failure
+@case("wrong", "QUERY-4")
+def a_check_calls_its_function_for_null_once_that_is_not_strict(f):
+    mended_check(f, "STRICT")
+
+
+@case("held", "QUERY-4")
+def a_check_calls_its_function_for_null_if_that_was_never_strict(f):
+    mended_check(f, "")
+
+
+def lowered_limit(f, check):
+    define = "CREATE OR REPLACE FUNCTION is_slow(speed int, most int DEFAULT {}) RETURNS bool LANGUAGE plpgsql AS 'BEGIN RETURN speed <= most; END'"
+    session(f, define.format(200), *check[:1], define.format(100), *check[1:],
+            ("SELECT is_slow(150)", "f"), ("INSERT INTO runs VALUES (150)", "ERROR 23514"))
+
+
+@expected_failure
+@case("wrong", "QUERY-4")
+def a_check_takes_its_functions_new_default_argument(f):
+    lowered_limit(f, ["CREATE TABLE runs (speed int CHECK (is_slow(speed)))"])
+
+
+@case("held", "QUERY-4")
+def a_later_check_takes_its_functions_new_default_argument(f):
+    lowered_limit(f, ["CREATE TABLE runs (speed int)", "ALTER TABLE runs ADD CHECK (is_slow(speed))"])
+
+
+def ranking_times_out(f, function):
+    with connect(f.add("node").port) as conn:
+        script(f, conn, """CREATE TABLE texts AS SELECT string_agg('w' || n || ':' || places, ' ')::tsvector AS words, string_agg('w' || n, ' & ')::tsquery AS wanted
+                           FROM generate_series(1, 1500) n, (SELECT string_agg(p::text, ',') AS places FROM generate_series(1, 250) p) s""",
+               "SET statement_timeout = '1s'")
+        conn.pgconn.send_query(f"SELECT {function}(words, wanted) FROM texts".encode())
+        has_answered = select.select([conn.pgconn.socket], [], [], 20)[0]
+        conn.close()
+    f.expect(has_answered, f"time-out: {function} still ran 20 s after a statement_timeout of 1 s")
+
+
+@expected_failure
+@case("stuck", "QUERY-6")
+def ts_rank_heeds_the_time_out(f):
+    ranking_times_out(f, "ts_rank")
+
+
+@case("held", "QUERY-6")
+def ts_rank_cd_heeds_the_time_out(f):
+    ranking_times_out(f, "ts_rank_cd")

@@ -1,0 +1,125 @@
+"""Open transactions beside a merge."""
+import threading
+
+import psycopg
+
+from rig import case, connect, expected_failure, listed, now, until
+from steps_merges import pause, resume
+
+# ---------------------------------------------------------------- a peer's transaction, seen by a client that writes
+
+GAUGES = ["CREATE TABLE gauges (id int PRIMARY KEY, survey int, note text)", "INSERT INTO gauges SELECT i, 0 FROM generate_series(1, 50) i"]
+SURVEYS = "SELECT survey, count(*) FROM gauges GROUP BY survey ORDER BY survey"
+
+
+def query_after_a_merge(f, first):
+    depot, tablet = f.pair(*GAUGES)
+    with connect(tablet.port) as client, client.transaction():
+        client.execute(first)
+        depot.rows("UPDATE gauges SET survey = 1")
+        f.require(until(lambda: tablet.rows(SURVEYS) == [(1, 50)], 30), "set-up: the survey has not arrived")
+        got = client.execute(SURVEYS).fetchall()
+    f.expect(got in ([(0, 50)], [(1, 50)]), f"whole: one query counts {got} as (survey, rows), and the depot wrote all 50 at once")
+
+
+@expected_failure
+@case("wrong", "LEDGER-1")
+def transaction_that_has_written_a_row_sees_a_peers_whole(f):
+    """The client and the peer write different columns."""
+    query_after_a_merge(f, "UPDATE gauges SET note = 'greased' WHERE id = 7")
+
+
+@case("held")
+def control_transaction_that_has_locked_a_row_sees_a_peers_whole(f):
+    query_after_a_merge(f, "SELECT FROM gauges WHERE id = 7 FOR UPDATE")
+
+
+def update_after_a_merge(f, first):
+    depot, tablet = f.pair(*GAUGES)
+    with connect(tablet.port) as client, client.transaction():
+        client.execute(first)
+        depot.rows("UPDATE gauges SET survey = 1")
+        f.require(until(lambda: tablet.rows(SURVEYS) == [(1, 50)], 30), "set-up: the survey has not arrived")
+        f.require(client.execute("UPDATE gauges SET survey = 0").rowcount == 50, "set-up: not all rows were updated")
+    f.sync()
+    for node in f.nodes:
+        got, lost = node.rows(SURVEYS), node.rows("SELECT row_data FROM siding.lost_updates")
+        f.expect(got == [(0, 50)] or lost, f"kept: the last commit set all 50 rows to 0, and {node.name} has {got} as (survey, rows), and lists nothing")
+
+
+@expected_failure
+@case("loss", "LEDGER-1")
+def transaction_that_has_written_a_row_overwrites_a_merged_value(f):
+    update_after_a_merge(f, "UPDATE gauges SET note = 'greased' WHERE id = 7")
+
+
+@case("held")
+def control_transaction_that_has_locked_a_row_overwrites_a_merged_value(f):
+    update_after_a_merge(f, "SELECT FROM gauges WHERE id = 7 FOR UPDATE")
+
+
+def queries_beside_merges(f, query):
+    depot, tablet = f.pair(*GAUGES)
+    is_over, torn, seen = threading.Event(), [], set()
+
+    def survey():
+        with connect(depot.port) as client:
+            while not is_over.wait(0.005):
+                client.execute("UPDATE gauges SET survey = survey + 1")
+    (surveyor := threading.Thread(target=survey)).start()
+    try:
+        with connect(tablet.port) as client:
+            end = now() + 20
+            while now() < end and not torn:
+                surveys = [row[0] for row in client.execute(query)]
+                seen.update(surveys)
+                torn += [surveys] * (len(set(surveys)) > 1)
+    finally:
+        is_over.set()
+        surveyor.join()
+    f.require(len(seen) > 1, "set-up: no survey has arrived")
+    f.expect(not torn, f"whole: after {len(seen) - 1} of the depot's transactions, one statement gave {torn[:1]}")
+
+
+@expected_failure
+@case("wrong", "LEDGER-2")
+def query_that_locks_sees_a_peers_transaction_whole(f):
+    queries_beside_merges(f, "SELECT survey FROM gauges FOR UPDATE")
+
+
+@case("held")
+def control_plain_query_sees_a_peers_transaction_whole(f):
+    queries_beside_merges(f, "SELECT survey FROM gauges")
+
+
+# ---------------------------------------------------------------- an application that locks a sum, and writes the new total itself
+
+def total_written_under_a_lock(f, is_offline):
+    depot, tablet = f.pair("CREATE TABLE stock (id int PRIMARY KEY, qty int NOT NULL)", "SELECT siding.set_merge('stock', 'qty', 'sum')", "INSERT INTO stock VALUES (1, 100)")
+    if is_offline:
+        pause(tablet)
+    with connect(tablet.port) as client:
+        client.execute("BEGIN")
+        qty = client.execute("SELECT qty FROM stock FOR UPDATE").fetchone()[0]
+        depot.rows("UPDATE stock SET qty = qty - 30")
+        f.require(is_offline or until(lambda: tablet.one("SELECT qty FROM stock") == 70, 30), "set-up: the addition has not arrived")
+        try:
+            client.execute(f"UPDATE stock SET qty = {qty - 5}; COMMIT")
+        except psycopg.errors.SerializationFailure:
+            client.execute("ROLLBACK; UPDATE stock SET qty = qty - 5")
+    resume(tablet)
+    f.sync()
+    for node in f.nodes:
+        got = node.one("SELECT qty FROM stock")
+        f.expect(got == 65 or listed(node), f"sum: 30 and 5 were taken from 100, and {node.name} has {got}, and lists nothing")
+
+
+@expected_failure
+@case("loss", "LEDGER-8")
+def addition_that_arrives_under_a_lock_counts(f):
+    total_written_under_a_lock(f, is_offline=False)
+
+
+@case("held")
+def control_addition_that_arrives_after_the_commit_counts(f):
+    total_written_under_a_lock(f, is_offline=True)

@@ -1,0 +1,48 @@
+"""Undoing a mistaken delete of many rows."""
+from rig import answer, case, expected_failure, until
+from steps_inspections import beside_an_orphan, succeeds
+
+JPEG = "convert_to(repeat(md5(random()::text), 3000), 'UTF8')"
+UNDO = "SELECT siding.undo(max(transaction_id)) FROM siding.history WHERE operation = 'delete'"
+
+
+def mistaken_delete(f, has_sent_the_bytes):
+    depot, tablet = f.pair("CREATE TABLE photos (id int PRIMARY KEY, jpeg bytea NOT NULL)", "SELECT siding.set_attachment('photos', 'jpeg')",
+                           f"INSERT INTO photos SELECT g, {JPEG} FROM generate_series(1, 20) g")
+    tablet.run(["SELECT siding.set_sync_mode('rows')"] * (not has_sent_the_bytes) + [f"INSERT INTO photos VALUES (100, {JPEG})"])
+    f.sync()
+    f.require(not has_sent_the_bytes or until(lambda: tablet.one("SELECT siding.reached_depot()"), 30), "set-up: the photograph never came")
+    tablet.cut()
+    depot.run(["DELETE FROM photos"])
+    succeeds(f, depot, UNDO)
+    tablet.heal()
+    f.sync()
+    tablet.run(["SELECT siding.set_sync_mode('all')"])
+    f.expect(until(lambda: tablet.one("SELECT siding.reached_depot()"), 30), "delivered: the tablet still has something to send")
+    again = answer(depot, UNDO)
+    count = lambda: answer(depot, "SELECT count(md5(jpeg)) FROM photos")  # noqa: E731
+    f.expect(until(lambda: count() == [("21",)], 10), f"undone: {count()} of 21 photographs; a second undo gave {again}")
+
+
+@expected_failure
+@case("loss", "FIELD-3")
+def undo_brings_photographs_back_although_one_was_still_on_its_tablet(f):
+    """One row's bytes have not reached the depot when all rows are deleted by mistake. The column is NOT NULL."""
+    mistaken_delete(f, False)
+
+
+@case("held")
+def undo_brings_delivered_photographs_back(f):
+    mistaken_delete(f, True)
+
+
+@expected_failure
+@case("promise", "FIELD-8")
+def undo_brings_back_a_row_whose_keyless_parent_is_gone(f):
+    """The table was in order before the delete, and nothing has changed since."""
+    beside_an_orphan(f, True, "DELETE FROM audit", UNDO)
+
+
+@case("held")
+def undo_brings_back_rows_whose_keyless_parents_live(f):
+    beside_an_orphan(f, False, "DELETE FROM audit", UNDO)
