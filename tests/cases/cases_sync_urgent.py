@@ -77,19 +77,3 @@ def steps_and_urgent_transactions_are_whole_and_right_under_any_migration(f):
     f.expect(not (wrong := depot.rows(WRONG)), f"right: {wrong[:3]}")
     f.agree(nodes, ["SELECT md5(string_agg(work::text, '' ORDER BY txn, part)) FROM work", "SELECT count(*) FROM siding.conflicts"])
     f.sound()
-
-
-@case("promise")
-def tombstones_that_stay_for_a_revoked_tablets_backlog_are_counted(f):
-    depot = f.add("depot", flags=["--collect-every-ms", 200])
-    depot.run([*DEFECTS, "INSERT INTO defects VALUES (1, 1, 'open'), (2, 1, 'open')"])
-    tablet = f.add("tablet", [depot], (1,))
-    f.settle()
-    tablet.cut()
-    tablet.rows(BACKLOG)
-    tablet.heal(CRAWLING)
-    tablet.run([URGENT.format("UPDATE defects SET note = 'urgent' WHERE id = 1")])
-    comes_to(f, "set-up", depot, "SELECT note FROM defects ORDER BY id", [("urgent",), ("open",)])
-    tablet.cut()
-    depot.run(["SELECT siding.revoke('tablet')", "DELETE FROM defects"])
-    comes_to(f, "kept", depot, "SELECT tombstones, kept, waiting_for IS NULL FROM siding.collection WHERE kept > 0", [("1", "1", "t")])

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 use std::fmt;
-use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
@@ -250,26 +249,18 @@ impl ScopeId {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ScopeSet {
     Everything,
-    /// Shared, since every session works out its permissions from these at every turn.
-    Only(Arc<BTreeSet<ScopeId>>),
+    Only(BTreeSet<ScopeId>),
 }
 
 impl ScopeSet {
-    /// Every set has the first, and none the second.
-    const UNNAMED: [ScopeId; 2] = [ScopeId::GLOBAL, ScopeId::LOCAL];
-
     #[inline]
     pub fn only(scopes: impl IntoIterator<Item = ScopeId>) -> Self {
-        let named = scopes.into_iter().filter(|it| !Self::UNNAMED.contains(it));
-        Self::Only(Arc::new(named.collect()))
-    }
-
-    /// The same, without a copy if it can.
-    fn only_shared(scopes: &Arc<BTreeSet<ScopeId>>) -> Self {
-        if Self::UNNAMED.iter().any(|it| scopes.contains(it)) {
-            return Self::only(scopes.iter().copied());
-        }
-        Self::Only(scopes.clone())
+        Self::Only(
+            scopes
+                .into_iter()
+                .filter(|scope| ![ScopeId::GLOBAL, ScopeId::LOCAL].contains(scope))
+                .collect(),
+        )
     }
 
     #[inline]
@@ -284,7 +275,6 @@ impl ScopeSet {
     /// Whether it has every scope of `other`.
     pub fn includes(&self, other: &Self) -> bool {
         match (self, other) {
-            (Self::Only(ours), Self::Only(theirs)) if Arc::ptr_eq(ours, theirs) => true,
             (Self::Only(ours), Self::Only(theirs)) => theirs
                 .iter()
                 .all(|it| ours.contains(it) || *it == ScopeId::GLOBAL),
@@ -294,7 +284,6 @@ impl ScopeSet {
 
     pub fn union(&self, other: &Self) -> Self {
         match (self, other) {
-            (Self::Only(ours), _) if self.includes(other) => Self::only_shared(ours),
             (Self::Only(ours), Self::Only(theirs)) => Self::only(ours.union(theirs).copied()),
             _ => Self::Everything,
         }
@@ -303,10 +292,6 @@ impl ScopeSet {
     #[inline]
     pub fn intersection(&self, other: &Self) -> Self {
         match (self, other) {
-            (Self::Only(_), Self::Only(theirs)) if self.includes(other) => {
-                Self::only_shared(theirs)
-            }
-            (Self::Only(ours), Self::Only(_)) if other.includes(self) => Self::only_shared(ours),
             (Self::Only(ours), Self::Only(theirs)) => {
                 Self::only(ours.intersection(theirs).copied())
             }
@@ -367,24 +352,4 @@ pub fn digest<const N: usize>(purpose: &str, parts: &[&[u8]]) -> [u8; N] {
     let mut bytes = [0; N];
     hasher.finalize_xof().fill(&mut bytes);
     bytes
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// A peer can send a set that names the global scope or the local one.
-    #[test]
-    fn sets_that_are_shared_equal_those_that_are_worked_out() {
-        let all = [ScopeId::GLOBAL, ScopeId(7), ScopeId(8), ScopeId::LOCAL];
-        let subset = |bits: u32| {
-            BTreeSet::from_iter((0..4).filter(|it| bits >> it & 1 == 1).map(|it| all[it]))
-        };
-        for bits in 0..256 {
-            let (one, other) = (subset(bits % 16), subset(bits / 16));
-            let [ours, theirs] = [&one, &other].map(|it| ScopeSet::Only(it.clone().into()));
-            assert_eq!(ours.union(&theirs), ScopeSet::only(&one | &other));
-            assert_eq!(ours.intersection(&theirs), ScopeSet::only(&one & &other));
-        }
-    }
 }

@@ -14,7 +14,6 @@ use crate::SyncMode;
 use crate::error::Trouble;
 use crate::node::{Node, briefly};
 use crate::peer::connection::{Connection, Ending};
-use crate::peer::precedence::until_room;
 use crate::signal::Signal;
 
 /// How soon a waiting query notices that it was cancelled.
@@ -95,9 +94,6 @@ async fn send_data(
     lane: &mut FrameWriter,
 ) -> Ending {
     loop {
-        until_room(&connection.line, lane).await;
-        let is_hurried = connection.blobs.channel.has_hurried_data();
-        connection.precedence.hold_rows(is_hurried);
         let mut frame = None;
         if connection.blobs.channel.has_data() {
             let connection = connection.clone();

@@ -29,7 +29,6 @@ impl Collection {
             scope,
             tombstones,
             waiting_for,
-            ..
         } in rows
         {
             scopes.insert(scope, tombstones);

@@ -33,13 +33,9 @@
 //! nothing but the heads that a node would have. [`Borders`] is an index of those, in memory.
 
 pub(crate) mod arrivals;
-pub(crate) mod blame;
 pub(crate) mod border;
 pub(crate) mod clerk;
 mod namers;
-pub(crate) mod outgrown;
-#[cfg(test)]
-mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

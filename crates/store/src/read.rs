@@ -4,7 +4,6 @@ pub(crate) mod blob_index;
 pub(crate) mod cached;
 pub(crate) mod departures;
 pub(crate) mod lookup;
-mod outlines;
 pub(crate) mod packed_rows;
 pub(crate) mod ranges;
 pub(crate) mod recent;

@@ -37,7 +37,7 @@ use s2n_quic::provider::congestion_controller::{
 
 use crate::black_hole::BlackHole;
 use crate::carrier::Transport;
-use crate::route::Route;
+use crate::route::{Route, State};
 use crate::router::Router;
 use ceiling::Ceiling;
 use overflow::OverflowDetector;
@@ -570,18 +570,6 @@ impl Controller {
         (self.ceiling, self.drain) = (None, None);
     }
 
-    /// It is asked for after the handshake, so a whole first window can leave before the next acknowledgement.
-    fn notice_gentle_start(&mut self) {
-        if matches!(self.phase, Phase::Starting { .. })
-            && self.round_trip >= Some(LONG_PATH)
-            && self.first_window > GENTLE_FIRST_WINDOW
-            && (self.route.as_ref()).is_some_and(|route| route.with(|state| state.starts_gently))
-        {
-            self.first_window = GENTLE_FIRST_WINDOW;
-            self.window = self.window.min(GENTLE_FIRST_WINDOW);
-        }
-    }
-
     fn route_resumptions(&self) -> u32 {
         let count = |route: &Arc<Route>| route.with(|state| state.liveness.resumptions());
         self.route.as_ref().map_or(0, count)
@@ -641,7 +629,6 @@ impl CongestionController for Controller {
         _: &mut P,
     ) -> Progress {
         self.notice_resumption();
-        self.notice_gentle_start();
         let progress = self.progress.get_or_insert(Progress {
             resumptions: 0,
             delivered: 0,
@@ -703,8 +690,17 @@ impl CongestionController for Controller {
         }
         self.is_queue_long = trip > self.padded_round_trip().mul_f64(SLOW_TRIP);
         self.latest_trip = trip;
-        if let Some(route) = &self.route {
-            route.with(|state| state.liveness.measure(trip));
+        let measure = |state: &mut State| {
+            state.liveness.measure(trip);
+            state.starts_gently
+        };
+        if (self.route.as_ref()).is_some_and(|route| route.with(measure))
+            && matches!(self.phase, Phase::Starting { .. })
+            && self.round_trip >= Some(LONG_PATH)
+            && self.first_window > GENTLE_FIRST_WINDOW
+        {
+            self.first_window = GENTLE_FIRST_WINDOW;
+            self.window = self.window.min(GENTLE_FIRST_WINDOW);
         }
     }
 

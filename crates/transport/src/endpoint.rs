@@ -251,10 +251,10 @@ fn limits() -> Result<Limits, Box<dyn std::error::Error + Send + Sync>> {
         .with_max_idle_timeout(Duration::ZERO)?
         .with_initial_round_trip_time(ASSUMED_ROUND_TRIP)?
         .with_max_open_remote_bidirectional_streams(0)?
-        .with_max_open_remote_unidirectional_streams(crate::outflow::LANES)?
+        .with_max_open_remote_unidirectional_streams(crate::link::LANES)?
         .with_unidirectional_data_window(window)?
         // One stream that is not being read must not be able to starve the others.
-        .with_data_window(window * (crate::outflow::LANES + 1))?
+        .with_data_window(window * (crate::link::LANES + 1))?
         .with_max_send_buffer_size(STREAM_WINDOW)?
         .with_max_active_connection_ids(2)?
         .with_packet_buffer_size(4096)?)

@@ -11,7 +11,6 @@ mod handshake;
 mod link;
 mod liveness;
 mod meter;
-mod outflow;
 mod pipe;
 mod probe;
 mod route;

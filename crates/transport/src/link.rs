@@ -22,6 +22,9 @@ use crate::meter::Meter;
 use crate::route::{Reading, Route, Stage};
 use crate::router::Router;
 
+/// Those of [`Lanes`], and two that the peer learns of when they are first used.
+pub const LANES: u64 = 8;
+
 /// The lanes of one direction.
 pub struct Lanes<T> {
     /// Sync's short messages.
@@ -145,11 +148,7 @@ impl Line {
     /// Opens our next lane. Nodes of other releases know only those up to the greeting, and must be able to read that.
     pub async fn open_lane(&self) -> io::Result<FrameWriter> {
         let stream = Handle::clone(&self.handle).open_send_stream().await?;
-        Ok(FrameWriter {
-            stream,
-            route: self.route.clone(),
-            written: 0,
-        })
+        Ok(FrameWriter(stream))
     }
 
     pub fn reading(&self) -> Reading {
@@ -260,50 +259,25 @@ impl Line {
 }
 
 /// The sending end of a lane.
-pub struct FrameWriter {
-    stream: SendStream,
-    route: Arc<Route>,
-    written: u64,
-}
+pub struct FrameWriter(SendStream);
 
 impl FrameWriter {
     /// Queues a frame, waiting while the lane's buffer is full.
     pub async fn write(&mut self, frame: Bytes) -> io::Result<()> {
-        let header = header(frame.len());
-        self.written += (header.len() + frame.len()) as u64;
-        Ok(self.stream.send_vectored(&mut [header, frame]).await?)
-    }
-
-    /// Begins a frame that follows [in parts](Self::write_part).
-    pub async fn write_length(&mut self, length: usize) -> io::Result<()> {
-        self.write_part(header(length)).await
-    }
-
-    pub async fn write_part(&mut self, part: Bytes) -> io::Result<()> {
-        self.written += part.len() as u64;
-        Ok(self.stream.send(part).await?)
-    }
-
-    /// Waits until no more than so many of the bytes that were written have yet to leave. That may be never.
-    pub async fn until_unsent(&self, bytes: u64) {
-        let outflow = self.route.outflow(self.stream.id());
-        outflow.until_sent(self.written.saturating_sub(bytes)).await;
+        let mut header = BytesMut::with_capacity(5);
+        let mut length = frame.len();
+        while length >= 0x80 {
+            header.put_u8(length as u8 | 0x80);
+            length >>= 7;
+        }
+        header.put_u8(length as u8);
+        Ok(self.0.send_vectored(&mut [header.freeze(), frame]).await?)
     }
 
     /// Waits until the peer has acknowledged all that was written.
     pub async fn flush(&mut self) -> io::Result<()> {
-        Ok(self.stream.flush().await?)
+        Ok(self.0.flush().await?)
     }
-}
-
-fn header(mut length: usize) -> Bytes {
-    let mut header = BytesMut::with_capacity(5);
-    while length >= 0x80 {
-        header.put_u8(length as u8 | 0x80);
-        length >>= 7;
-    }
-    header.put_u8(length as u8);
-    header.freeze()
 }
 
 /// The receiving end of a lane.

@@ -109,16 +109,6 @@ impl Subscriber for Meters {
         });
     }
 
-    fn on_frame_sent(&mut self, meter: &mut Meter, _: &ConnectionMeta, event: &events::FrameSent) {
-        if let events::Frame::Stream {
-            id, offset, len, ..
-        } = event.frame
-            && let Some(route) = &meter.route
-        {
-            route.outflow(id).note_sent(offset + u64::from(len));
-        }
-    }
-
     fn on_connection_closed(
         &mut self,
         meter: &mut Meter,

@@ -17,7 +17,6 @@ use tokio::sync::watch;
 
 use crate::alarm::Alarm;
 use crate::liveness::{Contact, Liveness, Timing};
-use crate::outflow::{LANES, Outflow};
 use crate::route_id::RouteId;
 use crate::target::Target;
 
@@ -73,7 +72,6 @@ pub struct Route {
     pub rate: AtomicU64,
     /// See [`Reading::unqueued_trip`].
     pub unqueued_trip_micros: AtomicU64,
-    outflows: [Outflow; LANES as usize],
     state: Mutex<State>,
     alarm: Arc<Alarm>,
 }
@@ -241,7 +239,6 @@ impl Route {
             contact: watch::Sender::new(Contact::Heard),
             rate: AtomicU64::new(0),
             unqueued_trip_micros: AtomicU64::new(0),
-            outflows: Default::default(),
             state: Mutex::new(state),
             alarm,
         })
@@ -293,12 +290,6 @@ impl Route {
     pub fn release(&self) {
         self.with(|state| state.connections -= 1);
         self.alarm.ring_soon();
-    }
-
-    /// That of one of this side's streams.
-    pub fn outflow(&self, stream: u64) -> &Outflow {
-        // The low bits of an id say who has opened it, and in which directions.
-        &self.outflows[(stream >> 2) as usize]
     }
 
     pub fn reading(&self) -> Reading {

@@ -13,7 +13,7 @@ use super::sql::{number, numbers, texts};
 pub const ADDED_COLUMNS: &str = "SELECT substr(attname, 7)::int FROM pg_attribute
     WHERE attrelid = 'sites'::regclass AND attname LIKE 'added%' AND NOT attisdropped";
 
-const TOMBSTONES: &str = "SELECT coalesce(sum(tombstones - kept), 0) FROM (SELECT DISTINCT scope, tombstones, kept FROM siding.collection) AS scopes";
+const TOMBSTONES: &str = "SELECT coalesce(sum(tombstones), 0) FROM (SELECT DISTINCT scope, tombstones FROM siding.collection) AS scopes";
 
 const REPEATED_TICKETS: &str = "SELECT coalesce(sum(count), 0) FROM (SELECT count(*) FROM tickets GROUP BY number + 0 HAVING count(*) > 1) AS groups";
 

@@ -310,7 +310,7 @@ pub struct Read {
     pub absent_photos: Vec<Id>,
     /// The contents of the photographs that `siding.lost_updates` lists.
     pub overwritten_photos: Vec<u32>,
-    /// By `siding.collection`, less those that it keeps on purpose.
+    /// By `siding.collection`.
     pub tombstones: i64,
     /// The answers to one question, through an index and from the table.
     pub probes: Vec<(String, String)>,

@@ -20,8 +20,6 @@ pub struct Collection {
     /// `None` for the tables that have no scope. A scope that no node is limited to is known only by its id.
     pub scope: Option<String>,
     pub tombstones: u64,
-    /// See [`siding_sync::Collection::kept`].
-    pub kept: u64,
     /// The node's name, and since when it has been asked.
     pub waiting_for: Option<(String, SystemTime)>,
 }
@@ -100,7 +98,6 @@ impl Node {
         for siding_sync::Collection {
             scope,
             tombstones,
-            kept,
             waiting_for,
             since,
         } in collections
@@ -121,7 +118,6 @@ impl Node {
             rows.extend(awaited.into_iter().map(|waiting_for| Collection {
                 scope: scope.clone(),
                 tombstones,
-                kept,
                 waiting_for,
             }));
         }

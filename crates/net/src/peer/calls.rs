@@ -303,7 +303,6 @@ impl Node {
             .member(peer)
             .is_some_and(|member| member.shut_out.is_none());
         let opening = if is_known {
-            session.handle_parcels(Instant::now())?;
             session.next_control(Instant::now())?
         } else {
             None
@@ -367,8 +366,6 @@ impl Node {
             self.note_restored_run(peer, hello.run.id);
         }
         self.store.hear_clock(hello.clock);
-        // They then go with the first answer.
-        session.handle_parcels(Instant::now())?;
         let skew = (hello.clock as i64)
             .saturating_sub(now as i64)
             .saturating_add(delay.as_micros() as i64);

@@ -101,16 +101,16 @@ impl Needs {
             return None;
         };
         let snapshot = node.store.snapshot();
-        let mut all = &*own | snapshot.hidden_scopes();
+        let mut all = &own | snapshot.hidden_scopes();
         if let ScopeSet::Only(stored) = snapshot.holdings() {
-            all.extend(stored.iter());
+            all.extend(stored);
         }
         Some(Self {
             unheld: all.clone(),
             has_holder_of_all: own.is_empty(),
             detours: node.search.detours.due(Instant::now()),
             all,
-            own: Arc::unwrap_or_clone(own),
+            own,
         })
     }
 

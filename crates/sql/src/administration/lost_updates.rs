@@ -10,8 +10,7 @@ use super::{administrator, row_argument};
 use crate::functions::{runner, void};
 use crate::names::column_position;
 
-/// The positions of some columns of `siding.lost_updates`.
-const TABLE_NAME: usize = 1;
+/// The positions of two columns of `siding.lost_updates`.
 pub(super) const ROW_ID: usize = 3;
 const ROW_DATA: usize = 4;
 
@@ -41,12 +40,7 @@ pub(super) fn open(snapshot: &Snapshot, read: &VirtualRead) -> Result<VirtualCur
         Value::Uuid(id) => Some(RowId(u128::from_be_bytes(*id))),
         _ => None,
     };
-    let table_name = match &(read.required_value)(TABLE_NAME)? {
-        Some(Value::Text(name)) => Some(name.to_string()),
-        _ => None,
-    };
     let query = LostUpdateQuery {
-        table_name,
         rows: read.keys.map(|ids| ids.iter().filter_map(as_row).collect()),
         wants_data: read.wanted.contains(&ROW_DATA),
     };

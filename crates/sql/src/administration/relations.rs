@@ -58,7 +58,7 @@ const RELATIONS: &[(&str, &str, Reader)] = &[
     ),
     (
         "collection",
-        "scope text, tombstones int8, waiting_for text, waiting_since timestamptz, kept int8",
+        "scope text, tombstones int8, waiting_for text, waiting_since timestamptz",
         collection,
     ),
     (
@@ -221,7 +221,6 @@ fn collection(runner: &Runner, _: &Snapshot) -> Rows {
             count(it.tombstones),
             name.into(),
             since.map(time).into(),
-            count(it.kept),
         ]
     };
     Ok(runner

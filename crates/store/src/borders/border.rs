@@ -1,7 +1,5 @@
 //! All that some heads say of one scope and of the rows that have left it, and the doubts that follow. It is a pure function of those heads.
 
-use std::cell::OnceCell;
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -132,7 +130,7 @@ pub struct Doubt {
     /// The arrival whose rows are shown in `to`, and may lack writes. `None` if they are still shown in `from`.
     pub arrival: Option<Dependency>,
     /// Heads that name no more than this, or bring no later arrival than that, are not to blame.
-    pub(super) excused: (Seq, Seq),
+    excused: (Seq, Seq),
 }
 
 impl From<Fetch> for Doubt {
@@ -154,6 +152,26 @@ impl Doubt {
     pub fn has_new_arrival(&self) -> bool {
         self.arrival.is_some_and(|it| it.position > self.excused.1)
     }
+
+    /// Whether `head` is one that names what is not cleared.
+    pub fn is_named_by(&self, (scope, _): Lane, head: &Head) -> bool {
+        let mut named = namings(scope, head.dependencies(), &head.moves.crossings);
+        scope == self.named_in
+            && named.any(|(origin, naming, position)| {
+                (origin, naming.lane) == (self.from, self.named.lane()) && position > self.excused.0
+            })
+    }
+
+    /// Whether `head` is one that brings the arrival.
+    pub fn arrives_with(&self, (scope, _): Lane, head: &Head) -> bool {
+        let (Some(arrival), Some(Record::Clearance(clearance))) =
+            (self.arrival, head.moves.record.as_deref())
+        else {
+            return false;
+        };
+        (clearance.from, scope) == (self.from, self.to)
+            && clearance.is_of((arrival.writer, self.excused.1.saturating_add(1)))
+    }
 }
 
 /// The rows that have lived in the border's scope, and have come into one other.
@@ -174,50 +192,17 @@ impl Destination {
         self.arrivals.iter().map(|(writer, at)| (*writer, *at))
     }
 
+    /// How far `lane` is cleared for one arrival.
+    pub(super) fn reach(&self, arrival: (WriterId, Seq), lane: Lane) -> Seq {
+        let clearances = self.clearances().filter(|it| it.is_of(arrival));
+        clearances.map(|it| it.reach(lane)).max().unwrap_or(0)
+    }
+
     /// The exits that its mover has named for an arrival, if it could not tell the border's scope itself.
     pub(super) fn route_of(&self, (writer, position): (WriterId, Seq)) -> Option<&[Dependency]> {
         let mut routes = self.clearances().filter_map(|it| it.route.as_ref());
         let route = routes.find(|it| it.arrival.0 == writer && it.arrival.1 >= position)?;
         Some(&route.exits)
-    }
-}
-
-/// Which clearances of a destination are of which of its arrivals.
-struct Coverage<'a> {
-    destination: &'a Destination,
-    of_all: Vec<&'a Clearance>,
-    /// For each clearance, whether it is of each arrival. It is worked out when it is first needed.
-    of_each: OnceCell<Vec<Vec<bool>>>,
-}
-
-impl<'a> Coverage<'a> {
-    fn new(destination: &'a Destination) -> Self {
-        let is_of_all = |it: &&Clearance| destination.arrivals().all(|arrival| it.is_of(arrival));
-        Self {
-            destination,
-            of_all: destination.clearances().filter(is_of_all).collect(),
-            of_each: OnceCell::new(),
-        }
-    }
-
-    /// Whether one clearance has `position` of `lane` for all arrivals. Nearly always, the newest does.
-    fn has_for_all(&self, lane: Lane, position: Seq) -> bool {
-        self.of_all.iter().any(|it| it.reach(lane) >= position)
-    }
-
-    /// How far `lane` is cleared for each arrival.
-    fn reaches(&self, lane: Lane) -> Vec<Seq> {
-        let destination = self.destination;
-        let flags = |it: &Clearance| Vec::from_iter(destination.arrivals().map(|at| it.is_of(at)));
-        let of_each = (self.of_each).get_or_init(|| destination.clearances().map(flags).collect());
-        let reaches = destination.clearances().map(|it| it.reach(lane));
-        let mut furthest_first = Vec::from_iter(reaches.zip(of_each).filter(|it| it.0 > 0));
-        furthest_first.sort_unstable_by_key(|(reach, _)| Reverse(*reach));
-        let reach = |arrival: usize| {
-            let found = furthest_first.iter().find(|(_, is_of)| is_of[arrival]);
-            found.map_or(0, |(reach, _)| *reach)
-        };
-        (0..destination.arrivals.len()).map(reach).collect()
     }
 }
 
@@ -479,16 +464,22 @@ impl Border {
     /// The pairs of one of `named` and an arrival in `to` that no record clears.
     pub(super) fn uncleared(&self, to: ScopeId, named: &[(Naming, Seq)]) -> Vec<Doubt> {
         let (destination, mut doubts) = (&self.destinations[&to], Vec::new());
-        let (coverage, mut by_lane) = (Coverage::new(destination), BTreeMap::new());
+        let is_of_all = |it: &&Clearance| destination.arrivals().all(|arrival| it.is_of(arrival));
+        let of_all = Vec::from_iter(destination.clearances().filter(is_of_all));
         for &(naming, position) in named {
-            if coverage.has_for_all(naming.lane, position) {
+            // Nearly always, the newest clearance is of all arrivals.
+            let reach = of_all.iter().map(|it| it.reach(naming.lane)).max();
+            if reach >= Some(position) {
                 continue;
             }
-            let reaches = by_lane.entry(naming.lane);
-            let reaches = reaches.or_insert_with(|| coverage.reaches(naming.lane));
-            for (arrival @ (mover, arrived_at), &cleared) in destination.arrivals().zip(&*reaches) {
-                let aware_since = || self.aware_since(naming.lane, to, arrival);
-                if cleared < position && aware_since().is_none_or(|since| cleared < since) {
+            for arrival @ (mover, arrived_at) in destination.arrivals() {
+                let since = self.aware_since(naming.lane, to, arrival);
+                let unaware = since.map_or(position, |since| since.min(position));
+                if reach.unwrap_or(0) >= unaware {
+                    continue;
+                }
+                let cleared = destination.reach(arrival, naming.lane);
+                if cleared < unaware {
                     doubts.push(Doubt {
                         from: self.scope,
                         to,
@@ -539,28 +530,19 @@ impl Border {
         tables
     }
 
-    /// Takes the blame for `doubts` off the heads that bring no more than this border has.
-    pub(crate) fn excuse_stored(&self, doubts: &mut [Doubt]) {
-        let kind = |it: &Doubt| {
-            let written_in = it.arrival.is_none().then_some(it.to);
-            (it.named_in, it.named.lane(), written_in)
-        };
-        let mut stored = BTreeMap::from_iter(doubts.iter().map(|it| (kind(it), 0)));
-        for (naming, &position) in &self.named {
-            for written_in in [None, Some(naming.written_in)] {
-                if let Some(known) = stored.get_mut(&(naming.by, naming.lane, written_in)) {
-                    *known = position.max(*known);
-                }
+    /// Takes the blame for `doubt` off the heads that bring no more than this border has.
+    pub(crate) fn excuse_stored(&self, doubt: &mut Doubt) {
+        for (naming, position) in &self.named {
+            let is_alike = doubt.arrival.is_some() || naming.written_in == doubt.to;
+            if (naming.by, naming.lane) == (doubt.named_in, doubt.named.lane()) && is_alike {
+                doubt.excused.0 = doubt.excused.0.max(*position);
             }
         }
-        for doubt in doubts {
-            doubt.excused.0 = doubt.excused.0.max(stored[&kind(doubt)]);
-            if let (Some(arrival), Some(destination)) =
-                (doubt.arrival, self.destinations.get(&doubt.to))
-            {
-                let arrived = destination.arrivals.get(&arrival.writer);
-                doubt.excused.1 = arrived.copied().unwrap_or(0);
-            }
+        if let (Some(arrival), Some(destination)) =
+            (doubt.arrival, self.destinations.get(&doubt.to))
+        {
+            let stored = destination.arrivals.get(&arrival.writer);
+            doubt.excused.1 = stored.copied().unwrap_or(0);
         }
     }
 }

@@ -198,7 +198,7 @@ impl Change<'_> {
     }
 
     fn stored_position(&self, (scope, writer): Lane) -> Result<Seq> {
-        Ok(self.now.outline(scope, writer)?.map_or(0, |it| it.position))
+        Ok(self.now.head(scope, writer)?.map_or(0, |it| it.position))
     }
 
     fn position(&self, lane: Lane) -> Result<Seq> {
@@ -583,7 +583,7 @@ impl Clerk<'_> {
             return ScopeSet::Everything;
         }
         let own = match self.change.shown {
-            ScopeSet::Only(own) => Some(&**own),
+            ScopeSet::Only(own) => Some(own),
             ScopeSet::Everything => None,
         };
         let mut companions = scopes.clone();
@@ -592,7 +592,7 @@ impl Clerk<'_> {
                 companions.extend(group);
             }
         }
-        ScopeSet::Only(companions.into())
+        ScopeSet::Only(companions)
     }
 
     fn recent_writers(&mut self, scope: ScopeId) -> Vec<WriterId> {

@@ -7,14 +7,12 @@ use siding_crdt::bytes::Reader;
 use siding_crdt::fingerprint::Set;
 use siding_crdt::tombstone::is_tombstone_in;
 use siding_crdt::{
-    Cell, Document, Dot, Fingerprint, Head, Item, NodeId, RowKey, ScopeId, ScopeSet, Version,
-    WriterId,
+    Cell, Document, Dot, Fingerprint, Head, Item, NodeId, RowKey, ScopeId, Version, WriterId,
 };
 use siding_disk::{Error, Result};
 
 use crate::keys;
 use crate::read::lookup::Documents;
-use crate::read::outlines::Outline;
 use crate::read::snapshot::{Snapshot, row_key};
 
 /// A scan reads the rows of so many items together: few at first, since its caller may want no more, and while they are large.
@@ -23,11 +21,6 @@ const ITEMS_AT_ONCE: RangeInclusive<usize> = 256..=16_384;
 impl Snapshot {
     /// The scopes in which anything was ever written, in order.
     pub fn scopes(&self) -> Result<Vec<ScopeId>> {
-        self.scopes_among(&ScopeSet::Everything)
-    }
-
-    /// Those of them that are `wanted`. It takes at most one seek for each of those, however many others there are.
-    pub fn scopes_among(&self, wanted: &ScopeSet) -> Result<Vec<ScopeId>> {
         let (mut scopes, mut next) = (Vec::new(), Some(0));
         while let Some(first) = next.take() {
             let last = keys::head(ScopeId(u64::MAX), WriterId::MAX);
@@ -36,13 +29,8 @@ impl Snapshot {
                 .advance()?
             {
                 let (scope, _) = head_key(key)?;
-                if wanted.contains(scope) {
-                    scopes.push(scope);
-                }
-                next = scope.0.checked_add(1).and_then(|after| match wanted {
-                    ScopeSet::Everything => Some(after),
-                    ScopeSet::Only(some) => some.range(ScopeId(after)..).next().map(|it| it.0),
-                });
+                scopes.push(scope);
+                next = scope.0.checked_add(1);
             }
         }
         Ok(scopes)
@@ -53,11 +41,6 @@ impl Snapshot {
             decode_head(bytes).map(|(_, head)| head)
         })?
         .transpose()
-    }
-
-    pub(crate) fn outline(&self, scope: ScopeId, writer: WriterId) -> Result<Option<Outline>> {
-        let read = || self.head(scope, writer);
-        self.outlines().get_or_read((scope, writer), read)
     }
 
     /// The heads of `writers` in `scope`, in order.
@@ -148,18 +131,18 @@ impl Snapshot {
 
     /// The node that wrote `cell`. Where the write came from a scope that is not held, the node that forwarded it.
     pub fn written_by(&self, document: &Document, cell: &Cell) -> Result<Option<NodeId>> {
-        let (heads, _) = self.heads_of_author(document, cell, Self::outline)?;
-        Ok(heads.first().map(|head| head.node))
+        let found = self.head_of_author(document, cell)?;
+        Ok(found.map(|(head, _)| head.origin.node))
     }
 
     /// The node of a writer that has written in some scope that is held, and probably in `scope`.
     pub fn node_of(&self, writer: WriterId, scope: ScopeId) -> Result<Option<NodeId>> {
-        if let Some(head) = self.outline(scope, writer)? {
-            return Ok(Some(head.node));
+        if let Some(head) = self.head(scope, writer)? {
+            return Ok(Some(head.origin.node));
         }
         for scope in self.scopes()? {
-            if let Some(head) = self.outline(scope, writer)? {
-                return Ok(Some(head.node));
+            if let Some(head) = self.head(scope, writer)? {
+                return Ok(Some(head.origin.node));
             }
         }
         Ok(None)
@@ -170,8 +153,7 @@ impl Snapshot {
     /// A merge can bring writes under the node's own key too: a clone's, those that a restore had lost, and a refused
     /// strict commit that a peer has settled. The heads of the first two come signed, and no head covers the third.
     pub fn is_local_write(&self, node: NodeId, document: &Document, cell: &Cell) -> Result<bool> {
-        let (heads, write) = self.heads_of_author(document, cell, Self::head)?;
-        let Some(head) = heads.into_iter().max_by_key(|head| head.latest) else {
+        let Some((head, write)) = self.head_of_author(document, cell)? else {
             return Ok(document.is_local());
         };
         let is_own_head = head.origin.node == node && head.signature.is_none();
@@ -179,30 +161,25 @@ impl Snapshot {
         Ok((is_own_head && is_covered) || document.is_local())
     }
 
-    /// What `read` gives for the heads of the writer that [`Self::written_by`] names, and the version that the write had before any conversion.
-    fn heads_of_author<T>(
-        &self,
-        document: &Document,
-        cell: &Cell,
-        read: impl Fn(&Self, ScopeId, WriterId) -> Result<Option<T>>,
-    ) -> Result<(Vec<T>, Version)> {
+    /// A head of the writer that [`Self::written_by`] names, and the version that the write had before any conversion.
+    fn head_of_author(&self, document: &Document, cell: &Cell) -> Result<Option<(Head, Version)>> {
         // Only the head of a scope that the transaction wrote is sure to cover it.
         let scopes = || document.fragments().map(|fragment| fragment[0].scope);
         for source in cell.version.sources() {
             let mut heads = Vec::new();
             for scope in scopes() {
-                heads.extend(read(self, scope, source.author)?);
+                heads.extend(self.head(scope, source.author)?);
             }
             // A row that was inserted anew has writes that were made in the global scope.
             if heads.is_empty() {
-                heads.extend(read(self, ScopeId::GLOBAL, source.author)?);
+                heads.extend(self.head(ScopeId::GLOBAL, source.author)?);
             }
-            if !heads.is_empty() {
-                return Ok((heads, source));
+            if let Some(head) = heads.into_iter().max_by_key(|head| head.latest) {
+                return Ok(Some((head, source)));
             }
         }
-        let forwarder = read(self, cell.scope, cell.place.writer)?;
-        Ok((Vec::from_iter(forwarder), cell.version))
+        let forwarder = self.head(cell.scope, cell.place.writer)?;
+        Ok(forwarder.map(|head| (head, cell.version)))
     }
 
     fn add_up(

@@ -10,7 +10,6 @@ use crate::borders::Lane;
 use crate::borders::arrivals::Arrivals;
 use crate::borders::border::Doubt;
 use crate::borders::clerk::{Change, Findings};
-use crate::borders::outgrown::without_outgrown;
 use crate::keys;
 use crate::read::snapshot::row_key;
 use crate::size::Size;
@@ -31,7 +30,7 @@ impl Store {
             if let ScopeSet::Only(scopes) = scopes
                 && scopes.len() > 1
             {
-                groups.insert(Arc::unwrap_or_clone(scopes));
+                groups.insert(scopes);
             }
         }
         let is_first = self.shared.borders.lock().groups.is_none();
@@ -137,10 +136,9 @@ impl BorderView {
     /// The doubts that this node does not have now, and would have if it merged `heads` and then showed the scopes `shown`.
     pub fn new_doubts(&self, heads: &[(Lane, &Head)], shown: &ScopeSet) -> Vec<Doubt> {
         let (shown_now, node) = (self.shared.snapshot().shown_scopes(), Some(self.node()));
-        let heads = without_outgrown(heads);
         let borders = self.shared.borders.lock();
         let mut doubts = Vec::new();
-        for (origin, preview) in borders.preview(&heads, *shown != shown_now) {
+        for (origin, preview) in borders.preview(heads, *shown != shown_now) {
             let mut found = preview.border.doubts(shown, node);
             // A node that shows both scopes clears these itself, unless the merge finds that the moves were of one row.
             if shown.contains(origin) && !borders.has_met_race {
@@ -151,7 +149,9 @@ impl BorderView {
             {
                 let present = BTreeSet::from_iter(stored.doubts(&shown_now, node));
                 found.retain(|doubt| !present.contains(doubt));
-                stored.excuse_stored(&mut found);
+                for doubt in &mut found {
+                    stored.excuse_stored(doubt);
+                }
             }
             doubts.append(&mut found);
             if shown.contains(origin) && !shown_now.contains(origin) {

@@ -38,14 +38,12 @@ fn horizon_of(cell: &Cell) -> Horizon {
 }
 
 /// What one call of [`Store::collect`] did.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Sweep {
     /// How many tombstones it removed.
     pub collected: u64,
     /// How many it read and had to leave, since they came after their scope's cutoff.
     pub passed_over: u64,
-    /// How many of each scope's were due, and stay for a backlog that has yet to come (`gc/ahead.rs`).
-    pub kept: BTreeMap<ScopeId, u64>,
 }
 
 impl Store {
@@ -67,13 +65,11 @@ impl Store {
             snapshot.visit_tombstones(scope, |tombstones| {
                 let (mut due, mut places) = (Vec::new(), CollectedPlaces::default());
                 for (key, document) in tombstones {
-                    if !is_due(scope, cutoff, key, &document) {
-                        sweep.passed_over += 1;
-                    } else if backlogs.may_need(&document) {
-                        *sweep.kept.entry(scope).or_default() += 1;
-                    } else {
+                    if is_due(scope, cutoff, key, &document) && !backlogs.may_need(&document) {
                         due.push(key);
                         places.add(&snapshot, scope, &document)?;
+                    } else {
+                        sweep.passed_over += 1;
                     }
                 }
                 if !due.is_empty() {
@@ -116,7 +112,9 @@ impl Store {
         let (_turns, lock) = shared.lock_all();
         let now = shared.snapshot();
         let mut placer = Placer::new(shared.writers.read().origin(Size::Small), now.clone());
-        let (mut out, mut count) = (Rewriter::new(Writes::default(), now.fleet(), None), 0);
+        // The schema notes the stubs that go with their rows.
+        let notes = Some(&shared.note_numbers);
+        let (mut out, mut count) = (Rewriter::new(Writes::default(), now.fleet(), notes), 0);
         // No late write can come for a local row.
         let period = last_writes::period(&now)?.filter(|_| scope != ScopeId::LOCAL);
         let mut plainly_deleted = Vec::new();

@@ -1,8 +1,7 @@
 //! Group commit: small changes, local or from peers, share one write and one fsync.
 //!
-//! Whoever finds no group under way writes its own change, under the commit lock. If others arrive meanwhile, a thread takes
-//! over and writes one group after another until none is waiting. There is no timer: a group is whatever arrived during the
-//! last fsync. That thread is what limits commits, so it wakes only one sender of each group, who wakes the rest.
+//! Whoever finds nobody leading takes all that is waiting and writes it under the commit lock. The rest sleep until their
+//! change is done or it is their turn to lead. There is no timer: a group is whatever arrived during the last fsync.
 //!
 //! A merge does its slow work beforehand (`rehearsal.rs`). If a commit has since made that work
 //! useless, the merge is put off and rehearsed again, and the rest of the group goes on without it.
@@ -12,13 +11,11 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::Arc;
-use std::sync::mpsc::{self, Sender, SyncSender};
-use std::thread::{self, JoinHandle};
+use std::sync::mpsc::{self, SyncSender};
 
 use parking_lot::Mutex;
 use siding_crdt::ScopeSet;
-use siding_disk::{Error, Result, STACK_BYTES};
+use siding_disk::{Error, Result};
 
 use crate::gc::forget::without_hidden;
 use crate::rocks::engine::Writes;
@@ -56,26 +53,9 @@ type Outcome = Result<Option<Receipt>>;
 
 /// What wakes the sender of a request. Each has a channel of its own, so that none wakes in vain or waits for another to wake.
 enum Call {
-    /// Its request was the first of this group, so it is to answer all.
-    Answer(WrittenGroup),
+    /// Its request is the first of the next group.
+    Lead,
     Done(Box<Request>, Outcome),
-}
-
-struct WrittenGroup {
-    callers: Vec<SyncSender<Call>>,
-    requests: Vec<Request>,
-    outcomes: Vec<Outcome>,
-}
-
-impl WrittenGroup {
-    fn answer(self, shared: &Shared) {
-        let answers = self.requests.into_iter().zip(self.outcomes);
-        for (caller, (request, outcome)) in self.callers.iter().zip(answers) {
-            let done = Call::Done(Box::new(request), outcome);
-            caller.send(done).expect("it waits for its answer");
-        }
-        shared.announce();
-    }
 }
 
 #[derive(Default)]
@@ -86,46 +66,14 @@ struct Waiting {
 
 #[derive(Default)]
 pub(crate) struct Queue {
-    waiting: Arc<Mutex<Waiting>>,
-    /// It starts when two requests first meet.
-    thread: Mutex<Option<CommitThread>>,
-}
-
-struct CommitThread {
-    /// Each message makes it the leader.
-    turns: Sender<()>,
-    handle: JoinHandle<()>,
-}
-
-impl CommitThread {
-    fn start(shared: Arc<Shared>, waiting: Arc<Mutex<Waiting>>) -> Option<Self> {
-        let (turns, taken) = mpsc::channel();
-        let run = move || {
-            for () in taken {
-                lead_to_the_end(&shared, &waiting);
-            }
-        };
-        let builder = thread::Builder::new().name("commits".into());
-        let handle = builder.stack_size(STACK_BYTES).spawn(run).ok()?;
-        Some(Self { turns, handle })
-    }
-}
-
-impl Drop for Queue {
-    /// The thread would keep the data directory locked.
-    fn drop(&mut self) {
-        if let Some(CommitThread { turns, handle }) = self.thread.get_mut().take() {
-            drop(turns);
-            _ = handle.join();
-        }
-    }
+    waiting: Mutex<Waiting>,
 }
 
 impl Queue {
     /// Returns once a local commit is durable and visible.
     pub(crate) fn commit(
         &self,
-        shared: &Arc<Shared>,
+        shared: &Shared,
         changes: ChangeList,
         terms: Terms,
     ) -> Result<Receipt> {
@@ -142,7 +90,7 @@ impl Queue {
     /// The same for a peer's changes. If they prove too much for a group, they are given back.
     pub(crate) fn merge(
         &self,
-        shared: &Arc<Shared>,
+        shared: &Shared,
         changes: ChangeList,
         terms: Terms,
     ) -> Result<Option<Request>> {
@@ -169,7 +117,7 @@ impl Queue {
     }
 
     /// Waits until a group has dealt with `request`.
-    fn submit(&self, shared: &Arc<Shared>, request: Request) -> (Request, Outcome) {
+    fn submit(&self, shared: &Shared, request: Request) -> (Request, Outcome) {
         let (caller, calls) = mpsc::sync_channel(1);
         let mut waiting = self.waiting.lock();
         waiting.requests.push_back((caller, request));
@@ -180,71 +128,44 @@ impl Queue {
         }
         loop {
             match calls.recv().expect("a leader answers every request") {
-                Call::Answer(group) => group.answer(shared),
+                Call::Lead => self.lead(shared),
                 Call::Done(request, outcome) => return (*request, outcome),
             }
         }
     }
 
-    /// Writes the group that has the caller's own request.
-    fn lead(&self, shared: &Arc<Shared>) {
-        let (group, are_more_waiting) = write_next_group(shared, &self.waiting);
-        let is_still_leader = are_more_waiting && !self.hand_over(shared);
-        group.answer(shared);
-        if is_still_leader {
-            lead_to_the_end(shared, &self.waiting);
+    fn lead(&self, shared: &Shared) {
+        let (callers, group) = self.take_group();
+        let outcomes = write_group(shared, &group);
+
+        // The next group begins while this one's senders are being woken.
+        let mut waiting = self.waiting.lock();
+        let next_leader = waiting.requests.front().map(|(caller, _)| caller.clone());
+        waiting.has_leader = next_leader.is_some();
+        drop(waiting);
+        if let Some(caller) = next_leader {
+            caller.send(Call::Lead).expect("it waits for its answer");
         }
-    }
-
-    /// Makes the thread the leader, unless the system has none to give.
-    fn hand_over(&self, shared: &Arc<Shared>) -> bool {
-        let mut thread = self.thread.lock();
-        if thread.is_none() {
-            *thread = CommitThread::start(shared.clone(), self.waiting.clone());
+        for (caller, (request, outcome)) in callers.iter().zip(group.into_iter().zip(outcomes)) {
+            let done = Call::Done(Box::new(request), outcome);
+            caller.send(done).expect("it waits for its answer");
         }
-        thread.as_ref().is_some_and(|it| it.turns.send(()).is_ok())
+        shared.announce();
     }
-}
 
-fn lead_to_the_end(shared: &Shared, waiting: &Mutex<Waiting>) {
-    loop {
-        let (group, are_more_waiting) = write_next_group(shared, waiting);
-        let first = group.callers[0].clone();
-        first
-            .send(Call::Answer(group))
-            .expect("it waits for its answer");
-        if !are_more_waiting {
-            return;
+    fn take_group(&self) -> (Vec<SyncSender<Call>>, Vec<Request>) {
+        let (mut waiting, mut taken, mut rows) = (self.waiting.lock(), Vec::new(), 0);
+        while rows < GROUP_ROWS_MAX
+            && let Some((caller, request)) = waiting.requests.pop_front()
+        {
+            rows += request.changes.len();
+            taken.push((caller, request));
         }
+        drop(waiting);
+        // Merges go last, so that no commit changes a row after its rehearsal has been checked.
+        taken.sort_by_key(|(_, request)| request.terms.is_merge());
+        taken.into_iter().unzip()
     }
-}
-
-/// For the leader. It also tells whether more requests are waiting. If not, the caller has ceased to lead.
-fn write_next_group(shared: &Shared, waiting: &Mutex<Waiting>) -> (WrittenGroup, bool) {
-    let (callers, requests) = take_group(waiting);
-    let group = WrittenGroup {
-        outcomes: write_group(shared, &requests),
-        callers,
-        requests,
-    };
-    let mut waiting = waiting.lock();
-    waiting.has_leader = !waiting.requests.is_empty();
-    (group, waiting.has_leader)
-}
-
-fn take_group(waiting: &Mutex<Waiting>) -> (Vec<SyncSender<Call>>, Vec<Request>) {
-    let (mut waiting, mut taken, mut rows) = (waiting.lock(), Vec::new(), 0);
-    assert!(waiting.has_leader && !waiting.requests.is_empty());
-    while rows < GROUP_ROWS_MAX
-        && let Some((caller, request)) = waiting.requests.pop_front()
-    {
-        rows += request.changes.len();
-        taken.push((caller, request));
-    }
-    drop(waiting);
-    // Merges go last, so that no commit changes a row after its rehearsal has been checked.
-    taken.sort_by_key(|(_, request)| request.terms.is_merge());
-    taken.into_iter().unzip()
 }
 
 /// One outcome for each request.

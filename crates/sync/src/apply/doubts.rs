@@ -2,10 +2,9 @@
 //!
 //! The store says what [`Doubt`]s some heads would bring (`borders.rs` there). This finds the transfers that are to blame.
 
-use std::cell::RefCell;
 use std::collections::BTreeMap;
 
-use siding_store::{Doubt, DoubtsBySide, ScopeId, ScopeSet, Seq};
+use siding_store::{Doubt, ScopeId, ScopeSet, Seq};
 
 use crate::apply::readiness::{Group, catalog_of};
 use crate::authority::Authority;
@@ -14,25 +13,14 @@ use crate::proto::manifest::Lane;
 use crate::staging::transfer::{Blocker, Transfer, TransferId};
 use crate::staging::view::InboxView;
 
-/// Each peer's try starts from the same transfers, alone and with those that are being merged.
-const ANSWERS_KEPT: usize = 2;
-
-/// Some transfers, and the scopes that would be shown with them.
-type Question = (Vec<TransferId>, ScopeSet);
-
 pub(super) struct Doubter<'a> {
     view: &'a InboxView,
     authority: &'a dyn Authority,
-    first_answers: RefCell<Vec<(Question, Vec<Doubt>)>>,
 }
 
 impl<'a> Doubter<'a> {
     pub(super) fn new(view: &'a InboxView, authority: &'a dyn Authority) -> Self {
-        Self {
-            view,
-            authority,
-            first_answers: RefCell::default(),
-        }
+        Self { view, authority }
     }
 
     /// Transfers that must be left out of `group`. The `favoured` ones are named only if no other is.
@@ -63,17 +51,10 @@ impl<'a> Doubter<'a> {
                 }
             }
         }
-        if doubts.is_empty() {
-            return blamed;
-        }
-        let by_side = DoubtsBySide::new(&doubts);
         for suspects in [others, theirs] {
-            for suspect in suspects {
-                let heads = suspect.requirements.across_scopes.iter();
-                let brought = heads.filter_map(|it| by_side.last_brought_by(it.0, &it.1));
-                if let Some(last) = brought.max() {
-                    blamed.insert(suspect.id, Blocker::Move(doubts[last]));
-                }
+            for doubt in &doubts {
+                let culprits = suspects.iter().filter(|it| brings(it, doubt).is_some());
+                blamed.extend(culprits.map(|it| (it.id, Blocker::Move(*doubt))));
             }
             if !blamed.is_empty() {
                 return blamed;
@@ -100,18 +81,11 @@ impl<'a> Doubter<'a> {
         transfers: &[&Transfer],
         scopes: &ScopeSet,
     ) -> Vec<(Doubt, ScopeId)> {
-        let doubts = self.doubts(transfers, scopes);
-        let (mut by_side, mut blamed) = (DoubtsBySide::new(&doubts), vec![None; doubts.len()]);
-        for transfer in transfers.iter().filter(|_| !doubts.is_empty()) {
-            for kept in &transfer.requirements.across_scopes {
-                let (lane, head) = &**kept;
-                for index in by_side.take_brought_by(*lane, head) {
-                    blamed[index].get_or_insert(lane.0);
-                }
-            }
-        }
-        let foretold = doubts.into_iter().zip(blamed);
-        let foretold = foretold.map(|(doubt, scope)| (doubt, scope.unwrap_or(doubt.named_in)));
+        let blame = |doubt: Doubt| {
+            let scope = transfers.iter().find_map(|it| brings(it, &doubt));
+            (doubt, scope.unwrap_or(doubt.named_in))
+        };
+        let foretold = self.doubts(transfers, scopes).into_iter().map(blame);
         let met = self.view.called_off.doubt_of(transfers).into_iter();
         foretold.chain(met.map(|doubt| (doubt, doubt.to))).collect()
     }
@@ -121,19 +95,6 @@ impl<'a> Doubter<'a> {
         if self.view.shown_scopes == ScopeSet::Everything || transfers.is_empty() {
             return Vec::new();
         }
-        let question = (transfers.iter().map(|it| it.id).collect(), scopes.clone());
-        let mut answers = self.first_answers.borrow_mut();
-        if let Some((_, doubts)) = answers.iter().find(|(asked, _)| *asked == question) {
-            return doubts.clone();
-        }
-        let doubts = self.ask_store(transfers, scopes);
-        if answers.len() < ANSWERS_KEPT {
-            answers.push((question, doubts.clone()));
-        }
-        doubts
-    }
-
-    fn ask_store(&self, transfers: &[&Transfer], scopes: &ScopeSet) -> Vec<Doubt> {
         let heads = transfers
             .iter()
             .flat_map(|it| &it.requirements.across_scopes);
@@ -150,6 +111,13 @@ impl<'a> Doubter<'a> {
         doubts.retain(|doubt| !doubt.is_handed_over || !membership.is_released(&doubt.named));
         doubts
     }
+}
+
+/// The scope of a head of `transfer` that brings one side of `doubt`.
+fn brings(transfer: &Transfer, doubt: &Doubt) -> Option<ScopeId> {
+    let mut heads = transfer.requirements.across_scopes.iter();
+    let found = heads.find(|it| doubt.is_named_by(it.0, &it.1) || doubt.arrives_with(it.0, &it.1));
+    found.map(|it| it.0.0)
 }
 
 /// The transfers in `group` that have nothing more than `batches`, which may have left out what these bring.

@@ -286,14 +286,6 @@ impl BlobChannel {
         link.news.len() + link.urgent_requests.len() + link.background_requests.len() > 0
     }
 
-    /// Whether some of that is an urgent transaction's, and rows are to leave the link to it.
-    pub fn has_hurried_data(&self) -> bool {
-        let state = self.exchange.state.lock();
-        let link = &state.links[&self.id];
-        let mut reads = link.urgent_requests.iter().chain(&link.background_requests);
-        link.may_pass_rows() && reads.any(|it| state.hurried.contains(&it.blob))
-    }
-
     /// The next frame of the data stream. It reads the disk.
     ///
     /// Only hurried blobs go in the background while `is_sending_rows`. `unacknowledged` gives the snapshots
@@ -320,18 +312,13 @@ impl BlobChannel {
         }
         let mut next = take_next(&mut link.urgent_requests, true);
         if next.is_none() && link.may_pass_rows() {
-            let may_be_any = !is_sending_rows && link.right_of_way.until.is_none();
-            next = take_next(&mut link.background_requests, may_be_any);
+            next = take_next(&mut link.background_requests, !is_sending_rows);
         }
         let Some(read) = next else {
             return Ok(None);
         };
-        if hurried.contains(&read.blob) {
-            tracing::debug!(read.offset, "a slice of a parcel's value is sent");
-            link.right_of_way.until = None;
-            if is_sending_rows {
-                link.bytes_ahead_of_rows += read.length;
-            }
+        if is_sending_rows && hurried.contains(&read.blob) {
+            link.bytes_ahead_of_rows += read.length;
         }
         let sums = link.sums.remove(&read.number).unwrap_or_default();
         drop(state);

@@ -1,7 +1,6 @@
 //! The large values of urgent transactions, which are read and served before the others of their kind, and before rows.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::{Duration, Instant};
 
 use siding_store::BlobId;
 
@@ -9,9 +8,6 @@ use super::Exchange;
 
 /// So many of the newest are remembered.
 const HURRIED_MAX: usize = 4096;
-
-/// A peer that wants an offered blob has asked for it within this time, on all but the worst links.
-const ASKING_TIME: Duration = Duration::from_secs(1);
 
 /// Each has a *rank*, which is below the number of any other want.
 #[derive(Default)]
@@ -47,22 +43,6 @@ impl Hurried {
             self.ranks.remove(&oldest);
         }
         Some(self.count)
-    }
-}
-
-/// Keeps other attachments off a link from the offer of a hurried one until its first read, so that it finds no slice ahead of it.
-#[derive(Default)]
-pub(super) struct RightOfWay {
-    /// The latest that has had it.
-    rank: u64,
-    pub until: Option<Instant>,
-}
-
-impl RightOfWay {
-    pub(super) fn note_offer(&mut self, rank: u64, now: Instant) {
-        if rank > self.rank {
-            (self.rank, self.until) = (rank, Some(now + ASKING_TIME));
-        }
     }
 }
 

@@ -8,7 +8,6 @@ use siding_store::{BlobId, NodeId, ScopeSet};
 
 use super::Wake;
 use super::fetch::{Fetch, Priority};
-use super::hurry::RightOfWay;
 use super::message::{Control, News, Offer, Read, Role};
 use super::offers::HeldOffers;
 use super::searches::Search;
@@ -66,7 +65,6 @@ pub(super) struct Link {
     pub background_requests: VecDeque<Read>,
     /// Those of hurried blobs that have passed the rows which are being sent.
     pub bytes_ahead_of_rows: u64,
-    pub right_of_way: RightOfWay,
     /// Those that came with some of these, by their numbers.
     pub sums: BTreeMap<u64, Vec<Sum>>,
     /// The blobs that are being fetched for the peer, or wait for it to read them.
@@ -122,7 +120,6 @@ impl Link {
             urgent_requests: VecDeque::new(),
             background_requests: VecDeque::new(),
             bytes_ahead_of_rows: 0,
-            right_of_way: RightOfWay::default(),
             relayed: BTreeMap::new(),
             news: VecDeque::new(),
             searches: BTreeMap::new(),

@@ -131,7 +131,7 @@ impl Exchange {
 
         let mut state = self.state.lock();
         let needs_room = !is_keeper && state.custody.total_bytes > self.attachment_limit();
-        let offers_due = state.make_offers(needs_room, now);
+        state.make_offers(needs_room);
         let may_offer_in_vain =
             !state.links.is_empty() && !chores.rewritten.is_disjoint(&state.custody.owed);
         let mut links = state.links.values();
@@ -144,7 +144,7 @@ impl Exchange {
         self.erase_spared(&mut chores)?;
         self.save_custody(&mut chores.writes)?;
 
-        let due = if chores.scan != Scan::Done {
+        Ok(if chores.scan != Scan::Done {
             Some(now)
         } else if is_any_in_use {
             Some(now + EVICTION_INTERVAL)
@@ -156,8 +156,7 @@ impl Exchange {
             chores.reviewed_at.map(|at| at + REVIEW_INTERVAL)
         } else {
             chores.departed_due.filter(|_| has_attachments)
-        };
-        Ok(due.into_iter().chain(offers_due).min())
+        })
     }
 
     pub(super) fn look_at_disk(&self) {

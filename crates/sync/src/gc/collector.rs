@@ -44,8 +44,6 @@ struct Epochs {
     looked: (u64, u64),
     /// The sequence of the last snapshot that was searched for new tombstones.
     searched: Option<u64>,
-    /// How many tombstones the last sweep of each scope has [kept](siding_store::Sweep::kept).
-    kept: BTreeMap<ScopeId, u64>,
 }
 
 /// The tombstones of one scope, and who keeps them from being collected.
@@ -54,8 +52,6 @@ pub struct Collection {
     pub scope: ScopeId,
     /// How many of them this node has.
     pub tombstones: u64,
-    /// How many of those every member has confirmed, and stay for the rest of a former member's work.
-    pub kept: u64,
     /// Only a depot hears of all answers, so elsewhere this is empty.
     pub waiting_for: Vec<NodeId>,
     /// When they were asked, in microseconds since 1970.
@@ -151,10 +147,6 @@ impl Collector {
                 collections.push(Collection {
                     scope,
                     tombstones,
-                    kept: epochs
-                        .kept
-                        .get(&scope)
-                        .map_or(0, |kept| tombstones.min(*kept)),
                     waiting_for,
                     since: epoch.map_or(0, |epoch| epoch.since),
                 });
@@ -241,10 +233,6 @@ impl Collector {
             rights.is_some_and(|it| it.read.contains(scope))
         };
         let sweep = self.store.collect_answered(&due, was_awaited)?;
-        let mut epochs = self.epochs.lock();
-        epochs.kept.retain(|scope, _| !due.contains_key(scope));
-        epochs.kept.extend(&sweep.kept);
-        drop(epochs);
         if sweep.collected > 0 {
             history_changed();
         }

@@ -5,7 +5,6 @@
 //! last named in its terms, or before that a guess: the speaker's own list.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use siding_store::{ScopeId, ScopeSet};
@@ -74,7 +73,7 @@ impl Glossary {
                     if 2 * list.intersection(base).count() > base.len() + LEAST_SAVING =>
                 {
                     let lacking = base - list;
-                    Arc::make_mut(list).retain(|scope| !base.contains(scope));
+                    list.retain(|scope| !base.contains(scope));
                     Some(lacking)
                 }
                 _ => None,
@@ -101,7 +100,7 @@ impl Glossary {
         };
         for (list, lacking) in lists.into_iter().zip(&abbreviation.lacking) {
             if let (ScopeSet::Only(list), Some(lacking)) = (list, lacking) {
-                Arc::make_mut(list).extend(base.difference(lacking));
+                list.extend(base.difference(lacking));
             }
         }
         true

@@ -5,7 +5,6 @@
 //! table of contents and the condition on which any part of the batch may be applied.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use siding_store::{
@@ -207,7 +206,7 @@ impl Manifest {
                 if 2 * sent.len() > asked.len() + LEAST_SAVING =>
             {
                 self.is_inverted = true;
-                ScopeSet::Only(Arc::new(&**asked - &sent))
+                ScopeSet::Only(asked - &sent)
             }
             (scopes, _) => scopes,
         });
@@ -219,7 +218,7 @@ impl Manifest {
             && let (Some(ScopeSet::Only(listed)), ScopeSet::Only(asked)) =
                 (&mut self.whole_in, asked_for)
         {
-            *listed = Arc::new(&**asked - listed);
+            *listed = asked - listed;
         }
     }
 

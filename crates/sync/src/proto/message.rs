@@ -150,8 +150,6 @@ pub(crate) struct Terms {
     pub staged: Vec<Staged>,
     /// A batch of yours that I want the rest of. I compare heads as if it were applied.
     pub resume: Option<ResumePoint>,
-    /// Parcels that you probably lack, so that they need not wait for the comparison.
-    pub parcels: Vec<Vec<u8>>,
 }
 
 /// Where an interrupted transfer stopped.

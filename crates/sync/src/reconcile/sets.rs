@@ -32,7 +32,12 @@ pub(crate) struct SharedSnapshot {
 
 impl SharedSnapshot {
     pub(crate) fn new(snapshot: Snapshot, scopes: &ScopeSet) -> Result<Self> {
-        let scopes = snapshot.scopes_among(scopes)?;
+        let scopes = Vec::from_iter(
+            snapshot
+                .scopes()?
+                .into_iter()
+                .filter(|scope| scopes.contains(*scope)),
+        );
         Ok(Self { snapshot, scopes })
     }
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
-use siding_store::{BlobId, DotSet, NodeId, ParcelWrites, ScopeId, ScopeSet, Seq, Snapshot, Store};
+use siding_store::{BlobId, DotSet, NodeId, ParcelWrites, ScopeId, Seq, Snapshot, Store};
 
 use crate::blobs::Exchange;
 use crate::error::Result;
@@ -33,14 +33,6 @@ pub(crate) struct Shelved {
 }
 
 impl Shelved {
-    /// Whether it has rows of `scopes`, and has not come from `peer`.
-    pub(crate) fn is_for(&self, peer: NodeId, scopes: &ScopeSet) -> bool {
-        let mut spans = self.frame.spans.iter();
-        spans.any(|span| scopes.contains(span.lane.0))
-            && self.from != Some(peer)
-            && self.frame.author() != peer
-    }
-
     fn share(&self) -> (NodeId, ScopeId) {
         let last = self.frame.spans.last().expect("a parcel has a span");
         (self.frame.author(), last.lane.0)
@@ -68,9 +60,6 @@ pub(crate) struct Shelf {
     contents: Mutex<Contents>,
     /// The number of the newest parcel that there has been.
     newest: AtomicU64,
-    /// The same at the start of this run, and when each peer was last considered.
-    newest_at_start: u64,
-    considered: Mutex<BTreeMap<NodeId, u64>>,
     /// Held from a change of the contents until that is stored, so that the writes keep their order.
     storing: Mutex<()>,
 }
@@ -146,8 +135,6 @@ impl Shelf {
             exchange,
             contents: Mutex::new(contents),
             newest: AtomicU64::new(newest),
-            newest_at_start: newest,
-            considered: Mutex::default(),
             storing: Mutex::default(),
         })
     }
@@ -161,18 +148,6 @@ impl Shelf {
         let contents = self.contents.lock();
         let later = contents.parcels.range(number + 1..);
         later.map(|(number, it)| (*number, it.clone())).collect()
-    }
-
-    /// The parcels of this run that have not been considered for `peer`.
-    pub(crate) fn new_to(&self, peer: NodeId) -> Vec<(u64, Arc<Shelved>)> {
-        let considered = self.considered.lock().get(&peer).copied();
-        self.after(considered.unwrap_or(self.newest_at_start))
-    }
-
-    pub(crate) fn note_considered(&self, peer: NodeId, through: u64) {
-        if through > self.newest_at_start {
-            self.considered.lock().insert(peer, through);
-        }
     }
 
     /// Whether it has the parcel of these spans, or a wider one.

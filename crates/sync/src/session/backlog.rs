@@ -21,7 +21,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use siding_store::{CutMark, Cuts, Dependency, LaneCuts, NodeId, ScopeSet, Seq, Snapshot, Store};
+use siding_store::{CutMark, Cuts, Dependency, NodeId, ScopeSet, Seq, Snapshot, Store};
 
 use crate::blobs::may_read;
 use crate::error::Result;
@@ -40,8 +40,7 @@ pub(crate) struct Backlog {
     /// Each span starts where the next step will.
     pub manifest: Manifest,
     pub rows_taken: u64,
-    /// `None` if the store has forgotten some that the peer lacks. Only relays can then be steps.
-    cuts: Option<Cuts>,
+    cuts: Cuts,
     /// For each span, how far the peer and the earlier batches have its lane. What lies between there and the span comes from
     /// other transfers, and a step must name it as a condition.
     covered: Vec<Seq>,
@@ -84,11 +83,16 @@ impl Backlog {
         if needs_newest || manifest.positions() <= lanes * POSITIONS_FOR_EACH_LANE {
             return Ok(None);
         }
-        let (cuts, mut lanes) = match cuts_from(snapshot, starts)? {
-            Some((cuts, lanes)) => (Some(cuts), lanes),
-            None if manifest.whole_in.is_some() => return Ok(None),
-            None => (None, starts.iter().map(|_| LaneCuts::default()).collect()),
+        let Some(cuts) = snapshot.cuts()? else {
+            return Ok(None);
         };
+        let mut lanes = Vec::new();
+        for &(lane, start) in starts {
+            match cuts.marks(lane, start)? {
+                Some(found) => lanes.push(found),
+                None => return Ok(None),
+            }
+        }
         let (mut marks, mut voids) = (Vec::new(), Vec::new());
         for head in staged {
             if let Some(span) = manifest.find(head.lane())
@@ -147,7 +151,6 @@ impl Backlog {
         'relays: for relay in relays {
             let cut = match sent {
                 Some(sent) if sent >= relay.sequence => Some(0),
-                _ if self.cuts.is_none() => None,
                 _ => store.first_cut_from(relay.sequence),
             };
             let cut = cut.filter(|cut| *cut <= self.snapshot.sequence());
@@ -295,7 +298,7 @@ impl Backlog {
             }
         }
         Step {
-            cut: self.cuts.clone().zip(chosen.map(|(cut, _)| cut)),
+            cut: chosen.map(|(cut, _)| (self.cuts.clone(), cut)),
             manifest,
             starts,
             rows,
@@ -366,19 +369,4 @@ impl Backlog {
         }
         (self.manifest.positions(), bulk)
     }
-}
-
-/// The cuts of `snapshot`, and what they have of each lane after its start, unless one of those is behind them all.
-fn cuts_from(snapshot: &Snapshot, starts: &[(Lane, Seq)]) -> Result<Option<(Cuts, Vec<LaneCuts>)>> {
-    let Some(cuts) = snapshot.cuts()? else {
-        return Ok(None);
-    };
-    let mut lanes = Vec::new();
-    for &(lane, start) in starts {
-        match cuts.marks(lane, start)? {
-            Some(found) => lanes.push(found),
-            None => return Ok(None),
-        }
-    }
-    Ok(Some((cuts, lanes)))
 }

@@ -9,7 +9,6 @@
 //!
 //! A peer is sent the parcels that its heads lacked when the round began, and all that are shelved later. It is sent those even if
 //! it has their rows, since it may have to pass them on. Nothing is acknowledged, and the next round sends what was lost.
-//! The newest of those since it was last connected go with the very first message.
 //!
 //! A parcel waits here, outside the inbox, until it can be applied by itself. So it is never held back, and nothing is asked for
 //! or released for its sake. The backlog brings what it waits for.
@@ -42,8 +41,6 @@ const QUEUE_BYTES_MAX: usize = 2 * MAX_PARCEL_BYTES;
 const LEAST_BYTES: usize = 2 << 10;
 /// So many of one peer's are in the inbox at a time.
 const STAGED_MAX: usize = 32;
-/// So much goes to a peer before it is known to lack it.
-const FIRST_BYTES_MAX: usize = 4 << 10;
 
 /// The parcels for the peer, in one round.
 pub(crate) struct Courier {
@@ -52,8 +49,6 @@ pub(crate) struct Courier {
     /// Those that the peer is sent. `None` until the comparison has ended, and if it takes nothing.
     scopes: Option<ScopeSet>,
     is_followed: bool,
-    /// The numbers of the [first](Self::first_parcels), and the scopes that they were sent in.
-    first: Option<(Vec<u64>, ScopeSet)>,
     /// The authors take turns, so that one with many delays no other's by much.
     queues: BTreeMap<NodeId, VecDeque<Arc<Shelved>>>,
     last_author: Option<NodeId>,
@@ -66,32 +61,9 @@ impl Courier {
             seen: replica.shelf.newest(),
             scopes: None,
             is_followed: false,
-            first: None,
             queues: BTreeMap::new(),
             last_author: None,
         }
-    }
-
-    /// The newest parcels in `scopes` that no earlier connection of this run has considered for `peer`, oldest first.
-    pub(crate) fn first_parcels(
-        &mut self,
-        replica: &Replica,
-        peer: NodeId,
-        scopes: ScopeSet,
-    ) -> Result<Vec<Vec<u8>>> {
-        let (mut frames, mut numbers, mut room) = (Vec::new(), Vec::new(), FIRST_BYTES_MAX);
-        for (number, parcel) in replica.shelf.new_to(peer).into_iter().rev() {
-            if parcel.frame.bytes.len() <= room
-                && parcel.is_for(peer, &scopes)
-                && let Some(frame) = part_to_send(&parcel, replica, &scopes)?
-            {
-                room -= parcel.frame.bytes.len();
-                frames.insert(0, frame.into());
-                numbers.push(number);
-            }
-        }
-        self.first = Some((numbers, scopes));
-        Ok(frames)
     }
 
     /// Queues the parcels that the comparison has found the peer to lack.
@@ -100,8 +72,6 @@ impl Courier {
             return;
         }
         let (scopes, owed) = (&opening.peer_applies, &opening.owed);
-        let first = self.first.take().filter(|(_, sent_in)| sent_in == scopes);
-        let first = first.map(|(numbers, _)| numbers).unwrap_or_default();
         let mut sent = BTreeMap::<Lane, Seq>::new();
         for (number, parcel) in replica.shelf.after(0) {
             let spans = parcel.frame.spans.iter();
@@ -113,14 +83,11 @@ impl Courier {
             let is_next = reaches.all(|(it, at)| at.is_none_or(|at| it.from <= at));
             if number <= self.seen && is_lacking && is_next {
                 sent.extend(spans.map(|span| (span.lane, span.to)));
-                if !first.contains(&number) {
-                    self.queue(parcel);
-                }
+                self.queue(parcel);
             }
         }
         (self.scopes, self.is_followed) = (Some(scopes.clone()), true);
         self.collect(replica, peer);
-        replica.shelf.note_considered(peer, self.seen);
         self.is_followed = opening.is_followed;
     }
 
@@ -131,11 +98,13 @@ impl Courier {
         }
         for (number, parcel) in replica.shelf.after(self.seen) {
             self.seen = number;
-            if parcel.is_for(peer, self.scopes.as_ref().expect("the round is open")) {
+            let scopes = self.scopes.as_ref().expect("the round is open");
+            let mut spans = parcel.frame.spans.iter();
+            let is_for_peer = spans.any(|span| scopes.contains(span.lane.0));
+            if is_for_peer && parcel.from != Some(peer) && parcel.frame.author() != peer {
                 self.queue(parcel);
             }
         }
-        replica.shelf.note_considered(peer, self.seen);
     }
 
     fn queue(&mut self, parcel: Arc<Shelved>) {
@@ -210,7 +179,6 @@ impl Session {
             let why = "a parcel is not signed by its author";
             return Err(Error::Forbidden(why.into()));
         }
-        tracing::debug!(author = %frame.author(), "a parcel has arrived");
         let parcel = Shelved {
             blobs: frame.blobs()?,
             frame,
@@ -250,7 +218,6 @@ impl Session {
         if parcels.is_empty() {
             return;
         }
-        tracing::debug!(count = parcels.len(), "parcels are shown");
         self.deliveries.lock().looked_at = None;
         // On a disk that takes no writes they are passed on until the next start.
         _ = self.replica.shelf.keep(parcels, || (self.replica.wake)());

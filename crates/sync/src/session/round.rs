@@ -96,7 +96,7 @@ impl Permissions {
         let keep = if is_peer_trusted {
             ours.read.clone()
         } else {
-            ours.read.union(&ScopeSet::Only(hidden.clone().into()))
+            ours.read.union(&ScopeSet::Only(hidden.clone()))
         };
         let may_hand_over =
             !is_within(&involved, &keep) && authority.may_take_over(peer) && !peer_may_go_back;
@@ -207,15 +207,10 @@ impl Round {
             is_alone,
             ..
         } = &setting;
-        let (reads, mut courier) = (
+        let (reads, courier) = (
             permissions.fetches.intersection(&scopes),
             Courier::new(replica),
         );
-        let mut parcels = Vec::new();
-        if setting.is_first {
-            let scopes = scopes.intersection(&permissions.peer_reads);
-            parcels = courier.first_parcels(replica, *peer, scopes)?;
-        }
         // An earlier connection may be half way through checking a frame, which is then not asked
         // for again.
         let mut inbox = replica.inbox.lock_after_loans(|_, sender| sender == *peer);
@@ -274,7 +269,6 @@ impl Round {
                 is_over_quota: setting.is_over_quota,
                 staged,
                 resume: resume_point,
-                parcels,
             }),
             peer_terms: None,
             resumption: None,
@@ -711,7 +705,7 @@ impl Round {
         if !self.setting.permissions.is_peer_trusted
             && let ScopeSet::Only(shown) = hand_over.delivered.shown_scopes()
         {
-            to_hide.extend(shown.iter().filter(|it| !hand_over.keep.contains(**it)));
+            to_hide.extend(shown.into_iter().filter(|it| !hand_over.keep.contains(*it)));
         }
         if to_hide.is_empty() {
             let schedule = &mut *replica.schedule.lock();
@@ -752,15 +746,15 @@ impl Round {
         {
             return;
         }
-        let ScopeSet::Only(shown) = snapshot.shown_scopes() else {
+        let ScopeSet::Only(mut lost) = snapshot.shown_scopes() else {
             return;
         };
         let is_handing_over = self.is_handing_over() && !sender.is_held_back;
-        let lost = shown.iter().copied().filter(|scope| {
+        lost.retain(|scope| {
             let will_go = is_handing_over && sender.scopes.contains(*scope);
             !permissions.reads.contains(*scope) && !will_go
         });
-        replica.hide_scopes(lost.collect());
+        replica.hide_scopes(lost);
     }
 
     /// It stays so until dropping or hiding the scopes ends the round.

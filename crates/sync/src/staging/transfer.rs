@@ -226,8 +226,7 @@ impl Timing {
 
     pub(crate) fn note_arrival(&mut self, now: Instant) {
         self.interval = now.saturating_duration_since(self.last_arrival);
-        // `now` dates from before the frame was decoded.
-        self.last_arrival = self.last_arrival.max(now);
+        self.last_arrival = now;
     }
 }
 

@@ -77,20 +77,6 @@ fn a_mate_that_is_connected_and_brought_nothing_is_sent_the_same() {
 }
 
 #[test]
-fn a_depot_with_no_room_for_cuts_still_passes_a_week_on_as_it_came() {
-    let (mut fleet, counter) = after_a_week();
-    fleet.tuning.cut_bytes = Some(0);
-    fleet.restart(DEPOT);
-    fleet.connect(MATES[0], DEPOT);
-    fleet.settle();
-    fleet.connect(AUTHOR, DEPOT);
-    assert!(watch(&mut fleet, MATES[0], counter, QUICK).len() > 5);
-    assert!(fleet.agree(AUTHOR, MATES[0], "a"));
-    let encoded = fleet.nodes[&DEPOT].replica.rows_encoded();
-    assert!(encoded < WEEK / 50, "{encoded}");
-}
-
-#[test]
 fn steps_with_large_values_are_relayed_unless_a_value_has_been_overwritten() {
     for is_overwritten in [false, true] {
         let (mut fleet, counter) = after_a_week();

@@ -481,28 +481,6 @@ fn a_tombstone_that_has_ended_its_value_stays_until_the_backlog_has_come() {
 }
 
 #[test]
-fn it_goes_with_the_first_message_of_a_connection_and_only_once() {
-    let (mut fleet, _) = crew();
-    let alarms = [TABLET, DEPOT].map(|node| fleet.alarm(node));
-    let (link, now) = (fleet.connect(TABLET, DEPOT), fleet.now);
-    for (end, receiver) in [(0, DEPOT), (1, TABLET)] {
-        for (end, step) in [
-            (end, Step::HandleParcels),
-            (1 - end, Step::HandleParcels),
-            (end, Step::SendControl),
-            (end, Step::DeliverControl),
-            (1 - end, Step::HandleParcels),
-        ] {
-            fleet.link(link).step(end, step, now).unwrap();
-        }
-        while fleet.publish() {}
-        assert!(fleet.is_shown(receiver, alarms[end]));
-    }
-    fleet.settle();
-    assert!(fleet.link(link).ends.iter().all(|it| it.parcel_bytes == 0));
-}
-
-#[test]
 fn its_attachments_pass_a_backlog_of_rows_and_of_offers_but_not_without_end() {
     let (mut fleet, _) = fleet_of(&["all", "a"]);
     for seed in 0..600 {

@@ -682,7 +682,7 @@ impl<'a> Describer<'a> {
     }
 
     /// With its schema, unless that is `public`.
-    pub(super) fn table_name(&self, oid: Oid) -> Option<String> {
+    fn table_name(&self, oid: Oid) -> Option<String> {
         let Definition::Table(stored) = self.catalog.objects.any(oid)? else {
             return None;
         };

@@ -27,8 +27,6 @@ pub(crate) struct Entry {
 
 /// Which lost updates a query is after.
 pub struct LostUpdateQuery {
-    /// As the list names it. `None` for all tables.
-    pub table_name: Option<String>,
     /// `None` for all rows.
     pub rows: Option<Vec<RowId>>,
     /// If not, `row_data` is NULL.
@@ -42,7 +40,6 @@ impl Snapshot {
         query: LostUpdateQuery,
     ) -> impl Iterator<Item = Result<Conflict>> + use<> {
         let LostUpdateQuery {
-            table_name,
             mut rows,
             wants_data,
         } = query;
@@ -58,9 +55,7 @@ impl Snapshot {
             None => vec![Part::Table(table)],
         };
         let (snapshot, stored) = (self.clone(), self.stored.clone());
-        let (mut tables, namer) = (self.tables_ever(), Describer::new(self));
-        tables.retain(|table| table_name.is_none() || namer.table_name(*table) == table_name);
-        let parts = tables.into_iter().flat_map(parts_of);
+        let parts = self.tables_ever().into_iter().flat_map(parts_of);
         let mut pointers = parts
             .flat_map(move |part| index::read(&stored, part))
             .peekable();

@@ -8,26 +8,54 @@
 
 mod listing;
 mod mode;
-mod target;
 
+use std::hash::{BuildHasher, Hash};
+use std::sync::LazyLock;
 use std::thread::{self, Thread};
 use std::time::Instant;
 
-use foldhash::HashSet;
+use foldhash::quality::RandomState;
+use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
+use siding_store::RowId;
 use siding_values::{Result, error};
 use smallvec::SmallVec;
 
 pub use listing::{ListedLock, LockedThing};
 pub(crate) use mode::Mode;
 pub use mode::{AdvisoryKey, RowLock, TableLock, Wait};
-use target::TargetMap;
-pub(crate) use target::{Subject, Target};
 
 use crate::interrupt::Interrupt;
+use crate::schema::catalog::Oid;
 
 /// A connection, as the holder of locks.
 pub(crate) type Owner = u32;
+
+/// Something that can be locked.
+#[derive(Hash)]
+pub(crate) enum Subject<'a> {
+    Relation(Oid),
+    Row(RowId),
+    /// A key of a unique index.
+    Key(Oid, &'a [u8]),
+    /// A name in a schema or table.
+    Name(Oid, &'a str),
+    Advisory(AdvisoryKey),
+}
+
+/// The hash of a [`Subject`], which is all that is kept: a COPY holds millions of locks. Should two subjects ever
+/// share a hash, one waits for the other needlessly.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+// Packed, so that with a mode it takes 9 bytes rather than 16.
+#[repr(C, packed)]
+pub(crate) struct Target(u64);
+
+impl From<Subject<'_>> for Target {
+    fn from(subject: Subject) -> Self {
+        static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::default);
+        Self(HASHER.hash_one(subject))
+    }
+}
 
 /// How a request ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,8 +78,8 @@ pub(crate) struct Locks {
 #[derive(Default)]
 struct Holds {
     /// The locks that only their holder has asked for, with its modes. An UPDATE of a whole table has millions of these.
-    uncontested: TargetMap<(Owner, u8)>,
-    entries: TargetMap<Entry>,
+    uncontested: HashMap<Target, (Owner, u8)>,
+    entries: HashMap<Target, Entry>,
 }
 
 #[derive(Default)]
@@ -259,7 +287,7 @@ impl Locks {
     }
 }
 
-fn remove<T>(locks: &mut TargetMap<T>, target: Target) {
+fn remove<T>(locks: &mut HashMap<Target, T>, target: Target) {
     locks.remove(&target);
     if locks.len() < SPARE_CAPACITY / 4 {
         locks.shrink_to(SPARE_CAPACITY);

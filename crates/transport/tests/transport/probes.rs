@@ -136,23 +136,3 @@ async fn a_packet_that_is_played_again_from_elsewhere_does_not_divert_a_connecti
         assert_eq!(lane.accepted.line.present_address(), address);
     }
 }
-
-#[tokio::test]
-async fn a_gentle_start_needs_no_acknowledgement_to_take_effect() {
-    let (mut listener, port) = listen((Ipv4Addr::LOCALHOST, 0).into());
-    let profile = Profile {
-        round_trip: Duration::from_millis(400),
-        ..Profile::PERFECT
-    };
-    let path = siding_fleet::Link::start((Ipv4Addr::LOCALHOST, port).into(), profile, 1).unwrap();
-    let dialler = Dialler::new(&key()).unwrap();
-    let _dialled = dialler.dial(path.address()).await.unwrap();
-    let link = timeout(PATIENCE, listener.accept()).await.unwrap().unwrap();
-    path.cut();
-    link.line.start_gently();
-    let mut lane = link.line.open_lane().await.unwrap();
-    lane.write(vec![0; 200_000].into()).await.unwrap();
-    timeout(PATIENCE, link.line.until_silent()).await.unwrap();
-    let sent = link.line.reading().bytes_sent;
-    assert!(sent < 40_000, "{sent} bytes have left");
-}

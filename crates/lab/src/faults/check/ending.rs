@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use super::clocks::CellWrites;
-use super::{Fate, History, Promise, Span, Verdict};
+use super::{History, Promise, Verdict};
 use crate::faults::record::{Event, Id, Member, Read, Thing, UNSCOPED, Write};
 
 pub fn check(history: &History<'_>, verdict: &mut Verdict) {
@@ -261,18 +261,6 @@ fn may_lose_key(history: &History<'_>, write: &Write) -> bool {
         .any(|&(node, (_, at))| node == write.node && at > write.start)
 }
 
-/// Whether `later` was written on the node of `note` while that had it, and was then lost with the folder. A delete that saw `later`
-/// can outlast it by going ahead with urgent work.
-fn is_lost_successor(history: &History<'_>, depot: &Read, note: &Write, later: &Write) -> bool {
-    let is_between = |&(node, (_, at)): &(usize, Span)| {
-        node == note.node && (note.start..=later.end).contains(&at)
-    };
-    !depot.shows(later.id)
-        && (note.node, note.fate()) == (later.node, Fate::Acknowledged)
-        && note.end < later.start
-        && !history.rewinds.iter().any(is_between)
-}
-
 /// A deleted site is listed if its latest note is one that no deleter saw, and is not if all of them saw it.
 fn check_lost_updates(
     history: &History<'_>,
@@ -316,12 +304,7 @@ fn check_lost_updates(
                 .any(|other| cell.is_surely_before(history, note, other))
         };
         let latest = Vec::from_iter(notes.iter().filter(may_be_latest).map(|note| note.id));
-        let is_seen = |note: &Id| {
-            let mut others = seen.iter().filter_map(|saw| history.writes.get(saw));
-            seen.contains(note)
-                || others.any(|it| is_lost_successor(history, depot, history.writes[note], it))
-        };
-        let must = !latest.is_empty() && !latest.iter().any(is_seen);
+        let must = !latest.is_empty() && latest.iter().all(|note| !seen.contains(note));
         let may = |note: &&Write| {
             (latest.contains(&note.id) || may_miss_collection(history, note))
                 && seen.iter().any(|saw| *saw != note.id)

@@ -21,19 +21,6 @@ UPDATE defects SET note = 'same' WHERE id = 2;
 TABLE lost;
 --> update_update | {"id": 1, "note": "third"}
 
--- A query about one table reads no other's entries, so its filter removes no rows.
-SELECT name, (SELECT count(*) FROM siding.lost_updates WHERE table_name = name) FROM unnest('{other, defects}'::text[]) name;
---> other | 0
---> defects | 1
-EXPLAIN (ANALYZE, COSTS OFF, TIMING OFF, SUMMARY OFF) SELECT * FROM siding.lost_updates WHERE table_name = 'other';
---> Seq Scan on lost_updates (actual rows=0 loops=1)
--->   Filter: (table_name = 'other'::text)
-BEGIN;
-CREATE COLLATION caseless (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
-SELECT count(*) FROM siding.lost_updates WHERE table_name = 'DEFECTS' COLLATE caseless;
---> 1
-ROLLBACK;
-
 -- Entries outlast later updates, also by the loser. The two equal values are replaced together.
 -- @depot2
 UPDATE defects SET note = 'fifth' WHERE id <= 2;
