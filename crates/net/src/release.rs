@@ -5,10 +5,16 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 /// The version of all that peers say to each other, sync's frames included.
-pub const VERSION: u16 = 6;
+pub const VERSION: u16 = 7;
 
 /// Each version of the greeting, with the first release that spoke it.
-const FIRST_RELEASES: [(u16, &str); 4] = [(1, "0.1.0"), (3, "0.2.0"), (5, "0.3.0"), (6, "0.4.0")];
+const FIRST_RELEASES: [(u16, &str); 5] = [
+    (1, "0.1.0"),
+    (3, "0.2.0"),
+    (5, "0.3.0"),
+    (6, "0.4.0"),
+    (7, "0.5.0"),
+];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Release {

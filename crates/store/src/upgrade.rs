@@ -47,6 +47,8 @@ pub enum Format {
     Four,
     /// That of 0.3.0.
     Seven,
+    /// That of 0.4.0. The present one only has more kinds of cells and records.
+    Eight,
     Present,
 }
 
@@ -56,6 +58,7 @@ impl Format {
             2 => Ok(Self::Two),
             4 => Ok(Self::Four),
             7 => Ok(Self::Seven),
+            8 => Ok(Self::Eight),
             FORMAT => Ok(Self::Present),
             found if found > FORMAT => Err(Error::NewerFormat { found }),
             found => Err(Error::OlderFormat { found }),
@@ -70,7 +73,7 @@ impl Format {
             Self::Four => postcard::from_bytes::<format_4::StoredHead>(bytes)
                 .map(|head| format_7::StoredHead::from(head).into()),
             Self::Seven => postcard::from_bytes::<format_7::StoredHead>(bytes).map(Head::from),
-            Self::Present => postcard::from_bytes(bytes),
+            Self::Eight | Self::Present => postcard::from_bytes(bytes),
         };
         head.map_err(|_| Error::damaged("a head"))
     }

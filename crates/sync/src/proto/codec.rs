@@ -10,7 +10,7 @@ use crate::error::{Error, Result};
 pub const MAX_FRAME_BYTES: usize = 128 << 20;
 
 /// The version of everything that peers say to each other, and of the staging files that keep it.
-pub(crate) const PROTOCOL_VERSION: u8 = 8;
+pub(crate) const PROTOCOL_VERSION: u8 = 9;
 
 const CHECKSUM_BYTES: usize = 4;
 
