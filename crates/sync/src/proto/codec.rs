@@ -9,8 +9,9 @@ use crate::error::{Error, Result};
 /// arrive.
 pub const MAX_FRAME_BYTES: usize = 128 << 20;
 
-/// The version of everything that peers say to each other, and of the staging files that keep it.
-pub(crate) const PROTOCOL_VERSION: u8 = 9;
+/// The version of the frames that peers send. Staging files, relays and parcels keep them on disk, so a new one needs a migration
+/// (`staging/earlier_protocols.rs`). A new kind of message only needs a new version of the greeting.
+pub(crate) const PROTOCOL_VERSION: u8 = 8;
 
 const CHECKSUM_BYTES: usize = 4;
 
