@@ -1,7 +1,7 @@
 """Collection after a tablet is lost."""
 import time
 
-from rig import Profile, answer, case, expected_failure, until
+from rig import Profile, answer, case, until
 
 CRAWLING = Profile(0.2, 100, 0)
 FAST = Profile(1000, 1, 0)
@@ -45,7 +45,6 @@ def replace_a_tablet_and_delete(f, priority, revokes):
     f.expect(not (left := kept()), f"collected: {left}")
 
 
-@expected_failure
 @case("promise", "FLAKY-1")
 def tombstones_go_once_a_lost_tablet_with_urgent_work_is_revoked(f):
     replace_a_tablet_and_delete(f, "urgent", revokes=True)

@@ -1,7 +1,8 @@
 //! Keeping the tombstones and marks that a transaction may need, which has gone ahead of a backlog that has yet to come.
 //!
 //! Its edits come again with that backlog, at their own dots. If one was replaced or deleted meanwhile, only its row can
-//! say so. A roll call brings the backlog of each node that answers it, so a tombstone matters only if the author was not waited for.
+//! say so. A roll call brings the backlog of each node that answers it, so a tombstone matters only if the author was not waited for,
+//! and only until all have heard that it may deliver no more.
 //! Marks are dropped with no roll call.
 //!
 //! A mark does not say which node's edit it ends. So all edited rows stay that are old enough for the author to have written.

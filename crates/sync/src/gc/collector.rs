@@ -5,7 +5,8 @@
 //! l | "gc-epoch/" | scope        how the scope stands
 //! ```
 
-use std::collections::BTreeMap;
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -44,6 +45,8 @@ struct Epochs {
     looked: (u64, u64),
     /// The sequence of the last snapshot that was searched for new tombstones.
     searched: Option<u64>,
+    /// The authors of outstanding backlogs that could no longer deliver them at the last sweep of each scope.
+    barred: BTreeSet<(ScopeId, NodeId)>,
 }
 
 /// The tombstones of one scope, and who keeps them from being collected.
@@ -228,11 +231,22 @@ impl Collector {
         if due.is_empty() {
             return Ok(0);
         }
-        let was_awaited = |node, scope| {
-            let rights = self.authority.rights(&node);
-            rights.is_some_and(|it| it.read.contains(scope))
+        let (barred_before, barred) = (self.epochs.lock().barred.clone(), RefCell::new(Vec::new()));
+        let has_no_more = |author, scope| match self.authority.rights(&author) {
+            Some(rights) if rights.read.contains(scope) => true,
+            // It was not asked, and may yet deliver its last writes.
+            Some(rights) if rights.write.contains(scope) => false,
+            // A member that has not heard so still takes its backlog. The next wait tells them all, and brings what they have taken.
+            _ => {
+                barred.borrow_mut().push((scope, author));
+                barred_before.contains(&(scope, author))
+            }
         };
-        let sweep = self.store.collect_answered(&due, was_awaited)?;
+        let sweep = self.store.collect_answered(&due, has_no_more)?;
+        let mut epochs = self.epochs.lock();
+        epochs.barred.retain(|(scope, _)| !due.contains_key(scope));
+        epochs.barred.extend(barred.into_inner());
+        drop(epochs);
         if sweep.collected > 0 {
             history_changed();
         }
