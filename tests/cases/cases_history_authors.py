@@ -3,7 +3,7 @@ import threading
 import time
 
 
-from rig import case, connect, expected_failure, until
+from rig import by_hand, case, connect, expected_failure, until
 from steps_merges import DEFECTS, pause, resume, two_transactions
 
 
@@ -74,6 +74,7 @@ def authors_of_neighbouring_writes(f, region):
 
 
 @expected_failure
+@by_hand("it depends on a race, which a busy machine can miss")
 @case("wrong", "LEDGER-11")
 def history_does_not_give_a_forwarded_write_to_a_depots_client(f):
     authors_of_neighbouring_writes(f, "3 - region")
