@@ -113,5 +113,6 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [What the bug pages had left](remainders.md), and [the evidence for the open bugs](open-reports.md)
 - [Runs against PostgreSQL and other projects' suites](compatibility-runs.md)
 - [A manual for strangers](manual.md)
+- [The work that followed 0.4.0](after-0.4.0.md)
 - [Running on other kernels](platforms.md), and [on ARM, on Windows and inside an application](embedding.md)
 - [The main job at full size](full-size.md)

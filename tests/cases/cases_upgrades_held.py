@@ -31,7 +31,8 @@ def save_held_batch(f):
     writer.rows("INSERT INTO defects VALUES (1, 1, 'note 1'), (2, 2, 'note 2')")
     f.require(until(lambda: mate.rows("TABLE defects"), 60), "set-up: the mate has nothing")
     writer.kill()
-    mate.run(["INSERT INTO defects SELECT id, 1, 'note ' || id FROM generate_series(3, 5001) id", f"INSERT INTO defects VALUES (0, 1, {LARGE})"])
+    # One transaction, since a small last step would be only in the memory of 0.4.0.
+    mate.run([f"INSERT INTO defects SELECT id, 1, 'note ' || id FROM generate_series(3, 5001) id; INSERT INTO defects VALUES (0, 1, {LARGE})"])
     mate.stop()  # A new connection sends it all as one batch. Only a large one is kept on disk.
     mate.heal()
     mate.start()
