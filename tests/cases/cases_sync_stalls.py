@@ -68,7 +68,6 @@ def mates_race_behind_a_carrier(f, loses_the_depot):
         f.note(errors(tablet), errors(mate))
 
 
-@expected_failure
 @case("stuck", "PROM-503")
 def mates_hold_each_other_behind_a_third_tablet(f):
     """Two moves of a part have raced. The mates' only way to the depot is a tablet that holds both regions."""
@@ -107,7 +106,6 @@ def beaten_move(f, is_lost):
         f.note(errors(tablet), "and siding.release says", answer(depot, "SELECT siding.release('tablet')"))
 
 
-@expected_failure
 @case("stuck", "SYNC-931")
 def released_half_of_a_beaten_move_holds_a_tablet(f):
     """A lost depot had moved a row to region 1, and a move elsewhere has won. After the release, region 1's tablet must go on syncing."""
@@ -149,7 +147,6 @@ def lost_part_behind_a_mate(f, is_moved):
         f.note(errors(mate), errors(tablet))
 
 
-@expected_failure
 @case("stuck", "SYNC-921")
 def release_does_not_reach_a_tablet_behind_a_mate(f):
     """Only a tablet has its part of what a restored depot wrote in three regions. A row then moves in from the region that its mate lacks."""
