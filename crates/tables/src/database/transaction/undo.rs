@@ -237,7 +237,7 @@ impl Undo<'_> {
         if is_changed {
             // Otherwise only the step from the type's limit would be taken off their totals.
             let set = SetColumns {
-                replaced_sums: &overflowed,
+                replaced: &overflowed,
                 ..SetColumns::default()
             };
             (self.by).update_columns(table, &row, &mut values, set, self.context)?;
