@@ -18,3 +18,16 @@ LEDGER-11's case passed once on a busy machine with nothing fixed, so it runs by
 
 **Independent tests.** The first wave was cut short. It found TOOLS-1, and three recorded loads showed nothing new. Clients were not tested.
 Its leads are that `reached_depot(n)` turns true for a lost commit once a restored tablet reuses the number, that a backup of a paused node restores paused, and that the export does not pin `array_nulls` or `xmloption`.
+
+## Fixes that are in the history, and not in the tree
+
+Merging these commits again does nothing. Pick them, or apply their difference from the main line that they began at. None has had an independent test.
+
+| last commit | bugs | state |
+| --- | --- | --- |
+| 2eeb284f | REGION-1, 5, 12, half of 9, SUSPECT-1, 2, LEDGER-14 | Their cases pass. |
+| a401c5dc | QUERY-1, OPS-7, FIELD-2, 5, MERGE-4, 7, 9, 16, 19, 24, 25 | Their cases pass. |
+| 708af4c8 | UPGRADE-20, WAITS-2 to 6, REGION-2, 3 | Their cases pass. Most of the simulation has not run, one changed test needs a second reader, and the fix of WAITS-4 may revive deleted rows. |
+| 01493d49 | LEDGER-12 | Its case still fails. |
+| 4930c1fb | RESYNC-1 to 8, 13, LEDGER-5, 15, LIMIT-14 | A draft that does not compile. |
+| bdd96fe8 | LEDGER-1, 2, 8, MERGE-1, 10 | A draft that does not compile. |
