@@ -33,14 +33,12 @@ def withdraw_photographs(f, schema, region, withdrawal, is_office_behind):
     f.expect(not lost, f"kept: {len(lost)} of 20 photographs cannot be read; files: {[(it.name, len(files(it))) for it in f.nodes]}")
 
 
-@expected_failure
 @case("loss", "REGION-1")
 def scoping_a_table_destroys_photographs_that_only_regional_depots_have(f):
     """The regional keepers delete their files while the head office is still fetching them."""
     withdraw_photographs(f, [TABLE, ATTACH], 2, SCOPE, is_office_behind=True)
 
 
-@expected_failure
 @case("loss", "REGION-1")
 def giving_rows_a_region_destroys_photographs_that_only_regional_depots_have(f):
     """The same by an UPDATE, in a table whose rows with no region are on every node."""
@@ -79,7 +77,6 @@ def deliver_beside_a_promoted_depot(f, is_copy_in):
     f.expect(not lost, f"kept: reached_depot() is {is_safe(tablet)}, and {len(lost)} of 5 photographs cannot be read; files: {[(it.name, len(files(it))) for it in f.nodes]}")
 
 
-@expected_failure
 @case("loss", "REGION-12")
 def promoted_depot_has_an_author_delete_undelivered_photographs(f):
     """It has yet to fetch their rows, and signs that they were overwritten."""

@@ -62,18 +62,18 @@ impl State {
 impl Exchange {
     /// Whether this node would know if the offered write lived on, although no row here refers to its blob.
     pub(super) fn would_see(&self, snapshot: &Snapshot, offer: &Offer) -> Result<bool> {
-        let scopes = self.state.lock().scopes.clone();
+        // A depot that has been given more scopes knows nothing of them until its copy is in.
+        let shown = snapshot.shown_scopes();
+        let scopes = self.state.lock().scopes.intersection(&shown);
         if scopes == ScopeSet::Everything {
             return Ok(true);
         }
         let Some(dot) = offer.written_at.filter(|dot| *dot != UNKNOWN_DOT) else {
             return Ok(false);
         };
-        Ok(
-            can_settle(&scopes.intersection(&snapshot.shown_scopes()), offer)
-                && (dot.scope != ScopeId::GLOBAL
-                    || withdrawn_at(snapshot, offer.blob, offer.version)?.is_none()),
-        )
+        Ok(can_settle(&scopes, offer)
+            && (dot.scope != ScopeId::GLOBAL
+                || withdrawn_at(snapshot, offer.blob, offer.version)?.is_none()))
     }
 
     /// Whether this node would list the blob as lost. Its row may have left since it was first wanted.
