@@ -23,7 +23,6 @@ def wait_beside_a_depot(f, scopes):
     f.expect(not tablet.sync(10) or is_safe(tablet), f"wait_for_sync: true, and no depot has the commit; {waits(tablet)}")
 
 
-@expected_failure
 @case("wrong", "REGION-5")
 def wait_for_sync_is_true_beside_a_depot_that_no_longer_takes_the_scope(f):
     wait_beside_a_depot(f, (3,))

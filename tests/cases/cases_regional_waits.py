@@ -2,7 +2,7 @@
 import itertools
 
 
-from rig import Profile, case, connect, expected_failure, now
+from rig import Profile, case, connect, now
 from steps_sync import behind, founder, regional_depot
 from steps_merges import DEFECTS
 
@@ -30,7 +30,6 @@ def waits_while_copies_change(f, *copies):
     f.expect(not early, f"wait: it was true after the insert of row {early}, which no other node then had")
 
 
-@expected_failure
 @case("wrong", "LEDGER-14")
 def wait_for_sync_does_not_count_a_depot_that_is_giving_the_scope_up(f):
     waits_while_copies_change(f, *[2, 1] * 7)
