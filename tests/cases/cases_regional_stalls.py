@@ -213,7 +213,6 @@ def tablets_stay_with_a_revoked_depot_that_is_still_running(f):
     lose_the_crews_depot(f, ["revoke"])
 
 
-@expected_failure
 @case("stuck", "REGION-9")
 def mates_that_name_each_other_never_call_a_stand_in(f):
     lose_the_crews_depot(f, ["kill"], names_mate=True)

@@ -2,7 +2,7 @@
 import os
 import shutil
 
-from rig import Profile, answer, case, expected_failure, until
+from rig import Profile, answer, case, until
 from steps_store import small_disk
 from steps_sync import DEFECTS, TWO_DEFECTS, comes_to, founder, regional_depot
 
@@ -22,7 +22,6 @@ def revoke_the_office_beside_a_promoted_depot(f, is_promoted):
         comes_to(f, "last-copy-kept", east, "SELECT count(*) FROM defects", [("50000",)], 20)
 
 
-@expected_failure
 @case("promise", "SUSPECT-1")
 def last_full_depot_is_revoked_before_a_promoted_one_has_its_copy(f):
     revoke_the_office_beside_a_promoted_depot(f, True)
@@ -55,7 +54,6 @@ def deliver_past_a_useless_depot(f, is_killed):
                  f"delivers: after 62 s the office has {office.one('SELECT count(*) FROM defects')} rows, and the tablet's peers are {answer(tablet, 'SELECT name, last_error FROM siding.peers')}")
 
 
-@expected_failure
 @case("stuck", "SUSPECT-2")
 def tablet_calls_no_stand_in_for_a_depot_with_a_full_disk(f):
     deliver_past_a_useless_depot(f, False)

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use siding_store::{NodeId, NodeRole};
+use siding_store::{NodeId, NodeRole, ScopeSet};
 
 use crate::{Error, Result, Roster};
 
@@ -30,6 +30,10 @@ impl LastFullDepot {
         }
         let mut full_depots = roster.standing(roster.members()?, own)?;
         full_depots.retain(|it| it.role() == NodeRole::FullDepot);
+        // A depot that has been promoted cannot take another's place before its copy is in.
+        if *roster.snapshot.holdings() != ScopeSet::Everything {
+            full_depots.retain(|it| it.node != own);
+        }
         match full_depots.first() {
             Some(last) if full_depots.iter().all(|it| leaving.contains(&it.node)) => {
                 Err(Error::LastFullDepot(last.name.clone()))

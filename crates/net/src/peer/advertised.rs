@@ -71,7 +71,26 @@ pub(crate) async fn keep_calling(
     }
 }
 
-/// A time in which none of a tablet's `--peer`s has answered.
+/// The connections to those of a tablet's `--peer`s that can take its work: the depots that are in good standing and have
+/// room. A mate counts only for a tablet that was given no depot, since it may have lost the same one.
+fn outlets(node: &Node) -> Vec<Arc<Connection>> {
+    let peers = node.peers.lock();
+    let named = Vec::from_iter(peers.dials.iter().filter_map(|it| it.node));
+    let met = named.iter().filter_map(|it| peers.met.get(it));
+    let mut connections = Vec::from_iter(met.flat_map(|it| &it.connections).cloned());
+    drop(peers);
+    let mut members = named.iter().filter_map(|it| node.authority.member(*it));
+    if members.any(|it| it.role().is_depot()) {
+        connections.retain(|it| {
+            node.is_depot(it.peer)
+                && !node.authority.is_expelled(&it.peer)
+                && !it.status().peer_out_of_room
+        });
+    }
+    connections
+}
+
+/// A time in which none of a tablet's [`outlets`] has answered.
 struct Absence {
     since: Instant,
     turn: usize,
@@ -151,9 +170,9 @@ impl Caller {
     /// The turn of the search for a stand-in, if it is time for one.
     fn turn(&mut self) -> Option<usize> {
         let (node, now) = (&self.node, Instant::now());
+        let outlets = outlets(node);
         let peers = node.peers.lock();
-        let named = peers.dials.iter().filter_map(|it| peers.met.get(&it.node?));
-        let mut lines = Vec::from_iter(named.flat_map(|it| &it.connections).map(|it| &it.line));
+        let mut lines = Vec::from_iter(outlets.iter().map(|it| &it.line));
         // A `--peer` may be reached in these other ways too, which it would not be without them.
         lines.retain(|it| it.is_named || (!it.dialled && !it.is_tunnelled));
         if node.dialling.is_paused() || lines.iter().any(|it| !it.is_silent()) {

@@ -1,0 +1,15 @@
+# REGION-9, SUSPECT-2: no stand-in was called while a useless `--peer` answered
+
+**Found by** an independent model-run test of regional depots.
+
+**How it shows.** Tablets stayed with a revoked depot, one with a full disk, or each other, and never called an advertised depot.
+
+**Cause.** Any live connection to a `--peer` ended the search.
+
+**Fix.** Only a depot in good standing that has room ends it. A mate does only if no `--peer` is a depot.
+
+**Test.** `mates_that_name_each_other_never_call_a_stand_in`, `tablet_calls_no_stand_in_for_a_depot_with_a_full_disk`.
+
+**Cost.** Mates that are offline together make the calls that a lone tablet makes.
+
+**Open.** `tablets_stay_with_a_revoked_depot_that_is_still_running` still fails, although this rule was expected to end it. The cause is not known.
