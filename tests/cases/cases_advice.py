@@ -1,5 +1,5 @@
 """Following `siding.advice`."""
-from rig import answer, case, expected_failure, listed
+from rig import answer, case, listed
 from steps_inspections import DEFECTS, succeeds
 
 
@@ -21,7 +21,6 @@ def advised_work(f, table):
     f.agree([depot, tablet], [f"SELECT note FROM {table} ORDER BY 1"], 5)
 
 
-@expected_failure
 @case("loss", "FIELD-2")
 def advice_leaves_a_scoped_table_replicated(f):
     """A table that was given scopes is meant to replicate, whatever it is called."""
@@ -46,7 +45,6 @@ def advised_photos(f, unique):
     succeeds(f, depot, "SELECT siding.set_scope_parent('photos', 'repair')")
 
 
-@expected_failure
 @case("promise", "FIELD-5")
 def advice_does_not_bar_a_grandchild_from_its_scope(f):
     """The first round of advice sets a key's duplicates aside, which rules out the scope that the second would suggest."""

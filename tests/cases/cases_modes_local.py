@@ -1,6 +1,6 @@
 """Local tables beside scope rules."""
 
-from rig import case, expected_failure
+from rig import case
 from steps_sync import DEFECTS, comes_to
 
 
@@ -18,7 +18,6 @@ def child_of_a_scope_parent(f, is_local):
     f.expect((state := tablet.state("UPDATE checks SET defect = 2 WHERE id = 1")) is None, f"updates: it gave {state}")
 
 
-@expected_failure
 @case("loss", "OPS-7")
 def replicated_table_follows_its_scope_parent_into_the_mode_local(f):
     """A table is made local although another takes its scope from it. That one's new rows reach nobody, and an update panics."""

@@ -1,6 +1,6 @@
 """The mode of a scope rule's parent."""
 
-from rig import answer, case, expected_failure, listed, until
+from rig import answer, case, listed, until
 
 
 def children_of_a_local_parent(f, follows_parent):
@@ -23,7 +23,6 @@ def children_of_a_local_parent(f, follows_parent):
     f.expect(state is None, f"writable: giving a reading another job failed with {state}")
 
 
-@expected_failure
 @case("loss", "QUERY-1")
 def children_that_take_their_scope_from_a_local_table_still_replicate(f):
     children_of_a_local_parent(f, follows_parent=True)

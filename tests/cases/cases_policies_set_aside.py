@@ -18,7 +18,6 @@ def swap(f, policy):
     f.expect(found == [(1, 2), (2, 1)], f"D12: two rows swapped their keys, and the table has {found}; listed: {entries(depot)}")
 
 
-@expected_failure
 @case("loss", "MERGE-4")
 def swap_of_deferrable_keys_deletes_a_row_under_set_aside(f):
     """One node, and no merge at all. To refuse the rule for such a key would do too."""
@@ -43,14 +42,12 @@ def migrate_duplicates(f, policy, migration):
 MOVE_COLUMN = "ALTER TABLE settings ADD choice text; UPDATE settings SET choice = value; ALTER TABLE settings DROP value"
 
 
-@expected_failure
 @case("loss", "MERGE-7")
 def copy_and_drop_of_a_column_erases_the_values_that_are_set_aside(f):
     """The copy passes such rows by, and the drop does not."""
     migrate_duplicates(f, "set_aside", MOVE_COLUMN)
 
 
-@expected_failure
 @case("loss", "MERGE-7")
 def refill_of_a_table_erases_the_rows_that_are_set_aside(f):
     migrate_duplicates(f, "set_aside", "CREATE TEMP TABLE staged AS TABLE settings; TRUNCATE settings; INSERT INTO settings TABLE staged")
@@ -95,7 +92,6 @@ def undo_a_new_key(f, policy):
     f.expect(found == [("theme", "dark"), ("units", "imperial")], f"D68: the undo has deleted another transaction's row: {found}, {entries(depot)}")
 
 
-@expected_failure
 @case("loss", "MERGE-9")
 def undo_of_a_change_of_key_deletes_the_row_that_it_had_set_aside(f):
     undo_a_new_key(f, "set_aside")
@@ -113,7 +109,6 @@ def widen_a_duplicated_key(f, policy):
         f.expect(False, f"D26: a row that is listed already stops a change of type: {error}")
 
 
-@expected_failure
 @case("promise", "MERGE-19")
 def row_that_is_set_aside_stops_a_change_of_type(f):
     widen_a_duplicated_key(f, "set_aside")

@@ -99,7 +99,6 @@ def undo_before_a_stocktake(f, counted):
     f.expect((qty := depot.one("SELECT qty FROM stock")) == counted, f"D85: the column was set to {counted} since, and is now {qty}")
 
 
-@expected_failure
 @case("wrong", "MERGE-16")
 def undo_overwrites_a_later_set_of_the_same_total(f):
     undo_before_a_stocktake(f, 70)
@@ -171,7 +170,6 @@ def take_back_a_set(f, by_undo):
     f.expect((qty := depot.one("SELECT qty FROM stock")) == 98, f"D85: nobody has added anything, and a stocktake of 98 shows as {qty}")
 
 
-@expected_failure
 @case("wrong", "MERGE-24")
 def undo_of_a_set_counts_as_an_addition(f):
     take_back_a_set(f, True)
@@ -193,7 +191,6 @@ def undo_an_edited_insert(f, using):
     f.expect("cracked" in found, f"D68: the undo has deleted a row that was edited since, with the edit's entry: {found}")
 
 
-@expected_failure
 @case("loss", "MERGE-25")
 def undo_of_an_insert_deletes_a_row_whose_later_edit_is_listed(f):
     undo_an_edited_insert(f, "note || qty")

@@ -2,6 +2,8 @@
 //!
 //! It goes by names, types and keys, so it can be wrong either way. Its suggestions can all be run, in any order.
 
+use std::collections::BTreeSet;
+
 use siding_tables::catalog::{Column, Index, MergePolicy, Mode, ScopeRule};
 use siding_tables::{Catalog, Snapshot, Table, deciding_columns};
 use siding_values::{Result, Type, Value, quote_literal};
@@ -148,8 +150,8 @@ impl Adviser<'_> {
         let is_shared =
             |oid| oid != table.oid && self.catalog.table(oid).is_some_and(|it| !it.is_local());
         let can_be_local = !self.catalog.referrers(table.oid).any(is_shared);
-        // Whoever gave it a mode has thought about this.
-        if table.mode().is_some() {
+        // Whoever gave it a mode or a scope rule has thought about this.
+        if table.mode().is_some() || table.scope != ScopeRule::Global {
             return false;
         }
         self.add(
@@ -320,8 +322,28 @@ impl Adviser<'_> {
         }
     }
 
+    /// Whether later advice may suggest a scope rule, once the tables between this one and a scoped one have theirs.
+    fn awaits_scope(&self) -> bool {
+        if self.table.scope != ScopeRule::Global || self.new_scope.is_some() {
+            return false;
+        }
+        let (mut children, mut met) = (vec![self.table], BTreeSet::new());
+        while let Some(child) = children.pop() {
+            if matches!(self.catalog.scope_root(child).scope, ScopeRule::Column(_)) {
+                return true;
+            }
+            for (_, key) in child.foreign_keys() {
+                if met.insert(key.parent) {
+                    children.extend(self.catalog.table(key.parent).map(|it| &**it));
+                }
+            }
+        }
+        false
+    }
+
     fn natural_keys(&mut self) {
         let (catalog, table) = (self.catalog, self.table);
+        let awaits_scope = self.awaits_scope();
         let mut has_policy = table.set_aside_key().is_some();
         for key in table.indexes.iter().filter(|it| it.unique) {
             let is_fresh = |position: usize| {
@@ -337,6 +359,7 @@ impl Adviser<'_> {
                 continue;
             }
             let is_fit = !has_policy
+                && !awaits_scope
                 && catalog.why_not_set_aside(table, key).is_none()
                 && self.new_scope.is_none_or(|it| has_column(key, it));
             has_policy |= is_fit;

@@ -46,12 +46,15 @@ impl Listed {
                 .is_some_and(|at| table.columns[at].not_null && values[at].is_null()),
             Rule::Unique(index) => {
                 let mut key = Vec::new();
+                // Under `set_aside` the row that answers for the key is not among the guilty.
+                let sets_aside =
+                    (table.set_aside_key()).is_some_and(|it| table.indexes[it].oid == index);
                 table
                     .index(index)
                     .is_some_and(|index| index.key(&values, &mut key) == Membership::Exclusive)
                     && guilty_rows(snapshot, &Suspect::Duplicate { key })?
                         .first()
-                        .is_some_and(|first| *first != row)
+                        .is_some_and(|first| sets_aside || *first != row)
             }
             Rule::Constraint(oid) => match table
                 .constraint(oid)

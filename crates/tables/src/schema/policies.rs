@@ -47,11 +47,14 @@ impl Table {
         })
     }
 
-    /// The place among its indexes of the key whose duplicates are set aside, if there is one.
+    /// The place among its indexes of the key whose duplicates are set aside, if there is one. A deferrable key never is:
+    /// two rows may share it within a transaction, whose statements must go on seeing both.
     #[inline]
     pub fn set_aside_key(&self) -> Option<usize> {
         let name = self.set_aside.as_ref()?;
-        (self.indexes.iter()).position(|index| index.unique && index.name == *name)
+        (self.indexes.iter()).position(|index| {
+            index.unique && index.name == *name && self.deferrable(index).is_none()
+        })
     }
 
     /// The positions of the columns that merge as one.
@@ -111,7 +114,9 @@ impl Catalog {
             table.is_scope_column(position)
                 && key.keys.iter().all(|it| it.position() != Some(position))
         };
-        if self.referrers(table.oid).next().is_some() {
+        if table.deferrable(key).is_some() {
+            return Some("it is deferrable");
+        } else if self.referrers(table.oid).next().is_some() {
             return Some("other rows refer to its table");
         }
         (0..table.columns.len())

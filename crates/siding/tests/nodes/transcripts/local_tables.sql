@@ -25,6 +25,12 @@ SELECT siding.set_scope_column('sessions', 'owner');
 --> ERROR 0A000
 CREATE TABLE shared (session text REFERENCES sessions);
 --> ERROR 42830
+BEGIN;
+CREATE TABLE shifts (region int NOT NULL);
+SELECT siding.set_scope_column('shifts', 'region');
+SELECT siding.set_replication('shifts', 'local');
+--> ERROR 0A000
+ROLLBACK;
 
 -- The caller keeps the rows, and others start empty. Late writes are listed.
 -- @tablet

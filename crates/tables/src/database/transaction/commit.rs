@@ -532,16 +532,28 @@ impl Transaction {
         }
         // Nor has a copy the rows that are set aside.
         let as_copied = Snapshot::committed(seen.clone(), &self.reader.interrupt, None);
+        let may_live_on = match kind {
+            SweepKind::Delete => is_dropped || may_be_copied,
+            SweepKind::EraseDropped(_) => true,
+            SweepKind::EraseConverted(_) => false,
+        };
         let mut duplicates =
-            Duplicates::new(&as_copied, table).filter(|_| is_dropped && sweep.was_used);
+            Duplicates::new(&as_copied, table).filter(|_| may_live_on && sweep.was_used);
         for row in seen.rows(TableId(table.oid)).documents() {
             self.reader.interrupt.check()?;
             let (key, mut document) = row.map_err(from_store)?;
             let is_set_aside = duplicates.as_mut().map(|it| it.is_set_aside(key.row));
-            if !table.admits(key.row) || is_set_aside.transpose()? == Some(true) {
+            let is_set_aside = is_set_aside.transpose()? == Some(true);
+            let is_refill = *kind == SweepKind::Delete && !is_dropped;
+            if !table.admits(key.row) || is_set_aside && !is_refill {
                 continue;
             }
             closed_rows.allow_write(key, &document)?;
+            if is_set_aside {
+                // If it stayed it would hide its twin's copy. A delete that has not seen its values leaves them listed.
+                document.retain(|cell| !cell.column.is_user());
+                draft.keep_notes();
+            }
             if let Some(late) = late {
                 // A late insert stays in a table that lives on, unless it came before the TRUNCATE began. Otherwise it is
                 // deleted, and listed: a second copy may have it, so its author's delete must be listed too.

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use siding_store::ScopeId;
-use siding_values::{NoSession, Result};
+use siding_values::{NoSession, Result, error};
 
 use super::Transaction;
 use crate::database::locks::{TableLock, Wait};
@@ -27,6 +27,14 @@ impl Transaction {
         };
         self.set_replication(shared.oid, replication)?;
         self.require_parents_in_reach(&before)?;
+        // Whoever gave it scopes means its rows to replicate, and the mode cannot be undone.
+        if shared.named_scope().is_some() {
+            let error = error!(
+                FEATURE_NOT_SUPPORTED,
+                "table \"{}\" has a scope rule, so it cannot be local", shared.name
+            );
+            return Err(error.with_hint("If its rows are never to leave their nodes, call siding.unset_scope first, in the same transaction."));
+        }
 
         let catalog = self.catalog();
         let local = catalog

@@ -250,9 +250,7 @@ impl Transaction {
                 before.table(parent.oid).is_some_and(|it| it.is_local())
                     && before.table(child.oid).is_some_and(follows)
             };
-            if child.scope_options.keyless.is_some()
-                && let Some(parent) = parents.find(|it| it.is_local() && !was_so(it))
-            {
+            if let Some(parent) = parents.find(|it| it.is_local() && !was_so(it)) {
                 return Err(error!(
                     INVALID_FOREIGN_KEY,
                     "table \"{}\" cannot take its scope from the local table \"{}\"",

@@ -20,6 +20,13 @@ impl Transaction {
         let table = catalog
             .table(index.table)
             .ok_or_else(|| vanished(index.table))?;
+        if sets_aside && table.deferrable(index).is_some() {
+            bail!(
+                FEATURE_NOT_SUPPORTED,
+                "the duplicates of key \"{}\" cannot be set aside while it is deferrable",
+                index.name
+            );
+        }
         let present = table.set_aside_key().map(|place| &table.indexes[place]);
         match present.filter(|other| other.oid != index.oid) {
             Some(other) if sets_aside => bail!(
@@ -79,6 +86,10 @@ impl Transaction {
         let (Some(place), Some(old)) = (table.set_aside_key(), change.old) else {
             return Ok(());
         };
+        // While keys are postponed, as in an undo, a duplicate is either passing or another transaction's row.
+        if self.state.lock().postponed_keys.is_some() {
+            return Ok(());
+        }
         let key_of = |values| {
             let mut key = Vec::new();
             (table.indexes[place].key(values, &mut key), key)

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use siding_store::{
-    Attempt, BlobRef, Cell, CellValue, ColumnId, HistoryEntry, HistorySearch, HistoryValue,
+    Attempt, BlobRef, CellValue, ColumnId, Document, HistoryEntry, HistorySearch, HistoryValue,
     Operation, RowKey, ScopeId, Version,
 };
 use siding_values::{Context, Error, Numeric, Result, Value, error};
@@ -17,13 +17,14 @@ use super::rows::SetColumns;
 use super::{Locked, LockedRow, Transaction};
 use crate::conflicts::transaction_id;
 use crate::database::locks::{RowLock, Subject, TableLock, Wait};
+use crate::derive::flaws::{self, Flaw};
 use crate::derive::undone;
 use crate::errors::from_store;
 use crate::read::snapshot::Snapshot;
 use crate::schema::catalog::{Catalog, Oid, Table};
 use crate::schema::large;
 use crate::schema::late_defaults::FILLED_AT;
-use crate::schema::layout::Decoder;
+use crate::schema::layout::{Decoder, LazyRow, RowBuffers};
 use crate::schema::row_version::{CellList, RowVersion, push_change};
 use crate::schema::sums::{self, RecordedSum};
 
@@ -200,7 +201,8 @@ impl Undo<'_> {
         let Some(row) = self.lock(snapshot, table, insert, RowLock::Update)? else {
             return Ok(false);
         };
-        let is_unchanged = self.columns_as_left(&row, insert)?.len() == table.layout.cells.len();
+        let is_unchanged = self.columns_as_left(&row, insert)?.len() == table.layout.cells.len()
+            && !has_listed_value(&row)?;
         if is_unchanged {
             self.by.delete(table, &row)?;
         }
@@ -218,14 +220,17 @@ impl Undo<'_> {
         };
         let mut old = self.old_values(table, update)?;
         let (mut values, mut is_changed) = (row.values.clone(), false);
-        let (as_left, mut overflowed) = (self.columns_as_left(&row, update)?, Vec::new());
+        let (as_left, mut replaced_sums) = (self.columns_as_left(&row, update)?, Vec::new());
         for &(cell, position) in &table.layout.cells {
             if !(update.values.iter()).any(|it| it.column == cell && it.old != it.new) {
                 continue;
             } else if let Some(rest) = self.without_addition(&row, position, update)? {
                 values[position] = rest;
-                if !excess(&row, position)?.is_zero() {
-                    overflowed.push(position);
+                // A set is taken back by a set. After an overflow, an addition would be only the step from the type's limit.
+                let was_set = (row.version.seen()?.cell(cell))
+                    .is_some_and(|it| it.version.transaction() == self.transaction);
+                if was_set || !excess(&row, position)?.is_zero() {
+                    replaced_sums.push(position);
                 }
             } else if as_left.contains(&position) {
                 values[position] = std::mem::take(&mut old[position]);
@@ -235,9 +240,8 @@ impl Undo<'_> {
             is_changed = true;
         }
         if is_changed {
-            // Otherwise only the step from the type's limit would be taken off their totals.
             let set = SetColumns {
-                replaced_sums: &overflowed,
+                replaced_sums: &replaced_sums,
                 ..SetColumns::default()
             };
             (self.by).update_columns(table, &row, &mut values, set, self.context)?;
@@ -256,14 +260,7 @@ impl Undo<'_> {
         if !column.has_been_sum() {
             return Ok(None);
         }
-        let stored = row.version.seen()?;
-        let is_later_set = |base: &Cell| {
-            base.version.transaction() > self.transaction
-                && stored
-                    .cell(ColumnId::LOCATION)
-                    .is_none_or(|it| it.version != base.version)
-        };
-        if stored.cell(column.storage.cell).is_some_and(is_later_set) {
+        if self.has_later_set(&row.version.seen()?, column.storage.cell) {
             return Ok(None);
         }
         let old = decode(&row.table, update, |value| value.old.as_ref())?;
@@ -281,6 +278,14 @@ impl Undo<'_> {
         let new = exact(new, recorded.and_then(|it| it.new.as_ref()))?;
         let now = now.add(&excess(row, position)?)?;
         sums::fit(now.add(&old.subtract(&new)?)?, &column.data_type).map(Some)
+    }
+
+    /// Whether the sum with its base in `cell` has been set since the transaction.
+    fn has_later_set(&self, row: &Document, cell: ColumnId) -> bool {
+        let insert = row.cell(ColumnId::LOCATION).map(|it| it.version);
+        (row.cell(cell)).is_some_and(|base| {
+            base.version.transaction() > self.transaction && Some(base.version) != insert
+        })
     }
 
     fn insert_again(&mut self, table: &Arc<Table>, delete: &HistoryEntry) -> Result<bool> {
@@ -326,7 +331,8 @@ impl Undo<'_> {
             let sum = table.columns[position].as_sum();
             let may_be_put_back = row.version.change(column).is_some()
                 || version.is_some_and(is_undoers)
-                || sum.is_some_and(|sum| sum.read(&stored).is_some());
+                || sum.is_some_and(|sum| sum.read(&stored).is_some())
+                    && !self.has_later_set(&stored, column);
             let is_as_left = if may_be_put_back {
                 if written.is_none() {
                     written = Some(decode(table, entry, |value| value.new.as_ref())?);
@@ -379,6 +385,13 @@ impl Undo<'_> {
         }
         Ok(values)
     }
+}
+
+/// Whether the row has a late write that no column shows, and that its delete would erase.
+fn has_listed_value(row: &LockedRow) -> Result<bool> {
+    let (stored, mut buffers) = (row.version.seen()?, RowBuffers::default());
+    let flaws = flaws::in_row(&mut LazyRow::new(&row.table, row.id, &stored, &mut buffers));
+    Ok(flaws.into_iter().any(|it| matches!(it, Flaw::Retired(_))))
 }
 
 /// How far the true total of the sum at `position` is beyond the row's value.

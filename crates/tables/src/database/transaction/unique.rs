@@ -21,7 +21,7 @@ use crate::schema::violations::Violation;
 
 impl Table {
     /// The deferrable constraint that owns this index, if there is one.
-    pub(super) fn deferrable(&self, index: &Index) -> Option<Oid> {
+    pub(crate) fn deferrable(&self, index: &Index) -> Option<Oid> {
         let constraint = self.constraint_of(index.oid)?;
         (constraint.deferral != Deferral::NotDeferrable).then_some(constraint.oid)
     }
