@@ -8,5 +8,7 @@
 
 **Tests.** `held_batch_of_0_3_0` and `held_batch_of_0_2_0`, on folders that those releases saved. No saved batch has a live set, or was passed on.
 
-**What is left.** An old file does not say which database it was made for, so it is dropped if the node has ever replaced a damaged one. A held batch of up to 2,048 rows is only in memory, and any restart drops it,
-so that those behind it cannot be released either. None of these was acknowledged.
+**What is left.** An old file does not say which database it was made for, so it is dropped if the node has ever replaced a damaged one.
+
+**Small batches.** A held batch of up to 2,048 rows was only in memory, so a restart dropped it, and those behind it could not be released. It now gets a file when it is first held
+(`SharedInbox::save_held_batches`). The tests are `clean_restart_drops_a_small_held_batch` and `clean_restart_drops_a_large_batch_behind_a_small_held_one`. The file is not flushed, so a power cut just then can still lose it. None of these rows was acknowledged.

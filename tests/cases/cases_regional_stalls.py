@@ -39,7 +39,6 @@ def move_a_region(f, with_notice):
     expect_service(f, tablet, west)
 
 
-@expected_failure
 @case("stuck", "REGION-2")
 def tablet_never_syncs_again_once_its_depot_has_given_its_scope_up(f):
     """Every node is up. The tablet holds back the very batch that says where its scope has gone, and asks for no tunnel."""
@@ -51,7 +50,6 @@ def tablet_follows_its_scope_if_no_transaction_also_wrote_an_unscoped_table(f):
     move_a_region(f, with_notice=False)
 
 
-@expected_failure
 @case("stuck", "REGION-2")
 def tablet_never_syncs_again_once_placement_has_moved_its_scope(f):
     """The same with no change of scopes by an operator: one more depot is enrolled."""
@@ -84,7 +82,6 @@ def replace_the_holder(f, with_notice):
     expect_service(f, tablet, north)
 
 
-@expected_failure
 @case("stuck", "REGION-2")
 def visitor_never_hears_of_a_new_holder_while_the_head_office_is_down(f):
     """The new holder's enrolment is in the held batch, and a depot introduces holders only to tablets that are joining."""
@@ -112,7 +109,6 @@ def expect_first_copy(f, node):
     f.expect((found := jobs(node, 1)) == 100_000, f"first-copy: its first answer has {found} of 100,000 jobs")
 
 
-@expected_failure
 @case("stuck", "REGION-3")
 def new_depot_never_joins_through_a_depot_that_lacks_its_scope(f):
     """The advertised addresses are in a batch that is held back for rows which only those depots have."""

@@ -1,7 +1,7 @@
 """Held batches outlast restarts, time and changes of scopes."""
 import time
 
-from rig import LAN, Profile, answer, case, expected_failure, listed, until
+from rig import LAN, Profile, answer, case, listed, until
 from steps_sync import DEFECTS, TWO_DEFECTS, comes_to, founder, leave, listening, regional_depot
 from steps_waits import days_pass, with_a_leaping_clock
 from steps_holds import ALL, asks_for_a_release, reaches
@@ -46,14 +46,12 @@ def depot_restarts_during_a_hold(f, first, later=0, restarts=True):
     release_shows(f, depot, first + later)
 
 
-@expected_failure
 @case("loss", "UPGRADE-20")
 def clean_restart_drops_a_small_held_batch(f):
     """The depot has the only copy of a lost tablet's 1,000 rows."""
     depot_restarts_during_a_hold(f, 1000)
 
 
-@expected_failure
 @case("loss", "UPGRADE-20")
 def clean_restart_drops_a_large_batch_behind_a_small_held_one(f):
     depot_restarts_during_a_hold(f, 10, 5000)
@@ -84,7 +82,6 @@ def hub_holds_a_lost_tablets_work(f, drops_a_scope):
     release_shows(f, office, 5000, hub)
 
 
-@expected_failure
 @case("loss", "WAITS-6")
 def dropping_an_unrelated_scope_discards_a_held_batch(f):
     """A regional depot has the only copy of a lost tablet's 5,000 rows of region 1, on disk. Region 3 is taken from it."""
@@ -131,7 +128,6 @@ def held_batch_in_two_parts(f, days, is_broken=True):
         f.note("the depot lists", listed(depot))
 
 
-@expected_failure
 @case("loss", "WAITS-5")
 def held_batch_loses_its_first_part_after_two_weeks(f):
     """A lost tablet's upload came in two parts, and is held for a half. The depot runs for 15 days before anybody releases it."""

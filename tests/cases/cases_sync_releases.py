@@ -37,7 +37,6 @@ def earlier_transaction_and_a_release(f, is_released):
     f.expect(len(answer(reader, query)) != 1, f"whole: the reader has {answer(reader, ALL)}, and the depot {on_depot}; listed are {listed(reader)}")
 
 
-@expected_failure
 @case("wrong", "WAITS-2")
 def release_tears_an_earlier_transaction_that_was_not_lost(f):
     """Half of a writer's second transaction is lost and released. A tablet then shows half of its first, which the depot has whole."""
@@ -72,7 +71,6 @@ def visitor_at_a_depot_of_another_region(f, is_released):
     comes_to(f, "converges", office, counts, [("1", "1")])
 
 
-@expected_failure
 @case("wrong", "WAITS-3")
 def regional_depot_releases_a_scope_that_it_lacks(f):
     """Nothing is lost, and the tablet with both halves is connected. The release makes the head office show one of them."""
@@ -107,7 +105,6 @@ def restore_to_before_a_rule(f, wanted, skew=0, meanwhile=()):
     f.note("the depot lists", listed(depot))
 
 
-@expected_failure
 @case("loss", "WAITS-4")
 def release_erases_rows_if_the_rule_was_made_with_a_fast_clock(f):
     """The depot's clock was ten minutes ahead when it gave a table scopes. After its restore, the release erases the other regions."""

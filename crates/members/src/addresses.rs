@@ -20,8 +20,14 @@ impl Roster {
     /// The address that each node has given for itself. Some may be no depots any more, or be shut out.
     pub fn addresses(&self) -> Result<BTreeMap<NodeId, String>> {
         let mut addresses = BTreeMap::new();
-        for row in self.snapshot.rows(ADDRESSES).documents() {
-            let (key, document) = row?;
+        let stored = self.snapshot.rows(ADDRESSES).documents();
+        let mut rows = stored.collect::<siding_store::Result<BTreeMap<_, _>>>()?;
+        let arriving = self
+            .arriving
+            .iter()
+            .filter(|(key, _)| key.table == ADDRESSES);
+        rows.extend(arriving.map(|(key, document)| (*key, document.clone())));
+        for (key, document) in rows {
             if let Some(cell) = document.cell(ADDRESS)
                 && let Some(seal) = cell.seal.as_ref()
                 && key == address_row(seal.signer)

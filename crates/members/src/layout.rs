@@ -29,7 +29,8 @@
 //!                            distrusted(terms)    -             the same
 //!                            claim(node)          Claim         any node, since the value proves itself
 //!                            admission(hash)      Admission     any node, about itself and the invite's node
-//! RELEASES  scope, writer    release(hash)        Need, node    a node with the `members` right
+//! RELEASES  scope, writer    release(hash)        Need, node,   a node with the `members` right
+//!                                                 surviving
 //!                            given up(need)       Need, Origin  the writer's own node
 //! ```
 

@@ -55,7 +55,7 @@ pub use placement::{
     Census, CopyState, Coverage, Disk, Placer, ScopeCopies, Sight, Statements, listed,
 };
 pub use review::Review;
-pub use roster::{Member, Release, Roster};
+pub use roster::{Member, Release, Roster, lower};
 pub use slot::SLOTS;
 pub use slots::{ROOMY_SLOTS, TERRITORY};
 pub use succession::Heirs;

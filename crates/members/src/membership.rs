@@ -8,7 +8,9 @@ use std::sync::Arc;
 
 use parking_lot::{Mutex, MutexGuard};
 use serde::Serialize;
-use siding_store::{ColumnId, Dependency, Location, NodeId, RowKey, ScopeSet, Store};
+use siding_store::{
+    ColumnId, Dependency, Location, NodeId, NodeRole, RowKey, ScopeSet, Seq, Store,
+};
 
 use crate::admission::Enrolment;
 use crate::certificate::{Certificate, Offer, Rescoping, Witness, encode, fleet_of};
@@ -716,16 +718,29 @@ impl Membership {
     }
 
     /// Gives up, for the whole fleet, what the held-back batches of the nodes with this name are waiting for.
-    /// Tells whether there was anything.
-    pub fn release(&self, name: &str, awaited: impl Fn(NodeId) -> Vec<Dependency>) -> Result<bool> {
-        let (roster, _) = self.administrator()?;
+    /// With each dependency comes the position up to which its lane survives. Tells whether there was anything.
+    pub fn release(
+        &self,
+        name: &str,
+        awaited: impl Fn(NodeId) -> Vec<(Dependency, Seq)>,
+    ) -> Result<bool> {
+        let (roster, own) = self.administrator()?;
         let mut change = Change::default();
         for node in roster.named(name)? {
-            for need in awaited(node) {
+            for (need, surviving) in awaited(node) {
+                // Any other node cannot tell what is lost from what it is never sent.
+                if own.role() != NodeRole::FullDepot {
+                    return Err(Error::Denied(
+                        "only a full depot may release a batch that is held back",
+                    ));
+                }
+                if need.position <= surviving {
+                    continue;
+                }
                 change.state(
                     release_row(&need),
-                    Kind::Release.column(&(need.position, node)),
-                    &(need, node),
+                    Kind::Release.column(&(need.position, node, surviving)),
+                    &(need, node, surviving),
                 );
             }
         }
@@ -743,7 +758,7 @@ impl Membership {
         }
         let (roster, mut change) = (self.roster(), Change::default());
         for (need, origin) in roster.snapshot.given_up_places()? {
-            if origin.node == self.store.node() && !roster.is_released(&need)? {
+            if origin.node == self.store.node() && roster.lowered(&need)?.position > 0 {
                 let column = Kind::GivenUp.column(&need);
                 change.state(release_row(&need), column, &(need, origin));
             }

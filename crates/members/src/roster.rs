@@ -7,7 +7,8 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use siding_store::{
-    ColumnId, Dependency, Document, NodeId, NodeRole, Origin, RowKey, ScopeId, ScopeSet, Snapshot,
+    ColumnId, Dependency, Document, NodeId, NodeRole, Origin, RowKey, ScopeId, ScopeSet, Seq,
+    Snapshot,
 };
 
 use crate::admission::Enrolment;
@@ -86,6 +87,8 @@ impl Member {
 pub struct Release {
     /// What was given up.
     pub need: Dependency,
+    /// The positions of its lane up to this one were not lost, and are still waited for.
+    pub surviving: Seq,
     /// The peer whose batch was held back.
     pub peer: NodeId,
     /// Microseconds since 1970.
@@ -148,6 +151,18 @@ impl Roster {
             .collect()
     }
 
+    /// The depots of which the batch under [review](crate::Review) says anything, as they will be with it.
+    pub fn arriving_depots(&self) -> Result<Vec<Member>> {
+        let mut depots = Vec::new();
+        for (key, row) in &self.arriving {
+            if key.table == layout::NODES {
+                let member = self.resolve(History::read(row))?;
+                depots.extend(member.filter(|it| it.role().is_depot()));
+            }
+        }
+        Ok(depots)
+    }
+
     /// Whether an earlier release has invited some node with scopes, and with the right to change the schema.
     pub fn has_scoped_schema_author(&self) -> Result<bool> {
         for history in self.histories() {
@@ -187,13 +202,14 @@ impl Roster {
         Ok(releases)
     }
 
-    /// Whether nothing is to wait for `need` any more.
-    pub fn is_released(&self, need: &Dependency) -> Result<bool> {
-        let row = self.document(release_row(need))?;
+    /// What is left of `dependency` without the positions that releases and salvages have given up.
+    pub fn lowered(&self, dependency: &Dependency) -> Result<Dependency> {
+        let row = self.document(release_row(dependency))?;
+        let mut ranges =
+            Vec::from_iter(releases_in(&row).map(|it| (it.surviving, it.need.position)));
         let given_up = Kind::GivenUp.read::<(Dependency, Origin)>(&row);
-        let released = releases_in(&row).map(|release| release.need);
-        let mut all = released.chain(given_up.map(|((need, _), _)| need));
-        Ok(all.any(|released| released.position >= need.position))
+        ranges.extend(given_up.map(|((last, _), _)| (0, last.position)));
+        Ok(lower(dependency, ranges))
     }
 
     pub(crate) fn enrolment(&self) -> Result<Option<Enrolment>> {
@@ -366,10 +382,27 @@ fn first_claimant(document: &Document) -> Option<NodeId> {
     first.map(|(claim, _)| claim.node)
 }
 
+/// Takes `dependency` down to the start of each range that it lies in. A range has the positions after its first number, up to its second.
+pub fn lower(dependency: &Dependency, mut ranges: Vec<(Seq, Seq)>) -> Dependency {
+    // What survived one loss may go in the next, so the highest comes first.
+    ranges.sort_unstable();
+    let mut position = dependency.position;
+    for (surviving, last) in ranges.into_iter().rev() {
+        if position <= last {
+            position = position.min(surviving);
+        }
+    }
+    Dependency::at(dependency.lane(), position)
+}
+
 fn releases_in(document: &Document) -> impl Iterator<Item = Release> {
-    let releases = Kind::Release.read(document);
-    releases.map(|((need, peer), cell)| Release {
+    // Up to 0.4.0 a release gave up its lane from the start.
+    let unbounded = Kind::Release.read(document);
+    let unbounded = unbounded.map(|((need, peer), cell)| ((need, peer, 0), cell));
+    let releases = Kind::Release.read(document).chain(unbounded);
+    releases.map(|((need, peer, surviving), cell)| Release {
         need,
+        surviving,
         peer,
         released_at: cell.version.time.micros,
     })

@@ -193,6 +193,28 @@ fn an_expired_invite_still_lets_in_a_node_that_a_member_saw_use_it_in_time() {
 }
 
 #[test]
+fn a_release_lowers_a_dependency_and_one_of_0_4_0_waives_it() {
+    let founder = Node::founder();
+    let (node, membership) = (founder.store.node(), &founder.membership);
+    let lane = (ScopeId::GLOBAL, Origin { node, nonce: 7 }.writer());
+    let at = |position| Dependency::at(lane, position);
+    let lowered = |position| membership.roster().lowered(&at(position)).unwrap().position;
+    assert!(membership.release("founder", |_| vec![(at(9), 6)]).unwrap());
+    assert_eq!([5, 6, 7, 9, 10].map(lowered), [5, 6, 6, 6, 10]);
+    assert!(membership.release("founder", |_| vec![(at(6), 4)]).unwrap());
+    assert_eq!([3, 5, 9].map(lowered), [3, 4, 4]);
+
+    let (snapshot, key) = (founder.store.snapshot(), release_row(&at(2)));
+    let mut draft = founder.store.draft(&snapshot);
+    let earlier = [(Kind::Release.column(&(2_u64, node)), encode(&(at(2), node)))];
+    let row = snapshot.document(key).unwrap();
+    draft.update(key, &row, Location::GLOBAL, earlier).unwrap();
+    founder.store.commit(draft).unwrap();
+    assert_eq!([1, 2, 3].map(lowered), [0, 0, 3]);
+    assert_eq!(membership.roster().releases().unwrap().len(), 3);
+}
+
+#[test]
 fn a_tablet_may_give_up_only_its_own_places() {
     let founder = Node::founder();
     let tablet = Node::with(&founder.invite());

@@ -4,6 +4,7 @@ pub(crate) mod authority;
 pub(crate) mod catching_up;
 pub(crate) mod collection;
 pub(crate) mod delivery;
+pub(crate) mod depot_news;
 pub(crate) mod expulsions;
 pub(crate) mod last_seen;
 pub(crate) mod mutual_mending;

@@ -422,10 +422,13 @@ impl Network {
     /// Gives up waiting for what the named peer's held-back batches lack, and for its attachments that
     /// no peer can supply. Tells whether there were any.
     pub fn release(&self, name: &str) -> Result<bool> {
-        let mut was_held = self
-            .node
-            .membership
-            .release(name, |peer| self.node.replica.releasable(&peer))?;
+        let replica = &self.node.replica;
+        let mut was_held = self.node.membership.release(name, |peer| {
+            // A store that cannot be read fails the transfers too, and the error is reported there.
+            let with_survivor = |it| Some((it, replica.surviving_position(&it).ok()?));
+            let awaited = replica.releasable(&peer).into_iter();
+            awaited.filter_map(with_survivor).collect()
+        })?;
         for peer in self.node.membership.roster().named(name)? {
             was_held |= self.node.replica.blobs().give_up(peer)?;
         }

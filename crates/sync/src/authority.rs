@@ -159,7 +159,12 @@ pub trait Review: Send + Sync {
 
     /// Whether `siding.release` has given up on this scope and writer, up to this position or
     /// beyond.
-    fn is_released(&self, dependency: &Dependency) -> bool;
+    fn is_released(&self, dependency: &Dependency) -> bool {
+        self.lowered(dependency) != *dependency
+    }
+
+    /// What is left of `dependency` without the positions that releases have given up. Earlier transactions of its lane must stay whole.
+    fn lowered(&self, dependency: &Dependency) -> Dependency;
 }
 
 /// Whether the peer could have written anything that it sends, so that there is no point in checking who did.

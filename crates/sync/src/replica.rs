@@ -16,7 +16,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use siding_store::{Dependency, Doubt, NodeId, ScopeId, ScopeSet, Store};
+use siding_store::{Dependency, Doubt, NodeId, ScopeId, ScopeSet, Seq, Store};
 
 use crate::apply::merge::find_refusal;
 use crate::apply::readiness::Judge;
@@ -35,7 +35,7 @@ use crate::gc::collector::{Collection, Collector};
 use crate::proto::chunk::MAX_ITEMS;
 use crate::quota::Quotas;
 use crate::reconcile::hand_over::Bookmark;
-use crate::reconcile::sets::{is_within, position};
+use crate::reconcile::sets::position;
 use crate::reconcile::takeovers::{ScopeDrop, Takeovers};
 use crate::replica::packer::Packer;
 use crate::replica::reissue::Reissuers;
@@ -330,6 +330,10 @@ impl Replica {
         let blocked_changed = inbox.mark_blocked(&view, &ready.left_out);
         let is_any_held = inbox.transfers.iter().any(Transfer::is_held_back);
         drop(inbox);
+        // They stay in memory on a disk that takes no writes, and the next judgement tries again.
+        if is_any_held && let Err(error) = self.inbox.save_held_batches(&self.store, staging) {
+            tracing::debug!(%error, "could not save a batch that is held back");
+        }
         self.wants.note_judgement(is_any_held);
         // A blocked batch may be the very one that takes a scope from us. Act on that now, or it
         // waits for ever.
@@ -414,13 +418,9 @@ impl Replica {
         if let Some(rights) = &rights {
             let wanted = rights.read.union(view.snapshot.holdings());
             // A batch that must follow one of those would be held back for ever, with its large values.
-            let is_wanted = |it: &Transfer| {
-                is_within(&it.scopes, &wanted)
-                    && it.conditions.iter().all(|head| wanted.contains(head.scope))
-            };
             unwanted = view
                 .transfers
-                .select(|it| !it.is_applying() && !is_wanted(it));
+                .select(|it| !it.is_applying() && !it.lies_within(&wanted));
         }
         for &scope in view.snapshot.hidden_scopes() {
             let is_given_back = rights.as_ref().is_some_and(|it| it.read.contains(scope));
@@ -433,7 +433,11 @@ impl Replica {
         }
         let has_lapsed = |it: &Transfer| !it.is_applying() && it.has_lapsed(&*self.authority);
         unwanted.extend(view.transfers.select(has_lapsed));
-        unwanted.extend(view.transfers.select(|it| self.keeps_values_in_vain(it)));
+        let is_needed = |it: &Transfer| !it.lacks_blobs() && view.transfers.has_held_work_in(it);
+        unwanted.extend(
+            view.transfers
+                .select(|it| self.keeps_values_in_vain(it) && !is_needed(it)),
+        );
         for transfer in view.transfers.iter() {
             if !transfer.is_overtaken
                 && view.is_overtaken(transfer)?
@@ -476,7 +480,7 @@ impl Replica {
     /// this node's rights, or a sender's, have changed.
     fn preview_pending_rights(&self) -> bool {
         let inbox = self.inbox.lock();
-        // Dropping a scope empties the inbox, and the node must not take its rights back meanwhile.
+        // Dropping a scope discards transfers, and the node must not take its rights back meanwhile.
         if inbox.is_dropping {
             return false;
         }
@@ -502,7 +506,7 @@ impl Replica {
     /// What this peer's held-back batches wait for, whether or not it is connected.
     pub fn awaited(&self, peer: &NodeId) -> Vec<Dependency> {
         let mut inbox = self.inbox.lock();
-        let is_held = |transfer: &Transfer| transfer.peer == *peer && transfer.is_held_back();
+        let is_held = |transfer: &Transfer| transfer.is_from(*peer) && transfer.is_held_back();
         if !inbox.transfers.iter().any(is_held) {
             return Vec::new();
         }
@@ -543,6 +547,11 @@ impl Replica {
         awaited.sort_unstable_by(|one, other| other.cmp(one));
         awaited.dedup_by_key(|dependency| (dependency.scope, dependency.writer));
         awaited
+    }
+
+    /// How far the lane of `dependency` survives here, applied or staged. A release gives up only what lies beyond.
+    pub fn surviving_position(&self, dependency: &Dependency) -> Result<Seq> {
+        Judge::new(&self.view(), &*self.authority).surviving_position(dependency.lane())
     }
 
     /// The scopes of what is [awaited](Self::awaited).

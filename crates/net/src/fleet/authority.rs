@@ -11,6 +11,7 @@ use siding_store::{
 use siding_sync::Rights;
 use tokio::sync::watch;
 
+use super::depot_news::DepotNews;
 use super::expulsions;
 
 /// Knows the members that this node deals with, as the newest snapshot has them.
@@ -29,6 +30,7 @@ pub(crate) struct Authority {
     foreseen: Mutex<Option<ScopeSet>>,
     /// The rights of peers according to such a batch, where those are more than now.
     foreseen_grants: Mutex<HashMap<NodeId, Rights>>,
+    depot_news: Mutex<Arc<DepotNews>>,
     cache: Mutex<Cache>,
     /// As of the last call of [`Authority::may_have_changed`].
     told: Mutex<Option<Arc<Census>>>,
@@ -52,6 +54,7 @@ impl Authority {
             dialled: Mutex::default(),
             foreseen: Mutex::default(),
             foreseen_grants: Mutex::default(),
+            depot_news: Mutex::default(),
             cache: Mutex::default(),
             told: Mutex::default(),
         })
@@ -178,6 +181,17 @@ impl Authority {
         );
         cache.members.insert(node, member.clone());
         Some(member)
+    }
+
+    /// What the batches that are held back say of the depots.
+    pub fn depot_news(&self) -> Arc<DepotNews> {
+        self.depot_news.lock().clone()
+    }
+
+    /// A node as it will be with that news. It serves to choose whom to call, and gives no right.
+    pub fn foreseen_member(&self, node: NodeId) -> Option<Arc<Member>> {
+        let foreseen = self.depot_news().depots.get(&node).cloned();
+        foreseen.or_else(|| self.member(node))
     }
 
     pub fn census(&self) -> siding_members::Result<Arc<Census>> {
@@ -418,7 +432,10 @@ impl siding_sync::Authority for Authority {
         if is_news {
             self.forget(self.store.node());
         }
-        is_news || have_grants_changed
+        let depot_news = review.and_then(|it| DepotNews::read(it.roster()).ok());
+        let depot_news = Arc::new(depot_news.unwrap_or_default());
+        let earlier = std::mem::replace(&mut *self.depot_news.lock(), depot_news.clone());
+        is_news || have_grants_changed || earlier != depot_news
     }
 
     fn review(&self, arriving: &[&Item]) -> Arc<dyn siding_sync::Review> {
@@ -473,8 +490,8 @@ impl siding_sync::Review for Verdicts {
         member.ok().flatten().map_or(0, |member| member.seat)
     }
 
-    fn is_released(&self, need: &Dependency) -> bool {
-        self.ask(|review| review.roster().is_released(need))
-            .unwrap_or(false)
+    fn lowered(&self, dependency: &Dependency) -> Dependency {
+        self.ask(|review| review.roster().lowered(dependency))
+            .unwrap_or(*dependency)
     }
 }

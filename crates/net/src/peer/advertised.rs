@@ -135,24 +135,28 @@ impl Caller {
         let sequence = self.node.store.snapshot().sequence();
         let roster = self.node.membership.roster();
         let is_stale = |read_at| roster.has_new_address_since(read_at);
-        if self.read_at.is_none_or(is_stale) {
+        if let Some(foreseen) = &self.node.authority.depot_news().addresses {
+            (self.addresses, self.read_at) = (foreseen.clone(), None);
+        } else if self.read_at.is_none_or(is_stale) {
             let read = move |_: &_| roster.addresses().map_err(crate::Error::from);
             if let Ok::<_, Trouble>(addresses) = self.node.blocking(read).await {
                 (self.addresses, self.read_at) = (addresses, Some(sequence));
-                self.addresses
-                    .retain(|_, address| address.parse::<PeerAddress>().is_ok());
             }
         }
+        self.addresses
+            .retain(|_, address| address.parse::<PeerAddress>().is_ok());
     }
 
     fn wanted(&mut self) -> BTreeSet<NodeId> {
         let node = self.node.clone();
         let named =
             BTreeSet::from_iter(node.peers.lock().dials.iter().map(|it| it.address.clone()));
+        let foreseen = BTreeSet::from_iter(node.authority.depot_news().standing_depots());
+        let is_depot = |it: NodeId| node.is_depot(it) || foreseen.contains(&it);
         let depots = |addresses: &BTreeMap<NodeId, String>| {
             let unnamed = addresses.iter().filter(|(_, it)| !named.contains(*it));
             let depots = unnamed.map(|(depot, _)| *depot);
-            Vec::from_iter(depots.filter(|it| *it != node.id && node.is_depot(*it)))
+            Vec::from_iter(depots.filter(|it| *it != node.id && is_depot(*it)))
         };
         if node.is_depot(node.id) {
             return depots(&self.addresses).into_iter().collect();

@@ -6,7 +6,8 @@
 //! It drops a tunnel that others have made needless.
 //!
 //! A new tablet knows no depot until its first batch is applied, and that may be held back for the other half of a
-//! transaction, which only a holder has. So its depot [introduces](introductions) the holders.
+//! transaction, which only a holder has. So its depot [introduces](introductions) the holders. Later
+//! it goes by the [news](crate::fleet::depot_news) in the batches that it holds back.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -238,7 +239,7 @@ impl Seeker {
         let mut is_opening = false;
         for attempt in &self.attempts {
             let stage = attempt.stage.lock().clone();
-            match (stage, node.authority.member(attempt.way.1)) {
+            match (stage, node.authority.foreseen_member(attempt.way.1)) {
                 (Stage::Open(connection), _) if !connection.line.is_silent() => {
                     needs.count_on(&self.expected_of(&connection, &needs));
                 }
@@ -302,7 +303,7 @@ impl Seeker {
             let pause = pause.min(longest);
             let retry_at = Instant::now() + pause.mul_f64(rand::random_range(0.7..1.3));
             self.failures.insert(attempt.way, (retry_at, pause));
-            if let Some(holder) = self.node.authority.member(attempt.way.1) {
+            if let Some(holder) = self.node.authority.foreseen_member(attempt.way.1) {
                 let obstacle = format!("no tunnel to {}: {trouble}", holder.name);
                 tracing::debug!("{obstacle}");
                 *self.node.search.obstacle.lock() = Some(obstacle);
@@ -316,7 +317,7 @@ impl Seeker {
     }
 
     fn held_by(&self, connection: &Connection, needs: &Needs, only_served: bool) -> Scopes {
-        let depot = self.node.authority.member(connection.peer);
+        let depot = self.node.authority.foreseen_member(connection.peer);
         let mut held = depot.map_or_else(Scopes::new, |it| needs.meant_for(&it));
         if only_served {
             let served = connection.session.served_scopes();
@@ -337,7 +338,7 @@ impl Seeker {
         for connection in direct {
             needs.count_on(&self.held_by(connection, &needs, true));
         }
-        let holder = |attempt: &Attempt| self.node.authority.member(attempt.way.1);
+        let holder = |attempt: &Attempt| self.node.authority.foreseen_member(attempt.way.1);
         let mut attempts = std::mem::take(&mut self.attempts);
         attempts.retain(|attempt| {
             let is_needed = holder(attempt).is_some_and(|it| needs.is_helped_by(&it));
@@ -405,12 +406,12 @@ impl Seeker {
         let node = self.node.clone();
         // The review that has woken the seeker has brought the census up to date.
         let census = node.authority.census().ok()?;
-        let mut holders = Vec::from_iter(
-            census
-                .depots
-                .iter()
-                .filter_map(|it| node.authority.member(it.node)),
-        );
+        let mut depots = BTreeSet::from_iter(census.depots.iter().map(|it| it.node));
+        depots.extend(node.authority.depot_news().standing_depots());
+        let members = depots
+            .into_iter()
+            .map(|it| node.authority.foreseen_member(it));
+        let mut holders = Vec::from_iter(members.flatten());
         holders.retain(|it| {
             let connection = node.peers.lock().connection_to(it.node).cloned();
             needs.is_helped_by(it) && connection.is_none_or(|it| it.line.is_silent())

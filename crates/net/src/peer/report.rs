@@ -154,7 +154,9 @@ impl Node {
         let name = name
             .unwrap_or_else(|| sender.to_string())
             .replace('\'', "''");
-        text + &format!("if it is lost for good, run SELECT siding.release('{name}') on a depot")
+        text + &format!(
+            "if it is lost for good, run SELECT siding.release('{name}') on a full depot"
+        )
     }
 
     /// The configured peers in their order, then the advertised ones that are dialled, then all others that were met.

@@ -7,7 +7,8 @@
 //! 1. every head of every transfer's snapshot is within reach, so that the result holds each of
 //!    those snapshots whole;
 //! 2. every dependency of those heads is within reach, unless it is in a scope that this node does
-//!    not hold or has hidden, or was released. A visitor's count in its own scopes too;
+//!    not hold or has hidden. A visitor's count in its own scopes too. A release lowers a
+//!    dependency to what has survived of its lane;
 //! 3. the ordinary large values that their rows refer to are here; and
 //! 4. they put no row that has changed scope in doubt (`apply/doubts.rs`).
 //!
@@ -155,7 +156,7 @@ impl<'a> Judge<'a> {
         let all = Vec::from_iter(self.view.transfers.iter());
         let whole = lenient.shrink(all, |transfers| scopes_with(held, transfers))?;
         let (mut waiting, mut others): (Vec<&Transfer>, Vec<&Transfer>) =
-            whole.transfers.iter().partition(|it| it.peer == peer);
+            whole.transfers.iter().partition(|it| it.is_from(peer));
         let scopes = scopes_with(held, &waiting);
 
         let (mut group, mut awaited) = (Vec::new(), Vec::new());
@@ -195,6 +196,12 @@ impl<'a> Judge<'a> {
         };
         let scopes_of = |transfers: &[&Transfer]| scopes_with(self.held_scopes(), transfers);
         Ok(lenient.shrink(candidates, scopes_of)?.transfers)
+    }
+
+    /// The reach of `lane` with all whole snapshots that are staged here.
+    pub(crate) fn surviving_position(&self, lane: Lane) -> Result<Seq> {
+        let whole = self.whole_snapshots(self.view.transfers.iter().collect())?;
+        Ok(reach(lane, self.view.applied(lane)?, &whole))
     }
 
     /// The furthest dependency in each lane of the transfers that are held back, if it is not applied.
@@ -487,7 +494,7 @@ impl<'a> Join<'a> {
         Ok(None)
     }
 
-    /// Whether `dependency` is covered or released. A release counts only if it is applied or in
+    /// Whether `dependency` is covered, but for what is released. A release counts only if it is applied or in
     /// the group, so that it is never visible later than what it lets through.
     fn meets(&mut self, dependency: &Dependency) -> Result<bool> {
         let is_hidden = self
@@ -503,7 +510,8 @@ impl<'a> Join<'a> {
         let membership = self
             .membership
             .get_or_insert_with(|| self.authority.review(&catalog_of(self.transfers)));
-        Ok(membership.is_released(dependency))
+        let lowered = membership.lowered(dependency);
+        self.covers(&lowered)
     }
 }
 

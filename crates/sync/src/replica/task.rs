@@ -158,21 +158,25 @@ fn apply(
     merged
 }
 
-/// Every transfer and every round leaves out what this node had, so all of them go before it has
-/// less.
+/// Every transfer and every round leaves out what this node had, so they go before it has less.
+/// Held work in the other scopes stays, since the node loses nothing that it leaves out.
 fn drop_scopes(replica: &Replica, scopes: &ScopeDrop) -> Result<()> {
     let mut inbox = replica.inbox.lock();
     inbox.is_dropping = true;
-    inbox.discard_where(|_| true);
+    inbox.discard_where(|transfer| !transfer.lies_within(&scopes.keep));
+    inbox.discard_unless_held(|_| true);
     inbox.early = DotSet::default();
-    assert!(inbox.transfers.is_empty(), "a merge runs beside a drop");
+    let is_merging = inbox.transfers.iter().any(Transfer::is_applying);
+    assert!(!is_merging, "a merge runs beside a drop");
+    let held = inbox.transfers.select(|_| true);
     drop(inbox);
     // A session that has a payload could still make a file for it.
     drop(replica.inbox.lock_after_loans(|_, _| true));
 
     replica.retention.clear();
     replica.wants.scopes_to_carry.lock().clear();
-    let dropped = StagingFile::remove_all(&replica.config().staging_directory).and_then(|()| {
+    let directory = &replica.config().staging_directory;
+    let dropped = StagingFile::remove_all_but(directory, &held).and_then(|()| {
         let ScopeDrop {
             keep, delivered, ..
         } = scopes;

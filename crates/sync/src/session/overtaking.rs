@@ -201,7 +201,9 @@ impl Requester {
                 || view.applied(lane)? >= dependency.position
                 || review
                     .get_or_insert_with(|| authority.review(&[]))
-                    .is_released(dependency);
+                    .lowered(dependency)
+                    .position
+                    <= view.applied(lane)?;
             if is_met {
                 heads.insert(lane, dependency.position);
             }

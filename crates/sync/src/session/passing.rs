@@ -27,7 +27,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use siding_store::{BlobId, Doubt, Error as StoreError, NodeId, ScopeSet, Seq};
+use siding_store::{BlobId, Doubt, Error as StoreError, NodeId, NodeRole, ScopeSet, Seq};
 
 use crate::apply::merge::check_rights;
 use crate::apply::readiness::{Judge, catalog_of};
@@ -239,7 +239,15 @@ impl Passer {
 
     /// Whether the peer can take `transfer` further, if that is held back for a row that has moved. Only a node that has had such a
     /// batch can clear it, and this one may be its sender's only way there.
+    ///
+    /// A visitor's batch goes to a full depot. This node cannot say what it waits for in scopes that it lacks, so nobody could release it.
     fn can_help(&self, transfer: &Transfer) -> bool {
+        if transfer.visitors_scopes.is_some()
+            && transfer.is_held_work()
+            && self.replica.authority.role(&self.peer) == NodeRole::FullDepot
+        {
+            return true;
+        }
         let Some(doubt) = self.doubt_to_clear(transfer) else {
             return false;
         };

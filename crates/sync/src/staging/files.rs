@@ -293,10 +293,12 @@ impl StagingFile {
         }
     }
 
-    /// Removes every file in `directory` for certain, power cuts included.
-    pub(crate) fn remove_all(directory: &Path) -> Result<()> {
-        for (_, file) in Self::list(directory)? {
-            remove_if_present(&file.path)?;
+    /// Removes every other file in `directory` for certain, power cuts included.
+    pub(crate) fn remove_all_but(directory: &Path, kept: &[TransferId]) -> Result<()> {
+        for (id, file) in Self::list(directory)? {
+            if !kept.contains(&id) {
+                remove_if_present(&file.path)?;
+            }
         }
         Ok(sync_directory(directory)?)
     }

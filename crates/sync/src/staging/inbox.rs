@@ -16,7 +16,7 @@ use siding_store::{Batch, Dependency, DotSet, NodeId, ScopeSet, Store};
 use crate::error::{Error, Result};
 use crate::proto::manifest::Manifest;
 use crate::staging::called_off::CalledOff;
-use crate::staging::files::{HOLDS_INBOX_LOCK, StagingFile, assert_unlocked};
+use crate::staging::files::{Finding, HOLDS_INBOX_LOCK, StagingFile, assert_unlocked};
 use crate::staging::payload::Payload;
 use crate::staging::transfer::{
     Addition, Blocker, Timing, Transfer, TransferHandle, TransferId, TransferState, Transfers,
@@ -26,7 +26,7 @@ use crate::staging::view::{InboxView, PositionCache};
 /// The rows of a transfer that has waited this long are kept only in its file.
 const SHELVE_AFTER: Duration = Duration::from_secs(120);
 /// An interrupted transfer that nobody has gone on with for this long is given up. A crew can be
-/// out of reach for a week. A blocked one never is.
+/// out of reach for a week. [Held work](Transfers::has_held_work_in) never is.
 pub(crate) const ABANDON_AFTER: Duration = Duration::from_secs(14 * 24 * 3600);
 /// The same for one whose rows have all been applied from elsewhere.
 const ABANDON_OVERTAKEN_AFTER: Duration = Duration::from_secs(24 * 3600);
@@ -82,17 +82,56 @@ impl SharedInbox {
         if to_disk {
             inbox.move_to_disk(id);
         }
-        let transfer = inbox.transfers.get_mut(id)?;
-        transfer.is_lent = true;
+        let transfer = inbox.transfers.get(id)?;
         let conditions = transfer.is_on_disk.then(|| transfer.conditions.clone());
-        inbox.loans.insert(id, handle.peer);
-        Some(PayloadLoan {
+        Some(self.take_payload(&mut inbox, id, conditions))
+    }
+
+    fn take_payload(
+        &self,
+        inbox: &mut Inbox,
+        id: TransferId,
+        conditions: Option<Arc<[Dependency]>>,
+    ) -> PayloadLoan<'_> {
+        let transfer = inbox
+            .transfers
+            .get_mut(id)
+            .expect("the caller has found it");
+        transfer.is_lent = true;
+        inbox.loans.insert(id, transfer.peer);
+        PayloadLoan {
             shared: self,
             id,
             payload: inbox.payloads.remove(&id),
             conditions,
             addition: None,
-        })
+        }
+    }
+
+    /// Gives a file to each held batch that came in one small frame, so that the next run finds it.
+    pub(crate) fn save_held_batches(&self, store: &Store, directory: &Path) -> Result<()> {
+        loop {
+            let mut inbox = self.lock();
+            let lacks_file = |id| inbox.payloads.get(&id).is_some_and(|it| !it.has_file());
+            let unsaved = inbox.transfers.iter().find_map(|transfer| {
+                let frame = transfer.only_frame.as_ref()?;
+                (transfer.is_held_work() && lacks_file(transfer.id)).then_some((transfer, frame))
+            });
+            let Some((transfer, frame)) = unsaved else {
+                return Ok(());
+            };
+            let (handle, frame) = (transfer.handle(), frame.clone());
+            let conditions = inbox.transfers.heads_before(transfer);
+            let mut loan = self.take_payload(&mut inbox, handle.id, None);
+            drop(inbox);
+
+            let replacement = store.snapshot().replacement()?;
+            let mut file = StagingFile::create(directory, &handle, &conditions, replacement)?;
+            file.append(&frame)
+                .and_then(|()| file.approve(&frame, Finding::HasRequirements))
+                .inspect_err(|_| file.remove())?;
+            loan.payload().set_file(file);
+        }
     }
 }
 
@@ -420,6 +459,14 @@ impl Inbox {
         }
     }
 
+    /// The same, but spares [held work](Transfers::has_held_work_in).
+    pub(crate) fn discard_unless_held(&mut self, test: impl Fn(&Transfer) -> bool) {
+        let transfers = &self.transfers;
+        for id in transfers.select(|it| test(it) && !transfers.has_held_work_in(it)) {
+            self.finish(id, TransferState::Discarded);
+        }
+    }
+
     /// Records which of the complete transfers of `view` cannot be applied, and why. Says whether
     /// that changes which are held back or wait for large values.
     pub(crate) fn mark_blocked(
@@ -562,9 +609,9 @@ impl Inbox {
         if self.check_overhead(peer, limit).is_ok() {
             return Ok(());
         }
-        self.discard_where(|transfer| {
-            transfer.peer == peer && (transfer.is_interrupted() || transfer.manifest.is_passed_on())
-        });
+        // The peer still holds what it has passed on.
+        self.discard_where(|transfer| transfer.peer == peer && transfer.manifest.is_passed_on());
+        self.discard_unless_held(|transfer| transfer.peer == peer && transfer.is_interrupted());
         self.check_overhead(peer, limit)
     }
 
@@ -625,7 +672,7 @@ impl Inbox {
                 self.shelved_items.extend(payload.shelve());
             }
         }
-        self.discard_where(|transfer| {
+        self.discard_unless_held(|transfer| {
             let limit = if transfer.is_overtaken {
                 ABANDON_OVERTAKEN_AFTER
             } else {

@@ -303,7 +303,7 @@ pub(crate) struct Transfer {
     /// Its sender's, if that is a [visitor](crate::authority::scopes_of_visitor).
     pub visitors_scopes: Option<ScopeSet>,
     pub is_on_disk: bool,
-    /// What there is to pass on if it is not on disk.
+    /// What there is to pass on, or to save when it is held back, if it is not on disk.
     pub only_frame: Option<Bytes>,
     /// Whether a session has its payload, to add a frame.
     pub is_lent: bool,
@@ -392,6 +392,11 @@ impl Transfer {
         passed_on.map_or(self.peer, |it| it.sender)
     }
 
+    /// Whether `node` has made its batch, or has passed it on to this node.
+    pub(crate) fn is_from(&self, node: NodeId) -> bool {
+        self.peer == node || self.first_sender() == node
+    }
+
     /// Whether all of it has come that way from a depot.
     pub(crate) fn is_passed_on_by_depot(&self) -> bool {
         self.manifest.is_passed_on() && self.is_from_depot && self.has_last_frame
@@ -453,6 +458,16 @@ impl Transfer {
             TransferState::Blocked(_) => true,
             _ => false,
         }
+    }
+
+    /// Whether it is a batch of commits that is held back. Its sender may be lost by now, and this the only copy.
+    pub(crate) fn is_held_work(&self) -> bool {
+        self.is_held_back() && (self.manifest.is_numbered() || self.manifest.is_passed_on())
+    }
+
+    /// Whether it, and the batches that it must follow, have nothing outside `scopes`.
+    pub(crate) fn lies_within(&self, scopes: &ScopeSet) -> bool {
+        scopes.includes(&self.scopes) && self.conditions.iter().all(|it| scopes.contains(it.scope))
     }
 
     /// The doubt that it is held back for.
@@ -636,6 +651,18 @@ impl Transfers {
         heads.sort_unstable_by(|one, other| other.cmp(one));
         heads.dedup_by_key(|head| (head.scope, head.writer));
         heads
+    }
+
+    /// Whether `transfer` is [held work](Transfer::is_held_work), or is interrupted and has rows that such a batch leaves out.
+    pub(crate) fn has_held_work_in(&self, transfer: &Transfer) -> bool {
+        if !transfer.is_interrupted() || transfer.is_overtaken {
+            return transfer.is_held_work();
+        }
+        let held = self.iter().filter(|it| it.is_held_work());
+        held.flat_map(Transfer::basis).any(|head| {
+            let part = transfer.received(head.lane());
+            part.is_some_and(|part| part.from < part.to.min(head.position))
+        })
     }
 
     /// Whether a transfer will not be applied as things stand.

@@ -5,12 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use siding_members::Census;
+use siding_members::{Census, lower};
 use siding_store::{
     Cell, ColumnId, Dependency, Item, Location, NodeId, NodeRole, Origin, RowKey, ScopeId,
-    ScopeSet, Store, TableId, WriterId,
+    ScopeSet, Seq, Store, TableId, WriterId,
 };
-use siding_sync::{Authority, Review, Rights};
+use siding_sync::{Authority, Replica, Review, Rights};
 
 pub const RELEASES: TableId = TableId(12);
 /// What depots state of their copies, in the runs that have placement.
@@ -57,7 +57,8 @@ struct View {
     roll: Roll,
     granted: Grants,
     regional_depots: BTreeSet<NodeId>,
-    released: Vec<Dependency>,
+    /// Each with the position up to which its lane survives.
+    released: Vec<(Dependency, Seq)>,
 }
 
 impl Authority for Membership {
@@ -111,7 +112,7 @@ impl Authority for Membership {
             .chain(arriving.iter().flat_map(|item| item.cells.clone()));
         let lists = cells.filter(|cell| cell.column == ColumnId::FIRST_USER);
         let released = lists
-            .flat_map(|cell| postcard::from_bytes::<Vec<Dependency>>(&cell.value).unwrap())
+            .flat_map(|cell| postcard::from_bytes::<Vec<(Dependency, Seq)>>(&cell.value).unwrap())
             .collect();
         Arc::new(View {
             roll: self.roll.lock().clone(),
@@ -151,32 +152,51 @@ impl Review for View {
         }
     }
 
-    fn is_released(&self, need: &Dependency) -> bool {
-        let covers = |other: &Dependency| {
-            (other.scope, other.writer) == (need.scope, need.writer) && other >= need
-        };
-        self.released.iter().any(covers)
+    fn lowered(&self, dependency: &Dependency) -> Dependency {
+        let of_lane = self
+            .released
+            .iter()
+            .filter(|(it, _)| it.lane() == dependency.lane());
+        let ranges = of_lane.map(|(last, surviving)| (*surviving, last.position));
+        lower(dependency, ranges.collect())
     }
 }
 
 /// Whether the cell releases only places of its signer's own writers.
 fn is_own_release(cell: &Cell) -> bool {
-    let release = postcard::from_bytes::<(Vec<Dependency>, Vec<Origin>)>(&cell.value);
+    let release = postcard::from_bytes::<(Vec<(Dependency, Seq)>, Vec<Origin>)>(&cell.value);
     release.is_ok_and(|(needs, mut origins)| {
         origins.retain(|origin| origin.node == cell.seal.as_ref().unwrap().signer);
-        let is_own = |need: &Dependency| origins.iter().any(|it| it.writer() == need.writer);
+        let is_own =
+            |(need, _): &(Dependency, Seq)| origins.iter().any(|it| it.writer() == need.writer);
         !needs.is_empty() && needs.iter().all(is_own)
     })
 }
 
 pub fn release(store: &Store, needs: &[Dependency]) {
-    insert_release(store, postcard::to_stdvec(needs).unwrap());
+    let ranges = Vec::from_iter(needs.iter().map(|it| (*it, Seq::MIN)));
+    insert_release(store, postcard::to_stdvec(&ranges).unwrap());
+}
+
+/// Gives up only what `replica` does not have of `needs`, as `siding.release` does.
+pub fn release_lost(
+    store: &Store,
+    replica: &Replica,
+    needs: &[Dependency],
+) -> Vec<(Dependency, Seq)> {
+    let range = |it: &Dependency| (*it, replica.surviving_position(it).unwrap());
+    let ranges = Vec::from_iter(needs.iter().map(range));
+    insert_release(store, postcard::to_stdvec(&ranges).unwrap());
+    ranges
 }
 
 pub fn release_given_up_places(store: &Store) {
     let given_up = store.snapshot().given_up_places().unwrap();
     if !given_up.is_empty() {
-        let release: (Vec<_>, Vec<_>) = given_up.into_iter().unzip();
+        let ranges = given_up
+            .into_iter()
+            .map(|(last, origin)| ((last, Seq::MIN), origin));
+        let release: (Vec<_>, Vec<_>) = ranges.unzip();
         insert_release(store, postcard::to_stdvec(&release).unwrap());
     }
 }

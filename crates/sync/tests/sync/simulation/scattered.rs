@@ -8,7 +8,7 @@ use siding_store::ScopeSet;
 
 use super::{NODES, Simulation, run_seeds};
 use crate::link::Step;
-use crate::membership::release;
+use crate::membership::release_lost;
 
 /// It holds the scopes of the nodes from 2 to 4, until scopes change.
 pub(super) const HUB: usize = 5;
@@ -71,7 +71,7 @@ impl Simulation {
             if is_depot && !awaited.is_empty() {
                 self.trace(|| format!("releasing {awaited:?} on {depot}"));
                 self.has_released = true;
-                release(self.fleet.store(depot), &awaited);
+                release_lost(self.fleet.store(depot), replica, &awaited);
             }
         }
     }

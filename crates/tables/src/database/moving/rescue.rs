@@ -20,12 +20,13 @@ use std::sync::atomic::Ordering;
 
 use siding_members::Roster;
 use siding_store::{
-    ColumnId, Document, Location, RowKey, ScopeId, ScopeSet, Snapshot, Store, Successor, WriteSet,
+    ColumnId, Document, Location, NodeId, RowKey, ScopeId, ScopeSet, Snapshot, Store, Successor,
+    WriteSet,
 };
 use siding_values::Result;
 
 use crate::database::Database;
-use crate::derive::closing::{COLLECTED, REPLACED, Signs, rule_chain, rule_times};
+use crate::derive::closing::{COLLECTED, REPLACED, Signs, rule_chain};
 use crate::errors::{from_members, from_store};
 use crate::read::locator::Locator;
 use crate::read::snapshot;
@@ -84,7 +85,7 @@ fn insert_collected(
     draft: &mut WriteSet,
 ) -> Result<()> {
     let stored = &snapshot.stored;
-    let mut lost = scopes_given_up(stored, table)?;
+    let mut lost = scopes_given_up(stored)?;
     // The release may have been of a later transaction. One successor shows that its scope has had the move.
     for_each_destination(snapshot, table, |key, _, Location { scope, .. }| {
         let successor = stored.visible_successor(key).map_err(from_store)?;
@@ -108,17 +109,23 @@ fn insert_collected(
     })
 }
 
-/// The scopes in which something was released after the table got its rule, and has not come since.
-fn scopes_given_up(stored: &Snapshot, table: &Table) -> Result<BTreeSet<ScopeId>> {
-    let times = rule_times(stored, table)?.into_iter();
-    let ruled_at = times.filter_map(|(_, time)| time).max();
+/// The scopes that lack their part of what a full depot wrote together with the global scope, as a move is, and were released.
+///
+/// The times of the release and the rule say nothing, since they are from different clocks.
+fn scopes_given_up(stored: &Snapshot) -> Result<BTreeSet<ScopeId>> {
     let mut scopes = BTreeSet::new();
     for release in Roster::new(stored).releases().map_err(from_members)? {
-        let need = release.need;
-        let head = stored.head(need.scope, need.writer).map_err(from_store)?;
-        if Some(release.released_at) > ruled_at && head.is_none_or(|it| it.position < need.position)
-        {
-            scopes.insert(need.scope);
+        let lane @ (scope, writer) = release.need.lane();
+        let Some(global) = stored.head(ScopeId::GLOBAL, writer).map_err(from_store)? else {
+            continue;
+        };
+        let head = stored.head(scope, writer).map_err(from_store)?;
+        let applied = head.map_or(0, |it| it.position);
+        let lacks_part = global
+            .dependencies()
+            .any(|it| it.lane() == lane && applied < it.position);
+        if lacks_part && was_full_depot(stored, global.origin.node)? {
+            scopes.insert(scope);
         }
     }
     scopes.remove(&ScopeId::GLOBAL);
@@ -179,7 +186,10 @@ fn was_deleted_by_depot(stored: &Snapshot, key: RowKey) -> Result<bool> {
     let Some(head) = head.map_err(from_store)? else {
         return Ok(false);
     };
-    let member = Roster::new(stored).member(head.origin.node);
-    let member = member.map_err(from_members)?;
+    was_full_depot(stored, head.origin.node)
+}
+
+fn was_full_depot(stored: &Snapshot, node: NodeId) -> Result<bool> {
+    let member = Roster::new(stored).member(node).map_err(from_members)?;
     Ok(member.is_some_and(|it| it.ever_held == ScopeSet::Everything))
 }
