@@ -251,14 +251,19 @@ fn a_crew_with_no_way_to_a_depot_passes_no_batch_round_and_falls_quiet() {
             fleet.connect(node, peer);
         }
     }
+    // Each held batch has its file before any time passes. One that was passed on would add another.
+    fleet.settle();
+    let files = |fleet: &Fleet| {
+        let crew = TABLET..fleet.nodes.len();
+        Vec::from_iter(crew.map(|node| fleet.staging_files(node).len()))
+    };
+    let held = files(&fleet);
     wait(&mut fleet, 40);
     let bytes = |fleet: &Fleet| Vec::from_iter(fleet.links.values().map(|link| link.bytes()));
     let before = bytes(&fleet);
     wait(&mut fleet, 40);
     assert_eq!(bytes(&fleet), before);
-    for node in TABLET..fleet.nodes.len() {
-        assert!(fleet.staging_files(node).is_empty());
-    }
+    assert_eq!(files(&fleet), held);
 }
 
 /// The mate shows a row that has come from c, and so holds back the part in b of a transaction whose part in c is lost. It calls a
