@@ -2,7 +2,7 @@
 import os
 import time
 
-from rig import case, expected_failure, until
+from rig import case, until
 from steps_sync import DEFECTS, bulk
 from steps_backlogs import SLOW, URGENT
 
@@ -28,7 +28,6 @@ def lend_while_away(f, commits, is_lent=True):
     f.expect(not (state := tablet.state("INSERT INTO defects VALUES (1, 1, 'new')")), f"writes its scope: {state}")
 
 
-@expected_failure
 @case("wrong", "RESYNC-2")
 def steps_do_not_replay_a_change_of_scopes_that_was_taken_back(f):
     lend_while_away(f, commits=24)
@@ -60,7 +59,6 @@ def join_after_salaries_have_left(f, template):
     f.expect(not found, f"private: the folder of a tablet that joined later has {found} of 20 values of a table that is kept on depots")
 
 
-@expected_failure
 @case("hole", "RESYNC-3")
 def no_parcel_has_rows_that_have_since_left_the_global_scope(f):
     join_after_salaries_have_left(f, URGENT)

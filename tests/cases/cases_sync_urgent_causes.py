@@ -1,7 +1,7 @@
 """Urgent work whose cause is in the backlog."""
 
 
-from rig import LAN, Profile, case, expected_failure, until
+from rig import LAN, Profile, case, until
 from steps_merges import pause, resume
 
 
@@ -23,7 +23,6 @@ def urgent_insert_of_a_freed_key(f, freeing):
     f.sync()
 
 
-@expected_failure
 @case("wrong", "LEDGER-5")
 def urgent_insert_waits_for_the_update_that_freed_its_key(f):
     urgent_insert_of_a_freed_key(f, "UPDATE possessions SET line = 'down main' WHERE id = 1")
@@ -57,7 +56,6 @@ def dismissal_of_late_additions(f, priority):
     f.expect(shown <= {(70,)}, f"sum: the tablet had 70, and showed {sorted(shown)} before the delete arrived")
 
 
-@expected_failure
 @case("wrong", "LEDGER-15")
 def urgent_dismissal_takes_no_addition_from_a_row_that_still_shows(f):
     dismissal_of_late_additions(f, "urgent")

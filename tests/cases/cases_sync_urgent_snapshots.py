@@ -1,6 +1,6 @@
 """Urgent transactions show only states that were true."""
 
-from rig import LAN, case, expected_failure, listed, until
+from rig import LAN, case, listed, until
 from steps_sync import leave
 from steps_backlogs import ALARMS, BACKLOG, CRAWLING, FILLER, URGENT
 
@@ -37,7 +37,6 @@ def close_two_sections(f, ordinary):
     none_beside_the_alarm(f, "whole", depot, "SELECT * FROM sections WHERE (speed, note) <> (0, 'broken rail')")
 
 
-@expected_failure
 @case("wrong", "RESYNC-1")
 def urgent_update_shows_a_value_that_the_backlog_had_set_too(f):
     close_two_sections(f, "UPDATE sections SET speed = 0 WHERE id = 1")
@@ -55,13 +54,11 @@ def hand_a_track_over(f, freeing, way):
     none_beside_the_alarm(f, "freed key", tablet, "SELECT track, count(*) FROM possessions WHERE is_active GROUP BY 1 HAVING count(*) > 1")
 
 
-@expected_failure
 @case("wrong", "RESYNC-4")
 def depots_urgent_insert_waits_for_the_update_that_freed_its_key(f):
     hand_a_track_over(f, "UPDATE possessions SET is_active = false", "down")
 
 
-@expected_failure
 @case("wrong", "RESYNC-4")
 def mates_urgent_insert_waits_for_the_delivered_update_that_freed_its_key(f):
     hand_a_track_over(f, "UPDATE possessions SET track = 8", "across")
@@ -81,7 +78,6 @@ def reuse_a_code_offline(f, later):
     none_beside_the_alarm(f, "freed key", depot, "SELECT code, count(*) FROM signs GROUP BY 1 HAVING count(*) > 1")
 
 
-@expected_failure
 @case("wrong", "RESYNC-4")
 def urgent_insert_waits_for_a_freeing_update_whose_row_was_changed_again(f):
     reuse_a_code_offline(f, "UPDATE signs SET code = 3 WHERE id = 1")
@@ -108,7 +104,6 @@ def end_a_possession_twice(f, template):
     f.expect(rows == [(1, None), (2, 7)], f"kept: the depot has {rows}, and lists {listed(depot)}")
 
 
-@expected_failure
 @case("loss", "RESYNC-4")
 def urgent_row_with_a_freed_key_is_not_deleted_as_a_duplicate(f):
     end_a_possession_twice(f, URGENT)
@@ -125,7 +120,6 @@ def report_under_a_new_visit(f, first):
     none_beside_the_alarm(f, "parent", depot, "SELECT * FROM findings WHERE visit NOT IN (SELECT id FROM visits)")
 
 
-@expected_failure
 @case("wrong", "RESYNC-5")
 def urgent_child_comes_with_a_parent_that_it_has_saved_unchanged(f):
     report_under_a_new_visit(f, "UPDATE visits SET state = 'open' WHERE id = 1")
@@ -142,13 +136,11 @@ def write_under_a_new_definition(f, migration, values):
     none_beside_the_alarm(f, "definitions", tablet, "SELECT kind, row_data FROM siding.conflicts")
 
 
-@expected_failure
 @case("wrong", "RESYNC-6")
 def urgent_rows_wait_for_the_loosening_of_their_table(f):
     write_under_a_new_definition(f, "ALTER TABLE readings ALTER gauge DROP NOT NULL, DROP CONSTRAINT plausible", "(1, NULL)")
 
 
-@expected_failure
 @case("wrong", "RESYNC-6")
 def urgent_rows_wait_for_the_drop_of_a_check(f):
     write_under_a_new_definition(f, "ALTER TABLE readings DROP CONSTRAINT plausible", "(1, 1600)")
@@ -165,7 +157,6 @@ def shift_a_stretch(f, rule):
     none_beside_the_alarm(f, "check", depot, "SELECT * FROM stretches WHERE last <= first")
 
 
-@expected_failure
 @case("wrong", "RESYNC-7")
 def urgent_update_comes_with_the_other_input_of_a_checked_generated_column(f):
     shift_a_stretch(f, "length int GENERATED ALWAYS AS (last - first) STORED CHECK (length > 0)")
@@ -183,7 +174,6 @@ def take_an_overwrite_along(f, urgent):
     none_beside_the_alarm(f, "causes", depot, "SELECT * FROM orders one, orders other WHERE one.state = 'done' AND (other.id, other.state) = (2, 'new')")
 
 
-@expected_failure
 @case("wrong", "RESYNC-8")
 def ordinary_transaction_that_is_taken_along_comes_with_what_it_overwrote(f):
     take_an_overwrite_along(f, "UPDATE orders SET state = 'stopped' WHERE id = 3")

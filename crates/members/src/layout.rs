@@ -36,7 +36,9 @@
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use siding_store::{Cell, ColumnId, Dependency, Document, NodeId, RowId, RowKey, TableId};
+use siding_store::{
+    Cell, ColumnId, Dependency, Document, NodeId, RowId, RowKey, Snapshot, TableId,
+};
 
 use crate::certificate::{InviteId, Rescoping, digest};
 use crate::slot::Slot;
@@ -160,6 +162,19 @@ pub(crate) fn rescoping_column(change: &Rescoping, run: u64) -> ColumnId {
 
 pub(crate) fn node_row(node: NodeId) -> RowKey {
     RowKey::new(NODES, RowId::named(&[b"node", &node.0]))
+}
+
+/// The cells that say which scopes `node` is to hold: its enrolment, the changes of its scopes, and the copies placed on it.
+pub fn cells_of_rights(snapshot: &Snapshot, node: NodeId) -> siding_store::Result<Vec<Cell>> {
+    let kinds = [
+        Kind::Vouched,
+        Kind::Witnessed,
+        Kind::Rescoping,
+        Kind::Placed,
+    ];
+    let mut cells = snapshot.document(node_row(node))?.into_cells();
+    cells.retain(|cell| cell.column == DEPOT_STATE || kinds.iter().any(|it| it.has(cell.column)));
+    Ok(cells)
 }
 
 pub(crate) fn invite_row(invite: InviteId) -> RowKey {

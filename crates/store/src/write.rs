@@ -24,6 +24,7 @@ mod positions;
 mod recorder;
 pub(crate) mod recording;
 mod rehearsal;
+pub(crate) mod rekeyed;
 pub(crate) mod rewrite;
 pub(crate) mod room;
 mod round;

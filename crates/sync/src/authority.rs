@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use siding_store::{
-    Ceiling, Departure, Dependency, Item, NodeId, NodeRole, ScopeId, ScopeSet, SignedMove,
+    Ceiling, Cell, Departure, Dependency, Item, NodeId, NodeRole, ScopeId, ScopeSet, SignedMove,
+    Snapshot,
 };
 
 /// What a node may do with rows.
@@ -23,6 +24,15 @@ pub trait Authority: Send + Sync {
     /// The present rights of a node, this one included (from its invite, while it joins). Called
     /// often.
     fn rights(&self, node: &NodeId) -> Option<Rights>;
+
+    /// The cells of `snapshot` that have given a node its present scopes. It is sent nothing as it was before them.
+    fn cells_of_rights(
+        &self,
+        _snapshot: &Snapshot,
+        _node: NodeId,
+    ) -> siding_store::Result<Vec<Cell>> {
+        Ok(Vec::new())
+    }
 
     /// What a node is, this one included. One without [rights](Self::rights) is a tablet.
     fn role(&self, node: &NodeId) -> NodeRole {

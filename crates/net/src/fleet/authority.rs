@@ -6,7 +6,8 @@ use std::sync::Arc;
 use parking_lot::{Mutex, MutexGuard};
 use siding_members::{Census, Credential, Expulsion, Member, Membership, Refusal, Review, Roster};
 use siding_store::{
-    Departure, Dependency, Item, NodeId, NodeRole, ScopeId, ScopeSet, SignedMove, Snapshot, Store,
+    Cell, Departure, Dependency, Item, NodeId, NodeRole, ScopeId, ScopeSet, SignedMove, Snapshot,
+    Store,
 };
 use siding_sync::Rights;
 use tokio::sync::watch;
@@ -256,6 +257,14 @@ impl siding_sync::Authority for Authority {
             rights.write = rights.write.union(&granted.write);
         }
         Some(rights)
+    }
+
+    fn cells_of_rights(
+        &self,
+        snapshot: &Snapshot,
+        node: NodeId,
+    ) -> siding_store::Result<Vec<Cell>> {
+        siding_members::cells_of_rights(snapshot, node)
     }
 
     fn role(&self, node: &NodeId) -> NodeRole {

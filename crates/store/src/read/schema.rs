@@ -105,7 +105,12 @@ pub trait Schema: Any + Send + Sync {
         !definitions.is_empty()
     }
 
-    /// Whether this cell of a definition can be what a row [rests on](Self::rests_on).
+    /// False only if no version of this document of a schema table decides how the rows of `table` are read, or which are allowed.
+    fn may_govern(&self, _definition: RowKey, _table: TableId) -> bool {
+        true
+    }
+
+    /// Whether this cell of a definition can be what [governs](Self::may_govern) rows.
     fn bears_on_rows(&self, _cell: ColumnId) -> bool {
         true
     }

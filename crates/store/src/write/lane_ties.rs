@@ -77,7 +77,7 @@ impl LaneTies {
         }
         let scopes = BTreeSet::from_iter(needs.keys().map(|it| it.0).chain([ScopeId::GLOBAL]));
 
-        let mut vacancies = Vacancies::new(snapshot, peer, false);
+        let mut vacancies = Vacancies::new(snapshot, peer);
         for one in lacking.iter().filter(|it| scopes.contains(&it.lane.0)) {
             let findings = self.0.entry(one.lane).or_default();
             findings.read_on(snapshot, one, &mut vacancies)?;
@@ -153,7 +153,10 @@ impl Findings {
         }
         let change = |item: Item| (item.key, Document::from_cells(item.cells));
         match vacancies.relied_on(&Vec::from_iter(items.into_iter().map(change)))? {
-            Some(dots) => raise(&mut self.relied_on, dots),
+            Some(writes) => raise(
+                &mut self.relied_on,
+                writes.iter().map(|it| (it.scope, it.dot)),
+            ),
             // Only a live set can tell of that delete, and nothing says which.
             None => raise(&mut self.relied_on, vacancies.ends_of_lanes()),
         }

@@ -9,12 +9,13 @@
 //! - the locations of their rows, and the cells that they locked or made their values from;
 //! - the deletes of their rows under earlier ids, if a rule has taken those out of the global scope;
 //! - the keys of the rows that they refer to, and what may have freed their own keys (`vacancies.rs`);
-//! - the definitions that their rows rest on;
-//! - all that their rows have now, if some cell of theirs is neither there nor kept. One of those has replaced it.
+//! - the definitions that may govern their tables;
+//! - all that their rows have now, if some cell of theirs is neither there nor kept. One of those has replaced it;
+//! - all else that they found in their rows or overwrote, unless they are urgent themselves.
 //!
 //! There are two uses. Urgent transactions go to every node, each of which waits until it meets the conditions. Any
 //! transactions go to a peer that holds a batch back, if it is known to meet the conditions already. These are in no hurry, so
-//! what they overwrote is a condition too.
+//! none of them counts as urgent.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
@@ -29,9 +30,10 @@ use siding_disk::Result;
 use crate::keys::Direction;
 use crate::read::snapshot::Snapshot;
 use crate::write::footprint::{self, StoredFootprint, Traces};
+use crate::write::rekeyed::RekeyedRows;
 use crate::write::room::fit_in_one_item;
 use crate::write::unsynced::Lane;
-use crate::write::vacancies::{CollectedRows, Vacancies};
+use crate::write::vacancies::{CollectedRows, Freeing, Vacancies};
 
 /// An urgent transaction takes along the delivered ones that it rests on, if all that it takes is no more than this. The
 /// depot has those, but the nodes behind the depot may not.
@@ -145,7 +147,11 @@ impl Snapshot {
     }
 
     /// Puts urgent transactions into parcels, oldest first. One that cannot go ahead, such as a move, is left out.
-    pub fn urgent_parcels(&self, wanted: &UrgentSearch<'_>) -> Result<Vec<Parcel>> {
+    pub fn urgent_parcels(
+        &self,
+        wanted: &UrgentSearch<'_>,
+        rekeyed: &mut RekeyedRows,
+    ) -> Result<Vec<Parcel>> {
         let footprints = self.newest_footprints(wanted)?;
         let first_undelivered = footprints.len().saturating_sub(wanted.undelivered as usize);
         let mut behind = BTreeMap::new();
@@ -159,6 +165,7 @@ impl Snapshot {
             collected: &CollectedRows::default(),
         };
         let mut search = Search::new(self, &depot, footprints, Haste::Urgent);
+        search.vacancies.widen_to_all_nodes(rekeyed);
         for (index, footprint) in search.footprints.iter().enumerate() {
             let mut ranges = footprint.dots.ranges();
             if ranges.all(|(lane, from, to)| wanted.packed.contains_range(lane, from, to)) {
@@ -361,7 +368,7 @@ impl<'a> Search<'a> {
             bases: BTreeMap::new(),
             taken: BTreeSet::new(),
             rows: BTreeSet::new(),
-            vacancies: Vacancies::new(snapshot, peer, haste == Haste::Urgent),
+            vacancies: Vacancies::new(snapshot, peer),
             refused_definitions: None,
             definitions: None,
         }
@@ -534,26 +541,10 @@ impl<'a> Search<'a> {
             Some(definitions) => definitions,
             none => none.insert(snapshot.definitions().collect::<Result<_>>()?),
         };
-        let keys = Vec::from_iter(self.rows.iter().copied());
-        let mut rows = Vec::new();
-        for (key, row) in keys.iter().zip(snapshot.documents(&keys)?) {
-            rows.push((*key, row?));
-        }
-        // A value that has been overwritten by NULL rests on its column all the same.
-        for (lane, from, to) in parcel.dots.ranges() {
-            for item in snapshot.committed_items(lane, (from, to)) {
-                let Item { key, cells, .. } = item?;
-                rows.push((key, Document::from_cells(cells)));
-            }
-        }
-        let mut others = BTreeSet::from_iter(definitions.keys().copied());
-        for (key, row) in rows {
-            if !schema.rests_on(key, &row, &others) {
-                continue;
-            }
-            let is_needed = |it: &RowKey| schema.rests_on(key, &row, &BTreeSet::from([*it]));
-            for needed in Vec::from_iter(others.extract_if(.., is_needed)) {
-                let cells = definitions[&needed].cells().iter();
+        let tables = BTreeSet::from_iter(self.rows.iter().map(|key| key.table));
+        for (key, definition) in definitions {
+            if tables.iter().any(|table| schema.may_govern(*key, *table)) {
+                let cells = definition.cells().iter();
                 for cell in cells.filter(|it| schema.bears_on_rows(it.column)) {
                     let lane = (cell.scope, cell.place.writer);
                     parcel.conditions.insert_range(lane, 0, cell.place.position);
@@ -587,7 +578,7 @@ impl<'a> Search<'a> {
             return Ok(None);
         };
         let mut dots = BTreeSet::from_iter(traces.read.each());
-        if self.haste == Haste::Overtaking {
+        if self.haste == Haste::Overtaking || !footprint.is_urgent {
             dots.extend(traces.replaced.each());
         }
         // A node that gets a crossing in its own scopes takes that move for seen.
@@ -633,9 +624,7 @@ impl<'a> Search<'a> {
         let Some(vacated) = self.vacancies.relied_on(&written)? else {
             return Ok(None);
         };
-        // It cannot have relied on what this node did later.
-        let is_earlier = |&(scope, dot): &_| self.owner(scope, dot).is_none_or(|it| it < index);
-        dots.extend(vacated.into_iter().filter(is_earlier));
+        dots.extend(self.freeings_before(index, vacated)?);
 
         if self.haste == Haste::Overtaking {
             dots.retain(|&(scope, dot)| self.peer.lacks(scope, dot));
@@ -645,6 +634,39 @@ impl<'a> Search<'a> {
             crossings: traces.crossings,
             rows: [traces.written, traces.parents].concat(),
         }))
+    }
+
+    /// Those of `writes` that the transaction `index` can have relied on, which leaves out what this node did later.
+    /// But a later write of a key hides the one that it replaced, so what its transaction has replaced counts in its stead.
+    fn freeings_before(&self, index: usize, writes: Vec<Freeing>) -> Result<Vec<(ScopeId, Dot)>> {
+        let (mut earlier, mut followed) = (Vec::new(), BTreeSet::from([index]));
+        let mut unexamined = writes;
+        while let Some(Freeing {
+            scope,
+            dot,
+            may_hide_another,
+        }) = unexamined.pop()
+        {
+            let Some(later) = self.owner(scope, dot).filter(|it| self.is_from(*it, index)) else {
+                earlier.push((scope, dot));
+                continue;
+            };
+            if may_hide_another && followed.insert(later) {
+                for (scope, dot) in self.footprints[later].traces()?.replaced.each() {
+                    unexamined.push(Freeing {
+                        scope,
+                        dot,
+                        may_hide_another,
+                    });
+                }
+            }
+        }
+        Ok(earlier)
+    }
+
+    /// Whether the transaction `other` is the one at `index`, or is sure to be later. Those of one snapshot are in no order.
+    fn is_from(&self, other: usize, index: usize) -> bool {
+        other == index || self.footprints[other].sequence > self.footprints[index].sequence
     }
 
     /// Whether the row may be a record of what the peer refuses, or rests on such a one.

@@ -21,6 +21,7 @@ use siding_disk::Result;
 use crate::read::snapshot::Snapshot;
 use crate::write::live_set::LiveSet;
 use crate::write::outbox::PeerView;
+use crate::write::rekeyed::{RekeyedRows, is_new_key};
 
 type Place = (ScopeId, Dot);
 type KeyValues = Vec<Vec<u8>>;
@@ -103,31 +104,45 @@ fn primary_key_digest(snapshot: &Snapshot, table: TableId, row: &Document) -> Op
         .map(u64::from_le_bytes)
 }
 
+/// A write that may have freed a key.
+#[derive(Clone, Copy)]
+pub(super) struct Freeing {
+    pub(super) scope: ScopeId,
+    pub(super) dot: Dot,
+    /// Whether it may have replaced an earlier such write, of which its row then has no trace.
+    pub(super) may_hide_another: bool,
+}
+
 /// The writes that took rows out of one index.
 #[derive(Default)]
 struct Departures {
     /// Deletes, by the key that the row had.
-    by_key: BTreeMap<KeyValues, Vec<Place>>,
-    others: Vec<Place>,
+    by_key: BTreeMap<KeyValues, Vec<Freeing>>,
+    others: Vec<Freeing>,
 }
 
 /// Finds them for one peer and one snapshot. Each index is looked into when it is first needed.
 pub(super) struct Vacancies<'a> {
     snapshot: &'a Snapshot,
     peer: &'a PeerView<'a>,
-    /// Whether other nodes are meant too, which may lack any delete that has not been collected.
-    is_for_all: bool,
+    /// It is there if other nodes are meant too, which may lack any update, and any delete that has not been collected.
+    rekeyed: Option<&'a mut RekeyedRows>,
     known: BTreeMap<(TableId, Vec<ColumnId>), Departures>,
 }
 
 impl<'a> Vacancies<'a> {
-    pub(super) fn new(snapshot: &'a Snapshot, peer: &'a PeerView<'a>, is_for_all: bool) -> Self {
+    pub(super) fn new(snapshot: &'a Snapshot, peer: &'a PeerView<'a>) -> Self {
         Self {
             snapshot,
             peer,
-            is_for_all,
+            rekeyed: None,
             known: BTreeMap::new(),
         }
+    }
+
+    /// Has it find what any node may lack, and not only the peer.
+    pub(super) fn widen_to_all_nodes(&mut self, rekeyed: &'a mut RekeyedRows) {
+        self.rekeyed = Some(rekeyed);
     }
 
     /// The writes that one transaction may rely on, whose `changes` are in the order of their rows. `None` if one of those
@@ -135,7 +150,7 @@ impl<'a> Vacancies<'a> {
     pub(super) fn relied_on(
         &mut self,
         changes: &[(RowKey, Document)],
-    ) -> Result<Option<Vec<Place>>> {
+    ) -> Result<Option<Vec<Freeing>>> {
         let (snapshot, peer) = (self.snapshot, self.peer);
         let (schema, mut places) = (snapshot.schema(), Vec::new());
         for changes in changes.chunk_by(|one, next| one.0.table == next.0.table) {
@@ -190,7 +205,7 @@ impl<'a> Vacancies<'a> {
         Ok(&self.known[&index])
     }
 
-    fn find(&self, table: TableId, columns: &[ColumnId]) -> Result<Departures> {
+    fn find(&mut self, table: TableId, columns: &[ColumnId]) -> Result<Departures> {
         let (snapshot, peer) = (self.snapshot, self.peer);
         let mut keys = Vec::new();
         for (&(scope, writer), &covered) in peer.behind {
@@ -202,7 +217,9 @@ impl<'a> Vacancies<'a> {
                 }
             }
         }
-        if self.is_for_all {
+        let is_for_all = self.rekeyed.is_some();
+        if let Some(rekeyed) = &mut self.rekeyed {
+            keys.extend(rekeyed.find(snapshot, table, columns)?);
             let mut graves = snapshot.graves(table);
             while let Some((row, _)) = graves.advance()? {
                 keys.push(RowKey::new(table, row));
@@ -220,12 +237,15 @@ impl<'a> Vacancies<'a> {
             };
             // A peer that lacks the insert too can be given that in an earlier step than the delete.
             let leaves = |cell: &&Cell| {
-                let is_new_key = columns.contains(&cell.column) && cell.version != inserted;
-                (cell.column == ColumnId::DELETED || is_new_key)
-                    && (self.is_for_all || peer.lacks(cell.scope, cell.place))
+                (cell.column == ColumnId::DELETED || is_new_key(&row, cell, columns))
+                    && (is_for_all || peer.lacks(cell.scope, cell.place))
             };
             let leavings = row.cells().iter().filter(leaves);
-            let places = Vec::from_iter(leavings.map(|cell| (cell.scope, cell.place)));
+            let places = Vec::from_iter(leavings.map(|cell| Freeing {
+                scope: cell.scope,
+                dot: cell.place,
+                may_hide_another: cell.column != ColumnId::DELETED,
+            }));
             if places.is_empty() {
                 continue;
             }

@@ -251,7 +251,8 @@ impl WriteSet {
         if edits.is_empty() {
             return Ok(());
         }
-        self.depend_on(seen, ColumnId::is_location);
+        // The edits are unshown only because of what else the row has, such as its delete.
+        self.depend_on(seen, |_| true);
         // What is left of a collected row has no location, so nothing forwards its marks.
         let home = |edit: &Cell| seen.location().map_or(edit.scope, |it| it.scope);
         let mut marks = Vec::new();

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
 use parking_lot::Mutex;
-use siding_store::{Parcel, ParcelWrites, Snapshot, Store, UrgentSearch};
+use siding_store::{Parcel, ParcelWrites, RekeyedRows, Snapshot, Store, UrgentSearch};
 
 use crate::error::Result;
 use crate::proto::parcel::ParcelFrame;
@@ -40,6 +40,7 @@ pub(crate) struct Packer {
 struct State {
     writers: [Option<Reissuer>; WRITERS],
     parcels_made: usize,
+    rekeyed: RekeyedRows,
     budget: f64,
     budgeted_at: Instant,
 }
@@ -52,6 +53,7 @@ impl Packer {
             state: Mutex::new(State {
                 writers: Default::default(),
                 parcels_made: 0,
+                rekeyed: RekeyedRows::default(),
                 budget: BUDGET_BYTES,
                 budgeted_at: now,
             }),
@@ -118,14 +120,15 @@ impl State {
         if !authority.role(&store.node()).does_chores() {
             undelivered = store.unsynced(&|node| authority.role(&node).is_depot());
         }
-        let parcels = snapshot.urgent_parcels(&UrgentSearch {
+        let wanted = UrgentSearch {
             after,
             scopes: &rights.read.intersection(&snapshot.shown_scopes()),
             undelivered: undelivered.map_or(0, |it| it.commits),
             packed: &replica.shelf.dots(),
             positions: (self.budget / POSITION_BYTES) as u64,
             parcels_max: WRITERS,
-        })?;
+        };
+        let parcels = snapshot.urgent_parcels(&wanted, &mut self.rekeyed)?;
 
         let (mut shelved, mut writes) = (Vec::new(), ParcelWrites::default());
         for parcel in parcels {

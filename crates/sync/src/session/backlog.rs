@@ -11,7 +11,8 @@
 //! ```
 //!
 //! A step is an ordinary batch of an earlier snapshot, so nothing here bears on safety but the store's word that it still has
-//! that snapshot. Its size is chosen only when its turn comes (`session/pace.rs`). The promise lets the receiver deal with the
+//! that snapshot, and that the receiver had its present rights then.
+//! Its size is chosen only when its turn comes (`session/pace.rs`). The promise lets the receiver deal with the
 //! whole backlog at once, so that no step waits for an answer (`session/promise.rs`).
 //!
 //! Where the rows of a cut came from tablets, their own batches go as steps instead, just as they came (`fanout/relay.rs`). Such a
@@ -23,6 +24,7 @@ use std::sync::Arc;
 
 use siding_store::{CutMark, Cuts, Dependency, NodeId, ScopeSet, Seq, Snapshot, Store};
 
+use crate::authority::Authority;
 use crate::blobs::may_read;
 use crate::error::Result;
 use crate::fanout::relay::Relay;
@@ -124,6 +126,34 @@ impl Backlog {
             stops: BTreeSet::new(),
             relays: Vec::new(),
         }))
+    }
+
+    /// Has no step end before `peer` had its present rights. It would act on those that it had then, and might give up a scope
+    /// that it is to hold. And a tablet would be sent values that were gone before it had any right to them.
+    pub(crate) fn skip_past_rights(
+        &mut self,
+        authority: &dyn Authority,
+        peer: NodeId,
+    ) -> Result<()> {
+        let Some(cuts) = &self.cuts else {
+            return Ok(());
+        };
+        let is_depot = authority.role(&peer).is_depot();
+        for cell in authority.cells_of_rights(&self.snapshot, peer)? {
+            let (lane, position) = ((cell.scope, cell.place.writer), cell.place.position);
+            let span = self.manifest.find(lane);
+            let is_lacking = span.is_some_and(|span| self.covered[span] < position);
+            // A tablet may have only just heard of a depot's change, and its week's work must still go in steps.
+            if is_depot && !is_lacking {
+                continue;
+            }
+            // A cell that is behind the base is in every cut.
+            if let Some(later) = cuts.marks(lane, position.saturating_sub(1))? {
+                let last_without = later.marks.first().map_or(u64::MAX, |mark| mark.cut - 1);
+                self.voids.insert(0, 0..=last_without);
+            }
+        }
+        Ok(())
     }
 
     /// Has a step end wherever `node` has recorded rows from a scope that it lacks. Only a peer that applies that can tell the

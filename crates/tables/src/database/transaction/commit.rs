@@ -798,6 +798,7 @@ impl RowWriter<'_> {
     ) -> Result<()> {
         let (mut key, mut seen) = (table.key(write.row), version.seen()?);
         self.closed_rows.allow_write(key, &seen)?;
+        self.inputs.note(write, version, &seen, &mut self.draft);
         if write.deleted {
             // What got past a lock or a copy is not erased, so it is listed.
             seen = self.locked_rows.seen_part(write.row, seen)?;
@@ -820,7 +821,6 @@ impl RowWriter<'_> {
         }
         let location = self.locator.locate(table, write.row, version, &seen)?;
         self.watch_if_parentless(location);
-        self.inputs.note(version, &seen, &mut self.draft);
         let mut converted = conversions::cells(version, &seen, location.scope);
         converted.retain(|cell| !erased.contains(&cell.column));
         let is_copied = |cell| !erased.contains(&cell) && version.change(cell).is_none();

@@ -40,18 +40,21 @@ impl Transaction {
         loop {
             let latest = self.latest();
             let parent = latest.parent(link, key)?;
-            let Some(row) = parent
-                .filter(|row| held != Some(*row) && latest.own_write(link.parent, *row).is_none())
-            else {
+            let Some(row) = parent.filter(|row| held != Some(*row)) else {
                 return Ok(parent);
             };
-            if !self.acquire(Subject::Row(row), RowLock::KeyShare, wait)? {
+            let own = latest.own_write(link.parent, row);
+            if own.as_ref().is_some_and(|write| write.is_of_new_row()) {
+                return Ok(parent);
+            }
+            // A row that the transaction has written is locked already.
+            if own.is_none() && !self.acquire(Subject::Row(row), RowLock::KeyShare, wait)? {
                 return Ok(None);
             }
             if !link.parent.is_temporary() {
                 self.state.lock().referred_to.push(link.parent.key(row));
             }
-            if !self.is_outdated(&latest) {
+            if own.is_some() || !self.is_outdated(&latest) {
                 return Ok(parent);
             }
             held = Some(row);

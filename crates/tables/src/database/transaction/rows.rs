@@ -266,7 +266,9 @@ impl Transaction {
             let stand_in = changes.store(table, position, &values[position])?;
             stand_ins.extend(stand_in.map(|value| (position, value)));
         }
-        if !changes.cells.is_empty() && row.version.base.is_some() {
+        if changes.cells.is_empty() {
+            self.note_saved_unchanged(row.id);
+        } else if row.version.base.is_some() {
             let cell = |position: &usize| table.columns[*position].storage.cell;
             for (list, positions) in [
                 (CellList::REPEATED, set.repeated),
