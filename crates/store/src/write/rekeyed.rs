@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use siding_crdt::{Cell, ColumnId, Document, Dot, RowKey, ScopeSet, Seq, TableId};
+use siding_crdt::{Cell, ColumnId, Document, Dot, RowKey, ScopeSet, Seq, TableId, WriterId};
 use siding_disk::Result;
 
 use crate::read::snapshot::Snapshot;

@@ -159,7 +159,7 @@ impl ParcelFrame {
         Self::encode(&self.conditions, early, lanes, items.into_iter())
     }
 
-    fn visit_items(&self, visit: impl FnMut(Item) -> Result<()>) -> Result<()> {
+    pub(crate) fn visit_items(&self, visit: impl FnMut(Item) -> Result<()>) -> Result<()> {
         match Frame::decode(&self.batch)?.chunk {
             [] => Ok(()),
             rows => chunk::decode(rows, visit),

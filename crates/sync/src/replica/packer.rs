@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
 use parking_lot::Mutex;
-use siding_store::{Parcel, ParcelWrites, RekeyedRows, Snapshot, Store, UrgentSearch};
+use siding_store::{Parcel, ParcelWrites, RekeyedRows, ScopeId, Snapshot, Store, UrgentSearch};
 
 use crate::error::Result;
 use crate::proto::parcel::ParcelFrame;
@@ -160,7 +160,7 @@ impl State {
         let slot = &mut self.writers[self.parcels_made % WRITERS];
         slot.take_if(|writer| !writer.is_current(store));
         let writer = slot.get_or_insert_with(|| replica.reissuers.make(store));
-        let reissue = writer.reissue(store, parcel, &writes.own_heads)?;
+        let reissue = writer.reissue(store, parcel, &writes.own_heads, Some(ScopeId::GLOBAL))?;
 
         let mut lanes = Vec::new();
         for (span, mut head) in reissue.lanes() {

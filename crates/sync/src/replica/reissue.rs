@@ -10,7 +10,6 @@
 //! means, since each of those cells is here. So the items are not sent back to it. And if the peer
 //! is lost after handing on one scope's part, this node can still supply what that part needs.
 
-use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -27,6 +26,8 @@ use crate::reconcile::sets::position;
 
 /// Each writer leaves its heads for good, so this many are kept for later rounds.
 const IDLE_MAX: usize = 8;
+/// Beyond this many scopes, it takes too much room for each head to name all the others.
+const PAIRED_SCOPES_MAX: usize = 128;
 
 /// This run's reissuing writers.
 #[derive(Default)]
@@ -143,29 +144,40 @@ impl Reissuer {
 
     /// Gives new dots to the items of `parcel`, as one transaction. They follow the stored heads, or else the `unstored` ones. The
     /// caller must store the new heads before it sends any of it.
+    ///
+    /// If there are many scopes, their heads name only that of the `hub`, which names them all. Every receiver must hold it.
     pub(crate) fn reissue(
         &self,
         store: &Store,
         parcel: &Parcel,
         unstored: &VersionVector,
+        hub: Option<ScopeId>,
     ) -> Result<Reissue> {
         let (origin, newest) = (self.writer.origin, store.snapshot());
         let (writer, mut lanes) = (origin.writer(), BTreeMap::new());
+        let scopes = BTreeSet::from_iter(parcel.dots.ranges().map(|(lane, ..)| lane.0));
+        let hub = hub.filter(|_| scopes.len() > PAIRED_SCOPES_MAX);
+        for scope in scopes.iter().copied().chain(hub) {
+            let head = unstored.get(&(scope, writer)).cloned();
+            let head = head.or(newest.head(scope, writer)?);
+            let mut head = head.unwrap_or_else(|| Head::new(origin));
+            head.signature = None;
+            let (from, originals) = (head.position, Vec::new());
+            // A hub with no rows takes an empty position, so that its head is a new one.
+            if !scopes.contains(&scope) {
+                head.position += 1;
+            }
+            lanes.insert(
+                scope,
+                ReissuedLane {
+                    head,
+                    from,
+                    originals,
+                },
+            );
+        }
         for ((scope, author), from, to) in parcel.dots.ranges() {
-            let lane = match lanes.entry(scope) {
-                Entry::Occupied(lane) => lane.into_mut(),
-                Entry::Vacant(lane) => {
-                    let head = unstored.get(&(scope, writer)).cloned();
-                    let head = head.or(newest.head(scope, writer)?);
-                    let mut head = head.unwrap_or_else(|| Head::new(origin));
-                    head.signature = None;
-                    lane.insert(ReissuedLane {
-                        from: head.position,
-                        head,
-                        originals: Vec::new(),
-                    })
-                }
-            };
+            let lane = lanes.get_mut(&scope).expect("each scope has a lane");
             if let Some(original) = newest.head(scope, author)? {
                 lane.head.note_reissue(&original);
             }
@@ -181,7 +193,9 @@ impl Reissuer {
         let reach = Vec::from_iter(reach.map(|(scope, at)| Dependency::at((scope, writer), at)));
         for (scope, lane) in &mut lanes {
             for dependency in reach.iter().filter(|dependency| dependency.scope != *scope) {
-                lane.head.require(*dependency);
+                if hub.is_none_or(|hub| hub == *scope || hub == dependency.scope) {
+                    lane.head.require(*dependency);
+                }
             }
             for crossing in &parcel.crossings {
                 lane.head.moves.name(*crossing);

@@ -18,7 +18,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
-use siding_store::{NodeId, ScopeSet, Seq};
+use siding_store::{Cell, NodeId, ScopeId, ScopeSet, Seq, Snapshot};
 
 use crate::authority::scopes_of_visitor;
 use crate::error::{Error, Result};
@@ -322,8 +322,9 @@ impl Session {
             else {
                 break;
             };
+            let peer = state.peer;
             drop(state);
-            if let Some(frame) = part_to_send(&parcel, &self.replica, &scopes)? {
+            if let Some(frame) = part_to_send(&parcel, &self.replica, peer, &scopes)? {
                 return Ok(Some(frame));
             }
         }
@@ -331,8 +332,13 @@ impl Session {
     }
 }
 
-/// `None` if this node has hidden its rows, or can no longer supply one of its ordinary values.
-fn part_to_send(parcel: &Shelved, replica: &Replica, scopes: &ScopeSet) -> Result<Option<Bytes>> {
+/// `None` if this node has hidden its rows, can no longer supply one of its ordinary values, or must keep it from `peer`.
+fn part_to_send(
+    parcel: &Shelved,
+    replica: &Replica,
+    peer: NodeId,
+    scopes: &ScopeSet,
+) -> Result<Option<Bytes>> {
     let snapshot = replica.store.snapshot();
     if !is_within(&parcel.frame.scopes(), &snapshot.shown_scopes()) {
         return Ok(None);
@@ -342,7 +348,48 @@ fn part_to_send(parcel: &Shelved, replica: &Replica, scopes: &ScopeSet) -> Resul
             return Ok(None);
         }
     }
-    Ok(parcel.frame.narrowed(scopes)?.map(|frame| frame.bytes))
+    let Some(part) = parcel.frame.narrowed(scopes)? else {
+        return Ok(None);
+    };
+    let mut is_before_rights = false;
+    if !replica.authority.role(&peer).is_depot() {
+        let rights = replica.authority.cells_of_rights(&snapshot, peer)?;
+        is_before_rights = rights
+            .iter()
+            .any(|it| parcel.since < it.version.time.micros);
+    }
+    Ok(may_be_read(&part, &snapshot, is_before_rights)?.then_some(part.bytes))
+}
+
+/// Whether today's rules let a peer of its scopes read all of `part`, which has rows as they once were. None may have left the
+/// global scope since. And if the part `is_before_rights` of the peer, none of its values may have been replaced.
+fn may_be_read(part: &ParcelFrame, snapshot: &Snapshot, is_before_rights: bool) -> Result<bool> {
+    let mut is_readable = true;
+    part.visit_items(|item| {
+        let is_global = item.scope == ScopeId::GLOBAL;
+        if !is_readable || !(is_global || is_before_rights) {
+            return Ok(());
+        }
+        let row = snapshot.document(item.key)?;
+        let is_still_there = row.is_visible() && row.scope() == Some(item.scope);
+        // Under a scope rule, a row with no scope stays global.
+        let may_have_left =
+            row.successor(item.key).is_some() || snapshot.schema().was_last_scoped(item.key.table);
+        let is_replaced = |cell: &Cell| {
+            let now = row
+                .cell(cell.column)
+                .filter(|it| is_still_there && !it.erased);
+            now.is_none_or(|it| it.version != cell.version)
+        };
+        let mut values = item
+            .cells
+            .iter()
+            .filter(|it| it.column.is_user() && it.may_win() && !it.erased);
+        let is_private = is_global && !is_still_there && may_have_left;
+        is_readable = !(is_private || (is_before_rights && values.any(is_replaced)));
+        Ok(())
+    })?;
+    Ok(is_readable)
 }
 
 fn is_covered(parcel: &ParcelFrame, view: &InboxView) -> Result<bool> {

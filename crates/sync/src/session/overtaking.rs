@@ -477,7 +477,7 @@ impl Search {
                 Some(reissuer) => reissuer,
                 None => reissuers.take(store, snapshot, &peer)?,
             };
-            let reissue = reissuer.reissue(store, &found.parcel, &VersionVector::new());
+            let reissue = reissuer.reissue(store, &found.parcel, &VersionVector::new(), None);
             let reissue = reissue.and_then(|reissue| {
                 store.store_parcels(ParcelWrites {
                     own_heads: reissue.heads(),
