@@ -135,9 +135,6 @@ impl Backlog {
         authority: &dyn Authority,
         peer: NodeId,
     ) -> Result<()> {
-        let Some(cuts) = &self.cuts else {
-            return Ok(());
-        };
         let is_depot = authority.role(&peer).is_depot();
         for cell in authority.cells_of_rights(&self.snapshot, peer)? {
             let (lane, position) = ((cell.scope, cell.place.writer), cell.place.position);
@@ -148,7 +145,7 @@ impl Backlog {
                 continue;
             }
             // A cell that is behind the base is in every cut.
-            if let Some(later) = cuts.marks(lane, position.saturating_sub(1))? {
+            if let Some(later) = self.cuts.marks(lane, position.saturating_sub(1))? {
                 let last_without = later.marks.first().map_or(u64::MAX, |mark| mark.cut - 1);
                 self.voids.insert(0, 0..=last_without);
             }

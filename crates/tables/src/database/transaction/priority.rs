@@ -93,6 +93,7 @@ impl Transaction {
         let checks = table.layout.checks.iter().map(|check| &check.inputs);
         let constraints = unique_keys.clone().chain(foreign_keys).chain(checks);
         let stored = table.columns.iter().filter(|it| it.generated.is_none());
+        let catalog = self.catalog();
         let urgency = &mut self.state.lock().urgency;
         UpdateInputs {
             is_urgent: urgency.is_urgent,
@@ -103,8 +104,8 @@ impl Transaction {
                 .collect(),
             keys: unique_keys.flat_map(|it| cells_at(table, it)).collect(),
             judged_together: constraints.map(|it| cells_at(table, it)).collect(),
-            may_trigger_assign: table
-                .triggers
+            may_trigger_assign: catalog
+                .triggers(table.oid)
                 .iter()
                 .any(|it| it.timing == Timing::Before && it.for_each_row),
         }
