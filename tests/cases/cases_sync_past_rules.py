@@ -43,25 +43,30 @@ def steps_keep_a_scope_that_was_never_taken(f):
     lend_while_away(f, commits=24, is_lent=False)
 
 
-def join_after_salaries_have_left(f, template):
+def join_after_salaries_have_left(f, template, removal="SELECT siding.set_replication('salaries', 'depots')"):
     depot, crew = f.pair("CREATE TABLE salaries (id int PRIMARY KEY, slip bytea)", scopes=(2,))
     slips = [os.urandom(2000) for _ in range(20)]
     values = ", ".join(f"({number}, '\\x{slip.hex()}')" for number, slip in enumerate(slips))
     depot.run([template.format(f"INSERT INTO salaries VALUES {values}")])
     f.sync(crew)
-    depot.rows("SELECT siding.set_replication('salaries', 'depots')")
+    depot.rows(removal)
     f.require(until(lambda: not crew.rows("SELECT id FROM salaries"), 60), "set-up: the rows must leave the tablets")
     f.sync(newcomer := f.add("newcomer", [depot], (1,)))
     time.sleep(2)
     newcomer.stop()
     stored = b"".join(path.read_bytes() for path in newcomer.dir.rglob("*") if path.is_file())
     found = sum(slip[:32] in stored or slip[-32:] in stored for slip in slips)
-    f.expect(not found, f"private: the folder of a tablet that joined later has {found} of 20 values of a table that is kept on depots")
+    f.expect(not found, f"private: the folder of a tablet that joined later has {found} of 20 values that no tablet is to have")
 
 
 @case("hole", "RESYNC-3")
 def no_parcel_has_rows_that_have_since_left_the_global_scope(f):
     join_after_salaries_have_left(f, URGENT)
+
+
+@case("hole", "LIMIT-14")
+def no_parcel_has_rows_that_were_deleted_before_the_tablet_joined(f):
+    join_after_salaries_have_left(f, URGENT, "DELETE FROM salaries")
 
 
 @case("held")

@@ -56,16 +56,15 @@ def expect_no_notes_sent(f, tablet):
     f.sound()
 
 
-@case("hole", "SYNC-701")
-def no_step_has_rows_that_have_since_left_the_global_scope(f):
-    """A tablet of another region joins after the rule, from a seed that is older than the rows."""
+def join_from_an_older_seed(f, hide_notes):
+    """A tablet of another region joins after the notes were hidden, from a seed that is older than they are."""
     depot = f.add("depot", flags=["--collect-every-ms", 3_600_000])
     depot.rows(NOTES)
     f.add("second", [depot])
     f.settle()
     siding(f, "seed", "--data", depot.dir, "--scopes", "1", f.dir / "seed")
     write_old_notes(depot)
-    give_notes_scopes(f, depot)
+    hide_notes(depot)
 
     tablet = f.add("tablet", [depot], (1,), start=False)
     siding(f, "restore", "--data", tablet.dir, f.dir / "seed")
@@ -73,6 +72,16 @@ def no_step_has_rows_that_have_since_left_the_global_scope(f):
     tablet.heal(SLOW)
     f.sync(tablet.start())
     expect_no_notes_sent(f, tablet)
+
+
+@case("hole", "SYNC-701")
+def no_step_has_rows_that_have_since_left_the_global_scope(f):
+    join_from_an_older_seed(f, lambda depot: give_notes_scopes(f, depot))
+
+
+@case("hole", "LIMIT-14")
+def no_step_has_rows_that_were_deleted_before_the_tablet_joined(f):
+    join_from_an_older_seed(f, lambda depot: depot.rows("DELETE FROM notes"))
 
 
 @case("hole", "SYNC-702")

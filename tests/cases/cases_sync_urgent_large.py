@@ -45,7 +45,6 @@ def warn_every_region(f, regions):
     f.expect((grown := depot.usage()[1] - before) < 200, f"memory: {regions} small rows took {grown:.0f} MB")
 
 
-@expected_failure
 @case("promise", "RESYNC-13")
 def urgent_transaction_of_3000_scopes_goes_ahead_in_little_memory(f):
     warn_every_region(f, 3000)
