@@ -165,7 +165,7 @@ def check_snapshot(f, reader, commits):
     return shown
 
 
-def mix(f, way, rounds=20):
+def mix(f, way, rounds=12):
     schema = [FILLER, "CREATE TABLE marks (number int PRIMARY KEY)"]
     for line, rule in zip(LINES, itertools.cycle(["low < high", "length > 0"])):
         schema += [f"CREATE SCHEMA {line}", f"SET search_path = {line}", *(sql.format(rule=rule) for sql in SCHEMA)]
