@@ -14,11 +14,45 @@ def mask_and_publish(f, mask):
     expect_not_in_folder(f, depot, tablet)
 
 
-@expected_failure
 @case("hole", "ACCESS-3")
 def tablet_is_sent_the_values_that_a_change_of_type_has_hashed(f):
     """A table on the depots is hashed and then published. The originals must stay on the depots."""
     mask_and_publish(f, "ALTER TABLE staff ALTER pin TYPE char(32) USING md5(pin)")
+
+
+@case("hole", "ACCESS-3")
+def row_moves_without_the_value_that_a_change_of_type_has_masked(f):
+    depot, tablet = f.pair(*DEFECTS)
+    depot.run(["ALTER TABLE defects ALTER note TYPE text USING left(note, 4) || '...'", "UPDATE defects SET region = 1"])
+    f.sync()
+    assert tablet.rows("SELECT note FROM defects") == [("kept...",)]
+    expect_not_in_folder(f, depot, tablet)
+
+
+@expected_failure
+@case("hole", "ACCESS-3")
+def late_write_is_sent_without_the_value_that_a_change_of_type_masks(f):
+    depot, crew = f.pair(*DEFECTS[:2])
+    crew.cut()
+    crew.rows(f"INSERT INTO defects VALUES (2, 1, '{SECRET}')")
+    depot.rows("ALTER TABLE defects ALTER note TYPE text USING md5(note)")
+    crew.heal()
+    f.sync()
+    expect_not_in_folder(f, depot, f.add("newcomer", [depot], (1,)))
+
+
+@case("held")
+def two_depots_that_change_a_unit_differently_keep_the_values(f):
+    depot = f.add("depot")
+    depot.run(["CREATE TABLE lengths (id int PRIMARY KEY, amount text)", "INSERT INTO lengths VALUES (1, '7')"])
+    second = f.add("second", [depot])
+    f.settle()
+    second.cut()
+    depot.rows("ALTER TABLE lengths ALTER amount TYPE int USING amount::int * 10")
+    second.run(["SELECT siding.take_schema()", "ALTER TABLE lengths ALTER amount TYPE int USING amount::int * 100"])
+    second.heal()
+    f.sync()
+    f.expect((rows := depot.rows("TABLE lengths")) == [(1, 700)], f"one type wins: {rows}")
 
 
 @case("held")

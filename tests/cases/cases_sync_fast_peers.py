@@ -1,7 +1,7 @@
 """Work on a poor link when a fast one appears."""
 import os
 
-from rig import LAN, case, expected_failure, until
+from rig import LAN, Profile, case, until
 from steps_sync import DEFECTS, bulk, comes_to, founder
 from steps_backlogs import DOCUMENTS, POOR
 
@@ -18,16 +18,15 @@ def in_the_field(f):
     return depot, yard, tablet.start()
 
 
-def reach_the_yard(f, tablet, counter, keeps_signal=True):
+def reach_the_yard(f, tablet, counter, keeps_signal=True, profile=LAN):
     link = tablet.links["depot"]
     before = link.stats()[counter]
     f.require(until(lambda: link.stats()[counter] > before + 100_000, 60), "set-up: the transfer must begin")
-    tablet.links["yard"].heal(LAN)
+    tablet.links["yard"].heal(profile)
     if not keeps_signal:
         link.cut()
 
 
-@expected_failure
 @case("stuck", "RESYNC-9")
 def large_value_leaves_a_poor_link_for_a_fast_one(f):
     depot, _, tablet = in_the_field(f)
@@ -45,19 +44,23 @@ def rows_leave_a_poor_link_for_a_fast_one(f):
     comes_to(f, "converges", tablet, "SELECT count(*) FROM defects", [("300000",)], 70)
 
 
-def bring_a_week_to_the_yard(f, keeps_signal):
+def bring_a_week_to_the_yard(f, keeps_signal, profile=LAN):
     _, yard, tablet = in_the_field(f)
     tablet.rows("SELECT siding.set_sync_mode('paused')")
     tablet.run([bulk(1, 10_000, first) for first in range(0, 300_000, 10_000)])
     tablet.rows("SELECT siding.set_sync_mode('all')")
-    reach_the_yard(f, tablet, "up_delivered", keeps_signal)
+    reach_the_yard(f, tablet, "up_delivered", keeps_signal, profile)
     comes_to(f, "converges", yard, "SELECT count(*) FROM defects", [("300000",)], 70)
 
 
-@expected_failure
 @case("stuck", "RESYNC-10")
 def upload_leaves_a_poor_link_for_a_fast_one(f):
     bring_a_week_to_the_yard(f, keeps_signal=True)
+
+
+@case("stuck", "RESYNC-10")
+def upload_leaves_a_poor_link_for_a_fast_one_with_as_long_a_round_trip(f):
+    bring_a_week_to_the_yard(f, keeps_signal=True, profile=Profile(50, 200, 0))
 
 
 @case("held")

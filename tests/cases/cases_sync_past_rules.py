@@ -43,6 +43,28 @@ def steps_keep_a_scope_that_was_never_taken(f):
     lend_while_away(f, commits=24, is_lent=False)
 
 
+@case("wrong", "RESYNC-2")
+def steps_to_another_depot_do_not_replay_its_tablets_change_of_scopes(f):
+    depot = f.add("depot")
+    depot.run([*DEFECTS, bulk(1, 1000, 1_000_000)])
+    second = f.add("second", [depot])
+    tablet = f.add("tablet", [second], (1,))
+    f.settle()
+    second.cut()
+    depot.rows("SELECT siding.set_scopes('tablet', ARRAY['2'])")
+    depot.run([bulk(1, 2500, 100 + number * 2500) for number in range(24)])
+    depot.rows("SELECT siding.set_scopes('tablet', ARRAY['1'])")
+    depot.stop()
+    depot.start()
+    second.heal(SLOW)
+
+    def count():
+        return tablet.one("SELECT count(*) FROM defects")
+
+    until(lambda: not 1000 <= count() < 61_000, 90)
+    f.expect(count() == 61_000, f"keeps its scope: the tablet shows {count()} rows, of the 1,000 that it had and 60,000 new ones")
+
+
 def join_after_salaries_have_left(f, template, removal="SELECT siding.set_replication('salaries', 'depots')"):
     depot, crew = f.pair("CREATE TABLE salaries (id int PRIMARY KEY, slip bytea)", scopes=(2,))
     slips = [os.urandom(2000) for _ in range(20)]

@@ -1,7 +1,7 @@
 """Urgent transactions with large values or many scopes."""
 import os
 
-from rig import case, expected_failure
+from rig import case
 from steps_sync import DEFECTS, comes_to
 from steps_backlogs import ALARMS, BACKLOG, CRAWLING, DOCUMENTS, FILLER, URGENT
 
@@ -22,7 +22,6 @@ def correct_an_urgent_report(f, size):
     comes_to(f, "goes ahead", tablet.start(), sql, [("1", "8", "0")], 30)
 
 
-@expected_failure
 @case("promise", "RESYNC-11")
 def urgent_large_value_goes_ahead_although_it_was_corrected(f):
     correct_an_urgent_report(f, 40_000)
@@ -31,6 +30,19 @@ def urgent_large_value_goes_ahead_although_it_was_corrected(f):
 @case("held")
 def urgent_small_value_goes_ahead_although_it_was_corrected(f):
     correct_an_urgent_report(f, 20_000)
+
+
+@case("promise", "RESYNC-14")
+def urgent_transaction_that_is_too_large_keeps_no_other_behind(f):
+    depot, tablet = f.pair(FILLER, ALARMS, DOCUMENTS)
+    depot.stop()
+    tablet.stop()
+    tablet.start().rows(BACKLOG)
+    reports = ", ".join(f"({number}, '\\x{os.urandom(20_000).hex()}')" for number in range(60))
+    writes = [f"INSERT INTO documents VALUES {reports}"] + [f"INSERT INTO alarms VALUES ({number})" for number in range(23)]
+    tablet.run(map(URGENT.format, writes))
+    tablet.heal(CRAWLING)
+    comes_to(f, "goes ahead", depot.start(), "SELECT count(*), (SELECT count(*) FROM filler) FROM alarms", [("23", "0")], 30)
 
 
 def warn_every_region(f, regions):

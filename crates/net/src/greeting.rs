@@ -115,6 +115,8 @@ pub enum Notice {
     Tunnel(TunnelNotice),
     /// For a depot to write down. It stands until the next.
     Relinquishment(Option<Relinquishment>),
+    /// Bytes that only show the sender how fast the link is.
+    Padding(Vec<u8>),
 }
 
 /// About one hop of a tunnel. Whoever opens it chooses its id.

@@ -5,7 +5,7 @@
 //! offered and trimmed to next to nothing. If they are out of touch, or the first has died, it sends what is missing.
 //!
 //! A connection waits only before it starts, and only for one that is getting on. So this decides when rows are sent,
-//! and never whether.
+//! and never whether. Nor does it wait for a far slower link. An idle link's rate is unknown, so it is *tried* with some padding.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -13,7 +13,9 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use siding_store::{NodeId, ScopeSet};
 use siding_sync::Status;
+use tokio::sync::Notify;
 
+use crate::greeting::{LARGEST_FRAME, Notice};
 use crate::node::Node;
 use crate::peer::connection::Connection;
 use crate::peer::holders::preference;
@@ -33,9 +35,23 @@ const COURTESY_ROUND_TRIPS: u32 = 4;
 const ROUND_TRIP_SLACK: Duration = Duration::from_millis(20);
 /// An upload that waits for its merge sends nothing. Its depot is asked this often whether it is still there.
 const ASKING_INTERVAL: Duration = Duration::from_secs(1);
+/// A waiting link is tried once the upload has taken this long, and again at intervals, since a tablet moves.
+const LONG_UPLOAD: Duration = Duration::from_secs(15);
+const TRIAL_INTERVAL: Duration = Duration::from_secs(300);
+/// It goes ahead if it has delivered so many times as fast.
+const FAR_FASTER: u64 = 3;
+/// A trial is what the upload carries in so many of the waiting link's round trips. Slow start needs that to show such a rate.
+const TRIAL_ROUND_TRIPS: f64 = 10.0;
+const TRIAL_BYTES_MIN: usize = 16 << 10;
+const TRIAL_BYTES_MAX: usize = LARGEST_FRAME - 16;
 
 /// Where one connection stands in the queue.
-pub(crate) struct Turn(Mutex<Stage>);
+pub(crate) struct Turn {
+    stage: Mutex<Stage>,
+    /// When its link was last tried, and with how many bytes.
+    trial: Mutex<Option<(Instant, usize)>>,
+    trial_is_due: Notify,
+}
 
 #[derive(Clone, Copy)]
 enum Stage {
@@ -56,16 +72,27 @@ struct Upload {
 
 impl Turn {
     pub fn new(may_wait: bool) -> Self {
-        Self(Mutex::new(if may_wait {
+        let stage = if may_wait {
             Stage::Waiting
         } else {
             Stage::Free(None)
-        }))
+        };
+        Self {
+            stage: Mutex::new(stage),
+            trial: Mutex::default(),
+            trial_is_due: Notify::new(),
+        }
+    }
+
+    /// The padding of the next trial.
+    pub async fn next_notice(&self) -> Notice {
+        self.trial_is_due.notified().await;
+        Notice::Padding(vec![0; self.trial.lock().map_or(0, |(_, bytes)| bytes)])
     }
 
     /// Takes in the session's newest status.
     pub fn observe(&self, status: &Status) {
-        let mut stage = self.0.lock();
+        let mut stage = self.stage.lock();
         let Stage::Uploading(upload) = *stage else {
             return;
         };
@@ -80,7 +107,7 @@ impl Turn {
     }
 
     fn is_waiting(&self) -> bool {
-        matches!(*self.0.lock(), Stage::Waiting)
+        matches!(*self.stage.lock(), Stage::Waiting)
     }
 }
 
@@ -94,7 +121,7 @@ impl Node {
     pub fn queue_again(&self, connection: &Connection) {
         let is_idle = connection.status().sending.is_none();
         let may_wait = is_idle && self.takes_turns_with(connection.peer);
-        let mut stage = connection.turn.0.lock();
+        let mut stage = connection.turn.stage.lock();
         if may_wait && matches!(*stage, Stage::Free(_)) {
             *stage = Stage::Waiting;
         }
@@ -117,7 +144,7 @@ impl Node {
         let (sequence, now) = (self.store.snapshot().sequence(), Instant::now());
         let jobs = start()?;
         if !jobs.is_empty() {
-            *connection.turn.0.lock() = Stage::Uploading(Upload {
+            *connection.turn.stage.lock() = Stage::Uploading(Upload {
                 sequence,
                 started: now,
                 advanced: (now, connection.line.reading().bytes_sent),
@@ -155,7 +182,7 @@ impl Node {
             let is_ready = other.turn.is_waiting() && !other.line.is_silent();
             let is_ahead =
                 (is_courteous && is_ready && is_better(other)) || self.is_uploading(other);
-            is_ahead && self.can_pass_on(other, connection)
+            is_ahead && self.can_pass_on(other, connection) && !outpaces(connection, other)
         })
     }
 
@@ -189,7 +216,7 @@ impl Node {
             return false;
         }
         let reading = connection.line.reading();
-        match &mut *connection.turn.0.lock() {
+        match &mut *connection.turn.stage.lock() {
             Stage::Waiting | Stage::Free(None) => false,
             Stage::Free(Some(until)) => now < *until,
             Stage::Uploading(Upload { advanced, .. }) => {
@@ -206,4 +233,27 @@ impl Node {
             }
         }
     }
+}
+
+/// Whether the link of `waiting` is far faster than that of a long upload by `other`. If that is not known, it starts a trial.
+fn outpaces(waiting: &Connection, other: &Connection) -> bool {
+    let Stage::Uploading(upload) = *other.turn.stage.lock() else {
+        return false;
+    };
+    if upload.started.elapsed() < LONG_UPLOAD || waiting.line.is_silent() || other.line.is_silent()
+    {
+        return false;
+    }
+    let (ours, their_rate) = (waiting.line.reading(), other.line.reading().rate);
+    let mut trial = waiting.turn.trial.lock();
+    if trial.is_some_and(|(at, _)| at.elapsed() < TRIAL_INTERVAL) {
+        return ours.rate > FAR_FASTER.saturating_mul(their_rate);
+    }
+    let bytes = their_rate as f64 * ours.unqueued_trip.as_secs_f64() * TRIAL_ROUND_TRIPS;
+    *trial = Some((
+        Instant::now(),
+        (bytes as usize).clamp(TRIAL_BYTES_MIN, TRIAL_BYTES_MAX),
+    ));
+    waiting.turn.trial_is_due.notify_one();
+    false
 }

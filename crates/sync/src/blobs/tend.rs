@@ -643,6 +643,8 @@ impl Exchange {
             }
             if link.is_stalled(now) {
                 state.pass_over(id, false);
+            } else {
+                state.contest_reads(id);
             }
         }
         // One that is wanted is examined when it arrives. Any other may have been overwritten

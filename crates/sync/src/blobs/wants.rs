@@ -2,9 +2,9 @@
 //!
 //! A wanted blob is queued on every link whose peer can supply it, and the first with room in its
 //! window *claims* it. So each is read once, faster links take more of the work, and a blob whose
-//! link has stalled goes on over another from where it broke off.
+//! link has stalled, or is far slower, goes on over another from where it broke off.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::Instant;
@@ -490,6 +490,14 @@ impl State {
         }
     }
 
+    /// Lets the other links see whether they should take over what `link` is reading.
+    pub(super) fn contest_reads(&mut self, link: LinkId) {
+        let reads = self.links[&link].reads.values();
+        for id in BTreeSet::from_iter(reads.map(|(read, _)| read.blob)) {
+            self.advance(id);
+        }
+    }
+
     /// The next read to send on a link, if its window has room.
     pub(super) fn next_read(&mut self, link_id: LinkId, now: Instant) -> Option<Read> {
         loop {
@@ -589,7 +597,10 @@ impl State {
             if claimant == link {
                 return true;
             }
-            if !self.links[&claimant].is_stalled(now) {
+            let (claimant, window) = (&self.links[&claimant], &self.links[&link].window);
+            let left = u64::from(id.length) - want.received;
+            let is_outpaced = *is_here && claimant.window.yields_to(window, left, now);
+            if !is_outpaced && !claimant.is_stalled(now) {
                 return false;
             }
         }

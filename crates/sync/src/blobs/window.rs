@@ -22,6 +22,11 @@ const ROUND_TRIPS: u32 = 4;
 const SLACK: Duration = Duration::from_millis(50);
 /// Smaller slices lose less to a break, and larger ones spend less on proofs.
 const READS_IN_A_WINDOW: u64 = 8;
+/// A blob changes links only if the rest of it would take longer than this, and for one that may be so many times as fast.
+const LONG_READ: Duration = Duration::from_secs(10);
+const FAR_FASTER: f64 = 3.0;
+/// A link that has been idle for this long may have any rate by now.
+const RATE_LIFE: Duration = Duration::from_secs(40);
 
 #[derive(Default)]
 pub(super) struct Window {
@@ -29,6 +34,7 @@ pub(super) struct Window {
     rate: f64,
     shortest_trip: Option<Duration>,
     delivered: u64,
+    measured_at: Option<Instant>,
 }
 
 /// How things stood when a read was sent.
@@ -55,6 +61,20 @@ impl Window {
         (blocks.max(1) * BLOB_BLOCK_BYTES).min(MAX_READ_BYTES)
     }
 
+    /// Whether the `other` link should go on with a blob of which this one has `bytes` left. One whose rate is unknown gets a
+    /// trial, and loses the blob again by the same rule.
+    pub(super) fn yields_to(&self, other: &Self, bytes: u64, now: Instant) -> bool {
+        self.known_rate(now).is_some_and(|rate| {
+            bytes as f64 > rate * LONG_READ.as_secs_f64()
+                && (other.known_rate(now)).is_none_or(|theirs| theirs > FAR_FASTER * rate)
+        })
+    }
+
+    fn known_rate(&self, now: Instant) -> Option<f64> {
+        let is_fresh = self.measured_at.is_some_and(|at| now < at + RATE_LIFE);
+        is_fresh.then_some(self.rate)
+    }
+
     pub(super) fn depart(&self, in_flight: u64, now: Instant) -> Departure {
         Departure {
             at: now,
@@ -65,6 +85,7 @@ impl Window {
 
     pub(super) fn note_arrival(&mut self, departure: Departure, bytes: u64, now: Instant) {
         self.delivered += bytes;
+        self.measured_at = Some(now);
         let trip = now.saturating_duration_since(departure.at);
         let trip = trip.max(Duration::from_millis(1));
         self.shortest_trip = Some(self.shortest_trip.map_or(trip, |known| known.min(trip)));

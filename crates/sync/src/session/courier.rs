@@ -18,9 +18,10 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
-use siding_store::{Cell, NodeId, ScopeId, ScopeSet, Seq, Snapshot};
+use siding_store::{BlobId, Cell, NodeId, ScopeId, ScopeSet, Seq, Snapshot};
 
 use crate::authority::scopes_of_visitor;
+use crate::blobs::{Loan, may_read};
 use crate::error::{Error, Result};
 use crate::proto::frame::Frame;
 use crate::proto::manifest::Lane;
@@ -52,6 +53,8 @@ pub(crate) struct Courier {
     /// The authors take turns, so that one with many delays no other's by much.
     queues: BTreeMap<NodeId, VecDeque<Arc<Shelved>>>,
     last_author: Option<NodeId>,
+    /// Of the values of the parcels that may still wait at the peer, since those may have been overwritten here.
+    loans: VecDeque<Loan>,
 }
 
 impl Courier {
@@ -63,6 +66,7 @@ impl Courier {
             is_followed: false,
             queues: BTreeMap::new(),
             last_author: None,
+            loans: VecDeque::new(),
         }
     }
 
@@ -111,6 +115,13 @@ impl Courier {
         let queue = self.queues.entry(parcel.frame.author()).or_default();
         if queue.len() < QUEUE_BYTES_MAX / LEAST_BYTES {
             queue.push_back(parcel);
+        }
+    }
+
+    fn keep(&mut self, loan: Loan) {
+        self.loans.push_back(loan);
+        if self.loans.len() > QUEUE_BYTES_MAX / LEAST_BYTES {
+            self.loans.pop_front();
         }
     }
 
@@ -324,7 +335,13 @@ impl Session {
             };
             let peer = state.peer;
             drop(state);
-            if let Some(frame) = part_to_send(&parcel, &self.replica, peer, &scopes)? {
+            if let Some((frame, values)) = part_to_send(&parcel, &self.replica, peer, &scopes)? {
+                if !values.is_empty() {
+                    let loan = self.replica.blobs.lend(&values, peer);
+                    if let Some(round) = &mut self.state.lock().round {
+                        round.courier.keep(loan);
+                    }
+                }
                 return Ok(Some(frame));
             }
         }
@@ -332,25 +349,39 @@ impl Session {
     }
 }
 
+/// The frame for `peer`, and its ordinary large values.
 /// `None` if this node has hidden its rows, can no longer supply one of its ordinary values, or must keep it from `peer`.
 fn part_to_send(
     parcel: &Shelved,
     replica: &Replica,
     peer: NodeId,
     scopes: &ScopeSet,
-) -> Result<Option<Bytes>> {
+) -> Result<Option<(Bytes, Vec<BlobId>)>> {
     let snapshot = replica.store.snapshot();
     if !is_within(&parcel.frame.scopes(), &snapshot.shown_scopes()) {
         return Ok(None);
     }
-    for (id, is_attachment) in &parcel.blobs {
-        if !is_attachment && !snapshot.refers_to(id)? {
-            return Ok(None);
-        }
-    }
     let Some(part) = parcel.frame.narrowed(scopes)? else {
         return Ok(None);
     };
+    let mut values = Vec::new();
+    for (id, _) in part
+        .blobs()?
+        .into_iter()
+        .filter(|(_, is_attachment)| !is_attachment)
+    {
+        // Anybody can name a value in a parcel, so its row here must be one that the peer may read.
+        let is_supplied = if snapshot.refers_to(&id)? {
+            may_read(&snapshot, id, scopes)?
+        } else {
+            let home = snapshot.document(id.row)?.scope();
+            replica.store.blobs().has(&id) && home.is_some_and(|it| scopes.contains(it))
+        };
+        if !is_supplied {
+            return Ok(None);
+        }
+        values.push(id);
+    }
     let mut is_before_rights = false;
     if !replica.authority.role(&peer).is_depot() {
         let rights = replica.authority.cells_of_rights(&snapshot, peer)?;
@@ -358,7 +389,7 @@ fn part_to_send(
             .iter()
             .any(|it| parcel.since < it.version.time.micros);
     }
-    Ok(may_be_read(&part, &snapshot, is_before_rights)?.then_some(part.bytes))
+    Ok(may_be_read(&part, &snapshot, is_before_rights)?.then_some((part.bytes, values)))
 }
 
 /// Whether today's rules let a peer of its scopes read all of `part`, which has rows as they once were. None may have left the

@@ -29,8 +29,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use siding_store::ColumnId;
 use siding_values::{
-    Category, Coercion, Context, Error, Expr, Result, Settings, Type, Value, can_coerce, cell,
-    error,
+    Category, Coercion, Context, Error, Expr, ExprKind, Result, Settings, Type, Value, can_coerce,
+    cell, error,
 };
 
 use super::catalog::Oid;
@@ -136,6 +136,28 @@ impl Conversion {
             _ => true,
         };
         reads_one_column && self.id.get() < CONVERSION_IDS
+    }
+}
+
+/// Whether an expression gives its column in another type or unit, or with something added.
+fn only_restates(expression: &Expr) -> bool {
+    match &expression.kind {
+        ExprKind::Column(_) => true,
+        ExprKind::Relabel(operand) | ExprKind::Cast { operand, .. } => only_restates(operand),
+        ExprKind::Call {
+            function,
+            arguments,
+        } => {
+            let keeps_operands = match function.name.as_str() {
+                "+" | "-" | "*" | "||" => {
+                    expression.ty.category() == Category::Numeric || expression.ty.is(&Type::TEXT)
+                }
+                "/" => !expression.ty.is_integer(),
+                _ => false,
+            };
+            keeps_operands && arguments.iter().any(only_restates)
+        }
+        _ => false,
     }
 }
 
@@ -443,6 +465,16 @@ impl TypeHistory {
             }
         }
         missed
+    }
+
+    /// Whether reading a cell with this name applies a `USING` that may be meant to hide what the cell has.
+    pub fn may_mask(&self, named: Option<ConversionId>) -> bool {
+        let pending = self
+            .origin(named)
+            .map_or(&[][..], |it| &self.steps[it.next..]);
+        pending
+            .iter()
+            .any(|step| matches!(&step.method, Method::Replay(using, _) if !only_restates(using)))
     }
 
     fn origin(&self, named: Option<ConversionId>) -> Option<Origin<'_>> {
