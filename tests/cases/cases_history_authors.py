@@ -40,7 +40,6 @@ def history_of_rows_inserted_and_moved(f, is_offline):
     f.expect(got == [(1, "insert"), (1, "update"), (2, "insert"), (2, "update"), (3, "insert")], f"history: of three inserts and two moves, the depot has {got}")
 
 
-@expected_failure
 @case("wrong", "LEDGER-7")
 def history_has_a_row_that_was_inserted_and_moved_offline(f):
     history_of_rows_inserted_and_moved(f, is_offline=True)
@@ -73,7 +72,6 @@ def authors_of_neighbouring_writes(f, region):
     f.expect(not wrong, f"history: only the tablet writes the crew's notes, and {len(wrong)} entries are like {wrong[:1]}")
 
 
-@expected_failure
 @by_hand("it depends on a race, which a busy machine can miss")
 @case("wrong", "LEDGER-11")
 def history_does_not_give_a_forwarded_write_to_a_depots_client(f):

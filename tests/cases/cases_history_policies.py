@@ -1,6 +1,6 @@
 """The history of rows under a merge policy."""
 
-from rig import answer, case, expected_failure, until
+from rig import answer, case, until
 from steps_photos import go_offline
 from steps_policies import comes_back, last_id, undo
 
@@ -15,7 +15,6 @@ def delete_beside_an_insert(f, new_id):
     f.expect(count == 300, f"D68: the undo has left {count} of 300 rows; warnings: {warnings}")
 
 
-@expected_failure
 @case("loss", "MERGE-5")
 def undo_leaves_out_the_deletes_of_a_transaction_that_inserts_from_the_table(f):
     """Those deletes reach the depot with no transaction's id, so the undo only deletes the inserted row."""
@@ -37,7 +36,6 @@ def delete_offline(f, region):
     f.expect("cracked" in str(found[0]), f"D57: the deleted row is in no history: {found}")
 
 
-@expected_failure
 @case("loss", "MERGE-14")
 def tablet_has_no_history_of_rows_with_no_scope(f):
     """Their entries pass for ones from before the table's rule."""

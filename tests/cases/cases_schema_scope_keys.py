@@ -60,7 +60,6 @@ def audited_delete(f, when):
     succeeds(f, depot, "DELETE FROM defects WHERE id = 3")
 
 
-@expected_failure
 @case("stuck", "FIELD-6")
 def audit_row_can_name_the_parent_that_its_statement_deleted(f):
     """An audit table has no foreign key, so that it can outlive the row. Its trigger runs after the delete."""

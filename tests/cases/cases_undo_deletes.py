@@ -36,7 +36,6 @@ def undo_brings_delivered_photographs_back(f):
     mistaken_delete(f, True)
 
 
-@expected_failure
 @case("promise", "FIELD-8")
 def undo_brings_back_a_row_whose_keyless_parent_is_gone(f):
     """The table was in order before the delete, and nothing has changed since."""

@@ -1,8 +1,8 @@
 """Undo takes back exactly one transaction."""
 
-from rig import case, expected_failure
+from rig import case
 from steps_photos import go_offline
-from steps_policies import STOCK, SUM, SUM_OR_SET, comes_back, entries, last_id, undo
+from steps_policies import STOCK, SUM, SUM_OR_SET, comes_back, entries, is_refused, last_id, undo
 
 QUANTITIES = "SELECT id, qty FROM stock ORDER BY id"
 
@@ -15,12 +15,14 @@ def undo_a_transfer(f, arrive_together):
         comes_back(f, tablet)
     tablet.rows("UPDATE stock SET qty = qty - 1 WHERE id = 1")
     comes_back(f, tablet)
-    warnings = undo(depot, last_id(depot, "new_data->>'qty' = '130'"))
+    transfer = last_id(depot, "new_data->>'qty' = '130'")
+    if arrive_together and is_refused(f, depot, transfer, "stock"):
+        return
+    warnings = undo(depot, transfer)
     found = depot.rows(QUANTITIES)
     f.expect(warnings or found == [(1, 99), (2, 100)], f"D85: half of a transfer was taken back, with no warning: {found}")
 
 
-@expected_failure
 @case("wrong", "MERGE-11")
 def undo_takes_back_half_of_a_transfer_between_sums(f):
     """The tablet has added to one of the rows again before it synced."""
@@ -40,12 +42,13 @@ def undo_a_second_edit(f, arrive_together):
         comes_back(f, tablet)
     tablet.rows("UPDATE stock SET note = 'mistake'")
     comes_back(f, tablet)
+    if arrive_together and is_refused(f, depot, last_id(depot), "stock"):
+        return
     warnings = undo(depot, last_id(depot))
     note = depot.one("SELECT note FROM stock WHERE id = 1")
     f.expect(warnings or note == "cracked", f"D68: the undo has taken back the earlier transaction too, with no warning: {note}")
 
 
-@expected_failure
 @case("wrong", "MERGE-12")
 def undo_does_not_warn_that_an_overwritten_value_never_came(f):
     """It does warn if the row was deleted instead."""
@@ -65,7 +68,6 @@ def undo_in_turn(f, second):
     f.expect((found := depot.rows(QUANTITIES)) == [(1, 100), (2, 100)], f"D68: both were undone, the latest first: {found}, {warnings}")
 
 
-@expected_failure
 @case("wrong", "MERGE-13")
 def undo_passes_over_a_row_that_an_undo_has_put_back(f):
     """That row has a new id."""
@@ -77,7 +79,6 @@ def control_two_updates_are_undone_in_turn(f):
     undo_in_turn(f, "UPDATE stock SET qty = 5 WHERE id = 1")
 
 
-@expected_failure
 @case("wrong", "MERGE-13")
 def undo_passes_over_rows_that_were_given_scopes(f):
     """It puts the deleted row back and leaves the rest, and the transaction then counts as undone."""
@@ -121,7 +122,6 @@ def undo_a_mass_delete(f, tablets_key):
     f.expect(depot.one("SELECT count(*) FROM defects") == 302, f"D68: no key was used again, and the undo fails with {state}")
 
 
-@expected_failure
 @case("promise", "MERGE-17")
 def one_listed_duplicate_stops_the_undo_of_a_mass_delete(f):
     undo_a_mass_delete(f, 500)
@@ -148,7 +148,6 @@ def undo_on_two_depots(f, region):
     f.expect((qty := second.one("SELECT qty FROM stock WHERE id = 1")) == 100, f"D68: 30 were taken of 100, and undone twice: {qty}")
 
 
-@expected_failure
 @case("wrong", "MERGE-23")
 def addition_to_a_moved_row_is_undone_once_on_each_depot(f):
     """The record of an undo is for a scope, and each depot has the entry under another."""

@@ -1,8 +1,9 @@
 """Undoing one of several transactions on a row."""
 
 
-from rig import case, connect, expected_failure
+from rig import case, connect
 from steps_merges import two_transactions
+from steps_policies import is_refused, last_id
 
 
 # ---------------------------------------------------------------- undo of what a tablet did offline
@@ -20,6 +21,8 @@ def undo_second_update(f, is_offline):
     depot, tablet = f.pair("CREATE TABLE rails (id int PRIMARY KEY, state text)", "CREATE TABLE visits (id int PRIMARY KEY)", "INSERT INTO rails VALUES (1, 'sound')")
     two_transactions(f, tablet, is_offline, "INSERT INTO visits VALUES (1); UPDATE rails SET state = 'cracked' WHERE id = 1",
                      "INSERT INTO visits VALUES (2); UPDATE rails SET state = 'mistake'")
+    if is_offline and is_refused(f, depot, last_id(depot), "rails", "visits"):
+        return
     warnings = undo(depot, "visits", 2)
     f.sync()
     for node in f.nodes:
@@ -27,7 +30,6 @@ def undo_second_update(f, is_offline):
         f.expect(got == [("cracked", [1], 0)] or warnings, f"undo: with no warning, {node.name} has {got} as (state, visits, lost updates), and the first visit found it cracked")
 
 
-@expected_failure
 @case("loss", "LEDGER-3")
 def undo_of_an_offline_update_keeps_the_update_before_it(f):
     undo_second_update(f, is_offline=True)
@@ -42,6 +44,8 @@ def undo_first_addition(f, is_offline):
     depot, tablet = f.pair("CREATE TABLE stock (id int PRIMARY KEY, qty int NOT NULL)", "SELECT siding.set_merge('stock', 'qty', 'sum')",
                            "CREATE TABLE issues (id int PRIMARY KEY, qty int)", "INSERT INTO stock VALUES (1, 100)")
     two_transactions(f, tablet, is_offline, *[f"INSERT INTO issues VALUES ({n}, {qty}); UPDATE stock SET qty = qty - {qty}" for n, qty in [(1, 30), (2, 5)]])
+    if is_offline and is_refused(f, depot, last_id(depot, "table_name = 'issues' AND new_data->>'id' = '1'"), "stock", "issues"):
+        return
     warnings = undo(depot, "issues", 1)
     f.sync()
     for node in f.nodes:
@@ -49,7 +53,6 @@ def undo_first_addition(f, is_offline):
         f.expect(got == [(95, [5])] or warnings, f"undo: with no warning, {node.name} has {got} as (stock, issues), out of 100")
 
 
-@expected_failure
 @case("wrong", "LEDGER-4")
 def undo_takes_back_the_first_of_two_offline_additions(f):
     undo_first_addition(f, is_offline=True)
@@ -71,7 +74,6 @@ def undo_two_transactions(f, second):
     f.expect(got == [(1, "cracked"), (2, "cracked")] or warnings, f"undo: both transactions were undone with no warning, and the depot has {got}")
 
 
-@expected_failure
 @case("wrong", "LEDGER-9")
 def undo_takes_back_an_update_after_the_undo_of_a_delete(f):
     undo_two_transactions(f, "DELETE FROM rails WHERE id = 2")

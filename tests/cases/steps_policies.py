@@ -1,4 +1,5 @@
 """Steps that the cases of policies share."""
+import psycopg
 
 from rig import answer, connect
 
@@ -28,3 +29,17 @@ def undo(node, transaction):
         conn.add_notice_handler(lambda it: warnings.append(it.message_primary))
         conn.execute("SELECT siding.undo(%s)", [transaction])
     return warnings
+
+
+def is_refused(f, node, transaction, *tables):
+    """Tries the undo, and rolls it back. If it is refused as inexact, the error must name a row of the first table."""
+    before = [node.rows(f"SELECT _row_id::text, * FROM {table} ORDER BY 1") for table in tables]
+    try:
+        node.run([f"BEGIN; SELECT siding.undo('{transaction}'); ROLLBACK"])
+        return False
+    except psycopg.errors.ObjectNotInPrerequisiteState as error:
+        f.expect(any(f"{tables[0]} {row[0]}" in error.diag.message_detail for row in before[0]), f"names-the-row: {error}")
+    state = node.state(f"SELECT siding.undo('{transaction}')")
+    after = [node.rows(f"SELECT _row_id::text, * FROM {table} ORDER BY 1") for table in tables]
+    f.expect((state, after) == ("55000", before), f"changes-nothing: {state}, and {before} became {after}")
+    return True

@@ -133,6 +133,9 @@ impl Version {
         author: WriterId::MIN,
     };
 
+    /// The floors of a delete that yields and still names its transaction. They put it just below [`Self::YIELDING`].
+    pub const YIELDING_FLOORS: [u64; 2] = [Self::YIELDING.time.micros - 1, 0];
+
     /// How often a value can be converted and still be traced to its write.
     pub const CONVERSIONS_MAX: i128 = 8;
 
@@ -153,6 +156,7 @@ impl Version {
         // Time may have passed a floor while the transaction's writes were gathered.
         let micros = transaction.time.micros;
         let floors = match self.time.floors {
+            Self::YIELDING_FLOORS => Self::YIELDING_FLOORS,
             [first, _] if first < micros => [0, 0],
             [first, second] if second < micros => [first, 0],
             floors => floors,

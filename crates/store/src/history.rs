@@ -101,12 +101,14 @@ pub struct MassDelete {
 }
 
 impl MassDelete {
+    /// Fewer are never warned of.
+    pub const ROWS_MIN: u64 = 100;
+
     pub(crate) fn is_notable(&self) -> bool {
-        const ROWS_MIN: u64 = 100;
         const SHARE_OF_TABLE: u64 = 10;
         /// One tablet's scope may be a tiny share of a table.
         const ROWS_OF_ANY_TABLE: u64 = 10_000;
-        self.rows >= (self.rows_before / SHARE_OF_TABLE).clamp(ROWS_MIN, ROWS_OF_ANY_TABLE)
+        self.rows >= (self.rows_before / SHARE_OF_TABLE).clamp(Self::ROWS_MIN, ROWS_OF_ANY_TABLE)
     }
 }
 

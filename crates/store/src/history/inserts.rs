@@ -9,6 +9,7 @@ use siding_crdt::{CellValue, ColumnId, RowKey, ScopeSet};
 use siding_disk::Result;
 
 use crate::history::page::{HistoryEntry, HistoryValue, read_values};
+use crate::history::read::is_of_unknown_scope;
 use crate::read::snapshot::Snapshot;
 
 /// The inserted values that some rows no longer have, encoded.
@@ -31,7 +32,10 @@ impl Replaced {
         while let Some(page) = pages.advance()? {
             for entry in page.entries() {
                 let entry = entry?;
-                if entry.values.is_empty() || !rows.contains(&entry.key) || !entry.is_within(scopes)
+                if entry.values.is_empty()
+                    || !rows.contains(&entry.key)
+                    || !entry.is_within(scopes)
+                    || is_of_unknown_scope(snapshot, &entry)
                 {
                     continue;
                 }

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! entry:  | flags: 1 | [group] | counter: change | [writer] | [time: change] | [length: varint | value ...] |
-//! group:  | table: varint | the row's id but for its counter: 12 | scope before: 8 | scope afterwards: 8 |
+//! group:  | (is open << 32) + table: varint | the row's id but for its counter: 12 | scope before: 8 | scope afterwards: 8 |
 //! writer: | its number among the page's: varint | [id: 8, the first time] |
 //! value:  | column: varint | (0 or length + 1) << 1 | was inserted: varint | old | 0, 1 for the same, or length + 2: varint | new |
 //! ```
@@ -27,6 +27,7 @@ const HAS_TIME: u8 = 64;
 /// Nearly all times are whole milliseconds.
 const IN_MILLIS: u8 = 128;
 
+const IS_OPEN: u64 = 1 << 32;
 const SERIES_LEN: usize = 12;
 
 /// What a transaction did to a row. The numbers are stored.
@@ -76,8 +77,10 @@ pub struct HistoryEntry<Values = Vec<HistoryValue>> {
     /// It has no floors. See [`Self::transaction_id`].
     pub transaction: Version,
     pub operation: Operation,
-    /// Whether it replaced values that this node never had.
+    /// Whether it replaced values that this node never had. The old values are then the last that it did have, if any.
     pub is_partial: bool,
+    /// Whether the row was on every node by its table's scope rule, and not for want of one.
+    pub is_open: bool,
     /// Where the row was before, and where it was afterwards.
     pub scopes: (ScopeId, ScopeId),
     /// The whole row, or for an update the key and what has changed.
@@ -115,6 +118,7 @@ impl<Values> HistoryEntry<Values> {
             transaction: self.transaction,
             operation: self.operation,
             is_partial: self.is_partial,
+            is_open: self.is_open,
             scopes: self.scopes,
             values,
         }
@@ -204,8 +208,8 @@ fn read_all<'a, T>(
     })
 }
 
-/// A table, the part of their ids that its rows share, and their scopes.
-type Group = (TableId, u128, (ScopeId, ScopeId));
+/// A table, the part of their ids that its rows share, their scopes, and whether they are open.
+type Group = (TableId, u128, (ScopeId, ScopeId), bool);
 
 /// What the entries so far leave unsaid in the next.
 #[derive(Default)]
@@ -222,11 +226,17 @@ impl Last {
         let [flags] = reader.array()?;
         let operation = *Operation::ALL.get(usize::from(flags & OPERATION))?;
         if flags & HAS_GROUP != 0 {
-            let table = TableId(reader.varint()?.try_into().ok()?);
+            let head = reader.varint()?;
+            let table = TableId((head & !IS_OPEN).try_into().ok()?);
             let mut series = [0; 16];
             series[16 - SERIES_LEN..].copy_from_slice(reader.take(SERIES_LEN)?);
             let scopes = (ScopeId(reader.u64()?), ScopeId(reader.u64()?));
-            self.group = Some((table, u128::from_be_bytes(series), scopes));
+            self.group = Some((
+                table,
+                u128::from_be_bytes(series),
+                scopes,
+                head & IS_OPEN != 0,
+            ));
         }
         self.counter = self.counter.wrapping_add(read_change(reader)? as u32);
         if flags & HAS_WRITER != 0 {
@@ -241,7 +251,7 @@ impl Last {
             let change = read_change(reader)?.wrapping_mul(unit);
             self.micros = self.micros.wrapping_add_signed(change);
         }
-        let (table, series, scopes) = self.group?;
+        let (table, series, scopes, is_open) = self.group?;
         Some(HistoryEntry {
             key: RowKey::new(table, RowId::from_parts(series, self.counter)),
             transaction: Version {
@@ -250,6 +260,7 @@ impl Last {
             },
             operation,
             is_partial: flags & IS_PARTIAL != 0,
+            is_open,
             scopes,
             values: if operation.stores_values() {
                 reader.sized()?
@@ -287,10 +298,13 @@ impl Page {
         out.push(0);
 
         let (series, counter) = entry.key.row.to_parts();
-        let group = (entry.key.table, series, entry.scopes);
+        let group = (entry.key.table, series, entry.scopes, entry.is_open);
         if last.group.replace(group) != Some(group) {
             flags |= HAS_GROUP;
-            put_varint(out, entry.key.table.0.into());
+            put_varint(
+                out,
+                u64::from(entry.key.table.0) | (u64::from(entry.is_open) * IS_OPEN),
+            );
             out.extend_from_slice(&series.to_be_bytes()[16 - SERIES_LEN..]);
             out.extend(entry.scopes.0.0.to_be_bytes());
             out.extend(entry.scopes.1.0.to_be_bytes());
@@ -362,6 +376,7 @@ mod tests {
             },
             operation: Operation::Update,
             is_partial: true,
+            is_open: false,
             scopes: (ScopeId::GLOBAL, ScopeId(u64::from_be_bytes([5; 8]))),
             values: &encoded,
         };

@@ -1,6 +1,7 @@
 //! Reading the history's entries, in bounded memory.
 
 use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
 
 use foldhash::{HashMap, HashSet};
 use siding_crdt::{RowId, RowKey, ScopeId, ScopeSet, Version};
@@ -9,7 +10,7 @@ use siding_disk::Result;
 use crate::history::Coverage;
 use crate::history::index::Term;
 use crate::history::inserts::Replaced;
-use crate::history::page::{HistoryEntry, Operation, StoredEntry};
+use crate::history::page::{HistoryEntry, Operation, StoredEntry, read_values};
 use crate::history::pages::Pages;
 use crate::read::snapshot::Snapshot;
 
@@ -30,6 +31,8 @@ pub struct HistorySearch {
 /// The atomic change that an entry came with.
 #[derive(Clone, Copy, Debug)]
 pub struct Applied {
+    /// Its place in the order of applying.
+    pub position: u64,
     /// In microseconds since 1970.
     pub at: u64,
     /// False if it changed rows that have no entry.
@@ -90,6 +93,50 @@ impl Snapshot {
         }
         Ok(deletes.into_values().collect())
     }
+
+    /// The rows to whose sums `transaction`, which was applied at `position`, may have added without an entry of its own.
+    ///
+    /// A tally names only its last addition. The earlier ones that came with it share one entry with no id.
+    pub fn untraced_additions(&self, transaction: Version, position: u64) -> Result<Vec<RowKey>> {
+        let node = self.node_of(transaction.author, ScopeId::GLOBAL)?;
+        let (mut nodes, mut rows) = (HashMap::default(), Vec::new());
+        // A row's entries lie together: its insert, those with no id, and then the others.
+        let (mut too_new, mut untraced) = (None, Vec::new());
+        let mut pages = Pages::starting_at(self, (position, 0));
+        while let Some(page) = pages.advance()?.filter(|it| it.id().0 == position) {
+            for entry in page.entries() {
+                let entry = entry?;
+                let writer = entry.transaction.author;
+                if let Entry::Vacant(unknown) = nodes.entry(writer) {
+                    unknown.insert(self.node_of(writer, entry.scopes.0)?);
+                }
+                let has_id = entry.transaction_id().is_some();
+                let is_later = entry.transaction.time > transaction.time;
+                untraced.retain(|(key, _)| *key == entry.key);
+                match entry.operation {
+                    _ if nodes[&writer] != node || too_new == Some(entry.key) => {}
+                    Operation::Insert if is_later || entry.transaction == transaction => {
+                        too_new = Some(entry.key);
+                    }
+                    Operation::Update => {
+                        for value in read_values(entry.values) {
+                            let value = value?;
+                            let sum = (entry.key, value.column);
+                            if !has_id && entry.is_partial {
+                                untraced.push(sum);
+                            } else if is_later && value.old != value.new && untraced.contains(&sum)
+                            {
+                                rows.push(entry.key);
+                            }
+                        }
+                    }
+                    _ => {}
+                }
+            }
+        }
+        rows.dedup();
+        Ok(rows)
+    }
 }
 
 impl History {
@@ -115,6 +162,7 @@ impl History {
         {
             let step = &page.of.step;
             let applied = Applied {
+                position: step.position,
                 at: step.applied_at,
                 is_whole: step.coverage == Coverage::Whole,
             };
@@ -153,8 +201,9 @@ impl History {
 }
 
 /// Whether the entry is from before its table was given scopes, so that it may now belong to one which the node lacks.
-fn is_of_unknown_scope(now: &Snapshot, entry: &StoredEntry) -> bool {
+pub(super) fn is_of_unknown_scope(now: &Snapshot, entry: &StoredEntry) -> bool {
     entry.scopes.1 == ScopeId::GLOBAL
+        && !entry.is_open
         && *now.holdings() != ScopeSet::Everything
         && now.schema().was_last_scoped(entry.key.table)
 }

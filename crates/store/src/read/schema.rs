@@ -59,6 +59,12 @@ pub trait Schema: Any + Send + Sync {
         false
     }
 
+    /// Whether the rule of the scoped `table` puts `row`, which is in the global scope, on every node. An empty document
+    /// stands for any row.
+    fn is_open(&self, _table: TableId, _row: &Document) -> bool {
+        false
+    }
+
     /// Whether `table` was dropped, so that its rows may live on in a copy.
     fn is_dropped(&self, _table: TableId) -> bool {
         false

@@ -9,12 +9,12 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use siding_crdt::{
-    BlobId, BlobRef, Cell, ColumnId, Dependency, Document, HybridTimestamp, Location, RowKey,
-    ScopeId, ScopeSet, TableId, Version,
+    BlobId, BlobRef, Cell, ColumnId, Dependency, Document, HybridTimestamp, Location, Role, RowKey,
+    ScopeId, ScopeSet, TableId, Version, WriterId,
 };
 use smallvec::SmallVec;
 
-use self::sums::SumChanges;
+use self::sums::{StepKind, SumChanges};
 use crate::history::page::{HistoryEntry, HistoryValue, Operation, Page};
 use crate::keys::Sink;
 use crate::read::schema::{Schema, Sum};
@@ -43,6 +43,8 @@ struct Row<'r> {
     old: &'r Document,
     new: &'r Document,
     scopes: (ScopeId, ScopeId),
+    /// See [`HistoryEntry::is_open`].
+    is_open: bool,
     /// The transaction of this node's client that writes it, if any.
     client: Option<Version>,
     group: Group<'r>,
@@ -56,6 +58,8 @@ struct Write<'r> {
     column: ColumnId,
     old: Option<&'r Cell>,
     new: Option<&'r Cell>,
+    /// See [`HistoryEntry::is_partial`].
+    is_partial: bool,
 }
 
 type Writes<'r> = SmallVec<[Write<'r>; 8]>;
@@ -136,6 +140,8 @@ impl<'a> Recorder<'a> {
             old: sums.as_ref().map_or(old, |sums| &sums.old),
             new,
             scopes,
+            is_open: scopes.1 == ScopeId::GLOBAL
+                && schema.is_open(key.table, if new.is_visible() { new } else { old }),
             client,
             group: self.group,
             sums: sums.as_ref(),
@@ -167,6 +173,7 @@ impl<'a> Recorder<'a> {
                 transaction: version,
                 operation: Operation::Insert,
                 is_partial: false,
+                is_open: scope == ScopeId::GLOBAL && schema.is_open(key.table, Document::EMPTY),
                 scopes: (scope, scope),
                 values: &[],
             });
@@ -237,6 +244,8 @@ impl<'a> Recorder<'a> {
             return;
         };
         let birthplace = Location::decode(&root.value).map_or(root.scope, |it| it.scope);
+        // A move has copied the root along with the later values.
+        let root = new.cell_in(birthplace, ColumnId::LOCATION).unwrap_or(root);
         if !self.scopes.contains(birthplace) || is_successor(root, new) {
             return self.push(row, Operation::Passage, root.version, false);
         }
@@ -248,7 +257,9 @@ impl<'a> Recorder<'a> {
             false,
         );
         let mut writes = row.writes(false);
-        writes.retain(|it| it.transaction != root.version && it.transaction.time.micros != 0);
+        writes.retain(|it| {
+            it.transaction != root.version && (it.transaction.time.micros != 0 || it.is_partial)
+        });
         self.push_writes(row, writes);
     }
 
@@ -347,7 +358,8 @@ impl<'a> Recorder<'a> {
                     self.add_value(row.key, column, (cell, new), None);
                 }
             }
-            self.push(row, operation, transaction, is_partial);
+            let has_gap = Some(transaction) != row.client && writes.iter().any(|it| it.is_partial);
+            self.push(row, operation, transaction, is_partial || has_gap);
         }
         self.columns = Some(columns);
     }
@@ -383,6 +395,7 @@ impl<'a> Recorder<'a> {
             transaction,
             operation,
             is_partial,
+            is_open: row.is_open,
             scopes: row.scopes,
             values: &self.values,
         });
@@ -436,6 +449,7 @@ impl<'r> Row<'r> {
                 column: cell.column,
                 old: old.filter(|_| operation != Operation::LostUpdate),
                 new,
+                is_partial: operation == Operation::Update && self.has_replaced_unknown(cell),
             });
         }
         writes.extend(old_cells.filter(|_| !is_deleted).filter_map(loss_of));
@@ -453,6 +467,7 @@ impl<'r> Row<'r> {
                     column: cell.column,
                     old: None,
                     new: Some(cell),
+                    is_partial: false,
                 });
             }
         }
@@ -467,13 +482,33 @@ impl<'r> Row<'r> {
             let is_summed = it.operation == Operation::Update && sums.summed.contains(&it.column);
             !is_summed && !sums.tally_columns.contains(&it.column)
         });
-        writes.extend(sums.steps.iter().map(|step| Write {
-            operation: Operation::Update,
-            transaction: self.author_of(&step.new),
-            column: step.new.column,
-            old: step.old.as_ref(),
-            new: Some(&step.new),
-        }));
+        for step in &sums.steps {
+            let (author, base) = (self.author_of(&step.new), self.new.cell(step.new.column));
+            let (transaction, is_partial) = match step.kind {
+                StepKind::Addition => (author, false),
+                StepKind::EarlierAdditions => (unknown_transaction_of(author.author), true),
+                StepKind::Set => (author, base.is_some_and(|it| self.has_replaced_unknown(it))),
+            };
+            writes.push(Write {
+                operation: Operation::Update,
+                transaction,
+                column: step.new.column,
+                old: step.old.as_ref(),
+                new: Some(&step.new),
+                is_partial,
+            });
+        }
+    }
+
+    /// Whether the new `cell` may have replaced a value that never came here: its own author's, or one that a mark ends.
+    fn has_replaced_unknown(&self, cell: &Cell) -> bool {
+        let is_its_mark = |it: &&Cell| it.column == cell.column && it.role() == Some(Role::Mark);
+        let mut marks = self.new.rivals().iter().filter(is_its_mark);
+        follows_unknown_edit(cell, self.old, self.new)
+            || marks.any(|mark| {
+                mark.edit
+                    .is_some_and(|it| it.last > last_number(self.old, mark))
+            })
     }
 
     /// A rival may have won until now, or be a copy that a move has made.
@@ -500,16 +535,11 @@ impl<'r> Row<'r> {
         if !cell.erased && cell.version.author == cell.place.writer {
             return cell.version.transaction();
         }
-        self.client_that_placed(cell).unwrap_or_else(|| {
-            if cell.erased || is_derived(cell, self.new) {
-                Version {
-                    time: HybridTimestamp::at(0),
-                    author: cell.place.writer,
-                }
-            } else {
-                cell.version.transaction()
-            }
-        })
+        // A copy that follows its row is still its author's write, whoever's commit has placed it.
+        if !cell.erased && !is_derived(cell, self.new) && !is_derived(cell, self.old) {
+            return cell.version.transaction();
+        }
+        (self.client_that_placed(cell)).unwrap_or(unknown_transaction_of(cell.place.writer))
     }
 
     /// Several changes of a group can write one row, and only a cell's place tells which has written it.
@@ -555,21 +585,49 @@ fn loss_of(cell: &Cell) -> Option<Write<'_>> {
         column: cell.column,
         old: Some(cell),
         new: None,
+        is_partial: false,
     })
+}
+
+/// See [`HistoryEntry::transaction_id`].
+fn unknown_transaction_of(author: WriterId) -> Version {
+    Version {
+        time: HybridTimestamp::at(0),
+        author,
+    }
+}
+
+/// The last number that `row` has heard of among the edits of the column and the author of `cell`.
+fn last_number(row: &Document, cell: &Cell) -> u32 {
+    let series = |it: &Cell| (it.column, it.edit.map(|edit| edit.author));
+    let known = row.all_cells().filter(|it| series(it) == series(cell));
+    known
+        .filter_map(|it| Some(it.edit?.last))
+        .max()
+        .unwrap_or(0)
+}
+
+/// Whether the author of `cell` made an edit of its column just before, of which `old` has not heard.
+fn follows_unknown_edit(cell: &Cell, old: &Document, new: &Document) -> bool {
+    let previous = cell.edit.map_or(0, |edit| edit.last.saturating_sub(1));
+    // Once marks have been dropped, an author counts on from the greatest number among them.
+    previous > last_number(old, cell)
+        && previous != old.last_dropped_number()
+        && previous != new.last_dropped_number()
 }
 
 fn root_of(row: &Document) -> Option<Version> {
     row.cell(ColumnId::LOCATION).map(|root| root.version)
 }
 
-/// Whether `cell` is no transaction's own write: a default that was filled in, a yielding delete, or a conversion.
+/// Whether `cell` is no transaction's own write: a default that was filled in, a delete with no author, or a conversion.
 fn is_derived(cell: &Cell, row: &Document) -> bool {
     let Version { time, author } = cell.version;
     let is_relative = |other: &Cell| {
         let is_near = author.0.abs_diff(other.version.author.0) <= Version::CONVERSIONS_MAX as u64;
         other.version.time == time && other.version.author != author && is_near
     };
-    time <= Version::YIELDING.time
+    time.micros <= Version::YIELDING.time.micros
         || (cell.version.sources().skip(1)).any(|it| it.author == cell.place.writer)
         || row
             .all_cells()

@@ -61,6 +61,8 @@ enum Delete {
     Plain,
     /// See [`WriteSet::delete_yielding`].
     Yielding,
+    /// See [`WriteSet::delete_for_refill`].
+    ForRefill,
     /// It only says again what a collected delete said, so nobody may take it for a late one.
     Restated,
 }
@@ -402,6 +404,16 @@ impl WriteSet {
         self.write_delete(key, seen, keep, Delete::Yielding)
     }
 
+    /// The same for a row whose table lives on. The delete names its transaction, so that it can be undone.
+    pub fn delete_for_refill(
+        &mut self,
+        key: RowKey,
+        seen: &Document,
+        keep: &[ColumnId],
+    ) -> Result<()> {
+        self.write_delete(key, seen, keep, Delete::ForRefill)
+    }
+
     fn write_delete(
         &mut self,
         key: RowKey,
@@ -425,7 +437,9 @@ impl WriteSet {
                 deleted.value.extend(tag_of_delete_in(scope));
             }
             // A row that was collected is dead already. The dismissal of its late updates must not pass for a late delete.
-            if kind != Delete::Plain || seen.is_deleted() {
+            if kind == Delete::ForRefill && !seen.is_deleted() {
+                deleted.version.time.floors = Version::YIELDING_FLOORS;
+            } else if kind != Delete::Plain || seen.is_deleted() {
                 deleted.version = Version::YIELDING;
             }
             cells.push(deleted);
@@ -440,7 +454,7 @@ impl WriteSet {
             seal: None,
             edit: None,
         };
-        if kind == Delete::Yielding {
+        if matches!(kind, Delete::Yielding | Delete::ForRefill) {
             cells.push(mark(Version::YIELDING, &[1]));
         } else if seen.has_unseen_delete() {
             cells.push(mark(Version::YIELDING.converted(), &[]));

@@ -119,7 +119,7 @@ struct State {
     exclusive: Vec<(Oid, usize)>,
     checks: Vec<Check>,
     /// While there is a list, new unique keys go there unchecked: each row with its table and the index.
-    postponed_keys: Option<Vec<(Arc<crate::Table>, Oid, siding_store::RowId)>>,
+    postponed_keys: Option<Vec<unique::PostponedKey>>,
     load: Option<Box<load::Load>>,
     timing: Timing,
     definitions: Vec<(Tick, Oid, Cells)>,
@@ -135,8 +135,8 @@ struct State {
     sweeps: Vec<(Tick, Sweep)>,
     rescoping: rescoping::Rescoping,
     dismissed: Vec<(Tick, Dismissal)>,
-    /// The records of what it has [undone](crate::derive::undone).
-    undone: BTreeMap<siding_store::RowKey, Tick>,
+    /// The records of what it has [undone](crate::derive::undone). That of a restored row has its new id.
+    undone: BTreeMap<siding_store::RowKey, (Tick, Option<siding_store::RowId>)>,
     /// Those whose state the commit must take to other nodes.
     sequences: BTreeSet<Oid>,
     restarts: Vec<(Tick, Oid, Restart)>,
@@ -381,7 +381,7 @@ impl Transaction {
         state.ddl_statements.retain(|ticks| ticks.end <= tick);
         state.sweeps.retain(|(at, _)| *at < tick);
         state.dismissed.retain(|(at, _)| *at < tick);
-        state.undone.retain(|_, at| *at < tick);
+        state.undone.retain(|_, (at, _)| *at < tick);
         self.reader.dismissed_updates.lock().roll_back(tick);
         state.restarts.retain(|(at, ..)| *at < tick);
         state.timing = savepoint.timing.clone();

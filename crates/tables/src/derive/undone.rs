@@ -4,7 +4,8 @@
 //! has that right next has the record too. A transaction has a row for each scope in which it was undone, since its parts can
 //! reach a depot apart if one was released, and one row for the whole.
 //!
-//! Each deleted row that has been put back has a record too. Another node's delete of it can arrive at any time, and be undone.
+//! Each deleted row that has been put back has a record too, with its new id. Another node's delete of it can arrive at any time,
+//! and be undone. So has each row whose sum has been changed back, since two depots can have its entry under different scopes.
 //!
 //! In a fork two depots have the right, and both can undo. Each writes a column of its own, so a record with two shows that.
 
@@ -14,13 +15,13 @@ use siding_store::{
     ColumnId, Document, Location, RowId, RowKey, ScopeId, Snapshot, TableId, Version, WriteSet,
     WriterId,
 };
-use siding_values::{Result, Value, cell};
+use siding_values::{Result, Type, Value, cell};
 
 use crate::errors::from_store;
 
 const TABLE: TableId = TableId(30);
-const RESTORED_ROWS: TableId = TableId(31);
-pub(crate) const TABLES: [TableId; 2] = [TABLE, RESTORED_ROWS];
+const ROWS: TableId = TableId(31);
+pub(crate) const TABLES: [TableId; 2] = [TABLE, ROWS];
 
 /// Enough that no two depots choose the same.
 const COLUMNS: u32 = 1 << 28;
@@ -35,7 +36,26 @@ pub(crate) fn key(transaction: Version, scope: Option<ScopeId>) -> RowKey {
 pub(crate) fn key_of_restored(row: RowKey) -> RowKey {
     let (table, id) = (row.table.0, row.row.nonce_and_counter());
     let name = RowId::named(&[&table.to_be_bytes(), &id.to_be_bytes()]);
-    RowKey::new(RESTORED_ROWS, name)
+    RowKey::new(ROWS, name)
+}
+
+/// The record that what `transaction` did to the sums of `row` has been taken back.
+pub(crate) fn key_of_sums(transaction: Version, row: RowKey) -> RowKey {
+    let name = [
+        &key_of_restored(row).to_bytes()[..],
+        &transaction.to_bytes(),
+    ]
+    .concat();
+    RowKey::new(ROWS, RowId::named(&[&name]))
+}
+
+/// The new id in the record of a restored row. Those of 0.4.0 have none.
+pub(crate) fn new_id(record: &Document) -> Option<RowId> {
+    let first = record.columns().min_by_key(|cell| cell.version)?;
+    match cell::decode(&first.value, &Type::UUID) {
+        Ok(Value::Uuid(id)) => Some(RowId(u128::from_be_bytes(id))),
+        _ => None,
+    }
 }
 
 /// What a session locks before it reads or writes any record.
@@ -47,9 +67,14 @@ pub(crate) fn has(stored: &Snapshot, key: RowKey) -> Result<bool> {
     Ok(stored.document(key).map_err(from_store)?.is_visible())
 }
 
-pub(crate) fn write(key: RowKey, writer: WriterId, draft: &mut WriteSet) -> Result<()> {
+pub(crate) fn write(
+    (key, new_id): (RowKey, Option<RowId>),
+    writer: WriterId,
+    draft: &mut WriteSet,
+) -> Result<()> {
     let column = ColumnId(ColumnId::FIRST_USER.0 + writer.0 as u32 % COLUMNS);
-    let values = [(column, cell::to_vec(&Value::Bool(true)))];
+    let value = new_id.map_or(Value::Bool(true), |id| Value::Uuid(id.0.to_be_bytes()));
+    let values = [(column, cell::to_vec(&value))];
     let written = draft.update(key, Document::EMPTY, Location::of(ScopeId::DEPOTS), values);
     written.map_err(from_store)
 }

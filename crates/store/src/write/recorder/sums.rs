@@ -2,10 +2,19 @@
 
 use siding_crdt::{Cell, ColumnId, Document};
 
+use super::follows_unknown_edit;
 use crate::read::schema::Sum;
 
-/// One transaction's change of one total.
+pub(super) enum StepKind {
+    Addition,
+    /// Those that a tally brings besides its last. Nothing says which transactions made them.
+    EarlierAdditions,
+    Set,
+}
+
+/// One change of one total.
 pub(super) struct Step {
+    pub kind: StepKind,
     pub old: Option<Cell>,
     /// It has the stamp of the tally or the set that brought it about.
     pub new: Cell,
@@ -84,21 +93,26 @@ impl SumChanges {
                 edit: None,
                 ..write.clone()
             };
-            if write.is_tally() {
+            let kind = if write.is_tally() {
                 let author = |cell: &Cell| cell.edit.map(|edit| edit.author);
                 tallies.retain(|known| author(known) != author(write));
                 tallies.push(write);
-                // The tally may bring earlier additions too, which are other transactions'.
                 let before = sum.total_before_last(base, &tallies);
-                if shown.as_ref().is_none_or(|it| it.value != before) {
+                if follows_unknown_edit(write, old, new) {
+                    let (kind, new) = (StepKind::EarlierAdditions, with_value(before));
+                    let old = shown.replace(new.clone());
+                    self.steps.push(Step { kind, old, new });
+                } else if shown.as_ref().is_none_or(|it| it.value != before) {
                     shown = Some(with_value(before));
                 }
+                StepKind::Addition
             } else {
                 base = Some(write);
-            }
+                StepKind::Set
+            };
             let new = with_value(sum.total(base, &tallies));
             let old = shown.replace(new.clone());
-            self.steps.push(Step { old, new });
+            self.steps.push(Step { kind, old, new });
         }
     }
 }

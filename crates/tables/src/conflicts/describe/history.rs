@@ -122,7 +122,7 @@ impl HistoryRows {
             let old = entry
                 .values
                 .iter()
-                .filter(|it| knows_old || it.old.is_some());
+                .filter(|it| knows_old || it.old.is_some() || it.was_inserted);
             let old = old.map(|it| (it.column, it.old.as_deref()));
             old_data = self.data(&describer, entry.key, old.collect());
         }

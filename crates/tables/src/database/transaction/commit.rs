@@ -326,9 +326,9 @@ impl Transaction {
             definitions.entry(*oid).or_default().push(change);
         }
         let (mut sweeps, dismissed) = (state.sweeps.clone(), state.dismissed.clone());
-        for record in state.undone.keys() {
+        for (record, (_, new_id)) in &state.undone {
             crate::derive::undone::write(
-                *record,
+                (*record, *new_id),
                 self.database().store().writers()[0],
                 &mut draft,
             )?;
@@ -568,7 +568,12 @@ impl Transaction {
                 document = without_listed_values(catalog_of(seen), key, document);
             }
             match kind {
-                SweepKind::Delete if may_be_copied => draft.delete_yielding(key, &document, &keep),
+                SweepKind::Delete if may_be_copied && is_dropped => {
+                    draft.delete_yielding(key, &document, &keep)
+                }
+                SweepKind::Delete if may_be_copied => {
+                    draft.delete_for_refill(key, &document, &keep)
+                }
                 SweepKind::Delete => draft.delete(key, &document, &keep),
                 SweepKind::EraseConverted(at)
                     if table.columns[*at]
@@ -805,7 +810,7 @@ impl RowWriter<'_> {
                 seen = late.seen_part(key, seen)?;
             }
             let outcome = if self.is_refilled {
-                self.draft.delete_yielding(key, &seen, keep)
+                self.draft.delete_for_refill(key, &seen, keep)
             } else {
                 self.draft.delete(key, &seen, keep)
             };

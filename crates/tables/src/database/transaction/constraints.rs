@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use siding_store::RowId;
+use siding_store::{ColumnId, Location, RowId};
 use siding_values::{NoSession, Result, Value};
 
 use super::renumber::key_of;
@@ -102,6 +102,23 @@ impl Transaction {
             self.run_checks(&catalog, &checks)?;
         }
         participant.map_or(Ok(()), |participant| participant.check())
+    }
+
+    /// Runs a statement's checks now, deferred or not, and has `judge` say which failures count.
+    pub(super) fn judge_checks(
+        &self,
+        since: PendingChecks,
+        mut judge: impl FnMut(Result<()>) -> Result<()>,
+    ) -> Result<()> {
+        let mut state = self.state.lock();
+        let first = state.checks.partition_point(|check| check.tick < since.0);
+        let checks = state.checks.split_off(first);
+        drop(state);
+        let catalog = self.catalog();
+        for check in checks.chunks(1) {
+            judge(self.run_checks(&catalog, check))?;
+        }
+        Ok(())
     }
 
     /// `SET CONSTRAINTS`, for all of them if none are given.
@@ -370,12 +387,20 @@ impl Transaction {
         else {
             return Ok(());
         };
+        // A key with no name is only there to give the row a scope.
+        let version = write.version()?;
+        let location = version
+            .change(ColumnId::LOCATION)
+            .and_then(Location::decode);
+        if link.constraint.name.is_empty() && location.is_some() {
+            return Ok(());
+        }
         let Buffers { decoders, row, key } = buffers;
         row.resize(row.len().max(link.child.columns.len()), Value::Null);
         let decoder = decoders
             .entry(link.constraint.oid)
             .or_insert_with(|| Decoder::new(link.child, &link.key.columns));
-        decoder.decode(write.row, &write.version()?, row)?;
+        decoder.decode(write.row, &version, row)?;
         match link.parent_key(row, key) {
             Reference::None => Ok(()),
             Reference::Key if self.has_parent(&link, key)? => Ok(()),

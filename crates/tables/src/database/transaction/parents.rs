@@ -83,18 +83,21 @@ impl Transaction {
 
     /// The scope of a new row's parent, if it has one yet. It only goes into the row's id, which
     /// changes at the commit if this turns out to be wrong.
-    pub(super) fn likely_scope(&self, table: &Arc<Table>, values: &[Value]) -> Result<ScopeId> {
-        const UNKNOWN: ScopeId = ScopeId(1);
+    pub(super) fn likely_scope(
+        &self,
+        table: &Arc<Table>,
+        values: &[Value],
+    ) -> Result<Option<ScopeId>> {
         let (catalog, mut key) = (self.catalog(), Vec::with_capacity(32));
         let link = scopes::key_for(table, values)
             .and_then(|key| catalog.link(key))
             .filter(|link| link.child.extends(table));
         let Some(link) = link.filter(|link| link.parent_key(values, &mut key) == Reference::Key)
         else {
-            return Ok(UNKNOWN);
+            return Ok(None);
         };
         if let Some(Some(location)) = self.state.lock().parents.get(&key) {
-            return Ok(location.scope);
+            return Ok(Some(location.scope));
         }
         let held = self.hold_parent(&link, &key, Wait::Skip)?.filter(|_| {
             self.sees_parent(&link, &key)
@@ -104,17 +107,52 @@ impl Transaction {
         let latest = self.latest();
         let parents = latest.parents(&link, &key)?;
         if parents.is_empty() {
-            return Ok(UNKNOWN);
+            return Ok(None);
         }
         // If the parent has no place yet, the commit will say why.
         let mut locator = Locator::new(&catalog, &latest, KnownParents::default());
         let Ok(location) = locator.under_any(&link, &parents) else {
-            return Ok(UNKNOWN);
+            return Ok(None);
         };
         if held.is_some() && parents.len() == 1 {
             self.remember_parent(key, Some(location));
         }
-        Ok(location.scope)
+        Ok(Some(location.scope))
+    }
+
+    /// Where a new row goes whose scope parent this transaction has deleted, if no foreign key forbids such a row. That
+    /// is where it would have stayed if it had come before the delete.
+    pub(super) fn under_former_parent(
+        &self,
+        table: &Arc<Table>,
+        values: &[Value],
+    ) -> Result<Option<siding_store::Location>> {
+        let Some(nameless) = scopes::key_for(table, values).filter(|key| key.name.is_empty())
+        else {
+            return Ok(None);
+        };
+        let (catalog, mut key) = (self.catalog(), Vec::new());
+        let Some(link) = catalog
+            .link(nameless)
+            .filter(|link| link.child.extends(table))
+        else {
+            return Ok(None);
+        };
+        if link.parent_key(values, &mut key) != Reference::Key
+            || self.likely_scope(table, values)?.is_some()
+        {
+            return Ok(None);
+        }
+        let before = crate::Snapshot {
+            tick: self.start(),
+            ..self.latest()
+        };
+        let parents = before.parents(&link, &key)?;
+        if parents.is_empty() {
+            return Ok(None);
+        }
+        let mut locator = Locator::new(&catalog, &before, KnownParents::default());
+        locator.under_any(&link, &parents).map(Some)
     }
 
     /// After this transaction has taken these values from a parent, in sight of another row that has

@@ -216,7 +216,7 @@ impl Transaction {
             && let Some(link) = scopes::key_for(table, new).and_then(|key| catalog.link(key))
             && change.touches(scopes::deciding_columns(table))
             && closing::has_closed_rows(&self.stored(), link.parent.oid)?
-            && self.likely_scope(table, new)? == ScopeId::GLOBAL
+            && self.likely_scope(table, new)? == Some(ScopeId::GLOBAL)
             && let Some(location) = Locator::new(&catalog, &self.latest(), Default::default())
                 .under_parent(table, change.row, version)?
             && !is_open_at(location)?
@@ -241,8 +241,11 @@ impl Transaction {
         }
         let seen = version.seen()?;
         let was_global = seen.scope() == Some(ScopeId::GLOBAL);
-        let scope = location.map_or_else(|| self.likely_scope(table, values), |it| Ok(it.scope))?;
-        if was_global == (scope == ScopeId::GLOBAL) || closing::is_closed(&catalog, table, &seen) {
+        let scope =
+            location.map_or_else(|| self.likely_scope(table, values), |it| Ok(Some(it.scope)))?;
+        if was_global == (scope == Some(ScopeId::GLOBAL))
+            || closing::is_closed(&catalog, table, &seen)
+        {
             return Ok(());
         } else if self.is_on_tablet()? {
             let error = error!(

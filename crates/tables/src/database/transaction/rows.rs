@@ -152,11 +152,28 @@ impl Transaction {
         context: &dyn Context,
     ) -> Result<RowId> {
         self.complete(table, None, values, context)?;
+        let location = self.under_former_parent(table, values)?;
+        self.insert_completed(table, values, location, context)
+    }
+
+    /// The rest of [`Self::insert`]. A row that its table's rule cannot place needs a `location`.
+    pub(super) fn insert_completed(
+        &self,
+        table: &Arc<Table>,
+        values: &mut [Value],
+        mut location: Option<Location>,
+        context: &dyn Context,
+    ) -> Result<RowId> {
         let mut changes = RowChanges {
             cells: Vec::with_capacity(256),
             blobs: Vec::new(),
         };
-        let location = self.locate(table, values, &mut changes.cells)?;
+        match location {
+            Some(given) => push_change(&mut changes.cells, ColumnId::LOCATION, |out| {
+                out.extend(given.encode())
+            }),
+            None => location = self.locate(table, values, &mut changes.cells)?,
+        }
         let mut stand_ins = Vec::new();
         for &(_, position) in &table.layout.cells {
             // Where no cell reads as NULL, a NULL needs none.
@@ -167,10 +184,11 @@ impl Transaction {
         }
         keep_settings(table, values, |_| true, context, &mut changes.cells);
         let version = RowVersion::default().changed_with_blobs(changes);
-        let scope = location.map_or_else(
-            || self.likely_scope(table, values),
-            |location| Ok(location.scope),
-        )?;
+        const UNKNOWN: ScopeId = ScopeId(1);
+        let scope = match location {
+            Some(location) => location.scope,
+            None => self.likely_scope(table, values)?.unwrap_or(UNKNOWN),
+        };
         let row = self
             .database()
             .store()

@@ -2,60 +2,49 @@
 //!
 //! A value is taken back only if it is still that transaction's, or if another undo has put it back. So transactions can be
 //! undone one after another, the latest first. A deleted row is inserted anew, since nothing undoes a delete.
+//!
+//! An undo is exact, or it fails. Only the rows of a [mass delete](is_mass_delete) come back whatever is amiss.
+
+mod shortfalls;
+mod values;
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use siding_store::{
-    Attempt, BlobRef, CellValue, ColumnId, Document, HistoryEntry, HistorySearch, HistoryValue,
-    Operation, RowKey, ScopeId, Version,
+    Attempt, HistoryEntry, HistorySearch, Location, MassDelete, Operation, RowId, RowKey, ScopeId,
+    Version,
 };
-use siding_values::{Context, Error, Numeric, Result, Value, error};
+use siding_values::{Context, Error, Result, Value, error};
 
+use self::shortfalls::{Shortfall, Shortfalls};
+use self::values::{Comparison, Reversal};
 use super::rows::SetColumns;
 use super::{Locked, LockedRow, Transaction};
 use crate::conflicts::transaction_id;
 use crate::database::locks::{RowLock, Subject, TableLock, Wait};
-use crate::derive::flaws::{self, Flaw};
 use crate::derive::undone;
 use crate::errors::from_store;
 use crate::read::snapshot::Snapshot;
-use crate::schema::catalog::{Catalog, Oid, Table};
-use crate::schema::large;
-use crate::schema::late_defaults::FILLED_AT;
-use crate::schema::layout::{Decoder, LazyRow, RowBuffers};
-use crate::schema::row_version::{CellList, RowVersion, push_change};
-use crate::schema::sums::{self, RecordedSum};
+use crate::schema::catalog::{Catalog, Oid, ScopeRule, Table};
+use crate::schema::scopes;
 
 /// One transaction that is being undone.
 struct Undo<'a> {
     by: &'a Transaction,
     context: &'a dyn Context,
-    transaction: Version,
     undoers: BTreeSet<Version>,
-    /// What the client is to be warned of, each with the number of rows.
-    shortfalls: BTreeMap<Shortfall, u64>,
+    shortfalls: Shortfalls,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Shortfall {
-    NeverHere,
-    DroppedTable,
-    MissingBytes,
-}
-
-impl Shortfall {
-    fn warning(self, rows: u64) -> String {
-        let reason = match self {
-            Self::NeverHere => {
-                "had values that never reached this depot, and that are only in siding.history of the node which replaced them"
-            }
-            Self::DroppedTable => "are of a table that has been dropped, and stay as they are",
-            Self::MissingBytes => "had a large value that this depot lacks, and have NULL for it",
-        };
-        format!("{rows} of the transaction's rows {reason}")
-    }
+/// What the history has of a transaction, in the scopes where it has not been undone.
+#[derive(Default)]
+struct Work {
+    entries: Vec<HistoryEntry>,
+    /// Those of the changes that brought it.
+    positions: BTreeSet<u64>,
+    has_gap: bool,
 }
 
 impl Transaction {
@@ -65,39 +54,49 @@ impl Transaction {
         self.note_attempt(Attempt::Rows);
         // The sessions of one depot share its right.
         self.acquire(Subject::Row(undone::lock()), RowLock::Update, Wait::Block)?;
-        let entries = self.entries_to_undo(transaction)?;
-        let scopes = BTreeSet::from_iter(entries.iter().map(|entry| Some(entry.scopes.0)));
+        let work = self.work_to_undo(transaction)?;
+        let scopes = BTreeSet::from_iter(work.entries.iter().map(|entry| Some(entry.scopes.0)));
 
+        let is_mass_delete = is_mass_delete(&work.entries);
         let mut undo = Undo {
             by: self,
             context,
-            transaction,
             undoers: undone::undoers(&self.latest().stored)?,
-            shortfalls: BTreeMap::new(),
+            shortfalls: Shortfalls::new(is_mass_delete, work.has_gap),
         };
+        for position in work.positions {
+            undo.note_untraced_additions(transaction, position)?;
+        }
         let checks = self.start_writing();
-        let rows = self.checking_keys_afterwards(|| undo.take_back(entries))?;
+        let (rows, keys) = self.postponing_keys(|| undo.take_back(work.entries))?;
+        let mut shortfalls = undo.shortfalls;
+        for (table, index, row) in keys {
+            self.reader.interrupt.check()?;
+            shortfalls.judge(self.check_key(&table, Some(index), row))?;
+        }
+        if is_mass_delete {
+            self.judge_checks(checks, |check| shortfalls.judge(check))?;
+        }
+        // As after a merge, the notes have the rows listed.
+        self.state.lock().keeps_notes |= shortfalls.has_violation();
+        let warnings = shortfalls.into_warnings(&self.catalog())?;
         self.check_constraints(checks)?;
 
-        let shortfalls = undo.shortfalls.into_iter();
-        let warnings = shortfalls.map(|(shortfall, rows)| shortfall.warning(rows));
         self.state.lock().warnings.extend(warnings);
         if rows > 0 {
             for scope in scopes.into_iter().chain([None]) {
-                self.record_undone(undone::key(transaction, scope))?;
+                self.record_undone(undone::key(transaction, scope), None)?;
             }
         }
         Ok(rows)
     }
 
-    /// Tells whether the record is new.
-    fn record_undone(&self, record: RowKey) -> Result<bool> {
-        let is_new = !self.has_undone(record)?;
-        if is_new {
+    fn record_undone(&self, record: RowKey, new_id: Option<RowId>) -> Result<()> {
+        if !self.has_undone(record)? {
             let tick = self.connection.0.take_tick(0);
-            self.state.lock().undone.insert(record, tick);
+            self.state.lock().undone.insert(record, (tick, new_id));
         }
-        Ok(is_new)
+        Ok(())
     }
 
     fn has_undone(&self, record: RowKey) -> Result<bool> {
@@ -105,15 +104,24 @@ impl Transaction {
         Ok(is_own || undone::has(&self.latest().stored, record)?)
     }
 
-    /// Those of the scopes in which the transaction has not been undone.
-    fn entries_to_undo(&self, transaction: Version) -> Result<Vec<HistoryEntry>> {
+    /// The id under which an undo has put the deleted `row` back.
+    fn restored_as(&self, row: RowKey) -> Result<Option<RowId>> {
+        let record = undone::key_of_restored(row);
+        if let Some((_, new_id)) = self.state.lock().undone.get(&record) {
+            return Ok(*new_id);
+        }
+        let record = self.latest().stored.document(record).map_err(from_store)?;
+        Ok(undone::new_id(&record))
+    }
+
+    fn work_to_undo(&self, transaction: Version) -> Result<Work> {
         let search = HistorySearch {
             row: None,
             transaction: Some(transaction),
             wants_inserted_values: true,
         };
         let mut history = self.latest().stored.history(search).map_err(from_store)?;
-        let (mut entries, mut is_whole) = (Vec::new(), true);
+        let mut work = Work::default();
         let mut is_done_in = BTreeMap::<ScopeId, bool>::new();
         while let Some((entry, applied)) = history.advance().map_err(from_store)? {
             self.reader.interrupt.check()?;
@@ -122,8 +130,9 @@ impl Transaction {
                 is_done.insert(self.has_undone(undone::key(transaction, Some(scope)))?);
             }
             if !is_done_in[&scope] {
-                is_whole &= applied.is_whole;
-                entries.push(entry);
+                work.has_gap |= !applied.is_whole;
+                work.positions.insert(applied.position);
+                work.entries.push(entry);
             }
         }
         if is_done_in.is_empty() && !self.has_undone(undone::key(transaction, None))? {
@@ -133,18 +142,14 @@ impl Transaction {
         let is_delete = |it: &mut HistoryEntry| {
             matches!(it.operation, Operation::Delete | Operation::RepeatedDelete)
         };
-        let deleted = entries.extract_if(.., is_delete).map(|it| it.key);
+        let deleted = work.entries.extract_if(.., is_delete).map(|it| it.key);
         let deletes = (self.latest().stored.last_deletes(deleted)).map_err(from_store)?;
-        entries.extend(
+        work.entries.extend(
             deletes
                 .into_iter()
                 .filter(|it| it.transaction == transaction),
         );
-        if !is_whole {
-            let warning = "siding.history may lack some of the transaction's rows, which then stay as they are";
-            self.state.lock().warnings.push(warning.to_owned());
-        }
-        Ok(entries)
+        Ok(work)
     }
 }
 
@@ -157,7 +162,32 @@ pub fn unknown_transaction(id: &str) -> Error {
     error.with_hint("The ids are in siding.history.transaction_id.")
 }
 
+/// Whether a transaction has deleted many rows, or has deleted several and done nothing else.
+fn is_mass_delete(entries: &[HistoryEntry]) -> bool {
+    let is_delete = |it: &&HistoryEntry| {
+        matches!(
+            it.operation,
+            Operation::Delete | Operation::DeleteOfUnknownRow
+        )
+    };
+    let deletes = entries.iter().filter(is_delete).count();
+    deletes as u64 >= MassDelete::ROWS_MIN || (deletes > 1 && deletes == entries.len())
+}
+
 impl Undo<'_> {
+    fn note_untraced_additions(&mut self, transaction: Version, position: u64) -> Result<()> {
+        let (catalog, latest) = (self.by.catalog(), self.by.latest());
+        let rows = latest.stored.untraced_additions(transaction, position);
+        for key in rows.map_err(from_store)? {
+            if let Some(table) = catalog.table(key.table.0)
+                && self.present_id(&latest, table, key.row)?.is_some()
+            {
+                self.shortfalls.note(Shortfall::UntracedAddition, key);
+            }
+        }
+        Ok(())
+    }
+
     fn take_back(&mut self, mut entries: Vec<HistoryEntry>) -> Result<u64> {
         let mut depths = BTreeMap::new();
         for table in BTreeSet::from_iter(entries.iter().map(|entry| entry.key.table.0)) {
@@ -168,28 +198,40 @@ impl Undo<'_> {
         entries.sort_by_key(|it| (it.operation, depths[&it.key.table.0], it.key));
         entries.dedup_by_key(|it| (it.operation, it.key));
 
-        let (catalog, snapshot, mut rows) = (self.by.catalog(), self.by.snapshot(), 0);
+        let (catalog, snapshot) = (self.by.catalog(), self.by.snapshot());
+        let (mut rows, mut dropped) = (0, 0);
         for entry in entries {
             self.by.reader.interrupt.check()?;
-            let Some(table) = catalog.table(entry.key.table.0) else {
-                self.note(Shortfall::DroppedTable);
+            let Some(table) = catalog.table(entry.key.table.0).filter(|it| !it.is_local()) else {
+                dropped += 1;
                 continue;
             };
-            if entry.is_partial && entry.operation != Operation::LostUpdate {
-                self.note(Shortfall::NeverHere);
-            }
             rows += u64::from(match entry.operation {
                 Operation::Insert => self.delete_again(&snapshot, table, &entry)?,
-                Operation::Update if !entry.is_partial => self.revert(&snapshot, table, &entry)?,
+                Operation::Update => self.revert(&snapshot, table, &entry)?,
                 Operation::Delete => self.insert_again(table, &entry)?,
+                Operation::DeleteOfUnknownRow => {
+                    self.shortfalls.note(Shortfall::NeverHere, entry.key);
+                    false
+                }
                 _ => false,
             });
+        }
+        if dropped > 0 {
+            self.by.state.lock().warnings.push(format!(
+                "{dropped} of the transaction's rows are of a table that has been dropped or made local, and stay as they are"
+            ));
         }
         Ok(rows)
     }
 
-    fn note(&mut self, shortfall: Shortfall) {
-        *self.shortfalls.entry(shortfall).or_default() += 1;
+    fn compare<'r>(&'r self, row: &'r LockedRow, entry: &'r HistoryEntry) -> Comparison<'r> {
+        Comparison {
+            row,
+            entry,
+            is_restored: !row.id.is_same_row(entry.key.row),
+            undoers: &self.undoers,
+        }
     }
 
     fn delete_again(
@@ -201,8 +243,7 @@ impl Undo<'_> {
         let Some(row) = self.lock(snapshot, table, insert, RowLock::Update)? else {
             return Ok(false);
         };
-        let is_unchanged = self.columns_as_left(&row, insert)?.len() == table.layout.cells.len()
-            && !has_listed_value(&row)?;
+        let is_unchanged = self.compare(&row, insert).is_as_inserted()?;
         if is_unchanged {
             self.by.delete(table, &row)?;
         }
@@ -218,26 +259,31 @@ impl Undo<'_> {
         let Some(row) = self.lock(snapshot, table, update, RowLock::NoKeyUpdate)? else {
             return Ok(false);
         };
-        let mut old = self.old_values(table, update)?;
-        let (mut values, mut is_changed) = (row.values.clone(), false);
-        let (as_left, mut replaced_sums) = (self.columns_as_left(&row, update)?, Vec::new());
-        for &(cell, position) in &table.layout.cells {
-            if !(update.values.iter()).any(|it| it.column == cell && it.old != it.new) {
-                continue;
-            } else if let Some(rest) = self.without_addition(&row, position, update)? {
-                values[position] = rest;
-                // A set is taken back by a set. After an overflow, an addition would be only the step from the type's limit.
-                let was_set = (row.version.seen()?.cell(cell))
-                    .is_some_and(|it| it.version.transaction() == self.transaction);
-                if was_set || !excess(&row, position)?.is_zero() {
-                    replaced_sums.push(position);
+        let record = undone::key_of_sums(update.transaction, update.key);
+        if self.by.has_undone(record)? {
+            return Ok(false);
+        }
+        let (mut values, mut replaced_sums) = (row.values.clone(), Vec::new());
+        let (mut is_changed, mut has_changed_sum) = (false, false);
+        for &(_, position) in &table.layout.cells {
+            let is_sum = table.columns[position].has_been_sum();
+            values[position] = match self.compare(&row, update).reversal(position)? {
+                Reversal::Stays => continue,
+                Reversal::Unknown(shortfall) => {
+                    self.shortfalls.note(shortfall, update.key);
+                    continue;
                 }
-            } else if as_left.contains(&position) {
-                values[position] = std::mem::take(&mut old[position]);
-            } else {
-                continue;
-            }
+                Reversal::Add(total) => total,
+                Reversal::Set(value) => {
+                    replaced_sums.extend(is_sum.then_some(position));
+                    value
+                }
+            };
             is_changed = true;
+            has_changed_sum |= is_sum;
+        }
+        if has_changed_sum {
+            self.by.record_undone(record, None)?;
         }
         if is_changed {
             let set = SetColumns {
@@ -249,52 +295,72 @@ impl Undo<'_> {
         Ok(is_changed)
     }
 
-    /// What a sum is without the transaction's change of it. Later additions stay. `None` if it is no sum, or has been set since.
-    fn without_addition(
-        &self,
-        row: &LockedRow,
-        position: usize,
-        update: &HistoryEntry,
-    ) -> Result<Option<Value>> {
-        let column = &row.table.columns[position];
-        if !column.has_been_sum() {
-            return Ok(None);
-        }
-        if self.has_later_set(&row.version.seen()?, column.storage.cell) {
-            return Ok(None);
-        }
-        let old = decode(&row.table, update, |value| value.old.as_ref())?;
-        let new = decode(&row.table, update, |value| value.new.as_ref())?;
-        let [Some(old), Some(new), Some(now)] =
-            [&old, &new, &row.values].map(|values| sums::finite(&values[position]))
-        else {
-            return Ok(None);
-        };
-        let recorded = (update.values.iter()).find(|it| it.column == column.storage.cell);
-        let exact = |shown: Numeric, bytes: Option<&CellValue>| {
-            shown.add(&bytes.map_or(Numeric::ZERO, |it| RecordedSum::excess(it)))
-        };
-        let old = exact(old, recorded.and_then(|it| it.old.as_ref()))?;
-        let new = exact(new, recorded.and_then(|it| it.new.as_ref()))?;
-        let now = now.add(&excess(row, position)?)?;
-        sums::fit(now.add(&old.subtract(&new)?)?, &column.data_type).map(Some)
-    }
-
-    /// Whether the sum with its base in `cell` has been set since the transaction.
-    fn has_later_set(&self, row: &Document, cell: ColumnId) -> bool {
-        let insert = row.cell(ColumnId::LOCATION).map(|it| it.version);
-        (row.cell(cell)).is_some_and(|base| {
-            base.version.transaction() > self.transaction && Some(base.version) != insert
-        })
-    }
-
     fn insert_again(&mut self, table: &Arc<Table>, delete: &HistoryEntry) -> Result<bool> {
-        if !self.by.record_undone(undone::key_of_restored(delete.key))? {
+        let record = undone::key_of_restored(delete.key);
+        if self.by.has_undone(record)? {
             return Ok(false);
+        } else if delete.is_partial {
+            self.shortfalls.note(Shortfall::NeverHere, delete.key);
         }
-        let mut values = self.old_values(table, delete)?;
-        self.by.insert(table, &mut values, self.context)?;
+        let mut values = values::old_values(table, delete)?;
+        for (value, column) in values.iter_mut().zip(&table.columns) {
+            if column.generated.is_some() {
+                *value = Value::Null;
+            } else if let Some(shortfall) = values::obstacle(column, delete, value) {
+                self.shortfalls.note(shortfall, delete.key);
+                *value = Value::Null;
+            }
+        }
+        let checked = self.by.complete(table, None, &mut values, self.context);
+        self.shortfalls.judge(checked)?;
+        let location = self.location_of_stray(table, &values, delete.scopes.1)?;
+        let row = (self.by).insert_completed(table, &mut values, location, self.context)?;
+        self.by.record_undone(record, Some(row))?;
         Ok(true)
+    }
+
+    /// Where a row goes that was deleted in `scope`, if it has no scope or parent to go by.
+    fn location_of_stray(
+        &self,
+        table: &Arc<Table>,
+        values: &[Value],
+        mut scope: ScopeId,
+    ) -> Result<Option<Location>> {
+        let is_stray = match table.scope {
+            _ if scopes::has_null_scope(table, values) => false,
+            ScopeRule::Column(position) => values.get(position).is_some_and(Value::is_null),
+            ScopeRule::Parent(_) => self.by.likely_scope(table, values)?.is_none(),
+            ScopeRule::Global | ScopeRule::Depots | ScopeRule::Local => false,
+        };
+        if !is_stray {
+            return Ok(None);
+        } else if scope == ScopeId::GLOBAL {
+            // Its table has been given a rule since, and not every node may have it.
+            scope = ScopeId::DEPOTS;
+        }
+        let catalog = self.by.catalog();
+        let link = scopes::key_for(table, values).and_then(|key| catalog.link(key));
+        Ok(Some(link.map_or(Location::of(scope), |link| {
+            link.under_nobody(scope)
+        })))
+    }
+
+    /// Follows a row through the scope rules and the undos that have given it new ids. `None` if it is deleted.
+    fn present_id(
+        &self,
+        snapshot: &Snapshot,
+        table: &Table,
+        mut row: RowId,
+    ) -> Result<Option<RowId>> {
+        while snapshot.version(table, row)?.is_none() {
+            let successor = snapshot.stored.visible_successor(table.key(row));
+            let successor = successor.map_err(from_store)?.map(|key| key.row);
+            match self.by.restored_as(table.key(row))?.or(successor) {
+                Some(next) => row = next,
+                None => return Ok(None),
+            }
+        }
+        Ok(Some(row))
     }
 
     /// `None` if the row has been deleted since.
@@ -305,10 +371,9 @@ impl Undo<'_> {
         entry: &HistoryEntry,
         mode: RowLock,
     ) -> Result<Option<LockedRow>> {
-        let row = entry.key.row;
-        if snapshot.version(table, row)?.is_none() {
+        let Some(row) = self.present_id(snapshot, table, entry.key.row)? else {
             return Ok(None);
-        }
+        };
         Ok(
             match self.by.lock_row(snapshot, table, row, mode, Wait::Block)? {
                 Locked::Same(row) | Locked::Changed(row) => Some(row),
@@ -316,109 +381,6 @@ impl Undo<'_> {
             },
         )
     }
-
-    /// The positions of the columns that have not changed since the entry's transaction. Only the entry's own are sure to be right.
-    fn columns_as_left(&self, row: &LockedRow, entry: &HistoryEntry) -> Result<Vec<usize>> {
-        let (table, stored) = (&row.table, row.version.seen()?);
-        let (mut written, mut positions) = (None, Vec::new());
-        let is_its = |version: Version| {
-            let mut sources = version.sources().map(Version::transaction);
-            version.time == FILLED_AT || sources.any(|it| it == self.transaction)
-        };
-        for &(column, position) in &table.layout.cells {
-            let version = stored.cell(column).map(|cell| cell.version);
-            let is_undoers = |it: Version| !is_its(it) && self.undoers.contains(&it.transaction());
-            let sum = table.columns[position].as_sum();
-            let may_be_put_back = row.version.change(column).is_some()
-                || version.is_some_and(is_undoers)
-                || sum.is_some_and(|sum| sum.read(&stored).is_some())
-                    && !self.has_later_set(&stored, column);
-            let is_as_left = if may_be_put_back {
-                if written.is_none() {
-                    written = Some(decode(table, entry, |value| value.new.as_ref())?);
-                }
-                (written.as_ref())
-                    .is_some_and(|it| it[position].is_identical(&row.values[position]))
-            } else {
-                version.is_none_or(is_its)
-            };
-            if is_as_left {
-                positions.push(position);
-            }
-        }
-        Ok(positions)
-    }
-
-    /// A row with the entry's old values, as its table reads them now.
-    fn old_values(&mut self, table: &Arc<Table>, entry: &HistoryEntry) -> Result<Vec<Value>> {
-        let old = |cell| {
-            let value = entry.values.iter().find(|it| it.column == cell);
-            value.and_then(|it| it.old.as_deref())
-        };
-        for column in &table.columns {
-            let mut cells = column.storage.history.cells(column.oid);
-            let fits = match old(column.storage.cell) {
-                Some(bytes) => BlobRef::decode(bytes).is_some() || column.try_read(bytes).is_ok(),
-                None => cells.all(|(former, _)| old(former).is_none()),
-            };
-            if !fits {
-                let error = error!(
-                    OBJECT_NOT_IN_PREREQUISITE_STATE,
-                    "column \"{}\" of relation \"{}\" has changed its type, and cannot take its old value",
-                    column.name,
-                    table.name
-                );
-                return Err(error.with_hint("Put the values of siding.history back with SQL."));
-            }
-        }
-        let mut values = decode(table, entry, |value| value.old.as_ref())?;
-        let mut lacks_bytes = false;
-        for (value, column) in values.iter_mut().zip(&table.columns) {
-            if column.generated.is_some() {
-                *value = Value::Null;
-            } else if matches!(value, Value::Large(large) if !large::is_local(large)) {
-                (*value, lacks_bytes) = (Value::Null, true);
-            }
-        }
-        if lacks_bytes {
-            self.note(Shortfall::MissingBytes);
-        }
-        Ok(values)
-    }
-}
-
-/// Whether the row has a late write that no column shows, and that its delete would erase.
-fn has_listed_value(row: &LockedRow) -> Result<bool> {
-    let (stored, mut buffers) = (row.version.seen()?, RowBuffers::default());
-    let flaws = flaws::in_row(&mut LazyRow::new(&row.table, row.id, &stored, &mut buffers));
-    Ok(flaws.into_iter().any(|it| matches!(it, Flaw::Retired(_))))
-}
-
-/// How far the true total of the sum at `position` is beyond the row's value.
-fn excess(row: &LockedRow, position: usize) -> Result<Numeric> {
-    let column = &row.table.columns[position];
-    let is_replaced = CellList::SET.has(&row.version, column.storage.cell);
-    match column.as_sum().filter(|_| !is_replaced) {
-        Some(sum) => Ok(sum.excess(&row.version.seen()?)),
-        None => Ok(Numeric::ZERO),
-    }
-}
-
-/// The row that has one side of an entry's values, and no other cells.
-fn decode(
-    table: &Arc<Table>,
-    entry: &HistoryEntry,
-    side: fn(&HistoryValue) -> Option<&CellValue>,
-) -> Result<Vec<Value>> {
-    let mut cells = Vec::new();
-    for value in &entry.values {
-        if let Some(bytes) = side(value) {
-            push_change(&mut cells, value.column, |out| out.extend_from_slice(bytes));
-        }
-    }
-    let mut decoder = Decoder::all(table);
-    decoder.make_lazy();
-    decoder.row(entry.key.row, &RowVersion::default().changed(&mut cells))
 }
 
 /// How long the longest chain of foreign keys from a table is. A cycle ends where it closes.
@@ -428,8 +390,11 @@ fn depth_of(catalog: &Catalog, oid: Oid, depths: &mut BTreeMap<Oid, usize>) -> u
     }
     depths.insert(oid, 0);
     let mut depth = 0;
-    for (_, key) in catalog.table(oid).iter().flat_map(|it| it.foreign_keys()) {
-        depth = depth.max(1 + depth_of(catalog, key.parent, depths));
+    if let Some(table) = catalog.table(oid) {
+        let parents = table.foreign_keys().map(|(_, key)| key.parent);
+        for parent in parents.chain(scopes::parent_tables(table)) {
+            depth = depth.max(1 + depth_of(catalog, parent, depths));
+        }
     }
     depths.insert(oid, depth);
     depth

@@ -19,6 +19,9 @@ use crate::schema::catalog::{Deferral, Index, Oid, Table};
 use crate::schema::keys::Membership;
 use crate::schema::violations::Violation;
 
+/// A table, one of its indexes, and a row that has a new key there.
+pub(super) type PostponedKey = (Arc<Table>, Oid, RowId);
+
 impl Table {
     /// The deferrable constraint that owns this index, if there is one.
     pub(crate) fn deferrable(&self, index: &Index) -> Option<Oid> {
@@ -93,20 +96,16 @@ impl Transaction {
         })
     }
 
-    /// Runs `write`, and only then checks the keys that it has given rows, so that they can swap theirs.
-    pub(super) fn checking_keys_afterwards<T>(
+    /// Runs `write` without checking the keys that it gives rows, so that they can swap theirs. Gives what is left for
+    /// [`Self::check_key`].
+    pub(super) fn postponing_keys<T>(
         &self,
         write: impl FnOnce() -> Result<T>,
-    ) -> Result<T> {
+    ) -> Result<(T, Vec<PostponedKey>)> {
         let outer = self.state.lock().postponed_keys.replace(Vec::new());
         let outcome = write();
         let postponed = std::mem::replace(&mut self.state.lock().postponed_keys, outer);
-        let outcome = outcome?;
-        for (table, index, row) in postponed.into_iter().flatten() {
-            self.reader.interrupt.check()?;
-            self.check_key(&table, Some(index), row)?;
-        }
-        Ok(outcome)
+        Ok((outcome?, postponed.unwrap_or_default()))
     }
 
     /// False if the key is to be checked now.

@@ -1,0 +1,235 @@
+//! What a row's values become when one entry of the history is taken back.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use siding_store::{BlobRef, CellValue, ColumnId, HistoryEntry, HistoryValue, Version};
+use siding_values::{Numeric, Result, Value};
+
+use super::shortfalls::Shortfall;
+use crate::database::transaction::LockedRow;
+use crate::derive::flaws::{self, Flaw};
+use crate::schema::catalog::{Column, Table};
+use crate::schema::large;
+use crate::schema::late_defaults::FILLED_AT;
+use crate::schema::layout::{Decoder, LazyRow, RowBuffers};
+use crate::schema::row_version::{CellList, RowVersion, push_change};
+use crate::schema::sums::{self, RecordedSum};
+
+/// What becomes of one column.
+pub(super) enum Reversal {
+    /// The transaction did not change it, or it has changed since.
+    Stays,
+    Set(Value),
+    /// A sum gets this total by an addition.
+    Add(Value),
+    Unknown(Shortfall),
+}
+
+/// Who has last written a column, or set it if it is a sum.
+#[derive(Clone, Copy, PartialEq)]
+enum Writer {
+    Earlier,
+    Itself,
+    /// An undo, or the open transaction. Only the value can tell whether it has put the transaction's own back.
+    Restorer,
+    Later,
+}
+
+/// A living row, and one transaction's entry for it.
+pub(super) struct Comparison<'a> {
+    pub row: &'a LockedRow,
+    pub entry: &'a HistoryEntry,
+    /// Whether the row has been deleted since, and put back.
+    pub is_restored: bool,
+    pub undoers: &'a BTreeSet<Version>,
+}
+
+impl Comparison<'_> {
+    /// Whether the row is all as the entry's insert left it.
+    pub fn is_as_inserted(&self) -> Result<bool> {
+        let stored = self.row.version.seen()?;
+        for &(_, position) in &self.row.table.layout.cells {
+            let sum = self.row.table.columns[position].as_sum();
+            let has_additions = sum.is_some_and(|sum| sum.read(&stored).is_some());
+            if !self.is_as_left(position)? || (has_additions && !self.has_new_value(position)?) {
+                return Ok(false);
+            }
+        }
+        Ok(!has_listed_value(self.row)?)
+    }
+
+    /// For the entry of an update.
+    pub fn reversal(&self, position: usize) -> Result<Reversal> {
+        let (table, entry) = (&self.row.table, self.entry);
+        let column = &table.columns[position];
+        let is_changed =
+            |cell| (entry.values.iter()).any(|it| it.column == cell && it.old != it.new);
+        if !is_changed(column.storage.cell) {
+            let mut former_cells = column.storage.history.cells(column.oid);
+            return Ok(if former_cells.any(|(cell, _)| is_changed(cell)) {
+                Reversal::Unknown(Shortfall::ChangedType)
+            } else {
+                Reversal::Stays
+            });
+        }
+        if column.has_been_sum()
+            && let Some(reversal) = self.reversal_of_sum(position)?
+        {
+            return Ok(reversal);
+        }
+        if !self.is_as_left(position)? {
+            return Ok(Reversal::Stays);
+        } else if entry.is_partial {
+            return Ok(Reversal::Unknown(Shortfall::NeverHere));
+        }
+        let old = old_values(table, entry)?.swap_remove(position);
+        Ok(obstacle(column, entry, &old).map_or(Reversal::Set(old), Reversal::Unknown))
+    }
+
+    /// Takes the transaction's change off the total, so that later additions stay. `None` if a total is no number.
+    fn reversal_of_sum(&self, position: usize) -> Result<Option<Reversal>> {
+        let (row, entry) = (self.row, self.entry);
+        let column = &row.table.columns[position];
+        let (old, new) = (
+            old_values(&row.table, entry)?,
+            new_values(&row.table, entry)?,
+        );
+        let [Some(old), Some(new), Some(now)] =
+            [&old, &new, &row.values].map(|values| sums::finite(&values[position]))
+        else {
+            return Ok(None);
+        };
+        let setter = self.writer(column.storage.cell)?;
+        match setter {
+            Writer::Later => return Ok(Some(Reversal::Stays)),
+            Writer::Itself if entry.is_partial => {
+                return Ok(Some(Reversal::Unknown(Shortfall::NeverHere)));
+            }
+            // Whether one of the later changes was a set is no longer known.
+            Writer::Restorer if !self.has_new_value(position)? => {
+                return Ok(Some(Reversal::Unknown(Shortfall::RestoredSum)));
+            }
+            _ => {}
+        }
+        let recorded = (entry.values.iter()).find(|it| it.column == column.storage.cell);
+        let exact = |shown: Numeric, bytes: Option<&CellValue>| {
+            shown.add(&bytes.map_or(Numeric::ZERO, |it| RecordedSum::excess(it)))
+        };
+        let old = exact(old, recorded.and_then(|it| it.old.as_ref()))?;
+        let new = exact(new, recorded.and_then(|it| it.new.as_ref()))?;
+        let excess = excess(row, position)?;
+        let total = now.add(&excess)?.add(&old.subtract(&new)?)?;
+        let total = sums::fit(total, &column.data_type)?;
+        // A set is taken back by a set. After an overflow, an addition would be only the step from the type's limit.
+        Ok(Some(if setter == Writer::Earlier && excess.is_zero() {
+            Reversal::Add(total)
+        } else {
+            Reversal::Set(total)
+        }))
+    }
+
+    /// Goes by what is stored.
+    fn writer(&self, cell: ColumnId) -> Result<Writer> {
+        let (stored, transaction) = (self.row.version.seen()?, self.entry.transaction);
+        let Some(version) = stored.cell(cell).map(|it| it.version) else {
+            return Ok(if self.is_restored {
+                Writer::Restorer
+            } else {
+                Writer::Earlier
+            });
+        };
+        let sources = || version.sources().map(Version::transaction);
+        let insert = stored.cell(ColumnId::LOCATION).map(|it| it.version);
+        Ok(if sources().any(|it| it == transaction) {
+            Writer::Itself
+        } else if !self.is_restored
+            && (version.transaction() < transaction || Some(version) == insert)
+        {
+            Writer::Earlier
+        } else if sources().any(|it| self.undoers.contains(&it)) {
+            Writer::Restorer
+        } else {
+            Writer::Later
+        })
+    }
+
+    /// Whether nobody has replaced the column's value since the transaction.
+    fn is_as_left(&self, position: usize) -> Result<bool> {
+        let cell = self.row.table.columns[position].storage.cell;
+        let version = self.row.version.seen()?.cell(cell).map(|it| it.version);
+        // An undo's time may be the earlier one, if a clock was wrong.
+        let is_undoers = version.is_some_and(|it| self.undoers.contains(&it.transaction()));
+        match self.writer(cell)? {
+            _ if self.row.version.change(cell).is_some() => self.has_new_value(position),
+            Writer::Itself => Ok(true),
+            writer if writer == Writer::Restorer || is_undoers => self.has_new_value(position),
+            _ => Ok(version.is_none_or(|it| it.time == FILLED_AT)),
+        }
+    }
+
+    fn has_new_value(&self, position: usize) -> Result<bool> {
+        let written = new_values(&self.row.table, self.entry)?;
+        Ok(written[position].is_identical(&self.row.values[position]))
+    }
+}
+
+/// Why `column` cannot be given `old`, which is its value among the entry's [`old_values`].
+pub(super) fn obstacle(column: &Column, entry: &HistoryEntry, old: &Value) -> Option<Shortfall> {
+    let bytes_of = |cell| {
+        let value = entry.values.iter().find(|it| it.column == cell);
+        value.and_then(|it| it.old.as_deref())
+    };
+    let mut cells = column.storage.history.cells(column.oid);
+    let fits = match bytes_of(column.storage.cell) {
+        Some(bytes) => BlobRef::decode(bytes).is_some() || column.try_read(bytes).is_ok(),
+        None => cells.all(|(former, _)| bytes_of(former).is_none()),
+    };
+    if !fits {
+        return Some(Shortfall::ChangedType);
+    }
+    matches!(old, Value::Large(large) if !large::is_local(large)).then_some(Shortfall::MissingBytes)
+}
+
+/// A row with the entry's old values, as its table reads them now.
+pub(super) fn old_values(table: &Arc<Table>, entry: &HistoryEntry) -> Result<Vec<Value>> {
+    decode(table, entry, |value| value.old.as_ref())
+}
+
+fn new_values(table: &Arc<Table>, entry: &HistoryEntry) -> Result<Vec<Value>> {
+    decode(table, entry, |value| value.new.as_ref())
+}
+
+/// Whether the row has a late write that no column shows, and that its delete would erase.
+fn has_listed_value(row: &LockedRow) -> Result<bool> {
+    let (stored, mut buffers) = (row.version.seen()?, RowBuffers::default());
+    let flaws = flaws::in_row(&mut LazyRow::new(&row.table, row.id, &stored, &mut buffers));
+    Ok(flaws.into_iter().any(|it| matches!(it, Flaw::Retired(_))))
+}
+
+/// How far the true total of the sum at `position` is beyond the row's value.
+fn excess(row: &LockedRow, position: usize) -> Result<Numeric> {
+    let column = &row.table.columns[position];
+    let is_replaced = CellList::SET.has(&row.version, column.storage.cell);
+    match column.as_sum().filter(|_| !is_replaced) {
+        Some(sum) => Ok(sum.excess(&row.version.seen()?)),
+        None => Ok(Numeric::ZERO),
+    }
+}
+
+/// The row that has one side of an entry's values, and no other cells.
+fn decode(
+    table: &Arc<Table>,
+    entry: &HistoryEntry,
+    side: fn(&HistoryValue) -> Option<&CellValue>,
+) -> Result<Vec<Value>> {
+    let mut cells = Vec::new();
+    for value in &entry.values {
+        if let Some(bytes) = side(value) {
+            push_change(&mut cells, value.column, |out| out.extend_from_slice(bytes));
+        }
+    }
+    let mut decoder = Decoder::all(table);
+    decoder.make_lazy();
+    decoder.row(entry.key.row, &RowVersion::default().changed(&mut cells))
+}
