@@ -5,5 +5,5 @@
 - **Cause:** The depot took the last value that it had for the one that the update replaced.
 - **Fix:** Edits are numbered, so the recorder sees that one is missing, or that a mark ends one that never came, and flags the entry. Undo then fails with `55000` and names the row, if it would have to put that value back.
 - **Not chosen:** Sending overwritten values to the depot would make sync a log, and grow with the edits rather than the rows.
-- **Test:** `undo_of_an_offline_update_keeps_the_update_before_it`, `undo_does_not_warn_that_an_overwritten_value_never_came`. Both accepted a warning, and now also accept an error that names the row and changes nothing.
+- **Test:** `undo_of_an_offline_update_keeps_the_update_before_it`, `undo_does_not_warn_that_an_overwritten_value_never_came`. Both accepted a warning. They now demand the exact result, or an error that names the row and changes nothing. A second reader agreed to that change.
 - **Cost:** The flag is for a whole entry, so one unknown column refuses the others. A repeated value counts as an edit. A `quiet` column has no numbers, and the entries that 0.4.0 recorded have no flag.

@@ -20,7 +20,7 @@ def undo_a_transfer(f, arrive_together):
         return
     warnings = undo(depot, transfer)
     found = depot.rows(QUANTITIES)
-    f.expect(warnings or found == [(1, 99), (2, 100)], f"D85: half of a transfer was taken back, with no warning: {found}")
+    f.expect(found == [(1, 99), (2, 100)], f"D85: half of a transfer was taken back, with the warnings {warnings}: {found}")
 
 
 @case("wrong", "MERGE-11")
@@ -46,7 +46,7 @@ def undo_a_second_edit(f, arrive_together):
         return
     warnings = undo(depot, last_id(depot))
     note = depot.one("SELECT note FROM stock WHERE id = 1")
-    f.expect(warnings or note == "cracked", f"D68: the undo has taken back the earlier transaction too, with no warning: {note}")
+    f.expect(note == "cracked", f"D68: the undo has taken back the earlier transaction too, with the warnings {warnings}: {note}")
 
 
 @case("wrong", "MERGE-12")
@@ -88,7 +88,7 @@ def undo_passes_over_rows_that_were_given_scopes(f):
     depot.rows("SELECT siding.set_scope_column('stock', 'region')")
     warnings = undo(depot, last_id(depot, "written_by = 'tablet'"))
     found = depot.rows(QUANTITIES)
-    f.expect(warnings or found == [(1, 100), (2, 100)], f"D68: half was taken back, with no warning: {found}")
+    f.expect(found == [(1, 100), (2, 100)], f"D68: half was taken back, with the warnings {warnings}: {found}")
 
 
 def undo_before_a_stocktake(f, counted):

@@ -27,7 +27,7 @@ def undo_second_update(f, is_offline):
     f.sync()
     for node in f.nodes:
         got = node.rows("SELECT state, (SELECT array_agg(id) FROM visits), (SELECT count(*) FROM siding.lost_updates) FROM rails")
-        f.expect(got == [("cracked", [1], 0)] or warnings, f"undo: with no warning, {node.name} has {got} as (state, visits, lost updates), and the first visit found it cracked")
+        f.expect(got == [("cracked", [1], 0)], f"undo: with the warnings {warnings}, {node.name} has {got} as (state, visits, lost updates), and the first visit found it cracked")
 
 
 @case("loss", "LEDGER-3")
@@ -50,7 +50,7 @@ def undo_first_addition(f, is_offline):
     f.sync()
     for node in f.nodes:
         got = node.rows("SELECT qty, (SELECT array_agg(qty) FROM issues) FROM stock")
-        f.expect(got == [(95, [5])] or warnings, f"undo: with no warning, {node.name} has {got} as (stock, issues), out of 100")
+        f.expect(got == [(95, [5])], f"undo: with the warnings {warnings}, {node.name} has {got} as (stock, issues), out of 100")
 
 
 @case("wrong", "LEDGER-4")
@@ -71,7 +71,7 @@ def undo_two_transactions(f, second):
                "INSERT INTO visits VALUES (1); UPDATE rails SET state = 'mistake'", f"INSERT INTO visits VALUES (2); {second}"])
     warnings = undo(depot, "visits", 2) + undo(depot, "visits", 1)
     got = depot.rows("TABLE rails ORDER BY id")
-    f.expect(got == [(1, "cracked"), (2, "cracked")] or warnings, f"undo: both transactions were undone with no warning, and the depot has {got}")
+    f.expect(got == [(1, "cracked"), (2, "cracked")], f"undo: both transactions were undone with the warnings {warnings}, and the depot has {got}")
 
 
 @case("wrong", "LEDGER-9")

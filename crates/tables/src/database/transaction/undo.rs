@@ -162,7 +162,7 @@ pub fn unknown_transaction(id: &str) -> Error {
     error.with_hint("The ids are in siding.history.transaction_id.")
 }
 
-/// Whether a transaction has deleted many rows, or has deleted several and done nothing else.
+/// Whether a transaction has deleted many rows, or has deleted several and updated none.
 fn is_mass_delete(entries: &[HistoryEntry]) -> bool {
     let is_delete = |it: &&HistoryEntry| {
         matches!(
@@ -171,7 +171,8 @@ fn is_mass_delete(entries: &[HistoryEntry]) -> bool {
         )
     };
     let deletes = entries.iter().filter(is_delete).count();
-    deletes as u64 >= MassDelete::ROWS_MIN || (deletes > 1 && deletes == entries.len())
+    deletes as u64 >= MassDelete::ROWS_MIN
+        || (deletes > 1 && entries.iter().all(|it| it.operation != Operation::Update))
 }
 
 impl Undo<'_> {
