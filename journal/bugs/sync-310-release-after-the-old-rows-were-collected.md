@@ -17,5 +17,16 @@ Parking them in the depots' scope would bring back the rows that a tablet had de
 
 **Tests.** `release_erases_rows_whose_old_ids_were_collected` and `release_empties_a_table_that_was_kept_on_depots`.
 
-**What is left.** A collected row does not say why it went. One that a client deleted between the backup and the move comes back if its scope was given up.
-One whose scope column was changed meanwhile, from a delivered scope to one that was given up, is taken for deleted. The release is listed as `incomplete`.
+## The rest: a collected row does not say why it went
+
+An independent model-run test of 0.4.0 showed both errors of that guess. A row that a client had deleted after the backup came back. One whose scope column had changed to a scope that was given up was erased.
+
+**Fix.** No rule can tell these apart, since a row that went to a lost scope and one that was deleted leave the same bytes on every survivor. So the move now leaves a record in the global scope, of each row's id and
+its destination (`tables/src/database/moving/itinerary.rs`). The rescue inserts a row if every record of it names a scope whose part of that commit was released and has not come. It records its own inserts too.
+Only a full depot's records count.
+
+**Cost.** By the format, one or two bytes for each moved row on every node, for good. They tell a tablet how many rows went to each scope.
+
+**Tests.** `release_erases_a_row_whose_region_changed_after_the_backup` and `release_revives_a_row_that_was_deleted_after_the_backup`.
+
+**What is left.** A move that 0.4.0 or an earlier release made has no record, and is still rescued by the guess.

@@ -10,4 +10,6 @@ Found by an independent model-run test of 0.4.0.
 
 **Tests.** `release_tears_an_earlier_transaction_that_was_not_lost`, and `a_release_lowers_a_dependency_and_one_of_0_4_0_waives_it`.
 
-**Cost, and what is left.** The record has a third field. Earlier records, and the positions that a salvage gives up, still have no lower bound.
+A salvage's record has the same bound, which is the head that it kept (`a_salvage_gives_up_nothing_that_it_has_kept`).
+
+**Cost, and what is left.** Both records have a third field. Those of 0.4.0 and before have no lower bound, and keep their meaning: nodes have applied batches by them, and would hold each other back if it changed.

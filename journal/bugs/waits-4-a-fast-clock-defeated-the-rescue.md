@@ -10,4 +10,4 @@ Found by an independent model-run test of 0.4.0.
 
 **Tests.** `release_erases_rows_if_the_rule_was_made_with_a_fast_clock`.
 
-**Cost, and what is left.** By reasoning, such a release from before the rule now counts too. If every moved row of its scope is deleted and collected before a second depot hears of the move, that depot brings them back.
+**What is left.** By reasoning, that rule could bring back rows that were deleted after the move. Moves now [leave a record](sync-310-release-after-the-old-rows-were-collected.md), so it serves only for those of earlier releases.

@@ -1,7 +1,7 @@
 """A tablet's own work in a scope that it gains."""
 
 
-from rig import case, expected_failure, until
+from rig import case, until
 from steps_sync import founder, listening
 from steps_merges import DEFECTS, pause, resume
 
@@ -32,7 +32,6 @@ def scope_gained_from_a_mate(f, has_delivered):
     f.expect((got := tablet.rows(query)) == [(1, 1), (2, 2)], f"whole: the tablet gave both defects a reading in one statement, holds both scopes, and after 20 s shows {got}")
 
 
-@expected_failure
 @case("wrong", "LEDGER-12")
 def gained_scope_has_the_child_that_went_there(f):
     scope_gained_from_a_mate(f, has_delivered=True)

@@ -1,7 +1,7 @@
 """What `siding.release` may and may not give up."""
 import time
 
-from rig import answer, case, errors, expected_failure, listed, skewed, until
+from rig import answer, case, errors, listed, skewed, until
 from steps_sync import DEFECTS, NOTES, back_up, comes_to, founder, leave, listening, regional_depot, restore
 from steps_holds import ALL, asks_for_a_release, reaches
 
@@ -102,6 +102,7 @@ def restore_to_before_a_rule(f, wanted, skew=0, meanwhile=()):
     f.sync()
     time.sleep(3)
     comes_to(f, "kept", depot, "SELECT id FROM defects ORDER BY id", [(str(key),) for key in wanted], 15)
+    comes_to(f, "placed", tablet, "SELECT id FROM defects ORDER BY id", answer(depot, "SELECT id FROM defects WHERE region = 1 ORDER BY id"), 15)
     f.note("the depot lists", listed(depot))
 
 
@@ -116,7 +117,6 @@ def control_release_keeps_rows_if_the_clock_was_right(f):
     restore_to_before_a_rule(f, [1, 2, 3, 4], skew=-1)
 
 
-@expected_failure
 @case("loss", "SYNC-310")
 def release_erases_a_row_whose_region_changed_after_the_backup(f):
     """Nobody deleted defect 3, and the backup has it."""
@@ -128,7 +128,6 @@ def control_release_keeps_a_row_whose_note_changed_after_the_backup(f):
     restore_to_before_a_rule(f, [1, 2, 3, 4], meanwhile=["UPDATE defects SET note = 'b' WHERE id = 3"])
 
 
-@expected_failure
 @case("wrong", "SYNC-310")
 def release_revives_a_row_that_was_deleted_after_the_backup(f):
     """The tablet had the delete, so a restore alone would not undo it."""

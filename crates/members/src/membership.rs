@@ -757,10 +757,10 @@ impl Membership {
             return Ok(());
         }
         let (roster, mut change) = (self.roster(), Change::default());
-        for (need, origin) in roster.snapshot.given_up_places()? {
-            if origin.node == self.store.node() && roster.lowered(&need)?.position > 0 {
+        for (need, origin, kept) in roster.snapshot.given_up_places()? {
+            if origin.node == self.store.node() && roster.lowered(&need)?.position > kept {
                 let column = Kind::GivenUp.column(&need);
-                change.state(release_row(&need), column, &(need, origin));
+                change.state(release_row(&need), column, &(need, origin, kept));
             }
         }
         self.commit(change)

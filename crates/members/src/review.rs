@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 use parking_lot::Mutex;
 use siding_store::{
     Cell, ColumnId, Dependency, Document, FleetId, Item, Location, NodeId, Origin, RowKey, ScopeId,
+    decode_given_up,
 };
 
 use crate::certificate::{Certificate, Claim, fleet_of};
@@ -154,11 +155,11 @@ impl Review {
                 && decode(&cell.value).is_some_and(is_in_place));
         }
         if Kind::GivenUp.has(cell.column) {
-            let is_own = |(need, origin): (Dependency, Origin)| {
+            let is_own = |(need, origin, _): (Dependency, Origin, _)| {
                 (origin.node, origin.writer()) == (seal.signer, need.writer)
                     && (release_row(&need), Kind::GivenUp.column(&need)) == (key, cell.column)
             };
-            return Ok(decode(&cell.value).is_some_and(is_own));
+            return Ok(decode_given_up(&cell.value).is_some_and(is_own));
         }
         if Kind::is_own_word(cell.column) {
             return Ok(key == node_row(seal.signer) && self.may_say(seal.signer, cell)?);

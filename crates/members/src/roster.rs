@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use siding_store::{
-    ColumnId, Dependency, Document, NodeId, NodeRole, Origin, RowKey, ScopeId, ScopeSet, Seq,
-    Snapshot,
+    ColumnId, Dependency, Document, NodeId, NodeRole, RowKey, ScopeId, ScopeSet, Seq, Snapshot,
+    decode_given_up,
 };
 
 use crate::admission::Enrolment;
@@ -207,8 +207,9 @@ impl Roster {
         let row = self.document(release_row(dependency))?;
         let mut ranges =
             Vec::from_iter(releases_in(&row).map(|it| (it.surviving, it.need.position)));
-        let given_up = Kind::GivenUp.read::<(Dependency, Origin)>(&row);
-        ranges.extend(given_up.map(|((last, _), _)| (0, last.position)));
+        let given_up = row.cells().iter().filter(|it| Kind::GivenUp.has(it.column));
+        let given_up = given_up.filter_map(|it| decode_given_up(&it.value));
+        ranges.extend(given_up.map(|(last, _, kept)| (kept, last.position)));
         Ok(lower(dependency, ranges))
     }
 

@@ -215,6 +215,28 @@ fn a_release_lowers_a_dependency_and_one_of_0_4_0_waives_it() {
 }
 
 #[test]
+fn a_salvage_gives_up_nothing_that_it_has_kept() {
+    let founder = Node::founder();
+    let origin = Origin {
+        node: founder.store.node(),
+        nonce: 7,
+    };
+    let at = |position| Dependency::at((ScopeId::GLOBAL, origin.writer()), position);
+    let mut draft = founder.store.draft(&founder.store.snapshot());
+    let record = [(
+        Kind::GivenUp.column(&at(9)),
+        encode(&(at(9), origin, 6_u64)),
+    )];
+    draft
+        .insert(release_row(&at(9)), Location::GLOBAL, record)
+        .unwrap();
+    founder.store.commit(draft).unwrap();
+    let roster = founder.membership.roster();
+    let lowered = |position| roster.lowered(&at(position)).unwrap().position;
+    assert_eq!([5, 7, 9, 10].map(lowered), [5, 6, 6, 10]);
+}
+
+#[test]
 fn a_tablet_may_give_up_only_its_own_places() {
     let founder = Node::founder();
     let tablet = Node::with(&founder.invite());

@@ -3,7 +3,7 @@
 pub(crate) mod check;
 mod damaged_database;
 mod holes;
-mod kept_heads;
+pub(crate) mod kept_heads;
 pub(crate) mod losses;
 mod missed_deletes;
 mod reannounced;

@@ -10,6 +10,7 @@ pub(crate) mod editing;
 pub(crate) mod evolution;
 pub(crate) mod footprint;
 mod forwarding;
+pub(crate) mod gaining;
 pub(crate) mod group;
 pub(crate) mod hidden;
 mod keeper;

@@ -10,6 +10,7 @@ mod earlier_protocols;
 pub(crate) mod files;
 pub(crate) mod footing;
 pub(crate) mod head_allowance;
+mod held;
 pub(crate) mod inbox;
 pub(crate) mod late_edits;
 pub(crate) mod moves;

@@ -334,7 +334,8 @@ impl<'a> KeptHeads<'a> {
                 && self.kept(lane)? < position
             {
                 let key = [GIVEN_UP, &scope.0.to_be_bytes(), &writer.0.to_be_bytes()].concat();
-                let value = postcard::to_stdvec(&(Dependency::at(lane, position), origin));
+                let last = Dependency::at(lane, position);
+                let value = postcard::to_stdvec(&(last, origin, self.kept(lane)?));
                 draft.put_local(&key, &value.expect("places serialise"));
             }
         }
@@ -410,11 +411,22 @@ fn heads_before(old_database: &DamagedDatabase, sequence: u64) -> Result<Version
 
 impl Snapshot {
     /// How far this node's own writers had come in the lanes that a salvage has taken back. What it could read of those has new
-    /// places, so no peer should wait for the old ones. With each comes the proof of whose writer it is.
-    pub fn given_up_places(&self) -> Result<Vec<(Dependency, Origin)>> {
+    /// places, so no peer should wait for the old ones. With each comes the proof of whose writer it is, and the position that was kept.
+    pub fn given_up_places(&self) -> Result<Vec<(Dependency, Origin, Seq)>> {
         let places = self.locals(GIVEN_UP).decoded(|_, value| {
-            postcard::from_bytes(value).map_err(|_| Error::damaged("the places that were given up"))
+            decode_given_up(value).ok_or_else(|| Error::damaged("the places that were given up"))
         });
         places.collect()
     }
+}
+
+/// Reads one of the [places that were given up](Snapshot::given_up_places), which the membership stores in the same form.
+pub fn decode_given_up(bytes: &[u8]) -> Option<(Dependency, Origin, Seq)> {
+    let ((last, origin), rest) = postcard::take_from_bytes(bytes).ok()?;
+    // Up to 0.4.0 the kept position was not recorded.
+    if rest.is_empty() {
+        return Some((last, origin, 0));
+    }
+    let (kept, rest) = postcard::take_from_bytes(rest).ok()?;
+    rest.is_empty().then_some((last, origin, kept))
 }

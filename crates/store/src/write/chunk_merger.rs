@@ -19,6 +19,7 @@ use crate::write::changes::{Chunk, stamp, value_bytes};
 use crate::write::forwarding::{
     Sources, forward, has_wandered, is_dragged_away, rescue, sources_of_delete,
 };
+use crate::write::gaining::has_gone_to;
 use crate::write::hidden::sift_shown;
 use crate::write::leftovers::end_leftovers;
 use crate::write::live_set::Sieve;
@@ -136,6 +137,7 @@ pub(crate) struct Joiner<'a> {
     pub(crate) sieve: Sieve<'a>,
     shown: ScopeSet,
     shows_again: bool,
+    gains_scopes: bool,
     /// Whether the plan itself can change a row of a scope that is shown.
     alters_rows: bool,
     to_redo: BTreeSet<ScopeId>,
@@ -153,6 +155,7 @@ impl<'a> Joiner<'a> {
             sieve,
             shown: without_hidden(&plan.holdings, &plan.hidden).into_owned(),
             shows_again,
+            gains_scopes: !basis.holdings().includes(&plan.holdings),
             alters_rows: shows_again || !is_quiet,
             to_redo,
         }
@@ -188,7 +191,14 @@ impl<'a> Joiner<'a> {
     #[inline]
     fn only_joins(&mut self, key: RowKey, old: &Document, change: &Document) -> Result<bool> {
         let scope = self.sieve.scope_of_plain_news(key, old, change)?;
-        Ok(!self.alters_rows && scope.is_some_and(|scope| self.shown.contains(scope)))
+        let is_shown = scope.is_some_and(|scope| self.shown.contains(scope));
+        Ok(!self.alters_rows && is_shown && !self.comes_into_sight(old))
+    }
+
+    /// Whether the stored `row` had left for a scope that the plan gains.
+    #[inline]
+    fn comes_into_sight(&self, row: &Document) -> bool {
+        self.gains_scopes && has_gone_to(row, self.basis, &self.shown)
     }
 
     /// The same as [`Self::join`] for any row and change.
@@ -209,7 +219,8 @@ impl<'a> Joiner<'a> {
         sift_shown(&mut self.sieve, key, (&mut new, &mut change), &plan.hidden)?;
         let withdrawn = new.values_withdrawn_by(&change);
         let mut sources = sources_of_delete(&new, &change);
-        if !(new.join(change) | plan.strip(key, &mut new) | may_hide_or_show) {
+        let has_changed = new.join(change) | plan.strip(key, &mut new);
+        if !has_changed && !may_hide_or_show && !self.comes_into_sight(old) {
             return Ok(None);
         }
         keep_dead(basis, shown, key, &mut new)?;

@@ -33,7 +33,7 @@ use crate::error::Result;
 use crate::proto::manifest::{Lane, Span};
 use crate::proto::message::Want;
 use crate::reconcile::sets::{ALL_WRITERS, is_within};
-use crate::staging::transfer::{Blocker, Transfer, TransferId};
+use crate::staging::transfer::{Blocker, Transfer, TransferId, reach};
 use crate::staging::view::InboxView;
 
 /// Transfers that can be applied as one.
@@ -519,19 +519,6 @@ impl<'a> Join<'a> {
 pub(crate) fn catalog_of<'a>(transfers: &[&'a Transfer]) -> Vec<&'a Item> {
     let items = transfers.iter().flat_map(|it| &it.requirements.catalog);
     items.map(Arc::as_ref).collect()
-}
-
-/// How far `lane` is covered without a gap, from `applied` on, by what `transfers` have received.
-pub(crate) fn reach(lane: Lane, applied: Seq, transfers: &[&Transfer]) -> Seq {
-    let mut parts = Vec::from_iter(transfers.iter().filter_map(|it| it.received(lane)));
-    parts.sort_unstable();
-    let mut reach = applied;
-    for part in parts {
-        if part.from <= reach {
-            reach = reach.max(part.to);
-        }
-    }
-    reach
 }
 
 /// Whether a node that holds `scopes` must meet this dependency of `transfer`.

@@ -23,7 +23,6 @@ use std::collections::{BTreeMap, VecDeque};
 use bytes::Bytes;
 use siding_store::{NodeId, ScopeSet, Seq, Snapshot};
 
-use crate::apply::readiness::reach;
 use crate::error::Result;
 use crate::proto::codec::short_hash;
 use crate::proto::frame::{Continuation, Frame};
@@ -32,7 +31,7 @@ use crate::proto::message::{ResumePoint, Staged};
 use crate::reconcile::sets::{is_within, position};
 use crate::staging::inbox::SharedInbox;
 use crate::staging::retained::RetainedBatch;
-use crate::staging::transfer::{Transfer, TransferHandle};
+use crate::staging::transfer::{Transfer, TransferHandle, reach};
 use crate::staging::view::InboxView;
 
 /// A transfer with no more lanes than this, and no part of a frame, is as cheap to list.

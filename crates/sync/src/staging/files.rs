@@ -15,7 +15,7 @@
 //!
 //! A file is flushed to the disk every few seconds while it grows, which bounds what a power cut
 //! costs. No more is needed, since the peer still has the rows and the checksums show where a torn
-//! file ends. Files are opened for each use, because there can be many.
+//! file ends. Held work is flushed whole (`held.rs`). Files are opened for each use, because there can be many.
 
 use std::cell::Cell;
 use std::fs::{self, File};
@@ -308,13 +308,20 @@ impl StagingFile {
 pub(crate) struct UnflushedFile(PathBuf);
 
 impl UnflushedFile {
-    /// The file may be gone by now. Any other failure is found when it is read.
-    pub(crate) fn flush(&self) {
+    pub(super) fn of(directory: &Path, id: TransferId) -> Self {
+        Self(StagingFile::at(directory, id).path)
+    }
+
+    pub(super) fn try_flush(&self) -> io::Result<()> {
         assert_unlocked();
         let directory = self.0.parent().expect("it is in a directory");
-        let opened = File::options().write(true).open(&self.0);
-        let flushed = opened.and_then(|file| file.sync_data());
-        if let Err(error) = flushed.and_then(|()| sync_directory(directory)) {
+        File::options().write(true).open(&self.0)?.sync_data()?;
+        sync_directory(directory)
+    }
+
+    /// The file may be gone by now. Any other failure is found when it is read.
+    pub(crate) fn flush(&self) {
+        if let Err(error) = self.try_flush() {
             tracing::debug!(path = %self.0.display(), %error, "could not flush a staging file");
         }
     }

@@ -16,7 +16,7 @@ use siding_store::{Batch, Dependency, DotSet, NodeId, ScopeSet, Store};
 use crate::error::{Error, Result};
 use crate::proto::manifest::Manifest;
 use crate::staging::called_off::CalledOff;
-use crate::staging::files::{Finding, HOLDS_INBOX_LOCK, StagingFile, assert_unlocked};
+use crate::staging::files::{HOLDS_INBOX_LOCK, StagingFile, assert_unlocked};
 use crate::staging::payload::Payload;
 use crate::staging::transfer::{
     Addition, Blocker, Timing, Transfer, TransferHandle, TransferId, TransferState, Transfers,
@@ -30,10 +30,6 @@ const SHELVE_AFTER: Duration = Duration::from_secs(120);
 pub(crate) const ABANDON_AFTER: Duration = Duration::from_secs(14 * 24 * 3600);
 /// The same for one whose rows have all been applied from elsewhere.
 const ABANDON_OVERTAKEN_AFTER: Duration = Duration::from_secs(24 * 3600);
-/// Well above a sender's window, so only batches that are held back for long come to this.
-const MAX_IN_MEMORY_PER_PEER: usize = 192;
-/// How many of them then stay. The oldest do, since their conditions will be met first.
-const KEPT_IN_MEMORY_PER_PEER: usize = 32;
 /// For the manifests, heads and catalog rows of one peer that is not a depot. It is enough for
 /// three million heads.
 const MAX_MEMORY_PER_PEER: usize = 1 << 30;
@@ -87,7 +83,7 @@ impl SharedInbox {
         Some(self.take_payload(&mut inbox, id, conditions))
     }
 
-    fn take_payload(
+    pub(super) fn take_payload(
         &self,
         inbox: &mut Inbox,
         id: TransferId,
@@ -105,32 +101,6 @@ impl SharedInbox {
             payload: inbox.payloads.remove(&id),
             conditions,
             addition: None,
-        }
-    }
-
-    /// Gives a file to each held batch that came in one small frame, so that the next run finds it.
-    pub(crate) fn save_held_batches(&self, store: &Store, directory: &Path) -> Result<()> {
-        loop {
-            let mut inbox = self.lock();
-            let lacks_file = |id| inbox.payloads.get(&id).is_some_and(|it| !it.has_file());
-            let unsaved = inbox.transfers.iter().find_map(|transfer| {
-                let frame = transfer.only_frame.as_ref()?;
-                (transfer.is_held_work() && lacks_file(transfer.id)).then_some((transfer, frame))
-            });
-            let Some((transfer, frame)) = unsaved else {
-                return Ok(());
-            };
-            let (handle, frame) = (transfer.handle(), frame.clone());
-            let conditions = inbox.transfers.heads_before(transfer);
-            let mut loan = self.take_payload(&mut inbox, handle.id, None);
-            drop(inbox);
-
-            let replacement = store.snapshot().replacement()?;
-            let mut file = StagingFile::create(directory, &handle, &conditions, replacement)?;
-            file.append(&frame)
-                .and_then(|()| file.approve(&frame, Finding::HasRequirements))
-                .inspect_err(|_| file.remove())?;
-            loan.payload().set_file(file);
         }
     }
 }
@@ -247,7 +217,7 @@ pub(crate) struct Inbox {
     pub transfers: Transfers,
     pub called_off: CalledOff,
     /// One for each transfer that is neither lent nor applying.
-    payloads: BTreeMap<TransferId, Payload>,
+    pub(super) payloads: BTreeMap<TransferId, Payload>,
     /// The payloads that sessions have, with their peers. Their transfers may have ended.
     loans: BTreeMap<TransferId, NodeId>,
     next_id: TransferId,
@@ -589,18 +559,6 @@ impl Inbox {
         let bytes = in_vain.map(Transfer::bytes_with_blobs).sum();
         self.discard_where(is_in_vain);
         bytes
-    }
-
-    /// Makes room for one more transfer of `peer`. What goes will come again as one batch.
-    pub(crate) fn limit_count(&mut self, peer: NodeId) {
-        let in_memory = self
-            .transfers
-            .select(|transfer| is_waiting_of(peer, transfer) && !transfer.is_on_disk);
-        if in_memory.len() >= MAX_IN_MEMORY_PER_PEER {
-            for id in &in_memory[KEPT_IN_MEMORY_PER_PEER..] {
-                self.finish(*id, TransferState::Discarded);
-            }
-        }
     }
 
     /// Keeps what the quota of `peer` has not been charged for within `limit`, if giving up its

@@ -19,7 +19,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use siding_store::{
-    BlobId, CollectedRows, Dependency, Doubt, Head, Item, NodeId, ScopeId, ScopeSet,
+    BlobId, CollectedRows, Dependency, Doubt, Head, Item, NodeId, ScopeId, ScopeSet, Seq,
 };
 
 use crate::authority::Authority;
@@ -327,6 +327,8 @@ pub(crate) struct Transfer {
     pub positions: u64,
     pub items: u64,
     pub bytes: u64,
+    /// What `bytes` was when its file was flushed as held work.
+    pub flushed_bytes: u64,
     uncounted_bytes: u64,
     pub memory: usize,
     pub timing: Timing,
@@ -369,6 +371,7 @@ impl Transfer {
             positions: manifest.positions(),
             items: 0,
             bytes: 0,
+            flushed_bytes: 0,
             uncounted_bytes: 0,
             memory: size_of_val(&manifest.spans[..]),
             timing: Timing::new(now),
@@ -583,6 +586,19 @@ impl Transfer {
             size
         }
     }
+}
+
+/// How far `lane` is covered without a gap, from `applied` on, by what `transfers` have received.
+pub(crate) fn reach(lane: Lane, applied: Seq, transfers: &[&Transfer]) -> Seq {
+    let mut parts = Vec::from_iter(transfers.iter().filter_map(|it| it.received(lane)));
+    parts.sort_unstable();
+    let mut reach = applied;
+    for part in parts {
+        if part.from <= reach {
+            reach = reach.max(part.to);
+        }
+    }
+    reach
 }
 
 /// The transfers that have not ended. A copy shares each of them until one side changes it.

@@ -52,23 +52,53 @@ fn a_peer_that_writes_on_while_it_is_held_back_loses_nothing() {
     fleet.sync(1, 0);
     fleet.connect(1, 2);
     for _ in 0..500 {
-        // Each row is a child of the half, or it would not be held back.
-        let store = fleet.store(1);
-        let key = RowKey::new(TABLE, store.new_row_id(TABLE, scope('a')));
-        let location = Location {
-            scope: scope('a'),
-            parent: Some(half),
-        };
-        let mut draft = store.draft(&store.snapshot());
-        draft.insert(key, location, [(VALUE, b"child")]).unwrap();
-        store.commit(draft).unwrap();
-        fleet.pass(Duration::from_secs(3));
+        write_child(&mut fleet, half);
         fleet.settle();
     }
     assert_eq!(fleet.rows(2), 0);
     fleet.sync(2, 0);
     assert_eq!(fleet.rows(2), 502);
     assert!(fleet.staging_files(2).is_empty());
+}
+
+fn write_child(fleet: &mut Fleet, half: RowKey) {
+    // Each row is a child of the half, or it would not be held back.
+    let store = fleet.store(1);
+    let key = RowKey::new(TABLE, store.new_row_id(TABLE, scope('a')));
+    let location = Location {
+        scope: scope('a'),
+        parent: Some(half),
+    };
+    let mut draft = store.draft(&store.snapshot());
+    draft.insert(key, location, [(VALUE, b"child")]).unwrap();
+    store.commit(draft).unwrap();
+    fleet.pass(Duration::from_secs(3));
+}
+
+/// The peer is lost just as its batches come to the limit on their number.
+#[test]
+fn many_small_held_batches_stay_until_one_has_replaced_them() {
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "a", "all"]);
+    let half = fleet.insert(0, "ab", 1)[0];
+    fleet.sync(1, 0);
+    fleet.connect(1, 2);
+    let mut children = 0;
+    while fleet.staging_files(2).len() < 192 {
+        write_child(&mut fleet, half);
+        fleet.settle();
+        children += 1;
+        assert!(children < 1000, "its batches never come to the limit");
+    }
+    write_child(&mut fleet, half);
+    fleet.flight().unwrap();
+    fleet.flight().unwrap();
+    fleet.links.clear();
+    fleet.restart(2);
+    fleet.settle();
+    let awaited = fleet.nodes[&2].replica.awaited(&fleet.id(1));
+    release(fleet.store(2), &awaited);
+    fleet.settle();
+    assert_eq!(fleet.rows(2), 1 + children);
 }
 
 /// Its driver once woke at once, again and again, for a batch that it had no room to take.

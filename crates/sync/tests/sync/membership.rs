@@ -195,7 +195,7 @@ pub fn release_given_up_places(store: &Store) {
     if !given_up.is_empty() {
         let ranges = given_up
             .into_iter()
-            .map(|(last, origin)| ((last, Seq::MIN), origin));
+            .map(|(last, origin, kept)| ((last, kept), origin));
         let release: (Vec<_>, Vec<_>) = ranges.unzip();
         insert_release(store, postcard::to_stdvec(&release).unwrap());
     }

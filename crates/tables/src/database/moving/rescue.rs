@@ -5,8 +5,8 @@
 //! is then all that is left of the other scopes' rows, so it inserts their successors itself. If the lost half turns up
 //! after all, it has the same ids and versions.
 //!
-//! The tablet has usually collected those deletes by then. Nothing tells them from a client's any more, or says where the
-//! rows went. So the depot puts each where the rule says, if that scope's part of the move is one that was given up.
+//! The tablet has usually collected those deletes by then, and only `itinerary.rs` tells them from a client's. Up to 0.4.0 a move
+//! left no such record. The depot puts each row of such a move where the rule says, if that scope's part was given up.
 //!
 //! The merge that takes a row away leaves its cells in a note, so no crash comes between the two.
 //!
@@ -14,17 +14,18 @@
 //! | 's' if it was replaced, 'g' if collected | table: 4 | row id: 16 | the document before the merge |
 //! ```
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use siding_members::Roster;
 use siding_store::{
     ColumnId, Document, Location, NodeId, RowKey, ScopeId, ScopeSet, Snapshot, Store, Successor,
-    WriteSet,
+    WriteSet, WriterId,
 };
 use siding_values::Result;
 
+use super::itinerary::{self, Itinerary};
 use crate::database::Database;
 use crate::derive::closing::{COLLECTED, REPLACED, Signs, rule_chain};
 use crate::errors::{from_members, from_store};
@@ -73,7 +74,7 @@ pub(crate) fn settle_collected(
         draft.skip_gate();
         // Their keys may have been given to other rows since.
         draft.keep_notes();
-        insert_collected(&snapshot, table, &mut draft)?;
+        insert_collected(&snapshot, table, Itinerary::new(store), &mut draft)?;
         store.commit(draft).map_err(from_store)?;
     }
     Ok(())
@@ -82,37 +83,89 @@ pub(crate) fn settle_collected(
 fn insert_collected(
     snapshot: &snapshot::Snapshot,
     table: &Arc<Table>,
+    mut itinerary: Itinerary,
     draft: &mut WriteSet,
 ) -> Result<()> {
     let stored = &snapshot.stored;
-    let mut lost = scopes_given_up(stored)?;
+    let (destinations, recorders) = recorded_destinations(stored, table)?;
+    let mut unrecorded = scopes_given_up(stored, &recorders)?;
     // The release may have been of a later transaction. One successor shows that its scope has had the move.
-    for_each_destination(snapshot, table, |key, _, Location { scope, .. }| {
+    for_each_destination(snapshot, table, |key, _, by_rule| {
         let successor = stored.visible_successor(key).map_err(from_store)?;
-        if successor.is_some_and(|it| it.row.is_born_in(scope)) {
-            lost.remove(&scope);
+        if let Some(Location { scope, .. }) = by_rule
+            && successor.is_some_and(|it| it.row.is_born_in(scope))
+        {
+            unrecorded.remove(&scope);
         }
         Ok(())
     })?;
-    for_each_destination(snapshot, table, |key, former, location| {
-        let mut insert = || {
-            if !lost.contains(&location.scope) || stored.visible_successor(key)?.is_some() {
-                return Ok(());
-            }
-            let successor = Successor {
-                key: stored.successors_key(key, location.scope)?,
-                location,
-            };
-            draft.insert_successor(key, former, successor, |_| true)
+    for_each_destination(snapshot, table, |key, former, by_rule| {
+        let guess = by_rule
+            .map(|it| it.scope)
+            .filter(|it| unrecorded.contains(it));
+        let Some(scope) = destinations.get(&key).copied().unwrap_or(guess) else {
+            return Ok(());
         };
-        insert().map_err(from_store)
-    })
+        if stored.visible_successor(key).map_err(from_store)?.is_some() {
+            return Ok(());
+        }
+        // It gets the id that the move gave it. If its older values belong in another scope, upkeep takes it there.
+        let parent = by_rule.and_then(|it| it.parent);
+        let successor = Successor {
+            key: stored.successors_key(key, scope).map_err(from_store)?,
+            location: Location { scope, parent },
+        };
+        let inserted = draft.insert_successor(key, former, successor, |_| true);
+        inserted.map_err(from_store)?;
+        // Or another depot would insert it again, after it has been deleted.
+        itinerary.add(key, scope, draft)
+    })?;
+    itinerary.write(draft)
+}
+
+/// For each row that a depot has recorded as moved: the scope of its lost successor, or `None` if one has come.
+type Destinations = BTreeMap<RowKey, Option<ScopeId>>;
+
+/// Those of `table`, and the writers that record their moves.
+fn recorded_destinations(
+    stored: &Snapshot,
+    table: &Table,
+) -> Result<(Destinations, BTreeSet<WriterId>)> {
+    let releases = Roster::new(stored).releases().map_err(from_members)?;
+    let released = BTreeSet::from_iter(releases.iter().map(|it| it.need.lane()));
+    let (mut destinations, mut recorders) = (Destinations::new(), BTreeSet::new());
+    for record in itinerary::records(stored) {
+        let record = record?;
+        let writer = record.place.writer;
+        if writer != record.version.author || !is_of_full_depot(stored, writer)? {
+            continue;
+        }
+        recorders.insert(writer);
+        let mut lost = BTreeSet::new();
+        for &(scope, _) in released.iter().filter(|(_, it)| *it == writer) {
+            let head = stored.head(scope, writer).map_err(from_store)?;
+            if !head.is_some_and(|it| it.covers(record.version)) {
+                lost.insert(scope);
+            }
+        }
+        for (key, scope) in itinerary::moves_in(&record) {
+            if key.table.0 != table.oid {
+                continue;
+            }
+            let destination = destinations.entry(key).or_insert(Some(scope));
+            if !lost.contains(&scope) {
+                *destination = None;
+            }
+        }
+    }
+    Ok((destinations, recorders))
 }
 
 /// The scopes that lack their part of what a full depot wrote together with the global scope, as a move is, and were released.
+/// The moves of `recorders` need no such guess.
 ///
 /// The times of the release and the rule say nothing, since they are from different clocks.
-fn scopes_given_up(stored: &Snapshot) -> Result<BTreeSet<ScopeId>> {
+fn scopes_given_up(stored: &Snapshot, recorders: &BTreeSet<WriterId>) -> Result<BTreeSet<ScopeId>> {
     let mut scopes = BTreeSet::new();
     for release in Roster::new(stored).releases().map_err(from_members)? {
         let lane @ (scope, writer) = release.need.lane();
@@ -124,7 +177,8 @@ fn scopes_given_up(stored: &Snapshot) -> Result<BTreeSet<ScopeId>> {
         let lacks_part = global
             .dependencies()
             .any(|it| it.lane() == lane && applied < it.position);
-        if lacks_part && was_full_depot(stored, global.origin.node)? {
+        if lacks_part && !recorders.contains(&writer) && was_full_depot(stored, global.origin.node)?
+        {
             scopes.insert(scope);
         }
     }
@@ -136,7 +190,7 @@ fn scopes_given_up(stored: &Snapshot) -> Result<BTreeSet<ScopeId>> {
 fn for_each_destination(
     snapshot: &snapshot::Snapshot,
     table: &Arc<Table>,
-    mut visit: impl FnMut(RowKey, &Document, Location) -> Result<()>,
+    mut visit: impl FnMut(RowKey, &Document, Option<Location>) -> Result<()>,
 ) -> Result<()> {
     let mut locator = Locator::new(snapshot.catalog(), snapshot, Default::default());
     for_each_collected(&snapshot.stored, |key, former| {
@@ -145,10 +199,11 @@ fn for_each_destination(
         }
         snapshot.check_interrupt()?;
         let former = Document::decode(former).map_err(from_store)?;
-        match locator.by_rule(table, key.row, &former, &former)? {
-            Some(location) => visit(key, &former, location),
-            None => Ok(()),
-        }
+        visit(
+            key,
+            &former,
+            locator.by_rule(table, key.row, &former, &former)?,
+        )
     })
 }
 
@@ -182,7 +237,11 @@ fn was_deleted_by_depot(stored: &Snapshot, key: RowKey) -> Result<bool> {
     let Some(sign) = row.cell(ColumnId::SUCCESSOR) else {
         return Ok(false);
     };
-    let head = stored.head(ScopeId::GLOBAL, sign.place.writer);
+    is_of_full_depot(stored, sign.place.writer)
+}
+
+fn is_of_full_depot(stored: &Snapshot, writer: WriterId) -> Result<bool> {
+    let head = stored.head(ScopeId::GLOBAL, writer);
     let Some(head) = head.map_err(from_store)? else {
         return Ok(false);
     };

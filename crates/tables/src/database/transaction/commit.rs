@@ -21,6 +21,7 @@ use super::priority::UpdateInputs;
 use super::rescoping::{ClosedRows, is_alone, move_table};
 use super::{Transaction, copies, twins};
 use crate::conflicts;
+use crate::database::moving::itinerary::Itinerary;
 use crate::derive::flaws::{self, Flaw};
 use crate::derive::lost_updates::{Columns, repeats};
 use crate::derive::{catalog_of, refreshes};
@@ -379,6 +380,7 @@ impl Transaction {
             sweeps: &sweeps,
             locked_rows,
             inputs: UpdateInputs::default(),
+            itinerary: Itinerary::new(self.database().store()),
             late: None,
             is_refilled: false,
             written_back: None,
@@ -418,14 +420,23 @@ impl Transaction {
         let RowWriter {
             mut draft,
             mut locator,
+            mut itinerary,
             touched,
             ..
         } = writer;
         let moving = rescoped.iter().chain(&answered);
         for table in moving.filter_map(|oid| catalog.table(*oid)) {
             let erased = erased_cells(&sweeps, table);
-            move_table(&latest, table, &erased, &mut locator, &mut draft)?;
+            move_table(
+                &latest,
+                table,
+                &erased,
+                &mut locator,
+                &mut itinerary,
+                &mut draft,
+            )?;
         }
+        itinerary.write(&mut draft)?;
         for (place, (_, sweep)) in sweeps
             .iter()
             .enumerate()
@@ -695,6 +706,7 @@ struct RowWriter<'a> {
     late: Option<LateWrites>,
     /// Whether the rows that are deleted from that table may have been inserted again from a copy.
     is_refilled: bool,
+    itinerary: Itinerary<'a>,
     /// The cells of that table that are written back from a copy, and what has arrived too late for it.
     written_back: Option<(Vec<ColumnId>, LateWrites)>,
     /// Of the table that is being written.
@@ -852,6 +864,7 @@ impl RowWriter<'_> {
             self.draft
                 .insert_anew(key, &seen, successor, is_copied)
                 .map_err(from_store)?;
+            self.itinerary.add(key, location.scope, &mut self.draft)?;
             seen = Document::default();
         }
         key = new_key;

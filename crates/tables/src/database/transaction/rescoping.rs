@@ -19,6 +19,7 @@ use super::Transaction;
 use super::rows::Change;
 use crate::database::Database;
 use crate::database::locks::{TableLock, Wait};
+use crate::database::moving::itinerary::Itinerary;
 use crate::database::moving::{Occasion, Progress};
 use crate::derive::closing;
 use crate::derive::lost_updates::archive;
@@ -511,6 +512,7 @@ pub(super) fn move_table(
     table: &Arc<Table>,
     erased: &[siding_store::ColumnId],
     locator: &mut Locator,
+    itinerary: &mut Itinerary,
     draft: &mut WriteSet,
 ) -> Result<()> {
     if locator.rescoped.contains(&table.oid) && !latest.has_stored_rows(table) {
@@ -556,6 +558,7 @@ pub(super) fn move_table(
         let outcome = if successor.key == key {
             draft.update::<&[u8]>(key, &seen, location, [])
         } else {
+            itinerary.add(key, location.scope, draft)?;
             draft.insert_anew(key, &seen, successor, |cell| !erased.contains(&cell))
         };
         outcome.map_err(from_store)?;

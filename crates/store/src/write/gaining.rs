@@ -1,0 +1,40 @@
+//! What a merge does about the rows that had left for a scope which it gains.
+//!
+//! A drag's old half depends on nothing in the new scope, since any node that holds both forwards the row itself. A node
+//! that comes to hold both later must do so then.
+
+use siding_crdt::{Document, Dot, ScopeSet};
+use siding_disk::Result;
+
+use crate::read::snapshot::Snapshot;
+use crate::write::changes::Changes;
+use crate::write::forwarding::is_dragged_away;
+use crate::write::shared::Shared;
+
+/// An empty change for each stored row that lives in a new one of the `gained` scopes, so that the merge forwards it.
+pub(crate) fn rows_gone_to(
+    shared: &Shared,
+    stored: &Snapshot,
+    gained: &ScopeSet,
+) -> Result<Option<Changes>> {
+    let (shown, mut changes) = (stored.shown_scopes(), None);
+    for scope in stored.scopes()? {
+        if !shown.contains(scope) {
+            continue;
+        }
+        for item in stored.item_keys(scope, Dot::MIN..=Dot::MAX) {
+            let (_, key) = item?;
+            if has_gone_to(&stored.document(key)?, stored, gained) {
+                let changes = changes.get_or_insert_with(|| Changes::new(shared));
+                changes.add(key, Document::default())?;
+            }
+        }
+    }
+    Ok(changes)
+}
+
+/// Whether `row` has followed its parent to one of the `gained` scopes, which `stored` does not hold.
+pub(crate) fn has_gone_to(row: &Document, stored: &Snapshot, gained: &ScopeSet) -> bool {
+    let is_new = |scope| gained.contains(scope) && !stored.holdings().contains(scope);
+    row.scope().is_some_and(is_new) && is_dragged_away(row)
+}
