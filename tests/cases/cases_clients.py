@@ -21,7 +21,6 @@ def host_changes_directory(f, data):
         tell("close")
 
 
-@expected_failure
 @case("stuck", "CLIENT-5")
 def library_keeps_a_relative_folder_when_its_host_changes_directory(f):
     """Committed large values read as lost, and after a few megabytes every write fails."""
@@ -68,7 +67,6 @@ def prepared_statement_is_described_rightly(f, new_type):
             f.expect(column(result) == expected, f"described: as {column(result)}, and not {expected}")
 
 
-@expected_failure
 @case("wrong", "CLIENT-14")
 def prepared_statement_notices_a_new_scale(f):
     """It goes on describing the column as numeric(6, 2). PostgreSQL fails with 0A000, on which drivers prepare it again."""
@@ -94,7 +92,6 @@ def copy_reads_as_postgresql_does(f, data):
     f.expect(got == expected, f"same: {got}, and not {expected}")
 
 
-@expected_failure
 @case("wrong", "CLIENT-15")
 def copy_refuses_bytes_that_win1252_lacks(f):
     """The file is really UTF-8. PostgreSQL refuses its byte 0x81, and the node stores garbled text."""

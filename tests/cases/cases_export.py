@@ -2,7 +2,7 @@
 import time
 
 import psycopg
-from rig import case, connect, expected_failure, until
+from rig import case, connect, until
 from steps_client import Wire, export_once, running, said, url_of
 from steps_photos import postgres
 
@@ -18,14 +18,12 @@ def export_follows_rows(f, beforehand, table):
     f.expect(got == [(1, "mended"), (3, "broken")], f"equal: PostgreSQL has {got}, and the export said: {done.stderr}")
 
 
-@expected_failure
 @case("loss", "CLIENT-1")
 def export_follows_a_public_schema_that_was_made_anew(f):
     """After the usual way of emptying a database, the export copies each table once. It then passes over every change, and says that it is up to date."""
     export_follows_rows(f, ["DROP SCHEMA public CASCADE", "CREATE SCHEMA public"], "public.defects")
 
 
-@expected_failure
 @case("loss", "CLIENT-1")
 def export_follows_a_public_schema_that_was_renamed(f):
     """The same in the first schema, once that has another name."""
@@ -58,7 +56,6 @@ def export_dies_in_a_round(f, is_silent):
             f.expect(has_resumed, f"resumes: not after 75 s. Its sessions: {sessions}. It said {said(f)!r}")
 
 
-@expected_failure
 @case("stuck", "CLIENT-4")
 def export_resumes_after_its_machine_has_lost_power(f):
     """PostgreSQL has not heard that the last export is gone. That session keeps the lock on `progress`, and the next export waits for it without a word."""
@@ -80,7 +77,6 @@ def export_takes_xml(f, text):
         f.expect(theirs.execute("SELECT id FROM defects").fetchall() == [(1,)], "equal: the other table's row is missing")
 
 
-@expected_failure
 @case("stuck", "CLIENT-10")
 def export_outlives_xml_with_a_byte_order_mark(f):
     """A node takes an XML file as Windows saves it, and PostgreSQL does not. That one row ends the export of all tables, at every start."""
@@ -121,7 +117,6 @@ def column_is_replaced_during_a_round(f, name):
             f.expect(process.poll() is None and theirs.execute(is_there).rowcount, f"follows: status {process.poll()}, after {said(f)}")
 
 
-@expected_failure
 @case("crash", "CLIENT-11")
 def export_outlives_a_column_that_is_dropped_and_added_again(f):
     """The catalogs are the same before and after the round, so the export takes a passing error for a lasting one, and ends."""
@@ -144,7 +139,6 @@ def export_beside_a_job(f, kind):
         f.expect(process.poll() == 0, f"catches-up: status {process.poll()} after 60 s, and it said {said(f)!r}")
 
 
-@expected_failure
 @case("stuck", "CLIENT-13")
 def export_catches_up_beside_a_job_with_scratch_tables(f):
     """Any change of any table's shape throws the whole round away. So a first copy that takes longer than the job's period starts again and again."""

@@ -1,7 +1,7 @@
 """The export while a table is in doubt."""
 import subprocess
 
-from rig import answer, case, expected_failure, fleet
+from rig import answer, case, fleet
 from steps_photos import postgres
 from steps_sync import DEFECTS, founder, leave, regional_depot
 from steps_holds import VISITS, reaches
@@ -30,7 +30,6 @@ def export_during_a_doubt(f, is_moved):
         f.expect(got in ([("old", "old")], [("new", "new")]), f"whole: the export ends with {done.returncode}, PostgreSQL has {got}, and the depot answers {answer(hub, both)}")
 
 
-@expected_failure
 @case("wrong", "WAITS-1")
 def export_shows_half_a_transaction_during_a_doubt(f):
     """A tablet updates a row that has moved, and one of another table. The regional depot has only the second, and exports it alone."""

@@ -32,7 +32,6 @@ def import_beside_a_job(f, job):
         thread.join()
 
 
-@expected_failure
 @case("stuck", "CLIENT-2")
 def import_ends_although_a_job_wants_to_truncate(f):
     """The job waits for the import's first session, and its other sessions wait behind the job. PostgreSQL sees no deadlock, so the table is locked for good."""
@@ -55,7 +54,6 @@ def import_keeps_defaults(f, on_table, on_partition):
     f.expect((got := depot.state("INSERT INTO readings VALUES (2020, NULL)")) == "23502" or is_named, f"not-null: a NULL gives {got}, and the report is silent")
 
 
-@expected_failure
 @case("wrong", "CLIENT-6")
 def import_keeps_or_names_a_partitions_default_and_not_null(f):
     """A table was attached as a partition, and has kept its default and its NOT NULL. Both are gone after the import, whose report names neither."""
@@ -79,7 +77,6 @@ def answers_alike_or_is_named(f, url, rows, query, word):
 NOTES = ("CREATE TABLE notes AS SELECT to_tsvector('cracked rails') AS words", "SELECT count(*) FROM notes WHERE words @@ plainto_tsquery('rails')", "default_text_search_config")
 
 
-@expected_failure
 @case("wrong", "CLIENT-7")
 def import_names_the_servers_text_search_configuration(f):
     """initdb chooses it by the language. Searches of the stored vectors find nothing after the import."""
@@ -88,7 +85,6 @@ def import_names_the_servers_text_search_configuration(f):
         answers_alike_or_is_named(f, url, *NOTES)
 
 
-@expected_failure
 @case("wrong", "CLIENT-7")
 def import_names_a_databases_icu_collation(f):
     """The database sorts and compares by ICU, and the node by bytes."""
@@ -117,7 +113,6 @@ def dry_run_with_rules(f, rule):
     f.expect(state() == before, f"unchanged: {before} has become {state()}, and the import said {done.stdout.splitlines()[-1:]}")
 
 
-@expected_failure
 @case("promise", "CLIENT-8")
 def dry_run_does_not_change_the_fleet(f):
     """A call in the file of rules that commits at once is carried out by the rehearsal, which ends with "Nothing was changed"."""

@@ -1,6 +1,6 @@
 """`money` through the import and the export, in other locales."""
 
-from rig import answer, case, expected_failure
+from rig import answer, case
 from steps_client import export_once, postgres_with_money_of, run_import
 
 
@@ -14,14 +14,12 @@ def import_keeps_money(f, locale):
         f.expect(got == [("19.99",), ("1234.56",)], f"same-values: 19.99 and 1234.56 have become {got}")
 
 
-@expected_failure
 @case("wrong", "CLIENT-3")
 def import_keeps_money_with_a_decimal_comma(f):
     """PostgreSQL writes `$ 1.234,56`, which the node reads as 1.23. The import succeeds."""
     import_keeps_money(f, "es_AR")
 
 
-@expected_failure
 @case("promise", "CLIENT-3")
 def import_keeps_pounds(f):
     """A British server writes `£19.99`. The dry run passes, and the import fails half way."""
@@ -42,14 +40,12 @@ def export_keeps_money(f, locale):
     f.expect(got == [("19.99",)], f"equal: 19.99 has become {got}")
 
 
-@expected_failure
 @case("wrong", "CLIENT-3")
 def export_keeps_money_with_a_decimal_comma(f):
     """The depot writes `$19.99`, which PostgreSQL reads as 1999."""
     export_keeps_money(f, "es_AR")
 
 
-@expected_failure
 @case("stuck", "CLIENT-3")
 def export_keeps_pounds(f):
     """A British server refuses `$19.99`, so one such value ends the export of all tables."""

@@ -1,7 +1,7 @@
 """Sessions whose login is demoted or dropped."""
 import psycopg
 
-from rig import case, expected_failure
+from rig import case
 from steps_security import log_in
 from steps_privacy import DEFECTS
 
@@ -22,7 +22,6 @@ def demote_an_administrator(f, *own_statements):
                 f.expect(False, f"rights: after {change}, its session has run {sql}")
 
 
-@expected_failure
 @case("hole", "ACCESS-1")
 def demoted_administrator_keeps_the_role_that_it_has_set(f):
     """Taking a right away must reach a session that has run SET ROLE."""
@@ -47,7 +46,6 @@ def drop_a_reader(f, next_name):
             f.expect(False, f"rights: a dropped reader's session has run {sql}")
 
 
-@expected_failure
 @case("hole", "ACCESS-2")
 def dropped_logins_session_gains_the_rights_of_a_namesake(f):
     """A new role with an old name is another role."""

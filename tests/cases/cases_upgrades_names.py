@@ -32,7 +32,6 @@ def functions_with_parameters(f, by, at):
     ], ["SELECT first_of('ann')", "SELECT sign('ann'::text)", "SELECT purge('2010-01-01')", "SELECT count(*) FROM notes"])
 
 
-@expected_failure
 @by_hand(NEEDS_BINARY)
 @case("loss", "OPS-1")
 def hidden_columns_take_the_place_of_parameters_after_an_upgrade(f):

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::Result;
 use postgres::error::SqlState;
 use postgres::fallible_iterator::FallibleIterator;
-use postgres::{Client, Transaction};
+use postgres::{CopyOutReader, GenericClient, Transaction};
 
 use crate::table::Table;
 
@@ -34,9 +34,41 @@ const TABLES: &str = "
         AND c.oid NOT IN (SELECT objoid FROM pg_seclabel WHERE provider = 'siding' AND label::jsonb @> '[[\"replication\", \"local\"]]')
     GROUP BY 1, 2, 3 ORDER BY 1";
 
-pub(crate) fn tables(depot: &mut Client) -> Result<Vec<Table>> {
+pub(crate) fn position(depot: &mut impl GenericClient) -> Result<String> {
+    Ok(depot
+        .query_one("SELECT siding.feed_position()", &[])?
+        .try_get(0)?)
+}
+
+pub(crate) fn tables(depot: &mut impl GenericClient) -> Result<Vec<Table>> {
     let rows = depot.query(TABLES, &[])?;
     Ok(rows.iter().map(Table::from_row).collect::<Result<_, _>>()?)
+}
+
+/// The context of an error of [`copy_out`] that a change of the schema would explain.
+#[derive(Debug)]
+pub(crate) struct UnknownName;
+
+impl std::fmt::Display for UnknownName {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.write_str("the depot lacks a name that its catalogs had")
+    }
+}
+
+pub(crate) fn copy_out<'s>(
+    snapshot: &'s mut Transaction,
+    query: &str,
+) -> Result<CopyOutReader<'s>> {
+    snapshot
+        .copy_out(query)
+        .map_err(|error| match error.code() {
+            Some(
+                &SqlState::UNDEFINED_COLUMN
+                | &SqlState::UNDEFINED_TABLE
+                | &SqlState::INVALID_SCHEMA_NAME,
+            ) => anyhow::Error::new(error).context(UnknownName),
+            _ => error.into(),
+        })
 }
 
 /// What has changed since some position, by the [labels](Table::label) of tables.

@@ -23,7 +23,8 @@ const PATIENCE: Duration = Duration::from_secs(30);
 
 /// With these, either side reads the text of a value as the other meant it.
 const SETTINGS: &str = "SET search_path = pg_catalog; SET DateStyle = ISO; SET IntervalStyle = postgres; \
-    SET extra_float_digits = 3; SET statement_timeout = 0; SET idle_in_transaction_session_timeout = 0";
+    SET extra_float_digits = 3; SET lc_monetary = 'C'; SET array_nulls = on; SET xmloption = content; \
+    SET statement_timeout = 0; SET idle_in_transaction_session_timeout = 0";
 
 /// A session on each side.
 pub struct Export {
@@ -52,8 +53,7 @@ pub enum Round {
 impl Export {
     pub fn connect(depot: &Config, replica: &Config) -> Result<Self> {
         let mut depot = connect(depot).context("could not connect to the depot")?;
-        let has_feed = depot.execute("SELECT siding.feed_position()", &[]);
-        has_feed.context("--from is not a depot with a feed")?;
+        depot::position(&mut depot).context("--from is not a depot with a feed")?;
         let mut replica = connect(replica).context("could not connect to PostgreSQL")?;
         replica::prepare(&mut replica).context("could not make the schema siding_export")?;
         Ok(Self {
@@ -67,8 +67,7 @@ impl Export {
         let after = replica::position(&mut self.replica)?;
         let snapshot = self.depot.build_transaction().read_only(true);
         let mut snapshot = (snapshot.isolation_level(IsolationLevel::RepeatableRead)).start()?;
-        let position = snapshot.query_one("SELECT siding.feed_position()", &[])?;
-        let position: String = position.try_get(0)?;
+        let position = depot::position(&mut snapshot)?;
         let (mut tables, mut rows) = (0, 0);
         if after.as_ref() == Some(&position) {
             let was_lost = false;
@@ -79,6 +78,13 @@ impl Export {
             });
         }
 
+        // As in PostgreSQL, the catalogs are in no snapshot. If they were the same before it and afterwards, they were its own.
+        let tables_now = depot::tables(&mut snapshot)?;
+        if std::mem::replace(&mut self.tables, tables_now) != self.tables {
+            return Ok(Round::Overtaken);
+        }
+
+        replica::end_abandoned_round(&mut self.replica)?;
         let mut round = self.replica.transaction()?;
         if !replica::advance(&mut round, after.as_deref(), &position)? {
             return Ok(Round::Overtaken);
@@ -110,9 +116,17 @@ impl Export {
         let copied = copy_all();
         snapshot.rollback()?;
 
-        // As in PostgreSQL, the catalogs are in no snapshot. If they were the same before it and afterwards, they were its own.
-        let tables_now = depot::tables(&mut self.depot)?;
-        if std::mem::replace(&mut self.tables, tables_now) != self.tables {
+        // A table that is newer than the snapshot is the next round's business.
+        let copied_tables = std::mem::replace(&mut self.tables, depot::tables(&mut self.depot)?);
+        if copied_tables.iter().any(|it| !self.tables.contains(it)) {
+            return Ok(Round::Overtaken);
+        }
+        // A name can go and come back within a round.
+        if copied
+            .as_ref()
+            .is_err_and(|it| it.is::<depot::UnknownName>())
+            && depot::position(&mut self.depot)? != position
+        {
             return Ok(Round::Overtaken);
         }
         copied?;
@@ -161,7 +175,7 @@ fn copy(
         // TRUNCATE would show an empty table to a query whose snapshot is older.
         round.batch_execute(&format!("DELETE FROM {name} WHERE {condition}"))?;
         let query = format!("COPY (SELECT {columns} FROM {name} WHERE {condition}) TO STDOUT");
-        let mut reader = snapshot.copy_out(&query)?;
+        let mut reader = depot::copy_out(snapshot, &query)?;
         let mut writer = round.copy_in(&format!("COPY {name} ({columns}) FROM STDIN"))?;
         std::io::copy(&mut reader, &mut writer)?;
         Ok(writer.finish()?)

@@ -1,9 +1,12 @@
 //! Writing to PostgreSQL: the copies of the tables, and the schema `siding_export`, which says how far they have come.
 
+use std::time::{Duration, Instant};
+
 use anyhow::{Context, Result};
 use postgres::{Client, Transaction};
 use postgres_protocol::escape::escape_identifier;
 
+use crate::PATIENCE;
 use crate::table::Table;
 
 const STATE: &str = "
@@ -14,12 +17,54 @@ const STATE: &str = "
         depots_oid oid NOT NULL, schema_name text, table_name text, columns text[] NOT NULL, types text[] NOT NULL,
         PRIMARY KEY (schema_name, table_name))";
 
-/// Makes the schema `siding_export`, unless it is there.
+/// Format 1 had no such table. Its exports could pass over changes and misread `money`, so all is copied again.
+const FORMAT_2: &str = "
+    CREATE TABLE siding_export.format AS SELECT 2 AS number;
+    UPDATE siding_export.progress SET position = NULL";
+
+/// Another export's session that is in a round and waits for its client, with how far it has come.
+const WAITING_ROUND: &str = "
+    SELECT pid, concat(state_change, ' ', (SELECT param1 FROM pg_stat_get_progress_info('COPY') c WHERE c.pid = a.pid))
+    FROM pg_stat_activity a
+    WHERE datname = current_database() AND application_name = 'siding export' AND backend_xid IS NOT NULL
+        AND wait_event = 'ClientRead'";
+
+/// Makes the schema `siding_export`, or brings it up to date.
 pub(crate) fn prepare(client: &mut Client) -> Result<()> {
-    let query = "SELECT to_regclass('siding_export.progress') IS NULL";
-    if client.query_one(query, &[])?.try_get(0)? {
-        client.batch_execute(STATE)?;
+    for (table, creation) in [
+        ("siding_export.progress", STATE),
+        ("siding_export.format", FORMAT_2),
+    ] {
+        if client
+            .query_one("SELECT to_regclass($1) IS NULL", &[&table])?
+            .try_get(0)?
+        {
+            client.batch_execute(creation)?;
+        }
     }
+    Ok(())
+}
+
+/// Rolls back the round of an export that has fallen silent. PostgreSQL may never hear that its machine has gone.
+pub(crate) fn end_abandoned_round(client: &mut Client) -> Result<()> {
+    let mut waiting_round = || -> Result<Option<(i32, String)>> {
+        let rows = client.query(WAITING_ROUND, &[])?;
+        Ok(rows.first().map(|row| (row.get(0), row.get(1))))
+    };
+    let Some(first_seen) = waiting_round()? else {
+        return Ok(());
+    };
+    let began = Instant::now();
+    while began.elapsed() < PATIENCE {
+        std::thread::sleep(Duration::from_millis(200));
+        if waiting_round()?.as_ref() != Some(&first_seen) {
+            return Ok(());
+        }
+    }
+    let ended = client.execute("SELECT pg_terminate_backend($1)", &[&first_seen.0]);
+    ended.context(
+        "could not end the session of another export, which has fallen silent in a round",
+    )?;
     Ok(())
 }
 

@@ -41,10 +41,21 @@ pub(crate) fn add_steps(
                                             'is_partial', indpred IS NOT NULL)
                   FROM pg_index JOIN pg_class ON oid = indexrelid
                   WHERE indrelid = relid AND indisunique AND indimmediate AND NOT relispartition) AS unique_indexes,
-            ARRAY(SELECT conname FROM pg_constraint
+            ARRAY(SELECT conname::text FROM pg_constraint
                   WHERE conrelid = relid AND coninhcount = 0 AND (contype IN ('c', 'f', 'x') OR condeferrable)
                   UNION SELECT tgname FROM pg_trigger t WHERE tgrelid = relid AND NOT tgisinternal
                   AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = parentrelid AND tgname = t.tgname)
+                  UNION SELECT format('whether %I is enabled on %s', t.tgname, relid)
+                  FROM pg_trigger t JOIN pg_trigger p USING (tgname)
+                  WHERE t.tgrelid = relid AND p.tgrelid = parentrelid AND t.tgenabled <> p.tgenabled
+                  UNION SELECT format('%s of %s.%I', rule, relid, attname)
+                  FROM pg_attribute a JOIN pg_attribute p USING (attname)
+                  LEFT JOIN pg_attrdef own ON (own.adrelid, own.adnum) = (a.attrelid, a.attnum)
+                  LEFT JOIN pg_attrdef shared ON (shared.adrelid, shared.adnum) = (p.attrelid, p.attnum),
+                  LATERAL (VALUES ('NOT NULL', a.attnotnull AND NOT p.attnotnull),
+                      ('the default', a.atthasdef AND pg_get_expr(own.adbin, own.adrelid)
+                                      IS DISTINCT FROM pg_get_expr(shared.adbin, shared.adrelid))) rules (rule, differs)
+                  WHERE a.attrelid = relid AND p.attrelid = parentrelid AND differs
                   ORDER BY 1) AS other_rules
          FROM pg_partition_tree({}) WHERE level > 0",
         literal(&table.sql_name)

@@ -58,6 +58,12 @@ pub(crate) fn rehearse(
     target.run("BEGIN")?;
     for steps in [&mut *before, after] {
         for step in std::mem::take(steps) {
+            if step.is_required && commits_at_once(&step.sql) {
+                let reason = "it was not rehearsed, since no rollback would take it back";
+                findings.different.push(Finding::new(&step.object, reason));
+                steps.push(step);
+                continue;
+            }
             match attempt(target, &step.sql)? {
                 None => {
                     findings.different.extend(
@@ -82,6 +88,29 @@ pub(crate) fn rehearse(
     findings.check_bodies(target, before)?;
     target.run("ROLLBACK")?;
     Ok(findings)
+}
+
+/// Whether `sql` names a function that acts outside its transaction. The text is searched, since the call may be in a `DO` block.
+fn commits_at_once(sql: &str) -> bool {
+    const FUNCTIONS: [&str; 12] = [
+        "create_invite",
+        "create_invites",
+        "distrust",
+        "release",
+        "revoke",
+        "set_all_scopes",
+        "set_copies",
+        "set_scopes",
+        "set_sync_mode",
+        "settle",
+        "sync_now",
+        "take_schema",
+    ];
+    let mut bare = sql.to_ascii_lowercase();
+    bare.retain(|it| !it.is_whitespace() && it != '"');
+    FUNCTIONS
+        .iter()
+        .any(|name| bare.contains(&format!("siding.{name}(")))
 }
 
 /// Why the node refuses `sql`, if it does. The transaction goes on either way.
@@ -115,7 +144,7 @@ struct Surroundings {
 const MEANINGFUL_SETTINGS: &str = "'DateStyle', 'IntervalStyle', 'timezone_abbreviations', 'standard_conforming_strings',
     'backslash_quote', 'array_nulls', 'transform_null_equals', 'search_path', 'bytea_output', 'extra_float_digits',
     'default_transaction_isolation', 'default_transaction_read_only', 'session_replication_role', 'lc_monetary',
-    'lc_numeric', 'lc_time'";
+    'lc_numeric', 'lc_time', 'xmloption', 'xmlbinary', 'default_text_search_config'";
 
 impl Findings {
     /// Fails if leaving the step out would be no remedy.
@@ -197,18 +226,21 @@ impl Findings {
     }
 
     pub(crate) fn add_what_no_dump_has(&mut self, source: &Source) -> Result<()> {
-        let query = format!("SELECT datcollate AS collation, datctype AS character_classes,
+        let query = format!("SELECT coalesce(icu, datcollate) AS collation, coalesce(icu, datctype) AS character_classes,
                 current_setting('timezone') AS time_zone,
                 (SELECT count(*) FROM pg_largeobject_metadata) AS large_objects,
                 ARRAY(SELECT rolname FROM pg_roles WHERE rolcanlogin AND oid <> 10 ORDER BY 1) AS logins,
                 ARRAY(SELECT unnest(setconfig) FROM pg_db_role_setting WHERE setdatabase IN (0, d.oid)) AS settings,
                 ARRAY(SELECT name || '=' || reset_val FROM pg_settings WHERE name IN ({MEANINGFUL_SETTINGS})
-                      AND reset_val <> boot_val AND reset_val NOT IN ('Default', 'C', 'POSIX', 'C.UTF-8', 'C.utf8')
+                      AND reset_val <> CASE name WHEN 'default_text_search_config' THEN 'pg_catalog.english' ELSE boot_val END
+                      AND reset_val NOT IN ('Default', 'C', 'POSIX', 'C.UTF-8', 'C.utf8')
                       ORDER BY 1) AS server_settings,
                 ARRAY(SELECT p.oid::regprocedure::text FROM pg_proc p, pg_settings s
                     WHERE s.name = 'standard_conforming_strings' AND s.reset_val = 'off'
                     AND p.oid >= 16384 AND strpos(p.prosrc, chr(92)) > 0 ORDER BY 1) AS escaping_functions
-            FROM pg_database d WHERE datname = current_database()");
+            FROM pg_database d, to_jsonb(d) fields, LATERAL (SELECT CASE fields ->> 'datlocprovider' WHEN 'i'
+                THEN 'ICU ' || coalesce(fields ->> 'daticulocale', fields ->> 'datlocale') END) provider (icu)
+            WHERE datname = current_database()");
         for Surroundings {
             collation,
             character_classes,

@@ -15,12 +15,17 @@ use crate::dump::Section;
 /// Values come out in forms that lose nothing, and a policy that would hide rows is an error.
 const BEGIN: &str =
     "SET search_path = ''; SET datestyle = ISO; SET intervalstyle = postgres; SET extra_float_digits = 3;
+    SET lc_monetary = 'C'; SET array_nulls = on; SET xmloption = content;
     SET row_security = off; SET statement_timeout = 0; SET idle_in_transaction_session_timeout = 0;
     SET synchronize_seqscans = off; SET standard_conforming_strings = on;
     BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY;";
 
 /// How a dump says whether backslashes in its strings are plain characters.
 const STRINGS_SETTING: &str = "SET standard_conforming_strings ";
+
+/// The holder of the snapshot has every lock that the others need. So if one of them waits, it is behind a statement that
+/// itself waits for the holder: a deadlock that PostgreSQL cannot see.
+const LOCK_PATIENCE_MS: u32 = 10_000;
 
 /// How often a new snapshot is taken if tables turn out to have been replaced since the last.
 const SNAPSHOT_ATTEMPTS: usize = 5;
@@ -91,6 +96,7 @@ impl Source {
     /// `None` if a table was replaced between the snapshot and its lock. The snapshot would show it empty.
     fn try_open(database: &str) -> Result<Option<(Self, Vec<Table>)>> {
         let mut holder = Process::start(psql(database).stdin(Stdio::piped()))?;
+        Self::check_currency(&mut holder)?;
         let snapshot = holder.ask(&format!("{BEGIN} SELECT pg_export_snapshot()"))?;
         let listed = holder.ask(&as_json(&format!(
             "SELECT n.nspname AS schema, c.relname AS name, c.oid::regclass::text AS sql_name,
@@ -142,6 +148,7 @@ impl Source {
             "--encoding=UTF8",
         ]);
         command.args(["--snapshot", &self.snapshot, "--section", section.name()]);
+        command.arg(format!("--lock-wait-timeout={LOCK_PATIENCE_MS}"));
         let partitions = tables
             .iter()
             .flat_map(|table| table.partitions.iter().flatten());
@@ -151,18 +158,49 @@ impl Source {
             setting.is_none_or(|line| line.ends_with("= on;"))
         };
         let dump = Process::start(&mut command)?.read_all()?;
-        if has_plain_strings(&dump) {
+        let options = std::env::var("PGOPTIONS").unwrap_or_default();
+        if has_plain_strings(&dump) && self.has_plain_money(&dump, &options)? {
             return Ok(dump);
         }
-        // Its backslashes are doubled. This is not done from the start, since poolers refuse options.
-        let options = std::env::var("PGOPTIONS").unwrap_or_default();
-        let options = format!("{options} -c standard_conforming_strings=on");
-        let dump = Process::start(command.env("PGOPTIONS", options))?.read_all()?;
+        // The node would misread its constants. This is not done from the start, since poolers refuse options.
+        let options = format!("{options} -c standard_conforming_strings=on -c lc_monetary=C");
+        let dump = Process::start(command.env("PGOPTIONS", &options))?.read_all()?;
+        ensure!(
+            self.has_plain_money(&dump, &options)?,
+            "the schema has amounts of money in a local form. Add -c lc_monetary=C to the options in --from"
+        );
         ensure!(
             has_plain_strings(&dump),
             "PostgreSQL has standard_conforming_strings off. Add -c standard_conforming_strings=on to the options in --from"
         );
         Ok(dump)
+    }
+
+    /// Whether the constants of type `money` in a dump that was made with `options` are written as the node reads them.
+    fn has_plain_money(&self, dump: &str, options: &str) -> Result<bool> {
+        if !dump.contains("::money") {
+            return Ok(true);
+        }
+        let mut session = Process::start(
+            psql(&self.database)
+                .env("PGOPTIONS", options)
+                .stdin(Stdio::piped()),
+        )?;
+        Ok(session.ask("SELECT (-1234.56)::pg_catalog.money")? == "-$1,234.56")
+    }
+
+    /// A `money` counts the smallest units of the server's currency, and the import reads it as hundredths.
+    fn check_currency(holder: &mut Process) -> Result<()> {
+        let is_misread = holder.ask(
+            "SELECT scale(0::pg_catalog.money::numeric) <> 2 AND EXISTS (
+                 SELECT FROM (SELECT atttypid FROM pg_attribute UNION SELECT typbasetype FROM pg_type) used (type)
+                 WHERE type IN ('pg_catalog.money'::regtype, 'pg_catalog.money[]'::regtype))",
+        )?;
+        ensure!(
+            is_misread == "f",
+            "PostgreSQL's lc_monetary does not give money two decimal places, as the node does. Change those columns to numeric"
+        );
+        Ok(())
     }
 
     /// The rows of a query, each made into a `T` by the names of its columns.
@@ -176,7 +214,7 @@ impl Source {
     pub fn start(&self, sql: &str) -> Result<Process> {
         let mut process = Process::start(psql(&self.database).stdin(Stdio::piped()))?;
         process.send(&format!(
-            "{BEGIN} SET TRANSACTION SNAPSHOT {}; {sql}",
+            "{BEGIN} SET TRANSACTION SNAPSHOT {}; SET LOCAL lock_timeout = {LOCK_PATIENCE_MS}; {sql}",
             literal(&self.snapshot)
         ));
         process.child.stdin = None;
@@ -288,9 +326,15 @@ impl Process {
             .map(|mut errors| errors.read_to_end(&mut complaint))
             .transpose()?;
         let complaint = String::from_utf8_lossy(&complaint);
+        let hint = match complaint.contains("canceling statement due to") {
+            true => {
+                "\nA TRUNCATE, an ALTER TABLE or the like may be waiting for the import. Stop that job until the import has ended"
+            }
+            false => "",
+        };
         ensure!(
             self.child.wait()?.success(),
-            "could not read from PostgreSQL: {}",
+            "could not read from PostgreSQL: {}{hint}",
             complaint.trim()
         );
         Ok(())

@@ -66,7 +66,7 @@ impl Target {
         target
             .run("SELECT siding.last_commit()")
             .context("--to does not lead to a Siding node")?;
-        target.run("SET search_path = ''; SET check_function_bodies = off")?;
+        target.run("SET search_path = ''; SET check_function_bodies = off; SET intervalstyle = postgres; SET xmloption = content")?;
         Ok(target)
     }
 

@@ -40,7 +40,17 @@ pub fn parse(texts: &[&str]) -> Result<(Settings, Password)> {
         let first = text.split("\n\n").next().unwrap_or_default();
         anyhow!("{}", first.trim_start_matches("error: "))
     })?;
-    Ok((Settings::from_arg_matches(&matches)?, password))
+    let mut settings = Settings::from_arg_matches(&matches)?;
+    // The application may change its directory while the node runs.
+    let files = [
+        Some(&mut settings.data),
+        settings.tls_certificate.as_mut(),
+        settings.tls_key.as_mut(),
+    ];
+    for path in files.into_iter().flatten() {
+        *path = std::path::absolute(&path)?;
+    }
+    Ok((settings, password))
 }
 
 /// The application's environment is not meant for the node, and a switch needs a value here.

@@ -153,6 +153,7 @@ impl Engine {
             .with_hint(hint));
         }
         let parameters = std::mem::take(&mut startup.parameters);
+        let proven = startup.login.clone();
         let connection = self.database.connect();
         let activity = {
             let mut sessions = self.sessions.lock();
@@ -167,8 +168,31 @@ impl Engine {
             activity
         };
         let process_id = activity.process_id;
-        Session::new(Arc::clone(self), connection, activity, &parameters)
+        // Only now that the session is listed would a DROP ROLE end it.
+        self.check_unchanged(&proven)
+            .and_then(|()| Session::new(Arc::clone(self), connection, activity, &parameters))
             .inspect_err(|_| self.disconnect(process_id))
+    }
+
+    /// Fails if the login was dropped, or given another password, while its client was logging in.
+    fn check_unchanged(&self, proven: &Login) -> Result<()> {
+        if self.login(&proven.name)?.and_then(|it| it.verifier) != proven.verifier {
+            bail!(
+                INVALID_PASSWORD,
+                "password authentication failed for user \"{}\"",
+                proven.name
+            );
+        }
+        Ok(())
+    }
+
+    /// Sessions know their login by its name, so none may outlive it.
+    pub(crate) fn end_sessions_of(&self, login: &str) {
+        for activity in self.sessions.lock().by_process_id.values() {
+            if activity.user == login {
+                activity.terminate();
+            }
+        }
     }
 
     /// The process ids of the sessions whose locks a session is waiting for.

@@ -247,7 +247,7 @@ fn signal(call: &Call, send: fn(&Activity)) -> Result<Value> {
         ));
         return Ok(false.into());
     };
-    if target.user != runner.current_user() {
+    if !runner.acts_as(&target.user) {
         let action = "signal the session of another role";
         runner.check_superuser(action)?;
         runner.foreign_if(call.function.is_in_stored_sql, || {

@@ -245,7 +245,14 @@ impl Logins {
     ///
     /// It fails if another has changed one of those roles meanwhile. Otherwise a user could keep a change of password
     /// open, and by committing it take back rights that had been taken away.
-    pub fn commit(&self, transaction: &Transaction, changes: Vec<RoleChange>) -> Result<()> {
+    ///
+    /// `end_sessions` is called with each dropped role, before anybody can read the new roles.
+    pub fn commit(
+        &self,
+        transaction: &Transaction,
+        changes: Vec<RoleChange>,
+        end_sessions: impl Fn(&str),
+    ) -> Result<()> {
         if changes.is_empty() {
             return transaction.commit();
         }
@@ -256,6 +263,7 @@ impl Logins {
         // Or a strict node would refuse such transactions one after another, each at its own time-out.
         transaction.note_wait(began.elapsed());
         let mut roles = Roles::clone(&self.roles());
+        let mut dropped = Vec::new();
         for mut change in changes {
             if roles.get(&change.name).map(Role::terms) != change.before.as_ref().map(Role::terms) {
                 bail!(
@@ -267,7 +275,10 @@ impl Logins {
             let oid = roles
                 .get(&change.name)
                 .map_or_else(|| Role::free_oid(&roles), |role| role.oid);
-            change.after.iter_mut().for_each(|role| role.oid = oid);
+            match &mut change.after {
+                Some(role) => role.oid = oid,
+                None => dropped.push(change.name.clone()),
+            }
             change.apply(&mut roles);
         }
         let edition = Edition::next(&self.store, roles)?;
@@ -275,7 +286,11 @@ impl Logins {
         // In strict mode, a commit can have happened in spite of an error.
         if read(&self.store)? == edition {
             keep_spare(&self.store, &edition);
-            *self.roles.write() = Arc::new(edition.roles);
+            let mut published = self.roles.write();
+            for name in &dropped {
+                end_sessions(name);
+            }
+            *published = Arc::new(edition.roles);
         }
         outcome
     }

@@ -67,10 +67,21 @@ impl Runner {
             .is_some_and(|role| role.superuser || right(role))
     }
 
+    /// SET ROLE can narrow what the login may do now, and never widen it.
+    fn session_has(&self, right: fn(&Role) -> bool) -> bool {
+        self.role_has(&self.values().current_user, right)
+            && self.role_has(&self.session.activity.user, right)
+    }
+
+    /// Whether the session may do what a role may do to itself, such as change its password.
+    pub fn acts_as(&self, name: &str) -> bool {
+        name == &*self.values().current_user
+            && (name == self.session.activity.user || self.may_become_superuser())
+    }
+
     /// A session with no client evaluates defaults, which any writer can have defined, so it administers nothing.
     pub fn is_superuser(&self) -> bool {
-        self.session.activity.process_id != 0
-            && self.role_has(&self.values().current_user, |_| false)
+        self.session.activity.process_id != 0 && self.session_has(|_| false)
     }
 
     pub fn may_become_superuser(&self) -> bool {
@@ -78,10 +89,12 @@ impl Runner {
     }
 
     pub fn may_write(&self) -> bool {
-        self.role_has(&self.values().current_user, |role| role.writes)
+        self.session_has(|role| role.writes)
     }
 
     pub fn check_superuser(&self, action: &str) -> Result<()> {
+        // A dropped login's statement may still be running when a new role takes its name.
+        self.session.activity.check_alive()?;
         if self.is_superuser() {
             Ok(())
         } else {
@@ -90,6 +103,7 @@ impl Runner {
     }
 
     pub fn check_role_may_write(&self, command: &str) -> Result<()> {
+        self.session.activity.check_alive()?;
         if self.may_write() {
             return Ok(());
         }
@@ -158,7 +172,7 @@ impl Runner {
                 password: options.password.clone(),
                 ..RoleOptions::default()
             };
-        if name != self.current_user() || !only_password {
+        if !self.acts_as(name) || !only_password {
             self.check_superuser("alter roles")?;
         }
         let role = self.role(name)?;
@@ -174,7 +188,7 @@ impl Runner {
         name: &str,
         change: impl FnOnce(&mut BTreeMap<String, String>),
     ) -> Result<()> {
-        if name != self.current_user() {
+        if !self.acts_as(name) {
             self.check_superuser("alter roles")?;
         }
         let before = self.role(name)?;

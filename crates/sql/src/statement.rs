@@ -121,8 +121,9 @@ impl Statement {
 
     /// Fails if a change of schema has given the result other columns than the client was told of.
     pub fn check_columns(&self, results: &Results) -> Result<()> {
-        let same =
-            |(old, new): (&OutputColumn, &OutputColumn)| old.ty.is(&new.ty) && old.name == new.name;
+        let same = |(old, new): (&OutputColumn, &OutputColumn)| {
+            old.ty.is(&new.ty) && old.ty.typmod() == new.ty.typmod() && old.name == new.name
+        };
         match (&self.columns, results.columns()) {
             (Some(old), Some(new)) if old.len() != new.len() || !old.iter().zip(new).all(same) => {
                 // By the routine, drivers know to prepare the statement again.

@@ -19,6 +19,11 @@ fn split_declaration(text: &str) -> Option<(&str, &str)> {
 
 /// As PostgreSQL sends it: with no encoding, and with no declaration that says nothing else.
 pub(crate) fn shown(text: &str) -> Cow<'_, str> {
+    // PostgreSQL takes a byte order mark for text, which a prolog may not follow.
+    let unmarked = text.strip_prefix('\u{feff}');
+    let text = unmarked
+        .filter(|it| it.starts_with("<?xml") || it.contains("<!DOCTYPE"))
+        .unwrap_or(text);
     let Some((declaration, rest)) = split_declaration(text) else {
         return text.into();
     };

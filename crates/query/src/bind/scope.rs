@@ -247,14 +247,15 @@ impl Binder<'_> {
             [] => self.unqualified_column(name)?,
             _ => self.qualified_column(qualifiers, name)?,
         };
-        // A table may have had a column of its own with such a name before there were any.
+        let variable = self.variable(names);
+        // An application may have given such a name to a column, a parameter or a variable before there were any.
         let column = match column {
-            None if WRITE_COLUMNS.contains(&name.as_str()) => {
+            None if WRITE_COLUMNS.contains(&name.as_str()) && !matches!(variable, Some(Ok(_))) => {
                 self.write_column(qualifiers, name)?
             }
             column => column,
         };
-        match (column, self.variable(names)) {
+        match (column, variable) {
             (Some(_), Some(Ok(_))) if self.parameters.on_ambiguity == OnAmbiguity::Fail => {
                 Err(ambiguous(&names.join("."))
                     .with_detail("It could refer to either a PL/pgSQL variable or a table column."))

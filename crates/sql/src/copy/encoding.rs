@@ -35,6 +35,7 @@ impl Encoding {
             Self::Latin1 => Ok(mem::decode_latin1(bytes)),
             Self::Other(encoding) => encoding
                 .decode_without_bom_handling_and_without_replacement(bytes)
+                .filter(|text| has_all(encoding, text))
                 .ok_or_else(|| {
                     error!(
                         UNTRANSLATABLE_CHARACTER,
@@ -51,7 +52,7 @@ impl Encoding {
             Self::Latin1 => mem::is_str_latin1(text).then(|| mem::encode_latin1_lossy(text)),
             Self::Other(encoding) => {
                 let (bytes, _, has_failed) = encoding.encode(text);
-                (!has_failed).then_some(bytes)
+                (!has_failed && has_all(encoding, text)).then_some(bytes)
             }
         };
         bytes.ok_or_else(|| {
@@ -61,4 +62,10 @@ impl Encoding {
             )
         })
     }
+}
+
+/// The library follows browsers, which fill the gaps of Windows's encodings with control characters.
+fn has_all(encoding: &'static encoding_rs::Encoding, text: &str) -> bool {
+    !(encoding.name().starts_with("windows-")
+        && text.contains(|it| ('\u{80}'..='\u{9f}').contains(&it)))
 }

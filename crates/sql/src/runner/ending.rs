@@ -140,7 +140,8 @@ impl Runner {
         self.current_snapshot.take();
         let _notifying = self.take_turn_to_notify()?;
         let logins = &self.engine().logins;
-        let outcome = match logins.commit(&self.transaction, self.role_changes()) {
+        let end_sessions = |login: &str| self.engine().end_sessions_of(login);
+        let outcome = match logins.commit(&self.transaction, self.role_changes(), end_sessions) {
             // Strict mode's peers have not confirmed it, but it is committed.
             Err(error) if error.state == SqlState::TRANSACTION_RESOLUTION_UNKNOWN => Err(error),
             outcome => Ok(outcome?),

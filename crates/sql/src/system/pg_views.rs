@@ -183,7 +183,7 @@ impl Reader<'_> {
     }
 
     pub(super) fn pg_stat_activity(&self, rows: &mut Rows) {
-        let (roles, user) = (self.runner.roles(), self.runner.current_user());
+        let roles = self.runner.roles();
         let locks = self.runner.engine().database.list_locks(&self.catalog);
         for activity in self.runner.engine().activities() {
             let progress = activity.progress.lock().clone();
@@ -192,7 +192,7 @@ impl Reader<'_> {
                 usesysid: roles.get(&activity.user).map(|role| role.oid),
                 application_name: &progress.application_name, query: "<insufficient privilege>",
             );
-            if !self.runner.is_superuser() && activity.user != user {
+            if !self.runner.is_superuser() && !self.runner.acts_as(&activity.user) {
                 continue;
             }
             let address = activity.address.map(|address| address.ip().to_string());

@@ -21,7 +21,7 @@ use super::verify::{Suspect, index_of};
 use crate::derive::flaws::{self, Flaw, Loss};
 use crate::errors::{from_members, from_store, vanished};
 use crate::read::snapshot::Snapshot;
-use crate::schema::catalog::{Catalog, Column, Definition, Oid, PUBLIC_SCHEMA, Table};
+use crate::schema::catalog::{Catalog, Column, Definition, Oid, Table};
 use crate::schema::choices::Choice;
 use crate::schema::late_defaults::FILLED_AT;
 use crate::schema::layout::{LazyRow, RowBuffers};
@@ -691,7 +691,7 @@ impl<'a> Describer<'a> {
             .table(oid)
             .map_or(stored, |table| &table.definition);
         Some(match self.catalog.objects.any(table.schema) {
-            Some(Definition::Schema(schema)) if schema.oid != PUBLIC_SCHEMA => {
+            Some(Definition::Schema(schema)) if schema.name != "public" => {
                 format!("{}.{}", schema.name, table.name)
             }
             _ => table.name.clone(),

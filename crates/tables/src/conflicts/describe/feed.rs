@@ -73,8 +73,9 @@ impl Snapshot {
                 *rows = None;
             }
         }
-        for table in tables.keys().filter_map(|oid| catalog.table(*oid)) {
-            if doubts::is_in_doubt(&self.stored, table.oid) {
+        // What a table in doubt lacks may be the other half of a change to any table.
+        for doubt in self.stored.tables_in_doubt().iter() {
+            if let Some(table) = catalog.table(doubt.table.0) {
                 return Err(doubts::unreadable(table, self.is_pinned));
             }
         }
