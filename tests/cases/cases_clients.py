@@ -1,7 +1,7 @@
 """What drivers and the library's host are told."""
 
 import psycopg
-from rig import answer, case, connect, expected_failure, fleet, until
+from rig import answer, case, connect, fleet, until
 from steps_client import application
 from steps_photos import postgres
 
@@ -42,7 +42,6 @@ def merge_is_announced(f, change):
     f.expect("limits" in got, f"notified: the tablet's row has gone from 50 to 80, and its listener heard {got}")
 
 
-@expected_failure
 @case("promise", "CLIENT-9")
 def merge_of_a_conversion_is_announced(f):
     """A peer's `USING` changes every value of a column, and `siding_merges` does not name the table."""

@@ -55,3 +55,26 @@ def export_keeps_pounds(f):
 @case("held")
 def export_keeps_dollars(f):
     export_keeps_money(f, "en_US")
+
+
+@case("wrong", "CLIENT-3")
+def import_keeps_a_default_amount_with_a_decimal_comma(f):
+    depot = f.add("depot")
+    with postgres_with_money_of(f, "es_AR") as (url, source):
+        source.execute("CREATE TABLE parts (price money DEFAULT '19,99')")
+        f.require((done := run_import(f, url, depot)).returncode == 0, f"imports: {done.stderr}")
+    got = answer(depot, "INSERT INTO parts DEFAULT VALUES RETURNING price::numeric")
+    f.expect(got == [("19.99",)], f"same-default: 19.99 has become {got}")
+
+
+@case("wrong", "CLIENT-3")
+def export_mends_the_copy_of_an_earlier_release(f):
+    """An earlier export has left a wrong amount, and no `siding_export.format`."""
+    depot = f.add("depot")
+    depot.run(["CREATE TABLE parts (price money)", "INSERT INTO parts VALUES (19.99)"])
+    with postgres_with_money_of(f, "es_AR") as (url, theirs):
+        f.require(export_once(f, depot, url).returncode == 0, "set-up: the first copy failed")
+        theirs.execute("UPDATE parts SET price = 1999; DROP TABLE siding_export.format")
+        f.require((done := export_once(f, depot, url)).returncode == 0, f"exports: {done.stderr}")
+        got = theirs.execute("SELECT price::numeric::text FROM parts").fetchall()
+    f.expect(got == [("19.99",)], f"mended: PostgreSQL has {got}")

@@ -55,3 +55,17 @@ def dropped_logins_session_gains_the_rights_of_a_namesake(f):
 @case("held")
 def dropped_logins_session_gains_nothing_from_another_name(f):
     drop_a_reader(f, "samuel")
+
+
+@case("hole", "ACCESS-1")
+def demoted_administrator_cannot_set_the_password_of_the_role_that_it_has_set(f):
+    depot = f.add("depot")
+    depot.run(["CREATE USER leaver SUPERUSER PASSWORD 'leaver'", "CREATE USER chief SUPERUSER PASSWORD 'chief'"])
+    with log_in(depot, "leaver", "leaver") as leaver:
+        leaver.execute("SET ROLE chief")
+        depot.run(["ALTER ROLE leaver NOSUPERUSER"])
+        try:
+            leaver.execute("ALTER ROLE chief PASSWORD 'mine'")
+        except psycopg.errors.InsufficientPrivilege:
+            return
+    f.expect(False, "rights: it has set a superuser's password")

@@ -1,6 +1,6 @@
 """Collations in comparisons and set operations."""
 
-from rig import case, expected_failure
+from rig import case
 from steps_queries import session
 
 CASELESS = "CREATE COLLATION caseless (provider = icu, locale = 'und-u-ks-level2', deterministic = false)"
@@ -14,7 +14,6 @@ def opted_out(f, fence):
             (f"SELECT count(*) FROM (SELECT 1.5 AS n EXCEPT SELECT 1.50 {fence}) s WHERE n::text LIKE '%.5'", "0"))
 
 
-@expected_failure
 @case("wrong", "QUERY-7")
 def a_filter_brings_back_no_row_that_except_has_removed(f):
     opted_out(f, "")
@@ -28,7 +27,6 @@ def a_filter_above_an_offset_brings_back_no_row_that_except_has_removed(f):
 LOGINS = [CASELESS, "CREATE TABLE logins (name text COLLATE caseless, depot int)", "INSERT INTO logins VALUES ('ann', 1), ('Ann', 1), ('Bob', 1)"]
 
 
-@expected_failure
 @case("wrong", "QUERY-5")
 def collate_holds_in_a_row_comparison_and_in_case(f):
     session(f, *LOGINS,

@@ -54,7 +54,6 @@ def add_a_lexeme_by_hand(f, columns):
     ], "SELECT words FROM reports", [("'broken':1 'rail':2 'urgent'",)])
 
 
-@expected_failure
 @case("wrong", "SUSPECT-5")
 def search_trigger_overwrites_an_update_of_its_own_column(f):
     """PostgreSQL computes the column again only if the statement sets a text column."""

@@ -13,7 +13,6 @@ def joined_notes(f, at_first, later):
             ("SELECT joined(note ORDER BY id) FROM notes", "ab"))
 
 
-@expected_failure
 @case("wrong", "QUERY-4")
 def an_aggregate_skips_nulls_once_its_function_is_strict(f):
     joined_notes(f, "", "STRICT")
@@ -35,7 +34,6 @@ def mended_check(f, at_first):
                ("SELECT count(*), (SELECT count(*) FROM siding.conflicts) FROM limits WHERE NOT is_speed(speed)", "0|0"))
 
 
-@expected_failure
 @case("wrong", "QUERY-4")
 def a_check_calls_its_function_for_null_once_that_is_not_strict(f):
     mended_check(f, "STRICT")
@@ -74,7 +72,6 @@ def ranking_times_out(f, function):
     f.expect(has_answered, f"time-out: {function} still ran 20 s after a statement_timeout of 1 s")
 
 
-@expected_failure
 @case("stuck", "QUERY-6")
 def ts_rank_heeds_the_time_out(f):
     ranking_times_out(f, "ts_rank")

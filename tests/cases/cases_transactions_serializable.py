@@ -1,6 +1,6 @@
 """SERIALIZABLE beside DDL."""
 
-from rig import case, connect, expected_failure
+from rig import case, connect
 from steps_queries import outcome, script
 
 
@@ -27,13 +27,11 @@ def write_skew(f, before, between, late_reads_by_index):
 BY_SECTION = "CREATE INDEX by_section ON trains (section)"
 
 
-@expected_failure
 @case("wrong", "QUERY-2")
 def serializable_refuses_a_write_skew_through_a_new_index(f):
     write_skew(f, [], [BY_SECTION], late_reads_by_index=True)
 
 
-@expected_failure
 @case("wrong", "QUERY-2")
 def serializable_refuses_a_write_skew_through_a_dropped_index(f):
     write_skew(f, [BY_SECTION], ["DROP INDEX by_section"], late_reads_by_index=False)

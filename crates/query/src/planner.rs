@@ -147,8 +147,10 @@ impl Planner<'_> {
             Step::Expand(_) | Step::Window(_) | Step::Distinct { .. } | Step::Lock(_) => {
                 self.streaming(node, conditions, goal)
             }
-            Step::Append | Step::Compare { .. } => self.combine(node, &conditions),
-            Step::Recursive { .. }
+            Step::Append => self.combine(node, &conditions),
+            // A condition may tell apart values that EXCEPT and INTERSECT take for equal.
+            Step::Compare { .. }
+            | Step::Recursive { .. }
             | Step::Write(_)
             | Step::Gate(_)
             | Step::Restart(_)

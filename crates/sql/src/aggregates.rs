@@ -53,7 +53,7 @@ impl Fold {
 impl Accumulator for Fold {
     fn add(&mut self, call: &Call) -> Result<()> {
         with_definition(call, |aggregate| {
-            let is_strict = called(&aggregate.step).is_some_and(|it| it.strict);
+            let is_strict = called(&aggregate.step).is_some_and(|it| call.context.is_strict(it));
             if is_strict && call.values.iter().any(Value::is_null) {
                 return Ok(());
             }

@@ -141,6 +141,11 @@ pub trait Context {
         Err(Error::unsupported("a subquery here"))
     }
 
+    /// Whether a function is strict now. A stored expression's copy of a user's function may be outdated.
+    fn is_strict(&self, function: &crate::Function) -> bool {
+        function.strict
+    }
+
     /// Runs a function whose body is [`Body::Host`](crate::Body::Host). One that returns a set gives it as a
     /// [`Value::Array`].
     fn call_host(&self, call: &Call) -> Result<Value> {

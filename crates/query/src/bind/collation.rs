@@ -46,28 +46,56 @@ impl Binder<'_> {
 /// The operands of an expression whose own collations yield to another operand's COLLATE clause.
 /// Fails if two have different clauses.
 pub fn overruled_operands(expr: &Expr) -> Result<Vec<*const Expr>> {
-    let (mut first, mut other) = (None, None);
-    visit_operands(expr, &mut |operand| {
-        if let Some(name) = explicit(operand)
-            && *first.get_or_insert(name) != name
-        {
-            other = Some(name);
-        }
-    });
-    let mut overruled = Vec::new();
-    match (first, other) {
-        (Some(first), Some(other)) => bail!(
-            COLLATION_MISMATCH,
-            "collation mismatch between explicit collations \"{first}\" and \"{other}\""
-        ),
-        (Some(_), None) => visit_operands(expr, &mut |operand| {
-            if explicit(operand).is_none() {
-                overruled.push(std::ptr::from_ref(operand));
-            }
-        }),
-        _ => {}
+    let (mut operands, mut overruled) = (Vec::new(), Vec::new());
+    visit_operands(expr, &mut |operand| operands.push(operand));
+    overrule(&operands, &mut overruled)?;
+    if let Expr::Case {
+        operand: Some(operand),
+        branches,
+        ..
+    } = expr
+        && !has_mixed_clauses(operand, branches)
+    {
+        let values = branches.iter().map(|(value, _)| value);
+        overrule(&Vec::from_iter(values.chain([&**operand])), &mut overruled)?;
     }
     Ok(overruled)
+}
+
+/// Whether `CASE operand WHEN ...` asks for its operand to be compared under several collations.
+pub fn has_mixed_clauses(operand: &Expr, branches: &[(Expr, Expr)]) -> bool {
+    explicit(operand).is_none()
+        && branches
+            .windows(2)
+            .any(|pair| explicit(&pair[0].0) != explicit(&pair[1].0))
+}
+
+/// Adds those of `operands` that yield to another's clause. Rows meet field by field.
+fn overrule(operands: &[&Expr], overruled: &mut Vec<*const Expr>) -> Result<()> {
+    if let [Expr::Row(fields), ..] = operands {
+        for position in 0..fields.len() {
+            let column = operands.iter().filter_map(|operand| match operand {
+                Expr::Row(fields) => fields
+                    .get(position)
+                    .filter(|it| !matches!(it, Expr::Row(_))),
+                _ => None,
+            });
+            overrule(&Vec::from_iter(column), overruled)?;
+        }
+    }
+    let mut clauses = operands.iter().filter_map(|it| explicit(it));
+    let Some(first) = clauses.next() else {
+        return Ok(());
+    };
+    if let Some(other) = clauses.find(|it| *it != first) {
+        bail!(
+            COLLATION_MISMATCH,
+            "collation mismatch between explicit collations \"{first}\" and \"{other}\""
+        );
+    }
+    let yielding = operands.iter().filter(|it| explicit(it).is_none());
+    overruled.extend(yielding.map(|it| std::ptr::from_ref(*it)));
+    Ok(())
 }
 
 fn visit_operands<'a>(expr: &'a Expr, visit: &mut dyn FnMut(&'a Expr)) {
@@ -127,7 +155,18 @@ pub fn explicit(expr: &Expr) -> Option<&str> {
         {
             explicit(operand)
         }
-        Expr::Coalesce(list) | Expr::Array(list, _) => list.iter().find_map(explicit),
+        Expr::Coalesce(list) | Expr::Greatest(list) | Expr::Least(list) | Expr::Array(list, _) => {
+            list.iter().find_map(explicit)
+        }
+        Expr::NullIf(left, right) => explicit(left).or_else(|| explicit(right)),
+        Expr::Case {
+            branches,
+            otherwise,
+            ..
+        } => {
+            let results = branches.iter().map(|(_, result)| result);
+            results.chain(otherwise.as_deref()).find_map(explicit)
+        }
         Expr::Call(call) if TEXT_FUNCTIONS.split(' ').any(|name| name == call.name.name) => {
             call.arguments.iter().find_map(explicit)
         }

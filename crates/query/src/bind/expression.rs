@@ -81,10 +81,12 @@ impl Binder<'_> {
     pub(super) fn expression(&mut self, expr: &ast::Expr) -> Result<Expr> {
         crate::check_stack()?;
         self.count_parts(1)?;
-        let outer = std::mem::replace(
-            &mut self.overruled,
-            super::collation::overruled_operands(expr)?,
-        );
+        let overruled = match expr {
+            // Its fields are the operands of what compares it.
+            ast::Expr::Row(_) => return self.expression_of_any_collation(expr),
+            _ => super::collation::overruled_operands(expr)?,
+        };
+        let outer = std::mem::replace(&mut self.overruled, overruled);
         let bound = self.expression_of_any_collation(expr);
         self.overruled = outer;
         if self.overruled.contains(&std::ptr::from_ref(expr)) {
@@ -347,9 +349,21 @@ impl Binder<'_> {
         branches: &[(ast::Expr, ast::Expr)],
         otherwise: Option<&ast::Expr>,
     ) -> Result<Expr> {
+        let is_mixed = operand.is_some_and(|it| super::collation::has_mixed_clauses(it, branches));
         let operand = operand
             .map(|operand| self.expression(operand))
             .transpose()?;
+        if is_mixed
+            && operand
+                .as_ref()
+                .is_some_and(|it| it.ty.collation().is_some())
+        {
+            let error = error!(
+                FEATURE_NOT_SUPPORTED,
+                "a CASE whose values have different COLLATE clauses is not supported"
+            );
+            return Err(error.with_hint("Write each comparison out: CASE WHEN x = ... THEN."));
+        }
         let branch = |(when, then): &(ast::Expr, ast::Expr)| {
             Ok((self.expression(when)?, self.expression(then)?))
         };

@@ -195,7 +195,14 @@ impl Effects {
             let watches = event != Event::Update
                 || trigger.columns.is_empty()
                 || trigger.columns.iter().any(is_updated);
+            let has_work = match (trigger.searched_columns(), target, event) {
+                (Some(names), WriteTarget::Table(table), Event::Update) => (0..)
+                    .zip(&table.columns)
+                    .any(|(position, it)| names.contains(&it.name) && is_updated(&position)),
+                _ => true,
+            };
             watches
+                && has_work
                 && fires(trigger, trigger.timing, event)
                 && host.transaction().is_enabled(trigger)
         };

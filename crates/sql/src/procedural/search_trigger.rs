@@ -7,12 +7,9 @@ use siding_values::{Coercion, Expr, Result, Type, Value, bail};
 
 use crate::runner::Runner;
 
-/// Its second argument names a configuration. That of the other names a column which has one.
-const BY_NAME: Oid = 3752;
-
 const FUNCTIONS: [(Oid, &str); 2] = [
-    (BY_NAME, "tsvector_update_trigger"),
-    (3753, "tsvector_update_trigger_column"),
+    (Trigger::SEARCH_BY_NAME, "tsvector_update_trigger"),
+    (Trigger::SEARCH_BY_COLUMN, "tsvector_update_trigger_column"),
 ];
 
 pub fn oid_of(name: &Name) -> Option<Oid> {
@@ -52,7 +49,7 @@ pub fn run(trigger: &Trigger, row_type: &Type, new: Value, runner: &Runner) -> R
         }
     };
     let configuration = match trigger.function {
-        BY_NAME => Expr::string(configuration),
+        Trigger::SEARCH_BY_NAME => Expr::string(configuration),
         _ => column(configuration, &Type::REGCONFIG)?.1,
     };
     if configuration.eval(&record.values, runner)?.is_null() {

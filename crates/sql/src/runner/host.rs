@@ -64,6 +64,17 @@ impl Context for Runner {
         Ok(())
     }
 
+    fn is_strict(&self, function: &siding_values::Function) -> bool {
+        match function.body {
+            siding_values::Body::Host
+                if let Some(current) = self.catalog().function(function.oid) =>
+            {
+                current.routine.strict
+            }
+            _ => function.strict,
+        }
+    }
+
     fn call_host(&self, call: &Call) -> Result<Value> {
         self.call_function(call)
     }

@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use siding_values::{Error, Result, error};
 
 use crate::schema::catalog::{Oid, identity};
-use crate::schema::keys::Span;
+use crate::schema::keys::{FLAWS, Span};
 
 /// Past this many ranges or keys of one table, the whole table is remembered instead.
 const DETAIL_MAX: usize = 4096;
@@ -38,6 +38,9 @@ const ENTRY_BYTES: usize = 64;
 pub(crate) struct Footprint {
     reads: BTreeMap<Oid, Option<Vec<Span>>>,
     writes: BTreeMap<Oid, Option<BTreeSet<Vec<u8>>>>,
+    /// For each written table, the indexes whose entries are all in `writes`. An index can be created or dropped
+    /// between two transactions, and a write counts as being in every range of an index that it did not know.
+    covered: BTreeMap<Oid, Vec<Oid>>,
     /// At least what its ranges and keys take.
     detail_bytes: usize,
 }
@@ -52,6 +55,24 @@ impl Footprint {
             }
             _ => *known = None,
         }
+    }
+
+    /// Notes that a row's entries are written for these indexes only.
+    pub fn cover(&mut self, table: Oid, indexes: impl Iterator<Item = Oid> + Clone) {
+        let covered = self
+            .covered
+            .entry(table)
+            .or_insert_with(|| indexes.clone().collect());
+        covered.retain(|index| indexes.clone().any(|it| it == *index));
+    }
+
+    fn covers(&self, table: Oid, span: &Span) -> bool {
+        let has_span = |index: &Oid| span.start.starts_with(&index.to_be_bytes());
+        span.start.starts_with(&FLAWS)
+            || self
+                .covered
+                .get(&table)
+                .is_none_or(|it| it.iter().any(has_span))
     }
 
     /// `entry` is one that the row had before or has after the write.
@@ -98,6 +119,9 @@ impl Footprint {
                 None => self.write(*table, None),
             }
         }
+        for (table, indexes) in other.covered.iter().filter(|(table, _)| is_shared(table)) {
+            self.cover(*table, indexes.iter().copied());
+        }
         if self.detail_bytes > SUMMARY_BYTES_MAX {
             self.reads.values_mut().for_each(|spans| *spans = None);
             self.writes.values_mut().for_each(|keys| *keys = None);
@@ -117,7 +141,8 @@ impl Footprint {
                             Bound::Included(&span.start[..]),
                             Bound::Excluded(&span.end[..]),
                         );
-                        entries.range::<[u8], _>(bounds).next().is_some()
+                        !other.covers(*table, span)
+                            || entries.range::<[u8], _>(bounds).next().is_some()
                     })
                 }
                 _ => true,

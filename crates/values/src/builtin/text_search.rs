@@ -293,7 +293,9 @@ fn rank(call: &Call) -> Result<Value> {
         0
     };
     match call.function.name.as_str() {
-        "ts_rank" => Ok(frequency_rank(&vector, &query, &weights, normalisation).into()),
+        "ts_rank" => {
+            frequency_rank(&vector, &query, &weights, normalisation, call.context).map(Value::from)
+        }
         _ => cover_density(&vector, &query, &weights, normalisation, call.context).map(Value::from),
     }
 }

@@ -333,7 +333,9 @@ impl Expr {
                     "set-valued function called in context that cannot accept a set"
                 )
             }
-            _ if function.strict && values.iter().any(Value::is_null) => Ok(Value::Null),
+            _ if values.iter().any(Value::is_null) && context.is_strict(function) => {
+                Ok(Value::Null)
+            }
             Body::Scalar(body) => noted(body(&call)?.into_result(&self.ty, context)?, context),
             Body::Host => noted(
                 context.call_host(&call)?.into_result(&self.ty, context)?,

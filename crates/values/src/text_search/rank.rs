@@ -61,14 +61,15 @@ pub fn frequency_rank(
     query: &Query,
     weights: &Weights,
     normalisation: i64,
-) -> f32 {
+    context: &dyn Context,
+) -> Result<f32> {
     let mut operands = Vec::from_iter(query.operands());
     operands.sort_by_key(|it| &it.lexeme);
     operands.dedup_by_key(|it| &it.lexeme);
     let mut rank = match query.0 {
-        _ if operands.is_empty() || vector.0.is_empty() => return 0.0,
+        _ if operands.is_empty() || vector.0.is_empty() => return Ok(0.0),
         Some(Node::Pair(Connective::And | Connective::Phrase(_), _)) if operands.len() > 1 => {
-            nearness(vector, &operands, weights)
+            nearness(vector, &operands, weights, context)?
         }
         _ => frequency(vector, &operands, weights),
     };
@@ -76,9 +77,9 @@ pub fn frequency_rank(
         rank = (f64::from(rank) / divisor) as f32;
     }
     if normalisation & BY_ITSELF_PLUS_ONE != 0 {
-        rank / (rank + 1.0)
+        Ok(rank / (rank + 1.0))
     } else {
-        rank
+        Ok(rank)
     }
 }
 
@@ -106,23 +107,28 @@ fn frequency(vector: &Vector, operands: &[&Operand], weights: &Weights) -> f32 {
 }
 
 /// Each two occurrences of different operands count for more the nearer they are, and add up as chances do.
-fn nearness(vector: &Vector, operands: &[&Operand], weights: &Weights) -> f32 {
+fn nearness(
+    vector: &Vector,
+    operands: &[&Operand],
+    weights: &Weights,
+    context: &dyn Context,
+) -> Result<f32> {
     let (mut rank, mut earlier) = (None::<f32>, Vec::<&[Position]>::new());
     for operand in operands {
         let entries = vector.find(&operand.lexeme, operand.is_prefix);
         for (_, own) in entries {
-            for chance in earlier
-                .iter()
-                .flat_map(|other| chances(own, other, weights))
-            {
-                rank = Some(rank.map_or(chance, |rank| {
-                    (1.0 - (1.0 - f64::from(rank)) * (1.0 - f64::from(chance))) as f32
-                }));
+            for other in &earlier {
+                context.check_interrupt()?;
+                for chance in chances(own, other, weights) {
+                    rank = Some(rank.map_or(chance, |rank| {
+                        (1.0 - (1.0 - f64::from(rank)) * (1.0 - f64::from(chance))) as f32
+                    }));
+                }
             }
         }
         earlier.extend(entries.last().map(|(_, positions)| &positions[..]));
     }
-    rank.unwrap_or(1e-20)
+    Ok(rank.unwrap_or(1e-20))
 }
 
 fn chances(own: &[Position], others: &[Position], weights: &Weights) -> impl Iterator<Item = f32> {

@@ -572,6 +572,10 @@ impl Transaction {
             change.table.oid,
             Some(&keys::flaw(change.table.key(change.row))),
         );
+        footprint.cover(
+            change.table.oid,
+            change.table.indexes.iter().map(|it| it.oid),
+        );
         for values in change.old.into_iter().chain(change.new) {
             for index in &change.table.indexes {
                 index.for_each_key(values, &mut key, |key| {

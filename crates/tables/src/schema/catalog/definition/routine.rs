@@ -107,6 +107,21 @@ pub struct Trigger {
     pub enabled: Enabled,
 }
 
+impl Trigger {
+    /// `tsvector_update_trigger`, whose second argument names a configuration.
+    pub const SEARCH_BY_NAME: Oid = 3752;
+    /// `tsvector_update_trigger_column`, whose second argument names a column that has one.
+    pub const SEARCH_BY_COLUMN: Oid = 3753;
+
+    /// If it calls one of those, the text columns. It does nothing for an UPDATE that sets none of them.
+    pub fn searched_columns(&self) -> Option<&[String]> {
+        let searches = matches!(self.function, Self::SEARCH_BY_NAME | Self::SEARCH_BY_COLUMN);
+        self.arguments
+            .get(2..)
+            .filter(|it| searches && !it.is_empty())
+    }
+}
+
 /// In which sessions a trigger fires, by their `session_replication_role`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Enabled {
