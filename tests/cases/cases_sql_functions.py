@@ -80,3 +80,10 @@ def ts_rank_heeds_the_time_out(f):
 @case("held", "QUERY-6")
 def ts_rank_cd_heeds_the_time_out(f):
     ranking_times_out(f, "ts_rank_cd")
+
+
+@case("loss", "OPS-1")
+def a_parameter_comes_before_a_hidden_column(f):
+    session(f, "CREATE TABLE notes (written_at timestamptz)", "INSERT INTO notes VALUES ('2020-01-01')",
+            "CREATE FUNCTION purge(_written_at timestamptz) RETURNS void LANGUAGE sql AS 'DELETE FROM notes WHERE written_at < _written_at'",
+            "SELECT purge('2010-01-01')", ("SELECT count(*) FROM notes", "1"))

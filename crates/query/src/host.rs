@@ -182,6 +182,10 @@ macro_rules! forward_to_host {
             self.host.check_may_seed(function)
         }
 
+        fn is_strict(&self, function: &siding_values::Function) -> bool {
+            self.host.is_strict(function)
+        }
+
         fn call_host(&self, call: &siding_values::Call) -> Result<siding_values::Value> {
             self.host.call_host(call)
         }

@@ -76,10 +76,19 @@ struct Attempt {
 
 impl Drop for Attempt {
     fn drop(&mut self) {
-        if let Stage::Open(connection) = &*self.stage.lock() {
-            connection.release();
-        }
         self.task.abort();
+    }
+}
+
+/// A tunnel, and the connection in it. Closing it from this side is no trouble, even if nobody awaited its greeting.
+struct Greeted {
+    connection: Arc<Connection>,
+    tunnel: Tunnel,
+}
+
+impl Drop for Greeted {
+    fn drop(&mut self) {
+        self.connection.release();
     }
 }
 
@@ -448,8 +457,13 @@ impl Seeker {
             let converse = async {
                 let (tunnel, link) = Tunnel::open(&node, &go_between, holder).await?;
                 // On a task of its own, since a greeting must not be dropped half way.
-                let greeting = tokio::spawn(greet_unnamed(node.clone(), link));
-                let connection = greeting.await??;
+                let greeting = greet_unnamed(node.clone(), link);
+                let greeting = async {
+                    greeting
+                        .await
+                        .map(|connection| Greeted { connection, tunnel })
+                };
+                let Greeted { connection, tunnel } = &tokio::spawn(greeting).await??;
                 *node.search.obstacle.lock() = None;
                 enter(Stage::Open(connection.clone()));
                 tokio::select! {

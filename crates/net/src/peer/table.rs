@@ -272,6 +272,9 @@ impl Peers {
         peer.last_applied = ended.last_applied.lock().or(peer.last_applied);
         if !trouble.passes() || (peer.connections.is_empty() && !trouble.is_duplicate()) {
             peer.trouble = Some(trouble);
+        } else {
+            // Or what ended an earlier connection would show again, once this one is not there to hide it.
+            peer.trouble.take_if(|earlier| earlier.passes());
         }
     }
 }
