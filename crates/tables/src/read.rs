@@ -5,6 +5,7 @@ pub(crate) mod doubts;
 pub(crate) mod heirs;
 pub(crate) mod last_write;
 pub(crate) mod locator;
+pub(crate) mod overlay;
 pub(crate) mod parentage;
 pub(crate) mod sample;
 pub(crate) mod scan;

@@ -189,11 +189,10 @@ impl<'p> WriteRows<'p> {
                 let is_done = match &old {
                     Old::Stored(old) => {
                         let is_same = |at: usize| self.row[at].is_identical(&old.values[at]);
-                        let is_new_sum = |at| old.is_sum(at) && !is_same(at);
                         let set = SetColumns {
                             by_action: &[],
                             repeated: &self.set_unread(shared, columns, is_same),
-                            replaced_sums: &self.set_unread(shared, columns, is_new_sum),
+                            replaced: &self.set_unread(shared, columns, |at| !is_same(at)),
                         };
                         effects(run).update(run.session(), &writer, old, &mut self.row, set)?
                     }

@@ -182,6 +182,11 @@ impl WriteSet {
         self.add(key, Document::from_cells(cells))
     }
 
+    /// The author of this run's edits.
+    pub fn editor(&self) -> WriterId {
+        self.editor
+    }
+
     /// The tally in `column` that an [`Assignment::Tally`] would replace, and so must include.
     pub fn own_tally<'a>(&self, seen: &'a Document, column: ColumnId) -> Option<&'a Cell> {
         let number = |cell: &Cell| {

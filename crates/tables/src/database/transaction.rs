@@ -20,6 +20,7 @@ pub(crate) mod doubts;
 mod load;
 mod local_tables;
 mod locking;
+mod merged_rows;
 mod merges;
 mod numbering;
 mod parents;
@@ -99,6 +100,10 @@ struct State {
     isolation: Isolation,
     has_read: bool,
     is_over: bool,
+    /// Whether its commit has begun, which takes the rows as they were written, even those that a peer has deleted since.
+    is_writing_out: bool,
+    /// The sequence of the first snapshot that it has taken.
+    first_sequence: Option<u64>,
     /// `session_replication_role = replica`.
     is_replica: bool,
     /// How many advisory locks it has taken for itself.
@@ -304,30 +309,36 @@ impl Transaction {
             is_pinned: state.pinned.is_some(),
             participant: state.participant.clone(),
             dismissed,
-            ..self.overlay(stored)
+            ..self.overlay_in(state, stored)
         }
     }
 
     /// The newest committed rows with this transaction's writes, whatever the isolation. Constraints hold for these.
     fn latest(&self) -> Snapshot {
         let stored = self.stored();
-        self.state
-            .lock()
-            .first_checked
-            .get_or_insert_with(|| stored.clone());
-        self.overlay(stored)
+        let state = &mut *self.state.lock();
+        state.first_checked.get_or_insert_with(|| stored.clone());
+        self.overlay_in(state, stored)
     }
 
     /// The transaction's own view, if that can be older than [`Self::latest`].
     fn pinned(&self) -> Option<Snapshot> {
-        let stored = self.state.lock().pinned.clone()?;
+        let state = &mut *self.state.lock();
+        let stored = state.pinned.clone()?;
         Some(Snapshot {
             is_pinned: true,
-            ..self.overlay(stored)
+            ..self.overlay_in(state, stored)
         })
     }
 
+    /// The rows of `stored` with this transaction's writes.
     fn overlay(&self, stored: siding_store::Snapshot) -> Snapshot {
+        self.overlay_in(&mut self.state.lock(), stored)
+    }
+
+    fn overlay_in(&self, state: &mut State, stored: siding_store::Snapshot) -> Snapshot {
+        let first_sequence = *state.first_sequence.get_or_insert(stored.sequence());
+        let follows_merges = state.isolation == Isolation::ReadCommitted && !state.is_writing_out;
         let connection = self.connection.0.state.lock();
         let (writes, reader) = (Arc::clone(&connection.writes), Arc::clone(&self.reader));
         Snapshot {
@@ -335,6 +346,7 @@ impl Transaction {
             is_pinned: false,
             writes,
             tick: connection.tick,
+            follows_merges_after: follows_merges.then_some(first_sequence),
             reader,
             participant: None,
             dismissed: Vec::new(),

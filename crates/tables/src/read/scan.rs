@@ -12,7 +12,7 @@ use siding_values::{Error, Result, Value, error};
 use super::doubts;
 use super::set_aside::Duplicates;
 use super::snapshot::Snapshot;
-use super::writes::{TableWrites, Tick, Write};
+use super::writes::{TableWrites, View, Write};
 use crate::derive::refreshes::Refresh;
 use crate::derive::unreadable;
 use crate::errors::{concurrent, from_store, vanished};
@@ -218,7 +218,7 @@ impl Scan {
         self.source = Source::Index;
         scan.start(backwards);
         self.log.as_ref().map_or(Ok(()), |log| {
-            scan.find_own(log, &self.table, self.snapshot.tick, None)
+            scan.find_own(log, &self.table, &self.snapshot, None)
         })
     }
 
@@ -269,15 +269,25 @@ impl Scan {
     /// Writes the wanted columns of a row that another scan of the same snapshot has given.
     #[inline]
     pub fn read(&mut self, id: RowId, row: &mut [Value]) -> Result<()> {
+        self.decode_row(id, row)?;
+        self.hide_stale_values(id, row)
+    }
+
+    #[inline]
+    fn decode_row(&mut self, id: RowId, row: &mut [Value]) -> Result<()> {
         match self
             .log
             .as_ref()
             .and_then(|log| log.lock().get(id, self.snapshot.tick))
         {
-            Some(write) => self.decoder.decode(id, &write.version()?, row)?,
+            Some(write) => {
+                if let Some(version) = self.snapshot.written_row(&self.table, &write)? {
+                    self.decoder.decode(id, &version, row)?;
+                }
+            }
             None => _ = self.fetch(id, row)?,
         }
-        self.hide_stale_values(id, row)
+        Ok(())
     }
 
     #[inline]
@@ -385,9 +395,9 @@ impl Scan {
             };
             scan.own = log.lock().rows(Some(write.row), self.snapshot.tick).next();
             scan.waiting.take_if(|(id, _)| *id == write.row);
-            if !write.deleted {
+            if let Some(version) = self.snapshot.written_row(&self.table, &write)? {
                 return decoder
-                    .decode(write.row, &write.version()?, row)
+                    .decode(write.row, &version, row)
                     .map(|()| Some(write.row));
             }
         }
@@ -417,9 +427,26 @@ impl Scan {
             let Some(entry) = scan.stored.next(scan.backwards)? else {
                 break;
             };
-            if log.lock().get(keys::split(entry)?.1, tick).is_none() {
+            let write = log.lock().get(keys::split(entry)?.1, tick);
+            let is_shown = match write {
+                None => true,
+                // A merge may have given a written row this key.
+                Some(write) if self.snapshot.has_merges_under_writes(&self.table) => {
+                    match self.snapshot.written_row(&self.table, &write)? {
+                        Some(it) => log
+                            .lock()
+                            .has_entry((&self.table, scan.place), &it, entry)?,
+                        None => false,
+                    }
+                }
+                Some(_) => false,
+            };
+            if is_shown {
                 scan.waiting.extend_from_slice(entry);
             }
+        }
+        if matches!(&scan.own, Some((own, _)) if own[OID_LEN..] == *scan.waiting) {
+            scan.waiting.clear();
         }
         let is_first = scan
             .own
@@ -428,12 +455,12 @@ impl Scan {
         if is_first && !scan.waiting.is_empty() {
             let id = keys::split(&scan.waiting)?.1;
             scan.waiting.clear();
-            return self.fetch(id, row);
+            return self.decode_row(id, row).map(|()| Some(id));
         }
         let Some((entry, version)) = scan.own.take() else {
             return Ok(None);
         };
-        scan.find_own(log, &self.table, tick, Some(&entry))?;
+        scan.find_own(log, &self.table, &self.snapshot, Some(&entry))?;
         let id = keys::split(&entry)?.1;
         self.decoder.decode(id, &version, row)?;
         Ok(Some(id))
@@ -642,7 +669,7 @@ impl IndexScan {
         &mut self,
         log: &Mutex<TableWrites>,
         table: &Arc<Table>,
-        tick: Tick,
+        snapshot: &Snapshot,
         last: Option<&[u8]>,
     ) -> Result<()> {
         let mut bounds = (
@@ -656,9 +683,15 @@ impl IndexScan {
                 &mut bounds.0
             } = Bound::Excluded(last);
         }
+        let has_merges = snapshot.has_merges_under_writes(table);
+        let view = View {
+            tick: snapshot.tick,
+            last_merge: has_merges.then(|| snapshot.stored.last_merge()),
+            row: &|write| snapshot.written_row(table, write),
+        };
         self.own = log
             .lock()
-            .entry((table, self.place), bounds, self.backwards, tick)?;
+            .entry((table, self.place), bounds, self.backwards, &view)?;
         Ok(())
     }
 }

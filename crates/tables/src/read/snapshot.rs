@@ -36,6 +36,8 @@ pub struct Snapshot {
     pub(crate) writes: Writes,
     /// Writes from this tick on are hidden.
     pub(crate) tick: Tick,
+    /// The sequence of the transaction's first snapshot, if the rows that it has written show later merges (`overlay.rs`).
+    pub(crate) follows_merges_after: Option<u64>,
     pub(crate) reader: Arc<Reader>,
     /// Set if what is read must be remembered for SERIALIZABLE.
     pub(crate) participant: Option<Arc<Participant>>,
@@ -130,6 +132,7 @@ impl Snapshot {
             is_pinned: false,
             writes: Writes::default(),
             tick: 0,
+            follows_merges_after: None,
             reader,
             participant: None,
             dismissed: Vec::new(),
@@ -367,7 +370,7 @@ impl Snapshot {
 
     pub(crate) fn version(&self, table: &Table, row: RowId) -> Result<Option<RowVersion>> {
         match self.own_write(table, row) {
-            Some(write) => (!write.deleted).then(|| write.version()).transpose(),
+            Some(write) => self.written_row(table, &write),
             None if !self.has_stored_rows(table) || !table.admits(row) => Ok(None),
             None => self
                 .stored

@@ -16,14 +16,14 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use siding_store::RowId;
+use siding_store::{ColumnId, RowId};
 use siding_values::{Result, Value};
 
 use super::version_file::VersionFile;
 use crate::schema::catalog::{Index, Oid, Table};
 use crate::schema::keys;
 use crate::schema::layout::Decoder;
-use crate::schema::row_version::RowVersion;
+use crate::schema::row_version::{CellList, RowVersion};
 
 /// Counts a connection's writes.
 pub(crate) type Tick = u64;
@@ -104,14 +104,66 @@ pub(crate) struct TableWrites {
     compacted_len: usize,
 }
 
+/// How one statement sees the log.
+pub(crate) struct View<'a> {
+    pub tick: Tick,
+    /// Its snapshot's last merge, if any may have changed the written rows.
+    pub last_merge: Option<u64>,
+    /// The row of a write, unless it is gone.
+    pub row: &'a dyn Fn(&Write) -> Result<Option<RowVersion>>,
+}
+
 struct IndexEntries {
     signature: u128,
     /// How much of the log has entries.
     covered: usize,
     entries: EntrySet,
+    /// The cells that a key is made from.
+    inputs: Vec<ColumnId>,
+    /// The stored rows in which the transaction has written some of those. If a merge changes the others, the key is
+    /// neither the logged nor the stored one.
+    partly_written: BTreeSet<RowId>,
+    /// The [`View::last_merge`] and the tick for which they last got entries.
+    renewed_for: Option<(u64, Tick)>,
+    maker: EntryMaker,
+}
+
+/// Makes the entries of rows in one index.
+struct EntryMaker {
     decoder: Decoder,
     row: Vec<Value>,
     key: Vec<u8>,
+}
+
+impl EntryMaker {
+    fn for_each(
+        &mut self,
+        index: &Index,
+        (id, version): (RowId, &RowVersion),
+        mut visit: impl FnMut(&[u8]),
+    ) -> Result<()> {
+        self.decoder.decode(id, version, &mut self.row)?;
+        index.for_each_key(&self.row, &mut self.key, |key| {
+            keys::push_row_id(key, id);
+            visit(key);
+        });
+        Ok(())
+    }
+}
+
+/// The cells that the columns at `positions` are read or generated from.
+fn cells_of(table: &Table, positions: &[usize]) -> Vec<ColumnId> {
+    let mut cells = Vec::new();
+    for column in positions.iter().map(|it| &table.columns[*it]) {
+        match &column.generated {
+            Some(generated) => {
+                let inputs = generated.bound.columns().into_iter();
+                cells.extend(inputs.map(|it| table.columns[it].storage.cell));
+            }
+            None => cells.push(column.storage.cell),
+        }
+    }
+    cells
 }
 
 /// An ordered set of index entries. A load in the order of a unique key, which looks each key up and then adds it, never touches the tree.
@@ -238,9 +290,11 @@ impl TableWrites {
                 None => self.latest.remove(&write.row()),
             };
         }
-        self.indexes
-            .iter_mut()
-            .for_each(|index| index.covered = index.covered.min(self.log.len()));
+        for index in &mut self.indexes {
+            if index.covered > self.log.len() {
+                (index.covered, index.renewed_for) = (self.log.len(), None);
+            }
+        }
     }
 
     /// The last TRUNCATE before `tick`.
@@ -294,26 +348,45 @@ impl TableWrites {
         Some(compacted)
     }
 
-    /// The first or last entry within `bounds` of the index at `place`, as a statement at `tick` sees it.
+    /// The first or last entry within `bounds` of the index at `place`, as `view` has it.
     pub fn entry(
         &mut self,
         (table, place): (&Arc<Table>, usize),
         bounds: (Bound<&[u8]>, Bound<&[u8]>),
         backwards: bool,
-        tick: Tick,
+        view: &View,
     ) -> Result<Option<(Box<[u8]>, RowVersion)>> {
         let slot = self.index_slot(table, place);
         // Taken out so that it can be changed while the log is read.
         let mut index = self.indexes.swap_remove(slot);
-        let found = self.find_entry(&mut index, &table.indexes[place], bounds, backwards, tick);
+        let found = self.find_entry(&mut index, &table.indexes[place], bounds, backwards, view);
         self.indexes.push(index);
         found
     }
 
+    /// Whether a version of a row has this entry, which lacks the OID, in the index at `place`.
+    pub fn has_entry(
+        &mut self,
+        (table, place): (&Arc<Table>, usize),
+        version: &RowVersion,
+        entry: &[u8],
+    ) -> Result<bool> {
+        let (slot, mut has_it) = (self.index_slot(table, place), false);
+        let row = (keys::split(entry)?.1, version);
+        let maker = &mut self.indexes[slot].maker;
+        maker.for_each(&table.indexes[place], row, |own| {
+            has_it |= own[keys::OID_LEN..] == *entry
+        })?;
+        Ok(has_it)
+    }
+
     fn index_slot(&mut self, table: &Arc<Table>, place: usize) -> usize {
         let layout = &table.layout.indexes[place];
-        let decoder = || Decoder::new(table, &layout.inputs);
-        let row = || vec![Value::Null; table.columns.len()];
+        let maker = || EntryMaker {
+            decoder: Decoder::new(table, &layout.inputs),
+            row: table.empty_row(),
+            key: Vec::new(),
+        };
         let Some(slot) = self
             .indexes
             .iter()
@@ -324,64 +397,95 @@ impl TableWrites {
                 signature,
                 covered: 0,
                 entries,
-                decoder: decoder(),
-                row: row(),
-                key: Vec::new(),
+                inputs: cells_of(table, &layout.inputs),
+                partly_written: BTreeSet::new(),
+                renewed_for: None,
+                maker: maker(),
             });
             return self.indexes.len() - 1;
         };
         let index = &mut self.indexes[slot];
-        if !index.decoder.is_for(table) {
-            (index.decoder, index.row) = (decoder(), row());
+        if !index.maker.decoder.is_for(table) {
+            (index.maker, index.inputs) = (maker(), cells_of(table, &layout.inputs));
         }
         slot
     }
 
+    /// Sees to it that every key which `view` shows is among the entries or in the store.
+    fn cover(&self, own: &mut IndexEntries, index: &Index, view: &View) -> Result<()> {
+        for logged in self.log[own.covered..].iter().filter(|it| !it.deleted) {
+            let (row, version) = (logged.row(), self.write(logged).version()?);
+            own.maker
+                .for_each(index, (row, &version), |it| own.entries.insert(it.into()))?;
+            // The policy `together` writes columns that are not among the changes.
+            let is_written = |cell: &ColumnId| {
+                version.change(*cell).is_some() || CellList::REPEATED.has(&version, *cell)
+            };
+            if version.base.is_some()
+                && own.inputs.len() > 1
+                && (own.inputs.iter().any(is_written) || !self.table.together().is_empty())
+            {
+                own.partly_written.insert(row);
+            }
+        }
+        own.covered = self.log.len();
+
+        let Some(last_merge) = view.last_merge.filter(|_| !own.partly_written.is_empty()) else {
+            return Ok(());
+        };
+        let rows = match own.renewed_for {
+            Some((merge, tick)) if merge == last_merge => {
+                // A cursor's tick may be the earlier one.
+                let place = |tick: Tick| self.log.partition_point(|it| it.tick < tick);
+                let between = &self.log[place(tick.min(view.tick))..place(tick.max(view.tick))];
+                Vec::from_iter(
+                    between
+                        .iter()
+                        .map(Logged::row)
+                        .filter(|it| own.partly_written.contains(it)),
+                )
+            }
+            _ => Vec::from_iter(own.partly_written.iter().copied()),
+        };
+        for row in rows {
+            if let Some(write) = self.get(row, view.tick)
+                && let Some(version) = (view.row)(&write)?
+            {
+                own.maker
+                    .for_each(index, (row, &version), |it| own.entries.insert(it.into()))?;
+            }
+        }
+        own.renewed_for = Some((last_merge, view.tick));
+        Ok(())
+    }
+
     fn find_entry(
         &self,
-        IndexEntries {
-            covered,
-            entries,
-            decoder,
-            row,
-            key,
-            ..
-        }: &mut IndexEntries,
+        own: &mut IndexEntries,
         index: &Index,
         bounds: (Bound<&[u8]>, Bound<&[u8]>),
         backwards: bool,
-        tick: Tick,
+        view: &View,
     ) -> Result<Option<(Box<[u8]>, RowVersion)>> {
-        let mut for_each_entry = |write: &Write, visit: &mut dyn FnMut(&[u8])| -> Result<()> {
-            if !write.deleted {
-                decoder.decode(write.row, &write.version()?, row)?;
-                index.for_each_key(row, key, |key| {
-                    keys::push_row_id(key, write.row);
-                    visit(key);
-                });
-            }
-            Ok(())
-        };
-        for write in &self.log[*covered..] {
-            for_each_entry(&self.write(write), &mut |entry| {
-                entries.insert(entry.into())
-            })?;
-        }
-        *covered = self.log.len();
-
-        let mut range = entries.range(bounds).into_iter().flatten();
+        self.cover(own, index, view)?;
+        let mut range = own.entries.range(bounds).into_iter().flatten();
         while let Some(entry) = if backwards {
             range.next_back()
         } else {
             range.next()
         } {
-            let Some(write) = self.get(keys::split(entry)?.1, tick) else {
+            let Some(write) = self.get(keys::split(entry)?.1, view.tick) else {
+                continue;
+            };
+            let Some(version) = (view.row)(&write)? else {
                 continue;
             };
             let mut is_current = false;
-            for_each_entry(&write, &mut |own| is_current |= *own == **entry)?;
+            own.maker.for_each(index, (write.row, &version), |it| {
+                is_current |= *it == **entry
+            })?;
             if is_current {
-                return Ok(Some((entry.clone(), write.version()?)));
+                return Ok(Some((entry.clone(), version)));
             }
         }
         Ok(None)

@@ -123,6 +123,16 @@ impl RowVersion {
         }
     }
 
+    /// The same changes, laid over another document.
+    pub fn over(&self, document: &Document) -> Self {
+        let mut record = Vec::new();
+        document.encode(&mut record);
+        Self {
+            base: Some(record.into()),
+            ..self.clone()
+        }
+    }
+
     pub fn changes(&self) -> impl Iterator<Item = (ColumnId, &[u8])> {
         read_changes(self.changes.as_deref().unwrap_or_default())
     }

@@ -180,6 +180,7 @@ impl Transaction {
 
     /// `is_committed` can be true after an error: in strict mode, peers may fail to confirm.
     fn write_out(&self, is_committed: &mut bool) -> Result<()> {
+        self.state.lock().is_writing_out = true;
         // First, since the copy of an empty table has nothing else to write.
         let copies = self.store_copies()?;
         let state = self.state.lock();

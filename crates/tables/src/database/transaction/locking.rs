@@ -11,7 +11,7 @@ use super::{Isolation, Transaction};
 use crate::database::locks::{AdvisoryKey, Grant, Mode, RowLock, Subject, TableLock, Target, Wait};
 use crate::errors::{concurrent, schema_moved};
 use crate::read::snapshot::{Lockout, Snapshot};
-use crate::read::writes::Tick;
+use crate::read::writes::{Tick, Write};
 use crate::schema::catalog::{Oid, Table, identity};
 use crate::schema::layout::{CellSource, Decoder};
 use crate::schema::row_version::RowVersion;
@@ -24,7 +24,7 @@ const ADVISORY_LOCKS_MAX: usize = 200_000;
 pub enum Locked {
     /// The row is as the snapshot shows it.
     Same(LockedRow),
-    /// It changed since, so the statement's conditions must be checked again. Only in READ COMMITTED.
+    /// Another session has changed it since, so the statement's conditions must be checked again. Only in READ COMMITTED.
     Changed(LockedRow),
     /// Another transaction deleted it. Only in READ COMMITTED.
     Deleted,
@@ -33,7 +33,7 @@ pub enum Locked {
     Skipped,
 }
 
-/// The latest version of a row whose lock is held. A merge may still change the row, and then the two writes merge.
+/// A row whose lock is held. A merge may still change the row, and then the two writes merge.
 #[derive(Clone, Debug)]
 pub struct LockedRow {
     pub id: RowId,
@@ -286,16 +286,16 @@ impl Transaction {
             return Ok(Locked::Skipped);
         }
         if let Some(write) = own {
-            return Ok(Locked::Same(LockedRow::new(
-                table,
-                row,
-                write.version()?,
-                Some(write.tick),
-            )?));
+            return self.lock_written_row(snapshot, table, &write);
         }
 
         let (latest, is_repeatable) = (self.latest(), self.isolation() != Isolation::ReadCommitted);
-        let Some(version) = latest.version(table, row)? else {
+        let version = if is_repeatable {
+            latest.version(table, row)?
+        } else {
+            self.version_to_lock((snapshot, &latest), table, row)?
+        };
+        let Some(version) = version else {
             return if !latest.fits(table) {
                 Err(schema_moved())
             } else if is_repeatable {
@@ -358,11 +358,31 @@ impl Transaction {
         }
     }
 
-    pub(super) fn own_write(
+    /// What [`Self::lock_row`] finds of a row that the transaction wrote before `snapshot`.
+    fn lock_written_row(
         &self,
-        table: &Table,
-        row: RowId,
-    ) -> Option<crate::read::writes::Write> {
+        snapshot: &Snapshot,
+        table: &Arc<Table>,
+        write: &Write,
+    ) -> Result<Locked> {
+        let locked = |version| LockedRow::new(table, write.row, version, Some(write.tick));
+        let Some(version) = snapshot.written_row(table, write)? else {
+            // An upsert finds a row that has come back to this node's scopes since.
+            return Ok(match self.latest().written_row(table, write)? {
+                Some(version) => Locked::Changed(locked(version)?),
+                None => Locked::Deleted,
+            });
+        };
+        if snapshot.has_merges_under_writes(table)
+            && let written = write.version()?
+            && written.base != version.base
+        {
+            self.note_locked_version(write.row, &written);
+        }
+        locked(version).map(Locked::Same)
+    }
+
+    pub(super) fn own_write(&self, table: &Table, row: RowId) -> Option<Write> {
         self.connection
             .0
             .state

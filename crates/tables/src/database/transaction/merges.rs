@@ -333,12 +333,22 @@ impl Transaction {
         Ok(())
     }
 
-    /// Remembers a row that FOR UPDATE has locked, so that deleting it erases no later merge.
+    /// Remembers a row that FOR UPDATE has locked, so that deleting or overwriting it erases no later merge.
     pub fn note_locked_row(&self, row: &LockedRow) {
-        if let Some(base) = &row.version.base {
+        self.note_locked_version(row.id, &row.version);
+    }
+
+    pub(super) fn note_locked_version(&self, row: RowId, version: &RowVersion) {
+        if let Some(base) = &version.base {
             let locked = &mut self.state.lock().sight.locked_rows;
-            locked.entry(row.id).or_insert_with(|| Arc::clone(base));
+            locked.entry(row).or_insert_with(|| Arc::clone(base));
         }
+    }
+
+    /// What that has remembered.
+    pub(super) fn as_first_locked(&self, row: RowId) -> Option<RowVersion> {
+        let locked = self.state.lock().sight.locked_rows.get(&row).cloned();
+        locked.map(RowVersion::stored)
     }
 
     /// What tells a table's late writes from those that the transaction has seen, if `now` may have any.

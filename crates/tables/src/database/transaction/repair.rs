@@ -48,24 +48,25 @@ impl Transaction {
         let has_dismissed_other = self.accept_parents(row)?
             | self.accept_heir(row)?
             | self.dismiss_updates_if(row, |entry| entry.needs_review)?;
-        let latest = self.latest();
-        let catalog = latest.catalog();
-        let key = conflicts::flawed_row(&latest.stored, row)?
+        // What has arrived since the transaction's one snapshot has been shown to nobody.
+        let shown = self.pinned().unwrap_or_else(|| self.latest());
+        let catalog = shown.catalog();
+        let key = conflicts::flawed_row(&shown.stored, row)?
             .unwrap_or(RowKey::new(DISMISSED_RELEASES, row));
-        let seen = latest.stored.document(key).map_err(from_store)?;
+        let seen = shown.stored.document(key).map_err(from_store)?;
         let remedy = match catalog.table(key.table.0) {
             _ if key.table == DISMISSED_RELEASES => {
-                let mut rowless = conflicts::incomplete(&latest.stored)?;
-                rowless.extend(conflicts::dropped_definitions(&latest.stored)?);
-                rowless.extend(conflicts::repeated_undos(&latest.stored)?);
-                let unsalvaged = conflicts::salvage_losses(&latest.stored)?;
+                let mut rowless = conflicts::incomplete(&shown.stored)?;
+                rowless.extend(conflicts::dropped_definitions(&shown.stored)?);
+                rowless.extend(conflicts::repeated_undos(&shown.stored)?);
+                let unsalvaged = conflicts::salvage_losses(&shown.stored)?;
                 let mut records = Vec::new();
                 if rowless.iter().any(|entry| entry.row_id == row)
                     || unsalvaged.iter().any(|(id, _)| *id == row)
                 {
                     records.push(key);
                 }
-                for (blob, record) in conflicts::lost_values(&latest.stored)? {
+                for (blob, record) in conflicts::lost_values(&shown.stored)? {
                     if blob.row.row == row {
                         records.push(record);
                     }

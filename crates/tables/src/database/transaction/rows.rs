@@ -29,8 +29,8 @@ pub struct SetColumns<'a> {
     pub by_action: &'a [usize],
     /// Those to which the statement has assigned the values that they had, without reading them.
     pub repeated: &'a [usize],
-    /// The sums to which it has assigned other values, without reading them.
-    pub replaced_sums: &'a [usize],
+    /// Those to which it has assigned other values, without reading them.
+    pub replaced: &'a [usize],
 }
 
 /// A write of one row. An insert has no old values and a delete no new ones.
@@ -268,12 +268,13 @@ impl Transaction {
         }
         if !changes.cells.is_empty() && row.version.base.is_some() {
             let cell = |position: &usize| table.columns[*position].storage.cell;
-            for (list, positions) in [
-                (CellList::REPEATED, set.repeated),
-                (CellList::SET, set.replaced_sums),
-            ] {
-                list.extend(&row.version, positions.iter().map(cell), &mut changes.cells);
-            }
+            let sums = set.replaced.iter().filter(|it| row.is_sum(**it));
+            CellList::REPEATED.extend(
+                &row.version,
+                set.repeated.iter().map(cell),
+                &mut changes.cells,
+            );
+            CellList::SET.extend(&row.version, sums.map(cell), &mut changes.cells);
         }
         let is_written = |inputs: &[usize]| change.touches(inputs);
         keep_settings(table, values, is_written, context, &mut changes.cells);
@@ -303,7 +304,8 @@ impl Transaction {
         };
         self.claim_keys(change, context)?;
         self.delete_duplicates(change)?;
-        self.record(change, row.version.changed_with_blobs(changes))?;
+        let version = self.version_to_update(row, set)?;
+        self.record(change, version.changed_with_blobs(changes))?;
         let_go_of_bytes(table, values, stand_ins);
         Ok(())
     }

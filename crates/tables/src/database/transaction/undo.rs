@@ -241,7 +241,7 @@ impl Undo<'_> {
         }
         if is_changed {
             let set = SetColumns {
-                replaced_sums: &replaced_sums,
+                replaced: &replaced_sums,
                 ..SetColumns::default()
             };
             (self.by).update_columns(table, &row, &mut values, set, self.context)?;

@@ -1,0 +1,82 @@
+//! A row that the transaction has written, as a later statement sees it.
+//!
+//! The log has the row as it was stored at the write. The row's lock keeps other sessions from changing that, but not a
+//! merge. So in READ COMMITTED a statement lays the transaction's own cells over the row in its *own* snapshot, or it would
+//! see a peer's transaction in every row but this one.
+//!
+//! The columns that the transaction has written stay as it found them. What a peer has written there since was shown to
+//! nobody, so the commit must not count it as replaced.
+
+use siding_store::{ColumnId, Document, Record, TableId};
+use siding_values::Result;
+
+use super::snapshot::Snapshot;
+use super::writes::Write;
+use crate::errors::from_store;
+use crate::schema::catalog::Table;
+use crate::schema::conversions;
+use crate::schema::row_version::{CellList, RowVersion};
+
+impl Snapshot {
+    /// Whether a merge may have changed rows of the table since the transaction wrote them.
+    pub(crate) fn has_merges_under_writes(&self, table: &Table) -> bool {
+        self.follows_merges_after.is_some_and(|sequence| {
+            let mut merged = self.stored.merged_since(sequence);
+            merged.any(|it| it == TableId(table.oid))
+        })
+    }
+
+    /// The row of `write`. `None` if the transaction or a peer has deleted it, or it has left this node's scopes.
+    pub(crate) fn written_row(&self, table: &Table, write: &Write) -> Result<Option<RowVersion>> {
+        if write.deleted {
+            return Ok(None);
+        }
+        let version = write.version()?;
+        if version.base.is_none() || !self.has_merges_under_writes(table) {
+            return Ok(Some(version));
+        }
+        let stored = self.stored.with_row(table.key(write.row), |it| it.0.into());
+        let base = stored.map_err(from_store)?;
+        if base == version.base {
+            return Ok(Some(version));
+        }
+        let Some(base) = base else {
+            return Ok(None);
+        };
+        let now = Record(&base).document().map_err(from_store)?;
+        let row = with_columns_of(now, &version.seen()?, &written_cells(table, &version));
+        Ok(Some(version.over(&row)))
+    }
+}
+
+/// `row`, with all that it has in `columns` replaced by what `other` has there.
+pub(crate) fn with_columns_of(row: Document, other: &Document, columns: &[ColumnId]) -> Document {
+    let mut cells = row.into_cells();
+    cells.retain(|cell| !columns.contains(&cell.column));
+    let taken = other.proven_cells();
+    cells.extend(taken.filter(|it| columns.contains(&it.column)).cloned());
+    Document::from_cells(cells)
+}
+
+/// The stored cells that the commit of `version` replaces, or makes its values from.
+fn written_cells(table: &Table, version: &RowVersion) -> Vec<ColumnId> {
+    let mut cells = Vec::new();
+    for (cell, _) in version.changes().filter(|(cell, _)| cell.is_user()) {
+        cells.push(cell);
+        cells.extend(conversions::source_of(version, cell));
+    }
+    let is_changed = |at: &usize| version.change(table.columns[*at].storage.cell).is_some();
+    let mut group = table.together();
+    if !group.iter().any(is_changed) {
+        group.clear();
+    }
+    for (position, column) in table.columns.iter().enumerate() {
+        // To repeat a sum is to add nothing.
+        let is_repeated =
+            !column.has_been_sum() && CellList::REPEATED.has(version, column.storage.cell);
+        if is_changed(&position) || is_repeated || group.contains(&position) {
+            cells.extend(column.value_cells());
+        }
+    }
+    cells
+}
