@@ -1,7 +1,7 @@
 """Merge policies beside an open transaction."""
 import psycopg
 
-from rig import case, connect, expected_failure
+from rig import case, connect
 from steps_photos import go_offline
 from steps_policies import STOCK, SUM, comes_back, entries
 
@@ -24,7 +24,6 @@ def take_under_a_lock(f, arrives_under_the_lock):
     f.expect("cracked" in note + entries(depot), f"D56: no client saw 'cracked', and it is neither shown nor listed: {note}")
 
 
-@expected_failure
 @case("loss", "MERGE-1")
 def update_of_a_locked_row_cancels_a_merged_addition(f):
     """SELECT FOR UPDATE, and then UPDATE with the values that the application has computed. To fail with 40001 would do too."""
@@ -55,7 +54,6 @@ def dismiss_in_a_snapshot(f, arrives_first):
     f.expect("cracked" in f"{shown} {entries(depot)}", f"D16: an update was dismissed that no client was shown: {shown}, {entries(depot)}")
 
 
-@expected_failure
 @case("loss", "MERGE-10")
 def dismissal_erases_an_update_that_came_after_its_snapshot(f):
     """`siding.dismiss_update` goes by the transaction's snapshot, and `siding.dismiss` by the newest."""

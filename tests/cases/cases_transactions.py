@@ -3,7 +3,7 @@ import threading
 
 import psycopg
 
-from rig import case, connect, expected_failure, listed, now, until
+from rig import case, connect, listed, now, until
 from steps_merges import pause, resume
 
 # ---------------------------------------------------------------- a peer's transaction, seen by a client that writes
@@ -22,7 +22,6 @@ def query_after_a_merge(f, first):
     f.expect(got in ([(0, 50)], [(1, 50)]), f"whole: one query counts {got} as (survey, rows), and the depot wrote all 50 at once")
 
 
-@expected_failure
 @case("wrong", "LEDGER-1")
 def transaction_that_has_written_a_row_sees_a_peers_whole(f):
     """The client and the peer write different columns."""
@@ -47,7 +46,6 @@ def update_after_a_merge(f, first):
         f.expect(got == [(0, 50)] or lost, f"kept: the last commit set all 50 rows to 0, and {node.name} has {got} as (survey, rows), and lists nothing")
 
 
-@expected_failure
 @case("loss", "LEDGER-1")
 def transaction_that_has_written_a_row_overwrites_a_merged_value(f):
     update_after_a_merge(f, "UPDATE gauges SET note = 'greased' WHERE id = 7")
@@ -81,7 +79,6 @@ def queries_beside_merges(f, query):
     f.expect(not torn, f"whole: after {len(seen) - 1} of the depot's transactions, one statement gave {torn[:1]}")
 
 
-@expected_failure
 @case("wrong", "LEDGER-2")
 def query_that_locks_sees_a_peers_transaction_whole(f):
     queries_beside_merges(f, "SELECT survey FROM gauges FOR UPDATE")
@@ -114,7 +111,6 @@ def total_written_under_a_lock(f, is_offline):
         f.expect(got == 65 or listed(node), f"sum: 30 and 5 were taken from 100, and {node.name} has {got}, and lists nothing")
 
 
-@expected_failure
 @case("loss", "LEDGER-8")
 def addition_that_arrives_under_a_lock_counts(f):
     total_written_under_a_lock(f, is_offline=False)
