@@ -1,7 +1,7 @@
 """What drivers and the library's host are told."""
 
 import psycopg
-from rig import answer, case, connect, expected_failure, fleet, until
+from rig import answer, case, connect, fleet, until
 from steps_client import application
 from steps_photos import postgres
 
@@ -21,7 +21,6 @@ def host_changes_directory(f, data):
         tell("close")
 
 
-@expected_failure
 @case("stuck", "CLIENT-5")
 def library_keeps_a_relative_folder_when_its_host_changes_directory(f):
     """Committed large values read as lost, and after a few megabytes every write fails."""
@@ -43,7 +42,6 @@ def merge_is_announced(f, change):
     f.expect("limits" in got, f"notified: the tablet's row has gone from 50 to 80, and its listener heard {got}")
 
 
-@expected_failure
 @case("promise", "CLIENT-9")
 def merge_of_a_conversion_is_announced(f):
     """A peer's `USING` changes every value of a column, and `siding_merges` does not name the table."""
@@ -68,7 +66,6 @@ def prepared_statement_is_described_rightly(f, new_type):
             f.expect(column(result) == expected, f"described: as {column(result)}, and not {expected}")
 
 
-@expected_failure
 @case("wrong", "CLIENT-14")
 def prepared_statement_notices_a_new_scale(f):
     """It goes on describing the column as numeric(6, 2). PostgreSQL fails with 0A000, on which drivers prepare it again."""
@@ -94,7 +91,6 @@ def copy_reads_as_postgresql_does(f, data):
     f.expect(got == expected, f"same: {got}, and not {expected}")
 
 
-@expected_failure
 @case("wrong", "CLIENT-15")
 def copy_refuses_bytes_that_win1252_lacks(f):
     """The file is really UTF-8. PostgreSQL refuses its byte 0x81, and the node stores garbled text."""

@@ -1,7 +1,7 @@
 """Sessions whose login is demoted or dropped."""
 import psycopg
 
-from rig import case, expected_failure
+from rig import case
 from steps_security import log_in
 from steps_privacy import DEFECTS
 
@@ -22,7 +22,6 @@ def demote_an_administrator(f, *own_statements):
                 f.expect(False, f"rights: after {change}, its session has run {sql}")
 
 
-@expected_failure
 @case("hole", "ACCESS-1")
 def demoted_administrator_keeps_the_role_that_it_has_set(f):
     """Taking a right away must reach a session that has run SET ROLE."""
@@ -47,7 +46,6 @@ def drop_a_reader(f, next_name):
             f.expect(False, f"rights: a dropped reader's session has run {sql}")
 
 
-@expected_failure
 @case("hole", "ACCESS-2")
 def dropped_logins_session_gains_the_rights_of_a_namesake(f):
     """A new role with an old name is another role."""
@@ -57,3 +55,17 @@ def dropped_logins_session_gains_the_rights_of_a_namesake(f):
 @case("held")
 def dropped_logins_session_gains_nothing_from_another_name(f):
     drop_a_reader(f, "samuel")
+
+
+@case("hole", "ACCESS-1")
+def demoted_administrator_cannot_set_the_password_of_the_role_that_it_has_set(f):
+    depot = f.add("depot")
+    depot.run(["CREATE USER leaver SUPERUSER PASSWORD 'leaver'", "CREATE USER chief SUPERUSER PASSWORD 'chief'"])
+    with log_in(depot, "leaver", "leaver") as leaver:
+        leaver.execute("SET ROLE chief")
+        depot.run(["ALTER ROLE leaver NOSUPERUSER"])
+        try:
+            leaver.execute("ALTER ROLE chief PASSWORD 'mine'")
+        except psycopg.errors.InsufficientPrivilege:
+            return
+    f.expect(False, "rights: it has set a superuser's password")

@@ -21,6 +21,7 @@ use super::priority::UpdateInputs;
 use super::rescoping::{ClosedRows, is_alone, move_table};
 use super::{Transaction, copies, twins};
 use crate::conflicts;
+use crate::database::moving::itinerary::Itinerary;
 use crate::derive::flaws::{self, Flaw};
 use crate::derive::lost_updates::{Columns, repeats};
 use crate::derive::{catalog_of, refreshes};
@@ -180,6 +181,7 @@ impl Transaction {
 
     /// `is_committed` can be true after an error: in strict mode, peers may fail to confirm.
     fn write_out(&self, is_committed: &mut bool) -> Result<()> {
+        self.state.lock().is_writing_out = true;
         // First, since the copy of an empty table has nothing else to write.
         let copies = self.store_copies()?;
         let state = self.state.lock();
@@ -326,9 +328,9 @@ impl Transaction {
             definitions.entry(*oid).or_default().push(change);
         }
         let (mut sweeps, dismissed) = (state.sweeps.clone(), state.dismissed.clone());
-        for record in state.undone.keys() {
+        for (record, (_, new_id)) in &state.undone {
             crate::derive::undone::write(
-                *record,
+                (*record, *new_id),
                 self.database().store().writers()[0],
                 &mut draft,
             )?;
@@ -379,6 +381,7 @@ impl Transaction {
             sweeps: &sweeps,
             locked_rows,
             inputs: UpdateInputs::default(),
+            itinerary: Itinerary::new(self.database().store()),
             late: None,
             is_refilled: false,
             written_back: None,
@@ -418,14 +421,23 @@ impl Transaction {
         let RowWriter {
             mut draft,
             mut locator,
+            mut itinerary,
             touched,
             ..
         } = writer;
         let moving = rescoped.iter().chain(&answered);
         for table in moving.filter_map(|oid| catalog.table(*oid)) {
             let erased = erased_cells(&sweeps, table);
-            move_table(&latest, table, &erased, &mut locator, &mut draft)?;
+            move_table(
+                &latest,
+                table,
+                &erased,
+                &mut locator,
+                &mut itinerary,
+                &mut draft,
+            )?;
         }
+        itinerary.write(&mut draft)?;
         for (place, (_, sweep)) in sweeps
             .iter()
             .enumerate()
@@ -568,7 +580,12 @@ impl Transaction {
                 document = without_listed_values(catalog_of(seen), key, document);
             }
             match kind {
-                SweepKind::Delete if may_be_copied => draft.delete_yielding(key, &document, &keep),
+                SweepKind::Delete if may_be_copied && is_dropped => {
+                    draft.delete_yielding(key, &document, &keep)
+                }
+                SweepKind::Delete if may_be_copied => {
+                    draft.delete_for_refill(key, &document, &keep)
+                }
                 SweepKind::Delete => draft.delete(key, &document, &keep),
                 SweepKind::EraseConverted(at)
                     if table.columns[*at]
@@ -695,6 +712,7 @@ struct RowWriter<'a> {
     late: Option<LateWrites>,
     /// Whether the rows that are deleted from that table may have been inserted again from a copy.
     is_refilled: bool,
+    itinerary: Itinerary<'a>,
     /// The cells of that table that are written back from a copy, and what has arrived too late for it.
     written_back: Option<(Vec<ColumnId>, LateWrites)>,
     /// Of the table that is being written.
@@ -806,7 +824,7 @@ impl RowWriter<'_> {
                 seen = late.seen_part(key, seen)?;
             }
             let outcome = if self.is_refilled {
-                self.draft.delete_yielding(key, &seen, keep)
+                self.draft.delete_for_refill(key, &seen, keep)
             } else {
                 self.draft.delete(key, &seen, keep)
             };
@@ -852,6 +870,7 @@ impl RowWriter<'_> {
             self.draft
                 .insert_anew(key, &seen, successor, is_copied)
                 .map_err(from_store)?;
+            self.itinerary.add(key, location.scope, &mut self.draft)?;
             seen = Document::default();
         }
         key = new_key;

@@ -29,8 +29,8 @@ pub struct SetColumns<'a> {
     pub by_action: &'a [usize],
     /// Those to which the statement has assigned the values that they had, without reading them.
     pub repeated: &'a [usize],
-    /// The sums to which it has assigned other values, without reading them.
-    pub replaced_sums: &'a [usize],
+    /// Those to which it has assigned other values, without reading them.
+    pub replaced: &'a [usize],
 }
 
 /// A write of one row. An insert has no old values and a delete no new ones.
@@ -152,11 +152,28 @@ impl Transaction {
         context: &dyn Context,
     ) -> Result<RowId> {
         self.complete(table, None, values, context)?;
+        let location = self.under_former_parent(table, values)?;
+        self.insert_completed(table, values, location, context)
+    }
+
+    /// The rest of [`Self::insert`]. A row that its table's rule cannot place needs a `location`.
+    pub(super) fn insert_completed(
+        &self,
+        table: &Arc<Table>,
+        values: &mut [Value],
+        mut location: Option<Location>,
+        context: &dyn Context,
+    ) -> Result<RowId> {
         let mut changes = RowChanges {
             cells: Vec::with_capacity(256),
             blobs: Vec::new(),
         };
-        let location = self.locate(table, values, &mut changes.cells)?;
+        match location {
+            Some(given) => push_change(&mut changes.cells, ColumnId::LOCATION, |out| {
+                out.extend(given.encode())
+            }),
+            None => location = self.locate(table, values, &mut changes.cells)?,
+        }
         let mut stand_ins = Vec::new();
         for &(_, position) in &table.layout.cells {
             // Where no cell reads as NULL, a NULL needs none.
@@ -167,10 +184,11 @@ impl Transaction {
         }
         keep_settings(table, values, |_| true, context, &mut changes.cells);
         let version = RowVersion::default().changed_with_blobs(changes);
-        let scope = location.map_or_else(
-            || self.likely_scope(table, values),
-            |location| Ok(location.scope),
-        )?;
+        const UNKNOWN: ScopeId = ScopeId(1);
+        let scope = match location {
+            Some(location) => location.scope,
+            None => self.likely_scope(table, values)?.unwrap_or(UNKNOWN),
+        };
         let row = self
             .database()
             .store()
@@ -270,12 +288,13 @@ impl Transaction {
             self.note_saved_unchanged(row.id);
         } else if row.version.base.is_some() {
             let cell = |position: &usize| table.columns[*position].storage.cell;
-            for (list, positions) in [
-                (CellList::REPEATED, set.repeated),
-                (CellList::SET, set.replaced_sums),
-            ] {
-                list.extend(&row.version, positions.iter().map(cell), &mut changes.cells);
-            }
+            let sums = set.replaced.iter().filter(|it| row.is_sum(**it));
+            CellList::REPEATED.extend(
+                &row.version,
+                set.repeated.iter().map(cell),
+                &mut changes.cells,
+            );
+            CellList::SET.extend(&row.version, sums.map(cell), &mut changes.cells);
         }
         let is_written = |inputs: &[usize]| change.touches(inputs);
         keep_settings(table, values, is_written, context, &mut changes.cells);
@@ -305,7 +324,8 @@ impl Transaction {
         };
         self.claim_keys(change, context)?;
         self.delete_duplicates(change)?;
-        self.record(change, row.version.changed_with_blobs(changes))?;
+        let version = self.version_to_update(row, set)?;
+        self.record(change, version.changed_with_blobs(changes))?;
         let_go_of_bytes(table, values, stand_ins);
         Ok(())
     }
@@ -573,6 +593,10 @@ impl Transaction {
         footprint.write(
             change.table.oid,
             Some(&keys::flaw(change.table.key(change.row))),
+        );
+        footprint.cover(
+            change.table.oid,
+            change.table.indexes.iter().map(|it| it.oid),
         );
         for values in change.old.into_iter().chain(change.new) {
             for index in &change.table.indexes {
