@@ -43,26 +43,38 @@ def steps_keep_a_scope_that_was_never_taken(f):
     lend_while_away(f, commits=24, is_lent=False)
 
 
-@case("wrong", "RESYNC-2")
-def steps_to_another_depot_do_not_replay_its_tablets_change_of_scopes(f):
+def lend_behind_another_depot(f, restarts):
+    """A change of scopes replaces the last of the same run, and stands beside those of earlier runs."""
     depot = f.add("depot")
     depot.run([*DEFECTS, bulk(1, 1000, 1_000_000)])
     second = f.add("second", [depot])
     tablet = f.add("tablet", [second], (1,))
     f.settle()
-    second.cut()
+    second.stop()
     depot.rows("SELECT siding.set_scopes('tablet', ARRAY['2'])")
     depot.run([bulk(1, 2500, 100 + number * 2500) for number in range(24)])
+    if restarts:
+        depot.stop()
+        depot.start()
     depot.rows("SELECT siding.set_scopes('tablet', ARRAY['1'])")
-    depot.stop()
-    depot.start()
     second.heal(SLOW)
+    second.start()
 
     def count():
         return tablet.one("SELECT count(*) FROM defects")
 
     until(lambda: not 1000 <= count() < 61_000, 90)
     f.expect(count() == 61_000, f"keeps its scope: the tablet shows {count()} rows, of the 1,000 that it had and 60,000 new ones")
+
+
+@case("wrong", "RESYNC-2")
+def steps_to_another_depot_do_not_replay_its_tablets_change_of_scopes(f):
+    lend_behind_another_depot(f, restarts=False)
+
+
+@case("wrong", "RESYNC-2")
+def steps_to_another_depot_do_not_replay_a_change_of_scopes_from_an_earlier_run(f):
+    lend_behind_another_depot(f, restarts=True)
 
 
 def join_after_salaries_have_left(f, template, removal="SELECT siding.set_replication('salaries', 'depots')"):
@@ -84,6 +96,11 @@ def join_after_salaries_have_left(f, template, removal="SELECT siding.set_replic
 @case("hole", "RESYNC-3")
 def no_parcel_has_rows_that_have_since_left_the_global_scope(f):
     join_after_salaries_have_left(f, URGENT)
+
+
+@case("hole", "RESYNC-3")
+def no_parcel_has_rows_of_a_table_that_has_since_become_local(f):
+    join_after_salaries_have_left(f, URGENT, "SELECT siding.set_replication('salaries', 'local')")
 
 
 @case("hole", "LIMIT-14")

@@ -177,6 +177,11 @@ pub fn cells_of_rights(snapshot: &Snapshot, node: NodeId) -> siding_store::Resul
     Ok(cells)
 }
 
+/// Whether the row is a node's, and `column`, if there is one, has a change of its scopes.
+pub fn may_change_scopes(row: RowKey, column: Option<ColumnId>) -> bool {
+    row.table == NODES && column.is_none_or(|it| Kind::Rescoping.has(it))
+}
+
 pub(crate) fn invite_row(invite: InviteId) -> RowKey {
     RowKey::new(INVITES, RowId::named(&[b"invite", &invite.0]))
 }

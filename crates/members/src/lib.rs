@@ -48,7 +48,7 @@ pub use expulsion::Expulsion;
 pub use head_office::LastFullDepot;
 pub use invite::Invite;
 pub use lapse::Relinquishment;
-pub use layout::{RELEASES, SCHEMA_LINKS, SIGNED_FLOORS, cells_of_rights};
+pub use layout::{RELEASES, SCHEMA_LINKS, SIGNED_FLOORS, cells_of_rights, may_change_scopes};
 pub use lineage::Lineage;
 pub use membership::{Caller, Membership};
 pub use placement::{

@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use siding_store::{
-    Ceiling, Cell, Departure, Dependency, Item, NodeId, NodeRole, ScopeId, ScopeSet, SignedMove,
-    Snapshot,
+    Ceiling, Cell, ColumnId, Departure, Dependency, Item, NodeId, NodeRole, RowKey, ScopeId,
+    ScopeSet, SignedMove, Snapshot,
 };
 
 /// What a node may do with rows.
@@ -32,6 +32,11 @@ pub trait Authority: Send + Sync {
         _node: NodeId,
     ) -> siding_store::Result<Vec<Cell>> {
         Ok(Vec::new())
+    }
+
+    /// Whether the row is a node's, and `column`, if there is one, has a change of its scopes.
+    fn may_change_scopes(&self, _row: RowKey, _column: Option<ColumnId>) -> bool {
+        false
     }
 
     /// What a node is, this one included. One without [rights](Self::rights) is a tablet.

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use parking_lot::{Mutex, MutexGuard};
 use siding_members::{Census, Credential, Expulsion, Member, Membership, Refusal, Review, Roster};
 use siding_store::{
-    Cell, Departure, Dependency, Item, NodeId, NodeRole, ScopeId, ScopeSet, SignedMove, Snapshot,
-    Store,
+    Cell, ColumnId, Departure, Dependency, Item, NodeId, NodeRole, RowKey, ScopeId, ScopeSet,
+    SignedMove, Snapshot, Store,
 };
 use siding_sync::Rights;
 use tokio::sync::watch;
@@ -257,6 +257,10 @@ impl siding_sync::Authority for Authority {
             rights.write = rights.write.union(&granted.write);
         }
         Some(rights)
+    }
+
+    fn may_change_scopes(&self, row: RowKey, column: Option<ColumnId>) -> bool {
+        siding_members::may_change_scopes(row, column)
     }
 
     fn cells_of_rights(

@@ -16,6 +16,19 @@ impl Cuts {
         lane @ (scope, writer): Lane,
         (after, through): (Seq, Seq),
     ) -> impl Iterator<Item = Result<Item>> + Send + use<> {
+        let dots = Dot::new(writer, after + 1)..=Dot::new(writer, through);
+        let mut live = self.snapshot.items(scope, dots).peekable();
+        let mut kept = self.kept_items(sequence, lane, (after, through)).peekable();
+        std::iter::from_fn(move || next_joined(&mut live, &mut kept).transpose())
+    }
+
+    /// The same with only the cells that have been replaced since. An item may come in several parts.
+    pub fn kept_items(
+        &self,
+        sequence: u64,
+        lane @ (scope, writer): Lane,
+        (after, through): (Seq, Seq),
+    ) -> impl Iterator<Item = Result<Item>> + Send + use<> {
         let decode = move |key: &[u8], value: &[u8]| {
             let (position, last_had_by) = split_kept_key(key)?;
             if last_had_by < sequence {
@@ -30,10 +43,7 @@ impl Cuts {
             }))
         };
         let kept = self.scan(KEPT, lane, after, through).decoded(decode);
-        let dots = Dot::new(writer, after + 1)..=Dot::new(writer, through);
-        let mut live = self.snapshot.items(scope, dots).peekable();
-        let mut kept = kept.filter_map(Result::transpose).peekable();
-        std::iter::from_fn(move || next_joined(&mut live, &mut kept).transpose())
+        kept.filter_map(Result::transpose)
     }
 }
 

@@ -120,28 +120,38 @@ impl State {
         if !authority.role(&store.node()).does_chores() {
             undelivered = store.unsynced(&|node| authority.role(&node).is_depot());
         }
-        let wanted = UrgentSearch {
-            after,
-            scopes: &rights.read.intersection(&snapshot.shown_scopes()),
-            undelivered: undelivered.map_or(0, |it| it.commits),
-            packed: &replica.shelf.dots(),
-            positions: (self.budget / POSITION_BYTES) as u64,
-            parcels_max: WRITERS,
-        };
-        let parcels = snapshot.urgent_parcels(&wanted, &mut self.rekeyed)?;
-
         let (mut shelved, mut writes) = (Vec::new(), ParcelWrites::default());
-        for parcel in parcels {
-            if self.budget > -BUDGET_BYTES
-                && let Some(frame) = self.seal(replica, snapshot, &parcel, &mut writes)?
-            {
+        let mut packed = replica.shelf.dots();
+        // If a parcel turns out too large, its transactions are tried one by one.
+        for parcels_max in [WRITERS, usize::MAX] {
+            let wanted = UrgentSearch {
+                after,
+                scopes: &rights.read.intersection(&snapshot.shown_scopes()),
+                undelivered: undelivered.as_ref().map_or(0, |it| it.commits),
+                packed: &packed,
+                positions: (self.budget / POSITION_BYTES) as u64,
+                parcels_max,
+            };
+            let mut is_any_too_large = false;
+            for parcel in snapshot.urgent_parcels(&wanted, &mut self.rekeyed)? {
+                if self.budget <= -BUDGET_BYTES {
+                    break;
+                }
+                let Some(frame) = self.seal(replica, snapshot, &parcel, &mut writes)? else {
+                    is_any_too_large = true;
+                    continue;
+                };
                 self.budget -= frame.bytes.len() as f64;
+                packed.insert_all(&parcel.dots);
                 shelved.push(Shelved {
                     blobs: frame.blobs()?,
                     frame,
                     from: None,
                     since: (store.options().clock)(),
                 });
+            }
+            if !is_any_too_large {
+                break;
             }
         }
         writes.packed_through = Some(through);

@@ -18,11 +18,13 @@
 //! Where the rows of a cut came from tablets, their own batches go as steps instead, just as they came (`fanout/relay.rs`). Such a
 //! step is the join of a cut and a tablet's snapshot.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use siding_store::{CutMark, Cuts, Dependency, NodeId, ScopeSet, Seq, Snapshot, Store};
+use siding_store::{
+    CutMark, Cuts, Dependency, Dot, Item, NodeId, RowKey, ScopeId, ScopeSet, Seq, Snapshot, Store,
+};
 
 use crate::authority::Authority;
 use crate::blobs::may_read;
@@ -150,6 +152,47 @@ impl Backlog {
                 self.voids.insert(0, 0..=last_without);
             }
         }
+        Ok(())
+    }
+
+    /// Has no step end between two changes of any node's scopes. The peer might pass the first on, and that node would act on it.
+    pub(crate) fn skip_outdated_scopes(&mut self, authority: &dyn Authority) -> Result<()> {
+        // For each node's row, the first cuts that have its changes.
+        let mut changes = BTreeMap::<RowKey, BTreeSet<u64>>::new();
+        for (index, span) in self.manifest.spans.iter().enumerate() {
+            let (lane @ (scope, writer), after) = (span.lane, self.covered[index]);
+            if scope != ScopeId::GLOBAL || after >= span.to {
+                continue;
+            }
+            let mut note = |item: Item| {
+                let mut columns = item.cells.iter().map(|cell| Some(cell.column));
+                if columns.any(|column| authority.may_change_scopes(item.key, column)) {
+                    let mut marks = self.marks.iter();
+                    let first =
+                        marks.find(|(mark, of)| *of == index && mark.to >= item.place.position);
+                    let cut = first.map_or(u64::MAX, |(mark, _)| mark.cut);
+                    changes.entry(item.key).or_default().insert(cut);
+                }
+            };
+            for item in self.cuts.kept_items(0, lane, (after, span.to)) {
+                note(item?);
+            }
+            let dots = Dot::new(writer, after + 1)..=Dot::new(writer, span.to);
+            for live in self.snapshot.item_keys(scope, dots) {
+                let (dot, key) = live?;
+                if authority.may_change_scopes(key, None) {
+                    for item in self.snapshot.items(scope, dot..=dot) {
+                        note(item?);
+                    }
+                }
+            }
+        }
+        for mut cuts in changes.into_values() {
+            if let (Some(first), Some(last)) = (cuts.pop_first(), cuts.pop_last()) {
+                self.voids.push(first..=last - 1);
+            }
+        }
+        self.voids.sort_by_key(|void| *void.start());
         Ok(())
     }
 

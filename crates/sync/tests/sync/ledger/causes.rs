@@ -16,6 +16,8 @@ pub struct Causes {
     basis: BTreeSet<(RowKey, Version)>,
     /// Every value and every delete in the scopes that it wrote to, and in the global scope.
     readable: Vec<Write>,
+    /// Only then may it pass what it has replaced.
+    pub is_urgent: bool,
 }
 
 impl Causes {
@@ -124,7 +126,7 @@ impl Ledger {
                 (cell.version == write.version && !cell.erased).then_some(cell.place)
             }));
             let is_at_own_place = places.iter().any(|place| place.writer == version.author);
-            let is_ahead = self.urgent_share > 0.0 && !is_at_own_place;
+            let is_ahead = causes.is_urgent && !is_at_own_place;
             if !places.is_empty() && checked.replaced.insert((*version, is_ahead)) {
                 let replaced = causes.replaced.iter().filter(|_| !is_ahead);
                 for (key, cause) in causes.basis.iter().chain(replaced) {
