@@ -269,7 +269,7 @@ impl Runner {
 
     /// Privileges on objects are not kept, and many drivers hide warnings. So a statement fails if it suggests that one
     /// of this node's roles may do more or less than it may. Only a dump, which cannot be asked to do otherwise, gets
-    /// away with a warning; it is known by its turning `check_function_bodies` off and emptying `search_path`.
+    /// away with a warning.
     pub fn grant(&self, grant: &ast::Grant) -> Result<()> {
         let names = Vec::from_iter(grant.grantees.iter().map(|role| self.role_name(role)));
         let is_public = grant.grantees.contains(&ast::Role::Public);
@@ -280,8 +280,7 @@ impl Runner {
                     && !is_true_of(grant, role)
             }
         };
-        let is_restoring = self.values().get("check_function_bodies") == Some("off")
-            && matches!(self.values().get("search_path"), Some("" | "\"\""));
+        let is_restoring = self.values().is_restoring();
         let roles = self.roles();
         let is_unknown = |name: &&String| {
             !roles.contains_key(*name) && !["public", READER, WRITER].contains(&name.as_str())

@@ -110,6 +110,7 @@ impl Runner {
         let values = Rc::clone(&session.values.borrow());
         let transaction = session.connection.begin(values.default_modes.isolation());
         transaction.set_replica(values.is_replica);
+        transaction.set_restoring(values.is_restoring());
         Self {
             session: Rc::clone(session),
             transaction,
@@ -239,6 +240,7 @@ impl Runner {
             }
         }
         self.transaction.set_replica(values.is_replica);
+        self.transaction.set_restoring(values.is_restoring());
         self.session
             .connection
             .interrupt()

@@ -106,6 +106,16 @@ fn unrecognised(name: &str) -> Error {
 }
 
 impl Values {
+    /// Whether these may be `pg_dump`'s, which empties the search path.
+    pub fn is_dumping(&self) -> bool {
+        matches!(self.get("search_path"), Some("" | "\"\""))
+    }
+
+    /// Whether these are what a dump begins by setting.
+    pub fn is_restoring(&self) -> bool {
+        self.is_dumping() && self.get("check_function_bodies") == Some("off")
+    }
+
     /// What a session of this user starts from.
     pub fn new(user: &str, superuser: bool) -> Self {
         let texts = [

@@ -135,8 +135,6 @@ impl Reader<'_> {
             "pg_operator" => pg_routines::pg_operator(rows),
             "pg_proc" => self.pg_proc(rows),
             "pg_rewrite" => self.pg_rewrite(rows),
-            "pg_seclabel" => self.pg_seclabel(rows),
-            "pg_seclabels" => self.pg_seclabels(rows),
             "pg_sequence" => self.pg_sequence(rows),
             "pg_tablespace" => pg_objects::pg_tablespace(rows),
             "pg_trigger" => self.pg_trigger(rows),
@@ -149,6 +147,8 @@ impl Reader<'_> {
     /// Fills a relation that shows the node's state, or text that depends on the search path.
     fn fill_from_session(&self, name: &str, rows: &mut Rows) -> Result<()> {
         match name {
+            "pg_seclabel" => self.pg_seclabel(rows)?,
+            "pg_seclabels" => self.pg_seclabels(rows)?,
             "pg_authid" | "pg_roles" => self.pg_roles(rows),
             "pg_available_extensions" => self.pg_available_extensions(rows),
             "pg_cursors" => self.pg_cursors(rows),

@@ -3,16 +3,17 @@
 //! A label is a JSON list. `["attachment", "photo"]` in it stands for `siding.set_attachment(table, 'photo')`. So
 //! whatever [`rules::all`] gives is dumped and restored, with no code of its own here.
 //!
-//! A dump has the label right after its table, and so before any row, index or key. Two entries allow for that:
+//! A dump has the label right after its table, and so before any row, index or key. Three entries allow for that:
 //!
 //! ```text
 //! ["scope_parent", column, key]   names the foreign key, for which the rule waits
 //! ["age", n]                      so many rules are later than the table, or than its own rule (see `privacy.rs`)
+//! ["conflicts"]                   some of the dumped rows break constraints, and are to be listed again
 //! ```
 //!
 //! The named arguments of a scope call come last, each as its name and its value.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use siding_syntax::ast::{Object, RelationKind};
 use siding_tables::catalog::{Mode, ScopeRule};
@@ -26,7 +27,7 @@ use crate::runner::Runner;
 use crate::statement::{Inputs, PlanCache};
 
 /// The label of each table that has one.
-pub fn labels(catalog: &Catalog) -> Vec<(&Table, String)> {
+pub fn labels<'c>(runner: &Runner, catalog: &'c Catalog) -> Result<Vec<(&'c Table, String)>> {
     let mut entries = BTreeMap::<Oid, Vec<Vec<String>>>::new();
     for rule in rules::all(catalog) {
         let words = [rule.name].into_iter().chain(rule.arguments());
@@ -52,13 +53,30 @@ pub fn labels(catalog: &Catalog) -> Vec<(&Table, String)> {
                 .push(vec!["age".to_owned(), age.to_string()]);
         }
     }
+    if runner.values().is_dumping() {
+        for table in tables_that_break_constraints(runner)? {
+            entries
+                .entry(table)
+                .or_default()
+                .push(vec!["conflicts".to_owned()]);
+        }
+    }
     let as_text = |(table, entries)| {
         Some((
             &**catalog.table(table)?,
             serde_json::Value::from(entries).to_string(),
         ))
     };
-    entries.into_iter().filter_map(as_text).collect()
+    Ok(entries.into_iter().filter_map(as_text).collect())
+}
+
+fn tables_that_break_constraints(runner: &Runner) -> Result<BTreeSet<Oid>> {
+    const KINDS: [&str; 5] = ["check", "exclusion", "foreign_key", "not_null", "unique"];
+    let conflicts = runner.snapshot().conflicts()?.into_iter();
+    Ok(conflicts
+        .filter(|it| KINDS.contains(&it.kind))
+        .filter_map(|it| it.table)
+        .collect())
 }
 
 impl Runner {
@@ -111,6 +129,7 @@ impl Runner {
         let (before, epoch, mut age) = (self.table(oid)?, self.catalog().epoch(), None);
         for entry in entries {
             match &Vec::from_iter(entry.iter().map(String::as_str))[..] {
+                ["conflicts"] => self.transaction.expect_conflicts_in(oid),
                 ["age", number] => age = Some(number.parse::<u16>().map_err(|_| invalid(number))?),
                 ["scope_parent", column, key, rest @ ..] => {
                     self.set_named_scope(

@@ -215,17 +215,19 @@ impl Reader<'_> {
         }
     }
 
-    pub(super) fn pg_seclabel(&self, rows: &mut Rows) {
-        for (table, label) in labels(&self.catalog) {
+    pub(super) fn pg_seclabel(&self, rows: &mut Rows) -> siding_values::Result<()> {
+        for (table, label) in labels(self.runner, &self.catalog)? {
             row!(rows, objoid: table.oid, classoid: class::CLASS, objsubid: 0, provider: "siding", label: label);
         }
+        Ok(())
     }
 
-    pub(super) fn pg_seclabels(&self, rows: &mut Rows) {
-        for (table, label) in labels(&self.catalog) {
+    pub(super) fn pg_seclabels(&self, rows: &mut Rows) -> siding_values::Result<()> {
+        for (table, label) in labels(self.runner, &self.catalog)? {
             row!(rows, objoid: table.oid, classoid: class::CLASS, objsubid: 0, provider: "siding", label: label);
             set!(rows, objtype: "table", objnamespace: table.schema, objname: &*table.name);
         }
+        Ok(())
     }
 
     /// The comment that a new database has on this object, unless it was replaced.

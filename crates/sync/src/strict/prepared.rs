@@ -340,7 +340,8 @@ fn stays_within(scopes: &ScopeSet, stored: &Document, change: &Document) -> bool
         .iter()
         .filter(|cell| cell.column.is_location());
     let mut destinations = locations.filter_map(|cell| Location::decode(&cell.value));
-    (stored.is_empty()
+    // What is left of a collected row does not say where it has been.
+    (!stored.has_root()
         || stored
             .cells()
             .iter()

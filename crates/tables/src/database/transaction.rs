@@ -31,6 +31,7 @@ mod renumber;
 mod repair;
 mod replication;
 mod rescoping;
+mod restoring;
 mod rows;
 mod schema_right;
 mod set_aside;
@@ -106,6 +107,8 @@ struct State {
     first_sequence: Option<u64>,
     /// `session_replication_role = replica`.
     is_replica: bool,
+    /// See `restoring.rs`.
+    is_restoring: bool,
     /// How many advisory locks it has taken for itself.
     advisory_locks: usize,
     /// The one snapshot of a transaction above READ COMMITTED.

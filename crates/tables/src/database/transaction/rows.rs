@@ -151,7 +151,7 @@ impl Transaction {
         values: &mut [Value],
         context: &dyn Context,
     ) -> Result<RowId> {
-        self.complete(table, None, values, context)?;
+        self.unless_restored(table.oid, self.complete(table, None, values, context))?;
         let location = self.under_former_parent(table, values)?;
         self.insert_completed(table, values, location, context)
     }

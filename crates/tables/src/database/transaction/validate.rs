@@ -141,7 +141,7 @@ impl Transaction {
                 && late.has_decided(&latest, table, id, &cells)?
             {
                 self.state.lock().keeps_notes = true;
-            } else if let Err(error) = visit(&row) {
+            } else if let Err(error) = self.unless_restored(table.oid, visit(&row)) {
                 if !listed.has(table.oid, id, rule)? {
                     return Err(error);
                 }
@@ -250,7 +250,8 @@ impl Transaction {
             .values()
             .any(|rows| !crate::schema::exclusion::colliding(rows).is_empty())
         {
-            return Err(Violation { catalog, table }.existing_overlap(index));
+            let overlap = Violation { catalog, table }.existing_overlap(index);
+            return self.unless_restored(table.oid, Err(overlap));
         }
         Ok(())
     }

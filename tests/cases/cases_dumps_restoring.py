@@ -1,0 +1,167 @@
+"""Whether what `pg_dump` writes comes back as it was, on a new node or in PostgreSQL."""
+import subprocess
+
+from rig import answer, case, expected_failure
+from steps_client import run_import, url_of
+from steps_photos import POSTGRES, postgres
+
+
+def restore(f, depot, url, *options):
+    """Returns the first lines of psql's errors."""
+    dump = subprocess.run([POSTGRES / "pg_dump", "--no-owner", *options, url_of(depot)], capture_output=True, text=True, timeout=120)
+    f.require(dump.returncode == 0, f"dumps: {dump.stderr}")
+    done = subprocess.run([POSTGRES / "psql", "-qX", url], input=dump.stdout, capture_output=True, text=True, timeout=120)
+    return [line for line in done.stderr.splitlines() if "ERROR" in line][:2]
+
+
+def restore_after_a_merge(f, on_tablet, on_depot):
+    depot, tablet = f.pair("CREATE TABLE limits (id int PRIMARY KEY, low int, high int, CHECK (low <= high))",
+                           "INSERT INTO limits SELECT n, 1, 10 FROM generate_series(1, 100) n",
+                           "CREATE TABLE jobs (id int PRIMARY KEY, region int NOT NULL)", "SELECT siding.set_scope_column('jobs', 'region')",
+                           "CREATE TABLE readings (job int NOT NULL REFERENCES jobs)", "SELECT siding.set_scope_parent('readings', 'job')",
+                           "INSERT INTO jobs VALUES (1, 1)", "INSERT INTO readings VALUES (1)")
+    tablet.cut()
+    tablet.rows(on_tablet)
+    depot.rows(on_depot)
+    tablet.heal()
+    f.sync()
+    founder = f.add("founder")
+    errors = restore(f, depot, url_of(founder))
+    crew = f.add("crew", [founder], (1,))
+    f.sync(crew)
+    counts = "SELECT (SELECT count(*) FROM limits), (SELECT count(*) FROM jobs), (SELECT count(*) FROM readings)"
+    for node in (founder, crew):
+        f.expect((got := answer(node, counts)) == (had := answer(depot, counts)), f"restores: {node.name} has {got} rows of {had}, after {errors}")
+
+
+@case("loss", "DRIVER-1")
+def dump_restores_a_table_with_a_merged_row_that_breaks_a_check(f):
+    """The one listed row fails its table's COPY, so that all 100 rows are left out."""
+    restore_after_a_merge(f, "UPDATE limits SET low = 8 WHERE id = 1", "UPDATE limits SET high = 3 WHERE id = 1")
+
+
+@case("loss", "DRIVER-1")
+def dump_restores_a_table_with_a_late_null(f):
+    restore_after_a_merge(f, "INSERT INTO limits VALUES (0, NULL, 1)", "ALTER TABLE limits ALTER low SET NOT NULL")
+
+
+@case("loss", "DRIVER-1")
+def dump_restores_a_scope_parent_with_a_duplicate_key(f):
+    """The primary key is refused, and so is the foreign key. No child of any parent then reaches a tablet."""
+    restore_after_a_merge(f, "INSERT INTO jobs VALUES (2, 1)", "INSERT INTO jobs VALUES (2, 1)")
+
+
+@case("loss", "DRIVER-1")
+def restored_conflicts_are_listed_again_and_their_constraints_hold(f):
+    depot, tablet = f.pair("CREATE TABLE jobs (id int PRIMARY KEY, region int NOT NULL, low int, high int, CHECK (low <= high))",
+                           "SELECT siding.set_scope_column('jobs', 'region')", "CREATE TABLE readings (job int NOT NULL REFERENCES jobs)",
+                           "SELECT siding.set_scope_parent('readings', 'job')", "INSERT INTO jobs VALUES (1, 1, 1, 9), (2, 1, 1, 9)")
+    tablet.cut()
+    tablet.run(["UPDATE jobs SET low = 8 WHERE id = 1", "INSERT INTO jobs VALUES (3, 1)", "INSERT INTO readings VALUES (1), (2), (3)"])
+    depot.run(["UPDATE jobs SET high = 3 WHERE id = 1", "INSERT INTO jobs VALUES (3, 1)", "DELETE FROM jobs WHERE id = 2"])
+    tablet.heal()
+    f.sync()
+    founder = f.add("founder")
+    f.require(not (errors := restore(f, depot, url_of(founder))), f"restores: {errors}")
+    kinds = "SELECT kind, table_name FROM siding.conflicts ORDER BY 1, 2"
+    f.expect((got := answer(founder, kinds)) == (had := answer(depot, kinds)) and had, f"listed: {got} for {had}")
+    for sql, state in [("jobs VALUES (1, 1)", "23505"), ("jobs VALUES (4, 1, 2, 1)", "23514"), ("readings VALUES (9)", "23503")]:
+        f.expect((got := founder.state(f"INSERT INTO {sql}")) == state, f"enforced: {got} for {sql}")
+
+
+@case("held")
+def dump_restores_a_table_with_a_merged_row_that_breaks_nothing(f):
+    restore_after_a_merge(f, "UPDATE limits SET low = 2 WHERE id = 1", "UPDATE limits SET high = 3 WHERE id = 1")
+
+
+def staff(condition):
+    return ["CREATE EXTENSION citext", "CREATE EXTENSION hstore",
+            f"CREATE TABLE staff (name citext, tags hstore, is_chief bool GENERATED ALWAYS AS ({condition}) STORED)",
+            f"CREATE VIEW chiefs AS SELECT name FROM staff WHERE {condition}", "INSERT INTO staff VALUES ('Ann', 'rank=>chief')"]
+
+
+CHIEFS = "SELECT is_chief::text, (SELECT count(*)::text FROM chiefs) FROM staff"
+
+
+def restore_into_postgresql(f, condition):
+    depot = f.add("depot")
+    depot.run(staff(condition))
+    with postgres() as (url, theirs):
+        f.require(not (errors := restore(f, depot, url, "--no-security-labels")), f"restores: {errors}")
+        f.expect((got := theirs.execute(CHIEFS).fetchall()) == (had := answer(depot, CHIEFS)), f"equal: {got} for {had}")
+
+
+@expected_failure
+@case("wrong", "DRIVER-2")
+def dump_keeps_a_comparison_of_citext_caseless(f):
+    """The operator is written with no schema, and a dump empties the search path. So PostgreSQL silently takes that of text."""
+    restore_into_postgresql(f, "name = 'ann'")
+
+
+@expected_failure
+@case("promise", "DRIVER-2")
+def dump_with_an_operator_of_hstore_restores_into_postgresql(f):
+    restore_into_postgresql(f, "tags -> 'rank' = 'chief'")
+
+
+@case("held")
+def dump_keeps_a_comparison_of_lowered_text(f):
+    restore_into_postgresql(f, "lower(name::text) = 'ann'")
+
+
+def import_staff(f, condition):
+    depot = f.add("depot")
+    with postgres() as (url, theirs):
+        theirs.execute(";".join(staff(condition)))
+        f.require((done := run_import(f, url, depot)).returncode == 0, f"imports: {done.stdout[:200]}")
+        f.expect((got := answer(depot, CHIEFS)) == theirs.execute(CHIEFS).fetchall(), f"equal: {got}")
+
+
+@expected_failure
+@case("promise", "DRIVER-3")
+def import_takes_a_comparison_of_citext(f):
+    """PostgreSQL dumps it as OPERATOR(public.=), and a node knows operators only in pg_catalog."""
+    import_staff(f, "name = 'ann'")
+
+
+@expected_failure
+@case("promise", "DRIVER-3")
+def import_takes_an_operator_of_hstore(f):
+    import_staff(f, "tags -> 'rank' = 'chief'")
+
+
+@case("held")
+def import_takes_a_comparison_of_lowered_text(f):
+    import_staff(f, "lower(name::text) = 'ann'")
+
+
+def restore_a_view(f, column, *later):
+    depot, founder = f.add("depot"), f.add("founder")
+    depot.run(["CREATE TABLE spans (metres int)", "INSERT INTO spans VALUES (1500)", "CREATE FUNCTION km(numeric) RETURNS numeric RETURN $1 / 1000",
+               "CREATE FUNCTION feet(spans) RETURNS int LANGUAGE sql AS 'SELECT $1.metres * 3'", f"CREATE VIEW report AS SELECT {column} FROM spans", *later])
+    errors = restore(f, depot, url_of(founder))
+    f.expect((got := answer(founder, "TABLE report")) == (had := answer(depot, "TABLE report")), f"equal: {got} for {had}, after {errors}")
+
+
+@expected_failure
+@case("wrong", "DRIVER-4")
+def restored_view_calls_the_same_overload(f):
+    """A view is dumped without the casts of its arguments, so it silently takes an overload that was added later."""
+    restore_a_view(f, "km(metres)", "CREATE FUNCTION km(int) RETURNS numeric RETURN $1 / 1000")
+
+
+@expected_failure
+@case("promise", "DRIVER-4")
+def restored_view_finds_a_relation_that_a_string_names(f):
+    restore_a_view(f, "pg_relation_size('spans') >= 0")
+
+
+@expected_failure
+@case("promise", "DRIVER-4")
+def restored_view_finds_a_function_that_is_written_as_a_column(f):
+    restore_a_view(f, "spans.feet")
+
+
+@case("held")
+def restored_view_calls_the_overload_that_a_cast_names(f):
+    restore_a_view(f, "km(metres::numeric), feet(spans), pg_relation_size('spans'::regclass) >= 0", "CREATE FUNCTION km(int) RETURNS numeric RETURN $1 / 1000")

@@ -1,0 +1,72 @@
+"""What a depot holds and PostgreSQL, or a reader of the feed, takes otherwise."""
+from rig import answer, case, expected_failure
+from steps_client import export_once
+from steps_photos import postgres
+
+
+def export_a_form(f, remark):
+    depot, tablet = f.pair("CREATE TABLE forms (" + ", ".join(f"item_{n} text" for n in range(400)) + ")", "CREATE TABLE defects (id int)")
+    with postgres() as (url, theirs):
+        f.require(export_once(f, depot, url).returncode == 0, "set-up: the first copy failed")
+        tablet.state("INSERT INTO forms VALUES (" + ", ".join([f"'{remark}'"] * 400) + ")")  # It may be refused, as it is by PostgreSQL.
+        tablet.rows("INSERT INTO defects VALUES (1)")
+        f.sync()
+        done = export_once(f, depot, url)
+        f.expect(theirs.execute("SELECT id FROM defects").fetchall() == [(1,)], f"exports: the other table's row is missing: {done.stderr[:200]}")
+
+
+@expected_failure
+@case("stuck", "DRIVER-5")
+def export_outlives_a_row_that_fits_no_page(f):
+    """PostgreSQL cannot move short values out of a row of 8 kB. That one row stops the export of all tables."""
+    export_a_form(f, "satisfactory, no action")
+
+
+@case("held")
+def export_takes_a_wide_row_that_fits_a_page(f):
+    export_a_form(f, "satisfactory")
+
+
+def export_under_a_setting(f, setting):
+    depot = f.add("depot")
+    depot.run(["CREATE TABLE defects (tags text[], note xml)", "INSERT INTO defects VALUES (ARRAY['a', NULL], 'a <b>crack</b>')"])
+    with postgres() as (url, theirs):
+        theirs.execute(f"ALTER DATABASE postgres SET {setting}")
+        f.require((done := export_once(f, depot, url)).returncode == 0, f"exports: {done.stderr[:200]}")
+        f.expect((got := theirs.execute("SELECT tags[2] FROM defects").fetchall()) == [(None,)], f"equal: NULL has become {got}")
+
+
+@case("wrong", "DRIVER-6")
+def export_keeps_an_arrays_null_without_array_nulls(f):
+    export_under_a_setting(f, "array_nulls = off")
+
+
+@case("stuck", "DRIVER-6")
+def export_takes_xml_content_where_documents_are_the_default(f):
+    export_under_a_setting(f, "xmloption = document")
+
+
+@case("held")
+def export_keeps_values_under_another_date_style(f):
+    export_under_a_setting(f, "DateStyle = German")
+
+
+def feed_names_what_is_gone(f, *statements):
+    depot = f.add("depot")
+    depot.run(["CREATE TABLE defects (id int)", "INSERT INTO defects VALUES (1)"])
+    position = depot.one("SELECT siding.feed_position()")
+    depot.run(statements)
+    got = answer(depot, f"SELECT table_name, row_id FROM siding.changes('{position}')")
+    f.expect(("defects", None) in got, f"complete: a reader keeps its copy of defects for ever, since it is told only {got}")
+
+
+@expected_failure
+@case("wrong", "DRIVER-7")
+def feed_names_a_table_that_was_renamed_and_dropped(f):
+    """The feed has only a table's last name, which its reader has never heard."""
+    feed_names_what_is_gone(f, "ALTER TABLE defects RENAME TO retired", "DROP TABLE retired")
+
+
+@case("held")
+def feed_names_a_table_that_was_dropped(f):
+    feed_names_what_is_gone(f, "DROP TABLE defects")
