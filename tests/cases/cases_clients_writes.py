@@ -1,6 +1,6 @@
 """Writes that end otherwise than in PostgreSQL."""
 import psycopg
-from rig import case, connect, expected_failure
+from rig import case, connect
 from steps_photos import postgres
 
 
@@ -20,7 +20,6 @@ def prepared_insert(f, declared):
     ends_as_in_postgresql(f, lambda conn: conn.execute(f"PREPARE add({declared}) AS INSERT INTO gauges VALUES (1, $1); EXECUTE add(1.2345)"))
 
 
-@expected_failure
 @case("wrong", "DRIVER-8")
 def prepare_ignores_a_parameters_scale(f):
     prepared_insert(f, "numeric(10, 2)")
@@ -40,7 +39,6 @@ def load_binary_files(f, count):
     ends_as_in_postgresql(f, write)
 
 
-@expected_failure
 @case("loss", "DRIVER-9")
 def binary_copy_refuses_data_after_its_end(f):
     """Of two files that `cat` has joined, the second is dropped and COPY succeeds."""

@@ -117,14 +117,12 @@ def import_staff(f, condition):
         f.expect((got := answer(depot, CHIEFS)) == theirs.execute(CHIEFS).fetchall(), f"equal: {got}")
 
 
-@expected_failure
 @case("promise", "DRIVER-3")
 def import_takes_a_comparison_of_citext(f):
     """PostgreSQL dumps it as OPERATOR(public.=), and a node knows operators only in pg_catalog."""
     import_staff(f, "name = 'ann'")
 
 
-@expected_failure
 @case("promise", "DRIVER-3")
 def import_takes_an_operator_of_hstore(f):
     import_staff(f, "tags -> 'rank' = 'chief'")

@@ -204,7 +204,7 @@ impl Runner {
         }
         let types = types
             .iter()
-            .map(|ty| self.resolve_type(ty))
+            .map(|ty| Ok(self.resolve_type(ty)?.without_typmod()))
             .collect::<Result<_>>()?;
         let text = Arc::clone(&self.session.activity.progress.lock().query);
         let mut statement = self.prepare(text, Some(Statement::Data(statement.clone())), types)?;

@@ -169,7 +169,7 @@ impl Binder<'_> {
             } => {
                 let (left, array) = (self.expression(left)?, self.expression(array)?);
                 Expr::quantified(
-                    symbol(operator)?,
+                    symbol(operator, &self.catalog)?,
                     *quantifier == Quantifier::All,
                     left,
                     array,
@@ -239,12 +239,12 @@ impl Binder<'_> {
         let bound = match (left, right) {
             (Some(ast::Expr::Row(_)), ast::Expr::Subquery(_)) => self.subquery_expression(whole),
             (Some(left), _) => Expr::binary(
-                symbol(name)?,
+                symbol(name, &self.catalog)?,
                 self.operand(left)?,
                 self.operand(right)?,
                 self,
             ),
-            (None, _) => Expr::prefix(symbol(name)?, self.expression(right)?, self),
+            (None, _) => Expr::prefix(symbol(name, &self.catalog)?, self.expression(right)?, self),
         };
         bound.map_err(at(name.position))
     }
@@ -452,10 +452,16 @@ impl Binder<'_> {
     }
 }
 
-/// The symbol of an operator. They are all built in.
-pub fn symbol(operator: &ast::Name) -> Result<&str> {
+/// The symbol of an operator. They are all built in, but PostgreSQL has those of an extension in its schema.
+pub fn symbol<'n>(operator: &'n ast::Name, catalog: &siding_tables::Catalog) -> Result<&'n str> {
+    let has_extension = |name| {
+        catalog
+            .schema_named(name)
+            .is_some_and(|schema| catalog.extensions().any(|it| it.schema == schema.oid))
+    };
     match operator.schema.as_deref() {
         None | Some("pg_catalog") => Ok(&operator.name),
+        Some(schema) if has_extension(schema) => Ok(&operator.name),
         Some(schema) => bail!(
             UNDEFINED_FUNCTION,
             "operator does not exist: {schema}.{}",

@@ -149,8 +149,18 @@ impl Binder<'_> {
             operands.push((slot, std::mem::replace(operand, self.read(slot))));
         }
         let test = match left.len() {
-            1 => Expr::binary(symbol(operator)?, left.remove(0), right.remove(0), self)?,
-            _ => Expr::binary(symbol(operator)?, Expr::row(left), Expr::row(right), self)?,
+            1 => Expr::binary(
+                symbol(operator, &self.catalog)?,
+                left.remove(0),
+                right.remove(0),
+                self,
+            )?,
+            _ => Expr::binary(
+                symbol(operator, &self.catalog)?,
+                Expr::row(left),
+                Expr::row(right),
+                self,
+            )?,
         };
         if !test.ty.is(&Type::BOOL) {
             bail!(

@@ -97,6 +97,9 @@ impl<'a> Reader<'a> {
             );
         }
         match piece {
+            Some([_, ..]) if self.finished && self.options.format == CopyFormat::Binary => {
+                return Err(data_after_end());
+            }
             Some(_) if self.finished => {}
             Some(piece) if let Some(encoding) = self.options.encoding => self
                 .buffer
@@ -222,7 +225,10 @@ impl<'a> Reader<'a> {
         let complete = match self.header_due {
             true => read_binary_header(&mut data)?,
             false if data.is_empty() => return Ok(false),
-            false if data.starts_with(&[0xff, 0xff]) => {
+            false if let Some(rest) = data.strip_prefix(&[0xff, 0xff]) => {
+                if !rest.is_empty() {
+                    return Err(data_after_end());
+                }
                 self.finished = true;
                 return Ok(false);
             }
@@ -246,6 +252,10 @@ impl<'a> Reader<'a> {
 
 fn take<const N: usize>(data: &mut &[u8]) -> Option<[u8; N]> {
     data.split_off(..N)?.try_into().ok()
+}
+
+fn data_after_end() -> siding_values::Error {
+    siding_values::error!(BAD_COPY_FILE_FORMAT, "received copy data after EOF marker")
 }
 
 fn read_binary_header(data: &mut &[u8]) -> Result<bool> {

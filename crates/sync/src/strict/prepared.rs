@@ -340,8 +340,8 @@ fn stays_within(scopes: &ScopeSet, stored: &Document, change: &Document) -> bool
         .iter()
         .filter(|cell| cell.column.is_location());
     let mut destinations = locations.filter_map(|cell| Location::decode(&cell.value));
-    // What is left of a collected row does not say where it has been.
-    (!stored.has_root()
+    // A deleted row is collected one scope at a time, so what is left of it does not say where it has been.
+    (!stored.is_visible()
         || stored
             .cells()
             .iter()

@@ -1,0 +1,15 @@
+# DRIVER-1: a dump with one listed row did not restore
+
+**Found by** an independent model-run test of the clients and connectors.
+
+**How it showed.** One merged row that broke a check left its whole table empty after `pg_dump | psql`. One duplicate cost the primary key, and every foreign key to it.
+
+**Cause.** A restore was held to the constraints like any write.
+
+**Fix.** The dump's label names the tables that have such rows, and the restoring session lists them again. To excuse every session with a dump's settings would have let any dump break constraints. To dump the constraints as NOT VALID would not cover NOT NULL or keys.
+
+**Tests.** `--case DRIVER-1`.
+
+**Cost.** A dump reads `siding.conflicts` once.
+
+**What is left.** It takes the session that applied the label, so `pg_restore --jobs` and a restore of data alone still report errors. So do a value that breaks its domain, and a restore into PostgreSQL.
