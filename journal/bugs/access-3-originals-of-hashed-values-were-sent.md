@@ -2,17 +2,16 @@
 
 Found by an independent model-run test of access in 0.4.0.
 
-**How it showed.** A table on the depots was masked by `ALTER pin TYPE char(32) USING md5(pin)`, and then published. Tablets showed the hashes, and had the clear values in their folders.
+**How it showed.** A table on the depots was masked by `ALTER pin TYPE char(32) USING md5(pin)`, and then published. Tablets showed the hashes, and had the clear values in their folders. So did the new scope of a row that moved.
 
-**Cause.** A repeatable `USING` was applied only on reading, so the cells kept the originals wherever they went.
+**Cause.** A repeatable `USING` is applied on reading, so the cells kept the originals wherever they went.
 
-**Fix.** The migration replaces each value that it changes, unless its `USING` is shown only to restate the value: casts, changes of unit, and appended text. Late writes are still converted on reading.
-Any later `ALTER TYPE` of the column, even to the same type, replaces the originals that are left, such as those of earlier releases.
+**Fix.** When a table's rule changes, or an update moves a row, such cells are replaced by their conversions (`transaction/masked_values.rs`). That mends what earlier releases stored too. It is done for every `USING` but those that
+are shown only to restate the value: casts, changes of unit, and appended text.
 
-**What failed.** Replacing the values for every `USING` unlisted a write behind a fence, which is now left alone. It also made a column NULL and listed if two depots changed its unit differently in a fork, where one had simply won.
-Converting only when a row moves was not tried, since it would miss children that follow a parent, and later tablets of the same scope.
+**What failed.** Replacing the values in the migration itself would have closed every path, and was tried twice. For every `USING`, it unlisted a write behind a fence, and a fork in which two depots changed a unit differently left the
+column NULL and listed. For only those that may mask, two seeds of `late_writes_end_as_in_postgresql_or_are_listed` failed: a value was listed that could have been kept, and another in a form that nobody wrote.
 
 **Tests.** `cases_security_old_values.py`.
 
-**Cost, and what is left.** Such a migration writes and sends its rows. If it loses a fork to another change of that column's type, its values are listed, as those of an unrepeatable `USING` are.
-A late write keeps its original until the next `ALTER TYPE`: `late_write_is_sent_without_the_value_that_a_change_of_type_masks` is expected to fail. A cast that rounds or cuts counts as no mask.
+**What is left.** A node that joins the row's own scope later is sent the original, and so is the new scope of a child that only follows its parent. Each has a case that is expected to fail. A cast that rounds or cuts counts as no mask.

@@ -31,14 +31,20 @@ def row_moves_without_the_value_that_a_change_of_type_has_masked(f):
 
 @expected_failure
 @case("hole", "ACCESS-3")
-def late_write_is_sent_without_the_value_that_a_change_of_type_masks(f):
-    depot, crew = f.pair(*DEFECTS[:2])
-    crew.cut()
-    crew.rows(f"INSERT INTO defects VALUES (2, 1, '{SECRET}')")
-    depot.rows("ALTER TABLE defects ALTER note TYPE text USING md5(note)")
-    crew.heal()
-    f.sync()
+def later_tablet_of_the_same_scope_is_not_sent_the_value_that_a_change_of_type_has_masked(f):
+    depot = f.add("depot")
+    depot.run([*DEFECTS, "UPDATE defects SET region = 1", "ALTER TABLE defects ALTER note TYPE text USING md5(note)"])
     expect_not_in_folder(f, depot, f.add("newcomer", [depot], (1,)))
+
+
+@expected_failure
+@case("hole", "ACCESS-3")
+def child_follows_its_parent_without_the_value_that_a_change_of_type_has_masked(f):
+    depot, tablet = f.pair(*DEFECTS[:2], "CREATE TABLE pins (id int PRIMARY KEY, defect int NOT NULL REFERENCES defects, pin text)",
+                           "SELECT siding.set_scope_parent('pins', 'defect')", "INSERT INTO defects VALUES (2, 2)",
+                           f"INSERT INTO pins VALUES (1, 2, '{SECRET}')")
+    depot.run(["ALTER TABLE pins ALTER pin TYPE text USING md5(pin)", "UPDATE defects SET region = 1"])
+    expect_not_in_folder(f, depot, tablet)
 
 
 @case("held")

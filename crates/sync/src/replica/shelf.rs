@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
-use siding_store::{BlobId, BlobPin, DotSet, NodeId, ParcelWrites, ScopeId, Seq, Snapshot, Store};
+use siding_store::{BlobId, DotSet, NodeId, ParcelWrites, ScopeId, Seq, Snapshot, Store};
 
 use crate::blobs::Exchange;
 use crate::error::Result;
@@ -20,8 +20,6 @@ const LIFE: u64 = 14 * 24 * 3600 * 1_000_000;
 const BYTES_MAX: usize = 8 << 20;
 /// For one author in one scope, besides its newest parcel. It is also the most by which that author can delay a backlog.
 const SHARE_BYTES_MAX: usize = 256 << 10;
-/// So much of the newest parcels' ordinary large values is kept, even if it is overwritten. A parcel cannot go without them.
-const PINNED_BYTES_MAX: u64 = 32 << 20;
 
 /// A parcel on the shelf.
 pub(crate) struct Shelved {
@@ -75,15 +73,12 @@ struct Contents {
     dots: DotSet,
     bytes: usize,
     shares: BTreeMap<(NodeId, ScopeId), usize>,
-    /// Of their ordinary large values, by their numbers.
-    pins: BTreeMap<u64, Vec<BlobPin>>,
     /// The numbers of those that are gone, and are still stored.
     dropped: Vec<u64>,
 }
 
 impl Contents {
-    fn add(&mut self, number: u64, parcel: Arc<Shelved>, store: &Store) {
-        self.pin_values(number, &parcel, store);
+    fn add(&mut self, number: u64, parcel: Arc<Shelved>) {
         let ParcelFrame { spans, bytes, .. } = &parcel.frame;
         self.ends.extend(spans.iter().map(|it| (it.lane, it.to)));
         self.dots.insert_all(&parcel.frame.early.dots);
@@ -92,24 +87,7 @@ impl Contents {
         self.parcels.insert(number, parcel);
     }
 
-    fn pin_values(&mut self, number: u64, parcel: &Shelved, store: &Store) {
-        let values = parcel
-            .blobs
-            .iter()
-            .filter(|(_, is_attachment)| !is_attachment);
-        let pins = Vec::from_iter(values.map(|(id, _)| store.blobs().pin(*id)));
-        let bytes =
-            |pins: &Vec<BlobPin>| pins.iter().map(|it| u64::from(it.id().length)).sum::<u64>();
-        if (1..=PINNED_BYTES_MAX).contains(&bytes(&pins)) {
-            self.pins.insert(number, pins);
-            while self.pins.values().map(bytes).sum::<u64>() > PINNED_BYTES_MAX {
-                self.pins.pop_first();
-            }
-        }
-    }
-
     fn remove(&mut self, number: u64) {
-        self.pins.remove(&number);
         let parcel = self.parcels.remove(&number).expect("it is on the shelf");
         for span in &parcel.frame.spans {
             self.ends.remove(&(span.lane, span.to));
@@ -146,7 +124,7 @@ impl Shelf {
             match Shelved::decode(&bytes) {
                 Some(parcel) => {
                     exchange.hurry(&parcel.blobs);
-                    contents.add(number, Arc::new(parcel), &store);
+                    contents.add(number, Arc::new(parcel));
                 }
                 None => contents.dropped.push(number),
             }
@@ -220,7 +198,7 @@ impl Shelf {
         self.exchange.hurry(&parcel.blobs);
         let mut contents = self.contents.lock();
         contents.make_room(&parcel);
-        contents.add(number, Arc::new(parcel), &self.store);
+        contents.add(number, Arc::new(parcel));
         self.newest.store(number, Ordering::Release);
     }
 

@@ -20,6 +20,7 @@ pub(crate) mod doubts;
 mod load;
 mod local_tables;
 mod locking;
+mod masked_values;
 mod merged_rows;
 mod merges;
 mod numbering;

@@ -2,7 +2,7 @@
 //!
 //! `schema/type_history.rs` tells what is stored. Every row is read and converted here whichever method is
 //! chosen, since a value that does not convert must fail the statement. But a row is written only if
-//! reading it afterwards would not give that result anyway, or if its cell has a value that is to be masked.
+//! reading it afterwards would not give that result anyway.
 
 use std::sync::Arc;
 
@@ -148,9 +148,7 @@ impl Transaction {
                 && (!value.is_null() || has_value(new_column, &owner, version)?);
             // Even so, it must beat what another node makes of an older write of the cell.
             let has_moved = from != to && version.cell_value(from)?.is_some();
-            let is_changed = !value.is_identical(&old_row[position]);
-            let masking = if is_changed { new_column } else { old_column };
-            if !reads_the_same || has_moved || has_masked_value(masking, version)? {
+            if !reads_the_same || has_moved {
                 conversions::push(changes, version, from, (&new, new_column), &value)?;
                 new_row[new_position] = value;
             }
@@ -248,18 +246,8 @@ impl Transaction {
     }
 }
 
-/// Whether a row's cell has a value that reading may mask, as by a hash. Any node that gets the row later would be sent that.
-fn has_masked_value(column: &Column, row: &RowVersion) -> Result<bool> {
-    let Some(bytes) = row.cell_value(column.storage.cell)? else {
-        return Ok(false);
-    };
-    let (named, _) = cell::split_conversion(&bytes);
-    // A write behind a fence is listed only for as long as its cell stays as it is.
-    Ok(column.storage.history.may_mask(named) && !column.is_behind_fence_in(row)?)
-}
-
 /// False if a row reads NULL only because its value does not fit, or has yet to be filled in.
-fn has_value(column: &Column, owner: &Owner, row: &RowVersion) -> Result<bool> {
+pub(super) fn has_value(column: &Column, owner: &Owner, row: &RowVersion) -> Result<bool> {
     if column.generated.is_some() {
         return Ok(true);
     }

@@ -102,6 +102,7 @@ impl Transaction {
         let outcome = self
             .run_deferred_checks()
             .and_then(|()| self.restate_rules())
+            .and_then(|()| self.replace_masked_values_of_rescoped_tables())
             .and_then(|()| self.write_out(&mut is_committed));
         let warnings = self.take_warnings();
         let rescoping = std::mem::take(&mut self.state.lock().rescoping);

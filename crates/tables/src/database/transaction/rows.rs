@@ -10,6 +10,7 @@ use siding_values::{Context, NoSession, Result, Value, Volatility, bail};
 
 use super::commit::SweepKind;
 use super::copy_records::EarlierCopies;
+use super::masked_values;
 use super::{LockedRow, Transaction};
 use crate::conflicts::hearing::Hearing;
 use crate::database::locks::{Mode, RowLock, Subject, TableLock, Wait};
@@ -18,6 +19,7 @@ use crate::read::writes::Tick;
 use crate::schema::catalog::{ConstraintKind, Oid, ScopeRule, Table};
 use crate::schema::keys;
 use crate::schema::large::{self, ByteUse, is_unreadable};
+use crate::schema::layout::CellSource;
 use crate::schema::row_version::{CellList, RowChanges, RowVersion, push_change, read_changes};
 use crate::schema::scopes;
 use crate::schema::violations::Violation;
@@ -273,6 +275,10 @@ impl Transaction {
         if change.touches(scopes::deciding_columns(table)) {
             let location = self.locate(table, values, &mut changes.cells)?;
             self.allow_change_of_null_scope(table, &row.version, values, location)?;
+            let mut masked = masked_values::masked_columns(table);
+            masked.retain(|it| !change.touches(&[*it]) && !restored.contains(it));
+            let owner = row.version.owner(table, row.id);
+            masked_values::replace(table, (&owner, &row.version), &masked, values, &mut changes)?;
             self.forget_parents();
         }
         for &(_, position) in table
