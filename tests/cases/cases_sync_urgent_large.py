@@ -1,14 +1,15 @@
 """Urgent transactions with large values or many scopes."""
 import os
 
-from rig import case
+from rig import case, expected_failure, until
+from steps_photos import FORGETFUL, files
 from steps_sync import DEFECTS, comes_to
 from steps_backlogs import ALARMS, BACKLOG, CRAWLING, DOCUMENTS, FILLER, URGENT
 
 
-def correct_an_urgent_report(f, size):
+def correct_an_urgent_report(f, size, flags=()):
     """The depot has both transactions before the tablet, which is behind, comes back."""
-    depot, tablet = f.pair(FILLER, ALARMS, DOCUMENTS)
+    depot, tablet = f.pair(FILLER, ALARMS, DOCUMENTS, flags=flags)
     mate = f.add("mate", [depot], (1,))
     f.settle()
     tablet.stop()
@@ -17,6 +18,8 @@ def correct_an_urgent_report(f, size):
     for sql in writes + [f"INSERT INTO alarms VALUES ({number})" for number in range(8)]:
         mate.run([URGENT.format(sql)])
         f.sync(mate)
+    if flags:
+        assert until(lambda: len(files(depot)) == 1, 60), "the first report must be freed"
     tablet.heal(CRAWLING)
     sql = "SELECT (SELECT count(*) FROM documents), (SELECT count(*) FROM alarms), (SELECT count(*) FROM filler)"
     comes_to(f, "goes ahead", tablet.start(), sql, [("1", "8", "0")], 30)
@@ -25,6 +28,12 @@ def correct_an_urgent_report(f, size):
 @case("promise", "RESYNC-11")
 def urgent_large_value_goes_ahead_although_it_was_corrected(f):
     correct_an_urgent_report(f, 40_000)
+
+
+@expected_failure
+@case("promise", "RESYNC-11")
+def urgent_large_value_goes_ahead_although_it_was_corrected_and_freed(f):
+    correct_an_urgent_report(f, 40_000, FORGETFUL)
 
 
 @case("held")
