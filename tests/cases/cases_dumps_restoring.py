@@ -91,17 +91,26 @@ def restore_into_postgresql(f, condition):
         f.expect((got := theirs.execute(CHIEFS).fetchall()) == (had := answer(depot, CHIEFS)), f"equal: {got} for {had}")
 
 
-@expected_failure
 @case("wrong", "DRIVER-2")
 def dump_keeps_a_comparison_of_citext_caseless(f):
     """The operator is written with no schema, and a dump empties the search path. So PostgreSQL silently takes that of text."""
     restore_into_postgresql(f, "name = 'ann'")
 
 
-@expected_failure
 @case("promise", "DRIVER-2")
 def dump_with_an_operator_of_hstore_restores_into_postgresql(f):
     restore_into_postgresql(f, "tags -> 'rank' = 'chief'")
+
+
+@case("wrong", "DRIVER-2")
+def dump_keeps_lists_and_patterns_of_citext_caseless(f):
+    restore_into_postgresql(f, "name IN ('ann', 'bob') AND name LIKE 'an%' AND name ~ '^a' AND name = ANY ('{ann}') AND NOT name NOT IN ('ann')")
+
+
+@expected_failure
+@case("wrong", "DRIVER-2")
+def dump_keeps_a_range_of_citext_caseless(f):
+    restore_into_postgresql(f, "name BETWEEN 'ann' AND 'ann'")
 
 
 @case("held")
@@ -141,7 +150,6 @@ def restore_a_view(f, column, *later):
     f.expect((got := answer(founder, "TABLE report")) == (had := answer(depot, "TABLE report")), f"equal: {got} for {had}, after {errors}")
 
 
-@expected_failure
 @case("wrong", "DRIVER-4")
 def restored_view_calls_the_same_overload(f):
     """A view is dumped without the casts of its arguments, so it silently takes an overload that was added later."""

@@ -92,7 +92,12 @@ pub struct Uses {
     /// The functions in FROM and the operands of `.*` that give the rows of a table: the [place](crate::record_offset) of each, and the table.
     pub row_functions: Vec<(u32, Oid)>,
     pub calls: Calls,
+    /// Kept only for a stored statement, which [has used](Parameters::used) something.
+    pub operators: Operators,
 }
+
+/// The types that the operands of a statement's own operators and INs have been given, by their places in its text.
+pub type Operators = BTreeMap<u32, Vec<Type>>;
 
 /// The functions that a statement's own text calls, by the places of their names in it.
 pub type Calls = BTreeMap<u32, Arc<siding_values::Function>>;

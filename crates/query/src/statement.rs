@@ -175,6 +175,10 @@ impl Prepared {
         &self.bound.uses.calls
     }
 
+    pub fn operators(&self) -> &crate::Operators {
+        &self.bound.uses.operators
+    }
+
     /// Whether its latest run may read or write a table, itself or through views. A part that the planner dropped
     /// does not count.
     pub fn uses_table(&self, table: Oid) -> bool {

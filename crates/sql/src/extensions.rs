@@ -142,6 +142,32 @@ pub fn of_type<'a>(catalog: &'a Catalog, ty: &Type) -> Option<&'a Extension> {
         .map(|(extension, _)| extension)
 }
 
+/// The extension that has brought the operator for operands of these types, if one has.
+pub fn of_operator<'a>(
+    catalog: &'a Catalog,
+    symbol: &str,
+    operands: &[Type],
+) -> Option<&'a Extension> {
+    const OF_TRIGRAMS: [&str; 10] = [
+        "%", "<%", "%>", "<<%", "%>>", "<->", "<<->", "<->>", "<<<->", "<->>>",
+    ];
+    let brings_it = |available: &Available| match &available.ty {
+        // Those of its arrays are every array's.
+        Some(own) => {
+            operands.iter().any(|it| it.base().is(own))
+                && !(symbol == "||" && operands.iter().any(Type::is_array))
+        }
+        None => {
+            available.name == "pg_trgm"
+                && OF_TRIGRAMS.contains(&symbol)
+                && operands.first().is_some_and(|it| it.is(&Type::TEXT))
+        }
+    };
+    installed(catalog)
+        .find(|(_, available)| brings_it(available))
+        .map(|(extension, _)| extension)
+}
+
 /// The extension that has brought the built-in functions of this name, if one has.
 pub fn of_function<'a>(catalog: &'a Catalog, name: &str) -> Option<&'a Extension> {
     installed(catalog)

@@ -17,6 +17,7 @@ mod pg_routines;
 mod pg_types;
 mod pg_views;
 mod relations;
+mod resolutions;
 mod routines;
 mod statements;
 mod views;

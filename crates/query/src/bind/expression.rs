@@ -159,7 +159,8 @@ impl Binder<'_> {
                         .collect::<Result<_>>()?,
                     self,
                 );
-                Ok(negate_if(*negated, is_in.map_err(at(*position))?))
+                let is_in = self.noted_as_operator(is_in.map_err(at(*position))?, *position);
+                Ok(negate_if(*negated, is_in))
             }
             Ast::QuantifiedArray {
                 left,
@@ -175,6 +176,7 @@ impl Binder<'_> {
                     array,
                     self,
                 )
+                .map(|bound| self.noted_as_operator(bound, operator.position))
                 .map_err(at(operator.position))
             }
             Ast::QuantifiedQuery { .. }
@@ -246,7 +248,19 @@ impl Binder<'_> {
             ),
             (None, _) => Expr::prefix(symbol(name, &self.catalog)?, self.expression(right)?, self),
         };
-        bound.map_err(at(name.position))
+        let bound = bound.map_err(at(name.position))?;
+        Ok(self.noted_as_operator(bound, name.position))
+    }
+
+    fn noted_as_operator(&mut self, bound: Expr, position: ast::Position) -> Expr {
+        if let Some(offset) = position.0
+            && self.parameters.used.is_some()
+            && !self.is_in_stored_sql()
+        {
+            let types = bound.children().iter().map(|it| it.ty.clone()).collect();
+            self.uses.operators.insert(offset, types);
+        }
+        bound
     }
 
     /// Binds one side of a comparison.

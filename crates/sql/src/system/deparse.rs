@@ -3,6 +3,8 @@
 //! Tools compare this text with their own models and pick it apart with patterns, so it matters that `price > 0` comes
 //! back as `(price > (0)::numeric)`. Going from the bound form also means that names are always the present ones.
 
+use std::slice::from_ref;
+
 use siding_syntax::ast::{self, IsTest, Literal, Name, Position, Quantifier};
 use siding_syntax::{Brackets, parse_expression};
 use siding_tables::Table;
@@ -377,7 +379,13 @@ impl Deparser<'_> {
         let is_shift = matches!(symbol, "<<" | ">>");
         let operand =
             |own, other| self.expression(if is_shift { own } else { unwidened(own, other) });
-        ast::Expr::binary(operand(left, right), symbol, operand(right, left))
+        ast::Expr::Operator {
+            operator: self
+                .reader
+                .operator_name(symbol, &[left.ty.clone(), right.ty.clone()]),
+            left: Some(Box::new(operand(left, right))),
+            right: Box::new(operand(right, left)),
+        }
     }
 
     fn call(&self, function: &Function, arguments: &[Expr]) -> ast::Expr {
@@ -387,7 +395,9 @@ impl Deparser<'_> {
             }
             [operand] if function.is_operator() => {
                 return ast::Expr::Operator {
-                    operator: Name::bare(&function.name),
+                    operator: self
+                        .reader
+                        .operator_name(&function.name, from_ref(&operand.ty)),
                     left: None,
                     right: self.boxed(operand),
                 };
@@ -511,7 +521,7 @@ impl Deparser<'_> {
         };
         ast::Expr::QuantifiedArray {
             left: Box::new(left),
-            operator: Name::bare(symbol),
+            operator: self.reader.operator_name(symbol, from_ref(&operand.ty)),
             quantifier,
             array: Box::new(array),
         }
@@ -531,7 +541,7 @@ impl Deparser<'_> {
         let (left, array) = (self.boxed(operand), self.boxed(array));
         ast::Expr::QuantifiedArray {
             left,
-            operator: Name::bare(symbol),
+            operator: self.reader.operator_name(symbol, from_ref(&operand.ty)),
             quantifier,
             array,
         }

@@ -279,7 +279,19 @@ impl Reader<'_> {
 
     /// The name of a function that is built in, which a dump must give as PostgreSQL has it if it is an extension's.
     pub(super) fn built_in_name(&self, name: &str) -> Name {
-        match extensions::of_function(&self.catalog, name) {
+        self.name_in(extensions::of_function(&self.catalog, name), name)
+    }
+
+    /// The same for an operator. With no schema, PostgreSQL would silently compare `citext` as text.
+    pub(super) fn operator_name(&self, symbol: &str, operands: &[Type]) -> Name {
+        self.name_in(
+            extensions::of_operator(&self.catalog, symbol, operands),
+            symbol,
+        )
+    }
+
+    fn name_in(&self, extension: Option<&siding_tables::catalog::Extension>, name: &str) -> Name {
+        match extension {
             Some(found) => self.qualified_unless(
                 self.runner.search_path().contains(&found.schema),
                 found.schema,

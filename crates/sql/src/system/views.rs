@@ -53,13 +53,21 @@ fn qualify(reader: &Reader, depends_on: &[Oid], statement: &mut DataStatement) {
     trial.statement(&mut statement.clone());
     let mut qualifier = Qualifier::new(reader, depends_on);
     qualifier.foreseen = trial.found;
-    if qualifier.foreseen.iter().any(|it| it.may_give_rows) {
+    let is_dumping = reader.runner.values().is_dumping();
+    if is_dumping || qualifier.foreseen.iter().any(|it| it.may_give_rows) {
         let parameters = Parameters {
             used: Some(depends_on.to_vec()),
             ..Parameters::default()
         };
         if let Ok(plan) = Prepared::new(reader.runner, statement, &parameters) {
             qualifier.row_functions = plan.row_functions().to_vec();
+            if is_dumping {
+                super::resolutions::Resolutions {
+                    reader,
+                    plan: &plan,
+                }
+                .statement(statement);
+            }
         }
     }
     qualifier.statement(statement);
