@@ -10,6 +10,6 @@
 
 **Tests.** `--case DRIVER-1`.
 
-**Cost.** A dump reads `siding.conflicts` once.
+**Cost.** A dump goes through the listed rows once: 1.8 s for 50,000. The first fix kept them all in memory, 380 MB (DRIVER-30). It now keeps one at a time, which has no test.
 
 **What is left.** It takes the session that applied the label, so `pg_restore --jobs` and a restore of data alone still report errors. So do a value that breaks its domain, and a restore into PostgreSQL.

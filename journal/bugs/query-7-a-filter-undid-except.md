@@ -10,4 +10,4 @@
 
 **Tests.** `--case QUERY-7`.
 
-**Cost.** Such a filter no longer uses an index of either side. PostgreSQL does push into INTERSECT.
+**Cost.** Such a filter no longer uses an index of either side. A second test measured 171 ms for one key among 500,000 rows, against 1 ms (DRIVER-21). PostgreSQL does push into INTERSECT.

@@ -171,3 +171,26 @@ def restored_view_finds_a_function_that_is_written_as_a_column(f):
 @case("held")
 def restored_view_calls_the_overload_that_a_cast_names(f):
     restore_a_view(f, "km(metres::numeric), feet(spans), pg_relation_size('spans'::regclass) >= 0", "CREATE FUNCTION km(int) RETURNS numeric RETURN $1 / 1000")
+
+
+@case("loss", "DRIVER-22")
+def dump_restores_a_row_whose_check_raises_an_error(f):
+    restore_after_a_merge(f, "UPDATE limits SET low = 10 WHERE id = 1", "ALTER TABLE limits ADD CHECK (100 / (high - low) > 0)")
+
+
+@expected_failure
+@case("wrong", "DRIVER-23")
+def dump_restores_the_children_of_twins_in_two_scopes(f):
+    """A dump does not say whose child it is, so it stays on the depots."""
+    depot, tablet = f.pair("CREATE TABLE jobs (id int PRIMARY KEY, region int NOT NULL)", "SELECT siding.set_scope_column('jobs', 'region')",
+                           "CREATE TABLE readings (job int NOT NULL REFERENCES jobs)", "SELECT siding.set_scope_parent('readings', 'job')")
+    tablet.cut()
+    tablet.run(["INSERT INTO jobs VALUES (3, 1)", "INSERT INTO readings VALUES (3)"])
+    depot.rows("INSERT INTO jobs VALUES (3, 2)")
+    tablet.heal()
+    f.sync()
+    founder = f.add("founder")
+    restore(f, depot, url_of(founder))
+    crew = f.add("crew", [founder], (1,))
+    f.sync(crew)
+    f.expect((got := crew.rows("TABLE readings")) == [(3,)], f"restores: a new tablet has {got}")

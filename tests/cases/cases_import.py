@@ -146,3 +146,11 @@ def imported_sequence_counts_on_in_its_upper_half(f):
 @case("held")
 def imported_sequence_counts_on_in_its_lower_half(f):
     imported_sequence_counts_on(f, 4 * 10**18)
+
+
+@case("promise", "DRIVER-28")
+def rules_may_define_a_function_that_sets_scopes(f):
+    depot = f.add("depot")
+    (f.dir / "rules.sql").write_text("CREATE FUNCTION assign() RETURNS void LANGUAGE sql AS $$SELECT siding.set_scopes('a', '{1}')$$; COMMENT ON FUNCTION assign IS 'x'")
+    with postgres() as (url, _):
+        f.expect((done := run_import(f, url, depot, "--rules", f.dir / "rules.sql")).returncode == 0, f"imports: {done.stderr}")

@@ -78,3 +78,13 @@ def export_mends_the_copy_of_an_earlier_release(f):
         f.require((done := export_once(f, depot, url)).returncode == 0, f"exports: {done.stderr}")
         got = theirs.execute("SELECT price::numeric::text FROM parts").fetchall()
     f.expect(got == [("19.99",)], f"mended: PostgreSQL has {got}")
+
+
+@case("wrong", "DRIVER-26")
+def import_and_export_refuse_a_currency_without_cents(f):
+    depot = f.add("depot")
+    depot.run(["CREATE TABLE parts (price money)", "INSERT INTO parts VALUES (500)"])
+    with postgres_with_money_of(f, "ja_JP") as (url, theirs):
+        theirs.execute("CREATE TABLE fares (price money)")
+        for done in (export_once(f, depot, url), run_import(f, url, depot)):
+            f.expect(done.returncode != 0 and "lc_monetary" in done.stderr, f"refuses: {done.returncode}, {done.stderr}")

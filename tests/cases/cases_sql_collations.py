@@ -42,3 +42,8 @@ def collate_holds_in_a_plain_comparison(f):
     session(f, *LOGINS,
             ("SELECT count(*) FROM logins a JOIN logins b ON a.name COLLATE \"C\" = b.name AND a.depot = b.depot", "3"),
             ("DELETE FROM logins WHERE name = 'ann' COLLATE \"C\" AND depot = 1", "DELETE 1"))
+
+
+@case("wrong", "DRIVER-25")
+def collate_in_one_row_of_a_list_stays_there(f):
+    session(f, *LOGINS, ("SELECT count(*) FROM logins WHERE (name, 1) IN (('x' COLLATE \"C\", 1), ('bob', 1))", "1"))

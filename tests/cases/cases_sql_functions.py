@@ -87,3 +87,23 @@ def a_parameter_comes_before_a_hidden_column(f):
     session(f, "CREATE TABLE notes (written_at timestamptz)", "INSERT INTO notes VALUES ('2020-01-01')",
             "CREATE FUNCTION purge(_written_at timestamptz) RETURNS void LANGUAGE sql AS 'DELETE FROM notes WHERE written_at < _written_at'",
             "SELECT purge('2010-01-01')", ("SELECT count(*) FROM notes", "1"))
+
+
+@case("loss", "DRIVER-27")
+def a_function_that_may_mean_a_hidden_column_is_refused(f):
+    session(f, "CREATE TABLE jobs (id int)", "INSERT INTO jobs VALUES (1)", "SET check_function_bodies = off",
+            "CREATE FUNCTION purge(_written_by text) RETURNS void LANGUAGE sql AS 'DELETE FROM jobs WHERE _written_by = $1'",
+            ("SELECT purge('nobody')", "ERROR 42702"), ("SELECT count(*) FROM jobs", "1"))
+
+
+@case("wrong", "DRIVER-20")
+def a_search_trigger_fails_once_its_column_is_renamed(f):
+    session(f, "CREATE TABLE reports (body text, words tsvector)", "INSERT INTO reports VALUES ('rail')",
+            "CREATE TRIGGER words BEFORE UPDATE ON reports FOR EACH ROW EXECUTE FUNCTION tsvector_update_trigger(words, 'pg_catalog.english', body)",
+            "ALTER TABLE reports RENAME body TO note", ("UPDATE reports SET note = 'weld'", "ERROR 42703"))
+
+
+@case("promise", "DRIVER-24")
+def a_view_outlives_the_name_of_its_operators_schema(f):
+    session(f, "CREATE SCHEMA extras", "CREATE EXTENSION citext SCHEMA extras", "CREATE TABLE staff (name extras.citext)", "INSERT INTO staff VALUES ('Ann')",
+            "CREATE VIEW chiefs AS SELECT name FROM staff WHERE name OPERATOR(extras.=) 'ann'", "ALTER SCHEMA extras RENAME TO more", ("TABLE chiefs", "Ann"))

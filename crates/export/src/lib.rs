@@ -32,6 +32,8 @@ pub struct Export {
     replica: Client,
     /// The depot's, as they were before the next round's snapshot.
     tables: Vec<Table>,
+    /// Whether PostgreSQL's own sessions read a `money` as hundredths, as the depot does.
+    has_cents: bool,
 }
 
 /// How a round has ended.
@@ -57,6 +59,7 @@ impl Export {
         let mut replica = connect(replica).context("could not connect to PostgreSQL")?;
         replica::prepare(&mut replica).context("could not make the schema siding_export")?;
         Ok(Self {
+            has_cents: replica::has_cents(&mut replica)?,
             tables: depot::tables(&mut depot)?,
             depot,
             replica,
@@ -82,6 +85,16 @@ impl Export {
         let tables_now = depot::tables(&mut snapshot)?;
         if std::mem::replace(&mut self.tables, tables_now) != self.tables {
             return Ok(Round::Overtaken);
+        }
+
+        let has_money = |table: &&Table| table.types.iter().any(|it| it.starts_with("money"));
+        if !self.has_cents
+            && let Some(table) = self.tables.iter().find(has_money)
+        {
+            anyhow::bail!(
+                "{} has a column of money, and PostgreSQL's lc_monetary does not give that two decimal places",
+                table.label()
+            );
         }
 
         replica::end_abandoned_round(&mut self.replica)?;

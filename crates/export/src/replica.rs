@@ -45,6 +45,15 @@ pub(crate) fn prepare(client: &mut Client) -> Result<()> {
     Ok(())
 }
 
+/// Whether the database's own `lc_monetary` has two decimal places.
+pub(crate) fn has_cents(client: &mut Client) -> Result<bool> {
+    let mut trial = client.transaction()?;
+    trial.batch_execute("SET LOCAL lc_monetary TO DEFAULT")?;
+    Ok(trial
+        .query_one("SELECT scale(0::money::numeric) = 2", &[])?
+        .try_get(0)?)
+}
+
 /// Rolls back the round of an export that has fallen silent. PostgreSQL may never hear that its machine has gone.
 pub(crate) fn end_abandoned_round(client: &mut Client) -> Result<()> {
     let mut waiting_round = || -> Result<Option<(i32, String)>> {

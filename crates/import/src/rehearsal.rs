@@ -5,6 +5,7 @@ use std::sync::LazyLock;
 use anyhow::{Result, bail};
 use postgres::error::SqlState;
 use serde::Deserialize;
+use siding_syntax::ast::{Definition, Statement};
 
 use crate::causes::Causes;
 use crate::dump::Step;
@@ -106,6 +107,10 @@ fn commits_at_once(sql: &str) -> bool {
         "sync_now",
         "take_schema",
     ];
+    let defines = |it: siding_syntax::Parsed| matches!(it.statement, Ok(Statement::Definition(it)) if matches!(*it, Definition::CreateFunction(_)));
+    if siding_syntax::parse(sql).is_ok_and(|statements| statements.into_iter().any(defines)) {
+        return false;
+    }
     let mut bare = sql.to_ascii_lowercase();
     bare.retain(|it| !it.is_whitespace() && it != '"');
     FUNCTIONS

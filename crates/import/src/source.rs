@@ -178,7 +178,7 @@ impl Source {
 
     /// Whether the constants of type `money` in a dump that was made with `options` are written as the node reads them.
     fn has_plain_money(&self, dump: &str, options: &str) -> Result<bool> {
-        if !dump.contains("::money") {
+        if !dump.contains("money") {
             return Ok(true);
         }
         let mut session = Process::start(

@@ -5,6 +5,7 @@
 
 mod cursors;
 mod embedded;
+mod hidden_names;
 mod interpreter;
 mod parser;
 mod program;
@@ -441,6 +442,7 @@ impl Runner {
             return Ok(Rc::clone(body));
         }
         let _memory = Budget::to_parse(&self.session, &function.routine.body)?;
+        hidden_names::check(function)?;
         let body = Rc::new(match function.routine.language.as_str() {
             "sql" => Body::Sql(sql::Script::parse(function)?),
             _ => {

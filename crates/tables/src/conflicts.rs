@@ -63,8 +63,19 @@ pub struct Conflict {
 }
 
 impl Snapshot {
-    /// `siding.conflicts`, in an order that is the same on every node.
-    pub fn conflicts(&self) -> Result<Vec<Conflict>> {
+    /// The tables with rows that are listed for breaking a constraint.
+    pub fn tables_that_break_constraints(&self) -> Result<BTreeSet<Oid>> {
+        const KINDS: [&str; 5] = ["check", "exclusion", "foreign_key", "not_null", "unique"];
+        let mut tables = BTreeSet::new();
+        self.describe_rows(|conflicts| {
+            let broken = conflicts.drain(..).filter(|it| KINDS.contains(&it.kind));
+            tables.extend(broken.filter_map(|it| it.table));
+        })?;
+        Ok(tables)
+    }
+
+    /// Describes the guilty and the flawed rows. After each, `take` may empty the list.
+    fn describe_rows(&self, mut take: impl FnMut(&mut Vec<Conflict>)) -> Result<Describer<'_>> {
         let stored = suspects::stored(&self.stored).collect::<Result<Vec<_>>>()?;
         let mut suspects = BTreeSet::from_iter(stored.iter().cloned());
         let mut pages = self.stored.notes();
@@ -82,6 +93,7 @@ impl Snapshot {
             has_innocents |= rows.is_empty();
             rows.into_iter()
                 .try_for_each(|row| describer.add_suspect(suspect, row))?;
+            take(&mut describer.conflicts);
         }
         if let Some(database) = self.reader.database.as_ref().filter(|_| has_innocents) {
             database.review_suspects();
@@ -91,9 +103,15 @@ impl Snapshot {
             let key = key?;
             if !undone::is_record(key) {
                 describer.add_flaws(key)?;
+                take(&mut describer.conflicts);
             }
         }
+        Ok(describer)
+    }
 
+    /// `siding.conflicts`, in an order that is the same on every node.
+    pub fn conflicts(&self) -> Result<Vec<Conflict>> {
+        let mut describer = self.describe_rows(|_| ())?;
         self.describe_updates_to_review(&mut describer)?;
 
         // Once a keeper has listed such a value, its entry is the same on every node.

@@ -38,3 +38,8 @@ pub(crate) fn schema_moved() -> Error {
     concurrent("change of the schema on another node")
         .with_hint("The transaction might succeed if retried.")
 }
+
+/// Whether checking a row has failed because of its values. An expression can fail on them, and not only be false.
+pub(crate) fn is_of_row(error: &Error) -> bool {
+    matches!(&error.state.as_str()[..2], "22" | "23")
+}

@@ -49,6 +49,26 @@ pub fn overruled_operands(expr: &Expr) -> Result<Vec<*const Expr>> {
     let (mut operands, mut overruled) = (Vec::new(), Vec::new());
     visit_operands(expr, &mut |operand| operands.push(operand));
     overrule(&operands, &mut overruled)?;
+    let is_one_comparison = matches!(expr, Expr::Operator { .. } | Expr::Distinct { .. });
+    if let [Expr::Row(fields), others @ ..] = &operands[..]
+        && (is_one_comparison || matches!(expr, Expr::InList { .. } | Expr::Between { .. }))
+    {
+        // Rows meet field by field. The first is bound once, so it yields only to a clause that all others have.
+        for (position, field) in fields.iter().enumerate() {
+            let mut column = Vec::from_iter(others.iter().filter_map(|other| match other {
+                Expr::Row(fields) => fields.get(position),
+                _ => None,
+            }));
+            if explicit(field).is_some()
+                || column
+                    .windows(2)
+                    .all(|pair| explicit(pair[0]) == explicit(pair[1]))
+            {
+                column.insert(0, field);
+                overrule(&column, &mut overruled)?;
+            }
+        }
+    }
     if let Expr::Case {
         operand: Some(operand),
         branches,
@@ -70,19 +90,8 @@ pub fn has_mixed_clauses(operand: &Expr, branches: &[(Expr, Expr)]) -> bool {
             .any(|pair| explicit(&pair[0].0) != explicit(&pair[1].0))
 }
 
-/// Adds those of `operands` that yield to another's clause. Rows meet field by field.
+/// Adds those of `operands` that yield to another's clause.
 fn overrule(operands: &[&Expr], overruled: &mut Vec<*const Expr>) -> Result<()> {
-    if let [Expr::Row(fields), ..] = operands {
-        for position in 0..fields.len() {
-            let column = operands.iter().filter_map(|operand| match operand {
-                Expr::Row(fields) => fields
-                    .get(position)
-                    .filter(|it| !matches!(it, Expr::Row(_))),
-                _ => None,
-            });
-            overrule(&Vec::from_iter(column), overruled)?;
-        }
-    }
     let mut clauses = operands.iter().filter_map(|it| explicit(it));
     let Some(first) = clauses.next() else {
         return Ok(());

@@ -170,7 +170,7 @@ impl Binder<'_> {
             } => {
                 let (left, array) = (self.expression(left)?, self.expression(array)?);
                 Expr::quantified(
-                    symbol(operator, &self.catalog)?,
+                    self.symbol(operator)?,
                     *quantifier == Quantifier::All,
                     left,
                     array,
@@ -241,12 +241,12 @@ impl Binder<'_> {
         let bound = match (left, right) {
             (Some(ast::Expr::Row(_)), ast::Expr::Subquery(_)) => self.subquery_expression(whole),
             (Some(left), _) => Expr::binary(
-                symbol(name, &self.catalog)?,
+                self.symbol(name)?,
                 self.operand(left)?,
                 self.operand(right)?,
                 self,
             ),
-            (None, _) => Expr::prefix(symbol(name, &self.catalog)?, self.expression(right)?, self),
+            (None, _) => Expr::prefix(self.symbol(name)?, self.expression(right)?, self),
         };
         let bound = bound.map_err(at(name.position))?;
         Ok(self.noted_as_operator(bound, name.position))
@@ -466,21 +466,29 @@ impl Binder<'_> {
     }
 }
 
-/// The symbol of an operator. They are all built in, but PostgreSQL has those of an extension in its schema.
-pub fn symbol<'n>(operator: &'n ast::Name, catalog: &siding_tables::Catalog) -> Result<&'n str> {
-    let has_extension = |name| {
-        catalog
-            .schema_named(name)
-            .is_some_and(|schema| catalog.extensions().any(|it| it.schema == schema.oid))
-    };
-    match operator.schema.as_deref() {
-        None | Some("pg_catalog") => Ok(&operator.name),
-        Some(schema) if has_extension(schema) => Ok(&operator.name),
-        Some(schema) => bail!(
-            UNDEFINED_FUNCTION,
-            "operator does not exist: {schema}.{}",
-            operator.name
-        ),
+impl Binder<'_> {
+    /// The symbol of an operator. They are all built in, but PostgreSQL has those of an extension in its schema.
+    pub(super) fn symbol<'n>(&self, operator: &'n ast::Name) -> Result<&'n str> {
+        let has_extension = |name| {
+            let schema = self.catalog.schema_named(name);
+            schema.is_some_and(|schema| self.catalog.extensions().any(|it| it.schema == schema.oid))
+        };
+        match operator.schema.as_deref() {
+            None | Some("pg_catalog") => Ok(&operator.name),
+            // A stored statement has passed this check, and the schema may have been renamed since.
+            Some(schema)
+                if self.is_in_stored_sql()
+                    || self.parameters.used.is_some()
+                    || has_extension(schema) =>
+            {
+                Ok(&operator.name)
+            }
+            Some(schema) => bail!(
+                UNDEFINED_FUNCTION,
+                "operator does not exist: {schema}.{}",
+                operator.name
+            ),
+        }
     }
 }
 

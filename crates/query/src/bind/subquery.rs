@@ -6,7 +6,7 @@
 use siding_syntax::ast::{self, Quantifier};
 use siding_values::{Error, Expr, ExprKind, Result, Type, bail};
 
-use super::expression::{negate_if, symbol};
+use super::expression::negate_if;
 use super::scope::Column;
 use super::{Binder, Output, at, is_volatile};
 use crate::plan::{Node, Slot, Step, Subquery, SubqueryKind};
@@ -150,13 +150,13 @@ impl Binder<'_> {
         }
         let test = match left.len() {
             1 => Expr::binary(
-                symbol(operator, &self.catalog)?,
+                self.symbol(operator)?,
                 left.remove(0),
                 right.remove(0),
                 self,
             )?,
             _ => Expr::binary(
-                symbol(operator, &self.catalog)?,
+                self.symbol(operator)?,
                 Expr::row(left),
                 Expr::row(right),
                 self,

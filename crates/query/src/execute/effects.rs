@@ -196,9 +196,16 @@ impl Effects {
                 || trigger.columns.is_empty()
                 || trigger.columns.iter().any(is_updated);
             let has_work = match (trigger.searched_columns(), target, event) {
-                (Some(names), WriteTarget::Table(table), Event::Update) => (0..)
-                    .zip(&table.columns)
-                    .any(|(position, it)| names.contains(&it.name) && is_updated(&position)),
+                // If a name is wrong, the trigger must run to say so.
+                (Some(names), WriteTarget::Table(table), Event::Update)
+                    if names
+                        .iter()
+                        .all(|name| table.columns.iter().any(|it| it.name == *name)) =>
+                {
+                    (0..)
+                        .zip(&table.columns)
+                        .any(|(position, it)| names.contains(&it.name) && is_updated(&position))
+                }
                 _ => true,
             };
             watches

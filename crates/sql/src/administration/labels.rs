@@ -13,7 +13,7 @@
 //!
 //! The named arguments of a scope call come last, each as its name and its value.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use siding_syntax::ast::{Object, RelationKind};
 use siding_tables::catalog::{Mode, ScopeRule};
@@ -54,7 +54,7 @@ pub fn labels<'c>(runner: &Runner, catalog: &'c Catalog) -> Result<Vec<(&'c Tabl
         }
     }
     if runner.values().is_dumping() {
-        for table in tables_that_break_constraints(runner)? {
+        for table in runner.snapshot().tables_that_break_constraints()? {
             entries
                 .entry(table)
                 .or_default()
@@ -68,15 +68,6 @@ pub fn labels<'c>(runner: &Runner, catalog: &'c Catalog) -> Result<Vec<(&'c Tabl
         ))
     };
     Ok(entries.into_iter().filter_map(as_text).collect())
-}
-
-fn tables_that_break_constraints(runner: &Runner) -> Result<BTreeSet<Oid>> {
-    const KINDS: [&str; 5] = ["check", "exclusion", "foreign_key", "not_null", "unique"];
-    let conflicts = runner.snapshot().conflicts()?.into_iter();
-    Ok(conflicts
-        .filter(|it| KINDS.contains(&it.kind))
-        .filter_map(|it| it.table)
-        .collect())
 }
 
 impl Runner {

@@ -26,10 +26,7 @@ impl Transaction {
 
     /// Passes on the outcome of checking rows of `table`, unless they are to be listed instead.
     pub(super) fn unless_restored(&self, table: Oid, outcome: Result<()>) -> Result<()> {
-        if outcome
-            .as_ref()
-            .is_err_and(|it| it.state.as_str().starts_with("23"))
-        {
+        if outcome.as_ref().is_err_and(crate::errors::is_of_row) {
             let mut state = self.state.lock();
             if state.is_restoring
                 && self

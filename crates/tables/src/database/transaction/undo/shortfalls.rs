@@ -67,10 +67,8 @@ impl Shortfalls {
 
     /// Passes the outcome of a check on, unless the row is to be listed instead.
     pub fn judge(&mut self, check: Result<()>) -> Result<()> {
-        // A CHECK or an index's expression can also fail on the data.
-        let is_of_row = |error: &Error| matches!(&error.state.as_str()[..2], "22" | "23");
         match check {
-            Err(error) if self.is_mass_delete && is_of_row(&error) => {
+            Err(error) if self.is_mass_delete && crate::errors::is_of_row(&error) => {
                 self.violation.get_or_insert(error);
                 Ok(())
             }
