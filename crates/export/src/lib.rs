@@ -97,7 +97,7 @@ impl Export {
             );
         }
 
-        replica::end_abandoned_round(&mut self.replica)?;
+        replica::end_abandoned_round(&mut self.replica, PATIENCE)?;
         let mut round = self.replica.transaction()?;
         if !replica::advance(&mut round, after.as_deref(), &position)? {
             return Ok(Round::Overtaken);

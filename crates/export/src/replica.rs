@@ -6,7 +6,6 @@ use anyhow::{Context, Result};
 use postgres::{Client, Transaction};
 use postgres_protocol::escape::escape_identifier;
 
-use crate::PATIENCE;
 use crate::table::Table;
 
 const STATE: &str = "
@@ -55,7 +54,7 @@ pub(crate) fn has_cents(client: &mut Client) -> Result<bool> {
 }
 
 /// Rolls back the round of an export that has fallen silent. PostgreSQL may never hear that its machine has gone.
-pub(crate) fn end_abandoned_round(client: &mut Client) -> Result<()> {
+pub(crate) fn end_abandoned_round(client: &mut Client, patience: Duration) -> Result<()> {
     let mut waiting_round = || -> Result<Option<(i32, String)>> {
         let rows = client.query(WAITING_ROUND, &[])?;
         Ok(rows.first().map(|row| (row.get(0), row.get(1))))
@@ -64,7 +63,7 @@ pub(crate) fn end_abandoned_round(client: &mut Client) -> Result<()> {
         return Ok(());
     };
     let began = Instant::now();
-    while began.elapsed() < PATIENCE {
+    while began.elapsed() < patience {
         std::thread::sleep(Duration::from_millis(200));
         if waiting_round()?.as_ref() != Some(&first_seen) {
             return Ok(());
