@@ -23,3 +23,8 @@ that holds everything gets a statement of about 130 bytes from each depot that i
 
 **What is left.** Old commits are counted in stretches, so a count that has been taken back can be too high. Returned writes count as
 one commit. A depot that is restored while this node cannot reach it is believed until the node hears of that.
+
+No fix for that is possible. Take two runs in which the tablet delivers and then loses its link, and in one of which the depot is then restored. The
+tablet receives the same bytes in both, so it gives the same answer. To say false in both, as with a lease, would make the function useless offline, and
+the restore could still come just after the wipe. Asking for two depots only moves the fault to two restores, and is never true with one depot.
+`reached_depot_stays_true_while_a_restored_depot_is_out_of_reach` shows it, and is expected to fail.

@@ -6,8 +6,8 @@
 
 **Cause.** The guard counted full depots by their role.
 
-**Fix.** The calling node counts itself only if its store holds every scope. A call on a third depot still counts the promoted one, and attachments are not waited for: full depots do not state that their copy is complete.
+**Fix.** The calling node counts itself only if its store holds every scope. That left a third depot counting the promoted one. So in a fleet with regional depots, a full depot states when it has every scope's rows, and others count it only then. The founder needs no such word. Attachments are not waited for, since a full depot can invite the revoked one again.
 
-**Test.** `last_full_depot_is_revoked_before_a_promoted_one_has_its_copy`.
+**Test.** `last_full_depot_is_revoked_before_a_promoted_one_has_its_copy`, `third_depot_counts_a_promoted_one_only_once_its_copy_is_in`.
 
 **Cost.** None known.

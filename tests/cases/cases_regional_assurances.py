@@ -1,6 +1,6 @@
 """What nodes say of delivery and of copies, beside regional depots."""
 
-from rig import answer, case, expected_failure, until
+from rig import answer, case, until
 from steps_photos import PROMPT
 from steps_region import JOBS, calls, head_office, holders, is_placed, is_safe, jobs, regional, tablet_of, waits
 from steps_sync import back_up, restore
@@ -54,7 +54,6 @@ def lose_the_last_holder(f, delivers_to):
     f.expect(until(lambda: not is_safe(tablet), 30), f"reached_depot: true, and the commit is on no depot; {waits(tablet)}")
 
 
-@expected_failure
 @case("loss", "REGION-6")
 def reached_depot_counts_a_depot_that_has_given_the_scope_up(f):
     lose_the_last_holder(f, delivers_to="east")
@@ -79,7 +78,6 @@ def expect_the_absent_tablet(f, asked):
     f.expect(until(lambda: answer(node, query) == [("1", "tablet")], 30), f"collection: {answer(node, query)}")
 
 
-@expected_failure
 @case("wrong", "REGION-10")
 def regional_depot_says_that_collection_awaits_nobody(f):
     expect_the_absent_tablet(f, "east")
@@ -102,7 +100,6 @@ def outlive_a_depot(f, restart):
     f.expect(until(lambda: holders(west, 1, "absent"), 30), f"absent: {answer(west, 'TABLE siding.placement')}")
 
 
-@expected_failure
 @case("wrong", "REGION-11")
 def restored_depot_shows_a_dead_depots_copies_as_complete(f):
     outlive_a_depot(f, lambda depot: restore(f, depot))

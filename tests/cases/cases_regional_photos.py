@@ -3,6 +3,7 @@
 from rig import LAN, Profile, case, expected_failure, until
 from steps_photos import ATTACH, PROMPT, SCOPE, TABLE, count, digest, files, local, read, take
 from steps_region import JOBS, head_office, is_safe, regional, tablet_of, waits
+from steps_sync import back_up, restore
 
 SIZE = 500_000
 
@@ -44,6 +45,26 @@ def giving_rows_a_region_destroys_photographs_that_only_regional_depots_have(f):
     """The same by an UPDATE, in a table whose rows with no region are on every node."""
     schema = [TABLE.replace(" NOT NULL", ""), ATTACH, "SELECT siding.set_scope_column('photos', 'region', nulls => 'everywhere')"]
     withdraw_photographs(f, schema, None, "UPDATE photos SET region = 2", is_office_behind=True)
+
+
+@case("loss", "REGION-1")
+def backup_of_a_regional_depot_has_the_photographs_of_rows_that_have_just_left(f):
+    office = f.add("office")
+    office.run([TABLE, ATTACH])
+    east = regional(f, "east", office, (1,), advertises=False)
+    tablet = tablet_of(f, "tablet", office, [east], (1,))
+    f.settle()
+    east.heal(Profile(0.5, 40, 0))
+    take(tablet, range(10), SIZE, 2)
+    f.require(until(lambda: is_safe(tablet) and local(east) == count(office) == 10, 60), f"set-up: {waits(tablet)}")
+    office.rows(SCOPE)
+    tablet.kill()
+    f.require(until(lambda: not count(east), 60, 0.01), "set-up: the rows have not moved")
+    back_up(f, east)
+    east.kill()
+    east.heal(LAN)
+    restore(f, east)
+    f.expect(until(lambda: local(office) == 10, 60), f"kept: the head office has {local(office)} of 10 photographs, and east {len(files(east))}")
 
 
 @case("held")

@@ -32,6 +32,21 @@ def last_full_depot_is_not_revoked_by_a_regional_one(f):
     revoke_the_office_beside_a_promoted_depot(f, False)
 
 
+@case("promise", "SUSPECT-1")
+def third_depot_counts_a_promoted_one_only_once_its_copy_is_in(f):
+    office = founder(f, *DEFECTS, TWO_DEFECTS, name="office")
+    east = regional_depot(f, "east", office, [], (1,))
+    west = regional_depot(f, "west", office, [], (3,))
+    f.settle()
+    east.cut()
+    office.rows("SELECT siding.set_all_scopes('east')")
+    f.sync(west)
+    f.require((state := west.state("SELECT siding.revoke('office')")) == "55000", f"last-copy-kept: the revocation gave {state}")
+    east.heal()
+    f.expect(until(lambda: not west.state("SELECT siding.revoke('office')"), 60), "revokes: refused although the copy is in")
+    comes_to(f, "last-copy-kept", east, "SELECT count(*) FROM defects", [("2",)], 0)
+
+
 def deliver_past_a_useless_depot(f, is_killed):
     office = f.add("office", start=False)
     office.flags = ["--advertise", f"127.0.0.1:{office.sync_port}"]

@@ -1,7 +1,7 @@
 """Tablets that are imaged from one seed."""
 import shutil
 
-from rig import case, expected_failure
+from rig import case
 from steps_sync import DEFECTS, bulk, comes_to, founder, siding
 
 
@@ -21,7 +21,6 @@ def tablets_from_a_seed(f, is_imaged):
     comes_to(f, "delivers", depot, "SELECT note FROM defects WHERE id = 1", [("broken rail",)], 15)
 
 
-@expected_failure
 @case("promise", "OPS-2")
 def tablets_from_an_image_of_a_seed_are_one_node(f):
     """A disk image is made from a seed, before any start. Each copy gets its own name and invite, and one is then revoked."""

@@ -37,6 +37,7 @@ pub struct DepotState {
     /// The scopes that it has taken on besides its own.
     pub placed: BTreeSet<String>,
     /// Those of all its scopes in which it has caught up with a complete copy, attachments too.
+    /// A full depot names only [`ScopeId::DEPOTS`], once it has the rows of every scope.
     pub complete: BTreeSet<ScopeId>,
     /// The pairs of scopes, each in order, that it knows rows to have moved between.
     pub borders: BTreeSet<[ScopeId; 2]>,
@@ -77,6 +78,11 @@ impl Depot {
     /// Whether it says that it has a whole copy of `scope`. A full depot is taken to.
     pub fn is_complete_in(&self, scope: ScopeId) -> bool {
         !self.is_regional() || scope == ScopeId::GLOBAL || self.state.complete.contains(&scope)
+    }
+
+    /// Whether it is a full depot, and says that its copy is in.
+    pub fn has_every_row(&self) -> bool {
+        !self.is_regional() && self.state.complete.contains(&ScopeId::DEPOTS)
     }
 
     pub fn is_complete_in_all(&self, scopes: &ScopeSet) -> bool {

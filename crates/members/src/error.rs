@@ -18,7 +18,7 @@ pub enum Error {
     SharedName { name: String, keys: String },
     #[error(
         "\"{0}\" is the last node that holds everything, and without one the fleet can never change its schema or \
-         get another; enrol another full depot first, or if this one is stolen, call from a regional depot with force => true"
+         get another; enrol another full depot and wait for its copy, or if this one is stolen, call from a regional depot with force => true"
     )]
     LastFullDepot(String),
     #[error("{0}")]

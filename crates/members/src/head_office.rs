@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use siding_store::{NodeId, NodeRole, ScopeSet};
 
-use crate::{Error, Result, Roster};
+use crate::{Error, Member, Result, Roster};
 
 /// What a revocation or a change of scopes does if it would leave the fleet with no full depot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,15 +30,23 @@ impl LastFullDepot {
         }
         let mut full_depots = roster.standing(roster.members()?, own)?;
         full_depots.retain(|it| it.role() == NodeRole::FullDepot);
-        // A depot that has been promoted cannot take another's place before its copy is in.
-        if *roster.snapshot.holdings() != ScopeSet::Everything {
-            full_depots.retain(|it| it.node != own);
-        }
-        match full_depots.first() {
-            Some(last) if full_depots.iter().all(|it| leaving.contains(&it.node)) => {
-                Err(Error::LastFullDepot(last.name.clone()))
+        let Some(last) = full_depots.iter().find(|it| leaving.contains(&it.node)) else {
+            return Ok(());
+        };
+        for depot in full_depots.iter().filter(|it| !leaving.contains(&it.node)) {
+            if has_every_row(roster, own, depot)? {
+                return Ok(());
             }
-            _ => Ok(()),
         }
+        Err(Error::LastFullDepot(last.name.clone()))
     }
+}
+
+/// A full depot that is new, or has been promoted, cannot take another's place before its copy is in.
+fn has_every_row(roster: &Roster, own: NodeId, depot: &Member) -> Result<bool> {
+    if depot.node == own {
+        return Ok(*roster.snapshot.holdings() == ScopeSet::Everything);
+    }
+    let needed_no_copy = depot.seat == 0 && !roster.history(depot.node)?.has_changed_scopes();
+    Ok(needed_no_copy || depot.depot.as_ref().is_some_and(|it| it.has_every_row()))
 }

@@ -97,7 +97,7 @@ impl Lineage {
         else {
             let lineage = match replacement {
                 0 => Self::first(),
-                _ => Self::first().copied(),
+                _ => Self::first().found_copied(store)?,
             };
             return Ok((lineage, false));
         };
@@ -105,7 +105,13 @@ impl Lineage {
         if identity == Some(record.identity) && replacement == record.replacement {
             return Ok((record.lineage, true));
         }
-        Ok((record.lineage.copied(), false))
+        Ok((record.lineage.found_copied(store)?, false))
+    }
+
+    /// The numbers are skipped before the copy is recorded, so that a crash in between only skips them again.
+    fn found_copied(self, store: &Store) -> Result<Self> {
+        store.skip_commit_numbers()?;
+        Ok(self.copied())
     }
 
     /// The old file goes last, so that a crash in between does not look like a copy.

@@ -141,6 +141,11 @@ impl Placer {
         }
     }
 
+    /// Has the next review miss those of `nodes` that are out of sight, although this folder may never have met them.
+    pub fn expect(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
+        self.lookout.expect(nodes);
+    }
+
     /// `has_copied` tells whether this node has caught up in a scope, attachments too, with the depot that it names. That
     /// must be with all that the depot had when this was first asked, or later.
     pub fn review(
@@ -152,7 +157,9 @@ impl Placer {
     ) -> Statements {
         let marks = self.lookout.review(census, sight, now);
         let own = census.depot(self.node);
-        let Some(own) = own.filter(|_| census.regional_depots().next().is_some()) else {
+        // The last regional depot may have been promoted, and then has its old statement to replace.
+        let has_regions = census.regional_depots().next().is_some();
+        let Some(own) = own.filter(|it| has_regions || !it.state.complete.is_empty()) else {
             return Statements::default();
         };
         let mut next = own.clone();
@@ -173,6 +180,11 @@ impl Placer {
             }
         } else {
             next.state.is_backed_up |= disk.is_backed_up;
+            if disk.shown == ScopeSet::Everything {
+                next.state.complete = [ScopeId::DEPOTS].into();
+            } else {
+                next.state.complete.remove(&ScopeId::DEPOTS);
+            }
         }
         let state = (next.state != own.state).then_some(next.state);
         Statements { state, marks }

@@ -507,6 +507,10 @@ impl History {
         self
     }
 
+    pub fn has_changed_scopes(&self) -> bool {
+        !self.changes.is_empty()
+    }
+
     pub fn latest_change(&self, invite: InviteId) -> Option<&Rescoping> {
         self.changes
             .iter()

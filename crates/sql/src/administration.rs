@@ -449,7 +449,7 @@ fn reached_depot(call: &Call) -> Result<Value> {
         .network
         .unsynced(Reached::Depot)
         .map_or(last + 1, |unsynced| unsynced.oldest_number);
-    if commit >= oldest_unsynced {
+    if commit >= oldest_unsynced || engine.database.store().has_skipped_commit(commit) {
         return Ok(false.into());
     }
     let undelivered = engine.network.undelivered().map_err(from_network)?;

@@ -218,6 +218,16 @@ impl Store {
         Self::open_as_it_is(Folder::open(folder)?, options, schema)
     }
 
+    /// Has the next opening draw another key, so that each copy of the folder is a node of its own. It is for a store
+    /// that no peer has met, and that is about to be closed.
+    pub fn forget_key(&self) -> Result<()> {
+        let (engine, mut writes) = (&self.shared.engine, Writes::default());
+        let _lock = self.shared.commit_lock.lock();
+        writes.delete(keys::KEY);
+        engine.write(writes)?;
+        engine.folder.unmark(KEY_FILE)
+    }
+
     pub(crate) fn open_as_it_is(
         folder: Folder,
         options: Options,

@@ -30,6 +30,7 @@ mod round;
 pub(crate) mod row_ids;
 pub(crate) mod run;
 pub(crate) mod shared;
+pub(crate) mod skipped_numbers;
 mod sorter;
 pub(crate) mod staged;
 mod successors;

@@ -56,6 +56,10 @@ impl Lookout {
         }
     }
 
+    pub(super) fn expect(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
+        self.seen.extend(nodes);
+    }
+
     pub(super) fn sees(&self, node: NodeId) -> bool {
         node == self.node || self.seen.contains(&node)
     }

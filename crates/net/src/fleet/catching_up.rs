@@ -186,7 +186,10 @@ impl CatchUp {
             state.advanced_at.get_or_insert_with(Instant::now);
         }
         let written = local::write_if_possible(store, local::SELF, &state.saved);
-        self.is_restored.store(true, Ordering::Release);
+        // Only a peer can tell a snapshot of a whole disk that it is a copy. A bad disk takes no commit anyway.
+        if !self.is_restored.swap(true, Ordering::AcqRel) {
+            _ = store.skip_commit_numbers();
+        }
         written
     }
 }

@@ -112,8 +112,9 @@ impl Node {
                     .iter()
                     .map(|node| Some(((*node_names.get(node)?).clone(), since))),
             );
-            if awaited.is_empty() {
-                awaited.push(head_office.clone());
+            // Nor do the answers that went to the head office come here.
+            if awaited.is_empty() || head_office.is_some() {
+                awaited = vec![head_office.clone()];
             }
             rows.extend(awaited.into_iter().map(|waiting_for| Collection {
                 scope: scope.clone(),

@@ -163,12 +163,14 @@ pub(crate) async fn keep_enquiring(node: Arc<Node>) {
 impl Node {
     /// The clients' commits that no node of that kind, and in good standing, was last seen to have.
     pub fn unsynced(&self, reached: Reached) -> Option<Unsynced> {
-        self.store.unsynced(&|peer| {
+        self.store.unsynced_in(&|peer| {
             if self.authority.has_left(&peer) {
                 self.note_departure(peer);
-                return false;
+                return None;
             }
-            reached == Reached::Peer || self.is_depot(peer)
+            // Whoever took a scope over from it may be lost by now, and so has to speak for itself.
+            let member = self.authority.member(peer)?;
+            (reached == Reached::Peer || self.is_depot(peer)).then(|| member.holdings.clone())
         })
     }
 

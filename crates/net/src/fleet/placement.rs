@@ -41,6 +41,7 @@ struct Driver {
     warnings: BTreeMap<String, Option<Instant>>,
     /// Every commit wakes the driver, and few change anything that it goes by.
     last_review: Option<Review>,
+    has_reviewed: bool,
 }
 
 /// What a review went by, and when the next is due although none of that has changed.
@@ -117,7 +118,14 @@ impl Node {
             asked.insert((scope, source));
             copied.contains(&(scope, source))
         };
+        // A depot calls every advertised one. A new or restored folder has no record of having met them.
+        let mut advertised = BTreeMap::new();
+        if !driver.has_reviewed {
+            advertised = self.membership.roster().addresses()?;
+            driver.has_reviewed = true;
+        }
         let mut placer = self.placement.placer.lock();
+        placer.expect(advertised.into_keys());
         // The review that ends a doubt leaves the copies to the next.
         let was_doubting = placer.doubts_copies(disk);
         let statements = placer.review(&census, (sight, disk), &mut has_copied, now);

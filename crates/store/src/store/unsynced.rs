@@ -26,6 +26,22 @@ impl Store {
         self.shared.tally.lock().last_number
     }
 
+    /// Takes in that this folder is a copy, so that no later commit has a number that its original may have used.
+    pub fn skip_commit_numbers(&self) -> Result<()> {
+        let (_lock, mut tally) = (self.shared.commit_lock.lock(), self.shared.tally.lock());
+        let (mut skipped, mut writes) = (tally.skipped.clone(), Writes::default());
+        skipped.skip(tally.last_number, (self.options().clock)());
+        skipped.save(&mut writes);
+        self.shared.engine.write(writes)?;
+        tally.skipped = skipped;
+        Ok(())
+    }
+
+    /// Whether the number can only be that of a commit which this folder's original made after the copy.
+    pub fn has_skipped_commit(&self, number: u64) -> bool {
+        self.shared.tally.lock().skipped.contains(number)
+    }
+
     /// Changes whenever a merge brings writes of this node's back. A peer may have had them all along, so
     /// its heads will not move to show that.
     pub fn returns_of_own_writes(&self) -> u64 {
@@ -53,13 +69,18 @@ impl Store {
 
     /// The clients' commits that no peer which `counts` was last seen to have, if there are any.
     pub fn unsynced(&self, counts: &dyn Fn(NodeId) -> bool) -> Option<Unsynced> {
-        // `counts` may read the disk, and commits wait for this lock.
+        self.unsynced_in(&|peer| counts(peer).then_some(ScopeSet::Everything))
+    }
+
+    /// The same, if each peer counts only in the scopes that it `keeps`.
+    pub fn unsynced_in(&self, keeps: &dyn Fn(NodeId) -> Option<ScopeSet>) -> Option<Unsynced> {
+        // `keeps` may read the disk, and commits wait for this lock.
         let mut peers = BTreeSet::new();
         for trail in self.shared.tally.lock().trails.values() {
             peers.extend(trail.marks.keys().copied());
             peers.extend(trail.parts.keys().map(|(peer, _)| *peer));
         }
-        peers.retain(|peer| counts(*peer));
+        let peers = BTreeMap::from_iter(peers.into_iter().filter_map(|it| Some((it, keeps(it)?))));
 
         let tally = self.shared.tally.lock();
         let (mut commits, mut returned) = (None::<Unsynced>, None);

@@ -133,7 +133,7 @@ impl Collector {
     /// The scopes that have tombstones here, or whose GC epoch others wait for.
     pub(crate) fn collections(&self) -> Result<Vec<Collection>> {
         let (snapshot, mut collections) = (self.store.snapshot(), Vec::new());
-        let members = if self.leads_epochs(&self.store.node()) {
+        let members = if self.authority.role(&self.store.node()).is_depot() {
             self.authority.members()
         } else {
             Vec::new()
@@ -385,8 +385,8 @@ impl EpochAnnouncer {
         }
         // Answers flow towards the depots. A tablet has no use for those of 3,000 others.
         let own = collector.store.node();
-        let own =
-            (collector.leads_epochs(peer) || !collector.leads_epochs(&own)).then(|| initials(&own));
+        let is_to_depot = collector.authority.role(peer).is_depot();
+        let own = (is_to_depot || !collector.leads_epochs(&own)).then(|| initials(&own));
         let epochs = collector.epochs.lock();
         let (told, snapshot) = (
             std::mem::replace(&mut self.told, epochs.edition),

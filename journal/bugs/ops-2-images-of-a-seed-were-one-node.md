@@ -1,0 +1,13 @@
+# OPS-2: tablets that were imaged from a seed were one node
+
+**Found by** an independent model-run test of the operator's tools.
+
+**How it shows.** All copies of a restored seed joined with one key, and revoking one shut all out.
+
+**Cause.** `siding restore` opens the store, which draws a key and saves it.
+
+**Fix.** The restore of a seed ends by removing the key, so each copy draws one at its first start.
+
+**Test.** `tablets_from_an_image_of_a_seed_are_one_node`.
+
+**Cost.** An image that an earlier release has made still has its key, and must be made again.
