@@ -19,6 +19,7 @@ use super::Transaction;
 use super::rows::Change;
 use crate::database::Database;
 use crate::database::locks::{TableLock, Wait};
+use crate::database::moving::itinerary::Itinerary;
 use crate::database::moving::{Occasion, Progress};
 use crate::derive::closing;
 use crate::derive::lost_updates::archive;
@@ -216,7 +217,7 @@ impl Transaction {
             && let Some(link) = scopes::key_for(table, new).and_then(|key| catalog.link(key))
             && change.touches(scopes::deciding_columns(table))
             && closing::has_closed_rows(&self.stored(), link.parent.oid)?
-            && self.likely_scope(table, new)? == ScopeId::GLOBAL
+            && self.likely_scope(table, new)? == Some(ScopeId::GLOBAL)
             && let Some(location) = Locator::new(&catalog, &self.latest(), Default::default())
                 .under_parent(table, change.row, version)?
             && !is_open_at(location)?
@@ -241,8 +242,11 @@ impl Transaction {
         }
         let seen = version.seen()?;
         let was_global = seen.scope() == Some(ScopeId::GLOBAL);
-        let scope = location.map_or_else(|| self.likely_scope(table, values), |it| Ok(it.scope))?;
-        if was_global == (scope == ScopeId::GLOBAL) || closing::is_closed(&catalog, table, &seen) {
+        let scope =
+            location.map_or_else(|| self.likely_scope(table, values), |it| Ok(Some(it.scope)))?;
+        if was_global == (scope == Some(ScopeId::GLOBAL))
+            || closing::is_closed(&catalog, table, &seen)
+        {
             return Ok(());
         } else if self.is_on_tablet()? {
             let error = error!(
@@ -511,6 +515,7 @@ pub(super) fn move_table(
     table: &Arc<Table>,
     erased: &[siding_store::ColumnId],
     locator: &mut Locator,
+    itinerary: &mut Itinerary,
     draft: &mut WriteSet,
 ) -> Result<()> {
     if locator.rescoped.contains(&table.oid) && !latest.has_stored_rows(table) {
@@ -556,6 +561,7 @@ pub(super) fn move_table(
         let outcome = if successor.key == key {
             draft.update::<&[u8]>(key, &seen, location, [])
         } else {
+            itinerary.add(key, location.scope, draft)?;
             draft.insert_anew(key, &seen, successor, |cell| !erased.contains(&cell))
         };
         outcome.map_err(from_store)?;
