@@ -5,6 +5,9 @@ A restored depot takes back what it has stated of its copies, and checks them ag
 `depots_that_return_with_old_or_empty_disks_copy_their_scopes_again` once believed that, and emptied the only other holder while the head office was down. Both then stayed `copying`.
 Emptying it during the doubt gave the same in three runs of three. Both depots had every row, and were complete again once the head office was back.
 
-The depot now shows its own copies as `copying` from the moment that it knows that it was restored. Other depots show its old statement until the new one reaches them.
+The depot now shows its own copies as `copying` from the moment that it knows that it was restored.
+
+That left other depots showing its old statement for as long as it was catching up. A depot that is connected to it now learns of the restore from the greeting, and shows as complete only
+the copies that the restored depot has named since, in a notice. `other_depots_doubt_the_copies_of_a_depot_that_is_catching_up` shows that. A depot with no connection to it still goes by the statement.
 
 Test: `restored_depot_shows_no_copy_as_complete_that_it_is_about_to_doubt`.

@@ -12,4 +12,4 @@
 
 **Cost.** Mates that are offline together make the calls that a lone tablet makes.
 
-**Open.** `tablets_stay_with_a_revoked_depot_that_is_still_running` still fails, although this rule was expected to end it. The cause is not known.
+**What the first fix missed.** `tablets_stay_with_a_revoked_depot_that_is_still_running` still failed. The search began, but preferred a holder that was alive, and so chose the revoked depot at its advertised address. The same test of a depot now decides both whether to search and whom to call.

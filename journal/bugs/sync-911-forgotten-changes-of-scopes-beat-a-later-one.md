@@ -8,3 +8,7 @@
 Until that has caught up they count as before, and can still repeat ([SYNC-910](sync-910-an-old-hand-over-counts-for-a-new-change.md)).
 
 **Test.** `a_restored_depots_change_of_scopes_beats_those_that_it_forgot`.
+
+**The rest.** An independent model-run test showed an older call winning in silence, by a clock five minutes fast or by being made 20 times. No order of numbers or times can mend that, since depots that are apart share
+no clock. So each change now names the changes that its signer had seen, and one that loses to a change which does not name it is listed in `siding.conflicts` as `scopes`. That costs one more cell for each change, and
+a pass over the members for each reading of the list. It is also listed when the later call has won. The tests are in `cases_sync_scope_order.py`.

@@ -24,7 +24,6 @@ def restore_while_the_link_stalls(f, seconds):
     f.expect(got == [("broken rail",)], f"caught-up: the first answer is {got}")
 
 
-@expected_failure
 @case("wrong", "LEFT-7")
 def restored_depot_answers_from_its_backup_while_a_link_stalls(f):
     """`siding restore` has made the folder, so it can know that it is old. The link is away for five seconds at most."""
@@ -34,6 +33,51 @@ def restored_depot_answers_from_its_backup_while_a_link_stalls(f):
 @case("held", "LEFT-7")
 def restored_depot_catches_up_first_over_a_sound_link(f):
     restore_while_the_link_stalls(f, 0)
+
+
+@case("wrong", "LEFT-7")
+def restored_depot_waits_for_each_scope_until_it_is_told_to_go_on(f):
+    depot = founder(f, *DEFECTS, TWO_DEFECTS)
+    f.add("present", [depot], (1,))
+    away = f.add("away", [depot], (2,))
+    f.settle()
+    back_up(f, depot)
+    away.stop()
+    restore(f, depot, wait=False)
+    for _ in range(2):
+        is_named = until(lambda: not depot.usable() and "hold: away." in str(depot.refusal), 30)
+        f.require(is_named, f"waits: {getattr(depot, 'refusal', None)}")
+        depot.kill()
+        depot.start(wait=False)
+    depot.kill()
+    depot.flags = ["--skip-absent-peers"]
+    f.require(until(depot.start(wait=False).usable, 30), f"goes-on: {depot.refusal}")
+    depot.kill()
+    depot.flags = []
+    f.require(until(depot.start(wait=False).usable, 30), f"waits-once: {depot.refusal}")
+
+
+@case("held", "LEFT-7")
+def restored_fleet_of_one_never_waits(f):
+    depot = founder(f, *DEFECTS)
+    back_up(f, depot)
+    f.require(until(restore(f, depot, wait=False).usable, 30), "answers: it waits")
+
+
+@expected_failure
+@case("wrong", "LEFT-7")
+def folder_that_is_put_back_by_hand_answers_while_a_link_stalls(f):
+    """It cannot be told from a folder that was only moved, and that must work offline."""
+    depot, tablet = f.pair(*DEFECTS, TWO_DEFECTS)
+    depot.stop()
+    shutil.copytree(depot.dir, f.dir / "copy")
+    depot.start().rows("UPDATE defects SET note = 'broken rail' WHERE id = 1")
+    f.sync()
+    depot.kill()
+    tablet.cut()
+    shutil.rmtree(depot.dir)
+    shutil.copytree(f.dir / "copy", depot.dir)
+    f.expect(not until(depot.start(wait=False).usable, 30), "caught-up: it answers without its own update")
 
 
 def start_from_a_narrow_seed(f, is_behind):
@@ -57,7 +101,6 @@ def start_from_a_narrow_seed(f, is_behind):
     f.expect(("2",) in got, f"whole-copy: the tablet's first answer is {got}; {errors(tablet)}")
 
 
-@expected_failure
 @case("wrong", "SUSPECT-3")
 def seeded_tablet_answers_without_a_scope_if_its_depot_is_behind_the_seed(f):
     start_from_a_narrow_seed(f, True)

@@ -1,6 +1,6 @@
 """What nodes say of delivery and of copies, beside regional depots."""
 
-from rig import answer, case, until
+from rig import LAN, Profile, answer, case, expected_failure, until
 from steps_photos import PROMPT
 from steps_region import JOBS, calls, head_office, holders, is_placed, is_safe, jobs, regional, tablet_of, waits
 from steps_sync import back_up, restore
@@ -103,6 +103,35 @@ def outlive_a_depot(f, restart):
 @case("wrong", "REGION-11")
 def restored_depot_shows_a_dead_depots_copies_as_complete(f):
     outlive_a_depot(f, lambda depot: restore(f, depot))
+
+
+def watch_a_restored_depot(f, is_connected):
+    """East is restored to before 50,000 rows, which take minutes over its link."""
+    office = f.add("office")
+    office.run(JOBS)
+    east, west = (regional(f, name, office, (region,), advertises=False) for name, region in [("east", 1), ("west", 2)])
+    watcher = office if is_connected else west
+    f.require(until(lambda: holders(watcher, 1), 60), "set-up: not complete")
+    back_up(f, east)
+    office.rows("INSERT INTO jobs SELECT i, 1, md5(i::text) FROM generate_series(1, 50000) i")
+    f.settle()
+    east.heal(Profile(0.05, 20, 0))
+    restore(f, east, wait=False)
+    f.expect(until(lambda: holders(watcher, 1, "copying"), 30 if is_connected else 10), f"copying: {answer(watcher, 'TABLE siding.placement')}")
+    east.heal(LAN)
+    east.ready()
+    f.expect(until(lambda: holders(watcher, 1), 60), f"complete: {answer(watcher, 'TABLE siding.placement')}")
+
+
+@case("wrong", "OTHER-400")
+def other_depots_doubt_the_copies_of_a_depot_that_is_catching_up(f):
+    watch_a_restored_depot(f, is_connected=True)
+
+
+@expected_failure
+@case("wrong", "OTHER-400")
+def depot_that_is_not_connected_to_a_restored_one_shows_its_old_statement(f):
+    watch_a_restored_depot(f, is_connected=False)
 
 
 @case("held")

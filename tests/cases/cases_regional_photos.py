@@ -1,6 +1,6 @@
 """Photographs that only regional depots have."""
 
-from rig import LAN, Profile, case, expected_failure, until
+from rig import LAN, Profile, case, until
 from steps_photos import ATTACH, PROMPT, SCOPE, TABLE, count, digest, files, local, read, take
 from steps_region import JOBS, head_office, is_safe, regional, tablet_of, waits
 from steps_sync import back_up, restore
@@ -61,9 +61,8 @@ def backup_of_a_regional_depot_has_the_photographs_of_rows_that_have_just_left(f
     tablet.kill()
     f.require(until(lambda: not count(east), 60, 0.01), "set-up: the rows have not moved")
     back_up(f, east)
-    east.kill()
-    east.heal(LAN)
-    restore(f, east)
+    restore(f, east, wait=False).heal(LAN)
+    east.ready()
     f.expect(until(lambda: local(office) == 10, 60), f"kept: the head office has {local(office)} of 10 photographs, and east {len(files(east))}")
 
 
@@ -128,7 +127,6 @@ def move_a_photograph(f, is_office_down):
     f.expect(until(lambda: read(west, 1) == digest(1, 6 * SIZE), 60, 1), f"reads: {read(west, 1)}; east has {len(files(east))} file; {waits(west)}")
 
 
-@expected_failure
 @case("stuck", "REGION-7")
 def photograph_of_a_moved_row_waits_for_the_head_office(f):
     """The new scope's depot never asks the old scope's, although it is connected to it."""

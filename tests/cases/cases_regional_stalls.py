@@ -2,7 +2,7 @@
 import time
 
 from fleet import free_port
-from rig import case, expected_failure, until
+from rig import case, until
 from steps_region import JOBS, calls, head_office, is_placed, is_safe, jobs, regional, tablet_of, waits
 
 
@@ -116,14 +116,12 @@ def new_depot_never_joins_through_a_depot_that_lacks_its_scope(f):
     expect_first_copy(f, regional(f, "north", office, (1,), through=[west], wait=False))
 
 
-@expected_failure
 @case("wrong", "REGION-4")
 def new_regional_depot_answers_before_its_copy_is_in(f):
     office, _, west = two_regions(f)
     expect_first_copy(f, regional(f, "north", office, (1,), through=[west], wait=False))
 
 
-@expected_failure
 @case("wrong", "REGION-4")
 def new_full_depot_answers_before_its_copy_is_in(f):
     office, _, west = two_regions(f)
@@ -132,7 +130,6 @@ def new_full_depot_answers_before_its_copy_is_in(f):
     expect_first_copy(f, second.start(wait=False))
 
 
-@expected_failure
 @case("wrong", "REGION-4")
 def new_visitor_answers_with_empty_tables_while_its_holders_are_down(f):
     office, east, west = two_regions(f)
@@ -168,7 +165,6 @@ def reassign_the_last_crew(f, scopes):
     f.expect(until(lambda: is_safe(tablet), 60), f"reached_depot: false after 60 s; {waits(tablet)}")
 
 
-@expected_failure
 @case("stuck", "REGION-8")
 def work_in_a_tablets_old_scope_waits_for_the_head_office(f):
     """Placement drops a scope as soon as its last tablet is given another, although that tablet has yet to hand it over."""
@@ -203,7 +199,6 @@ def lose_the_crews_depot(f, lose, names_mate=False):
     f.expect(until(lambda: jobs(north, 1), 60), f"fails-over: the job is on no depot in good standing after 60 s; {waits(tablet)}")
 
 
-@expected_failure
 @case("stuck", "REGION-9")
 def tablets_stay_with_a_revoked_depot_that_is_still_running(f):
     lose_the_crews_depot(f, ["revoke"])

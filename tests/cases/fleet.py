@@ -111,8 +111,25 @@ class Node:
         except psycopg.OperationalError as e:
             self.refusal = e
 
+    def skip_absent_peers(self):
+        subprocess.run([self.fleet.opts.bin, "skip-absent-peers", "--data", self.dir], check=True)
+
     def ready(self):
-        if not until(self.usable, self.fleet.patience):
+        """Waits for a login. Like an operator, it lets the node go on without peers that the case keeps away.
+
+        So a case that asks when a node first answers must wait on `usable`, or else have every node up and every link whole.
+        """
+        refused_at = []
+
+        def answers():
+            if self.usable():
+                return True
+            if "skip-absent-peers" in str(self.refusal):
+                refused_at.append(time.monotonic())
+                if self.fleet.has_absentees() or refused_at[-1] > refused_at[0] + 20:
+                    self.skip_absent_peers()
+
+        if not until(answers, self.fleet.patience):
             raise RuntimeError(f"{self.name} never accepted a login: {self.refusal}")
         return self
 
@@ -178,6 +195,10 @@ class Fleet:
     def add(self, name, peers=(), scopes=None, flags=(), start=True, wait=True):
         self.nodes.append(node := Node(self, name, peers, scopes, flags))
         return node.enrol(wait) if start else node
+
+    def has_absentees(self):
+        is_cut = any(getattr(link, "is_cut", False) for node in self.nodes for link in list(node.links.values()))
+        return is_cut or any(node.proc and node.proc.poll() is not None for node in self.nodes)
 
     def settle(self):
         """Set-up only: no verdict rests on wait_for_sync."""

@@ -303,7 +303,21 @@ impl Node {
         Ok(())
     }
 
-    /// Waits until it accepts logins, which it does not while it is catching up.
+    fn skip_absent_peers(&self) -> Result<()> {
+        let mut command = Command::new(&self.settings.fleet.binary);
+        command
+            .args(["skip-absent-peers", "--data"])
+            .arg(self.data());
+        ensure!(
+            command.status()?.success(),
+            "{} would not go on",
+            self.name()
+        );
+        Ok(())
+    }
+
+    /// Waits until it accepts logins, which it does not while it is catching up. A restored node that has caught up
+    /// with all peers in its reach is told to go on without the others.
     pub fn wait_until_ready(&mut self) -> Result<()> {
         let what = format!("{} accepts logins", self.name());
         let ready = wait_until(&what, self.settings.patience, || {
@@ -317,6 +331,10 @@ impl Node {
                         .code()
                         .is_none_or(|code| *code == SqlState::CANNOT_CONNECT_NOW) =>
                 {
+                    let reason = error.as_db_error().and_then(|it| it.detail());
+                    if reason.is_some_and(|it| it.contains("was restored from a backup")) {
+                        self.skip_absent_peers()?;
+                    }
                     Ok(false)
                 }
                 Err(error) => Err(error.into()),

@@ -54,6 +54,8 @@ struct Listing {
     tablets: BTreeMap<NodeId, Arc<Scopes>>,
     /// Each set of scopes that those tablets have, and how many do.
     crews: BTreeMap<Arc<Scopes>, usize>,
+    /// The tablets that have yet to hand over scopes that they have lost, each with all that it ever held.
+    handing_over: BTreeMap<NodeId, ScopeSet>,
     /// A policy outlasts its setter.
     policies: BTreeMap<NodeId, StatedPolicy>,
 }
@@ -170,7 +172,8 @@ impl Directory {
         }
         let policy = self.latest_policy().map(|it| it.policy);
         let depots = self.listing.depots.values().cloned().collect();
-        let census = Census::new(policy, depots, self.listing.crews.keys().map(Arc::as_ref));
+        let mut census = Census::new(policy, depots, self.listing.crews.keys().map(Arc::as_ref));
+        census.awaited = self.listing.handing_over.values().cloned().collect();
         self.census.insert(Arc::new(census)).clone()
     }
 }
@@ -260,7 +263,14 @@ impl Listing {
     /// Lists a node as `member`, or as not in good standing. Tells whether that changes the census.
     fn set(&mut self, node: NodeId, member: Option<Member>) -> bool {
         let (old_depot, old_crew) = (self.depots.remove(&node), self.tablets.remove(&node));
-        let mut changes_crews = false;
+        let owed_before = self.handing_over.remove(&node);
+        if let Some(tablet) = member.as_ref().filter(|it| it.depot.is_none())
+            && tablet.lapses_at.is_none()
+            && tablet.ever_held != tablet.holdings
+        {
+            self.handing_over.insert(node, tablet.ever_held.clone());
+        }
+        let mut changes_crews = owed_before.as_ref() != self.handing_over.get(&node);
         match member {
             Some(Member {
                 depot: Some(depot), ..

@@ -47,6 +47,6 @@ fn has_every_row(roster: &Roster, own: NodeId, depot: &Member) -> Result<bool> {
     if depot.node == own {
         return Ok(*roster.snapshot.holdings() == ScopeSet::Everything);
     }
-    let needed_no_copy = depot.seat == 0 && !roster.history(depot.node)?.has_changed_scopes();
+    let needed_no_copy = depot.seat == 0 && roster.history(depot.node)?.changes.is_empty();
     Ok(needed_no_copy || depot.depot.as_ref().is_some_and(|it| it.has_every_row()))
 }

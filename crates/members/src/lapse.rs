@@ -111,7 +111,9 @@ impl Roster {
             history.standing(certificate.claim.invite),
         );
         let distrusted = Kind::Distrusted.column(&standing);
-        if history.states(distrusted)
+        // Up to 0.4.0 a node's terms were named by their number alone, which a restored depot can repeat.
+        if history.states(Kind::Distrusted.column(&history.relinquishment(invite)))
+            || history.states(distrusted)
             || (is_out && self.invite(invite)?.document.cell(distrusted).is_some())
         {
             return Ok(Some(0));

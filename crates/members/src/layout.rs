@@ -10,6 +10,7 @@
 //!                            witnessed(invite)    Certificate   any node, since the value proves itself
 //!                            rescoping(hash)      Rescoping     a node with the `members` right: to everything
 //!                          * rescoping(run)       Rescoping     the same: to some scopes
+//!                          * follows(column)      digests       the same: the changes that the signer of that one had seen
 //!                            given(hash)          names         the same: scopes that it is rescoped to for the first time
 //!                            distrusted(terms)    -             the same
 //!                            disowned(invite)     -             the same
@@ -105,6 +106,7 @@ pub(crate) enum Kind {
     Admission,
     Placed,
     Given,
+    Follows,
     GivenUp = 14,
     Disowned = 15,
 }

@@ -29,6 +29,7 @@ mod layout;
 mod lineage;
 mod membership;
 mod namesakes;
+mod overruled;
 mod placement;
 mod review;
 mod roster;
@@ -51,6 +52,7 @@ pub use lapse::Relinquishment;
 pub use layout::{RELEASES, SCHEMA_LINKS, SIGNED_FLOORS};
 pub use lineage::Lineage;
 pub use membership::{Caller, Membership};
+pub use overruled::Overruled;
 pub use placement::{
     Census, CopyState, Coverage, Disk, Placer, ScopeCopies, Sight, Statements, listed,
 };

@@ -130,7 +130,9 @@ impl Membership {
             return Ok(false);
         }
         let snapshot = self.store.snapshot();
-        if self.roster().enrolment()?.is_none()
+        // An earlier invite that was refused has given it no right to the seed's scopes, so it could not hand them over.
+        if self.roster().member(self.store.node())?.is_none()
+            && !self.store.needs_salvage()
             && !snapshot.scopes()?.is_empty()
             && snapshot.fleet() == invite.fleet()
         {
@@ -588,11 +590,9 @@ impl Membership {
             // So that it also beats the earlier changes that this node has not heard of, or has forgotten.
             let number = number.max(self.now().min(LAST_NUMBER_BY_CLOCK.into()) as u32);
             let rescoping = Rescoping::new(claim, scopes.clone(), number, self.store.key());
-            change.replace(
-                node,
-                layout::rescoping_column(&rescoping, self.run),
-                &rescoping,
-            );
+            let column = layout::rescoping_column(&rescoping, self.run);
+            change.replace(node, column, &rescoping);
+            change.replace(node, Kind::Follows.column(&column), &history.change_ids());
             // What it writes there must stay valid when the next change has replaced this one.
             let new = BTreeSet::from_iter(
                 scopes
@@ -673,7 +673,7 @@ impl Membership {
             }
             change.state(
                 node_row(node),
-                Kind::Distrusted.column(&history.standing(claim.invite)),
+                Kind::Distrusted.column(&history.relinquishment(claim.invite)),
                 &(),
             );
         }

@@ -43,6 +43,8 @@ pub struct Census {
     names: BTreeMap<ScopeId, String>,
     /// The sets of several scopes that tablets hold.
     groups: BTreeSet<BTreeSet<ScopeId>>,
+    /// For each tablet that has been reassigned and has yet to hand over, the scopes in which it may have work.
+    pub(crate) awaited: Vec<ScopeSet>,
 }
 
 impl Census {
@@ -71,6 +73,7 @@ impl Census {
             depots,
             names,
             groups,
+            awaited: Vec::new(),
         }
     }
 
@@ -219,18 +222,19 @@ impl Placer {
                 placed.insert(name.clone());
             }
         }
-        // Only a full depot is to keep a scope that no member is given any more.
-        if !census
+        // Only a full depot is to keep a scope that no member is given any more, once its last crew has handed it over.
+        let has_full_depot = census
             .depots
             .iter()
-            .any(|it| !it.is_regional() && is_at_hand(it))
-        {
-            let is_left_over = |name: &&String| {
-                let scope = ScopeId::named(name);
-                disk.held.contains(scope) && !census.names.contains_key(&scope)
-            };
-            placed.extend(own.state.placed.iter().filter(is_left_over).cloned());
-        }
+            .any(|it| !it.is_regional() && is_at_hand(it));
+        let is_left_over = |name: &&String| {
+            let scope = ScopeId::named(name);
+            let is_awaited = census.awaited.iter().any(|it| it.contains(scope));
+            disk.held.contains(scope)
+                && !census.names.contains_key(&scope)
+                && (is_awaited || !has_full_depot)
+        };
+        placed.extend(own.state.placed.iter().filter(is_left_over).cloned());
         for name in own.own.names() {
             placed.remove(name);
         }

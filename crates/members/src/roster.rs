@@ -413,7 +413,7 @@ fn releases_in(document: &Document) -> impl Iterator<Item = Release> {
 pub(crate) struct History {
     /// One for each invite that the node used.
     pub certificates: Vec<Certificate>,
-    changes: Vec<Rescoping>,
+    pub changes: Vec<Rescoping>,
     /// The column of each.
     change_columns: Vec<ColumnId>,
     /// The scopes of all its changes, of which later ones may have taken the place.
@@ -506,10 +506,6 @@ impl History {
             self.certificates.push(certificate);
         }
         self
-    }
-
-    pub fn has_changed_scopes(&self) -> bool {
-        !self.changes.is_empty()
     }
 
     pub fn latest_change(&self, invite: InviteId) -> Option<&Rescoping> {

@@ -27,6 +27,8 @@ pub struct Config {
     pub may_found: bool,
     /// Whether to start [suspended](crate::Network::set_suspended).
     pub is_suspended: bool,
+    /// Whether to [skip absent peers](crate::Network::skip_absent_peers) from the start.
+    pub skips_absent_peers: bool,
     /// Each is `host:port`, or a `ws://` or `wss://` URL. Names are looked up again whenever a peer
     /// does not answer.
     pub peers: Vec<String>,
@@ -62,6 +64,7 @@ impl Config {
             join: None,
             may_found: true,
             is_suspended: false,
+            skips_absent_peers: false,
             peers: Vec::new(),
             advertise: None,
             proxy: None,

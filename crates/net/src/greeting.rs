@@ -115,6 +115,8 @@ pub enum Notice {
     Tunnel(TunnelNotice),
     /// For a depot to write down. It stands until the next.
     Relinquishment(Option<Relinquishment>),
+    /// From a depot that was restored: the copies that it now calls complete. Its word in the membership may be older.
+    Copies(BTreeSet<ScopeId>),
 }
 
 /// About one hop of a tunnel. Whoever opens it chooses its id.

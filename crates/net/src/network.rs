@@ -364,6 +364,12 @@ impl Network {
         self.node.coverage()
     }
 
+    /// Lets a new or restored node answer once it has caught up with the peers in its reach.
+    pub fn skip_absent_peers(&self) {
+        let skips = &self.node.catch_up.skips_absent_peers;
+        skips.store(true, Ordering::Release);
+    }
+
     /// Takes in that a backup of this node has been kept.
     pub fn note_backup(&self) -> Result<()> {
         local::write(&self.node.store, local::BACKED_UP, &true)?;

@@ -49,6 +49,7 @@ pub fn network_config(settings: &Settings) -> Result<siding_net::Config> {
         advertise: settings.advertise.clone().filter(|it| !it.is_empty()),
         discover: settings.discover,
         may_found: settings.found,
+        skips_absent_peers: settings.skip_absent_peers,
         peers: settings
             .peer
             .iter()

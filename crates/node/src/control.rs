@@ -42,6 +42,7 @@ pub enum Request {
     Seed {
         scopes: Vec<String>,
     },
+    SkipAbsentPeers,
 }
 
 #[derive(Serialize, Deserialize)]

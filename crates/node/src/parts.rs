@@ -134,6 +134,10 @@ fn take_commands(
         Request::Backup { has_blobs_apart } => {
             backup::answer(&store, &network, None, has_blobs_apart, answer)
         }
+        Request::SkipAbsentPeers => {
+            network.skip_absent_peers();
+            Ok(())
+        }
         Request::Seed { scopes } => backup::answer(&store, &network, Some(scopes), false, answer),
     };
     let listening = control::listen(&folder, Arc::new(answer));

@@ -50,6 +50,9 @@ pub struct Settings {
     )]
     #[arg(action = ArgAction::Set, value_parser = BoolishValueParser::new())]
     pub found: bool,
+    /// Let a new or restored node answer although no holder of some of its scopes is in reach.
+    #[arg(long, env = "SIDING_SKIP_ABSENT_PEERS", value_parser = BoolishValueParser::new())]
+    pub skip_absent_peers: bool,
     /// A peer to stay in sync with. Repeat it, or separate several with commas.
     ///
     /// HOST:PORT uses UDP, and TCP while UDP does not work. ws://HOST:PORT/PATH and wss://HOST:PORT/PATH use TCP only.

@@ -17,6 +17,7 @@ mod status;
 
 use anyhow::Result;
 use clap::{CommandFactory, FromArgMatches, Parser};
+use siding_node::control::{self, Request};
 
 /// jemalloc does not build for Windows.
 #[cfg(windows)]
@@ -50,6 +51,8 @@ enum Command {
     Seed(backup::Seed),
     /// Make a node's folder from a backup or a seed.
     Restore(backup::Restore),
+    /// Let a running node that is new or restored answer, although no holder of some of its scopes is in reach.
+    SkipAbsentPeers(settings::Folder),
     /// Run a whole fleet of nodes on this machine, with emulated links between them.
     #[cfg(unix)]
     Fleet(fleet::Options),
@@ -90,6 +93,10 @@ fn run() -> Result<()> {
         Command::Backup(command) => command.run(),
         Command::Seed(command) => command.run(),
         Command::Restore(command) => command.run(),
+        Command::SkipAbsentPeers(folder) => {
+            let request = Request::SkipAbsentPeers;
+            control::ask(&folder.data, &request, std::io::sink(), None, |_, _| ())
+        }
         #[cfg(unix)]
         Command::Fleet(options) => fleet::run(&options),
         #[cfg(unix)]

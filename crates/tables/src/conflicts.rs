@@ -117,9 +117,12 @@ impl Snapshot {
         conflicts.extend(incomplete(&self.stored)?);
         conflicts.extend(dropped_definitions(&self.stored)?);
         conflicts.extend(repeated_undos(&self.stored)?);
+        conflicts.extend(overruled_scopes(&self.stored)?);
         conflicts.retain(|it| {
-            !matches!(it.kind, "update_delete" | "schema" | "incomplete")
-                || !self.dismissed.contains(&it.row_id)
+            !matches!(
+                it.kind,
+                "update_delete" | "schema" | "incomplete" | "scopes"
+            ) || !self.dismissed.contains(&it.row_id)
         });
         conflicts.sort_by(|left, right| left.order().cmp(&right.order()));
         Ok(conflicts)
@@ -206,6 +209,34 @@ pub(crate) fn incomplete(stored: &siding_store::Snapshot) -> Result<Vec<Conflict
             row_data: Json::object([("peer", Json::String(peer.as_str().into()))]).into(),
             written_by: Some(peer),
             written_at: Value::TimestampTz(timestamp(release.released_at)),
+        });
+    }
+    Ok(conflicts)
+}
+
+/// An entry for each change of a node's scopes that has lost to one made unknown to it, and has not been dismissed.
+pub(crate) fn overruled_scopes(stored: &siding_store::Snapshot) -> Result<Vec<Conflict>> {
+    let (roster, mut conflicts) = (Roster::new(stored), Vec::new());
+    for change in roster.overruled_changes().map_err(from_members)? {
+        let dismissal = stored.document(RowKey::new(DISMISSED_RELEASES, change.id));
+        if !dismissal.map_err(from_store)?.is_empty() {
+            continue;
+        }
+        let data = [
+            ("node", change.name),
+            ("overruled", change.scopes.to_string()),
+            ("in_force", change.scopes_in_force.to_string()),
+        ];
+        let data = data.map(|(key, text)| (key, Json::String(text.as_str().into())));
+        conflicts.push(Conflict {
+            table: None,
+            kind: "scopes",
+            table_name: None,
+            constraint_name: None,
+            row_id: change.id,
+            row_data: Json::object(data).into(),
+            written_by: Some(roster.name(change.signer).map_err(from_members)?),
+            written_at: Value::TimestampTz(timestamp(change.made_at * 1_000_000)),
         });
     }
     Ok(conflicts)

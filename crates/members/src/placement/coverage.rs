@@ -1,8 +1,8 @@
 //! Which regional depots have which scopes now, as one node sees it, and what an operator should know of that.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use siding_store::ScopeId;
+use siding_store::{NodeId, ScopeId};
 
 use super::{Census, Placer};
 use crate::depot::Depot;
@@ -61,8 +61,12 @@ pub struct Coverage {
 }
 
 impl Placer {
-    /// While this node [doubts its copies](Placer::doubts_copies), it shows none of them as complete, whatever it has stated.
-    pub fn coverage(&self, census: &Census, is_doubting: bool) -> Coverage {
+    /// The depots in `limits` were restored. Only those copies of theirs are shown as complete, whatever they have stated.
+    pub fn coverage(
+        &self,
+        census: &Census,
+        limits: &BTreeMap<NodeId, BTreeSet<ScopeId>>,
+    ) -> Coverage {
         let mut regional = Vec::from_iter(census.regional_depots());
         if regional.is_empty() {
             return Coverage::default();
@@ -77,9 +81,13 @@ impl Placer {
             BTreeMap::from_iter(census.names.values().map(|it| (it.clone(), Vec::new())));
         for (place, depot) in regional.iter().enumerate() {
             for name in depot.scopes().names() {
-                let state = match depot.is_complete_in(ScopeId::named(name)) {
+                let scope = ScopeId::named(name);
+                let is_doubted = limits
+                    .get(&depot.node)
+                    .is_some_and(|it| !it.contains(&scope));
+                let state = match depot.is_complete_in(scope) {
                     _ if is_absent(depot) => CopyState::Absent,
-                    _ if is_doubting && depot.node == self.node => CopyState::Copying,
+                    _ if is_doubted => CopyState::Copying,
                     true => CopyState::Complete,
                     false => CopyState::Copying,
                 };

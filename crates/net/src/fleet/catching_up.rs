@@ -10,7 +10,12 @@
 //! An old folder catches up first, once with every peer that is sending. If nobody answers, or the peers go away again, the node answers from
 //! what it has, because working offline is its job. Only a strict node waits on for its peers.
 //!
+//! A node that is new, or that `siding restore` has made, knows by itself that it lacks something. It waits for a holder of
+//! each of its scopes for as long as that takes, unless its operator tells it to go on (`absentees.rs`).
+//!
 //! An emptied node has a new key, so nobody remembers it. It knows itself by its name, and waits for strict callers too.
+
+mod absentees;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -71,6 +76,8 @@ pub(crate) struct CatchUp {
     pub joined: watch::Sender<bool>,
     /// Whether a peer has met a later run than this one.
     is_restored: AtomicBool,
+    /// Whether the operator has said to go on without the peers that are out of reach.
+    pub skips_absent_peers: AtomicBool,
     pub started: Instant,
     state: Mutex<State>,
 }
@@ -78,6 +85,12 @@ pub(crate) struct CatchUp {
 struct State {
     saved: Saved,
     has_first_copy: bool,
+    /// Whether the folder had no rows at the start, not even a seed's.
+    began_empty: bool,
+    /// Whether `siding restore` has made the folder, and it has not answered since.
+    is_from_backup: bool,
+    /// The scopes in which such a folder has caught up with a holder. With `None`, not even in the global one.
+    refreshed: Option<ScopeSet>,
     /// Whether it has been behind at any time in this run, or has joined in an earlier node's place.
     was_old: bool,
     /// When a damaged node first had a whole new copy.
@@ -105,7 +118,7 @@ struct State {
 
 impl CatchUp {
     /// Counts this start. A node that the roster lists may still have had only part of its scopes from its first peer.
-    pub fn start(store: &Store, is_listed: bool) -> Result<Self> {
+    pub fn start(store: &Store, is_listed: bool, skips_absent_peers: bool) -> Result<Self> {
         // A damaged folder can also be made whole while the node is stopped, so that state is not recorded here.
         if !is_listed && !store.needs_salvage() {
             local::write(store, local::JOINING, &true)?;
@@ -116,9 +129,13 @@ impl CatchUp {
         saved.runs += 1;
         // Peers do not remember a read-only run. Any other that goes uncounted makes the next look like that of an old folder.
         local::write_if_possible(store, local::SELF, &saved)?;
+        let is_from_backup = local::read(store, local::FROM_BACKUP)? == Some(true);
         let state = State {
             saved,
             has_first_copy,
+            began_empty: store.snapshot().scopes()?.is_empty(),
+            is_from_backup,
+            refreshed: None,
             was_old: false,
             copied_at: None,
             shared_before_damage: None,
@@ -140,6 +157,7 @@ impl CatchUp {
             run,
             joined: watch::Sender::new(false),
             is_restored: AtomicBool::new(false),
+            skips_absent_peers: skips_absent_peers.into(),
             started: Instant::now(),
             state: state.into(),
         })
@@ -197,6 +215,7 @@ impl CatchUp {
 /// For a store that was restored from a backup of a running node. That run went on after the backup, so the next start
 /// is given its number, by which the peers that met it know that this folder is old.
 pub fn note_restored(store: &Store) -> Result<()> {
+    local::write(store, local::FROM_BACKUP, &true)?;
     let saved: Saved = local::read(store, local::SELF)?.unwrap_or_default();
     local::write(
         store,
@@ -309,7 +328,11 @@ impl Node {
             && !self.awaits_better_copy(&mut state);
         state.awaits_newer_copy =
             has_whole_copy && self.awaits_newer_copy(&mut state, &connections)?;
-        let has_copy = has_whole_copy && !state.awaits_newer_copy;
+        let mut absentees = None;
+        if has_whole_copy && !self.store.needs_salvage() {
+            absentees = self.wait_for_absentees(Some(&self.copied_scopes_of(&state, &suppliers)));
+        }
+        let has_copy = has_whole_copy && !state.awaits_newer_copy && absentees.is_none();
         if has_copy && self.store.needs_salvage() {
             // In case the node stops before it has handed over what the salvage takes back.
             local::write(&self.store, local::JOINING, &true)?;
@@ -340,6 +363,10 @@ impl Node {
         if state.saved.behind != was_behind {
             local::write_if_possible(&self.store, local::SELF, &state.saved)?;
         }
+        if state.is_from_backup && !suppliers.done.is_empty() {
+            let refreshed = state.refreshed.get_or_insert(ScopeSet::only([]));
+            *refreshed = refreshed.union(&self.scopes_of(&suppliers.done, true));
+        }
         if state.waiting.is_some() {
             state.waiting = match progress {
                 _ if self.store.needs_salvage() => Some(format!(
@@ -347,14 +374,22 @@ impl Node {
                     self.describe_join()
                 )),
                 _ if !state.has_first_copy => {
-                    Some(format!("it is joining the fleet: {}", self.describe_join()))
+                    let wait = absentees.unwrap_or_else(|| self.describe_join());
+                    Some(format!("it is joining the fleet: {wait}"))
                 }
                 Some(progress) => Some(format!(
                     "its folder is older than what it once had: {progress}"
                 )),
-                None => self.unanswered(state.was_old),
+                None => self.unanswered(state.was_old).or_else(|| {
+                    let wait = || self.wait_for_absentees(state.refreshed.as_ref());
+                    let wait = state.is_from_backup.then(wait)??;
+                    Some(format!("it was restored from a backup: {wait}"))
+                }),
             };
             if state.waiting.is_none() {
+                if std::mem::take(&mut state.is_from_backup) {
+                    local::write_if_possible(&self.store, local::FROM_BACKUP, &false)?;
+                }
                 tracing::info!("ready for queries");
             }
         }
@@ -420,7 +455,7 @@ impl Node {
         suppliers
     }
 
-    /// Whether the peers that this node has caught up with hold all of its scopes, or are all that it can hope for.
+    /// Whether the peers that this node has caught up with hold all of its scopes, or are all that it can reach.
     fn has_whole_copy(&self, suppliers: &Suppliers) -> Result<bool> {
         let done = suppliers.done.iter();
         let done = Vec::from_iter(done.filter_map(|it| self.authority.member(it.peer)));

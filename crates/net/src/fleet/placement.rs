@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use siding_members::{Census, Coverage, Disk, Placer, Sight};
 use siding_store::{NodeId, ScopeId};
 use siding_sync::Ticket;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout_at};
 
 use crate::greeting::short_id;
@@ -27,6 +27,8 @@ const WARNING_DELAY: Duration = Duration::from_secs(3);
 pub(crate) struct Placement {
     /// The connections, the scopes or the membership may have changed.
     pub waker: Notify,
+    /// What peers are told of this node's complete copies, if this run began on an old folder.
+    pub copies: watch::Sender<Option<BTreeSet<ScopeId>>>,
     /// Held throughout a review.
     driver: Mutex<Driver>,
     /// What reports read. Its lock is never held while the disk is read.
@@ -55,6 +57,7 @@ impl Placement {
     pub fn new(node: NodeId, known: impl IntoIterator<Item = NodeId>) -> Self {
         Self {
             waker: Notify::new(),
+            copies: watch::Sender::new(None),
             driver: Mutex::default(),
             placer: Mutex::new(Placer::new(node, known)),
         }
@@ -90,7 +93,22 @@ impl Node {
         let disk = self.disk()?;
         let is_doubting = self.placement.placer.lock().doubts_copies(&disk);
         let census = self.authority.census()?;
-        Ok(self.placement.placer.lock().coverage(&census, is_doubting))
+        let limits = self.limits_of_copies(is_doubting);
+        Ok(self.placement.placer.lock().coverage(&census, &limits))
+    }
+
+    /// The depots that are known to run on old folders, each with the copies that it has checked since.
+    fn limits_of_copies(&self, is_doubting: bool) -> BTreeMap<NodeId, BTreeSet<ScopeId>> {
+        let mut limits = BTreeMap::from_iter(is_doubting.then(|| (self.id, BTreeSet::new())));
+        for connection in self.connections() {
+            let told = connection.their_copies.lock().clone();
+            if self.is_depot(connection.peer)
+                && (told.is_some() || self.is_on_old_folder(&connection))
+            {
+                limits.insert(connection.peer, told.unwrap_or_default());
+            }
+        }
+        limits
     }
 
     /// Tells when to look again if nothing changes.
@@ -129,8 +147,25 @@ impl Node {
         // The review that ends a doubt leaves the copies to the next.
         let was_doubting = placer.doubts_copies(disk);
         let statements = placer.review(&census, (sight, disk), &mut has_copied, now);
-        let (coverage, deadline) = (placer.coverage(&census, was_doubting), placer.deadline());
+        let deadline = placer.deadline();
         drop(placer);
+        let limits = self.limits_of_copies(was_doubting);
+        let coverage = self.placement.placer.lock().coverage(&census, &limits);
+        if let Some(own) = census
+            .depot(self.id)
+            .filter(|it| disk.is_restored && it.is_regional())
+        {
+            let complete = Some(
+                statements
+                    .state
+                    .as_ref()
+                    .unwrap_or(&own.state)
+                    .complete
+                    .clone(),
+            );
+            let tell = |told: &mut _| std::mem::replace(told, complete) != *told;
+            self.placement.copies.send_if_modified(tell);
+        }
 
         self.ask_sources(&mut driver, &asked);
         if let (Some(own), Some(state)) = (census.depot(self.id), &statements.state) {

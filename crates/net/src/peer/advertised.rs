@@ -81,13 +81,15 @@ fn outlets(node: &Node) -> Vec<Arc<Connection>> {
     drop(peers);
     let mut members = named.iter().filter_map(|it| node.authority.member(*it));
     if members.any(|it| it.role().is_depot()) {
-        connections.retain(|it| {
-            node.is_depot(it.peer)
-                && !node.authority.is_expelled(&it.peer)
-                && !it.status().peer_out_of_room
-        });
+        connections.retain(|it| node.is_depot(it.peer) && !is_known_useless(node, it.peer));
     }
     connections
+}
+
+/// Whether a depot has said that it is revoked, or has no room.
+fn is_known_useless(node: &Node, depot: NodeId) -> bool {
+    let connection = node.peers.lock().connection_to(depot).cloned();
+    node.authority.is_expelled(&depot) || connection.is_some_and(|it| it.status().peer_out_of_room)
 }
 
 /// A time in which none of a tablet's [`outlets`] has answered.
@@ -168,7 +170,10 @@ impl Caller {
         let Some(turn) = self.turn() else {
             return self.busy_stand_ins();
         };
-        self.choose(depots(&self.addresses), turn)
+        // A `--peer` may be among them under another address.
+        let mut depots = depots(&self.addresses);
+        depots.retain(|it| !is_known_useless(&node, *it));
+        self.choose(depots, turn)
     }
 
     /// The turn of the search for a stand-in, if it is time for one.

@@ -31,7 +31,7 @@ pub(super) struct Want {
     pub own_priority: Option<Priority>,
     /// The most urgent of that and the waiters', when they were last looked at.
     priority: Priority,
-    /// A peer that holds none of these cannot have it. Empty if they are not known.
+    /// A peer that holds none of these cannot have it, unless its row has moved. Empty if they are not known.
     pub scopes: Vec<ScopeId>,
     pub author: Option<NodeId>,
     /// The newest write of it, if it is an attachment and its row is here.
@@ -186,8 +186,10 @@ impl Want {
         Some(Answer::Has { is_here })
     }
 
-    fn is_worth_asking(&self, link_id: LinkId, link: &Link) -> bool {
-        let holds_row = link.holds_any(&self.scopes);
+    fn is_worth_asking(&self, id: BlobId, link_id: LinkId, link: &Link) -> bool {
+        // The bytes may have stayed with a depot of a scope that the row has left, and its cells here do not say which.
+        let has_moved = self.scopes.iter().any(|it| !id.row.row.is_born_in(*it));
+        let holds_row = link.holds_any(&self.scopes) || (has_moved && link.is_depot);
         let is_author = self.author == Some(link.peer);
         let is_likely = is_author || (holds_row && (link.is_hub() || self.is_author_gone));
         let is_possible = is_author || holds_row || self.scopes.is_empty();
@@ -323,7 +325,7 @@ impl State {
         if !want.answers.contains_key(&link_id) {
             if let Some(answer) = want.foresee(id, link) {
                 want.answers.insert(link_id, answer);
-            } else if (want.is_worth_asking(link_id, link) || want.doubts_offer(id, link))
+            } else if (want.is_worth_asking(id, link_id, link) || want.doubts_offer(id, link))
                 && !(is_background && link.is_silent)
             {
                 want.answers.insert(link_id, Answer::Awaited);

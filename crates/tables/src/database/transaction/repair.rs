@@ -58,6 +58,7 @@ impl Transaction {
                 let mut rowless = conflicts::incomplete(&latest.stored)?;
                 rowless.extend(conflicts::dropped_definitions(&latest.stored)?);
                 rowless.extend(conflicts::repeated_undos(&latest.stored)?);
+                rowless.extend(conflicts::overruled_scopes(&latest.stored)?);
                 let unsalvaged = conflicts::salvage_losses(&latest.stored)?;
                 let mut records = Vec::new();
                 if rowless.iter().any(|entry| entry.row_id == row)
