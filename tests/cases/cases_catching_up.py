@@ -2,7 +2,7 @@
 import shutil
 
 from rig import answer, case, errors, expected_failure, until
-from steps_sync import DEFECTS, TWO_DEFECTS, back_up, founder, leave, siding
+from steps_sync import DEFECTS, TWO_DEFECTS, back_up, founder, leave, restore, siding
 
 
 def restore_while_the_link_stalls(f, seconds):

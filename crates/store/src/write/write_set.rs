@@ -184,6 +184,11 @@ impl WriteSet {
         self.add(key, Document::from_cells(cells))
     }
 
+    /// The author of this run's edits.
+    pub fn editor(&self) -> WriterId {
+        self.editor
+    }
+
     /// The tally in `column` that an [`Assignment::Tally`] would replace, and so must include.
     pub fn own_tally<'a>(&self, seen: &'a Document, column: ColumnId) -> Option<&'a Cell> {
         let number = |cell: &Cell| {
@@ -253,7 +258,8 @@ impl WriteSet {
         if edits.is_empty() {
             return Ok(());
         }
-        self.depend_on(seen, ColumnId::is_location);
+        // The edits are unshown only because of what else the row has, such as its delete.
+        self.depend_on(seen, |_| true);
         // What is left of a collected row has no location, so nothing forwards its marks.
         let home = |edit: &Cell| seen.location().map_or(edit.scope, |it| it.scope);
         let mut marks = Vec::new();

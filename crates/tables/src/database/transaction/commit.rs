@@ -181,6 +181,7 @@ impl Transaction {
 
     /// `is_committed` can be true after an error: in strict mode, peers may fail to confirm.
     fn write_out(&self, is_committed: &mut bool) -> Result<()> {
+        self.state.lock().is_writing_out = true;
         // First, since the copy of an empty table has nothing else to write.
         let copies = self.store_copies()?;
         let state = self.state.lock();
@@ -815,6 +816,7 @@ impl RowWriter<'_> {
     ) -> Result<()> {
         let (mut key, mut seen) = (table.key(write.row), version.seen()?);
         self.closed_rows.allow_write(key, &seen)?;
+        self.inputs.note(write, version, &seen, &mut self.draft);
         if write.deleted {
             // What got past a lock or a copy is not erased, so it is listed.
             seen = self.locked_rows.seen_part(write.row, seen)?;
@@ -837,7 +839,6 @@ impl RowWriter<'_> {
         }
         let location = self.locator.locate(table, write.row, version, &seen)?;
         self.watch_if_parentless(location);
-        self.inputs.note(version, &seen, &mut self.draft);
         let mut converted = conversions::cells(version, &seen, location.scope);
         converted.retain(|cell| !erased.contains(&cell.column));
         let is_copied = |cell| !erased.contains(&cell) && version.change(cell).is_none();

@@ -29,8 +29,8 @@ pub struct SetColumns<'a> {
     pub by_action: &'a [usize],
     /// Those to which the statement has assigned the values that they had, without reading them.
     pub repeated: &'a [usize],
-    /// The sums to which it has assigned other values, without reading them.
-    pub replaced_sums: &'a [usize],
+    /// Those to which it has assigned other values, without reading them.
+    pub replaced: &'a [usize],
 }
 
 /// A write of one row. An insert has no old values and a delete no new ones.
@@ -284,14 +284,17 @@ impl Transaction {
             let stand_in = changes.store(table, position, &values[position])?;
             stand_ins.extend(stand_in.map(|value| (position, value)));
         }
-        if !changes.cells.is_empty() && row.version.base.is_some() {
+        if changes.cells.is_empty() {
+            self.note_saved_unchanged(row.id);
+        } else if row.version.base.is_some() {
             let cell = |position: &usize| table.columns[*position].storage.cell;
-            for (list, positions) in [
-                (CellList::REPEATED, set.repeated),
-                (CellList::SET, set.replaced_sums),
-            ] {
-                list.extend(&row.version, positions.iter().map(cell), &mut changes.cells);
-            }
+            let sums = set.replaced.iter().filter(|it| row.is_sum(**it));
+            CellList::REPEATED.extend(
+                &row.version,
+                set.repeated.iter().map(cell),
+                &mut changes.cells,
+            );
+            CellList::SET.extend(&row.version, sums.map(cell), &mut changes.cells);
         }
         let is_written = |inputs: &[usize]| change.touches(inputs);
         keep_settings(table, values, is_written, context, &mut changes.cells);
@@ -321,7 +324,8 @@ impl Transaction {
         };
         self.claim_keys(change, context)?;
         self.delete_duplicates(change)?;
-        self.record(change, row.version.changed_with_blobs(changes))?;
+        let version = self.version_to_update(row, set)?;
+        self.record(change, version.changed_with_blobs(changes))?;
         let_go_of_bytes(table, values, stand_ins);
         Ok(())
     }
@@ -589,6 +593,10 @@ impl Transaction {
         footprint.write(
             change.table.oid,
             Some(&keys::flaw(change.table.key(change.row))),
+        );
+        footprint.cover(
+            change.table.oid,
+            change.table.indexes.iter().map(|it| it.oid),
         );
         for values in change.old.into_iter().chain(change.new) {
             for index in &change.table.indexes {
