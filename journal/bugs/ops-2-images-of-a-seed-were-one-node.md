@@ -8,6 +8,8 @@
 
 **Fix.** The restore of a seed ends by removing the key, so each copy draws one at its first start.
 
+That alone broke the saved seeds of earlier releases, as their upgrade cases showed. A load is a merge, which can write under the node's key, and peers refused those heads once the key was gone. Such a seed is now only checked and left in the folder, and the first start loads it.
+
 **Test.** `tablets_from_an_image_of_a_seed_are_one_node`.
 
-**Cost.** An image that an earlier release has made still has its key, and must be made again.
+**Cost.** A restore needs room for a copy of the seed, and some seeds are loaded twice. An image that an earlier release has made still has its key, and must be made again.

@@ -5,14 +5,14 @@ from rig import case
 from steps_sync import DEFECTS, bulk, comes_to, founder, siding
 
 
-def tablets_from_a_seed(f, is_imaged):
-    depot, seed, image = founder(f, *DEFECTS, bulk(1, 10)), f.dir / "seed", f.dir / "image"
-    siding(f, "seed", "--data", depot.dir, "--scopes", "1", seed)
+def tablets_from_a_seed(f, is_imaged, *statements, scopes=(1,)):
+    depot, seed, image = founder(f, *DEFECTS, bulk(1, 10), *statements), f.dir / "seed", f.dir / "image"
+    siding(f, "seed", "--data", depot.dir, "--scopes", ",".join(map(str, scopes)), seed)
     siding(f, "restore", "--data", image, seed)
-    kept, lost = (f.add(name, [depot], (1,), start=False) for name in ("kept", "lost"))
+    kept, lost = (f.add(name, [depot], scopes, start=False) for name in ("kept", "lost"))
     for tablet in kept, lost:
         shutil.copytree(image, tablet.dir) if is_imaged else siding(f, "restore", "--data", tablet.dir, seed)
-        tablet.invite = depot.one("SELECT siding.create_invite(ARRAY['1'])")
+        tablet.invite = depot.one("SELECT siding.create_invite(%s::text[])", [[*map(str, scopes)]])
         tablet.start().sync(20)
     comes_to(f, "own-node", depot, "SELECT name FROM siding.nodes ORDER BY 1", [("depot",), ("kept",), ("lost",)], 5)
     lost.stop()
@@ -25,6 +25,11 @@ def tablets_from_a_seed(f, is_imaged):
 def tablets_from_an_image_of_a_seed_are_one_node(f):
     """A disk image is made from a seed, before any start. Each copy gets its own name and invite, and one is then revoked."""
     tablets_from_a_seed(f, True)
+
+
+@case("promise", "OPS-2")
+def tablets_from_an_image_of_a_seed_with_moved_rows_are_two_nodes(f):
+    tablets_from_a_seed(f, True, "UPDATE defects SET region = 1 + id % 3", "UPDATE defects SET region = 1 + id % 2", scopes=(1, 2))
 
 
 @case("held")

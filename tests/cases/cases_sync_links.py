@@ -250,6 +250,8 @@ def emptied_depot_answers_once_it_is_told_to_make_do_with_a_tablet(f):
     a.stop()
     a.peers, a.links = [tablet], {tablet.name: Link(f.emu, tablet.sync_port, LAN)}
     a.start(wait=False)
+    f.require(until(lambda: not a.usable() and "skip-absent-peers" in str(a.refusal), 60, 0.2), "explained: its refusal names no way out")
+    a.skip_absent_peers()
     f.require(until(a.usable, 60, 0.2), f"answers: {getattr(a, 'refusal', None)}")
     f.expect(a.one("SELECT count(*) FROM defects") == 1, "catches-up-first: it lacks the tablet's row")
     a.rows("SELECT siding.revoke('b')")

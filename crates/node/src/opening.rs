@@ -13,6 +13,7 @@ pub fn open_store(folder: &Path, options: siding_store::Options) -> Result<Arc<S
         "the restore into {} did not finish; run it again",
         folder.display()
     );
+    siding_backup::load_waiting_seed(folder, options.clone())?;
     Ok(Arc::new(Store::open(
         folder,
         options,
