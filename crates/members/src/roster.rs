@@ -413,7 +413,7 @@ fn releases_in(document: &Document) -> impl Iterator<Item = Release> {
 pub(crate) struct History {
     /// One for each invite that the node used.
     pub certificates: Vec<Certificate>,
-    changes: Vec<Rescoping>,
+    pub changes: Vec<Rescoping>,
     /// The column of each.
     change_columns: Vec<ColumnId>,
     /// The scopes of all its changes, of which later ones may have taken the place.
