@@ -55,7 +55,6 @@ def keys_after_a_dump(f, column):
     f.expect(not listed(restored), f"fresh-values: {len(listed(restored))} of 22 rows are listed: {listed(restored)[:2]}")
 
 
-@expected_failure
 @case("wrong", "OPS-11")
 def fleet_from_a_dump_repeats_the_values_of_a_sequence(f):
     """The values are part of a text. The dump's `setval` tells of none that tablets have taken."""

@@ -3,7 +3,7 @@ import json
 import subprocess
 
 import fleet
-from rig import case, expected_failure, until
+from rig import case, until
 from steps_store import READINGS, flip, insert, small_disk, tables
 from steps_sync import founder
 from steps_upgrades import metrics, status
@@ -21,7 +21,6 @@ def expect_warning(f, depot, http):
     f.expect("siding_warnings 0" not in metrics(http), "warns: siding_warnings is 0")
 
 
-@expected_failure
 @case("promise", "OPS-5")
 def status_is_silent_on_a_damaged_database(f):
     """The only depot cannot mend itself, so it needs an operator."""
@@ -33,7 +32,6 @@ def status_is_silent_on_a_damaged_database(f):
     depot.kill()
 
 
-@expected_failure
 @case("promise", "OPS-5")
 def status_is_silent_on_a_full_disk(f):
     """The depot refuses every write."""
@@ -65,7 +63,6 @@ def last_seen_metric(f, is_revoked):
     f.expect(is_there != is_revoked, f"alert: the tablet's series is {'there' if is_there else 'missing'}")
 
 
-@expected_failure
 @case("promise", "OPS-12")
 def revoking_a_tablet_does_not_end_its_alert(f):
     """The guide's alert for a tablet that is not seen says to find it or revoke it."""

@@ -1,7 +1,7 @@
 """Writes and fsyncs that fail."""
 import time
 
-from rig import answer, case, expected_failure, until
+from rig import answer, case, until
 from steps_disk import FAILING_SYNCS, under_quota
 from steps_store import READINGS, insert, log, preloaded, records
 
@@ -39,7 +39,6 @@ def commit_that_lacks(f, missing):
     f.expect(found == [("0",)], f"refusal: the commit was refused with 53100, and the table has {found} of its 3 rows")
 
 
-@expected_failure
 @case("wrong", "DISK-3")
 def commit_that_was_refused_for_a_quota_appears(f):
     """A commit gets 53100 ten bytes before the end of its record. It must never show."""
@@ -66,7 +65,6 @@ def spell_of_failed_fsyncs(f, one_in):
     f.expect(until(lambda: not tablet.state(insert(100, 100)), 30, 0.5), "recovers: no write 30 s after the disk is sound again")
 
 
-@expected_failure
 @case("crash", "DISK-6")
 def node_exits_if_fsync_fails_now_and_then(f):
     """Every second fsync fails for twelve seconds. The node must serve reads meanwhile, and take writes afterwards."""

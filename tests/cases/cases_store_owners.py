@@ -3,7 +3,7 @@ import os
 import shutil
 import subprocess
 
-from rig import Skip, case, expected_failure
+from rig import Skip, case
 from steps_store import READINGS, comes_back, flip, insert, log, salvage, tables
 
 NOBODY = 65534
@@ -31,14 +31,12 @@ def salvage_a_service(f, as_root, is_damaged):
     f.expect(depot.one("SELECT count(*) FROM readings") > 29000, "whole: rows are missing")
 
 
-@expected_failure
 @case("crash", "OPS-3")
 def service_does_not_start_after_a_salvage_by_root(f):
     """The node has a user of its own, as the package's has."""
     salvage_a_service(f, True, True)
 
 
-@expected_failure
 @case("crash", "OPS-3")
 def sound_service_does_not_start_after_a_salvage_by_root(f):
     """The command says that nothing was changed."""

@@ -3,7 +3,7 @@ import hashlib
 import subprocess
 import time
 
-from rig import case, expected_failure, until
+from rig import case, until
 from steps_disk import spoil_sector
 from steps_store import READINGS, comes_back, flip, insert, log, records, salvage, tables
 
@@ -33,7 +33,6 @@ def only_depot_with_a_bad_bit(f, is_in_history):
     f.expect(until(lambda: len(tables(depot)) < 40, 15), f"compaction: 40 commits have left {len(tables(depot))} files")
 
 
-@expected_failure
 @case("stuck", "DISK-1")
 def damaged_history_is_never_salvaged(f):
     """The only depot has one bad bit in its history. By itself or after `siding salvage`, it must compact and give backups again."""
@@ -68,21 +67,18 @@ def tablet_with_a_bad_sector(f, pattern, is_unreadable=True):
     f.expect(found >= 950, f"durable: the depot has {found} of the tablet's 1,000 rows, and one sector holds under 50")
 
 
-@expected_failure
 @case("crash", "DISK-2")
 def unreadable_sector_of_the_log_ends_every_start(f):
     """The disk cannot read one sector of a tablet's log. The tablet must take a new copy, and deliver the commits that it can read."""
     tablet_with_a_bad_sector(f, "rows/*.log")
 
 
-@expected_failure
 @case("crash", "DISK-2")
 def unreadable_sector_of_the_key_ends_every_start(f):
     """The same for node.key, of which the database has a copy."""
     tablet_with_a_bad_sector(f, "node.key")
 
 
-@expected_failure
 @case("crash", "DISK-2")
 def unreadable_sector_of_the_format_ends_every_start(f):
     """The same for FORMAT, which is written again if it is spoilt in any other way."""

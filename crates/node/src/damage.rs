@@ -23,6 +23,8 @@ const READ_AT_START_BYTES: u64 = 64 << 20;
 const TROUBLE_INTERVAL: Duration = Duration::from_millis(100);
 /// RocksDB looks for room every five seconds, and if it gets going again by itself then no client is cut off.
 const FULL_DISK_PATIENCE: Duration = Duration::from_secs(12);
+/// A restart ends the reads too if the disk fails again, so one good trial is not enough.
+const STEADY_DISK_TIME: Duration = Duration::from_secs(1);
 /// Keeps a failure that a restart does not cure from making the node useless for reading too.
 const SHORTEST_RUN: Duration = Duration::from_secs(3);
 /// How long a node that has set a usable database aside waits when no peer is sending, and when one is there and gets nowhere.
@@ -174,8 +176,12 @@ fn wait_until_a_restart_helps(store: &Arc<Store>, network: &Network, bell: &Bell
             Writing::IsStuck(error) => {
                 let may_pass = matches!(error, Error::DiskFull) && !store.is_read_only();
                 let stuck_for = stuck_since.get_or_insert_with(Instant::now).elapsed();
-                if started.elapsed() > SHORTEST_RUN && (!may_pass || stuck_for > FULL_DISK_PATIENCE)
-                {
+                let patience = if may_pass {
+                    FULL_DISK_PATIENCE
+                } else {
+                    STEADY_DISK_TIME
+                };
+                if started.elapsed() > SHORTEST_RUN && stuck_for > patience {
                     return tracing::error!(%error, "the disk works, and the database takes no writes");
                 }
             }
@@ -202,6 +208,13 @@ fn offer_salvage(store: &Store, network: &Network) {
     if let Err(error) = offer() {
         tracing::warn!(%error, "the offer came to nothing, and will be made again");
     }
+}
+
+/// Whether a full or failing disk caused `error`. The layers above the store keep only the words of its errors.
+pub fn is_bad_disk(error: &anyhow::Error) -> bool {
+    let text = format!("{error:#}");
+    let causes = [Error::DiskFull, Error::Io(String::new())];
+    causes.iter().any(|cause| text.contains(&cause.to_string()))
 }
 
 /// A node that cannot even start for damage has nothing to lose by setting its database aside. Returns `error` unless another start may help.

@@ -19,6 +19,7 @@ use crate::opening::open_store;
 use crate::parts::{Parts, Ports};
 use crate::settings::Settings;
 
+const REOPEN_INTERVAL: Duration = Duration::from_millis(500);
 const RELEASE_INTERVAL: Duration = Duration::from_millis(2);
 const RELEASE_PATIENCE: Duration = Duration::from_secs(10);
 
@@ -74,25 +75,38 @@ impl Node {
     /// `on_start` is given the address for SQL clients each time that the node has started. It may still be catching up then.
     pub fn run(&self, on_start: impl Fn(SocketAddr)) -> Result<()> {
         let ports = self.ports.lock().take().expect("a node runs once");
+        let mut is_restart = false;
         loop {
-            let store = open_store(&self.settings.data, store_options(&self.settings))?;
-            let outcome = match self.start(&store, &ports) {
-                Ok(parts) => {
-                    let outcome = self.serve(&store, &parts, ports.sql.local_addr()?, &on_start);
-                    drop(parts);
-                    store.close();
-                    outcome
+            match self.run_once(&ports, &on_start) {
+                // Nobody asked for this start, so nobody is there to repeat it.
+                Err(error) if is_restart && damage::is_bad_disk(&error) => {
+                    tracing::error!(hint = "free some space, or mend the disk", "{error:#}");
+                    std::thread::sleep(REOPEN_INTERVAL);
                 }
-                Err(error) => damage::prepare_another_start(&store, error),
-            };
-            self.release(store);
-            outcome?;
+                outcome => outcome?,
+            }
+            is_restart = true;
             if self.shared.state.lock().should_stop {
                 tracing::info!("stopped");
                 return Ok(());
             }
             tracing::info!("restarting, to open the database anew");
         }
+    }
+
+    fn run_once(&self, ports: &Ports, on_start: impl Fn(SocketAddr)) -> Result<()> {
+        let store = open_store(&self.settings.data, store_options(&self.settings))?;
+        let outcome = match self.start(&store, ports) {
+            Ok(parts) => {
+                let outcome = self.serve(&store, &parts, ports.sql.local_addr()?, on_start);
+                drop(parts);
+                store.close();
+                outcome
+            }
+            Err(error) => damage::prepare_another_start(&store, error),
+        };
+        self.release(store);
+        outcome
     }
 
     /// Has [`Node::run`] return once the folder is free. A large merge that is under way is finished first.

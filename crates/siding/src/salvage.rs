@@ -3,10 +3,11 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use siding_members::Membership;
 use siding_node::open_store;
-use siding_store::Error;
+use siding_platform::files::give_to_owner;
+use siding_store::{Error, Store, is_of_earlier_release};
 
 use crate::privacy::keep_files_private;
 
@@ -25,7 +26,38 @@ pub fn run(options: &Options) -> Result<()> {
         "{} is not a node's folder",
         options.data.display()
     );
+    ensure!(
+        !is_of_earlier_release(&options.data)?,
+        "{} is an earlier release's folder, and nothing was changed. Run `siding salvage` of that release, or \
+         upgrade the folder first by starting the node",
+        options.data.display()
+    );
     keep_files_private(&options.data)?;
+    let salvaged = salvage(options);
+    let refusal = salvaged.as_ref().err().and_then(|it| it.downcast_ref());
+    if matches!(refusal, Some(Error::InUse(_))) {
+        return salvaged;
+    }
+    // Merely opening the store makes files, so a salvage that failed has left some too.
+    let given = give_to_owner(&options.data);
+    salvaged.and(given.context("could not give the files to the folder's owner"))
+}
+
+/// Reads all that the store keeps.
+fn is_damaged(store: &Store) -> Result<bool> {
+    let read_all = || {
+        store.check(&store.snapshot(), |_| ())?;
+        store.read_through()?;
+        store.recheck_damage()
+    };
+    match read_all() {
+        Ok(()) => Ok(store.is_damaged()),
+        Err(Error::Damaged(_)) => Ok(true),
+        Err(error) => Err(error.into()),
+    }
+}
+
+fn salvage(options: &Options) -> Result<()> {
     let store_options = siding_store::Options {
         cache_bytes: SALVAGE_CACHE_BYTES,
         ..Default::default()
@@ -33,10 +65,7 @@ pub fn run(options: &Options) -> Result<()> {
     let mut store = open_store(&options.data, store_options.clone())?;
     if !store.needs_salvage() {
         eprintln!("Reading every row...");
-        let checked = store.check(&store.snapshot(), |_| ());
-        if !matches!(checked, Err(Error::Damaged(_))) {
-            checked?;
-            store.recheck_damage()?;
+        if !is_damaged(&store)? {
             match store.scrub_blobs()? {
                 0 => println!("No file is damaged, and nothing was changed."),
                 count => println!(

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::fmt::Write;
 
 use crate::collection::Awaited;
-use crate::nodes::{Node, RunningTransfer};
+use crate::nodes::{Node, RunningTransfer, Show};
 use crate::placement::{Placement, Scope};
 use crate::report::{Report, Unsynced};
 use crate::survey::MassDelete;
@@ -240,6 +240,7 @@ pub(crate) fn render(report: &Report) -> String {
             .nodes
             .list
             .iter()
+            .filter(|node| node.group != Show::ShutOut)
             .map(|node| (labels(&[("peer", &node.name)]), node)),
     );
     if let Some(placement) = &report.placement {

@@ -7,7 +7,7 @@ use serde::Serialize;
 use siding_members::{Member, listed};
 use siding_net::{Outdated, PeerReport};
 use siding_sql::Login;
-use siding_store::{Reached, ScopeSet};
+use siding_store::{Reached, ScopeSet, Store};
 
 use crate::conflicts::{self, Conflict, Pages};
 use crate::lost_updates::{self, LostUpdate};
@@ -108,6 +108,7 @@ impl Watcher {
                 "This node is shut out, so its commits reach nobody: {reason}."
             ));
         }
+        warnings.extend(warnings_about_disk(&self.sources.store));
         let mut members = roster.members().unwrap_or_else(|error| {
             warnings.push(format!("The fleet's members cannot be read: {error}."));
             Vec::new()
@@ -229,6 +230,22 @@ impl Watcher {
             refused_connections: connections.refused,
         }
     }
+}
+
+fn warnings_about_disk(store: &Store) -> impl Iterator<Item = String> {
+    let mut warnings = Vec::new();
+    if store.is_damaged() || store.needs_salvage() {
+        warnings.push(
+            "The database is damaged. The node mends itself once a peer with all of its scopes is connected, if \
+             the disk has room. Otherwise stop it, and restore a backup or run `siding salvage`.",
+        );
+    }
+    if store.room() == 0 {
+        warnings.push("The disk is full or failing, so nothing can be written. Free some space, or mend the disk.");
+    } else if store.is_nearly_full() {
+        warnings.push("The disk is nearly full, so large writes may fail. Free some space.");
+    }
+    warnings.into_iter().map(str::to_owned)
 }
 
 fn warnings_about(peers: &[PeerReport], survey: Option<&Survey>) -> impl Iterator<Item = String> {

@@ -658,10 +658,16 @@ fn numbered_files(rows: &Path, prefix: &str, suffix: &str) -> Result<BTreeSet<u6
 
 /// The changes of one write to the log, each of which is `| kind: 1 | key | value, unless it deletes |`.
 fn changes_of(write: &[u8]) -> Option<Vec<Change>> {
+    /// RocksDB's tag for bytes that change no key, and take no sequence number.
+    const LOG_DATA: u8 = 3;
     let mut reader = Reader(write);
     let (first, _count) = (u64::from_le_bytes(reader.array()?), reader.take(4)?);
     let mut changes = Vec::new();
     while let Some([kind]) = reader.array() {
+        if kind == LOG_DATA {
+            reader.sized()?;
+            continue;
+        }
         let kind = Kind::from_byte(kind)?;
         let key = reader.sized().filter(|key| !key.is_empty())?.to_vec();
         let value = match kind {

@@ -17,7 +17,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 
 use siding_disk::{Error, Result};
-use siding_platform::files::{create_private_directory, sync_directory};
+use siding_platform::files::{create_private_directory, is_bad_sector, sync_directory};
 
 /// Changes, once for a release, whenever an older Siding could misread the folder. `upgrade.rs` reads the earlier ones.
 pub const FORMAT: u32 = 9;
@@ -159,10 +159,7 @@ impl Folder {
     }
 
     pub(crate) fn read(&self, name: &str) -> Result<Option<Vec<u8>>> {
-        match fs::read(self.path.join(name)) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-            read => Ok(Some(read?)),
-        }
+        read_small_file(&self.path.join(name))
     }
 
     /// Writes the file unless it has these bytes already.
@@ -188,11 +185,25 @@ impl Folder {
     }
 }
 
+/// `None` if there is no such file. One on a bad sector has lost its bytes, so it is treated like any that is spoilt.
+fn read_small_file(path: &Path) -> Result<Option<Vec<u8>>> {
+    match fs::read(path) {
+        Ok(bytes) => Ok(Some(bytes)),
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        Err(error) if is_bad_sector(&error) => Ok(Some(Vec::new())),
+        Err(error) => Err(Error::Io(format!("{}: {error}", path.display()))),
+    }
+}
+
+/// Whether opening this folder would upgrade it, from which there is no way back.
+pub fn is_of_earlier_release(folder: &Path) -> Result<bool> {
+    Ok(read_format(folder)?.is_some_and(|found| found < FORMAT))
+}
+
 /// Every format is a number, so anything else is damage, and counts as no file.
 pub(crate) fn read_format(directory: &Path) -> Result<Option<u32>> {
-    let bytes = match fs::read(directory.join(FORMAT_FILE)) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-        read => read?,
+    let Some(bytes) = read_small_file(&directory.join(FORMAT_FILE))? else {
+        return Ok(None);
     };
     let text = String::from_utf8_lossy(&bytes);
     Ok(text.strip_suffix('\n').and_then(|it| it.parse().ok()))

@@ -34,7 +34,7 @@ use crate::rocks::table_file::{Gap, TableFile};
 use crate::rocks::tuning::{
     LEVEL_0_FILES_DUE, Metadata, Pace, Room, caches, engine_options, table_options,
 };
-use crate::rocks::wal_padding::WalPadding;
+use crate::rocks::wal_padding::{END_OF_WRITE, WalPadding};
 use crate::rocks::watermark::{Level, Watermark, last_copy};
 use crate::size::Size;
 
@@ -305,6 +305,7 @@ impl Engine {
         let mut wal_padding = self.wal_padding.lock();
         let number = self.logged_writes.load(Ordering::Relaxed) + 1;
         writes.count_as(number);
+        assert!(writes.batch.data().ends_with(END_OF_WRITE));
         let bytes = writes.batch.size_in_bytes();
         let copying = self
             .watermark
@@ -665,6 +666,7 @@ impl Writes {
         };
         self.batch.merge(keys::WRITES_ADDED_UP, counting(1));
         self.batch.put(keys::WRITES_STATED, counting(number));
+        self.batch.put_log_data(END_OF_WRITE);
     }
 }
 

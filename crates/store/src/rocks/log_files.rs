@@ -45,8 +45,11 @@ pub(crate) fn check(rows: &Path) -> Result<()> {
 /// Whether a log or the list of files in `rows` has a record that is not sound, be it only the last.
 pub(crate) fn has_flaw(rows: &Path) -> bool {
     let list = current_list(rows).ok().map(|(_, path)| path);
-    let mut files = logs(rows).into_iter().chain(list).flat_map(fs::read);
-    files.any(|file| next_flaw(&file, 0).is_some())
+    let mut files = logs(rows).into_iter().chain(list).map(fs::read);
+    files.any(|read| match read {
+        Ok(file) => next_flaw(&file, 0).is_some(),
+        Err(error) => is_bad_sector(&error),
+    })
 }
 
 /// A crash can leave a write that was never synced, and nobody may be shown what a power cut could still take back.
@@ -76,7 +79,11 @@ fn is_log(file: &Path) -> bool {
 /// Tells whether the log is damaged. RocksDB's reader never returns from some kinds that we do not write, so a bad
 /// record is also given an ordinary kind. That keeps it bad.
 fn check_log(path: &Path) -> Result<bool> {
-    let (log, mut from) = (fs::read(path)?, 0);
+    let log = match fs::read(path) {
+        Err(error) if is_bad_sector(&error) => return Ok(true),
+        read => read?,
+    };
+    let mut from = 0;
     while let Some(flaw) = next_flaw(&log, from) {
         if next_write(&log, flaw).is_some() {
             return Ok(true);

@@ -23,6 +23,9 @@ use crate::rocks::log_files::{BLOCK_BYTES, HEADER_BYTES, SECTOR_BYTES, logs};
 /// The most that is laid at once, which one commit has to wait for.
 const STEP_BYTES_MAX: u64 = 512 << 10;
 
+/// Every write ends with this. If it ended with zeros, the padding could complete one that was cut short and refused.
+pub(crate) const END_OF_WRITE: &[u8] = &[0xff];
+
 #[derive(Default)]
 pub(crate) struct WalPadding {
     /// About how many zeros are left. A wrong guess costs only time.

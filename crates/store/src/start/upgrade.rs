@@ -32,6 +32,7 @@ use crate::rocks::data_directory::{
 use crate::rocks::engine::{Engine, Writes};
 use crate::rocks::errors::from_rocksdb;
 use crate::rocks::health::{bytes_in, room_for};
+use crate::rocks::log_files;
 use crate::start::format_2::{DatabaseOfFormat2, refuse_held_batches};
 use crate::start::progress::Progress;
 use crate::store::Store;
@@ -140,7 +141,12 @@ fn make_twin(
             }
         }
         if folder.rows().exists() {
-            mirror(&folder.rows(), &work.rows())?;
+            let mirrored = mirror(&folder.rows(), &work.rows());
+            if mirrored.is_err() {
+                // A sector that cannot be read is damage, which no further start would get past.
+                log_files::check(&folder.rows())?;
+            }
+            mirrored?;
         }
         rewrite_records(&salvage::open_or_replace(work, options)?, format)?;
 

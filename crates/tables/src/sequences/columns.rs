@@ -48,6 +48,12 @@ impl<'a> Columns<'a> {
         columns
     }
 
+    /// Whether the values are known to end up in integer columns alone, where a restored database finds them.
+    pub fn show_values_of(&self, sequence: Oid) -> bool {
+        let all = self.filled.get(&sequence);
+        all.is_some_and(|all| all.len() == self.filled_by(sequence).len())
+    }
+
     /// The other integer columns that begin a unique index, and that code or a client may fill from the sequence.
     ///
     /// If the sequence has a column of its own, those that have another sequence are left out.

@@ -21,6 +21,7 @@ use siding_store::{ScopeSet, Snapshot};
 use siding_values::Result;
 
 use super::Subject;
+use super::columns::Columns;
 use super::count::{Plain, Position, Terms};
 use super::floors::{Change, Floor, tablet_floor_max};
 use super::marks::Mark;
@@ -413,12 +414,17 @@ impl Running {
     ///
     /// After a value in a narrow lane come those of other nodes, so a depot that is in one tells
     /// where the plain count stands, and if that has ended, the furthest value of any node.
+    /// So it does too if the restored database would not find the others' values in its columns.
     pub fn position_for_dump(&self, subject: Subject) -> Result<Position> {
         let (layout, snapshot) = (&self.terms.layout, subject.store.snapshot());
         let own = self.count.position;
         let is_in_lane = layout.address_at(layout.rank(own.last)).is_some();
+        let must_tell_of_all = !self.is_alone(&snapshot)
+            && holds_everything(&snapshot)
+            && !Columns::of(subject.catalog).show_values_of(subject.sequence.oid);
         let is_own_best = match self.terms.is_founder() {
             _ if subject.sequence.cycle => true,
+            _ if must_tell_of_all => false,
             true if own == self.count.plain.position => {
                 own.next_rank(layout) >= self.terms.plain_floor
             }
@@ -432,7 +438,10 @@ impl Running {
             next = next.max(self.floors().highest().set_to);
         }
         if next >= layout.plain_end {
-            next = next.max(self.terms.floor).max(own.next_rank(layout));
+            next = next.max(self.terms.floor);
+        }
+        if next >= layout.plain_end || must_tell_of_all {
+            next = next.max(own.next_rank(layout));
             for range in used_by_all(subject, &snapshot, self.terms.layout_id)?.ranges() {
                 let lane = Lane::containing(range.start).expect("a set has only lanes");
                 let end = range.end.min(layout.addresses_from(lane, -RANK_LIMIT).end);

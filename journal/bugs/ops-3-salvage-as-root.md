@@ -1,0 +1,13 @@
+# OPS-3 and TOOLS-3: `siding salvage` left a folder that its node could not open
+
+**Found by** an independent model-run test of the operator's tools.
+
+**How it showed.** After root had run the command, the service got "Permission denied", and took its new database for damaged (OPS-3). On a folder of 0.4.0 the command said that nothing was changed, and had upgraded it (TOOLS-3).
+
+**Cause.** Opening the store writes files, and upgrades first. The start took a directory that it could not enter for one without `CURRENT`.
+
+**Fix.** The command gives the files to the folder's owner whatever its outcome, and refuses an earlier release's folder. A start that may not look into `rows/` fails with that reason.
+
+**Tests.** `--case OPS-3`, and `--case TOOLS-3` with 0.4.0's binary.
+
+**Cost, and what is left.** If root's salvage is killed, it must be run again before the service starts. Changing to the owner's user would cover that, but fails where only root can reach the folder, as with a container's volume.
