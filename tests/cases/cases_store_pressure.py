@@ -3,7 +3,7 @@ import random
 import time
 
 from cases_store_stalls import Writer
-from rig import by_hand, case, connect, expected_failure, now, until
+from rig import by_hand, case, connect, now, until
 from steps_store import READINGS, comes_back, folder_mb, insert, small_disk
 
 
@@ -26,7 +26,6 @@ def merge_of_documents(f, short_rows):
     f.expect(slowest < max(1, took / 5), f"no-stall: a one-row insert into another table took {slowest:.1f} s of the sync's {took:.1f}")
 
 
-@expected_failure
 @by_hand("it times commits, so it needs a quiet machine")
 @case("promise", "DISK-4")
 def merge_of_few_indexed_documents_stops_all_commits(f):
@@ -66,7 +65,6 @@ def updates_beside_open_transactions(f, statement):
             conn.close()
 
 
-@expected_failure
 @case("promise", "DISK-5")
 def open_transactions_that_have_inserted_fill_the_disk(f):
     """30 MB of rows lie on a disk of 600. Up to twenty transactions insert a row and stay open, while 1,000 other rows keep being updated."""

@@ -3,7 +3,7 @@ import hashlib
 import subprocess
 import time
 
-from rig import case, until
+from rig import case, expected_failure, until
 from steps_disk import spoil_sector
 from steps_store import READINGS, comes_back, flip, insert, log, records, salvage, tables
 
@@ -95,3 +95,41 @@ def unreadable_sector_of_the_list_of_files_is_mended(f):
 def readable_sector_of_the_log_with_a_bad_bit_is_mended(f):
     """The same sector of the log can be read, and has a bad bit."""
     tablet_with_a_bad_sector(f, "rows/*.log", is_unreadable=False)
+
+
+def salvage_with_a_spoilt_delete(f, node, then=()):
+    """Kills `node` after a delete and the statements `then`, spoils the delete's record in its log, and salvages it."""
+    node.run(["DELETE FROM readings WHERE id = 1; INSERT INTO readings VALUES (11, 1, 0, 'beside the delete')", *then])
+    node.kill()
+    wal = max(node.dir.glob("rows/*.log"))
+    at = wal.read_bytes().index(b"beside the delete")
+    is_last = at > records(wal)[-1][0]
+    flip(wal, at)
+    salvage(f, node)
+    node.start()
+    return is_last
+
+
+@case("wrong", "LIMIT-15")
+def salvage_ignores_the_sound_copy_of_a_last_delete(f):
+    """The log's last write is spoilt, and the watermark has it whole."""
+    for number in range(5):  # The node may write something of its own just before the kill.
+        depot = f.add(f"depot-{number}")
+        depot.run([*READINGS, insert(1, 10)])
+        time.sleep(2)
+        if salvage_with_a_spoilt_delete(f, depot):
+            found = depot.rows("SELECT min(id), max(id) FROM readings")
+            return f.expect(found == [(2, 11)], f"stays-deleted: the lowest and the highest id are {found}")
+    f.require(False, "set-up: the delete was never the last write")
+
+
+@expected_failure
+@case("wrong", "LIMIT-15")
+def row_whose_only_delete_is_lost_reaches_a_new_tablet(f):
+    """No copy of the delete is left anywhere."""
+    depot = f.add("depot")
+    depot.run([*READINGS, insert(1, 10)])
+    salvage_with_a_spoilt_delete(f, depot, [insert(i, i) for i in range(12, 20)])
+    tablet = f.add("tablet", [depot], (1,))
+    f.sync()
+    f.expect(not tablet.rows("SELECT FROM readings WHERE id = 1"), "stays-deleted: the tablet has the deleted row")

@@ -1,5 +1,6 @@
 """Stored definitions keep their meaning when a release adds names."""
 import os
+import subprocess
 from pathlib import Path
 
 from rig import Skip, answer, by_hand, case, expected_failure
@@ -7,12 +8,16 @@ from rig import Skip, answer, by_hand, case, expected_failure
 NEEDS_BINARY = "it needs an earlier release's binary"
 
 
-def same_after_the_upgrade(f, statements, queries):
+def old_depot(f):
     new = f.opts.bin
     old = Path(os.environ.get("OLD_BINARY", f"{new}-0.3.0"))
     if not old.exists():
         raise Skip("OLD_BINARY is not set")
-    depot = f.runs(f.add("depot", start=False), old).start()
+    return f.runs(f.add("depot", start=False), old).start()
+
+
+def same_after_the_upgrade(f, statements, queries):
+    new, depot = f.opts.bin, old_depot(f)
     depot.run(statements)
     before = [answer(depot, sql) for sql in queries]
     f.require(not any(isinstance(found, str) for found in before), f"set-up: {before}")
@@ -49,7 +54,6 @@ def view_of(f, relation):
     same_after_the_upgrade(f, [f"CREATE VIEW watched AS SELECT * FROM {relation}"], ["SELECT count(*) FROM watched"])
 
 
-@expected_failure
 @by_hand(NEEDS_BINARY)
 @case("promise", "OPS-6")
 def view_of_the_nodes_fails_after_an_upgrade(f):
@@ -70,7 +74,6 @@ def own_domain(f, name):
     ], ["SELECT tax(10.123)", f"SELECT 1234.567::{name}"])
 
 
-@expected_failure
 @by_hand(NEEDS_BINARY)
 @case("wrong", "OPS-8")
 def new_types_hide_an_applications_own_after_an_upgrade(f):
@@ -82,3 +85,64 @@ def new_types_hide_an_applications_own_after_an_upgrade(f):
 @case("held")
 def other_domains_mean_the_same_after_an_upgrade(f):
     own_domain(f, "amount")
+
+
+@by_hand(NEEDS_BINARY)
+@case("wrong", "OPS-8")
+def new_names_hide_a_function_and_a_table_after_an_upgrade(f):
+    same_after_the_upgrade(f, [
+        "CREATE FUNCTION point(float8, float8) RETURNS text LANGUAGE sql AS $$SELECT 'mine'$$",
+        "CREATE TABLE point (id int)",
+        "CREATE FUNCTION two() RETURNS int LANGUAGE plpgsql AS 'DECLARE p point%ROWTYPE; n point.id%TYPE = 2; BEGIN p.id = n; RETURN p.id; END'",
+    ], ["SELECT point(1, 2)", "SELECT two()"])
+
+
+@expected_failure
+@by_hand(NEEDS_BINARY)
+@case("wrong", "OPS-8")
+def new_function_that_fits_better_takes_a_call_after_an_upgrade(f):
+    same_after_the_upgrade(f, ["CREATE FUNCTION point(numeric, numeric) RETURNS text LANGUAGE sql AS $$SELECT 'mine'$$"], ["SELECT point(1, 2)"])
+
+
+@case("held")
+def built_in_names_hide_those_that_are_made_after_them(f):
+    """As in PostgreSQL, also after a restart and for a name that a rename gave."""
+    depot = f.add("depot")
+    depot.run(["CREATE DOMAIN amount AS numeric(12, 3)", "ALTER DOMAIN amount RENAME TO money",
+               "CREATE FUNCTION point(float8, float8) RETURNS text LANGUAGE sql AS $$SELECT 'mine'$$"])
+    for _ in range(2):
+        found = answer(depot, "SELECT 1.5::money, 1.5::public.money, point(1, 2)")
+        f.expect(found == [("$1.50", "1.500", "(1,2)")], f"answer: {found}")
+        depot.stop()
+        depot.start()
+
+
+@by_hand(NEEDS_BINARY)
+@case("promise", "OPS-6")
+def new_column_of_the_nodes_is_ambiguous_in_a_view(f):
+    same_after_the_upgrade(f, [
+        "CREATE TABLE apps (node text, version int)", "INSERT INTO apps VALUES ('depot', 7)",
+        "CREATE VIEW installed AS SELECT node, version FROM apps LEFT JOIN siding.nodes ON name = node",
+        "CREATE VIEW both_ways AS SELECT i.version AS app, n.* FROM installed i LEFT JOIN siding.nodes n ON name = node",
+    ], ["TABLE installed", "SELECT app FROM both_ways"])
+
+
+@expected_failure
+@by_hand(NEEDS_BINARY)
+@case("promise", "OPS-6")
+def materialized_view_of_the_nodes_is_not_refreshed_after_an_upgrade(f):
+    same_after_the_upgrade(f, [
+        "CREATE TABLE apps (node text, version int)",
+        "CREATE MATERIALIZED VIEW installed AS SELECT node, version FROM apps JOIN siding.nodes ON name = node",
+        "CREATE FUNCTION refresh() RETURNS int LANGUAGE plpgsql AS 'BEGIN REFRESH MATERIALIZED VIEW installed; RETURN 1; END'",
+    ], ["SELECT refresh()"])
+
+
+@by_hand(NEEDS_BINARY)
+@case("wrong", "DISK-2")
+def earlier_folder_with_a_spoilt_format_passes_for_upgraded(f):
+    new, depot = f.opts.bin, old_depot(f)
+    depot.stop()
+    (depot.dir / "FORMAT").write_text("?")
+    done = subprocess.run([new, "salvage", "--data", depot.dir], capture_output=True, text=True)
+    f.expect("Start the earlier release" in done.stderr and (depot.dir / "FORMAT").read_text() == "?", f"refusal: {done.stderr}")

@@ -11,6 +11,7 @@ mod expression;
 mod from;
 mod grouping;
 mod join;
+mod later_names;
 mod lock;
 mod naming;
 mod query;
@@ -133,6 +134,8 @@ pub struct Binder<'a> {
     known_views: BTreeSet<Oid>,
     /// Whether a view is being bound that was bound before.
     in_repeated_view: bool,
+    /// What [`Self::count_unknown_columns`] has found for each view.
+    unknown_columns: BTreeMap<Oid, usize>,
 }
 
 impl Context for Binder<'_> {
@@ -187,6 +190,7 @@ impl<'a> Binder<'a> {
             in_named_window: false,
             known_views: BTreeSet::new(),
             in_repeated_view: false,
+            unknown_columns: BTreeMap::new(),
         }
     }
 

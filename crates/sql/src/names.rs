@@ -349,7 +349,25 @@ impl Runner {
             _ => own(schema, &name.name)
                 .or_else(|| own(schema, name.name.strip_prefix('_')?)?.array().ok()),
         };
-        Ok(self.schemas_for(name)?.into_iter().find_map(find))
+        let schemas = self.schemas_for(name)?;
+        let users = schemas
+            .iter()
+            .find_map(|&schema| catalog.type_named(schema, &name.name));
+        if let Some(earlier) = users.filter(|it| catalog.precedes_builtin(it.oid())) {
+            return Ok(self.type_by_oid(earlier.oid()));
+        }
+        Ok(schemas.into_iter().find_map(find))
+    }
+
+    /// `name%ROWTYPE`, in which no built-in type hides a relation.
+    pub fn row_type_named(&self, name: &Name) -> Result<Type> {
+        if let Some(Found::Stored(relation)) = self.find_relation(name)?
+            && let Some(row_type) = siding_query::row_type(&self.catalog(), relation.oid())
+        {
+            return Ok(row_type);
+        }
+        self.find_type(name)?
+            .ok_or_else(|| undefined_relation(name))
     }
 
     pub fn resolve_type(&self, written_type: &TypeName) -> Result<Type> {
@@ -379,9 +397,7 @@ impl Runner {
 
     /// `relation.column%TYPE`.
     pub fn column_type(&self, relation: &Name, column: &str) -> Result<Type> {
-        let row_type = self
-            .find_type(relation)?
-            .ok_or_else(|| undefined_relation(relation))?;
+        let row_type = self.row_type_named(relation)?;
         let found = row_type
             .fields()
             .unwrap_or_default()
@@ -437,6 +453,8 @@ impl Runner {
                 }
             }
         }
+        // Of those with the same parameters, the first counts.
+        found.sort_by_key(|function| !catalog.precedes_builtin(function.oid));
         Ok(found)
     }
 }

@@ -77,6 +77,8 @@ const CHILD_BLOCK_ROWS: u128 = 4096;
 
 pub(crate) const WRITES_ADDED_UP: &[u8] = b"u+";
 pub(crate) const WRITES_STATED: &[u8] = b"u=";
+/// A spare of the folder's `FORMAT`, from format 9 on.
+pub(crate) const FORMAT: &[u8] = b"mformat";
 
 pub(crate) const LAST_PACKED: &[u8] = b"qa";
 pub(crate) const LAST_URGENT: &[u8] = b"qb";

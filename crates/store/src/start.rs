@@ -25,7 +25,7 @@ use crate::read::recent::Recent;
 use crate::read::schema::Schema;
 use crate::read::snapshot::{Facts, Snapshot};
 use crate::repair::salvage;
-use crate::rocks::data_directory::{CONDEMNED, DAMAGED, Folder, KEY_FILE, LIMPING};
+use crate::rocks::data_directory::{CONDEMNED, DAMAGED, FORMAT, Folder, KEY_FILE, LIMPING};
 use crate::rocks::deferred_compaction::DeferredCompaction;
 use crate::rocks::engine::{Engine, Writes};
 use crate::rocks::own_heads::{NotedHead, OwnHeads};
@@ -155,6 +155,7 @@ pub(crate) fn load(
     );
     writes.put(keys::FLEET, &facts.fleet.0);
     writes.put(keys::KEY, &seed);
+    writes.put(keys::FORMAT, &FORMAT.to_be_bytes());
     // Reads need none of this, so a store that has been opened before does without it on a bad disk.
     let saved = engine
         .write(writes)

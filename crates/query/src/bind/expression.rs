@@ -411,7 +411,7 @@ impl Binder<'_> {
     }
 
     pub(super) fn data_type(&mut self, name: &ast::TypeName) -> Result<Type> {
-        let ty = self.host.data_type(name).map_err(at(name.name.position))?;
+        let ty = self.type_meant_by(name).map_err(at(name.name.position))?;
         let element = ty.element().filter(|_| ty.is_array());
         if let Some(name) = element.as_ref().unwrap_or(&ty).user_name() {
             self.depend_on(name.oid);

@@ -80,6 +80,7 @@ impl Binder<'_> {
             Relation::Virtual(relation) => {
                 self.uses.reads_indirectly = true;
                 self.uses.reads_catalogs = true;
+                let known = self.known_columns(relation).len();
                 let scan = VirtualScan {
                     relation: relation.clone(),
                     alias: name.into(),
@@ -91,10 +92,9 @@ impl Binder<'_> {
                     origin: Some((oid, number)),
                     ..self.new_column(name, &field.name, field.ty.clone())
                 };
-                (
-                    Node::leaf(Step::Virtual(scan)),
-                    Item::new(name, (1..).zip(&relation.columns).map(column).collect()),
-                )
+                let mut columns = Vec::from_iter((1..).zip(&relation.columns).map(column));
+                columns.truncate(known);
+                (Node::leaf(Step::Virtual(scan)), Item::new(name, columns))
             }
         };
         Ok((

@@ -212,12 +212,7 @@ impl<'a> Frame<'a> {
             DeclaredType::LikeColumn(relation, column) => {
                 (Value::Null, runner.column_type(relation, column)?)
             }
-            DeclaredType::Row(name) => (
-                Value::Null,
-                runner
-                    .find_type(name)?
-                    .ok_or_else(|| crate::names::undefined_relation(name))?,
-            ),
+            DeclaredType::Row(name) => (Value::Null, runner.row_type_named(name)?),
         };
         self.give(slot, declared, false);
         match default {

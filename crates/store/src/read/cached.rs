@@ -58,8 +58,6 @@ pub struct Reader {
     /// The last look-up that missed, and how many before it each followed the last.
     missed: Key,
     streak: u8,
-    /// One that can look a key up again, since making it costs as much as the look-up.
-    spare: Option<Cursor>,
     is_loader: bool,
 }
 
@@ -128,7 +126,6 @@ impl Reader {
             batch: FIRST_BATCH,
             missed: Key::default(),
             streak: 0,
-            spare: None,
             is_loader: false,
         }
     }
@@ -448,14 +445,14 @@ impl Reader {
             self.start_loading();
         }
         let began = Instant::now();
+        // It is not kept for the next key: it pins every file of the database, and this reader may last as long as a transaction.
         let mut cursor = match from.bytes().filter(|_| is_one_key) {
             Some(key) => self
                 .snapshot
-                .entries_with_key(&[&self.prefix[1..], key].concat(), self.spare.take()),
+                .entries_with_key(&[&self.prefix[1..], key].concat(), None),
             None => self.cursor(&from, &limit, 0),
         };
         let page = Arc::new(self.fill(&mut cursor, from, limit, self.batch)?);
-        self.spare = is_one_key.then_some(cursor).or(self.spare.take());
         self.batch = self.batch.saturating_mul(2);
         if is_wanted || began.elapsed() > SLOW {
             self.pages()

@@ -31,7 +31,7 @@ use crate::rocks::log_files::{
 };
 use crate::rocks::packed::Shape;
 use crate::rocks::table_file::{Change, Gap, Kind, TableFile};
-use crate::rocks::watermark::{LIST_PREFIX, Level, SPARE_LIST, current_list};
+use crate::rocks::watermark::{LIST_PREFIX, Level, SPARE_LIST, current_list, last_copy};
 use crate::upgrade::{Format, format_of_damaged};
 
 pub(crate) struct DamagedDatabase {
@@ -200,9 +200,9 @@ impl DamagedDatabase {
                 self.logged.extend(changes_of(&write).unwrap_or_default());
             }
         }
+        self.add_copy_of_last_write(rows);
         self.logged.sort_by(|one, next| one.key.cmp(&next.key));
 
-        let count = |change: &Change| Fingerprint::decode(&change.value).map_or(0, |it| it.count);
         let (mut added_up, mut stated) = (0, 0);
         self.scan_changes(keys::WRITES_STATED[0], |changes| {
             if changes[0].key == keys::WRITES_STATED {
@@ -227,6 +227,25 @@ impl DamagedDatabase {
             self.intact_before = self.intact_before.min(self.first_change_not_logged());
         }
         Ok(())
+    }
+
+    /// Adds the watermark's copy of the last write, if the logs can be read up to just before that and no table is newer.
+    fn add_copy_of_last_write(&mut self, rows: &Path) {
+        let (Some(mut copy), Some(last)) = (last_copy(rows), self.logged.last()) else {
+            return;
+        };
+        let is_older =
+            |table: &Table| table.sequence.unwrap_or(table.file.last_sequence) < last.sequence;
+        if last.key == keys::WRITES_STATED
+            && copy.number.checked_sub(1) == Some(count(last))
+            && self.tables.iter().all(is_older)
+            && let Some(sequence) = copy.bytes.first_chunk_mut()
+        {
+            // It was copied before RocksDB numbered it.
+            *sequence = last.sequence.saturating_add(1).to_le_bytes();
+            self.logged
+                .extend(changes_of(&copy.bytes).unwrap_or_default());
+        }
     }
 
     /// The first sequence number after those of the tables that the logs lack.
@@ -683,4 +702,9 @@ fn changes_of(write: &[u8]) -> Option<Vec<Change>> {
         });
     }
     Some(changes)
+}
+
+/// The number in a change to one of the counts of the log's writes.
+fn count(change: &Change) -> u64 {
+    Fingerprint::decode(&change.value).map_or(0, |it| it.count)
 }

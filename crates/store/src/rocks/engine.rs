@@ -168,6 +168,14 @@ impl Engine {
         })
     }
 
+    /// Reads one key of a database that may be of any format, and leaves it fit for the release that wrote it.
+    pub(crate) fn peek(folder: &Folder, settings: &Options, key: &[u8]) -> Result<Option<Vec<u8>>> {
+        crate::rocks::log_files::check(&folder.rows())?;
+        let options = engine_options(settings, &caches(settings.cache_bytes).0)?;
+        let db = DB::open_for_read_only(&options, folder.rows(), false).map_err(at_opening)?;
+        db.get(key).map_err(from_rocksdb)
+    }
+
     pub(crate) fn new(database: Database, folder: Folder) -> Self {
         let Database {
             db,

@@ -132,7 +132,7 @@ pub(crate) fn is_end_in_doubt(rows: &Path) -> bool {
 }
 
 /// The last write of which the watermark in `rows` has a copy. It may or may not be in the log.
-pub(super) fn last_copy(rows: &Path) -> Option<CopiedWrite> {
+pub(crate) fn last_copy(rows: &Path) -> Option<CopiedWrite> {
     CopiedWrite::last_in(&fs::read(rows.join(WATERMARK)).ok()?)
 }
 

@@ -51,7 +51,10 @@ pub(crate) fn upgrade_folder(
     schema: &Arc<dyn Schema>,
 ) -> Result<()> {
     let folder = Folder::lock(path)?;
-    let number = read_format(path)?.unwrap_or(FORMAT);
+    let number = match read_format(path)? {
+        Some(number) => number,
+        None => spare_format(&folder, options)?,
+    };
     let format = Format::from_number(number)?;
     if format == Format::Present {
         return put_in_place(&folder);
@@ -95,6 +98,22 @@ pub(crate) fn upgrade_folder(
     put_in_place(&folder)?;
     tracing::info!(seconds = began.elapsed().as_secs(), "upgraded the folder");
     Ok(())
+}
+
+/// The format of a folder whose `FORMAT` is lost. To take an earlier one for the present would skip its upgrade for good.
+fn spare_format(folder: &Folder, options: &Options) -> Result<u32> {
+    if !folder.has(KEY_FILE) {
+        return Ok(FORMAT);
+    }
+    match Engine::peek(folder, options, keys::FORMAT) {
+        Ok(Some(bytes)) => Ok(bytes.try_into().map_or(FORMAT, u32::from_be_bytes)),
+        Ok(None) => Err(Error::UpgradeRefused(format!(
+            "{} cannot be read. Start the earlier release once, which writes it again",
+            folder.path().join(FORMAT_FILE).display()
+        ))),
+        Err(Error::Damaged(_)) => Ok(FORMAT),
+        Err(error) => Err(error),
+    }
 }
 
 fn is_table(file: &Path) -> bool {

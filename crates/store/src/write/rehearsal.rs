@@ -32,7 +32,7 @@ use crate::write::run::{put_entry, read_entry};
 use crate::write::shared::Shared;
 use crate::write::terms::Terms;
 
-/// About the most that the rows of a merge in a group commit may take in memory.
+/// About the most that the rows of a merge in a group commit may take in memory, and the most that may be derived from them.
 const BYTES_MAX: usize = 4 << 20;
 /// Deriving that takes no longer than this is done again under the commit lock if need be. That is
 /// cheaper for everybody than another rehearsal and another group.
@@ -100,11 +100,16 @@ impl Rehearsal {
             _ => BTreeMap::new(),
         };
         let (mut rows, mut buffer) = (BTreeMap::new(), Vec::new());
+        let mut derived_bytes = 0;
         for (key, old, new) in round.into_changed_rows() {
             let derivation = match known.remove(&key) {
                 Some(known) if known.is_of(&old, &new) => known,
                 _ => Derivation::new(&**now.schema(), key, old, new, &mut buffer),
             };
+            derived_bytes += derivation.entries.0.len() + derivation.notes.len();
+            if derived_bytes > BYTES_MAX {
+                return Ok(None);
+            }
             rows.insert(key, derivation);
         }
         Ok(Some(Self {

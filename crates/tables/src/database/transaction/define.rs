@@ -15,6 +15,7 @@ use crate::database::connection::definition_bytes;
 use crate::database::locks::{Mode, Subject, TableLock, Wait};
 use crate::errors::{from_members, from_store, vanished};
 use crate::schema::catalog::identity::{self, Heading, cell_id, is_temporary};
+use crate::schema::catalog::later_names::note_builtin_namesake;
 use crate::schema::catalog::stored::{self, Cells};
 use crate::schema::catalog::*;
 use crate::schema::policies;
@@ -160,6 +161,7 @@ impl Transaction {
             cells.retain(|cell, value| old_cells.get(cell) != Some(value));
         }
         catalog.add_spellings(definition.clone(), &mut cells);
+        note_builtin_namesake(&definition, &mut cells);
         self.lock_definition(&definition, old.as_ref())?;
 
         let heading = definition.heading();

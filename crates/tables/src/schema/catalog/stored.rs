@@ -10,6 +10,7 @@
 //! 22        the digest of a function as a superuser last wrote it; it is as good as whoever signed the cell
 //! 23        the names of a dropped extension's functions (see `kept.rs`)
 //! 24        the scopes of a function's earlier authors, if an earlier release's `ALTER FUNCTION` has signed their code anew
+//! 25        present if it was given its name when a built-in had that already (see `later_names.rs`)
 //! 26        present if it is a column that was created in format 2
 //! 27        the functions that are written out in an index or a generated column, each with its body of that time
 //! 28        present once a table is local, which no other branch of a fork can then undo
@@ -60,6 +61,7 @@ pub(crate) const REVIVED: ColumnId = ColumnId(21);
 pub(crate) const ENDORSEMENT: ColumnId = ColumnId(22);
 pub(crate) const FUNCTIONS: ColumnId = ColumnId(23);
 pub(crate) const EARLIER_AUTHORS: ColumnId = ColumnId(24);
+pub(super) const FOLLOWS_BUILTIN: ColumnId = ColumnId(25);
 pub(super) const OF_FORMAT_2: ColumnId = ColumnId(26);
 pub(crate) const BODIES: ColumnId = ColumnId(27);
 const IS_LOCAL: ColumnId = ColumnId(28);

@@ -1,0 +1,70 @@
+//! Keeping the names that a later release has added from changing what stored SQL means.
+
+use std::mem::take;
+use std::sync::Arc;
+
+use siding_syntax::ast;
+use siding_tables::catalog::{View, is_later_type};
+use siding_values::{Field, Result, Type};
+
+use super::Binder;
+use crate::VirtualRelation;
+
+/// The columns that relations of the schema `siding` have gained at their ends, newest first.
+const LATER_COLUMNS: [(&str, &str); 3] = [
+    ("nodes", "version"),
+    ("nodes", "shares_name"),
+    ("peers", "transport"),
+];
+
+impl Binder<'_> {
+    /// Stored SQL names a user's type with its schema, so a bare name there means the built-in one.
+    pub(super) fn type_meant_by(&self, written: &ast::TypeName) -> Result<Type> {
+        let is_stored = self.used_when_stored().is_some()
+            || (self.is_in_stored_expression && !self.is_new_expression);
+        if is_stored && written.name.schema.is_none() && is_later_type(&written.name.name) {
+            let mut built_in = written.clone();
+            built_in.name.schema = Some("pg_catalog".into());
+            return self.host.data_type(&built_in);
+        }
+        self.host.data_type(written)
+    }
+
+    /// The columns of `relation`, without those that are newer than the view which is being bound.
+    pub(super) fn known_columns<'r>(&mut self, relation: &'r VirtualRelation) -> &'r [Field] {
+        let is_among = |later: &[(&str, &str)], field: &Field| {
+            relation.schema == "siding" && later.contains(&(&relation.name, &field.name))
+        };
+        let has_grown = relation
+            .columns
+            .last()
+            .is_some_and(|it| is_among(&LATER_COLUMNS, it));
+        let Some(view) = self.views.last().filter(|_| has_grown).cloned() else {
+            return &relation.columns;
+        };
+        let unknown = &LATER_COLUMNS[..self.count_unknown_columns(&view)];
+        let known = relation
+            .columns
+            .iter()
+            .take_while(|it| !is_among(unknown, it));
+        &relation.columns[..known.count()]
+    }
+
+    /// How many of [`LATER_COLUMNS`] a view must not see. It does not record its release, so that is the fewest with which it binds.
+    fn count_unknown_columns(&mut self, view: &Arc<View>) -> usize {
+        if let Some(count) = self.unknown_columns.get(&view.oid) {
+            return *count;
+        }
+        let binds_without = |count: &usize| {
+            let mut trial = Binder::new(self.host, self.parameters);
+            trial.unknown_columns = take(&mut self.unknown_columns);
+            trial.unknown_columns.insert(view.oid, *count);
+            let binds = trial.view(view).is_ok();
+            self.unknown_columns = trial.unknown_columns;
+            binds
+        };
+        let count = (0..=LATER_COLUMNS.len()).find(binds_without).unwrap_or(0);
+        self.unknown_columns.insert(view.oid, count);
+        count
+    }
+}
