@@ -6,7 +6,7 @@
 
 **Cause.** Three readers took EIO for a passing failure, where that of the MANIFEST took it for damage.
 
-**Fix.** A file with a bad sector is treated like one with wrong bytes. The upgrade's copy of the WAL had the same mistake.
+**Fix.** A file with a bad sector is treated like one with wrong bytes. The upgrade's copy of the WAL had the same mistake. A spoilt `FORMAT` was taken for the present one, which would skip an upgrade for good. The database now has a spare of it, and an earlier release's folder without either is refused until that release has written the file again.
 
 **Tests.** `--case DISK-2`. The upgrade's part has no case.
 

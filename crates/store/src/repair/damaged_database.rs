@@ -200,7 +200,6 @@ impl DamagedDatabase {
                 self.logged.extend(changes_of(&write).unwrap_or_default());
             }
         }
-        self.add_copy_of_last_write(rows);
         self.logged.sort_by(|one, next| one.key.cmp(&next.key));
 
         let (mut added_up, mut stated) = (0, 0);
@@ -212,6 +211,9 @@ impl DamagedDatabase {
             }
             Ok(())
         })?;
+        if self.add_copy_of_write(rows, stated.saturating_add(1)) {
+            (added_up, stated) = (added_up.saturating_add(1), stated.saturating_add(1));
+        }
         let numbers = self
             .logged
             .iter()
@@ -229,23 +231,28 @@ impl DamagedDatabase {
         Ok(())
     }
 
-    /// Adds the watermark's copy of the last write, if the logs can be read up to just before that and no table is newer.
-    fn add_copy_of_last_write(&mut self, rows: &Path) {
-        let (Some(mut copy), Some(last)) = (last_copy(rows), self.logged.last()) else {
-            return;
-        };
-        let is_older =
-            |table: &Table| table.sequence.unwrap_or(table.file.last_sequence) < last.sequence;
-        if last.key == keys::WRITES_STATED
-            && copy.number.checked_sub(1) == Some(count(last))
-            && self.tables.iter().all(is_older)
-            && let Some(sequence) = copy.bytes.first_chunk_mut()
-        {
-            // It was copied before RocksDB numbered it.
-            *sequence = last.sequence.saturating_add(1).to_le_bytes();
-            self.logged
-                .extend(changes_of(&copy.bytes).unwrap_or_default());
+    /// Adds the watermark's copy of the last write as the newest changes, if it has this number. Tells whether it did.
+    fn add_copy_of_write(&mut self, rows: &Path, number: u64) -> bool {
+        // With a table lost, that write may have been flushed, and be older than an ingested file.
+        if self.has_gaps() || self.may_lack_tables {
+            return false;
         }
+        let copy = last_copy(rows).filter(|copy| copy.number == number);
+        let Some(changes) = copy.and_then(|copy| changes_of(&copy.bytes)) else {
+            return false;
+        };
+        let of_tables = self
+            .tables
+            .iter()
+            .map(|it| it.sequence.unwrap_or(it.file.last_sequence));
+        let newest = of_tables
+            .chain(self.logged.iter().map(|it| it.sequence))
+            .max();
+        for (change, sequence) in changes.into_iter().zip(newest.unwrap_or(0) + 1..) {
+            self.logged.push(Change { sequence, ..change });
+        }
+        self.logged.sort_by(|one, next| one.key.cmp(&next.key));
+        true
     }
 
     /// The first sequence number after those of the tables that the logs lack.
