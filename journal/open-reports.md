@@ -1,6 +1,6 @@
 # What was known of the open bugs at `c5757dc3`
 
-[docs/known-issues.md](../docs/known-issues.md) says which are open today, in users' words. This page keeps the tests, seeds and figures behind that list.
+[The README](../README.md#known-issues) says which are open today, in users' words. This page keeps the tests, seeds and figures behind that list.
 
 ## With a test
 

@@ -60,7 +60,7 @@ The machine's load was 2 to 10 times its cores. Three fleets took over 60 s to a
 ## Limits added since 737ac3f
 
 These come from a comparison of the documents with those of that commit. A *cost* came with a fix, and takes away something that worked. A *remainder* is what a fix left of its bug, and an *old* limit
-was always there but not stated. None of them excuses a broken promise above, and nor do the [open bugs](../docs/known-issues.md).
+was always there but not stated. None of them excuses a broken promise above, and nor do the [open bugs](../README.md#known-issues).
 
 | # | limit | kind | bug |
 | --- | --- | --- | --- |

@@ -157,7 +157,7 @@ A column of a table's row type stores that type with the names of its day. The c
 cannot change its shape while the column exists. Stored SQL that selects a field is respelt like any other. The text shows a field's type only by the name of the column
 that holds it. If that could be of two types that have the field, the text is left alone. A rename that would break a view in that way is refused.
 
-What is still open is in [the README](../docs/known-issues.md).
+What is still open is in [the README](../README.md#known-issues).
 
 ## A conversion is not a write
 
