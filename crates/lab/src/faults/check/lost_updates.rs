@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use super::{Fate, History, Promise, Verdict};
-use crate::faults::record::{COLUMNS, Read, Update, Write};
+use crate::faults::record::{COLUMNS, MOVER, Read, Update, Write};
 
 pub fn check(history: &History<'_>, reads: &[&Read], verdict: &mut Verdict) {
     let Some(depot) = reads.first().filter(|read| read.node == 0) else {
@@ -51,13 +51,19 @@ impl Values {
     fn of(history: &History<'_>, counts: impl Fn(&Write) -> bool) -> Self {
         let mut values = Self::default();
         for write in history.writes.values().filter(|write| counts(write)) {
-            for &old @ Update(row, column, _) in &write.replaced {
+            for &old @ Update(row, column, _) in replaced_by(write) {
                 values.written.insert(Update(row, column, write.id));
                 values.replaced.insert(old);
             }
         }
         values
     }
+}
+
+/// An overwrite replaces what it locked, and not a peer's value that came before its UPDATE. A move locks nothing first.
+fn replaced_by(write: &Write) -> impl Iterator<Item = &Update> {
+    let locked = write.updates.iter().filter(|it| it.1 != MOVER);
+    locked.chain(write.replaced.iter().filter(|it| it.1 == MOVER))
 }
 
 /// Whether the node has the value's row, with another value.
