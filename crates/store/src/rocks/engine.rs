@@ -34,7 +34,7 @@ use crate::rocks::table_file::{Gap, TableFile};
 use crate::rocks::tuning::{
     LEVEL_0_FILES_DUE, Metadata, Pace, Room, caches, engine_options, table_options,
 };
-use crate::rocks::wal_padding::WalPadding;
+use crate::rocks::wal_padding::{END_OF_WRITE, WalPadding};
 use crate::rocks::watermark::{Level, Watermark, last_copy};
 use crate::size::Size;
 
@@ -166,6 +166,14 @@ impl Engine {
             room,
             cache_bytes: settings.cache_bytes,
         })
+    }
+
+    /// Reads one key of a database that may be of any format, and leaves it fit for the release that wrote it.
+    pub(crate) fn peek(folder: &Folder, settings: &Options, key: &[u8]) -> Result<Option<Vec<u8>>> {
+        crate::rocks::log_files::check(&folder.rows())?;
+        let options = engine_options(settings, &caches(settings.cache_bytes).0)?;
+        let db = DB::open_for_read_only(&options, folder.rows(), false).map_err(at_opening)?;
+        db.get(key).map_err(from_rocksdb)
     }
 
     pub(crate) fn new(database: Database, folder: Folder) -> Self {
@@ -305,6 +313,7 @@ impl Engine {
         let mut wal_padding = self.wal_padding.lock();
         let number = self.logged_writes.load(Ordering::Relaxed) + 1;
         writes.count_as(number);
+        assert!(writes.batch.data().ends_with(END_OF_WRITE));
         let bytes = writes.batch.size_in_bytes();
         let copying = self
             .watermark
@@ -665,6 +674,7 @@ impl Writes {
         };
         self.batch.merge(keys::WRITES_ADDED_UP, counting(1));
         self.batch.put(keys::WRITES_STATED, counting(number));
+        self.batch.put_log_data(END_OF_WRITE);
     }
 }
 
