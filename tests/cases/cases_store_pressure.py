@@ -40,7 +40,7 @@ def merge_of_the_same_documents_among_more_rows_stops_none(f):
     merge_of_documents(f, 600)
 
 
-def updates_beside_open_transactions(f, statement):
+def updates_beside_open_transactions(f, statement, then=lambda conn: None):
     depot = f.add("depot", flags=["--cache-mb", "64"])
     depot.run(READINGS + ["CREATE INDEX ON readings (note)", "CREATE TABLE jobs (id int PRIMARY KEY, n int)",
                           "INSERT INTO jobs SELECT generate_series(1, 100)"] + [insert(i, i + 49999) for i in range(1, 300000, 50000)])
@@ -62,6 +62,7 @@ def updates_beside_open_transactions(f, statement):
         f.note(f"the folder came to {largest:.0f} MB")
         f.expect(states == {None}, f"costs-nothing: beside {len(idle)} open transactions, updates got {states - {None}}")
         for conn in idle:
+            then(conn)
             conn.close()
 
 
@@ -75,3 +76,13 @@ def open_transactions_that_have_inserted_fill_the_disk(f):
 def open_transactions_that_have_updated_leave_the_disk_its_room(f):
     """The same, but each updates a row. They keep the same snapshots."""
     updates_beside_open_transactions(f, "UPDATE jobs SET n = 1 WHERE id = {}")
+
+
+@case("promise", "DISK-5")
+def open_cursors_fill_the_disk(f):
+    """The same, but each has begun to read the large table. At the end it must get all other rows, once each and as they were."""
+    def read_on(conn):
+        rest = conn.execute("FETCH ALL c").fetchall()
+        f.expect(rest == conn.execute(query).fetchall()[1:], f"whole: the cursor went on with {len(rest)} other rows")
+    query = "SELECT id, note FROM readings WHERE id % 100 = 1"
+    updates_beside_open_transactions(f, f"DECLARE c NO SCROLL CURSOR FOR {query}; FETCH c", read_on)

@@ -10,6 +10,7 @@ pub(crate) mod health;
 pub(crate) mod log_files;
 pub(crate) mod own_heads;
 pub(crate) mod packed;
+pub(crate) mod parking;
 mod side_sync;
 pub(crate) mod table_file;
 pub(crate) mod tuning;

@@ -18,6 +18,7 @@ use crate::keys::{self, Direction, prefix_end};
 use crate::read::packed_rows::StoredRow;
 use crate::read::snapshot::{Cursor, Snapshot};
 use crate::read::stream::{RowBatch, Stream};
+use crate::rocks::parking::Parked;
 
 /// How many keys a scan first takes from RocksDB when they are not for the cache. That doubles each time.
 const FIRST_BATCH: usize = 4;
@@ -44,7 +45,7 @@ pub struct Reader {
     page: Option<Arc<Page>>,
     /// What a long scan of rows has read past the cache. While there is one, it stands in for the page.
     streamed: Option<Arc<RowBatch>>,
-    stream: Option<Box<Stream>>,
+    stream: Option<Parked<Box<Stream>>>,
     pages_turned: usize,
     /// What is left of the scan: these places in the page, and then the keys from `start` up to `end`.
     places: Range<usize>,
@@ -387,7 +388,10 @@ impl Reader {
 
     fn stream_on(&mut self) -> Result<()> {
         // A stream that fails has lost its place, and is not kept.
-        let mut stream = self.stream.take().unwrap_or_else(|| {
+        let parking = &self.snapshot.engine().parking;
+        let parked = self.stream.take().unwrap_or_else(|| parking.reserve());
+        let kept = parked.lock().take();
+        let mut stream = kept.unwrap_or_else(|| {
             let (start, end) = (self.stored_key(&self.start), self.stored_key(&self.end));
             let caches_blocks = self.fits(4 * BLOCK_ROW_BYTES);
             Box::new(Stream::new(&self.snapshot, &start, &end, caches_blocks))
@@ -396,7 +400,8 @@ impl Reader {
         match rows.last_id() {
             Some(last) => {
                 self.start = Key::after(&last.0.to_be_bytes());
-                self.stream = Some(stream);
+                *parked.lock() = Some(stream);
+                self.stream = Some(parked);
             }
             None => self.end = Key::default(),
         }

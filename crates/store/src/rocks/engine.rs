@@ -30,6 +30,7 @@ use crate::rocks::health::{
 use crate::rocks::log_files::logs;
 use crate::rocks::own_heads::OwnHeads;
 use crate::rocks::packed::Shape;
+use crate::rocks::parking::Parking;
 use crate::rocks::table_file::{Gap, TableFile};
 use crate::rocks::tuning::{
     LEVEL_0_FILES_DUE, Metadata, Pace, Room, caches, engine_options, table_options,
@@ -88,6 +89,7 @@ pub(crate) struct Engine {
     pub(crate) read_only: Option<Error>,
     pub(crate) cache_bytes: usize,
     pub(crate) pages: Pages,
+    pub(crate) parking: Parking,
     pub(crate) backlog: Backlog,
     pub(crate) health: Health,
     /// How often damage has been met in this run. It is locked while the database begins or ceases to limp.
@@ -202,6 +204,7 @@ impl Engine {
             read_only,
             cache_bytes,
             pages,
+            parking: Parking::default(),
             backlog: Backlog::default(),
             health,
             findings: Mutex::new(0),
@@ -403,7 +406,9 @@ impl Engine {
     }
 
     /// Says so if the disk has become too small, and takes notice if tiers have ceased to fit on it.
+    /// It also lets go of the files that idle readers keep.
     pub(crate) fn look_at_room(&self) {
+        self.parking.close_all();
         let room = room_for(self.db.path());
         if self.health.note_room(room) {
             tracing::warn!(
