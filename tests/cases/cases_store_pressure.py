@@ -4,7 +4,7 @@ import time
 
 from cases_store_stalls import Writer
 from rig import by_hand, case, connect, now, until
-from steps_store import READINGS, comes_back, folder_mb, insert, small_disk
+from steps_store import READINGS, comes_back, folder_mb, insert, log, small_disk
 
 
 def merge_of_documents(f, short_rows):
@@ -40,7 +40,7 @@ def merge_of_the_same_documents_among_more_rows_stops_none(f):
     merge_of_documents(f, 600)
 
 
-def updates_beside_open_transactions(f, statement, then=lambda conn: None):
+def updates_beside_open_transactions(f, statement):
     depot = f.add("depot", flags=["--cache-mb", "64"])
     depot.run(READINGS + ["CREATE INDEX ON readings (note)", "CREATE TABLE jobs (id int PRIMARY KEY, n int)",
                           "INSERT INTO jobs SELECT generate_series(1, 100)"] + [insert(i, i + 49999) for i in range(1, 300000, 50000)])
@@ -62,7 +62,6 @@ def updates_beside_open_transactions(f, statement, then=lambda conn: None):
         f.note(f"the folder came to {largest:.0f} MB")
         f.expect(states == {None}, f"costs-nothing: beside {len(idle)} open transactions, updates got {states - {None}}")
         for conn in idle:
-            then(conn)
             conn.close()
 
 
@@ -79,10 +78,40 @@ def open_transactions_that_have_updated_leave_the_disk_its_room(f):
 
 
 @case("promise", "DISK-5")
-def open_cursors_fill_the_disk(f):
-    """The same, but each has begun to read the large table. At the end it must get all other rows, once each and as they were."""
-    def read_on(conn):
-        rest = conn.execute("FETCH ALL c").fetchall()
-        f.expect(rest == conn.execute(query).fetchall()[1:], f"whole: the cursor went on with {len(rest)} other rows")
-    query = "SELECT id, note FROM readings WHERE id % 100 = 1"
-    updates_beside_open_transactions(f, f"DECLARE c NO SCROLL CURSOR FOR {query}; FETCH c", read_on)
+def open_cursor_keeps_replaced_files(f):
+    """A cursor has begun to read a table that is too large for the cache. Later it must get the other rows as they were."""
+    depot = f.add("depot", flags=["--cache-mb", "16"])
+    depot.run([*READINGS, insert(1, 100000)])
+    query = "SELECT id, note FROM readings"
+    with connect(depot.port) as conn:
+        conn.execute(f"BEGIN ISOLATION LEVEL REPEATABLE READ; DECLARE c NO SCROLL CURSOR FOR {query}")
+        rows = conn.execute("FETCH 50001 c").fetchall()
+        first_files = list(depot.dir.glob("rows/*.sst"))
+
+        def is_replaced():
+            depot.rows("UPDATE readings SET note = md5(random()::text)")
+            return not any(file.exists() for file in first_files)
+        f.expect(any(is_replaced() for _ in range(20)), "costs-nothing: a file from the cursor's time outlasts twenty rewrites")
+        rows += conn.execute("FETCH ALL c").fetchall()
+        f.expect(rows == conn.execute(query).fetchall(), f"whole: the cursor gave {len(rows)} rows, which are not its snapshot's")
+
+
+@case("stuck", "LEFT-18")
+def merges_that_rewrite_rows_restart_a_node_with_plenty_of_room(f):
+    """A tablet has a disk of fifteen times its rows, and merges forty updates of them all, one after another."""
+    depot, tablet = f.pair(*READINGS, insert(1, 40000))
+    tablet.stop()
+    with small_disk(f, tablet, 60):
+        tablet.start()
+        first = largest = folder_mb(tablet)
+        for _ in range(40):
+            depot.rows("UPDATE readings SET note = md5(random()::text)")
+            depot.sync()
+            largest = max(largest, folder_mb(tablet))
+            if "restarting" in log(tablet):
+                break
+        f.note(f"the folder went from {first:.0f} to {largest:.0f} MB")
+        f.expect("restarting" not in log(tablet), "stays: the tablet restarted itself, and dropped its clients")
+        f.sync()
+        query = "SELECT min(note), count(*) FROM readings"
+        f.expect(tablet.rows(query) == depot.rows(query), "converges: the tablet lacks the last update")
