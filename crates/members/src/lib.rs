@@ -29,6 +29,7 @@ mod layout;
 mod lineage;
 mod membership;
 mod namesakes;
+mod overruled;
 mod placement;
 mod review;
 mod roster;
@@ -48,9 +49,10 @@ pub use expulsion::Expulsion;
 pub use head_office::LastFullDepot;
 pub use invite::Invite;
 pub use lapse::Relinquishment;
-pub use layout::{RELEASES, SCHEMA_LINKS, SIGNED_FLOORS, cells_of_rights};
+pub use layout::{RELEASES, SCHEMA_LINKS, SIGNED_FLOORS, cells_of_rights, may_change_scopes};
 pub use lineage::Lineage;
 pub use membership::{Caller, Membership};
+pub use overruled::Overruled;
 pub use placement::{
     Census, CopyState, Coverage, Disk, Placer, ScopeCopies, Sight, Statements, listed,
 };

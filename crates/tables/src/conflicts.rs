@@ -63,8 +63,19 @@ pub struct Conflict {
 }
 
 impl Snapshot {
-    /// `siding.conflicts`, in an order that is the same on every node.
-    pub fn conflicts(&self) -> Result<Vec<Conflict>> {
+    /// The tables with rows that are listed for breaking a constraint.
+    pub fn tables_that_break_constraints(&self) -> Result<BTreeSet<Oid>> {
+        const KINDS: [&str; 5] = ["check", "exclusion", "foreign_key", "not_null", "unique"];
+        let mut tables = BTreeSet::new();
+        self.describe_rows(|conflicts| {
+            let broken = conflicts.drain(..).filter(|it| KINDS.contains(&it.kind));
+            tables.extend(broken.filter_map(|it| it.table));
+        })?;
+        Ok(tables)
+    }
+
+    /// Describes the guilty and the flawed rows. After each, `take` may empty the list.
+    fn describe_rows(&self, mut take: impl FnMut(&mut Vec<Conflict>)) -> Result<Describer<'_>> {
         let stored = suspects::stored(&self.stored).collect::<Result<Vec<_>>>()?;
         let mut suspects = BTreeSet::from_iter(stored.iter().cloned());
         let mut pages = self.stored.notes();
@@ -82,6 +93,7 @@ impl Snapshot {
             has_innocents |= rows.is_empty();
             rows.into_iter()
                 .try_for_each(|row| describer.add_suspect(suspect, row))?;
+            take(&mut describer.conflicts);
         }
         if let Some(database) = self.reader.database.as_ref().filter(|_| has_innocents) {
             database.review_suspects();
@@ -91,9 +103,15 @@ impl Snapshot {
             let key = key?;
             if !undone::is_record(key) {
                 describer.add_flaws(key)?;
+                take(&mut describer.conflicts);
             }
         }
+        Ok(describer)
+    }
 
+    /// `siding.conflicts`, in an order that is the same on every node.
+    pub fn conflicts(&self) -> Result<Vec<Conflict>> {
+        let mut describer = self.describe_rows(|_| ())?;
         self.describe_updates_to_review(&mut describer)?;
 
         // Once a keeper has listed such a value, its entry is the same on every node.
@@ -117,9 +135,12 @@ impl Snapshot {
         conflicts.extend(incomplete(&self.stored)?);
         conflicts.extend(dropped_definitions(&self.stored)?);
         conflicts.extend(repeated_undos(&self.stored)?);
+        conflicts.extend(overruled_scopes(&self.stored)?);
         conflicts.retain(|it| {
-            !matches!(it.kind, "update_delete" | "schema" | "incomplete")
-                || !self.dismissed.contains(&it.row_id)
+            !matches!(
+                it.kind,
+                "update_delete" | "schema" | "incomplete" | "scopes"
+            ) || !self.dismissed.contains(&it.row_id)
         });
         conflicts.sort_by(|left, right| left.order().cmp(&right.order()));
         Ok(conflicts)
@@ -206,6 +227,34 @@ pub(crate) fn incomplete(stored: &siding_store::Snapshot) -> Result<Vec<Conflict
             row_data: Json::object([("peer", Json::String(peer.as_str().into()))]).into(),
             written_by: Some(peer),
             written_at: Value::TimestampTz(timestamp(release.released_at)),
+        });
+    }
+    Ok(conflicts)
+}
+
+/// An entry for each change of a node's scopes that has lost to one made unknown to it, and has not been dismissed.
+pub(crate) fn overruled_scopes(stored: &siding_store::Snapshot) -> Result<Vec<Conflict>> {
+    let (roster, mut conflicts) = (Roster::new(stored), Vec::new());
+    for change in roster.overruled_changes().map_err(from_members)? {
+        let dismissal = stored.document(RowKey::new(DISMISSED_RELEASES, change.id));
+        if !dismissal.map_err(from_store)?.is_empty() {
+            continue;
+        }
+        let data = [
+            ("node", change.name),
+            ("overruled", change.scopes.to_string()),
+            ("in_force", change.scopes_in_force.to_string()),
+        ];
+        let data = data.map(|(key, text)| (key, Json::String(text.as_str().into())));
+        conflicts.push(Conflict {
+            table: None,
+            kind: "scopes",
+            table_name: None,
+            constraint_name: None,
+            row_id: change.id,
+            row_data: Json::object(data).into(),
+            written_by: Some(roster.name(change.signer).map_err(from_members)?),
+            written_at: Value::TimestampTz(timestamp(change.made_at * 1_000_000)),
         });
     }
     Ok(conflicts)

@@ -247,7 +247,7 @@ impl Transaction {
 }
 
 /// False if a row reads NULL only because its value does not fit, or has yet to be filled in.
-fn has_value(column: &Column, owner: &Owner, row: &RowVersion) -> Result<bool> {
+pub(super) fn has_value(column: &Column, owner: &Owner, row: &RowVersion) -> Result<bool> {
     if column.generated.is_some() {
         return Ok(true);
     }
