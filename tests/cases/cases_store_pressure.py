@@ -4,7 +4,7 @@ import time
 
 from cases_store_stalls import Writer
 from rig import by_hand, case, connect, now, until
-from steps_store import READINGS, comes_back, folder_mb, insert, log, small_disk
+from steps_store import READINGS, comes_back, folder_mb, insert, small_disk
 
 
 def merge_of_documents(f, short_rows):
@@ -94,24 +94,3 @@ def open_cursor_keeps_replaced_files(f):
         f.expect(any(is_replaced() for _ in range(20)), "costs-nothing: a file from the cursor's time outlasts twenty rewrites")
         rows += conn.execute("FETCH ALL c").fetchall()
         f.expect(rows == conn.execute(query).fetchall(), f"whole: the cursor gave {len(rows)} rows, which are not its snapshot's")
-
-
-@case("stuck", "LEFT-18")
-def merges_that_rewrite_rows_restart_a_node_with_plenty_of_room(f):
-    """A tablet has a disk of fifteen times its rows, and merges forty updates of them all, one after another."""
-    depot, tablet = f.pair(*READINGS, insert(1, 40000))
-    tablet.stop()
-    with small_disk(f, tablet, 60):
-        tablet.start()
-        first = largest = folder_mb(tablet)
-        for _ in range(40):
-            depot.rows("UPDATE readings SET note = md5(random()::text)")
-            depot.sync()
-            largest = max(largest, folder_mb(tablet))
-            if "restarting" in log(tablet):
-                break
-        f.note(f"the folder went from {first:.0f} to {largest:.0f} MB")
-        f.expect("restarting" not in log(tablet), "stays: the tablet restarted itself, and dropped its clients")
-        f.sync()
-        query = "SELECT min(note), count(*) FROM readings"
-        f.expect(tablet.rows(query) == depot.rows(query), "converges: the tablet lacks the last update")

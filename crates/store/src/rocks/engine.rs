@@ -417,9 +417,6 @@ impl Engine {
                 hint = "give the disk room for four times the folder",
                 "the disk is short of room, so compaction may be slow or stop, and a new copy may not fit if one is ever needed"
             );
-            if self.is_compaction_deferred() {
-                self.set_pace(Pace::Usual);
-            }
         }
         let lasting = self.lasting_room(room);
         self.lasting_bytes.store(lasting.used, Ordering::Relaxed);
@@ -467,8 +464,7 @@ impl Engine {
 
     pub(crate) fn set_pace(&self, pace: Pace) {
         // A tight disk has no room for files to pile up.
-        let lacks_room = self.is_levelled || self.health.is_short_of_room();
-        let pace = if lacks_room { Pace::Usual } else { pace };
+        let pace = if self.is_levelled { Pace::Usual } else { pace };
         self.files_put_off
             .store(pace.files_put_off(), Ordering::Relaxed);
         self.files_tolerated

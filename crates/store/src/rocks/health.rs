@@ -59,10 +59,6 @@ impl Health {
         is_news
     }
 
-    pub(crate) fn is_short_of_room(&self) -> bool {
-        self.0.lock().is_short_of_room
-    }
-
     pub(crate) fn is_damaged(&self) -> bool {
         self.0.lock().is_damaged
     }
