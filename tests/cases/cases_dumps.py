@@ -29,7 +29,6 @@ def dump_of_rows_with_no_scope(f, grandchild):
     f.expect(not listed(restored), f"exact: a row that has its parent is listed: {listed(restored)}")
 
 
-@expected_failure
 @case("wrong", "OPS-10")
 def restored_dump_keeps_grandchildren_of_a_row_with_no_scope_on_depots(f):
     """A dump goes by name, so it adds the key of `checks` before that of `visits`."""

@@ -17,7 +17,6 @@ def edits_of_a_double_booking(f, rule):
                ("UPDATE bookings SET hours = '[11,16)' WHERE id = 2", "UPDATE 1"))
 
 
-@expected_failure
 @case("promise", "QUERY-3")
 def rows_that_a_merge_made_overlap_take_edits_that_are_no_worse(f):
     edits_of_a_double_booking(f, "ALTER TABLE bookings ADD EXCLUDE USING gist (line WITH =, hours WITH &&) WHERE (status <> 'cancelled')")
@@ -43,7 +42,6 @@ def renumbered_owners_of_settings(f, first):
                ("SELECT crew FROM settings ORDER BY 1", "101;102"))
 
 
-@expected_failure
 @case("promise", "QUERY-8")
 def a_cascade_passes_children_that_are_set_aside(f):
     renumbered_owners_of_settings(f, [])

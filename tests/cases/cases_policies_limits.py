@@ -44,7 +44,6 @@ def dump_duplicates(f, rule):
     f.expect("imperial" in dump.stdout or dump.stderr, "dumped-or-warned: the dump lacks the tablet's row, and says nothing")
 
 
-@expected_failure
 @case("loss", "LIMIT-22")
 def dump_silently_leaves_out_a_row_that_is_set_aside(f):
     dump_duplicates(f, "set_aside")

@@ -18,7 +18,6 @@ def insert_under_the_former_rule(f, is_late):
     f.expect(until(lambda: stranger.rows("TABLE sites"), 20), f"D84: a row whose scope is NULL is not on every node; listed: {listed(depot)}")
 
 
-@expected_failure
 @case("wrong", "MERGE-15")
 def late_row_with_a_null_scope_stays_in_the_scope_of_the_former_rule(f):
     insert_under_the_former_rule(f, True)
@@ -42,13 +41,11 @@ def book_twice(f, hours, statement):
 WIDEN, CONFIRM = "ALTER TABLE bookings ALTER line TYPE bigint", "UPDATE bookings SET state = 'confirmed' WHERE id = 1"
 
 
-@expected_failure
 @case("promise", "MERGE-18")
 def listed_overlap_stops_a_change_of_type(f):
     book_twice(f, "[3,8)", WIDEN)
 
 
-@expected_failure
 @case("promise", "MERGE-18")
 def listed_overlap_stops_an_update_that_leaves_it_no_worse(f):
     book_twice(f, "[3,8)", CONFIRM)
@@ -67,7 +64,6 @@ def round_a_number(f, policy):
     f.expect(found[0] == found[1], f"D45: what was returned and what was committed differ: {found}")
 
 
-@expected_failure
 @case("wrong", "MERGE-20")
 def sum_never_loses_decimal_places(f):
     round_a_number(f, "sum")
@@ -100,7 +96,6 @@ def write_a_group_before_the_default(f, policy):
     f.expect(until(lambda: depot.one("SELECT tag FROM stock WHERE id = 3"), 10) or listed(depot), "D26: a late row has NULL for a new column's default, and is not listed")
 
 
-@expected_failure
 @case("wrong", "MERGE-26")
 def group_writes_null_over_a_default_that_is_yet_to_be_filled_in(f):
     """The tablet hears of the column from a mate, and updates its own late row before a full depot has had that."""
@@ -110,3 +105,22 @@ def group_writes_null_over_a_default_that_is_yet_to_be_filled_in(f):
 @case("held")
 def control_single_column_leaves_the_default_to_be_filled_in(f):
     write_a_group_before_the_default(f, "latest")
+
+
+@case("stuck", "FIELD-11")
+def tablet_may_change_no_rows_of_a_table_that_only_comes_down(f):
+    _, tablet = f.pair(*STOCK, "SELECT siding.set_replication('stock', 'down')")
+    states = [tablet.state(f"{sql} WHERE id = {key}") for key in (3, 1) for sql in ("DELETE FROM stock", "UPDATE stock SET note = NULL")]
+    f.expect(states == [None, None, "42501", "42501"], f"refuses-only-writes: {states}")
+
+
+@case("wrong", "MERGE-20")
+def rounded_sum_keeps_its_places_and_a_late_addition(f):
+    depot, tablet = f.pair("CREATE TABLE costs (total numeric NOT NULL)", "SELECT siding.set_merge('costs', 'total', 'sum_or_set')", "INSERT INTO costs VALUES (100)")
+    go_offline(tablet)
+    tablet.rows("UPDATE costs SET total = total + 0.125")
+    for value in "total / 3", "round(total, 2)", "total + 0.67", "5.0", "total + 1":
+        found = [answer(depot, sql) for sql in (f"UPDATE costs SET total = {value} RETURNING total", "TABLE costs")]
+        f.expect(found[0] == found[1], f"D45: what was returned and what was committed differ: {found}")
+    comes_back(f, tablet)
+    f.expect((found := [answer(node, "TABLE costs") for node in f.nodes]) == [[("6.125",)]] * 2, f"D80: {found}")

@@ -70,7 +70,6 @@ def change_the_mode_of_duplicates(f, mode):
     f.expect(found == [("first",)] * 2, f"D83: a row that was set aside has taken the place of the visible one: {found}")
 
 
-@expected_failure
 @case("wrong", "MERGE-8")
 def making_a_table_local_changes_which_duplicate_is_shown(f):
     change_the_mode_of_duplicates(f, "local")

@@ -74,7 +74,6 @@ def audit_row_can_be_written_before_the_delete(f):
 WIDEN = "ALTER TABLE audit ALTER defect TYPE bigint USING defect::bigint"
 
 
-@expected_failure
 @case("stuck", "FIELD-7")
 def column_is_widened_beside_a_row_whose_keyless_parent_is_gone(f):
     """Such a row is in order: it stays in its scope, and is not listed."""

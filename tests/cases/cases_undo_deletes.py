@@ -1,6 +1,7 @@
 """Undoing a mistaken delete of many rows."""
 from rig import answer, case, expected_failure, until
-from steps_inspections import beside_an_orphan, succeeds
+from steps_sync import comes_to
+from steps_inspections import DEFECTS, beside_an_orphan, succeeds
 
 JPEG = "convert_to(repeat(md5(random()::text), 3000), 'UTF8')"
 UNDO = "SELECT siding.undo(max(transaction_id)) FROM siding.history WHERE operation = 'delete'"
@@ -45,3 +46,16 @@ def undo_brings_back_a_row_whose_keyless_parent_is_gone(f):
 @case("held")
 def undo_brings_back_rows_whose_keyless_parents_live(f):
     beside_an_orphan(f, False, "DELETE FROM audit", UNDO)
+
+
+@case("promise", "MERGE-17")
+def rows_of_a_mass_delete_come_back_listed_whatever_they_break(f):
+    depot, _ = f.pair(*DEFECTS, "CREATE TABLE notes (id int PRIMARY KEY, defect int NOT NULL REFERENCES defects DEFERRABLE INITIALLY DEFERRED, mm int)",
+                      "SELECT siding.set_scope_parent('notes', 'defect')", "INSERT INTO notes VALUES (1, 1, 1), (2, 3, 1), (3, 1, 99), (4, 1, NULL), (5, 1, 1)",
+                      "DELETE FROM notes")
+    depot.run(["INSERT INTO notes VALUES (1, 1, 2)", "DELETE FROM defects WHERE id = 3", "ALTER TABLE notes ADD CHECK (mm < 50), ALTER mm SET NOT NULL"])
+    succeeds(f, depot, f"{UNDO} AND table_name = 'notes'")
+    f.sync()
+    for node in f.nodes:
+        comes_to(f, "back", node, "SELECT count(*) FROM notes", [("6",)], 10)
+        comes_to(f, "listed", node, "SELECT string_agg(kind, ' ' ORDER BY kind) FROM siding.conflicts", [("check foreign_key not_null unique unique",)], 10)

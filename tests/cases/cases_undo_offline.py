@@ -1,7 +1,7 @@
 """Undoing one of several transactions on a row."""
 
 
-from rig import case, connect
+from rig import case, connect, expected_failure
 from steps_merges import two_transactions
 from steps_policies import is_refused, last_id
 
@@ -82,3 +82,40 @@ def undo_takes_back_an_update_after_the_undo_of_a_delete(f):
 @case("held")
 def control_undo_takes_back_an_update_after_the_undo_of_an_update(f):
     undo_two_transactions(f, "UPDATE rails SET state = 'worse' WHERE id = 2")
+
+
+@case("wrong", "LEDGER-9")
+def undos_in_one_transaction_follow_a_restored_row(f):
+    depot = f.add("depot")
+    depot.run(["CREATE TABLE rails (id int PRIMARY KEY, state text, note text)", "INSERT INTO rails VALUES (1, 'cracked', 'old')"])
+    ids = [[depot.rows(sql), last_id(depot)][1] for sql in ("UPDATE rails SET state = 'mistake', note = 'new'", "UPDATE rails SET note = NULL", "DELETE FROM rails")]
+    depot.run([f"SELECT siding.undo('{ids[2]}'), siding.undo('{ids[0]}')"])
+    f.expect((got := depot.rows("TABLE rails")) == [(1, "cracked", None)], f"undo: {got}")
+
+
+# ---------------------------------------------------------------- values that only a tablet has had
+
+def undo_over_an_unsent_value(f, policy, has_restarted):
+    depot, tablet = f.pair("CREATE TABLE rails (id int PRIMARY KEY, state text)", f"SELECT siding.set_merge('rails', 'state', '{policy}')", "INSERT INTO rails VALUES (1, 'sound')")
+    depot.stop()
+    tablet.rows("UPDATE rails SET state = 'cracked'")
+    if has_restarted:
+        tablet.stop()
+        tablet.start()
+    tablet.rows("UPDATE rails SET state = 'mistake'")
+    depot.start()
+    f.sync()
+    if not is_refused(f, depot, last_id(depot), "rails"):
+        depot.rows(f"SELECT siding.undo('{last_id(depot)}')")
+        f.expect((got := depot.one("SELECT state FROM rails")) == "cracked", f"undo: {got}")
+
+
+@case("loss", "LEDGER-3")
+def undo_knows_of_an_unsent_value_of_another_writer(f):
+    undo_over_an_unsent_value(f, "latest", has_restarted=True)
+
+
+@expected_failure
+@case("wrong", "LEDGER-3")
+def undo_gives_a_quiet_column_the_last_value_that_the_depot_had(f):
+    undo_over_an_unsent_value(f, "quiet", has_restarted=False)

@@ -186,7 +186,13 @@ impl Effects {
         columns: &[usize],
     ) -> Result<Writer> {
         if let WriteTarget::Table(table) = target {
-            host.transaction().require_writable(&self.catalog, table)?;
+            match event {
+                // These are refused row by row, since an ORM's cascade sends some that find none.
+                Event::Update | Event::Delete => {
+                    host.transaction().require_held(&self.catalog, table)?
+                }
+                _ => host.transaction().require_writable(&self.catalog, table)?,
+            }
         }
         let is_updated = |position: &usize| {
             columns.contains(position) || self.is_generated_anew(target, *position, columns, event)
@@ -273,6 +279,8 @@ impl Effects {
         new: &mut Vec<Value>,
         set: SetColumns,
     ) -> Result<bool> {
+        host.transaction()
+            .require_writable(&self.catalog, writer.table()?)?;
         if !self.before_change(host, writer, old, new)? {
             return Ok(false);
         }
@@ -284,6 +292,8 @@ impl Effects {
 
     /// False if a trigger skipped the row.
     pub fn delete(&mut self, host: &dyn Host, writer: &Writer, old: &LockedRow) -> Result<bool> {
+        host.transaction()
+            .require_writable(&self.catalog, writer.table()?)?;
         if !self.before_change(host, writer, old, &mut Vec::new())? {
             return Ok(false);
         }

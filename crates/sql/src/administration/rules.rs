@@ -85,7 +85,9 @@ pub(super) fn of_table<'a>(catalog: &Catalog, table: &'a Table) -> Vec<Rule<'a>>
             add("merge", column, Some(policy.name()));
         }
     }
-    if let Some(key) = &table.set_aside {
+    if let Some(key) = &table.set_aside
+        && !table.has_dormant_rule()
+    {
         add(DUPLICATES, Some(key), Some(SET_ASIDE));
     }
     if let Some(mode) = table.mode() {

@@ -144,7 +144,28 @@ impl StoredEntry<'_> {
     }
 }
 
-impl HistoryValue<&[u8]> {
+impl HistoryEntry {
+    /// A deleted row's [seniority](crate::Schema::seniority).
+    pub fn seniority(&self) -> Option<u64> {
+        let value = self
+            .values
+            .iter()
+            .find(|it| it.column == ColumnId::LOCATION)?;
+        Reader(value.old.as_ref()?).u64()
+    }
+}
+
+impl<'a> HistoryValue<&'a [u8]> {
+    /// What [`HistoryEntry::seniority`] reads.
+    pub(crate) fn of_seniority(rank: &'a [u8; 8]) -> Self {
+        Self {
+            column: ColumnId::LOCATION,
+            old: Some(rank),
+            new: None,
+            was_inserted: false,
+        }
+    }
+
     #[inline]
     pub(crate) fn encode(&self, out: &mut Vec<u8>) {
         put_varint(out, self.column.0.into());

@@ -44,6 +44,11 @@ pub trait Schema: Any + Send + Sync {
         Some(Vec::new())
     }
 
+    /// A number by which deleted rows of `table` must be put back in order, if their order matters.
+    fn seniority(&self, _table: TableId, _row: &Document) -> Option<u64> {
+        None
+    }
+
     /// The columns of `table` to which [tallies](siding_crdt::Role::Tally) are added.
     fn sums(&self, _table: TableId) -> Vec<Box<dyn Sum>> {
         Vec::new()

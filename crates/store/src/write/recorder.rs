@@ -298,6 +298,9 @@ impl<'a> Recorder<'a> {
         for cell in row.old.columns().filter(|cell| !cell.erased) {
             self.add_value(row.key, cell.column, (Some(cell), None), root);
         }
+        if let Some(rank) = (self.recording.schema_before).seniority(row.key.table, row.old) {
+            HistoryValue::of_seniority(&rank.to_be_bytes()).encode(&mut self.values);
+        }
         // A column with no cell has its default. Only now is it known which columns the row has.
         let columns = self.columns.take().expect(LOOKED_AT);
         for column in columns.all.iter().flatten() {

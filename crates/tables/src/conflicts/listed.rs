@@ -30,7 +30,7 @@ impl Listed {
         ))
     }
 
-    /// Of the rows that share a key, the first does not count, so that it still answers for the key.
+    /// Of the rows that share a unique key, the first does not count, so that it still answers for the key.
     pub fn has(&self, table: Oid, row: RowId, rule: Rule) -> Result<bool> {
         let Self(snapshot) = self;
         let Some(table) = snapshot.catalog().table(table) else {
@@ -46,15 +46,13 @@ impl Listed {
                 .is_some_and(|at| table.columns[at].not_null && values[at].is_null()),
             Rule::Unique(index) => {
                 let mut key = Vec::new();
-                // Under `set_aside` the row that answers for the key is not among the guilty.
-                let sets_aside =
-                    (table.set_aside_key()).is_some_and(|it| table.indexes[it].oid == index);
-                table
-                    .index(index)
-                    .is_some_and(|index| index.key(&values, &mut key) == Membership::Exclusive)
-                    && guilty_rows(snapshot, &Suspect::Duplicate { key })?
-                        .first()
-                        .is_some_and(|first| sets_aside || *first != row)
+                let Some(index) = (table.index(index))
+                    .filter(|index| index.key(&values, &mut key) == Membership::Exclusive)
+                else {
+                    return Ok(false);
+                };
+                let guilty = guilty_rows(snapshot, &Suspect::Duplicate { key })?;
+                guilty.contains(&row) && (index.is_exclusion() || guilty[0] != row)
             }
             Rule::Constraint(oid) => match table
                 .constraint(oid)

@@ -135,6 +135,8 @@ struct State {
     sweeps: Vec<(Tick, Sweep)>,
     rescoping: rescoping::Rescoping,
     dismissed: Vec<(Tick, Dismissal)>,
+    /// The rows that it has deleted along with the one for which they were set aside.
+    hidden_deletes: BTreeMap<siding_store::RowId, (Tick, set_aside::Cause)>,
     /// The records of what it has [undone](crate::derive::undone). That of a restored row has its new id.
     undone: BTreeMap<siding_store::RowKey, (Tick, Option<siding_store::RowId>)>,
     /// Those whose state the commit must take to other nodes.
@@ -381,6 +383,7 @@ impl Transaction {
         state.ddl_statements.retain(|ticks| ticks.end <= tick);
         state.sweeps.retain(|(at, _)| *at < tick);
         state.dismissed.retain(|(at, _)| *at < tick);
+        state.hidden_deletes.retain(|_, (at, _)| *at < tick);
         state.undone.retain(|_, (at, _)| *at < tick);
         self.reader.dismissed_updates.lock().roll_back(tick);
         state.restarts.retain(|(at, ..)| *at < tick);

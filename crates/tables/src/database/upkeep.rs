@@ -14,6 +14,7 @@ use siding_values::{Result, SqlState, Value, cell, error};
 
 use super::transaction::authorship::check_author_of_default;
 use crate::derive::closing;
+use crate::derive::flaws::{self, Flaw};
 use crate::errors::from_store;
 use crate::read::heirs::Succession;
 use crate::read::locator::{Locator, key_in};
@@ -71,6 +72,11 @@ impl Upkeep<'_> {
         };
         self.fill(table, key, &document, draft)?;
         self.note_parents(table, key, &document, draft)?;
+        if self.belongs_everywhere(table, key.row, &document) {
+            draft.keep_notes();
+            let moved = draft.update::<&[u8]>(key, &document, Location::GLOBAL, []);
+            return moved.map_err(from_store);
+        }
         if let Some(location) = self.rightful_location(table, key.row, &document)?
             && closing::may_move(self.snapshot.catalog(), table, &document, location)
         {
@@ -196,6 +202,22 @@ impl Upkeep<'_> {
         draft
             .adopt(key, Document::from_cells(cells))
             .map_err(from_store)
+    }
+
+    /// A NULL that only stands in for a value, which does not fit or has yet to be filled in, gives no node the row.
+    fn belongs_everywhere(&self, table: &Table, id: RowId, document: &Document) -> bool {
+        let mut buffers = RowBuffers::default();
+        let mut row = LazyRow::new(table, id, document, &mut buffers);
+        let is_listed_value = |flaw: &Flaw| {
+            matches!(
+                flaw,
+                Flaw::Unfit(_) | Flaw::Retired(_) | Flaw::Generation(_)
+            )
+        };
+        *self.snapshot.stored.holdings() == siding_store::ScopeSet::Everything
+            && scopes::is_to_be_opened(&mut row)
+            && unfilled(table, document).next().is_none()
+            && !flaws::in_row(&mut row).iter().any(is_listed_value)
     }
 
     /// `None` if the row is there already, or there is no telling.

@@ -149,9 +149,15 @@ impl<'a> Locator<'a> {
             let parent = location
                 .parent
                 .and_then(|it| Some((catalog.table(it.table.0)?, it.row)));
-            let Some((table, row)) = parent.filter(|_| location.scope == ScopeId::GLOBAL) else {
+            let Some((table, mut row)) = parent.filter(|_| location.scope == ScopeId::GLOBAL)
+            else {
                 break;
             };
+            // A lone node's commit gives the parent a new id, which is not stored yet.
+            if self.is_alone && self.rescoped.contains(&table.oid) {
+                let stored = self.snapshot.stored.visible_successor(table.key(row));
+                row = stored.map_err(from_store)?.map_or(row, |key| key.row);
+            }
             let Some(version) = self.snapshot.version(table, row)? else {
                 return Ok(!is_under_nobody(location) && !self.snapshot.has_successor(table, row)?);
             };

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use siding_store::{ColumnId, RowId};
+use siding_store::{ColumnId, Document, RowId};
 use siding_values::{Result, Value};
 
 use super::scan::Scan;
@@ -65,6 +65,11 @@ impl Duplicates {
         Ok(first.1 != row)
     }
 
+    /// The visible row for which this one is set aside, if it is.
+    pub fn hider_of(&mut self, row: RowId) -> Result<Option<RowId>> {
+        Ok(self.is_set_aside(row)?.then(|| self.firsts[&self.key]))
+    }
+
     /// The rows that are set aside for this one.
     pub fn hidden_by(&mut self, row: RowId) -> Result<Vec<RowId>> {
         if self.is_set_aside(row)? || self.firsts.get(&self.key) != Some(&row) {
@@ -88,15 +93,45 @@ impl Duplicates {
             .version(&self.table, row)?
             .unwrap_or_default()
             .seen()?;
-        // A row that is given a new id gets a new location, but its key keeps its time.
-        let inputs = self.table.layout.indexes[self.place].inputs.iter();
-        let columns = inputs.map(|it| self.table.columns[*it].storage.cell);
-        let cells = columns
-            .chain([ColumnId::LOCATION])
-            .filter_map(|it| stored.cell(it));
-        let times = cells
-            .map(|cell| cell.version.time)
-            .filter(|it| *it != FILLED_AT);
-        Ok(times.map(|time| time.micros).min().unwrap_or(0))
+        Ok(seniority(&self.table, &stored).unwrap_or(0))
+    }
+}
+
+/// The time by which a stored row ranks among its duplicates, if its table sets those aside.
+pub(crate) fn seniority(table: &Table, row: &Document) -> Option<u64> {
+    // A row that is given a new id gets a new location, but its key keeps its time.
+    let inputs = table.layout.indexes[table.set_aside_key()?].inputs.iter();
+    let columns = inputs.map(|it| table.columns[*it].storage.cell);
+    let cells = columns
+        .chain([ColumnId::LOCATION])
+        .filter_map(|it| row.cell(it));
+    let times = cells
+        .map(|cell| cell.version.time)
+        .filter(|it| *it != FILLED_AT);
+    times.map(|time| time.micros).min()
+}
+
+/// Tells the rows that were set aside before a transaction, and still are. No statement can mend one, so none fails for it.
+pub(crate) struct HiddenRows(Option<[Duplicates; 2]>);
+
+impl HiddenRows {
+    pub fn new(own: &Snapshot, table: &Arc<Table>) -> Self {
+        Self(Duplicates::new(own, table).and_then(|now| {
+            let before = Snapshot::committed(own.stored.clone(), &own.reader.interrupt, None);
+            Some([
+                Duplicates::new(&before, before.catalog().table(table.oid)?)?,
+                now,
+            ])
+        }))
+    }
+
+    /// For a row that the transaction has.
+    pub fn has(&mut self, row: RowId) -> Result<bool> {
+        let Some([before, now]) = &mut self.0 else {
+            return Ok(false);
+        };
+        Ok(before.snapshot.version(&before.table, row)?.is_some()
+            && before.is_set_aside(row)?
+            && now.is_set_aside(row)?)
     }
 }

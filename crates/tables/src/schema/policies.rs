@@ -57,6 +57,11 @@ impl Table {
         })
     }
 
+    /// Whether it has a rule for the duplicates of a key that it lacks at present.
+    pub fn has_dormant_rule(&self) -> bool {
+        self.set_aside.is_some() && self.set_aside_key().is_none()
+    }
+
     /// The positions of the columns that merge as one.
     pub(crate) fn together(&self) -> Vec<usize> {
         const TOGETHER: MergePolicy = MergePolicy::Together;

@@ -141,6 +141,15 @@ pub(crate) fn is_misplaced(row: &mut LazyRow) -> bool {
     }
 }
 
+/// Whether a row that its table's rule puts on every node is in a scope, because it was written under an earlier rule.
+pub(crate) fn is_to_be_opened(row: &mut LazyRow) -> bool {
+    let table = row.table;
+    table.scope_options.nulls_everywhere
+        && matches!(table.scope, ScopeRule::Column(_) | ScopeRule::Parent(_))
+        && row.document.scope() != Some(ScopeId::GLOBAL)
+        && has_null_scope(table, row.with(deciding_columns(table)))
+}
+
 /// Checks the rule that a table has just been given.
 pub(crate) fn validate(catalog: &Catalog, table: &Table) -> Result<()> {
     let name = &table.name;

@@ -16,7 +16,7 @@
 //!
 //! ```text
 //! base:   | [conversion] | TAG | seen: sized | value |
-//! tally:  | TAG | total: sized | latest addition: sized | [digest of a set: 4 | added since that set] |
+//! tally:  | [TAG | 0 | scale: 2] | TAG | total: sized | latest addition: sized | [digest of a set: 4 | added since that set] |
 //! ```
 //!
 //! A dismissal is stored as a tally is, in a cell of its own. It has what was listed as added since the set.
@@ -52,6 +52,8 @@ struct Tally {
     latest: Numeric,
     /// The latest set that it has seen, and what it has added since.
     since_set: Option<([u8; 4], Numeric)>,
+    /// How many decimal places its latest transaction left the sum, if that is fewer than adding gives.
+    scale: Option<u16>,
 }
 
 impl Tally {
@@ -59,6 +61,7 @@ impl Tally {
         total: Numeric::ZERO,
         latest: Numeric::ZERO,
         since_set: None,
+        scale: None,
     };
 
     /// One that makes no sense, which only altered software writes, adds nothing.
@@ -67,12 +70,24 @@ impl Tally {
     }
 
     fn decode(bytes: &[u8]) -> Option<Self> {
+        let (scale, numbers) = match bytes {
+            [TAG, 0, high, low, rest @ ..] => (Some(u16::from_be_bytes([*high, *low])), rest),
+            _ => (None, bytes),
+        };
+        Some(Self {
+            scale,
+            ..Self::decode_numbers(numbers)?
+        })
+    }
+
+    fn decode_numbers(bytes: &[u8]) -> Option<Self> {
         let Some(rest) = bytes.strip_prefix(&[TAG]) else {
             let total = decode_number(bytes)?;
             return Some(Self {
                 latest: total.clone(),
                 total,
                 since_set: None,
+                scale: None,
             });
         };
         let mut reader = Reader(rest);
@@ -80,10 +95,19 @@ impl Tally {
             total: decode_number(reader.sized()?)?,
             latest: decode_number(reader.sized()?)?,
             since_set: reader.array().zip(decode_number(reader.0)),
+            scale: None,
         })
     }
 
     fn encode(&self) -> CellValue {
+        let mut bytes = self.encode_numbers();
+        if let Some([high, low]) = self.scale.map(u16::to_be_bytes) {
+            bytes.insert_from_slice(0, &[TAG, 0, high, low]);
+        }
+        bytes
+    }
+
+    fn encode_numbers(&self) -> CellValue {
         if self.total == self.latest && self.since_set.is_none() {
             return encode_number(&self.total).into();
         }
@@ -112,6 +136,7 @@ impl Tally {
             total: add(&self.total, &amount),
             since_set: set.map(|set| (set.digest(), add(&self.added_since(set), &amount))),
             latest: amount,
+            scale: None,
         }
     }
 }
@@ -240,7 +265,30 @@ impl Sum<'_> {
     /// `None` if nothing has been added, so that the column reads as any other.
     pub fn read(self, row: &Document) -> Option<Total> {
         let tallies = row.tallies(self.cells.tallies);
-        (!tallies.is_empty()).then(|| self.total(self.base(row), &total_of(&tallies)))
+        (!tallies.is_empty()).then(|| self.shown(self.base(row), &tallies))
+    }
+
+    /// The total, with as few decimal places as its last writer gave it, if that loses nothing. Adding only gains places.
+    fn shown(self, base: Option<&Cell>, tallies: &[&Cell]) -> Total {
+        let mut total = self.total(base, &total_of(tallies));
+        let (Value::Numeric(number), None) = (
+            &total.value,
+            self.column.data_type.base().precision_and_scale(),
+        ) else {
+            return total;
+        };
+        let writes = tallies
+            .iter()
+            .copied()
+            .chain(base.filter(|it| it.is_change()));
+        let scale = match writes.max_by_key(|it| it.version.transaction()) {
+            Some(last) if last.is_tally() => Tally::of(last).scale,
+            _ => finite(&self.value_of(base)).and_then(|it| it.scale().try_into().ok()),
+        };
+        if let Some(scale) = scale.filter(|it| u32::from(*it) < number.scale()) {
+            total.value = add(&number.trim_scale(), &Numeric::new(0, scale)).into();
+        }
+        total
     }
 
     fn base(self, row: &Document) -> Option<&Cell> {
@@ -306,12 +354,25 @@ impl Sum<'_> {
         finite(new)?.subtract(&old).ok().filter(Numeric::is_finite)
     }
 
-    /// A run's tally once it has added `amount` to `row`.
-    pub fn next_tally(self, row: &Document, own: Option<&Cell>, amount: Numeric) -> CellValue {
+    /// A run's tally once it has added `amount` to `row`, which made that `new`.
+    pub fn next_tally(
+        self,
+        row: &Document,
+        own: Option<&Cell>,
+        amount: Numeric,
+        new: &Value,
+    ) -> CellValue {
         let set = self.set(row).map(|set| set.version);
-        own.map_or(Tally::NONE, Tally::of)
-            .plus(amount, set)
-            .encode()
+        let added = add(&total_of(&row.tallies(self.cells.tallies)), &amount);
+        let by_adding = self.exact(self.base(row), &added).map(|it| it.scale());
+        let scale = finite(new)
+            .map(|it| it.scale())
+            .filter(|it| Some(*it) < by_adding);
+        let tally = Tally {
+            scale: scale.and_then(|it| it.try_into().ok()),
+            ..own.map_or(Tally::NONE, Tally::of).plus(amount, set)
+        };
+        tally.encode()
     }
 
     /// The base that has `row` read `value`.
@@ -375,11 +436,16 @@ pub(crate) struct RecordedSum(pub Column, pub SumCells);
 
 impl RecordedSum {
     /// A total is recorded as the base that would make it with no tallies. So one beyond its type shows the limit, and is still exact.
-    fn encode(&self, base: Option<&Cell>, added: &Numeric) -> CellValue {
+    fn encode(
+        &self,
+        base: Option<&Cell>,
+        added: &Numeric,
+        total: impl Fn(Sum) -> Total,
+    ) -> CellValue {
         let (column, cells) = (&self.0, self.1);
         let sum = Sum { column, cells };
         let excess = sum.excess_of(base, added);
-        sum.encode_base(&sum.total(base, added).value, &excess.negated())
+        sum.encode_base(&total(sum).value, &excess.negated())
     }
 
     /// How far a recorded total is beyond the value that it shows.
@@ -398,11 +464,12 @@ impl siding_store::Sum for RecordedSum {
     }
 
     fn total(&self, base: Option<&Cell>, tallies: &[&Cell]) -> CellValue {
-        self.encode(base, &total_of(tallies))
+        self.encode(base, &total_of(tallies), |sum| sum.shown(base, tallies))
     }
 
     fn total_before_last(&self, base: Option<&Cell>, tallies: &[&Cell]) -> CellValue {
         let last = tallies.last().map_or(Tally::NONE, |it| Tally::of(it));
-        self.encode(base, &add(&total_of(tallies), &last.latest.negated()))
+        let added = add(&total_of(tallies), &last.latest.negated());
+        self.encode(base, &added, |sum| sum.total(base, &added))
     }
 }

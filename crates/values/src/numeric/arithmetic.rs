@@ -207,7 +207,7 @@ impl Numeric {
     }
 
     /// The same number without trailing zeros after the point.
-    pub(crate) fn trim_scale(&self) -> Self {
+    pub fn trim_scale(&self) -> Self {
         if !self.is_finite() {
             return self.clone();
         }

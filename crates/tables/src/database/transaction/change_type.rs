@@ -13,9 +13,11 @@ use siding_values::{
 
 use super::commit::SweepKind;
 use super::{Copying, Flow, Transaction};
+use crate::read::set_aside::HiddenRows;
 use crate::read::snapshot::Snapshot;
 use crate::schema::catalog::identity::stable_hash;
 use crate::schema::catalog::{Column, Definition, Table};
+use crate::schema::keys::Reference;
 use crate::schema::large::{ByteUse, Owner};
 use crate::schema::layout::{CellSource, Decoder};
 use crate::schema::row_version::{RowChanges, RowVersion};
@@ -136,13 +138,18 @@ impl Transaction {
             witnessed.clear();
         }
         let all = Vec::from_iter(0..old.columns.len());
+        let (mut hidden, now) = (HiddenRows::new(before, old), self.latest());
         self.rewrite_rows(before, old, &all, |id, version, old_row, changes| {
             let owner = version.owner(old, id);
             // Converting the NULL that stands in for a value would overwrite the value.
             if old_row[position].is_null() && !has_value(old_column, &owner, version)? {
                 return Ok(());
             }
-            let value = convert.eval(old_row, context)?;
+            let value = match convert.eval(old_row, context) {
+                // It stays in its cell, and is listed as a late value that does not fit would be.
+                Err(_) if from == to && hidden.has(id)? => return Ok(()),
+                value => value?,
+            };
             decoder.decode(id, version, &mut new_row)?;
             let reads_the_same = value.is_identical(&new_row[new_position])
                 && (!value.is_null() || has_value(new_column, &owner, version)?);
@@ -159,7 +166,9 @@ impl Transaction {
                     conversions::push_cell(&mut changes.cells, version, (cell, cell), &bytes);
                 }
             }
-            if decides_scope {
+            if decides_scope
+                && (has_scope(before, old, old_row)? || has_scope(&now, &new, &new_row)?)
+            {
                 self.locate(&new, &new_row, &mut changes.cells)?;
             }
             Ok(())
@@ -244,6 +253,21 @@ impl Transaction {
         }
         Ok(())
     }
+}
+
+/// False for a row that only stays where it is, since it has lost its scope parent or a merge has left it with a NULL.
+fn has_scope(snapshot: &Snapshot, table: &Table, row: &[Value]) -> Result<bool> {
+    if scopes::deciding_columns(table)
+        .iter()
+        .any(|it| row[*it].is_null())
+    {
+        return Ok(table.scope_options.nulls_everywhere);
+    }
+    let Some(link) = scopes::key_for(table, row).and_then(|it| snapshot.catalog().link(it)) else {
+        return Ok(true);
+    };
+    let mut key = Vec::new();
+    Ok(link.parent_key(row, &mut key) == Reference::Key && snapshot.parent(&link, &key)?.is_some())
 }
 
 /// False if a row reads NULL only because its value does not fit, or has yet to be filled in.

@@ -19,6 +19,7 @@ use super::merges::{LateWrites, LockedRows};
 use super::policies::PolicyWrites;
 use super::priority::UpdateInputs;
 use super::rescoping::{ClosedRows, is_alone, move_table};
+use super::set_aside::Cause;
 use super::{Transaction, copies, twins};
 use crate::conflicts;
 use crate::derive::flaws::{self, Flaw};
@@ -101,6 +102,7 @@ impl Transaction {
         let outcome = self
             .run_deferred_checks()
             .and_then(|()| self.restate_rules())
+            .and_then(|()| self.settle_rules_for_duplicates())
             .and_then(|()| self.write_out(&mut is_committed));
         let warnings = self.take_warnings();
         let rescoping = std::mem::take(&mut self.state.lock().rescoping);
@@ -333,6 +335,7 @@ impl Transaction {
                 &mut draft,
             )?;
         }
+        let hidden_deletes = state.hidden_deletes.clone();
         let may_leave_orphans = state.keeps_notes;
         let answered = state.rescoping.answered.clone();
         if !answered.is_empty() {
@@ -381,6 +384,7 @@ impl Transaction {
             inputs: UpdateInputs::default(),
             late: None,
             is_refilled: false,
+            hidden_deletes,
             written_back: None,
             touched: Vec::new(),
             parent_key_cells: Vec::new(),
@@ -700,6 +704,7 @@ struct RowWriter<'a> {
     late: Option<LateWrites>,
     /// Whether the rows that are deleted from that table may have been inserted again from a copy.
     is_refilled: bool,
+    hidden_deletes: BTreeMap<RowId, (Tick, Cause)>,
     /// The cells of that table that are written back from a copy, and what has arrived too late for it.
     written_back: Option<(Vec<ColumnId>, LateWrites)>,
     /// Of the table that is being written.
@@ -808,6 +813,13 @@ impl RowWriter<'_> {
             seen = self.locked_rows.seen_part(write.row, seen)?;
             if let Some(late) = &self.late {
                 seen = late.seen_part(key, seen)?;
+            }
+            // No copy has a row that was set aside.
+            if let Some((_, cause)) = self.hidden_deletes.get(&write.row)
+                && (self.is_refilled || *cause == Cause::ReferentialAction)
+            {
+                seen.retain(|cell| !cell.column.is_user());
+                self.draft.keep_notes();
             }
             let outcome = if self.is_refilled {
                 self.draft.delete_for_refill(key, &seen, keep)

@@ -19,6 +19,7 @@ use super::{Isolation, Locked, LockedRow, Transaction};
 use crate::database::locks::{RowLock, TableLock, Wait};
 use crate::errors::schema_moved;
 use crate::read::serializable;
+use crate::read::set_aside::HiddenRows;
 use crate::read::snapshot::Snapshot;
 use crate::read::writes::Tick;
 use crate::schema::catalog::{
@@ -471,6 +472,7 @@ impl Transaction {
     /// A child that keeps a parent from giving these values up.
     ///
     /// One that was merged too late for a cascade or its kin does not. It is listed, as if it had come after the commit.
+    /// So is one that is set aside.
     fn first_child(
         &self,
         link: Link,
@@ -482,13 +484,14 @@ impl Transaction {
             ReferentialAction::NoAction | ReferentialAction::Restrict
         );
         let latest = self.latest();
+        let mut hidden = HiddenRows::new(&latest, link.child);
         for child in latest.children(link, referenced)? {
             let child = child?;
             let left = (link.constraint.oid, child);
             if self.state.lock().left_to_twins.contains(&left) {
                 continue;
             }
-            if has_acted && self.came_after_action(&latest, link, child)? {
+            if hidden.has(child)? || (has_acted && self.came_after_action(&latest, link, child)?) {
                 self.state.lock().keeps_notes = true;
             } else if !self.is_left_behind(link, &link.key_of(referenced), child)? {
                 return Ok(Some(child));
@@ -537,8 +540,18 @@ impl Transaction {
         let latest = self.latest();
         let snapshot = self.pinned().unwrap_or_else(|| latest.clone());
         let (mut children, mut child_key) = (Vec::new(), Vec::new());
+        let mut hidden = HiddenRows::new(&latest, link.child);
+        // A row that is set aside follows its parent's new key only where it stays hidden by that.
+        let is_in_key = |place: usize| {
+            let inputs = &link.child.layout.indexes[place].inputs;
+            link.key.columns.iter().any(|it| inputs.contains(it))
+        };
+        let hidden_rows_follow = cascades && !link.child.set_aside_key().is_some_and(is_in_key);
         for child in latest.children(link, &referenced)? {
             let child = child?;
+            if !hidden_rows_follow && hidden.has(child)? {
+                continue;
+            }
             let is_twins_child = if has_twin {
                 let meant = latest.twin_of_child(&link, &key, child)?;
                 !meant.is_some_and(|meant| meant.is_same_row(actor))

@@ -102,6 +102,9 @@ impl Transaction {
                 if let Some(Definition::Index(old)) = &old {
                     self.follow_renamed_index(old, definition.heading().name)?;
                 }
+                if let (Definition::Index(index), None) = (&definition, &old) {
+                    self.follow_remade_key(index.table)?;
+                }
                 self.keep_settings(&definition, old.as_ref(), context.settings());
                 self.validate(&definition, old.as_ref(), context)
             }

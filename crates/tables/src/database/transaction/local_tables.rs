@@ -11,6 +11,7 @@ use siding_values::{NoSession, Result, error};
 use super::Transaction;
 use crate::database::locks::{TableLock, Wait};
 use crate::errors::vanished;
+use crate::read::set_aside::Duplicates;
 use crate::schema::catalog::{Mode, Replication, Table};
 use crate::schema::row_version::{RowChanges, RowVersion};
 
@@ -20,6 +21,7 @@ impl Transaction {
         self.lock_table(shared.oid, TableLock::AccessExclusive, Wait::Block)?;
         let before = self.catalog();
         let mut scan = (self.latest()).scan(shared, &Vec::from_iter(0..shared.columns.len()))?;
+        let mut duplicates = Duplicates::new(&self.latest(), shared);
         self.remove_rows(shared.oid, None)?;
         let replication = Replication {
             mode: Some(Mode::Local),
@@ -48,7 +50,17 @@ impl Transaction {
                 changes.store(local, position, &values[position].load(&NoSession)?)?;
             }
             let version = RowVersion::default().changed_with_blobs(changes);
-            self.log(local, row.born_in(ScopeId::LOCAL), version, false)?;
+            // All rows get one time, so a hidden one needs a greater id than the one that is shown.
+            let hider = duplicates.as_mut().map(|it| it.hider_of(row)).transpose()?;
+            let steps = hider
+                .flatten()
+                .map_or(0, |it| row.steps_to(it).wrapping_add(1));
+            self.log(
+                local,
+                row.after_steps(steps).born_in(ScopeId::LOCAL),
+                version,
+                false,
+            )?;
         }
         // No constraint has been checked, so that rows which were in conflict are listed again.
         self.state.lock().keeps_notes = true;

@@ -79,6 +79,8 @@ impl PolicyWrites {
             let mut bytes = Vec::new();
             match row.change(cell).or(seen.value(cell)) {
                 Some(value) if !value.is_empty() => bytes.extend_from_slice(value),
+                // A depot has yet to fill its default in.
+                None if table.columns[position].storage.fill().is_some() => continue,
                 _ => table.columns[position].encode(&table.layout.missing[position], &mut bytes),
             }
             if !is_changed(cell) {
@@ -113,7 +115,7 @@ impl PolicyWrites {
             self.replaced.push(base);
             match sum.difference(seen, &new, is_relative).filter(|_| may_add) {
                 Some(amount) => {
-                    let tally = sum.next_tally(seen, draft.own_tally(seen, tallies), amount);
+                    let tally = sum.next_tally(seen, draft.own_tally(seen, tallies), amount, &new);
                     self.cells.push((tallies, tally, Assignment::Tally));
                 }
                 None => {

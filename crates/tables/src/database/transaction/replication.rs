@@ -140,19 +140,22 @@ impl Transaction {
 
     /// Fails if the table's mode keeps this node's statements from writing it.
     pub fn require_writable(&self, catalog: &Catalog, table: &Table) -> Result<()> {
-        let writers =
-            if catalog.scope_root(table).scope == ScopeRule::Depots && !self.holds_everything() {
-                "depots that hold everything have its rows"
-            } else if table.replication.mode == Some(Mode::Down) && self.is_on_tablet()? {
-                "depots may write it"
-            } else {
-                return Ok(());
-            };
-        let error = error!(
-            INSUFFICIENT_PRIVILEGE,
-            "permission denied for table {}: only {writers}", table.name
-        );
-        Err(error.with_hint("Run the statement there. siding.rules shows the table's mode."))
+        self.require_held(catalog, table)?;
+        if table.replication.mode == Some(Mode::Down) && self.is_on_tablet()? {
+            return Err(only_on_depots(table, "depots may write it"));
+        }
+        Ok(())
+    }
+
+    /// Fails if the table's mode keeps its rows off this node.
+    pub fn require_held(&self, catalog: &Catalog, table: &Table) -> Result<()> {
+        if catalog.scope_root(table).scope == ScopeRule::Depots && !self.holds_everything() {
+            return Err(only_on_depots(
+                table,
+                "depots that hold everything have its rows",
+            ));
+        }
+        Ok(())
     }
 
     /// Whether this node is neither a full depot nor a regional one.
@@ -275,6 +278,14 @@ impl Transaction {
             ..table.definition.clone()
         }))
     }
+}
+
+fn only_on_depots(table: &Table, writers: &str) -> Error {
+    let error = error!(
+        INSUFFICIENT_PRIVILEGE,
+        "permission denied for table {}: only {writers}", table.name
+    );
+    error.with_hint("Run the statement there. siding.rules shows the table's mode.")
 }
 
 fn keys_that_lack_parents(catalog: &Catalog) -> impl Iterator<Item = &Arc<Constraint>> {

@@ -10,6 +10,7 @@ use siding_values::{Context, NoSession, Result, Value, Volatility, bail};
 
 use super::commit::SweepKind;
 use super::copy_records::EarlierCopies;
+use super::set_aside::Cause;
 use super::{LockedRow, Transaction};
 use crate::conflicts::hearing::Hearing;
 use crate::database::locks::{Mode, RowLock, Subject, TableLock, Wait};
@@ -320,7 +321,11 @@ impl Transaction {
             ..change
         };
         self.claim_keys(change, context)?;
-        self.delete_duplicates(change)?;
+        let cause = match set.by_action {
+            [] => Cause::Statement,
+            _ => Cause::ReferentialAction,
+        };
+        self.delete_duplicates(change, cause)?;
         self.record(change, row.version.changed_with_blobs(changes))?;
         let_go_of_bytes(table, values, stand_ins);
         Ok(())
@@ -339,12 +344,13 @@ impl Transaction {
                 self.delete(table, &newer)
             };
         }
-        self.delete_duplicates(Change {
+        let change = Change {
             table,
             row: row.id,
             old: Some(&row.values),
             new: None,
-        })?;
+        };
+        self.delete_duplicates(change, Cause::Statement)?;
         self.delete_alone(table, row)
     }
 

@@ -11,7 +11,15 @@ use crate::database::locks::{RowLock, TableLock, Wait};
 use crate::errors::vanished;
 use crate::read::set_aside::Duplicates;
 use crate::read::snapshot::Snapshot;
-use crate::schema::catalog::{Definition, Index, Table, TableDefinition};
+use crate::schema::catalog::{Definition, Index, Oid, Table, TableDefinition};
+
+/// What has taken its key from a visible row.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Cause {
+    Statement,
+    /// A change of its parent, which says nothing about the duplicates. Their values stay listed.
+    ReferentialAction,
+}
 
 impl Transaction {
     /// `siding.set_duplicates`, for a unique index.
@@ -50,6 +58,81 @@ impl Transaction {
         }
     }
 
+    /// If a table's rule has lost its key, gives it to another that is on the same columns. Migrations rename keys so.
+    pub(super) fn follow_remade_key(&self, table: Oid) -> Result<()> {
+        let catalog = self.catalog();
+        let Some(table) = catalog.table(table).filter(|it| it.has_dormant_rule()) else {
+            return Ok(());
+        };
+        let stored = |oid| match catalog.objects.any(oid) {
+            Some(Definition::Index(index)) => Some(index),
+            _ => None,
+        };
+        let former = Vec::from_iter(
+            catalog
+                .objects
+                .all()
+                .filter_map(|it| stored(it.oid()))
+                .filter(|it| it.table == table.oid && table.set_aside.as_ref() == Some(&it.name)),
+        );
+        let is_alike = |new: &Index| {
+            let shape = |it: &Index| (it.keys.clone(), it.predicate.clone());
+            former.iter().any(|old| shape(old) == shape(new))
+        };
+        for key in table.indexes.iter().filter(|it| it.unique) {
+            if stored(key.oid).is_some_and(is_alike)
+                && catalog.why_not_set_aside(table, key).is_none()
+            {
+                return self.name_key_to_set_aside(table, Some(key.name.clone()));
+            }
+        }
+        Ok(())
+    }
+
+    /// A step of the commit: tells the client of each rule whose key the transaction has dropped for good.
+    pub(super) fn settle_rules_for_duplicates(&self) -> Result<()> {
+        if self.state.lock().definitions.is_empty() {
+            return Ok(());
+        }
+        let committed = self.connection.0.catalog();
+        for old in committed.tables().filter(|it| it.set_aside_key().is_some()) {
+            self.follow_remade_key(old.oid)?;
+            if let Some(table) = self
+                .catalog()
+                .table(old.oid)
+                .filter(|it| it.has_dormant_rule())
+            {
+                self.state.lock().warnings.push(format!(
+                    "table \"{}\" shows all of its duplicates until it has a key on the same columns again",
+                    table.name
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    /// Warns a client that is about to dump `table` of the rows that it will not get.
+    pub fn warn_of_hidden_rows(&self, table: Oid) -> Result<()> {
+        let (catalog, latest) = (self.catalog(), self.latest());
+        let Some(table) = catalog.table(table) else {
+            return Ok(());
+        };
+        let Some(mut duplicates) = Duplicates::new(&latest, table) else {
+            return Ok(());
+        };
+        let (mut scan, mut hidden) = (latest.scan(table, &[])?, 0);
+        while let Some(row) = scan.next(&mut [])? {
+            hidden += u64::from(duplicates.is_set_aside(row)?);
+        }
+        if hidden > 0 {
+            self.state.lock().warnings.push(format!(
+                "{hidden} rows of table \"{}\" are set aside, and no dump has them; see siding.conflicts",
+                table.name
+            ));
+        }
+        Ok(())
+    }
+
     /// Has the table set aside the duplicates of the key with this name, whenever it has one.
     pub fn name_key_to_set_aside(&self, table: &Table, set_aside: Option<String>) -> Result<()> {
         self.write_definition(Definition::Table(TableDefinition {
@@ -81,7 +164,7 @@ impl Transaction {
     }
 
     /// If `change` takes its key from a visible row, deletes the rows that would show in its place.
-    pub(super) fn delete_duplicates(&self, change: Change) -> Result<()> {
+    pub(super) fn delete_duplicates(&self, change: Change, cause: Cause) -> Result<()> {
         let table = change.table;
         let (Some(place), Some(old)) = (table.set_aside_key(), change.old) else {
             return Ok(());
@@ -101,6 +184,11 @@ impl Transaction {
         {
             for hidden in duplicates.hidden_by(change.row)? {
                 self.delete_hidden(&latest, table, hidden)?;
+                let tick = self.connection.0.take_tick(0);
+                self.state
+                    .lock()
+                    .hidden_deletes
+                    .insert(hidden, (tick, cause));
             }
         }
         Ok(())

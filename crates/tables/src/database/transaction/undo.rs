@@ -195,8 +195,15 @@ impl Undo<'_> {
             (self.by).lock_table(table, TableLock::RowExclusive, Wait::Block)?;
             depth_of(&self.by.catalog(), table, &mut depths);
         }
-        // A row comes after the parent that it takes its scope from.
-        entries.sort_by_key(|it| (it.operation, depths[&it.key.table.0], it.key));
+        // A row comes after the parent that it takes its scope from, and after the one for which it was set aside.
+        entries.sort_by_cached_key(|it| {
+            (
+                it.operation,
+                depths[&it.key.table.0],
+                it.seniority(),
+                it.key,
+            )
+        });
         entries.dedup_by_key(|it| (it.operation, it.key));
 
         let (catalog, snapshot) = (self.by.catalog(), self.by.snapshot());

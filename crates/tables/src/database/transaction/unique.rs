@@ -200,7 +200,12 @@ impl Transaction {
                 // Other nodes will list the two, so this one must too.
                 self.state.lock().keeps_notes = true;
             } else if Some(row) != except && latest.overlaps(table, index, row, values)? {
-                return Ok(Some(row));
+                match except {
+                    Some(own) if latest.did_overlap(index, [own, row])? => {
+                        self.state.lock().keeps_notes = true;
+                    }
+                    _ => return Ok(Some(row)),
+                }
             }
         }
         Ok(None)
@@ -219,10 +224,41 @@ impl Snapshot {
         if !index.is_exclusion() {
             return Ok(true);
         }
+        let other = self.inputs_of(table, index, row)?;
+        Ok(other.is_some_and(|other| index.extent(&other).overlaps(&index.extent(values))))
+    }
+
+    /// Whether two rows broke an exclusion constraint together before the transaction.
+    fn did_overlap(&self, index: &Index, rows: [RowId; 2]) -> Result<bool> {
+        if !index.is_exclusion() {
+            return Ok(false);
+        }
+        let before = Snapshot::committed(self.stored.clone(), &self.reader.interrupt, None);
+        let catalog = before.catalog();
+        let Some((table, index)) = catalog.table(index.table).zip(catalog.index(index.oid)) else {
+            return Ok(false);
+        };
+        let [one, other] = rows.map(|row| before.inputs_of(table, index, row));
+        let Some((one, other)) = one?.zip(other?) else {
+            return Ok(false);
+        };
+        let (mut key, mut other_key) = (Vec::new(), Vec::new());
+        Ok(index.key(&one, &mut key) == Membership::Exclusive
+            && index.key(&other, &mut other_key) == Membership::Exclusive
+            && key == other_key
+            && index.extent(&one).overlaps(&index.extent(&other)))
+    }
+
+    /// A row with the columns that `index` reads.
+    fn inputs_of(
+        &self,
+        table: &Arc<Table>,
+        index: &Index,
+        row: RowId,
+    ) -> Result<Option<Vec<Value>>> {
         let place = table.indexes.iter().position(|it| it.oid == index.oid);
         let inputs = &table.layout.indexes[place.ok_or_else(|| vanished(index.oid))?].inputs;
-        let other = self.row(table, row, inputs)?;
-        Ok(other.is_some_and(|other| index.extent(&other).overlaps(&index.extent(values))))
+        self.row(table, row, inputs)
     }
 
     fn has_key(&self, table: &Arc<Table>, index: &Index, key: &[u8], row: RowId) -> Result<bool> {

@@ -8,14 +8,16 @@
 use std::sync::Arc;
 
 use foldhash::HashSet;
-use siding_store::ColumnId;
+use siding_store::{ColumnId, RowId};
 use siding_values::{Context, Error, Expr, Result, Value, bail};
 
 use super::Transaction;
 use crate::conflicts::listed::{Listed, Rule};
 use crate::errors::vanished;
+use crate::read::set_aside::HiddenRows;
 use crate::read::snapshot::Snapshot;
 use crate::schema::catalog::*;
+use crate::schema::exclusion;
 use crate::schema::keys::{Link, Membership, Reference};
 use crate::schema::layout::depends_on_row_alone;
 use crate::schema::violations::Violation;
@@ -126,7 +128,7 @@ impl Transaction {
         &self,
         table: &Arc<Table>,
         (rule, columns): (Rule, &[usize]),
-        mut visit: impl FnMut(&[Value]) -> Result<()>,
+        mut visit: impl FnMut(RowId, &[Value]) -> Result<()>,
     ) -> Result<()> {
         let latest = self.latest();
         let late = self.writes_past_lock(table.oid, &latest.stored);
@@ -136,12 +138,14 @@ impl Transaction {
             table.empty_row(),
             Listed::before(&latest),
         );
+        let mut hidden = HiddenRows::new(&latest, table);
         while let Some(id) = scan.next(&mut row)? {
-            if let Some(late) = &late
-                && late.has_decided(&latest, table, id, &cells)?
-            {
+            let is_late = late
+                .as_ref()
+                .map(|it| it.has_decided(&latest, table, id, &cells));
+            if is_late.transpose()? == Some(true) || hidden.has(id)? {
                 self.state.lock().keeps_notes = true;
-            } else if let Err(error) = visit(&row) {
+            } else if let Err(error) = visit(id, &row) {
                 if !listed.has(table.oid, id, rule)? {
                     return Err(error);
                 }
@@ -162,7 +166,7 @@ impl Transaction {
         let rule = Rule::NotNull(column.oid);
         match &column.generated {
             Some(generated) => {
-                self.for_each_row(table, (rule, &generated.bound.columns()), |row| {
+                self.for_each_row(table, (rule, &generated.bound.columns()), |_, row| {
                     let value = generated.bound.eval(row, &siding_values::NoSession)?;
                     if column.not_null && value.is_null() {
                         Err(null())
@@ -171,7 +175,7 @@ impl Transaction {
                     }
                 })
             }
-            None if column.not_null => self.for_each_row(table, (rule, &[position]), |row| {
+            None if column.not_null => self.for_each_row(table, (rule, &[position]), |_, row| {
                 if row[position].is_null() {
                     Err(null())
                 } else {
@@ -208,7 +212,7 @@ impl Transaction {
         self.for_each_row(
             table,
             (Rule::Unique(oid), &table.layout.indexes[place].inputs),
-            |row| {
+            |_, row| {
                 index.evaluate(row)?;
                 let hash = |key: &[u8]| {
                     *blake3::hash(key)
@@ -235,22 +239,23 @@ impl Transaction {
         self.for_each_row(
             table,
             (Rule::Unique(index.oid), &table.layout.indexes[place].inputs),
-            |row| {
+            |id, row| {
                 index.evaluate(row)?;
                 if index.key(row, &mut key) == Membership::Exclusive {
                     groups
                         .entry(key.clone())
                         .or_default()
-                        .push(((), index.extent(row)));
+                        .push((id, index.extent(row)));
                 }
                 Ok(())
             },
         )?;
-        if groups
-            .values()
-            .any(|rows| !crate::schema::exclusion::colliding(rows).is_empty())
-        {
-            return Err(Violation { catalog, table }.existing_overlap(index));
+        let listed = Listed::before(&self.latest());
+        for row in groups.values().flat_map(|rows| exclusion::colliding(rows)) {
+            if !listed.has(table.oid, row, Rule::Unique(index.oid))? {
+                return Err(Violation { catalog, table }.existing_overlap(index));
+            }
+            self.state.lock().keeps_notes = true;
         }
         Ok(())
     }
@@ -272,7 +277,7 @@ impl Transaction {
             return self.for_each_row(
                 table,
                 (Rule::Constraint(oid), &condition.bound.columns()),
-                |row| match condition.bound.eval(row, context)? {
+                |_, row| match condition.bound.eval(row, context)? {
                     Value::Bool(false) => {
                         Err(Violation { catalog, table }.existing_check(constraint))
                     }
@@ -287,7 +292,7 @@ impl Transaction {
         self.for_each_row(
             table,
             (Rule::Constraint(oid), &link.key.columns),
-            |row| match link.parent_key(row, &mut key) {
+            |_, row| match link.parent_key(row, &mut key) {
                 Reference::None => Ok(()),
                 Reference::Key if found.contains(&key) => Ok(()),
                 Reference::Key if latest.parent(&link, &key)?.is_some() => {
