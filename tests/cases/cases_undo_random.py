@@ -7,7 +7,9 @@ import copy
 import itertools
 import random
 
-from rig import answer, case, connect, until
+import psycopg
+
+from rig import case, connect, until
 from steps_merges import pause, resume
 
 SCHEMA = ["CREATE TABLE items (id int PRIMARY KEY, region int, note text, a text, b text, mark text, qty int NOT NULL, stock int NOT NULL)",
@@ -95,9 +97,13 @@ def shown(node):
 def try_undo(f, model, depot, n, may_be_unknown):
     """Tells whether it was undone."""
     ids = depot.rows(f"SELECT transaction_id FROM siding.history WHERE table_name = 'receipts' AND new_data->>'n' = '{n}'")
-    expected, outcome = model.undone(n), answer(depot, f"SELECT siding.undo('{ids[0][0]}')")
+    expected = model.undone(n)
+    try:
+        outcome = depot.one(f"SELECT siding.undo('{ids[0][0]}')")
+    except psycopg.errors.ObjectNotInPrerequisiteState as error:
+        outcome = error.diag.message_detail
     if is_refused := isinstance(outcome, str):
-        f.require(outcome.startswith("ERROR 55000") and (expected is None or may_be_unknown), f"needless: the undo of {n} gave {outcome}")
+        f.require(expected is None or may_be_unknown, f"needless: the undo of {n} on {depot.name} gave {outcome}")
     else:
         f.require(expected is not None, f"refuses: the undo of {n} has guessed")
         model.rows = expected
@@ -160,5 +166,5 @@ def add_case(seed):
     case("held")(undos_match_a_model)
 
 
-for number in range(1, 7):
+for number in range(1, 41):
     add_case(number)

@@ -381,6 +381,7 @@ impl Runner {
             // That is how `pg_dump` begins, whichever way it then reads the rows.
             if mode == TableLock::AccessShare {
                 self.transaction.warn_of_hidden_rows(relation.oid())?;
+                self.relay_warnings();
             }
         }
         Ok(())

@@ -116,13 +116,8 @@ pub(crate) struct HiddenRows(Option<[Duplicates; 2]>);
 
 impl HiddenRows {
     pub fn new(own: &Snapshot, table: &Arc<Table>) -> Self {
-        Self(Duplicates::new(own, table).and_then(|now| {
-            let before = Snapshot::committed(own.stored.clone(), &own.reader.interrupt, None);
-            Some([
-                Duplicates::new(&before, before.catalog().table(table.oid)?)?,
-                now,
-            ])
-        }))
+        let now = Duplicates::new(own, table);
+        Self(now.and_then(|now| Some([own.duplicates_before(table)?, now])))
     }
 
     /// For a row that the transaction has.
@@ -133,5 +128,23 @@ impl HiddenRows {
         Ok(before.snapshot.version(&before.table, row)?.is_some()
             && before.is_set_aside(row)?
             && now.is_set_aside(row)?)
+    }
+}
+
+impl Snapshot {
+    /// Those without the transaction's own writes and changes of schema.
+    fn duplicates_before(&self, table: &Table) -> Option<Duplicates> {
+        let before = Self::committed(self.stored.clone(), &self.reader.interrupt, None);
+        Duplicates::new(&before, before.catalog().table(table.oid)?)
+    }
+
+    /// The rows that other transactions find set aside for `row`.
+    pub(crate) fn hidden_before(&self, table: &Table, row: RowId) -> Result<Vec<RowId>> {
+        match self.duplicates_before(table) {
+            Some(mut before) if before.snapshot.version(&before.table, row)?.is_some() => {
+                before.hidden_by(row)
+            }
+            _ => Ok(Vec::new()),
+        }
     }
 }

@@ -22,6 +22,7 @@ use super::rescoping::{ClosedRows, is_alone, move_table};
 use super::set_aside::Cause;
 use super::{Transaction, copies, twins};
 use crate::conflicts;
+use crate::database::moving::itinerary::Itinerary;
 use crate::derive::flaws::{self, Flaw};
 use crate::derive::lost_updates::{Columns, repeats};
 use crate::derive::{catalog_of, refreshes};
@@ -182,6 +183,7 @@ impl Transaction {
 
     /// `is_committed` can be true after an error: in strict mode, peers may fail to confirm.
     fn write_out(&self, is_committed: &mut bool) -> Result<()> {
+        self.state.lock().is_writing_out = true;
         // First, since the copy of an empty table has nothing else to write.
         let copies = self.store_copies()?;
         let state = self.state.lock();
@@ -382,6 +384,7 @@ impl Transaction {
             sweeps: &sweeps,
             locked_rows,
             inputs: UpdateInputs::default(),
+            itinerary: Itinerary::new(self.database().store()),
             late: None,
             is_refilled: false,
             hidden_deletes,
@@ -422,14 +425,23 @@ impl Transaction {
         let RowWriter {
             mut draft,
             mut locator,
+            mut itinerary,
             touched,
             ..
         } = writer;
         let moving = rescoped.iter().chain(&answered);
         for table in moving.filter_map(|oid| catalog.table(*oid)) {
             let erased = erased_cells(&sweeps, table);
-            move_table(&latest, table, &erased, &mut locator, &mut draft)?;
+            move_table(
+                &latest,
+                table,
+                &erased,
+                &mut locator,
+                &mut itinerary,
+                &mut draft,
+            )?;
         }
+        itinerary.write(&mut draft)?;
         for (place, (_, sweep)) in sweeps
             .iter()
             .enumerate()
@@ -705,6 +717,7 @@ struct RowWriter<'a> {
     /// Whether the rows that are deleted from that table may have been inserted again from a copy.
     is_refilled: bool,
     hidden_deletes: BTreeMap<RowId, (Tick, Cause)>,
+    itinerary: Itinerary<'a>,
     /// The cells of that table that are written back from a copy, and what has arrived too late for it.
     written_back: Option<(Vec<ColumnId>, LateWrites)>,
     /// Of the table that is being written.
@@ -869,6 +882,7 @@ impl RowWriter<'_> {
             self.draft
                 .insert_anew(key, &seen, successor, is_copied)
                 .map_err(from_store)?;
+            self.itinerary.add(key, location.scope, &mut self.draft)?;
             seen = Document::default();
         }
         key = new_key;

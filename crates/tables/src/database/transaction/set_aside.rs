@@ -12,6 +12,7 @@ use crate::errors::vanished;
 use crate::read::set_aside::Duplicates;
 use crate::read::snapshot::Snapshot;
 use crate::schema::catalog::{Definition, Index, Oid, Table, TableDefinition};
+use crate::schema::keys::Membership;
 
 /// What has taken its key from a visible row.
 #[derive(Clone, Copy, PartialEq)]
@@ -177,12 +178,19 @@ impl Transaction {
             let mut key = Vec::new();
             (table.indexes[place].key(values, &mut key), key)
         };
+        // A row that only leaves a partial key makes room for the next.
+        let keeps_key = |new| key_of(new).0 == Membership::Absent || key_of(new) == key_of(old);
         let latest = self.latest();
-        if change.new.map(key_of) != Some(key_of(old))
+        if !change.new.is_some_and(keeps_key)
             && let Some(mut duplicates) = Duplicates::new(&latest, table)
             && latest.version(table, change.row)?.is_some()
         {
+            // One that is hidden only by this transaction's own write still shows to everybody else.
+            let listed = latest.hidden_before(table, change.row)?;
             for hidden in duplicates.hidden_by(change.row)? {
+                if !listed.contains(&hidden) {
+                    continue;
+                }
                 self.delete_hidden(&latest, table, hidden)?;
                 let tick = self.connection.0.take_tick(0);
                 self.state
