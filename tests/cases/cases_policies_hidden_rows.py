@@ -1,4 +1,5 @@
 """Migrations and deletes beside a row that is set aside."""
+from cases_dumps import founded_on_a_dump
 from rig import case, connect
 from steps_inspections import succeeds
 from steps_sync import comes_to
@@ -44,6 +45,10 @@ def duplicated_settings(f):
 def stay_hidden_and_listed(f, *statements):
     duplicated_settings(f).run(statements)
     f.sync()
+    are_hidden_and_listed(f)
+
+
+def are_hidden_and_listed(f):
     for node in f.nodes:
         comes_to(f, "hidden", node, "SELECT value FROM settings ORDER BY 1", [("1",), ("2",)], 10)
         comes_to(f, "listed", node, "SELECT count(DISTINCT row_id) FROM siding.conflicts WHERE row_data::text LIKE '%hidden%'", [("2",)], 10)
@@ -82,3 +87,9 @@ def rule_for_duplicates_that_loses_its_key_is_warned_of_and_not_shown(f):
         client.add_notice_handler(lambda notice: warnings.append(notice.message_primary))
         client.execute("ALTER TABLE settings DROP CONSTRAINT one_each")
     f.expect(len(warnings) == 1 and not depot.rows("TABLE siding.rules"), f"told: {warnings}, and the rules are {depot.rows('TABLE siding.rules')}")
+
+
+@case("loss", "LIMIT-22")
+def restored_dump_hides_and_lists_the_same_rows(f):
+    founded_on_a_dump(f, duplicated_settings(f))
+    are_hidden_and_listed(f)

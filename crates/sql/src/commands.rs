@@ -378,11 +378,6 @@ impl Runner {
                 .lock_relation(name, mode, wait)?
                 .ok_or_else(|| undefined_relation(name))?;
             self.lock_sources(relation.oid(), mode, wait)?;
-            // That is how `pg_dump` begins, whichever way it then reads the rows.
-            if mode == TableLock::AccessShare {
-                self.transaction.warn_of_hidden_rows(relation.oid())?;
-                self.relay_warnings();
-            }
         }
         Ok(())
     }

@@ -86,12 +86,17 @@ impl Snapshot {
         if let Some(database) = self.reader.database.as_ref().filter(|_| has_innocents) {
             database.review_suspects();
         }
+        let mut unsent = self.children_of_local_rows()?;
         for key in flawed_rows(&self.stored, None) {
             self.reader.interrupt.check()?;
             let key = key?;
+            unsent.remove(&key);
             if !undone::is_record(key) {
                 describer.add_flaws(key)?;
             }
+        }
+        for key in unsent {
+            describer.add_flaws(key)?;
         }
 
         self.describe_updates_to_review(&mut describer)?;
@@ -123,6 +128,20 @@ impl Snapshot {
         });
         conflicts.sort_by(|left, right| left.order().cmp(&right.order()));
         Ok(conflicts)
+    }
+
+    /// Those that 0.4.0 has stored are not among the flawed rows until their table's rule changes.
+    fn children_of_local_rows(&self) -> Result<BTreeSet<RowKey>> {
+        let (catalog, mut rows) = (self.catalog(), BTreeSet::new());
+        for table in catalog.tables().filter(|it| !it.is_local()) {
+            if catalog.scope_ancestors(table).any(|it| it.is_local()) {
+                for row in self.stored.rows(siding_store::TableId(table.oid)).documents() {
+                    let (key, document) = row.map_err(from_store)?;
+                    rows.extend(document.is_local().then_some(key));
+                }
+            }
+        }
+        Ok(rows)
     }
 }
 

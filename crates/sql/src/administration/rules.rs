@@ -218,7 +218,6 @@ pub(super) fn dump(call: &Call) -> Result<Value> {
     for rule in all(&catalog) {
         let mut arguments = Vec::from_iter(rule.arguments());
         let subject = match rule.name {
-            DUPLICATES if rule.table.set_aside_key().is_none() => continue,
             DUPLICATES => arguments.remove(0),
             _ => &rule.table.name,
         };

@@ -235,7 +235,8 @@ pub(crate) fn table_if_closed<'a>(
 pub(crate) fn may_move(catalog: &Catalog, table: &Table, row: &Document, wanted: Location) -> bool {
     match (row.scope(), wanted.scope) {
         (None, _) | (Some(ScopeId::GLOBAL), ScopeId::GLOBAL) => true,
-        (Some(ScopeId::GLOBAL), _) => false,
+        (Some(ScopeId::LOCAL), ScopeId::LOCAL) => true,
+        (Some(ScopeId::GLOBAL | ScopeId::LOCAL), _) | (_, ScopeId::LOCAL) => false,
         (_, ScopeId::GLOBAL) => !is_confined(catalog, table),
         _ => true,
     }

@@ -38,6 +38,8 @@ pub(crate) enum Flaw {
     OutdatedMark(ColumnId),
     /// A referential action has overwritten an update of the column at this position, which it had not seen.
     Overruled(usize),
+    /// It has taken its scope from a local row, and so stays on this node although its table replicates.
+    Unsent,
 }
 
 /// What is wrong with a row that no query returns.
@@ -137,6 +139,9 @@ pub(crate) fn in_row_except(
         if choice.is_overruled(document) {
             flaws.push(Flaw::Overruled(choice.position));
         }
+    }
+    if document.is_local() && !table.is_local() {
+        flaws.push(Flaw::Unsent);
     }
     for witness in &table.layout.witnesses {
         if witness.disagrees(document) {

@@ -88,6 +88,14 @@ impl<'a> Locator<'a> {
             return self.locate_afresh(table, id, version, seen, is_repointed);
         }
         let wanted = self.as_written(table, id, version, seen)?;
+        // 0.4.0 let a scope parent become local, and a fork still can.
+        if wanted.scope == ScopeId::LOCAL && !table.is_local() && !seen.is_local() {
+            let error = error!(
+                INVALID_FOREIGN_KEY,
+                "table \"{}\" takes its scope from a row that never leaves this node", table.name
+            );
+            return Err(error.with_hint("Give it another scope rule, or make it local."));
+        }
         // The statement found its new parent on every node.
         if wanted.scope != ScopeId::GLOBAL
             && closing::is_global_despite_rule(self.catalog, table, seen)
@@ -135,7 +143,7 @@ impl<'a> Locator<'a> {
             return Ok(wanted);
         };
         let may_move = closing::may_move(self.catalog, table, seen, wanted)
-            || self.is_open_at(table, wanted)?;
+            || (!seen.is_local() && self.is_open_at(table, wanted)?);
         Ok(if may_move { wanted } else { stored })
     }
 

@@ -36,6 +36,8 @@ pub struct Scan {
     raced: Vec<usize>,
     /// For a query, if the table sets duplicates aside.
     duplicates: Option<Box<Duplicates>>,
+    /// The rows set aside that it has passed and is still to give. They come last, so that a restore hides the same.
+    postponed: Vec<RowId>,
     /// Made when the first row is needed, which it may never be.
     rows: Option<Reader>,
     /// The last index that was used.
@@ -88,6 +90,7 @@ impl Scan {
             shown,
             raced: Vec::new(),
             duplicates: None,
+postponed: Vec::new(),
             rows: None,
             index: None,
             source: Source::One(None),
@@ -119,6 +122,7 @@ impl Scan {
 
     /// Starts on all rows, in the order of their ids.
     pub fn start_whole(&mut self) {
+        self.postponed.clear();
         self.snapshot.remember(&self.table, None);
         let own = self
             .log
@@ -322,15 +326,26 @@ impl Scan {
 
     #[inline(never)]
     fn next_sifted(&mut self, row: &mut [Value]) -> Result<Option<RowId>> {
+        let shows_hidden = self.snapshot.reader.shows_hidden_rows.load(std::sync::atomic::Ordering::Relaxed);
         while let Some(id) = self.next_of_all(row)? {
             let is_hidden = match &mut self.duplicates {
-                _ if !self.table.admits(id) => true,
+                _ if !self.table.admits(id) => continue,
+                _ if shows_hidden && !matches!(self.source, Source::Table(_)) => false,
                 Some(duplicates) => duplicates.is_set_aside(id)?,
                 None => false,
             };
             if !is_hidden {
                 return self.hide_stale_values(id, row).map(|()| Some(id));
+            } else if shows_hidden            {
+                self.postponed.push(id);
             }
+        }
+        if matches!(self.source, Source::Table(_))
+            && let Some(id) = self.postponed.pop()
+            && let Some(version) = self.snapshot.version(&self.table, id)?
+        {
+            self.decoder.decode(id, &version, row)?;
+            return self.hide_stale_values(id, row).map(|()| Some(id));
         }
         Ok(None)
     }

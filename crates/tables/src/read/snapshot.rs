@@ -54,6 +54,8 @@ pub(crate) struct Reader {
     pub interrupt: Arc<Interrupt>,
     pub built: BuiltIndexes,
     pub keys_read: AtomicU64,
+    /// Whether its queries return the rows that are set aside, as those of a dump must.
+    pub shows_hidden_rows: std::sync::atomic::AtomicBool,
     /// Those that have checked a key and can do so again, which a bulk load does for every row.
     pub spare_readers: Mutex<VecDeque<Box<siding_store::Reader>>>,
     /// For each table, the oldest snapshot in which the transaction has read or written it.

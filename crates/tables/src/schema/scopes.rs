@@ -146,7 +146,7 @@ pub(crate) fn is_to_be_opened(row: &mut LazyRow) -> bool {
     let table = row.table;
     table.scope_options.nulls_everywhere
         && matches!(table.scope, ScopeRule::Column(_) | ScopeRule::Parent(_))
-        && row.document.scope() != Some(ScopeId::GLOBAL)
+        && !matches!(row.document.scope(), Some(ScopeId::GLOBAL | ScopeId::LOCAL))
         && has_null_scope(table, row.with(deciding_columns(table)))
 }
 

@@ -96,6 +96,8 @@ impl HistoryRows {
                 Operation::Delete | Operation::RepeatedDelete => "delete",
                 Operation::Dismissal if has_change => "delete",
                 Operation::Update | Operation::LostUpdate if has_change => "update",
+                // It has brought back the value that this node had, from one that never came.
+                Operation::Update if entry.is_partial => "update",
                 _ => continue,
             };
             return self.row(&entry, operation, applied.at).map(Some);

@@ -1,6 +1,7 @@
 //! Setting a key's duplicates aside, and deleting them. `read/set_aside.rs` tells which they are.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use siding_store::{Attempt, RowId};
 use siding_values::{Result, bail};
@@ -112,26 +113,9 @@ impl Transaction {
         Ok(())
     }
 
-    /// Warns a client that is about to dump `table` of the rows that it will not get.
-    pub fn warn_of_hidden_rows(&self, table: Oid) -> Result<()> {
-        let (catalog, latest) = (self.catalog(), self.latest());
-        let Some(table) = catalog.table(table) else {
-            return Ok(());
-        };
-        let Some(mut duplicates) = Duplicates::new(&latest, table) else {
-            return Ok(());
-        };
-        let (mut scan, mut hidden) = (latest.scan(table, &[])?, 0);
-        while let Some(row) = scan.next(&mut [])? {
-            hidden += u64::from(duplicates.is_set_aside(row)?);
-        }
-        if hidden > 0 {
-            self.state.lock().warnings.push(format!(
-                "{hidden} rows of table \"{}\" are set aside, and no dump has them; see siding.conflicts",
-                table.name
-            ));
-        }
-        Ok(())
+    /// Has queries return the rows that are set aside too, after the others, or no longer.
+    pub fn show_hidden_rows(&self, shows: bool) {
+        self.reader.shows_hidden_rows.store(shows, Ordering::Relaxed);
     }
 
     /// Has the table set aside the duplicates of the key with this name, whenever it has one.

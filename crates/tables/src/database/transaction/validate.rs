@@ -207,6 +207,11 @@ impl Transaction {
         if index.is_exclusion() {
             return self.validate_exclusion(catalog, table, place);
         }
+        // A dump gives its table the rule, then the rows with their duplicates, and then the key.
+        if table.set_aside_key() == Some(place) && self.connection.0.catalog().table(table.oid).is_none_or(|it| it.set_aside_key().is_none()) {
+            self.state.lock().keeps_notes = true;
+            return Ok(());
+        }
         // Hashes take a third of the memory of keys, and at 128 bits they do not collide.
         let (mut seen, mut key) = (HashSet::default(), Vec::new());
         self.for_each_row(

@@ -65,7 +65,12 @@ impl Comparison<'_> {
         let column = &table.columns[position];
         let is_changed =
             |cell| (entry.values.iter()).any(|it| it.column == cell && it.old != it.new);
-        if !is_changed(column.storage.cell) {
+        // It may have gone to an unknown value and back. Every entry repeats the key, written or not.
+        let cell = column.storage.cell;
+        let may_have_returned = entry.is_partial
+            && entry.values.iter().any(|it| it.column == cell)
+            && (!table.key_cells().contains(&cell) || self.writer(cell)? == Writer::Itself);
+        if !is_changed(cell) && !may_have_returned {
             let mut former_cells = column.storage.history.cells(column.oid);
             return Ok(if former_cells.any(|(cell, _)| is_changed(cell)) {
                 Reversal::Unknown(Shortfall::ChangedType)
