@@ -7,3 +7,4 @@
 - **Not chosen:** Sending overwritten values to the depot would make sync a log, and grow with the edits rather than the rows.
 - **Test:** `undo_of_an_offline_update_keeps_the_update_before_it`, `undo_does_not_warn_that_an_overwritten_value_never_came`. Both accepted a warning. They now demand the exact result, or an error that names the row and changes nothing. A second reader agreed to that change.
 - **Cost:** The flag is for a whole entry, so one unknown column refuses the others. A repeated value counts as an edit. A `quiet` column has no numbers, and the entries that 0.4.0 recorded have no flag.
+- **Found by the model:** `cases_undo_random.py` showed two gaps in the first fix. A value that went from 1 to 2 and back looked unchanged (seed 15). The delete of any row with a tally looked partial (seed 5).

@@ -1,6 +1,6 @@
 """Statements beside rows that a merge has made break a constraint."""
 
-from rig import case, connect, expected_failure, listed
+from rig import case, connect, listed
 from steps_queries import script
 
 

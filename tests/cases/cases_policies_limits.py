@@ -92,7 +92,6 @@ def salvage_drafts(f, *mode):
     f.expect("At least 0 " not in said.stdout, f"counted: {40000 - count} rows are gone and {count} kept, the salvage said {said.stdout.splitlines()[0]}, and {listed(tablet)} is listed")
 
 
-@expected_failure
 @case("wrong", "LIMIT-22")
 def salvage_does_not_count_lost_local_rows(f):
     salvage_drafts(f, "SELECT siding.set_replication('drafts', 'local')")

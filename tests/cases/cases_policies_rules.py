@@ -1,6 +1,6 @@
 """Merge policies and modes where they meet other features."""
 
-from rig import LAN, Link, answer, case, expected_failure, fleet, listed, until
+from rig import LAN, Link, answer, case, fleet, listed, until
 from steps_photos import go_offline
 from steps_policies import STOCK, comes_back
 

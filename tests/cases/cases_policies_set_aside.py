@@ -1,7 +1,7 @@
 """Statements beside rows that are set aside."""
 import psycopg
 
-from rig import case, expected_failure
+from rig import case
 from steps_photos import go_offline
 from steps_policies import comes_back, entries, last_id, undo
 

@@ -1,5 +1,5 @@
 """Under `set_aside`, a write takes along only rows that were hidden, and only by a delete or a change of key."""
-from rig import answer, case, connect, expected_failure, listed
+from rig import answer, case, connect, listed
 
 
 def close_one_of_two_reports(f, policy):

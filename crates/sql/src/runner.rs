@@ -110,6 +110,7 @@ impl Runner {
         let values = Rc::clone(&session.values.borrow());
         let transaction = session.connection.begin(values.default_modes.isolation());
         transaction.set_replica(values.is_replica);
+        transaction.show_hidden_rows(values.wants_all_rows);
         Self {
             session: Rc::clone(session),
             transaction,
@@ -239,6 +240,7 @@ impl Runner {
             }
         }
         self.transaction.set_replica(values.is_replica);
+        self.transaction.show_hidden_rows(values.wants_all_rows);
         self.session
             .connection
             .interrupt()

@@ -42,6 +42,8 @@ pub struct Values {
     pub default_modes: Modes,
     /// `session_replication_role = replica`.
     pub is_replica: bool,
+    /// `row_security = off`, by which `pg_dump` asks that no row be hidden from it.
+    pub wants_all_rows: bool,
     /// `siding.priority = urgent`.
     pub is_urgent: bool,
 }
@@ -131,6 +133,7 @@ impl Values {
                 deferrable: false,
             },
             is_replica: false,
+            wants_all_rows: false,
             is_urgent: false,
         }
     }
@@ -236,6 +239,7 @@ impl Values {
                     .into();
             }
             "session_replication_role" => self.is_replica = text == "replica",
+            "row_security" => self.wants_all_rows = text == "off",
             "siding.priority" => self.is_urgent = text == "urgent",
             "statement_timeout" => self.statement_timeout = limit,
             "TimeZone" => {

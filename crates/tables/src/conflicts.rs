@@ -135,7 +135,11 @@ impl Snapshot {
         let (catalog, mut rows) = (self.catalog(), BTreeSet::new());
         for table in catalog.tables().filter(|it| !it.is_local()) {
             if catalog.scope_ancestors(table).any(|it| it.is_local()) {
-                for row in self.stored.rows(siding_store::TableId(table.oid)).documents() {
+                for row in self
+                    .stored
+                    .rows(siding_store::TableId(table.oid))
+                    .documents()
+                {
                     let (key, document) = row.map_err(from_store)?;
                     rows.extend(document.is_local().then_some(key));
                 }

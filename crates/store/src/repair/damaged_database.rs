@@ -311,6 +311,29 @@ impl DamagedDatabase {
         self.gaps.iter().any(overlaps)
     }
 
+    /// How many visible rows `table` had. It is 0 if a part of that count may be lost, or be there twice.
+    pub(crate) fn row_count(&self, table: siding_crdt::TableId) -> Result<u64> {
+        let mut count = 0u64;
+        if self.may_lack_tables || self.is_order_in_doubt() || self.has_gap_in(keys::TABLE_SIZE) {
+            return Ok(0);
+        }
+        self.scan_histories(keys::TABLE_SIZE, u64::MAX, |history| {
+            for change in history
+                .iter()
+                .filter(|it| it.key[1..] == table.0.to_be_bytes())
+            {
+                if change.kind != Kind::Delete {
+                    count = count.wrapping_add(Fingerprint::decode(&change.value)?.count);
+                }
+                if change.kind != Kind::Merge {
+                    break;
+                }
+            }
+            Ok(())
+        })?;
+        Ok(count)
+    }
+
     /// Calls `visit` with each key in `space` and its newest readable value. The space's keys must each be stored by themselves.
     pub(crate) fn scan(
         &self,

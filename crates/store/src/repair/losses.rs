@@ -111,6 +111,15 @@ impl Losses {
         self.by_table.entry(None).or_default().is_open_ended = true;
     }
 
+    /// Takes in that so many local rows of `table` are lost, which no peer can bring back.
+    pub(crate) fn add_local_rows(&mut self, table: TableId, count: u64) {
+        if count > 0 {
+            let missed = self.by_table.entry(Some(table)).or_default();
+            missed.count += count;
+            missed.is_open_ended = true;
+        }
+    }
+
     pub(crate) fn count(&self) -> u64 {
         self.by_table.values().map(|missed| missed.count).sum()
     }

@@ -211,7 +211,11 @@ impl<'a> Describer<'a> {
                     let name = format!("{}_{}_overflow", table.name, table.columns[position].name);
                     ("check", name, vec![position])
                 }
-                Flaw::Unsent => ("foreign_key", format!("{}_local_parent", table.name), Vec::new()),
+                Flaw::Unsent => (
+                    "foreign_key",
+                    format!("{}_local_parent", table.name),
+                    Vec::new(),
+                ),
                 Flaw::Unfit(_)
                 | Flaw::BehindFence(_)
                 | Flaw::Retired(_)
@@ -239,7 +243,11 @@ impl<'a> Describer<'a> {
                 }
                 Flaw::Retired(cell) => late.push((cell, None)),
                 Flaw::Disputed(_) | Flaw::OutdatedMark(_) => is_disputed = true,
-                Flaw::Null(_) | Flaw::Check(_) | Flaw::Generation(_) | Flaw::Overflow(_) | Flaw::Unsent => {}
+                Flaw::Null(_)
+                | Flaw::Check(_)
+                | Flaw::Generation(_)
+                | Flaw::Overflow(_)
+                | Flaw::Unsent => {}
             }
         }
         if late.is_empty() && !is_disputed {

@@ -90,7 +90,7 @@ impl Scan {
             shown,
             raced: Vec::new(),
             duplicates: None,
-postponed: Vec::new(),
+            postponed: Vec::new(),
             rows: None,
             index: None,
             source: Source::One(None),
@@ -326,7 +326,11 @@ postponed: Vec::new(),
 
     #[inline(never)]
     fn next_sifted(&mut self, row: &mut [Value]) -> Result<Option<RowId>> {
-        let shows_hidden = self.snapshot.reader.shows_hidden_rows.load(std::sync::atomic::Ordering::Relaxed);
+        let shows_hidden = self
+            .snapshot
+            .reader
+            .shows_hidden_rows
+            .load(std::sync::atomic::Ordering::Relaxed);
         while let Some(id) = self.next_of_all(row)? {
             let is_hidden = match &mut self.duplicates {
                 _ if !self.table.admits(id) => continue,
@@ -336,7 +340,7 @@ postponed: Vec::new(),
             };
             if !is_hidden {
                 return self.hide_stale_values(id, row).map(|()| Some(id));
-            } else if shows_hidden            {
+            } else if shows_hidden {
                 self.postponed.push(id);
             }
         }

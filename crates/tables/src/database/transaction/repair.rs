@@ -128,7 +128,11 @@ fn acceptance(table: &Table, id: RowId, seen: &Document) -> Result<Option<Remedy
                 }
                 rewritten.push((column.storage.cell, bytes));
             }
-            Flaw::Null(_) | Flaw::Check(_) | Flaw::Generation(_) | Flaw::Overflow(_) => {}
+            Flaw::Null(_)
+            | Flaw::Check(_)
+            | Flaw::Generation(_)
+            | Flaw::Overflow(_)
+            | Flaw::Unsent => {}
         }
     }
     if let Some(error) = row.failure.take() {

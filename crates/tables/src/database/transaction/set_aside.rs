@@ -115,7 +115,9 @@ impl Transaction {
 
     /// Has queries return the rows that are set aside too, after the others, or no longer.
     pub fn show_hidden_rows(&self, shows: bool) {
-        self.reader.shows_hidden_rows.store(shows, Ordering::Relaxed);
+        self.reader
+            .shows_hidden_rows
+            .store(shows, Ordering::Relaxed);
     }
 
     /// Has the table set aside the duplicates of the key with this name, whenever it has one.

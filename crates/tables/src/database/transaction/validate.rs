@@ -208,7 +208,14 @@ impl Transaction {
             return self.validate_exclusion(catalog, table, place);
         }
         // A dump gives its table the rule, then the rows with their duplicates, and then the key.
-        if table.set_aside_key() == Some(place) && self.connection.0.catalog().table(table.oid).is_none_or(|it| it.set_aside_key().is_none()) {
+        if table.set_aside_key() == Some(place)
+            && self
+                .connection
+                .0
+                .catalog()
+                .table(table.oid)
+                .is_none_or(|it| it.has_dormant_rule())
+        {
             self.state.lock().keeps_notes = true;
             return Ok(());
         }
