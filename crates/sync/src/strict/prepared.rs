@@ -340,7 +340,8 @@ fn stays_within(scopes: &ScopeSet, stored: &Document, change: &Document) -> bool
         .iter()
         .filter(|cell| cell.column.is_location());
     let mut destinations = locations.filter_map(|cell| Location::decode(&cell.value));
-    (stored.is_empty()
+    // A deleted row is collected one scope at a time, so what is left of it does not say where it has been.
+    (!stored.is_visible()
         || stored
             .cells()
             .iter()

@@ -145,7 +145,7 @@ impl Transaction {
                 .map(|it| it.has_decided(&latest, table, id, &cells));
             if is_late.transpose()? == Some(true) || hidden.has(id)? {
                 self.state.lock().keeps_notes = true;
-            } else if let Err(error) = visit(id, &row) {
+            } else if let Err(error) = self.unless_restored(table.oid, visit(id, &row)) {
                 if !listed.has(table.oid, id, rule)? {
                     return Err(error);
                 }
@@ -207,18 +207,6 @@ impl Transaction {
         if index.is_exclusion() {
             return self.validate_exclusion(catalog, table, place);
         }
-        // A dump gives its table the rule, then the rows with their duplicates, and then the key.
-        if table.set_aside_key() == Some(place)
-            && self
-                .connection
-                .0
-                .catalog()
-                .table(table.oid)
-                .is_none_or(|it| it.has_dormant_rule())
-        {
-            self.state.lock().keeps_notes = true;
-            return Ok(());
-        }
         // Hashes take a third of the memory of keys, and at 128 bits they do not collide.
         let (mut seen, mut key) = (HashSet::default(), Vec::new());
         self.for_each_row(
@@ -265,7 +253,8 @@ impl Transaction {
         let listed = Listed::before(&self.latest());
         for row in groups.values().flat_map(|rows| exclusion::colliding(rows)) {
             if !listed.has(table.oid, row, Rule::Unique(index.oid))? {
-                return Err(Violation { catalog, table }.existing_overlap(index));
+                let overlap = Violation { catalog, table }.existing_overlap(index);
+                return self.unless_restored(table.oid, Err(overlap));
             }
             self.state.lock().keeps_notes = true;
         }
