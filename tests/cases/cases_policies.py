@@ -30,7 +30,7 @@ LEFT = "SELECT n FROM stock WHERE id = 1"
 
 @case("held")
 def dump_carries_policies_and_keyless_parents(f):
-    """A dump has `hours` and `notes` before their parents, and no row that is set aside."""
+    """A dump has `hours` and `notes` before their parents. One with no labels has no row that is set aside."""
     depot, tablet = f.pair(*SCHEMA, "INSERT INTO sessions VALUES ('depot')")
     tablet.cut()
     for node in depot, tablet:

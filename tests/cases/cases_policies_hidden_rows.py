@@ -91,5 +91,8 @@ def rule_for_duplicates_that_loses_its_key_is_warned_of_and_not_shown(f):
 
 @case("loss", "LIMIT-22")
 def restored_dump_hides_and_lists_the_same_rows(f):
-    founded_on_a_dump(f, duplicated_settings(f))
+    restored = founded_on_a_dump(f, duplicated_settings(f))
     are_hidden_and_listed(f)
+    with connect(restored.port) as client:
+        client.execute("SET row_security = off; TABLE pg_seclabel")
+        f.expect(len(client.execute("TABLE settings").fetchall()) == 2, "hidden: a later transaction of a dump's session has them")

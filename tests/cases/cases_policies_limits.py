@@ -31,14 +31,14 @@ def update_that_a_conversion_missed_is_listed(f):
     convert_from_another_column(f)
 
 
-def dump_duplicates(f, rule):
+def dump_duplicates(f, rule, *options):
     depot, tablet = f.pair("CREATE TABLE settings (name text PRIMARY KEY, value text)", f"SELECT siding.set_duplicates('settings_pkey', '{rule}')")
     tablet.cut()
     depot.rows("INSERT INTO settings VALUES ('units', 'metric')")
     tablet.rows("INSERT INTO settings VALUES ('units', 'imperial')")
     tablet.heal()
     f.sync()
-    dump = subprocess.run([POSTGRES / "pg_dump", "-h", "127.0.0.1", "-p", str(depot.port), "-U", "siding"],
+    dump = subprocess.run([POSTGRES / "pg_dump", "-h", "127.0.0.1", "-p", str(depot.port), "-U", "siding", *options],
                           env={**os.environ, "PGPASSWORD": fleet.PASSWORD}, capture_output=True, text=True)
     f.require("metric" in dump.stdout, f"set-up: {dump.stderr}")
     f.expect("imperial" in dump.stdout or dump.stderr, "dumped-or-warned: the dump lacks the tablet's row, and says nothing")
@@ -47,6 +47,12 @@ def dump_duplicates(f, rule):
 @case("loss", "LIMIT-22")
 def dump_silently_leaves_out_a_row_that_is_set_aside(f):
     dump_duplicates(f, "set_aside")
+
+
+@expected_failure
+@case("loss", "LIMIT-22")
+def dump_with_no_labels_silently_leaves_out_a_row_that_is_set_aside(f):
+    dump_duplicates(f, "set_aside", "--no-security-labels")
 
 
 @case("held", "LIMIT-22")

@@ -110,7 +110,6 @@ impl Runner {
         let values = Rc::clone(&session.values.borrow());
         let transaction = session.connection.begin(values.default_modes.isolation());
         transaction.set_replica(values.is_replica);
-        transaction.show_hidden_rows(values.wants_all_rows);
         transaction.set_restoring(values.is_restoring());
         Self {
             session: Rc::clone(session),
@@ -241,7 +240,6 @@ impl Runner {
             }
         }
         self.transaction.set_replica(values.is_replica);
-        self.transaction.show_hidden_rows(values.wants_all_rows);
         self.transaction.set_restoring(values.is_restoring());
         self.session
             .connection

@@ -427,6 +427,7 @@ impl Transaction {
         }
         self.connection.0.end_transaction();
         self.reader.first_uses.lock().clear();
+        self.show_hidden_rows(false);
         self.reader.names.lock().clear();
         self.reader.dismissed_updates.lock().roll_back(0);
         let mut state = self.state.lock();
