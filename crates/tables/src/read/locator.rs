@@ -88,6 +88,14 @@ impl<'a> Locator<'a> {
             return self.locate_afresh(table, id, version, seen, is_repointed);
         }
         let wanted = self.as_written(table, id, version, seen)?;
+        // 0.4.0 let a scope parent become local, and a fork still can.
+        if wanted.scope == ScopeId::LOCAL && !table.is_local() && !seen.is_local() {
+            let error = error!(
+                INVALID_FOREIGN_KEY,
+                "table \"{}\" takes its scope from a row that never leaves this node", table.name
+            );
+            return Err(error.with_hint("Give it another scope rule, or make it local."));
+        }
         // The statement found its new parent on every node.
         if wanted.scope != ScopeId::GLOBAL
             && closing::is_global_despite_rule(self.catalog, table, seen)
@@ -135,7 +143,7 @@ impl<'a> Locator<'a> {
             return Ok(wanted);
         };
         let may_move = closing::may_move(self.catalog, table, seen, wanted)
-            || self.is_open_at(table, wanted)?;
+            || (!seen.is_local() && self.is_open_at(table, wanted)?);
         Ok(if may_move { wanted } else { stored })
     }
 
@@ -149,9 +157,15 @@ impl<'a> Locator<'a> {
             let parent = location
                 .parent
                 .and_then(|it| Some((catalog.table(it.table.0)?, it.row)));
-            let Some((table, row)) = parent.filter(|_| location.scope == ScopeId::GLOBAL) else {
+            let Some((table, mut row)) = parent.filter(|_| location.scope == ScopeId::GLOBAL)
+            else {
                 break;
             };
+            // A lone node's commit gives the parent a new id, which is not stored yet.
+            if self.is_alone && self.rescoped.contains(&table.oid) {
+                let stored = self.snapshot.stored.visible_successor(table.key(row));
+                row = stored.map_err(from_store)?.map_or(row, |key| key.row);
+            }
             let Some(version) = self.snapshot.version(table, row)? else {
                 return Ok(!is_under_nobody(location) && !self.snapshot.has_successor(table, row)?);
             };

@@ -11,6 +11,7 @@ use siding_values::{Context, NoSession, Result, Value, Volatility, bail};
 use super::commit::SweepKind;
 use super::copy_records::EarlierCopies;
 use super::masked_values;
+use super::set_aside::Cause;
 use super::{LockedRow, Transaction};
 use crate::conflicts::hearing::Hearing;
 use crate::database::locks::{Mode, RowLock, Subject, TableLock, Wait};
@@ -329,7 +330,11 @@ impl Transaction {
             ..change
         };
         self.claim_keys(change, context)?;
-        self.delete_duplicates(change)?;
+        let cause = match set.by_action {
+            [] => Cause::Statement,
+            _ => Cause::ReferentialAction,
+        };
+        self.delete_duplicates(change, cause)?;
         let version = self.version_to_update(row, set)?;
         self.record(change, version.changed_with_blobs(changes))?;
         let_go_of_bytes(table, values, stand_ins);
@@ -349,12 +354,13 @@ impl Transaction {
                 self.delete(table, &newer)
             };
         }
-        self.delete_duplicates(Change {
+        let change = Change {
             table,
             row: row.id,
             old: Some(&row.values),
             new: None,
-        })?;
+        };
+        self.delete_duplicates(change, Cause::Statement)?;
         self.delete_alone(table, row)
     }
 
