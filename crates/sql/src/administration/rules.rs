@@ -85,7 +85,9 @@ pub(super) fn of_table<'a>(catalog: &Catalog, table: &'a Table) -> Vec<Rule<'a>>
             add("merge", column, Some(policy.name()));
         }
     }
-    if let Some(key) = &table.set_aside {
+    if let Some(key) = &table.set_aside
+        && !table.has_dormant_rule()
+    {
         add(DUPLICATES, Some(key), Some(SET_ASIDE));
     }
     if let Some(mode) = table.mode() {
@@ -216,7 +218,6 @@ pub(super) fn dump(call: &Call) -> Result<Value> {
     for rule in all(&catalog) {
         let mut arguments = Vec::from_iter(rule.arguments());
         let subject = match rule.name {
-            DUPLICATES if rule.table.set_aside_key().is_none() => continue,
             DUPLICATES => arguments.remove(0),
             _ => &rule.table.name,
         };
