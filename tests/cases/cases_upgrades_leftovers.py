@@ -2,7 +2,7 @@
 import subprocess
 
 from cases_upgrades_rolling import NEEDS_BINARY, old_release
-from rig import answer, by_hand, case, expected_failure, until
+from rig import answer, by_hand, case, until
 
 
 def salvage_a_sound_folder(f, binary):
@@ -14,7 +14,6 @@ def salvage_a_sound_folder(f, binary):
     f.expect(before == after or "nothing was changed" not in said, f"unchanged: the format went from {before!r} to {after!r}, and it said {said!r}")
 
 
-@expected_failure
 @by_hand(NEEDS_BINARY)
 @case("promise", "TOOLS-3")
 def salvage_upgrades_a_folder_and_says_that_nothing_changed(f):
