@@ -91,17 +91,26 @@ def restore_into_postgresql(f, condition):
         f.expect((got := theirs.execute(CHIEFS).fetchall()) == (had := answer(depot, CHIEFS)), f"equal: {got} for {had}")
 
 
-@expected_failure
 @case("wrong", "DRIVER-2")
 def dump_keeps_a_comparison_of_citext_caseless(f):
     """The operator is written with no schema, and a dump empties the search path. So PostgreSQL silently takes that of text."""
     restore_into_postgresql(f, "name = 'ann'")
 
 
-@expected_failure
 @case("promise", "DRIVER-2")
 def dump_with_an_operator_of_hstore_restores_into_postgresql(f):
     restore_into_postgresql(f, "tags -> 'rank' = 'chief'")
+
+
+@case("wrong", "DRIVER-2")
+def dump_keeps_lists_and_patterns_of_citext_caseless(f):
+    restore_into_postgresql(f, "name IN ('ann', 'bob') AND name LIKE 'an%' AND name ~ '^a' AND name = ANY ('{ann}') AND NOT name NOT IN ('ann')")
+
+
+@expected_failure
+@case("wrong", "DRIVER-2")
+def dump_keeps_a_range_of_citext_caseless(f):
+    restore_into_postgresql(f, "name BETWEEN 'ann' AND 'ann'")
 
 
 @case("held")
@@ -141,7 +150,6 @@ def restore_a_view(f, column, *later):
     f.expect((got := answer(founder, "TABLE report")) == (had := answer(depot, "TABLE report")), f"equal: {got} for {had}, after {errors}")
 
 
-@expected_failure
 @case("wrong", "DRIVER-4")
 def restored_view_calls_the_same_overload(f):
     """A view is dumped without the casts of its arguments, so it silently takes an overload that was added later."""
@@ -163,3 +171,26 @@ def restored_view_finds_a_function_that_is_written_as_a_column(f):
 @case("held")
 def restored_view_calls_the_overload_that_a_cast_names(f):
     restore_a_view(f, "km(metres::numeric), feet(spans), pg_relation_size('spans'::regclass) >= 0", "CREATE FUNCTION km(int) RETURNS numeric RETURN $1 / 1000")
+
+
+@case("loss", "DRIVER-22")
+def dump_restores_a_row_whose_check_raises_an_error(f):
+    restore_after_a_merge(f, "UPDATE limits SET low = 10 WHERE id = 1", "ALTER TABLE limits ADD CHECK (100 / (high - low) > 0)")
+
+
+@expected_failure
+@case("wrong", "DRIVER-23")
+def dump_restores_the_children_of_twins_in_two_scopes(f):
+    """A dump does not say whose child it is, so it stays on the depots."""
+    depot, tablet = f.pair("CREATE TABLE jobs (id int PRIMARY KEY, region int NOT NULL)", "SELECT siding.set_scope_column('jobs', 'region')",
+                           "CREATE TABLE readings (job int NOT NULL REFERENCES jobs)", "SELECT siding.set_scope_parent('readings', 'job')")
+    tablet.cut()
+    tablet.run(["INSERT INTO jobs VALUES (3, 1)", "INSERT INTO readings VALUES (3)"])
+    depot.rows("INSERT INTO jobs VALUES (3, 2)")
+    tablet.heal()
+    f.sync()
+    founder = f.add("founder")
+    restore(f, depot, url_of(founder))
+    crew = f.add("crew", [founder], (1,))
+    f.sync(crew)
+    f.expect((got := crew.rows("TABLE readings")) == [(3,)], f"restores: a new tablet has {got}")

@@ -6,7 +6,6 @@ use anyhow::{Context, Result};
 use postgres::{Client, Transaction};
 use postgres_protocol::escape::escape_identifier;
 
-use crate::PATIENCE;
 use crate::table::Table;
 
 const STATE: &str = "
@@ -45,8 +44,17 @@ pub(crate) fn prepare(client: &mut Client) -> Result<()> {
     Ok(())
 }
 
+/// Whether the database's own `lc_monetary` has two decimal places.
+pub(crate) fn has_cents(client: &mut Client) -> Result<bool> {
+    let mut trial = client.transaction()?;
+    trial.batch_execute("SET LOCAL lc_monetary TO DEFAULT")?;
+    Ok(trial
+        .query_one("SELECT scale(0::money::numeric) = 2", &[])?
+        .try_get(0)?)
+}
+
 /// Rolls back the round of an export that has fallen silent. PostgreSQL may never hear that its machine has gone.
-pub(crate) fn end_abandoned_round(client: &mut Client) -> Result<()> {
+pub(crate) fn end_abandoned_round(client: &mut Client, patience: Duration) -> Result<()> {
     let mut waiting_round = || -> Result<Option<(i32, String)>> {
         let rows = client.query(WAITING_ROUND, &[])?;
         Ok(rows.first().map(|row| (row.get(0), row.get(1))))
@@ -55,7 +63,7 @@ pub(crate) fn end_abandoned_round(client: &mut Client) -> Result<()> {
         return Ok(());
     };
     let began = Instant::now();
-    while began.elapsed() < PATIENCE {
+    while began.elapsed() < patience {
         std::thread::sleep(Duration::from_millis(200));
         if waiting_round()?.as_ref() != Some(&first_seen) {
             return Ok(());
