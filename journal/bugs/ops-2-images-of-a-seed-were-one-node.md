@@ -13,3 +13,5 @@ That alone broke the saved seeds of earlier releases, as their upgrade cases sho
 **Test.** `tablets_from_an_image_of_a_seed_are_one_node`.
 
 **Cost.** A restore needs room for a copy of the seed, and some seeds are loaded twice. An image that an earlier release has made still has its key, and must be made again.
+
+**Open.** Which rows cause those writes was not traced. Moved rows were the guess, but moves, deletes, a first scope rule and a change of type in a new fleet cause none, while every seed of the saved fleet of 0.3.0 does. A backup that is loaded with `--as-seed` may have its large values apart, so it cannot wait in the folder, and keeps its key if it has written: `depots_from_an_image_of_an_upgraded_fleets_backup_are_one_node` is expected to fail.

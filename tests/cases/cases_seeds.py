@@ -1,15 +1,15 @@
 """Tablets that are imaged from one seed."""
 import shutil
 
+from cases_upgrades_saved import Saved
 from rig import case, expected_failure
-from steps_sync import DEFECTS, back_up, bulk, comes_to, founder, siding
+from steps_sync import DEFECTS, bulk, comes_to, founder, siding
 
 
 def tablets_from_a_seed(f, is_imaged, *statements, scopes=(1,)):
     depot, seed, image = founder(f, *DEFECTS, bulk(1, 10), *statements), f.dir / "seed", f.dir / "image"
     siding(f, "seed", "--data", depot.dir, "--scopes", ",".join(map(str, scopes)), seed)
     siding(f, "restore", "--data", image, seed)
-    f.note("the image has", sorted(it.name for it in image.iterdir()))
     kept, lost = (f.add(name, [depot], scopes, start=False) for name in ("kept", "lost"))
     for tablet in kept, lost:
         shutil.copytree(image, tablet.dir) if is_imaged else siding(f, "restore", "--data", tablet.dir, seed)
@@ -38,15 +38,25 @@ def tablets_that_each_restore_the_seed_are_two_nodes(f):
     tablets_from_a_seed(f, False)
 
 
+def depots_from_an_image(f, file, *options):
+    """Loading the rows of this saved fleet makes the new node write."""
+    saved, image = Saved(f, "0.3.0"), f.dir / "image"
+    f.nodes[:] = [head := saved.nodes["head"].start()]
+    siding(f, "restore", *options, "--data", image, f.dir / file)
+    for name in "copy-1", "copy-2":
+        node = f.add(name, [head], start=False)
+        shutil.copytree(image, node.dir)
+        node.env, node.invite = saved.env, head.one("SELECT siding.create_invite()")
+        node.start().sync(20)
+    comes_to(f, "own-node", head, "SELECT name FROM siding.nodes WHERE name LIKE 'copy-%' ORDER BY 1", [("copy-1",), ("copy-2",)], 5)
+
+
+@case("promise", "OPS-2")
+def depots_from_an_image_of_an_upgraded_fleets_seed_are_two_nodes(f):
+    depots_from_an_image(f, "all.seed")
+
+
 @expected_failure
 @case("promise", "OPS-2")
-def depots_from_an_image_of_a_backup_with_moved_rows_are_one_node(f):
-    depot, image = founder(f, *DEFECTS, bulk(1, 10), "UPDATE defects SET region = 1 + id % 3", "UPDATE defects SET region = 1 + id % 2"), f.dir / "image"
-    back_up(f, depot)
-    siding(f, "restore", "--as-seed", "--data", image, f"{depot.dir}.backup")
-    for name in "east", "west":
-        node = f.add(name, [depot], start=False)
-        shutil.copytree(image, node.dir)
-        node.invite = depot.one("SELECT siding.create_invite()")
-        node.start().sync(20)
-    comes_to(f, "own-node", depot, "SELECT name FROM siding.nodes ORDER BY 1", [("depot",), ("east",), ("west",)], 5)
+def depots_from_an_image_of_an_upgraded_fleets_backup_are_one_node(f):
+    depots_from_an_image(f, "head.backup", "--as-seed")

@@ -280,7 +280,7 @@ impl Listing {
                 self.tablets.insert(node, crew.key().clone());
                 let size = crew.or_default();
                 *size += 1;
-                changes_crews = *size == 1;
+                changes_crews |= *size == 1;
             }
             None => {}
         }
