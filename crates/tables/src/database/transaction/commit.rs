@@ -19,6 +19,7 @@ use super::merges::{LateWrites, LockedRows};
 use super::policies::PolicyWrites;
 use super::priority::UpdateInputs;
 use super::rescoping::{ClosedRows, is_alone, move_table};
+use super::set_aside::Cause;
 use super::{Transaction, copies, twins};
 use crate::conflicts;
 use crate::database::moving::itinerary::Itinerary;
@@ -103,6 +104,7 @@ impl Transaction {
             .run_deferred_checks()
             .and_then(|()| self.restate_rules())
             .and_then(|()| self.replace_masked_values_of_rescoped_tables())
+            .and_then(|()| self.settle_rules_for_duplicates())
             .and_then(|()| self.write_out(&mut is_committed));
         let warnings = self.take_warnings();
         let rescoping = std::mem::take(&mut self.state.lock().rescoping);
@@ -336,6 +338,7 @@ impl Transaction {
                 &mut draft,
             )?;
         }
+        let hidden_deletes = state.hidden_deletes.clone();
         let may_leave_orphans = state.keeps_notes;
         let answered = state.rescoping.answered.clone();
         if !answered.is_empty() {
@@ -385,6 +388,7 @@ impl Transaction {
             itinerary: Itinerary::new(self.database().store()),
             late: None,
             is_refilled: false,
+            hidden_deletes,
             written_back: None,
             touched: Vec::new(),
             parent_key_cells: Vec::new(),
@@ -713,6 +717,7 @@ struct RowWriter<'a> {
     late: Option<LateWrites>,
     /// Whether the rows that are deleted from that table may have been inserted again from a copy.
     is_refilled: bool,
+    hidden_deletes: BTreeMap<RowId, (Tick, Cause)>,
     itinerary: Itinerary<'a>,
     /// The cells of that table that are written back from a copy, and what has arrived too late for it.
     written_back: Option<(Vec<ColumnId>, LateWrites)>,
@@ -823,6 +828,13 @@ impl RowWriter<'_> {
             seen = self.locked_rows.seen_part(write.row, seen)?;
             if let Some(late) = &self.late {
                 seen = late.seen_part(key, seen)?;
+            }
+            // No copy has a row that was set aside.
+            if let Some((_, cause)) = self.hidden_deletes.get(&write.row)
+                && (self.is_refilled || *cause == Cause::ReferentialAction)
+            {
+                seen.retain(|cell| !cell.column.is_user());
+                self.draft.keep_notes();
             }
             let outcome = if self.is_refilled {
                 self.draft.delete_for_refill(key, &seen, keep)
