@@ -2,7 +2,7 @@
 
 import psycopg
 
-from rig import answer, case, connect, listed, until
+from rig import answer, case, connect, expected_failure, listed, until
 from steps_schema import take_schema
 from steps_security import APP, attempt, log_in
 
@@ -32,6 +32,12 @@ def block(body):
     return f"DO $$ DECLARE r record; d defects; x text; y text; k refcursor; c CURSOR FOR TABLE defects; BEGIN {body}; END $$"
 
 
+def trigger(when, body):
+    return f"""CREATE OR REPLACE FUNCTION fire() RETURNS trigger LANGUAGE plpgsql AS $$ DECLARE x text; BEGIN {body}; RETURN NEW; END $$;
+               CREATE OR REPLACE TRIGGER fire {when} EXECUTE FUNCTION fire(); """
+
+
+TOUCH = "UPDATE defects SET safe = true"
 PUT = "INSERT INTO twin (note)"
 COPIES = [
     f"{PUT} SELECT note FROM defects",
@@ -92,6 +98,25 @@ COPIES = [
     "CREATE TEMP TABLE a AS TABLE defects; DROP TABLE defects, twin, filled CASCADE; CREATE TABLE defects (LIKE a); INSERT INTO defects TABLE a",
     f"""CREATE TABLE later (region int); SELECT siding.set_scope_column('later', 'region');
         CREATE MATERIALIZED VIEW m AS TABLE defects; {PUT} SELECT note FROM m""",
+    trigger("BEFORE UPDATE ON defects FOR EACH ROW", f"{PUT} VALUES (NEW.id)") + TOUCH,
+    trigger("AFTER INSERT ON defects FOR EACH ROW", f"{PUT} VALUES (to_jsonb(NEW))") + "INSERT INTO defects VALUES (4, 3, 'secret')",
+    trigger("AFTER DELETE ON defects FOR EACH ROW", "CALL put(OLD.note)") + "DELETE FROM defects",
+    trigger("AFTER UPDATE ON defects REFERENCING OLD TABLE AS was", f"{PUT} SELECT note FROM was") + TOUCH,
+    trigger("AFTER UPDATE ON defects FOR EACH ROW WHEN (stash(NEW.note))", "NULL") + TOUCH,
+    trigger("AFTER UPDATE ON defects INITIALLY DEFERRED FOR EACH ROW", "CALL put(NEW.note)")
+    .replace("OR REPLACE TRIGGER", "CONSTRAINT TRIGGER") + TOUCH,
+    trigger("INSTEAD OF DELETE ON notes FOR EACH ROW", "CALL put(OLD.note)") + "DELETE FROM notes",
+    trigger("INSTEAD OF INSERT ON twin_view FOR EACH ROW", "CALL put(NEW.note)") + "INSERT INTO twin_view TABLE notes",
+    trigger("BEFORE INSERT ON twin FOR EACH ROW", "NEW.note := note_of(3)") + f"{PUT} VALUES ('')",
+    f"SELECT set_config('my.note', note, false) FROM defects; {PUT} VALUES (current_setting('MY.note'))",
+    block(f"EXECUTE format('SET my.note = %L', note_of(3)); EXECUTE 'SHOW my.note' INTO x; {PUT} VALUES (x)"),
+    block(f"PERFORM note::int FROM defects; EXCEPTION WHEN OTHERS THEN {PUT} VALUES (SQLERRM)"),
+    block("RAISE '%', note_of(3); EXCEPTION WHEN OTHERS THEN GET STACKED DIAGNOSTICS x = MESSAGE_TEXT; CALL put(x)"),
+    block("EXECUTE format('COMMENT ON TABLE twin IS %L', note_of(3))"),
+    "ALTER TABLE defects ADD CHECK (stash(note)) NOT VALID; INSERT INTO defects VALUES (4, 3, 'secret')",
+    "ALTER TABLE defects ADD CHECK (stash(note))",
+    "CREATE TABLE a AS TABLE defects; ALTER TABLE a ADD copy text DEFAULT note_of(3)",
+    "ALTER TABLE defects ADD copy text DEFAULT note_of(3)",
 ]
 
 NO_COPIES = [
@@ -107,9 +132,12 @@ NO_COPIES = [
     block(f"y := 'seen'; FOR r IN TABLE defects LOOP x := r.note; {PUT} VALUES (y); END LOOP"),
     block(f"IF note_of(3) <> '' THEN y := 'seen'; END IF; {PUT} VALUES (y)"),
     f"SELECT note_of(3); {PUT} VALUES ('sent by the client')",
-    f"""CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql
-        AS 'DECLARE x text = note_of(3); BEGIN {PUT} VALUES (NEW.id); RETURN NEW; END';
-        CREATE TRIGGER audit BEFORE UPDATE ON defects FOR EACH ROW EXECUTE FUNCTION audit(); UPDATE defects SET safe = true""",
+    trigger("BEFORE UPDATE ON defects FOR EACH ROW", f"x := NEW.note; {PUT} VALUES (TG_OP)") + TOUCH,
+    trigger("AFTER UPDATE ON twin FOR EACH ROW", "INSERT INTO filled VALUES (1, NEW.note)")
+    + "UPDATE twin SET note = 'seen' WHERE id IN (SELECT id FROM defects); TRUNCATE filled",
+    f"SELECT set_config('my.user', 'Ann', false); {PUT} VALUES (current_setting('my.user'))",
+    block(f"PERFORM 1 / 0; EXCEPTION WHEN OTHERS THEN {PUT} VALUES (SQLERRM)"),
+    block(f"PERFORM note::int FROM defects; EXCEPTION WHEN OTHERS THEN {PUT} VALUES (SQLSTATE)"),
 ]
 
 
@@ -157,7 +185,7 @@ def no_statement_copies_scoped_values_to_a_newer_unscoped_table(f):
 
 @case("hole", "DEFAULT-1")
 def copy_is_allowed_to_a_table_that_is_older_or_has_a_rule(f):
-    """Which is older goes by the order of the statements, also within one transaction."""
+    """A rule or a mode allows it. To be older than the source's rule does not."""
     depot = f.add("depot")
     create = "CREATE TABLE %s (id int, region int, note text, safe bool)"
     depot.run(["BEGIN", create % "older", *DEFECTS, *[create % name for name in ("newer", "scoped", "open", "down", "kept")], "COMMIT",
@@ -166,8 +194,35 @@ def copy_is_allowed_to_a_table_that_is_older_or_has_a_rule(f):
                "SELECT siding.set_scope_column('defects', 'id')"])
     depot.stop()
     depot.start()
-    expect_states(f, depot, *[(f"INSERT INTO {name} TABLE defects", None) for name in ("older", "scoped", "open", "down", "kept")],
+    expect_states(f, depot, *[(f"INSERT INTO {name} TABLE defects", None) for name in ("scoped", "open", "down", "kept")],
+                  ("INSERT INTO older TABLE defects", "42501"),
                   ("INSERT INTO newer TABLE defects", "42501"), ("INSERT INTO newest TABLE kept", "42501"))
+
+
+AUDIT = ["CREATE TABLE twin (note text, region int)", *DEFECTS,
+         trigger("BEFORE UPDATE ON defects FOR EACH ROW", "INSERT INTO twin VALUES (NEW.note, NEW.region)")]
+
+
+@case("hole", "LIMIT-4")
+def audit_trigger_runs_on_a_depot_once_its_table_has_a_rule(f):
+    """A row with no scope has nothing private, so its trigger may copy it to another such row."""
+    depot, tablet = f.pair(*AUDIT)
+    expect_states(f, depot, (TOUCH, "42501"))
+    depot.run([*[f"SELECT siding.set_scope_column('{it}', 'region', nulls => 'everywhere')" for it in ("defects", "twin")],
+               "INSERT INTO defects VALUES (9, NULL, 'public')", "UPDATE defects SET note = note || x FROM (SELECT '!' AS x) s"])
+    f.sync()
+    expect_rows(f, tablet, "SELECT note FROM twin ORDER BY 1", [("open!",), ("public!",)])
+
+
+@expected_failure
+@case("hole", "LIMIT-4")
+def audit_trigger_on_a_tablet_keeps_values_in_their_scope(f):
+    """The tablet must not be stopped, and so its own scope's values go to every node."""
+    depot, tablet = f.pair(*AUDIT)
+    stranger = f.add("stranger", [depot], (3,))
+    tablet.rows(TOUCH)
+    f.sync()
+    expect_rows(f, stranger, "SELECT note FROM twin", [])
 
 
 @case("hole", "DEFAULT-1")

@@ -1,7 +1,7 @@
 """Indirect ways from a scoped table to one that every tablet has."""
 import psycopg
 
-from rig import case, connect, expected_failure
+from rig import case, connect
 from steps_privacy import DEFECTS, SECRET
 
 
@@ -31,21 +31,18 @@ STEP = "CREATE FUNCTION step(text, int) RETURNS text LANGUAGE sql AS 'SELECT not
 STAGE = "INSERT INTO stage SELECT note FROM defects; INSERT INTO @ TABLE stage"
 
 
-@expected_failure
 @case("hole", "ACCESS-5")
 def scoped_values_are_copied_to_rows_with_no_scope(f):
     """Rows whose scope is NULL are on every tablet, just as those of an unscoped table are."""
     copy_to_a_newer_table(f, [NULLS, "INSERT INTO @ (note) SELECT note FROM defects"])
 
 
-@expected_failure
 @case("hole", "ACCESS-6")
 def scoped_values_pass_through_a_local_table(f):
     """A local table that is used for staging must keep its values as private as a temporary one does."""
     copy_to_a_newer_table(f, ["CREATE TABLE stage (note text)", "SELECT siding.set_replication('stage', 'local')", STAGE])
 
 
-@expected_failure
 @case("hole", "ACCESS-7")
 def scoped_values_pass_through_execute_copy_and_aggregates(f):
     """A function's result must be followed into an argument of EXECUTE, a default under COPY, and an aggregate's result."""

@@ -1,6 +1,6 @@
 """What a tablet may do to the entries of a `down` table."""
 
-from rig import answer, case, connect, expected_failure
+from rig import answer, case, connect
 from steps_security import attempt
 
 ENTRIES = "SELECT kind, row_data FROM siding.conflicts UNION ALL SELECT kind, row_data FROM siding.lost_updates ORDER BY 1"
@@ -24,7 +24,6 @@ def end_entries_on_a_tablet(f, *statements):
     f.expect(answer(depot, ENTRIES) == before, f"down: the tablet got {states}, and the depot lists {answer(depot, ENTRIES)} instead of {before}")
 
 
-@expected_failure
 @case("hole", "ACCESS-8")
 def tablet_dismisses_the_listed_values_of_a_down_table(f):
     """A tablet may only read such a table, so it must not discard what depots wrote there."""

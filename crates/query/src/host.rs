@@ -46,6 +46,11 @@ pub trait Host: Context {
     /// values as `jsonb`, and the table's OID after its last column.
     fn note_listed_row(&self, table: Oid) -> Result<()>;
 
+    /// Told of each row that a statement has inserted or updated.
+    fn note_stored_row(&self, _table: &Arc<siding_tables::Table>, _row: &[Value]) -> Result<()> {
+        Ok(())
+    }
+
     /// Whether a trigger's `WHEN` condition holds.
     fn trigger_condition_holds(&self, firing: Firing) -> Result<bool>;
 

@@ -182,7 +182,11 @@ impl Runner {
 
     fn show_rows(&self, name: Option<&str>) -> Result<Results> {
         let rows = match name {
-            Some(name) => vec![vec![self.show(name)?.into()]],
+            Some(name) => {
+                let secrecy = self.secrecy_of_setting(name);
+                self.session.secrets.borrow_mut().produce(secrecy);
+                vec![vec![self.show(name)?.into()]]
+            }
             None => self
                 .settings_list()
                 .into_iter()
@@ -243,11 +247,10 @@ impl Runner {
                 },
             )
         };
-        given
-            .iter()
-            .zip(types)
-            .map(|pair| Ok(evaluate(pair)?.0))
-            .collect()
+        let values = given.iter().zip(types).map(|pair| Ok(evaluate(pair)?.0));
+        let values = values.collect();
+        self.session.secrets.borrow_mut().execute_prepared();
+        values
     }
 
     fn execute_prepared(

@@ -19,6 +19,7 @@ use siding_values::{
 };
 
 use crate::names::column_position;
+use crate::privacy::Filling;
 use crate::runner::Runner;
 use crate::statement::{Inputs, PlanCache};
 use crate::{Client, Format, Reply};
@@ -235,8 +236,11 @@ impl<'a> Import<'a> {
             format: self.options.value_format(),
             columns: self.fields.len(),
         })?;
-        std::thread::scope(|scope| intake.take_all(scope, client))?;
-        intake.loader.finish(self.runner)
+        self.runner
+            .trace_filling(self.table.oid, Filling::NewRows, || {
+                std::thread::scope(|scope| intake.take_all(scope, client))?;
+                intake.loader.finish(self.runner)
+            })
     }
 
     fn place(&self, line: u64) -> String {

@@ -78,7 +78,7 @@ fn declare_session(library: &mut Library) {
         .volatile();
     library
         .scalar("current_setting(text) -> text", |call| {
-            runner(call)?.show(call.text(0)).map(Value::from)
+            setting(call, call.text(0))
         })
         .stable();
     library
@@ -199,17 +199,19 @@ fn schemas(call: &Call, implicit_too: bool) -> Result<Vec<String>> {
         .collect())
 }
 
+fn setting(call: &Call, name: &str) -> Result<Value> {
+    runner(call)?.trace_setting(name)?;
+    runner(call)?.show(name).map(Value::from)
+}
+
 fn setting_if_any(call: &Call) -> Result<Value> {
-    runner(call)?
-        .show(call.text(0))
-        .map(Value::from)
-        .or_else(|error| {
-            if call.bool(1) && error.state == siding_values::SqlState::UNDEFINED_OBJECT {
-                Ok(Value::Null)
-            } else {
-                Err(error)
-            }
-        })
+    setting(call, call.text(0)).or_else(|error| {
+        if call.bool(1) && error.state == siding_values::SqlState::UNDEFINED_OBJECT {
+            Ok(Value::Null)
+        } else {
+            Err(error)
+        }
+    })
 }
 
 fn blocking_sessions(call: &Call) -> Result<Value> {
@@ -223,7 +225,9 @@ fn set_config(call: &Call) -> Result<Value> {
         .as_str()
         .ok_or_else(|| error!(NULL_VALUE_NOT_ALLOWED, "SET requires parameter name"))?;
     runner(call)?.set(name, call.value(1).as_str(), call.value(2).is_true())?;
-    runner(call)?.show(name).map(Value::from)
+    let secrets = &runner(call)?.session.secrets;
+    secrets.borrow_mut().assign_setting(name, call.function.oid);
+    setting(call, name)
 }
 
 fn inet(call: &Call, address: Option<std::net::SocketAddr>) -> Result<Value> {

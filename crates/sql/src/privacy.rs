@@ -1,48 +1,33 @@
 //! Copies stay private: no statement on a depot puts a scoped table's values where every tablet has them, unless
 //! somebody has said so.
 //!
-//! Values are traced by what their statements' [plans](siding_query::Flows) make them of, never row by row. That
-//! follows them through temporary tables, the arguments and results of functions, and PL/pgSQL's variables. It guards
+//! Values are traced by what their statements' [plans](siding_query::Flows) make them of. That follows them through
+//! temporary tables, settings, the arguments and results of functions, triggers' rows and PL/pgSQL's variables. Where no
+//! plan says what a value is made of, as for an error's text, it counts as made of all that was in reach. This guards
 //! against accidents only: a client can always read a value and send it back.
 //!
 //! No plan can tell whose values a row of `siding.conflicts` or `siding.history` has, so those are traced as they are read.
+
+mod targets;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::{replace, take};
 
 use siding_query::{Ingredients, Prepared};
-use siding_tables::catalog::ScopeRule;
-use siding_tables::{Catalog, Oid, RowId};
-use siding_values::{Result, error};
+use siding_tables::{Oid, RowId};
+use siding_values::Result;
 
 use crate::runner::Runner;
 
-/// How private some values are: the table with the earliest rule that they may come from. The lesser is the more private.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Secrecy {
-    epoch: i32,
-    source: Oid,
-}
+/// A private table that some values may come from, if there is one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Secrecy(Option<Oid>);
 
 impl Secrecy {
-    const PUBLIC: Self = Self {
-        epoch: i32::MAX,
-        source: Oid::MAX,
-    };
-
-    fn of(catalog: &Catalog, source: Oid) -> Self {
-        let epoch = catalog.private_since(source);
-        epoch.map_or(Self::PUBLIC, |epoch| Self { epoch, source })
-    }
+    const PUBLIC: Self = Self(None);
 
     fn add(&mut self, other: Self) {
-        *self = other.min(*self);
-    }
-}
-
-impl Default for Secrecy {
-    fn default() -> Self {
-        Self::PUBLIC
+        self.0 = other.0.or(self.0);
     }
 }
 
@@ -51,6 +36,10 @@ impl Default for Secrecy {
 pub struct Secrets {
     /// No rollback or TRUNCATE clears an entry, so none can be missing for rows that come back.
     temporary_tables: BTreeMap<Oid, Secrecy>,
+    /// By their names in lower case. These are never cleared either.
+    settings: BTreeMap<String, Secrecy>,
+    /// All that the client's statement and its calls have had in reach so far.
+    reached: Secrecy,
     /// The innermost call that is running, or else the client's own statement.
     call: Call,
 }
@@ -61,6 +50,8 @@ struct Call {
     arguments: Secrecy,
     /// Those of PL/pgSQL that have been given a private value, by slot.
     variables: BTreeMap<usize, Secrecy>,
+    /// A trigger's transition tables.
+    transition_tables: Vec<(Oid, Secrecy)>,
     /// All that its statements have given, and so all that a function in SQL can return.
     results: Secrecy,
     /// Set for one in PL/pgSQL: what it has returned so far.
@@ -73,8 +64,12 @@ struct Call {
 struct Statement {
     /// What they have given so far.
     result: Secrecy,
-    /// The functions to which they pass private values.
+    /// What they pass to the functions that they name.
     arguments: BTreeMap<Oid, Secrecy>,
+    /// All that they have in reach, and so what any other function may be passed, as one in a CHECK is.
+    reached: Secrecy,
+    /// The relations in which they store private values.
+    stored: BTreeMap<Oid, Secrecy>,
     /// Where they put the results of functions.
     of_calls: Outlets,
     of_listed_rows: Outlets,
@@ -88,9 +83,26 @@ struct Outlets {
     functions: BTreeSet<Oid>,
     tables: BTreeSet<Oid>,
     is_result: bool,
+    filled: Option<(Oid, Filling)>,
+}
+
+/// Where a statement with no plan puts the values of a table's expressions.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Filling {
+    /// In rows that it inserts, as COPY does.
+    NewRows,
+    /// In all the table's rows, wherever they are.
+    AllRows,
+    /// In the table's definition, which every node has.
+    Schema,
 }
 
 impl Statement {
+    fn arguments_of(&self, function: Oid) -> Secrecy {
+        let named = self.arguments.get(&function);
+        named.copied().unwrap_or(self.reached)
+    }
+
     fn outlets_of(&mut self, values: &Ingredients) -> impl Iterator<Item = &mut Outlets> {
         let of_calls = values.has_call.then_some(&mut self.of_calls);
         let of_listed_rows = values.has_listed_row.then_some(&mut self.of_listed_rows);
@@ -100,13 +112,8 @@ impl Statement {
 
 impl Call {
     fn pass(&mut self, function: Oid, secrecy: Secrecy) {
-        if secrecy != Secrecy::PUBLIC {
-            self.statement
-                .arguments
-                .entry(function)
-                .or_default()
-                .add(secrecy);
-        }
+        let arguments = &mut self.statement.arguments;
+        arguments.entry(function).or_default().add(secrecy);
     }
 
     fn produce(&mut self, secrecy: Secrecy) {
@@ -119,6 +126,31 @@ impl Secrets {
     /// To be called when a statement of the client's begins.
     pub fn start_afresh(&mut self) {
         self.call = Call::default();
+        self.reached = Secrecy::PUBLIC;
+    }
+
+    /// Takes in that a variable gets a part of an error's text, which can quote any value.
+    pub fn assign_error(&mut self, slot: usize) {
+        let variables = &mut self.call.variables;
+        variables.entry(slot).or_default().add(self.reached);
+    }
+
+    /// Takes in that `set_config`, which has this OID, gives a setting its arguments.
+    pub fn assign_setting(&mut self, name: &str, function: Oid) {
+        let secrecy = self.call.statement.arguments_of(function);
+        if secrecy != Secrecy::PUBLIC {
+            self.settings.insert(name.to_lowercase(), secrecy);
+        }
+    }
+
+    /// Takes in that the running function is a trigger's, with NEW and OLD in its first variables.
+    pub fn assign_trigger_rows(&mut self, rows: [Secrecy; 2], tables: Vec<(Oid, Secrecy)>) {
+        for (slot, secrecy) in rows.into_iter().enumerate() {
+            self.reached.add(secrecy);
+            self.call.variables.insert(slot, secrecy);
+        }
+        self.call.transition_tables = tables;
+        self.call.returned = Some(Secrecy::PUBLIC);
     }
 
     /// What the running statement has given so far.
@@ -136,6 +168,7 @@ impl Secrets {
 
     /// Takes in that the statement gives values which were traced earlier, as a cursor's were when it was opened.
     pub fn produce(&mut self, secrecy: Secrecy) {
+        self.reached.add(secrecy);
         self.call.produce(secrecy);
     }
 
@@ -172,12 +205,31 @@ impl Secrets {
         let parameters = take(&mut self.call.statement.result);
         self.call.statement.dynamic = Some((text, parameters));
     }
+
+    /// The same for SQL's EXECUTE of a prepared statement.
+    pub fn execute_prepared(&mut self) {
+        self.execute(self.call.statement.dynamic.unwrap_or_default().0);
+    }
 }
 
 impl Runner {
     /// To be called when `plan` starts. Fails if it would store private values where every tablet has them.
     pub fn trace_plan(&self, plan: &Prepared) -> Result<()> {
-        if self.depth.get() == 0 && !plan.may_copy() {
+        let mut reached = self
+            .session
+            .secrets
+            .borrow()
+            .call
+            .statement
+            .dynamic
+            .unwrap_or_default()
+            .1;
+        let has_private_parameters = reached != Secrecy::PUBLIC;
+        for table in plan.relations() {
+            reached.add(self.secrecy_of_table(table));
+        }
+        self.note_reached(reached);
+        if self.depth.get() == 0 && !plan.may_copy() && !has_private_parameters {
             return Ok(());
         }
         let flows = plan.flows();
@@ -214,7 +266,13 @@ impl Runner {
         outcome
     }
 
-    /// Runs a user's code. What goes in and out is traced only for a `function`, so a trigger's NEW and OLD are not.
+    pub fn note_reached(&self, secrecy: Secrecy) {
+        let mut secrets = self.session.secrets.borrow_mut();
+        secrets.reached.add(secrecy);
+        secrets.call.statement.reached.add(secrecy);
+    }
+
+    /// Runs a user's code. A `function` takes arguments from the running statement, and gives it a result.
     pub fn trace_call<T>(
         &self,
         function: Option<Oid>,
@@ -222,8 +280,8 @@ impl Runner {
     ) -> Result<T> {
         let secrets = &self.session.secrets;
         let outer = take(&mut secrets.borrow_mut().call);
-        if let Some(arguments) = function.and_then(|it| outer.statement.arguments.get(&it)) {
-            secrets.borrow_mut().call.arguments = *arguments;
+        if let Some(function) = function {
+            secrets.borrow_mut().call.arguments = outer.statement.arguments_of(function);
         }
         let outcome = run();
         let call = replace(&mut secrets.borrow_mut().call, outer);
@@ -233,18 +291,35 @@ impl Runner {
         outcome
     }
 
-    /// Runs a step of ALTER TABLE that fills a column by an expression, which has no plan and can read only through functions.
-    pub fn trace_filling<T>(&self, table: Oid, fill: impl FnOnce() -> T) -> T {
+    /// Runs a COPY, or a step of ALTER TABLE, that fills a table by expressions. Those have no plan, and can read other
+    /// tables only through functions.
+    pub fn trace_filling<T>(&self, table: Oid, filling: Filling, fill: impl FnOnce() -> T) -> T {
         self.trace_statement(|| {
-            let secrets = &self.session.secrets;
-            secrets.borrow_mut().call.statement.of_calls.tables = BTreeSet::from([table]);
+            self.note_reached(self.secrecy_of_table(table));
+            self.session.secrets.borrow_mut().call.statement.of_calls = Outlets {
+                filled: Some((table, filling)),
+                ..Outlets::default()
+            };
             fill()
         })
     }
 
+    /// To be called when a function such as `current_setting` reads a setting.
+    pub fn trace_setting(&self, name: &str) -> Result<()> {
+        self.trace_found(self.secrecy_of_setting(name), |it| &it.of_calls)
+    }
+
+    pub fn secrecy_of_setting(&self, name: &str) -> Secrecy {
+        let settings = &self.session.secrets.borrow().settings;
+        settings
+            .get(&name.to_lowercase())
+            .copied()
+            .unwrap_or_default()
+    }
+
     /// To be called when the running statement reads a row of this table in a relation such as `siding.conflicts`.
     pub fn trace_listed_row(&self, table: Oid) -> Result<()> {
-        let secrecy = Secrecy::of(&self.catalog(), table);
+        let secrecy = self.secrecy_of_table(table);
         let outcome = self.trace_found(secrecy, |it| &it.of_listed_rows);
         outcome.map_err(|it| it.with_detail("The statement reads a listed row of that table. A condition on table_name leaves it out."))
     }
@@ -259,6 +334,7 @@ impl Runner {
         if secrecy == Secrecy::PUBLIC {
             return Ok(());
         }
+        self.note_reached(secrecy);
         let mut secrets = self.session.secrets.borrow_mut();
         let outlets = outlets(&secrets.call.statement).clone();
         if outlets.is_result {
@@ -271,80 +347,18 @@ impl Runner {
         for table in outlets.tables {
             self.trace_store(table, secrecy)?;
         }
-        Ok(())
-    }
-
-    /// Keeps the new table of a CREATE TABLE AS on depots, if `plan` reads private rows or its functions have so far.
-    pub fn keep_copy_private(&self, copy: Oid, plan: &Prepared) -> Result<()> {
-        let (catalog, copy) = (self.catalog(), self.table(copy)?);
-        let mut secrecy = self.session.secrets.borrow().latest();
-        if copy.is_temporary() {
-            secrecy.add(self.secrecy_of(&plan.flows().result));
-            return self.trace_store(copy.oid, secrecy);
-        }
-        // Here it is enough to read a table, so a function counts wherever it is called.
-        self.session
-            .secrets
-            .borrow_mut()
-            .call
-            .statement
-            .of_calls
-            .is_result = true;
-        for table in plan.relations() {
-            secrecy.add(self.secrecy_of_table(table));
-        }
-        if plan.reads_listed_rows() {
-            for table in catalog.tables() {
-                secrecy.add(Secrecy::of(&catalog, table.oid));
+        match outlets.filled {
+            Some((table, Filling::Schema)) => {
+                self.allow_on_every_node(&*self.table(table)?, secrecy)
             }
+            // A table's own values may go back into its rows.
+            Some((table, _)) if secrecy.0 == Some(table) => Ok(()),
+            Some((table, Filling::AllRows)) if self.transaction.has_open_rows(table) => {
+                self.allow_on_every_node(&*self.table(table)?, secrecy)
+            }
+            Some((table, Filling::NewRows | Filling::AllRows)) => self.trace_store(table, secrecy),
+            None => Ok(()),
         }
-        if secrecy == Secrecy::PUBLIC || copy.scope == ScopeRule::Depots {
-            return Ok(());
-        }
-        self.transaction
-            .keep_copy_private(copy.oid, secrecy.epoch)?;
-        let notice = error!(
-            SUCCESSFUL_COMPLETION,
-            "table \"{}\" is kept on depots, since it is made from {}",
-            copy.name,
-            describe(&catalog, secrecy)
-        );
-        self.notice(notice.with_hint(HINT));
-        Ok(())
-    }
-
-    fn trace_store(&self, target: Oid, secrecy: Secrecy) -> Result<()> {
-        if secrecy == Secrecy::PUBLIC {
-            return Ok(());
-        }
-        let catalog = self.catalog();
-        let Some(table) = catalog.table(target) else {
-            return Ok(());
-        };
-        if table.is_temporary() {
-            let mut secrets = self.session.secrets.borrow_mut();
-            secrets
-                .temporary_tables
-                .entry(target)
-                .or_default()
-                .add(secrecy);
-            return Ok(());
-        }
-        // Whoever made the rule has seen an older table, and has left it unscoped.
-        let is_decided = table.mode().is_some() || table.epoch() < secrecy.epoch;
-        if is_decided
-            || Secrecy::of(&catalog, table.oid) != Secrecy::PUBLIC
-            || self.transaction.is_on_tablet()?
-        {
-            return Ok(());
-        }
-        let error = error!(
-            INSUFFICIENT_PRIVILEGE,
-            "cannot copy values of {} to table \"{}\", which every tablet has",
-            describe(&catalog, secrecy),
-            table.name
-        );
-        Err(error.with_hint(HINT))
     }
 
     fn secrecy_of(&self, values: &Ingredients) -> Secrecy {
@@ -365,19 +379,20 @@ impl Runner {
         secrecy
     }
 
-    fn secrecy_of_table(&self, oid: Oid) -> Secrecy {
-        if let Some(secrecy) = self.session.secrets.borrow().temporary_tables.get(&oid) {
+    pub fn secrecy_of_table(&self, oid: Oid) -> Secrecy {
+        let secrets = self.session.secrets.borrow();
+        let transition = secrets.call.transition_tables.iter().find(|it| it.0 == oid);
+        if let Some(secrecy) = transition
+            .map(|it| &it.1)
+            .or(secrets.temporary_tables.get(&oid))
+        {
             return *secrecy;
         }
-        Secrecy::of(&self.catalog(), oid)
-    }
-}
-
-const HINT: &str = "Say which nodes are to have its rows, with siding.set_scope_column, siding.set_scope_parent or siding.set_replication.";
-
-fn describe(catalog: &Catalog, secrecy: Secrecy) -> String {
-    match catalog.table(secrecy.source) {
-        Some(table) => format!("table \"{}\"", table.name),
-        None => "a table that has been dropped".to_owned(),
+        let catalog = self.catalog();
+        // Any session may have left private values in a depot's local table, at any time.
+        let may_be_staged = catalog.table(oid).is_some_and(|it| it.is_local())
+            && catalog.has_had_private_table()
+            && !self.transaction.is_on_tablet().unwrap_or(false);
+        Secrecy((may_be_staged || catalog.is_private(oid)).then_some(oid))
     }
 }

@@ -15,7 +15,7 @@ use crate::plan::{Action, Slot, Step, VirtualScan};
 pub struct Ingredients {
     pub tables: BTreeSet<Oid>,
     pub parameters: BTreeSet<usize>,
-    /// Whether the result of a user's function is among them.
+    /// Whether a setting, or the result of a user's function, is among them.
     pub has_call: bool,
     /// Whether the values of a [listed row](crate::Host::note_listed_row) are, or those of a row that is read by its id.
     pub has_listed_row: bool,
@@ -47,11 +47,22 @@ impl Flows {
         let mut expressions = Vec::from_iter(&plan.outputs);
         expressions.extend(plan.subqueries.iter().flatten().map(|it| &it.result));
         let (mut stored, mut listed) = (Vec::new(), Vec::new());
+        let (mut scans, mut aggregates) = (Vec::new(), Vec::new());
         plan.walk(&mut |node| {
             node.step
                 .for_each_expression(&mut |it| expressions.push(it));
-            if let Step::Virtual(scan) = &node.step {
-                listed.extend(scan.slots_of_listed_rows());
+            match &node.step {
+                Step::Virtual(scan) => {
+                    listed.extend(scan.slots_of_listed_rows());
+                    scans.push(scan);
+                }
+                Step::Aggregate(groups) => {
+                    aggregates.extend(groups.calls.iter().map(|it| (it.slot, &it.aggregate)));
+                }
+                Step::Window(window) => {
+                    aggregates.extend(window.calls.iter().map(|it| (it.slot, &it.function)));
+                }
+                _ => {}
             }
             let Step::Write(write) = &node.step else {
                 return;
@@ -72,40 +83,58 @@ impl Flows {
                     formulas.push(value);
                 }
             }
-            stored.push((write.target.oid(), values));
+            stored.push((write, values));
         });
-        // An update can hand its own row's values to a function.
-        origins.dead_ends.clear();
+        aggregates.retain(|(_, it)| bound.catalog.function(it.function.oid).is_some());
 
-        let users_function = |part: &Expr| match &part.kind {
-            ExprKind::Call { function, .. } => bound.catalog.function(function.oid),
+        // The session follows values through these as they run.
+        let traced_function = |part: &Expr| match &part.kind {
+            ExprKind::Call { function, .. } => {
+                let is_traced = bound.catalog.function(function.oid).is_some()
+                    || matches!(&*function.name, "set_config" | "current_setting");
+                is_traced.then_some(function.oid)
+            }
             _ => None,
         };
         let mut arguments = Vec::new();
         while let Some(part) = expressions.pop() {
-            if let Some(function) = users_function(part) {
-                arguments.push((function.oid, Vec::from_iter(part.children())));
+            if let Some(function) = traced_function(part) {
+                arguments.push((function, Vec::from_iter(part.children())));
             }
             expressions.extend(part.children());
         }
-        let ingredients = |values: Vec<&'a Expr>| {
+        let ingredients = |origins: &Origins<'a>, values: Vec<&'a Expr>| {
             let mut found = Ingredients::default();
             let (columns, slots) = origins.trace(values, |part| {
                 if let ExprKind::Parameter(index) = part.kind {
                     found.parameters.insert(index);
                 }
                 found.has_listed_row |= crate::plan::gives_listed_rows(part);
-                found.has_call |= users_function(part).is_some();
+                found.has_call |= traced_function(part).is_some();
             });
             found.has_listed_row |= listed.iter().any(|it| slots.contains(it));
+            found.has_call |= aggregates.iter().any(|(it, _)| slots.contains(it));
             found.tables.extend(columns.iter().map(|(_, table)| table));
+            for scan in &scans {
+                let columns = scan.first..scan.first + scan.relation.columns.len();
+                if slots.range(columns).next().is_some() {
+                    found.tables.insert(scan.relation.oid);
+                }
+            }
             found
         };
-        let by_object = |(object, values)| (object, ingredients(values));
+        let stored = Vec::from_iter(stored.into_iter().map(|(write, values)| {
+            // What a row takes from itself goes nowhere new.
+            origins.dead_ends = (write.first..write.row_id()).collect();
+            (write.target.oid(), ingredients(&origins, values))
+        }));
+        // But an update can hand it to a function.
+        origins.dead_ends.clear();
+        let by_function = |(function, values)| (function, ingredients(&origins, values));
         Self {
-            result: ingredients(Vec::from_iter(&plan.outputs)),
-            arguments: arguments.into_iter().map(by_object).collect(),
-            stored: stored.into_iter().map(by_object).collect(),
+            result: ingredients(&origins, Vec::from_iter(&plan.outputs)),
+            arguments: arguments.into_iter().map(by_function).collect(),
+            stored,
         }
     }
 }

@@ -268,6 +268,7 @@ impl Effects {
     /// Inserts a row that the BEFORE triggers have seen.
     pub fn insert(&mut self, host: &dyn Host, writer: &Writer, new: &mut [Value]) -> Result<RowId> {
         let id = host.transaction().insert(writer.table()?, new, host)?;
+        host.note_stored_row(writer.table()?, new)?;
         self.note(host, writer, &[], new).map(|()| id)
     }
 
@@ -285,6 +286,7 @@ impl Effects {
         }
         host.transaction()
             .update_columns(writer.table()?, old, new, set, host)?;
+        host.note_stored_row(writer.table()?, new)?;
         self.find_orphans(host, writer, old, Some(new))?;
         self.note(host, writer, &old.values, new).map(|()| true)
     }

@@ -3,11 +3,10 @@
 //! A label is a JSON list. `["attachment", "photo"]` in it stands for `siding.set_attachment(table, 'photo')`. So
 //! whatever [`rules::all`] gives is dumped and restored, with no code of its own here.
 //!
-//! A dump has the label right after its table, and so before any row, index or key. Three entries allow for that:
+//! A dump has the label right after its table, and so before any row, index or key. Two entries allow for that:
 //!
 //! ```text
 //! ["scope_parent", column, key]   names the foreign key, for which the rule waits
-//! ["age", n]                      so many rules are later than the table, or than its own rule (see `privacy.rs`)
 //! ["conflicts"]                   some of the dumped rows break constraints, and are to be listed again
 //! ```
 //!
@@ -38,19 +37,11 @@ pub fn labels<'c>(runner: &Runner, catalog: &'c Catalog) -> Result<Vec<(&'c Tabl
         entry.extend(rule.named.0.into_iter().flat_map(<[String; 2]>::from));
         entries.entry(rule.table.oid).or_default().push(entry);
     }
-    let epochs = catalog.epochs_of_rules();
     for table in catalog.tables() {
         // Its rule has lost its parent or its column, and cannot be stated. With no label its rows would go to every tablet.
         if matches!(table.scope, ScopeRule::Parent(_)) && table.named_scope().is_none() {
             let entry = ["replication", Mode::Depots.name()].map(str::to_owned);
             entries.entry(table.oid).or_default().push(entry.into());
-        }
-        let age = epochs.iter().filter(|it| **it > table.epoch()).count();
-        if age > 0 && !table.is_temporary() && table.materialized.is_none() {
-            entries
-                .entry(table.oid)
-                .or_default()
-                .push(vec!["age".to_owned(), age.to_string()]);
         }
     }
     if runner.values().is_dumping() {
@@ -126,11 +117,11 @@ impl Runner {
     }
 
     fn apply_label(&self, oid: Oid, entries: &[Vec<String>]) -> Result<()> {
-        let (before, epoch, mut age) = (self.table(oid)?, self.catalog().epoch(), None);
         for entry in entries {
             match &Vec::from_iter(entry.iter().map(String::as_str))[..] {
                 ["conflicts"] => self.transaction.expect_conflicts_in(oid),
-                ["age", number] => age = Some(number.parse::<u16>().map_err(|_| invalid(number))?),
+                // Dumps of 0.4.0 have this entry, which says nothing that counts.
+                ["age", number] => _ = number.parse::<u16>().map_err(|_| invalid(number))?,
                 ["scope_parent", column, key, rest @ ..] => {
                     self.set_named_scope(
                         &*self.table(oid)?,
@@ -154,11 +145,6 @@ impl Runner {
                 [name, arguments @ ..] => self.call_rule(oid, name, arguments)?,
                 [] => return Err(invalid("[]")),
             }
-        }
-        // A dump has its tables by name, so the order in which their rules come back must not count.
-        if age.is_some() || before.epoch() != self.table(oid)?.epoch() {
-            self.transaction
-                .set_epoch(oid, epoch - i32::from(age.unwrap_or(0)))?;
         }
         Ok(())
     }

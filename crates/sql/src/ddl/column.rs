@@ -11,12 +11,13 @@ use siding_tables::catalog::{
 };
 use siding_tables::{Oid, Table, Using};
 use siding_values::{
-    Category, Coercion, Error, Expr, Result, Type, Value, bail, can_coerce, error,
+    Category, Coercion, Error, Expr, Result, Type, Value, Volatility, bail, can_coerce, error,
 };
 
 use super::expression::fields;
 use super::naming;
 use crate::names::column_position;
+use crate::privacy::Filling;
 use crate::runner::Runner;
 
 const MOST_COLUMNS: usize = 1600;
@@ -263,8 +264,12 @@ impl Runner {
         {
             crate::copy::read_value(self, None, &column.data_type, crate::Format::Text)?;
         }
+        let filling = match default.as_ref().map(Expr::volatility) {
+            Some(Volatility::Volatile) => Filling::AllRows,
+            _ => Filling::Schema,
+        };
         self.recording_bodies(column.oid, || {
-            self.trace_filling(table, || {
+            self.trace_filling(table, filling, || {
                 self.transaction.add_column(column, default.as_ref(), self)
             })
         })?;
@@ -434,7 +439,7 @@ impl Runner {
             sql: using.and_then(|expr| formula(expr, &old.name, source.ty.is(&new))),
             expression: source,
         };
-        self.trace_filling(table.oid, || {
+        self.trace_filling(table.oid, Filling::AllRows, || {
             self.transaction.change_column_type(column, using, self)
         })?;
         if let Some(identity) = old.identity {

@@ -56,10 +56,7 @@ impl Runner {
             name,
             scope: ScopeRule::Global,
             scope_options: Default::default(),
-            replication: Replication {
-                epoch: Some(self.catalog().epoch()),
-                ..Replication::default()
-            },
+            replication: Replication::default(),
             options,
             materialized: None,
             ignores_foreign_keys: false,

@@ -329,6 +329,9 @@ impl Frame<'_> {
                 self.dynamic_memory = None;
                 self.dynamic_memory = Some(Budget::to_parse(&self.runner.session, text)?);
                 let mut statements = siding_syntax::parse(text)?;
+                for statement in statements.iter().flat_map(|it| &it.statement) {
+                    self.runner.trace_dynamic_statement(statement)?;
+                }
                 let last = statements
                     .pop()
                     .ok_or_else(|| Error::unsupported("EXECUTE of an empty string"))?;

@@ -265,6 +265,8 @@ impl<'a> Frame<'a> {
         );
         let message = Value::text(&error.message);
         self.runner.hold(&message, LARGE_VARIABLE_BYTES)?;
+        let secrets = &self.runner.session.secrets;
+        secrets.borrow_mut().assign_error(handlers.message);
         self.give(handlers.message, (message, Type::TEXT), false);
         let outer = self.caught.replace(error.with_context(self.context()));
         let flow = self.steps(handler);
@@ -325,6 +327,10 @@ impl<'a> Frame<'a> {
             Action::Run { source, into } => self.run_statement(source, into.as_ref())?,
             Action::Diagnostics { stacked, items } => {
                 items.iter().try_for_each(|(target, item)| {
+                    if *stacked {
+                        let secrets = &self.runner.session.secrets;
+                        secrets.borrow_mut().assign_error(target.slot);
+                    }
                     self.assign(target, self.diagnostic(item, *stacked)?)
                 })?;
             }

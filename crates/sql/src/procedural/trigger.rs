@@ -247,7 +247,14 @@ impl Runner {
         }
         let function = self.stored_function(trigger.function)?;
         self.check_author_of_trigger(trigger, &function)?;
+        let secrecies = self.secrecy_of_trigger_rows(trigger.table, &rows)?;
+        let secrecy = self.secrecy_of_table(trigger.table);
         let run = || {
+            let of_tables = tables.iter().map(|(it, _)| (it.oid, secrecy)).collect();
+            let secrets = &self.session.secrets;
+            secrets
+                .borrow_mut()
+                .assign_trigger_rows(secrecies, of_tables);
             let Body::Procedural(program) = &*self.body(&function, trigger.oid)? else {
                 return Err(Error::unsupported(
                     "a trigger function that is not in PL/pgSQL",
@@ -277,6 +284,13 @@ impl Runner {
             firing_on.borrow_mut().push(trigger.table);
             let result = frame.run();
             firing_on.borrow_mut().pop();
+            if trigger.timing == Timing::Before
+                && trigger.for_each_row
+                && operation != "DELETE"
+                && let Some(row) = result.as_ref().ok().and_then(Value::as_record)
+            {
+                self.trace_returned_row(trigger.table, &row.values)?;
+            }
             result
         };
         self.foreign_if(true, || self.nested(Some(&function), run))
@@ -316,8 +330,15 @@ impl Runner {
             variables: &variables,
             ..Inputs::new(&condition.plan, &types, rows)
         };
-        let evaluate = || self.evaluate(&condition.expr, Some(&Type::BOOL), inputs);
-        let (value, _) = self.foreign_if(true, evaluate)?;
+        let secrecies = self.secrecy_of_trigger_rows(trigger.table, rows)?;
+        let evaluate = || {
+            let secrets = &self.session.secrets;
+            secrets
+                .borrow_mut()
+                .assign_trigger_rows(secrecies, Vec::new());
+            self.evaluate(&condition.expr, Some(&Type::BOOL), inputs)
+        };
+        let (value, _) = self.foreign_if(true, || self.trace_call(None, evaluate))?;
         Ok(value.is_true())
     }
 

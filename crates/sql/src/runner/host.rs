@@ -204,6 +204,10 @@ impl Host for Runner {
         crate::administration::open(relation, snapshot, read).transpose()
     }
 
+    fn note_stored_row(&self, table: &Arc<siding_tables::Table>, row: &[Value]) -> Result<()> {
+        self.trace_stored_row(table, row)
+    }
+
     fn note_listed_row(&self, table: Oid) -> Result<()> {
         self.trace_listed_row(table)
     }

@@ -246,6 +246,7 @@ impl Transaction {
         if !matches!(succession, Succession::Stranded | Succession::Heir(_)) {
             return Ok(false);
         }
+        self.require_writable(latest.catalog(), link.child)?;
         self.lock_table(link.child.oid, TableLock::RowExclusive, Wait::Block)?;
         let (Locked::Same(row) | Locked::Changed(row)) = self.lock_row(
             &latest,

@@ -554,6 +554,7 @@ impl Transaction {
             if self.has_renumbered_rows(link.parent.oid)?
                 && let Some((parent, Parentage::Wrong)) = parent_of(&self.latest(), link, row)?
             {
+                self.require_writable(&catalog, link.child)?;
                 self.state
                     .lock()
                     .renumbered

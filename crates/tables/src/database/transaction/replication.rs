@@ -8,9 +8,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use siding_members::Roster;
-use siding_values::{Error, Result, error};
+use siding_store::ScopeId;
+use siding_values::{Error, Result, Value, error};
 
 use super::Transaction;
+use crate::derive::closing;
 use crate::errors::{from_members, vanished};
 use crate::schema::catalog::{
     Catalog, Constraint, ConstraintKind, Deferral, Definition, ForeignKey, Mode, NamedScope,
@@ -91,24 +93,32 @@ impl Transaction {
         self.place_by_name(&table, Some(mode), scope.or(lost_rule), freeze)
     }
 
-    /// Keeps a table that this transaction has created on depots, until it is given a mode or a scope rule. It is a
-    /// copy of a table with this [epoch](TableDefinition::epoch).
-    pub fn keep_copy_private(&self, table: Oid, epoch: i32) -> Result<()> {
-        self.place(
-            &*self.table_to_place(table)?,
-            ScopeRule::Depots,
-            (None, None),
-            false,
-        )?;
-        self.set_epoch(table, epoch)
+    /// Keeps a table that this transaction has created on depots, until it is given a mode or a scope rule.
+    pub fn keep_copy_private(&self, table: Oid) -> Result<()> {
+        let table = self.table_to_place(table)?;
+        self.place(&table, ScopeRule::Depots, (None, None), false)
     }
 
-    pub fn set_epoch(&self, table: Oid, epoch: i32) -> Result<()> {
-        let replication = Replication {
-            epoch: Some(epoch),
-            ..self.table_to_place(table)?.replication.clone()
-        };
-        self.set_replication(table, replication)
+    /// Whether a table has a rule that leaves some of its rows on every node.
+    pub fn has_open_rows(&self, table: Oid) -> bool {
+        let catalog = self.catalog();
+        catalog
+            .table(table)
+            .is_some_and(|it| closing::has_open_rows(&catalog, it))
+    }
+
+    /// Whether a row with these values is one of those. `None` while its parent is missing.
+    pub fn is_for_every_node(&self, table: &Arc<Table>, row: &[Value]) -> Result<Option<bool>> {
+        if !self.has_open_rows(table.oid) {
+            return Ok(Some(false));
+        }
+        let has_null_scope = scopes::has_null_scope(table, row);
+        if has_null_scope || !matches!(table.scope, ScopeRule::Parent(_)) {
+            return Ok(Some(has_null_scope));
+        }
+        Ok(self
+            .likely_scope(table, row)?
+            .map(|it| it == ScopeId::GLOBAL))
     }
 
     /// To be called when a foreign key has been added. A scope rule may have been waiting for it.
@@ -212,12 +222,6 @@ impl Transaction {
             return Err(error.with_hint("Create another table, and copy the rows to it."));
         }
         let before = self.catalog();
-        let is_first_rule = table.scope == ScopeRule::Global && rule != ScopeRule::Global;
-        let epoch = if is_first_rule {
-            before.epoch().saturating_add(1)
-        } else {
-            table.epoch()
-        };
         let has_rule =
             rule != ScopeRule::Global && (rule != ScopeRule::Depots || waiting.is_some());
         let options = if has_rule {
@@ -231,7 +235,6 @@ impl Transaction {
             Replication {
                 mode,
                 rule: waiting.or_else(|| table.name_scope(rule)),
-                epoch: Some(epoch),
             },
         )?;
         self.require_parents_in_reach(&before)

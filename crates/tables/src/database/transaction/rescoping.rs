@@ -305,6 +305,10 @@ impl Transaction {
     /// The same for the dismissal of an entry in a row, which a move could otherwise miss. A full depot may do that, with
     /// the right to change the schema.
     pub(super) fn allow_dismissal(&self, key: RowKey) -> Result<()> {
+        let catalog = self.catalog();
+        if let Some(table) = catalog.table(key.table.0) {
+            self.require_writable(&catalog, table)?;
+        }
         if !self.is_closed_to_statements(key.table.0) {
             return Ok(());
         }

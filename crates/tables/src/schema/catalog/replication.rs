@@ -1,7 +1,5 @@
 //! Which nodes have and write a table's rows, beyond what its scope rule says.
 
-use std::collections::BTreeSet;
-
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::{Catalog, Definition, Oid, ScopeRule, Table, TableDefinition};
@@ -15,8 +13,6 @@ pub struct Replication {
     /// The scope rule that it has been given. This counts only while it is kept on depots: by its mode, or because the
     /// rule's key is missing.
     pub rule: Option<NamedScope>,
-    /// See [`TableDefinition::epoch`].
-    pub epoch: Option<i32>,
 }
 
 /// The second argument of `siding.set_replication`.
@@ -182,58 +178,32 @@ impl Table {
     }
 }
 
-impl TableDefinition {
-    /// Tells whether a table is newer than a rule, with no clock and also within one transaction.
-    ///
-    /// Each table that is given a rule begins a new epoch, and has that. Any other table has the one that it was created
-    /// in. Earlier releases did not count, so all their rules count as later than all their other tables.
-    pub fn epoch(&self) -> i32 {
-        self.replication
-            .epoch
-            .unwrap_or((self.scope != ScopeRule::Global).into())
-    }
-}
-
 impl Catalog {
-    /// The [epoch](TableDefinition::epoch) of a table that is created now. Dropped tables count, since their values can outlast them.
-    pub fn epoch(&self) -> i32 {
-        self.objects
-            .tables()
-            .map(|table| table.epoch())
-            .fold(0, i32::max)
-    }
-
-    /// The epoch of the rule that keeps a table's values from some tablet, if one does. The table may have been dropped.
-    pub fn private_since(&self, table: Oid) -> Option<i32> {
-        let by_own_rule = |table: &TableDefinition| {
-            let root = self
-                .table(table.oid)
-                .map_or(table, |it| &self.scope_root(it).definition);
-            (!matches!(root.scope, ScopeRule::Global | ScopeRule::Local)).then(|| table.epoch())
-        };
-        let Definition::Table(table) = self.objects.any(table)? else {
-            return None;
+    /// Whether a rule keeps a table's values from some tablet. The table may have been dropped.
+    pub fn is_private(&self, table: Oid) -> bool {
+        let Some(Definition::Table(table)) = self.objects.any(table) else {
+            return false;
         };
         let Some(view) = &table.materialized else {
-            return by_own_rule(table);
+            return self.has_private_rule(table);
         };
-        let is_source = |it: &&TableDefinition| {
+        self.objects.tables().any(|it| {
             it.materialized.is_none()
                 && (view.sources.any_table || view.sources.tables.contains(&it.oid))
-        };
-        self.objects
-            .tables()
-            .filter(is_source)
-            .filter_map(by_own_rule)
-            .min()
+                && self.has_private_rule(it)
+        })
     }
 
-    /// The epochs that the present rules have begun.
-    pub fn epochs_of_rules(&self) -> BTreeSet<i32> {
-        let ruled = self
-            .tables()
-            .filter(|it| it.scope != ScopeRule::Global && !it.is_local());
-        ruled.map(|table| table.epoch()).collect()
+    /// Dropped tables count, since their values can outlast them.
+    pub fn has_had_private_table(&self) -> bool {
+        self.objects.tables().any(|it| self.has_private_rule(it))
+    }
+
+    fn has_private_rule(&self, table: &TableDefinition) -> bool {
+        let root = self
+            .table(table.oid)
+            .map_or(table, |it| &self.scope_root(it).definition);
+        !matches!(root.scope, ScopeRule::Global | ScopeRule::Local)
     }
 
     /// The table that `table` takes its scope from, that one's, and so on.

@@ -74,7 +74,7 @@ pub(crate) const SCOPE: ColumnId = ColumnId(34);
 /// The fields of a table's [`Replication`], which earlier releases did not write.
 const MODE: ColumnId = ColumnId(44);
 const OWN_RULE: ColumnId = ColumnId(45);
-const EPOCH: ColumnId = ColumnId(46);
+// 46 is taken: tables of 0.4.0 have such a cell.
 /// A table's [`Priority`].
 const PRIORITY: ColumnId = ColumnId(52);
 const SET_ASIDE: ColumnId = ColumnId(53);
@@ -356,7 +356,6 @@ pub(crate) fn encode(definition: &Definition) -> Cells {
         Definition::Table(table) => {
             cells.insert(MODE, to_bytes(&table.replication.mode));
             cells.insert(OWN_RULE, to_bytes(&table.replication.rule));
-            cells.insert(EPOCH, to_bytes(&table.replication.epoch));
             cells.insert(PRIORITY, to_bytes(&table.priority));
             cells.insert(SET_ASIDE, to_bytes(&table.set_aside));
             if table.replication.mode == Some(Mode::Local) {
@@ -470,7 +469,6 @@ pub(crate) fn decode(oid: Oid, cells: &Cells) -> Option<Definition> {
             table.replication = Replication {
                 mode: optional_field(cells, MODE)?,
                 rule: optional_field(cells, OWN_RULE)?,
-                epoch: optional_field(cells, EPOCH)?,
             };
             table.priority = optional_field(cells, PRIORITY).flatten();
             table.set_aside = optional_field(cells, SET_ASIDE).flatten();

@@ -1,0 +1,197 @@
+//! Where private values may be stored, and what a trigger's rows have of them.
+
+use std::sync::Arc;
+
+use siding_query::Prepared;
+use siding_syntax::ast::Statement;
+use siding_tables::catalog::{Mode, ScopeRule};
+use siding_tables::{Catalog, Oid, Table};
+use siding_values::{Result, Value, error, quote_identifier, quote_literal};
+
+use super::Secrecy;
+use crate::runner::Runner;
+
+impl Runner {
+    /// Keeps the new table of a CREATE TABLE AS on depots, if `plan` reads private rows or its functions have so far.
+    pub fn keep_copy_private(&self, copy: Oid, plan: &Prepared) -> Result<()> {
+        let (catalog, copy) = (self.catalog(), self.table(copy)?);
+        let mut secrecy = self.session.secrets.borrow().latest();
+        if copy.is_temporary() {
+            secrecy.add(self.secrecy_of(&plan.flows().result));
+            return self.trace_store(copy.oid, secrecy);
+        }
+        // Here it is enough to read a table, so a function counts wherever it is called.
+        self.session
+            .secrets
+            .borrow_mut()
+            .call
+            .statement
+            .of_calls
+            .is_result = true;
+        for table in plan.relations() {
+            secrecy.add(self.secrecy_of_table(table));
+        }
+        if plan.reads_listed_rows() {
+            for table in catalog.tables() {
+                secrecy.add(self.secrecy_of_table(table.oid));
+            }
+        }
+        if secrecy == Secrecy::PUBLIC || copy.scope == ScopeRule::Depots {
+            return Ok(());
+        }
+        self.transaction.keep_copy_private(copy.oid)?;
+        let notice = error!(
+            SUCCESSFUL_COMPLETION,
+            "table \"{}\" is kept on depots, since it is made from {}",
+            copy.name,
+            describe(&catalog, secrecy)
+        );
+        self.notice(notice.with_hint(HINT));
+        Ok(())
+    }
+
+    /// Takes in that the running statement stores such values in a relation.
+    pub(super) fn trace_store(&self, target: Oid, secrecy: Secrecy) -> Result<()> {
+        if secrecy == Secrecy::PUBLIC {
+            return Ok(());
+        }
+        self.note_reached(secrecy);
+        let secrets = &self.session.secrets;
+        secrets
+            .borrow_mut()
+            .call
+            .statement
+            .stored
+            .insert(target, secrecy);
+        self.allow_in_table(target, secrecy)
+    }
+
+    fn allow_in_table(&self, target: Oid, secrecy: Secrecy) -> Result<()> {
+        let catalog = self.catalog();
+        match catalog.table(target) {
+            Some(table) if table.is_temporary() => {
+                let mut secrets = self.session.secrets.borrow_mut();
+                secrets.temporary_tables.insert(target, secrecy);
+                Ok(())
+            }
+            Some(table) if !catalog.is_private(target) => self.allow_on_every_node(table, secrecy),
+            _ => Ok(()),
+        }
+    }
+
+    /// To be called for each row that a statement stores, since a private table may have some rows on every node.
+    pub fn trace_stored_row(&self, table: &Arc<Table>, row: &[Value]) -> Result<()> {
+        let secrecy = self.secrecy_stored_in(table.oid);
+        if secrecy != Secrecy::PUBLIC
+            && self.transaction.is_for_every_node(table, row)? != Some(false)
+        {
+            self.allow_on_every_node(table, secrecy)?;
+        }
+        Ok(())
+    }
+
+    fn secrecy_stored_in(&self, relation: Oid) -> Secrecy {
+        let stored = &self.session.secrets.borrow().call.statement.stored;
+        stored.get(&relation).copied().unwrap_or_default()
+    }
+
+    /// For NEW and OLD of a trigger on `relation`, which the running statement is about to fire.
+    pub fn secrecy_of_trigger_rows(
+        &self,
+        relation: Oid,
+        rows: &[Value; 2],
+    ) -> Result<[Secrecy; 2]> {
+        let catalog = self.catalog();
+        let Some(table) = catalog.table(relation) else {
+            // A view's rows are made of whatever its query reads.
+            return Ok([self.session.secrets.borrow().call.statement.reached; 2]);
+        };
+        let mut secrecies = [Secrecy::PUBLIC; 2];
+        for (secrecy, row) in secrecies.iter_mut().zip(rows) {
+            if let Some(row) = row.as_record()
+                && self.transaction.is_for_every_node(table, &row.values)? != Some(true)
+            {
+                *secrecy = self.secrecy_of_table(relation);
+            }
+        }
+        secrecies[0].add(self.secrecy_stored_in(relation));
+        Ok(secrecies)
+    }
+
+    /// To be called when the running trigger returns a `row` that is to be stored in `relation`.
+    pub fn trace_returned_row(&self, relation: Oid, row: &[Value]) -> Result<()> {
+        let secrecy = self
+            .session
+            .secrets
+            .borrow()
+            .call
+            .returned
+            .unwrap_or_default();
+        let catalog = self.catalog();
+        let Some(table) = catalog
+            .table(relation)
+            .filter(|_| secrecy != Secrecy::PUBLIC)
+        else {
+            return Ok(());
+        };
+        // A row whose parent is yet to come may keep its own values.
+        let is_for_every_node = self.transaction.is_for_every_node(table, row)?;
+        if is_for_every_node.unwrap_or(secrecy.0 != Some(relation)) {
+            self.allow_on_every_node(table, secrecy)?;
+        }
+        self.allow_in_table(relation, secrecy)
+    }
+
+    /// To be called before PL/pgSQL runs a statement that it has put together. Fails if the text has private values,
+    /// and would be kept: in the schema, which every node has, or where it cannot be followed.
+    pub fn trace_dynamic_statement(&self, statement: &Statement) -> Result<()> {
+        let mut secrets = self.session.secrets.borrow_mut();
+        let (text, _) = secrets.call.statement.dynamic.unwrap_or_default();
+        if text == Secrecy::PUBLIC || self.transaction.is_on_tablet()? {
+            return Ok(());
+        }
+        match statement {
+            Statement::Set { name, .. } => _ = secrets.settings.insert(name.to_lowercase(), text),
+            Statement::Definition(_) | Statement::Prepare { .. } | Statement::Do { .. } => {
+                let error = error!(
+                    INSUFFICIENT_PRIVILEGE,
+                    "cannot copy values of {} into the text of this statement, from which they could reach every tablet",
+                    describe(&self.catalog(), text)
+                );
+                return Err(error.with_hint(
+                    "If every tablet may have them, send the statement from your program.",
+                ));
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// For values that are stored in `table` so that every node has them. Whoever gave it a mode has allowed that. A
+    /// tablet is never stopped, since nobody there could give it one.
+    pub(super) fn allow_on_every_node(&self, table: &Table, secrecy: Secrecy) -> Result<()> {
+        let is_allowed = table.mode().is_some_and(|it| it != Mode::Depots);
+        if table.is_temporary() || is_allowed || self.transaction.is_on_tablet()? {
+            return Ok(());
+        }
+        let error = error!(
+            INSUFFICIENT_PRIVILEGE,
+            "cannot copy values of {} to table \"{}\", where every tablet would have them",
+            describe(&self.catalog(), secrecy),
+            table.name
+        );
+        Err(error.with_hint(format!(
+            "Give its rows a scope, with siding.set_scope_column or siding.set_scope_parent. Or, if every tablet may have the values, call siding.set_replication({}, 'both').",
+            quote_literal(&quote_identifier(&table.name))
+        )))
+    }
+}
+
+const HINT: &str = "Say which nodes are to have its rows, with siding.set_scope_column, siding.set_scope_parent or siding.set_replication.";
+
+fn describe(catalog: &Catalog, secrecy: Secrecy) -> String {
+    match secrecy.0.and_then(|it| catalog.table(it)) {
+        Some(table) => format!("table \"{}\"", table.name),
+        None => "a table that has been dropped".to_owned(),
+    }
+}
