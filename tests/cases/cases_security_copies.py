@@ -209,7 +209,8 @@ def audit_trigger_runs_on_a_depot_once_its_table_has_a_rule(f):
     depot, tablet = f.pair(*AUDIT)
     expect_states(f, depot, (TOUCH, "42501"))
     depot.run([*[f"SELECT siding.set_scope_column('{it}', 'region', nulls => 'everywhere')" for it in ("defects", "twin")],
-               "INSERT INTO defects VALUES (9, NULL, 'public')", "UPDATE defects SET note = note || x FROM (SELECT '!' AS x) s"])
+               "ALTER TABLE defects ALTER region DROP NOT NULL", "INSERT INTO defects VALUES (9, NULL, 'public')",
+               "UPDATE defects SET note = note || x FROM (SELECT '!' AS x) s"])
     f.sync()
     expect_rows(f, tablet, "SELECT note FROM twin ORDER BY 1", [("open!",), ("public!",)])
 

@@ -11,9 +11,10 @@ DEFECTS = ["CREATE TABLE defects (id int PRIMARY KEY, region int NOT NULL, note 
            "SELECT siding.set_scope_column('defects', 'region')",
            "INSERT INTO defects VALUES (1, 1, 'open', false), (3, 3, 'open', false)"]
 
-# A dump goes by name, so it has children before their parents, `archive` before its elders, and `summary` after.
+# A dump goes by name, so it has children before their parents.
 SCHEMA = [
     "CREATE TABLE summary (note text)",
+    "SELECT siding.set_replication('summary', 'both')",
     *DEFECTS,
     "SELECT siding.set_merge('defects', 'review'), siding.set_merge('defects', 'safe', 'quiet')",
     "CREATE TABLE kinds (id int PRIMARY KEY)",

@@ -46,7 +46,7 @@ pub trait Host: Context {
     /// values as `jsonb`, and the table's OID after its last column.
     fn note_listed_row(&self, table: Oid) -> Result<()>;
 
-    /// Told of each row that a statement has inserted or updated.
+    /// Told of each row that a statement has inserted, and of both versions of each that it has updated.
     fn note_stored_row(&self, _table: &Arc<siding_tables::Table>, _row: &[Value]) -> Result<()> {
         Ok(())
     }

@@ -224,12 +224,13 @@ impl Runner {
             .dynamic
             .unwrap_or_default()
             .1;
-        let has_private_parameters = reached != Secrecy::PUBLIC;
+        let has_private_inputs =
+            reached != Secrecy::PUBLIC || !self.session.secrets.borrow().settings.is_empty();
         for table in plan.relations() {
             reached.add(self.secrecy_of_table(table));
         }
         self.note_reached(reached);
-        if self.depth.get() == 0 && !plan.may_copy() && !has_private_parameters {
+        if self.depth.get() == 0 && !plan.may_copy() && !has_private_inputs {
             return Ok(());
         }
         let flows = plan.flows();

@@ -286,6 +286,7 @@ impl Effects {
         }
         host.transaction()
             .update_columns(writer.table()?, old, new, set, host)?;
+        host.note_stored_row(writer.table()?, &old.values)?;
         host.note_stored_row(writer.table()?, new)?;
         self.find_orphans(host, writer, old, Some(new))?;
         self.note(host, writer, &old.values, new).map(|()| true)

@@ -133,6 +133,8 @@ impl Runner {
                 .unwrap_or_else(|| undefined_relation(&alter.name));
             return self.fail_or_skip(error, alter.if_exists);
         };
+        // A new CHECK passes the table's values to its functions.
+        self.note_reached(self.secrecy_of_table(relation.oid()));
         if let Relation::Table(table) = &relation {
             self.check_not_in_use(table, "ALTER TABLE")?;
             check_conversions(table, &alter.actions)?;

@@ -1,0 +1,17 @@
+# LIMIT-4: an audit trigger sent every region to every tablet
+
+**Found by** a model's review of the documented limits.
+
+**How it showed.** A trigger on a scoped table stored `NEW` in an unscoped one, with no error. So could any statement, if the target was older than the rule.
+
+**Cause.** The guard allowed whatever it did not trace, and took a table's age for a decision about it. A rebuilt table has a new rule, so every other table then lost its guard.
+
+**Fix.** Only a rule or a mode allows a copy. Epochs are deleted, and a dump's `age` is read and ignored. Triggers' rows, transition tables, `WHEN` conditions and returned rows are traced, and so are settings. What no plan describes counts as made of all that was in reach: an error's text, and the arguments of a function that the plan does not name. Private text may not go into dynamic DDL.
+
+A trigger's row is judged by itself, since a plain `updated_at` trigger would otherwise fail on rows with a NULL scope. The first try missed a setting that the client's own next statement reads, because such a plan looked as if it could copy nothing.
+
+**Still open.** On a tablet the trigger runs, and sends that tablet's values to every node. To refuse it would stop an offline crew.
+
+**Tests.** `--case LIMIT-4` and 18 more statements in `no_statement_copies_scoped_values_to_a_newer_unscoped_table`. Assertions that the older table and the audit trigger are allowed were the bug itself, and were changed. A second model, which did not write the change, agreed.
+
+**Cost.** A depot's statements that copy into an older unscoped table now fail until it has a rule or a mode. Each statement looks up the rules of its tables.
