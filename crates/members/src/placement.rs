@@ -43,6 +43,8 @@ pub struct Census {
     names: BTreeMap<ScopeId, String>,
     /// The sets of several scopes that tablets hold.
     groups: BTreeSet<BTreeSet<ScopeId>>,
+    /// For each tablet that has been reassigned and has yet to hand over, the scopes in which it may have work.
+    pub(crate) awaited: Vec<ScopeSet>,
 }
 
 impl Census {
@@ -71,6 +73,7 @@ impl Census {
             depots,
             names,
             groups,
+            awaited: Vec::new(),
         }
     }
 
@@ -141,6 +144,11 @@ impl Placer {
         }
     }
 
+    /// Has the next review miss those of `nodes` that are out of sight, although this folder may never have met them.
+    pub fn expect(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
+        self.lookout.expect(nodes);
+    }
+
     /// `has_copied` tells whether this node has caught up in a scope, attachments too, with the depot that it names. That
     /// must be with all that the depot had when this was first asked, or later.
     pub fn review(
@@ -152,7 +160,9 @@ impl Placer {
     ) -> Statements {
         let marks = self.lookout.review(census, sight, now);
         let own = census.depot(self.node);
-        let Some(own) = own.filter(|_| census.regional_depots().next().is_some()) else {
+        // The last regional depot may have been promoted, and then has its old statement to replace.
+        let has_regions = census.regional_depots().next().is_some();
+        let Some(own) = own.filter(|it| has_regions || !it.state.complete.is_empty()) else {
             return Statements::default();
         };
         let mut next = own.clone();
@@ -173,6 +183,11 @@ impl Placer {
             }
         } else {
             next.state.is_backed_up |= disk.is_backed_up;
+            if disk.shown == ScopeSet::Everything {
+                next.state.complete = [ScopeId::DEPOTS].into();
+            } else {
+                next.state.complete.remove(&ScopeId::DEPOTS);
+            }
         }
         let state = (next.state != own.state).then_some(next.state);
         Statements { state, marks }
@@ -207,18 +222,19 @@ impl Placer {
                 placed.insert(name.clone());
             }
         }
-        // Only a full depot is to keep a scope that no member is given any more.
-        if !census
+        // Only a full depot is to keep a scope that no member is given any more, once its last crew has handed it over.
+        let has_full_depot = census
             .depots
             .iter()
-            .any(|it| !it.is_regional() && is_at_hand(it))
-        {
-            let is_left_over = |name: &&String| {
-                let scope = ScopeId::named(name);
-                disk.held.contains(scope) && !census.names.contains_key(&scope)
-            };
-            placed.extend(own.state.placed.iter().filter(is_left_over).cloned());
-        }
+            .any(|it| !it.is_regional() && is_at_hand(it));
+        let is_left_over = |name: &&String| {
+            let scope = ScopeId::named(name);
+            let is_awaited = census.awaited.iter().any(|it| it.contains(scope));
+            disk.held.contains(scope)
+                && !census.names.contains_key(&scope)
+                && (is_awaited || !has_full_depot)
+        };
+        placed.extend(own.state.placed.iter().filter(is_left_over).cloned());
         for name in own.own.names() {
             placed.remove(name);
         }
