@@ -20,7 +20,7 @@ SCHEMA = [
     "SELECT siding.set_duplicates('settings_name_key', 'set_aside'), siding.set_replication('sessions', 'local')",
     "INSERT INTO stock VALUES (0, NULL, 100, 100), (1, 1, 100, 100), (2, 2, 100, 100)",
     "INSERT INTO visits VALUES (0, 2), (1, 0), (2, 1), (3, NULL)",
-    "INSERT INTO notes SELECT kind, id FROM stock, unnest(ARRAY['stock', 'visits']) kind",
+    "INSERT INTO notes SELECT kind, id FROM generate_series(0, 2) id, unnest(ARRAY['stock', 'visits']) kind",
     "INSERT INTO hours SELECT id FROM stock",
 ]
 QUERIES = [f"SELECT t::text FROM {table} t ORDER BY 1" for table in "stock visits notes hours settings sessions siding.rules".split()]

@@ -247,7 +247,8 @@ def cascade_spares_a_child_whose_key_was_only_used_again(f):
               "by_hand": ([scope], [key, fill, drop_key, *shift, "UPDATE {0} SET defect = defect + 1", key]),
               "reassigned": ([scope], [key, fill, drop_key, *shift, "UPDATE {0} SET defect = 5 - defect", key]),
               "given_action": ([scope], [plain_key, *shift, fill, drop_key, key])}
-    create = ["CREATE TABLE {0}_defects (id int PRIMARY KEY, region int NOT NULL DEFAULT 1)", "CREATE TABLE {0} (defect int)", "INSERT INTO {0}_defects VALUES (1), (2), (3)"]
+    create = ["CREATE TABLE {0}_defects (id int PRIMARY KEY, region int NOT NULL DEFAULT 1)", "CREATE TABLE {0} (defect int)",
+              "SELECT siding.set_replication('{0}', 'both')", "INSERT INTO {0}_defects VALUES (1), (2), (3)"]
     depot, tablet = f.pair(*(sql.format(table) for table, (before, _) in tables.items() for sql in create + before))
     depot.run([sql.format(table) for table, (_, after) in tables.items() for sql in after])
     # An order that got another defect while its key was dropped is listed, and is spared until it is dismissed.

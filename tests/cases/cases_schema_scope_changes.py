@@ -1,6 +1,6 @@
 """Migrations of scoped tables."""
 
-from rig import case, expected_failure, listed, until
+from rig import case, listed, until
 from steps_photos import go_offline
 from steps_policies import comes_back
 
@@ -16,7 +16,6 @@ def give_a_parent_with_no_scope(f, statements):
     f.expect(not (found := stranger.rows("TABLE notes")), f"D84: a tablet has sent a row of scope 1 to scope 2: {found}, {state}")
 
 
-@expected_failure
 @case("hole", "MERGE-6")
 def tablet_gives_a_scoped_row_to_every_node_through_a_new_parent(f):
     """The parent's scope is set to NULL after it was given the child, while it is still a new row."""
@@ -55,14 +54,12 @@ def give_a_scoped_parent(f, is_late):
     expect_private(f, depot, stranger)
 
 
-@expected_failure
 @case("hole", "MERGE-22")
 def child_that_left_a_parent_with_no_scope_before_the_rule_stays_on_every_node(f):
     """Its location names the old parent, so it counts as open, and no roll call is ever made for it."""
     give_a_scoped_parent(f, True)
 
 
-@expected_failure
 @case("hole", "MERGE-22")
 def child_stays_on_every_node_when_a_depot_gives_its_parents_key_to_a_scoped_row(f):
     depot, stranger = f.pair(*OPEN_SITES, FOLLOW, scopes=(2,))

@@ -18,7 +18,6 @@ def new_target(f, states_the_rule_again):
     f.expect(until(lambda: held() == due, 15, 0.5), f"scope: the tablet has {held()}, its jobs have {due}, and the depot lists {listed(depot)}")
 
 
-@expected_failure
 @case("wrong", "FIELD-1")
 def children_follow_a_scope_key_that_gets_another_target(f):
     """A migration points the foreign key of a scope rule at another table. Rows must go by that table, and not by the key that was dropped."""
@@ -40,7 +39,6 @@ def rebuilt_parent(f, last_step):
         succeeds(f, node, f"INSERT INTO defects VALUES ({key}, 1); INSERT INTO notes VALUES ({key}, {key})")
 
 
-@expected_failure
 @case("stuck", "FIELD-1")
 def rebuilt_scope_parent_takes_children(f):
     """The old table is kept under another name, and no foreign key refers to it any more."""

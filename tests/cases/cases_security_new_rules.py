@@ -2,7 +2,7 @@
 
 from rig import case, connect, expected_failure
 from steps_security import attempt
-from steps_privacy import DEFECTS, expect_not_in_folder
+from steps_privacy import DEFECTS, SECRET, expect_not_in_folder
 
 
 def write_after_a_rule(f, rules, write, together):
@@ -23,14 +23,12 @@ NEW_CHILD = "INSERT INTO codes SELECT 1, 2, note FROM defects"
 BACKFILL = "UPDATE sites SET note = (SELECT note FROM defects WHERE id = 2)"
 
 
-@expected_failure
 @case("hole", "ACCESS-4")
 def child_inserted_after_its_rule_in_one_transaction_goes_to_every_tablet(f):
     """A migration gives tables their rules, and then copies scoped values into new rows."""
     write_after_a_rule(f, SITE_RULES, NEW_CHILD, together=True)
 
 
-@expected_failure
 @case("hole", "ACCESS-4")
 def value_copied_after_its_rule_in_one_transaction_goes_to_every_tablet(f):
     """The same with an update of the present rows."""
@@ -40,3 +38,19 @@ def value_copied_after_its_rule_in_one_transaction_goes_to_every_tablet(f):
 @case("held")
 def values_copied_after_their_rules_commit_stay_in_their_scope(f):
     write_after_a_rule(f, SITE_RULES, f"{NEW_CHILD}; {BACKFILL}", together=False)
+
+
+OPEN_SITE = ["ALTER TABLE sites ALTER region DROP NOT NULL", "SELECT siding.set_scope_column('sites', 'region', nulls => 'everywhere')",
+             SITE_RULES[1], "INSERT INTO sites VALUES (9, NULL)", "COMMIT", "BEGIN"]
+
+
+@case("hole", "ACCESS-4")
+def child_of_a_row_that_has_just_got_a_scope_stays_off_other_tablets(f):
+    write_after_a_rule(f, [*OPEN_SITE, "UPDATE sites SET region = 2 WHERE id = 9"], f"INSERT INTO codes VALUES (1, 9, '{SECRET}')", together=True)
+
+
+@expected_failure
+@case("hole", "ACCESS-4")
+def value_sent_with_a_rows_first_scope_stays_off_other_tablets(f):
+    """One UPDATE gives a row on every node its scope, and a value of the client's."""
+    write_after_a_rule(f, OPEN_SITE, f"UPDATE sites SET region = 2, note = '{SECRET}' WHERE id = 9", together=True)

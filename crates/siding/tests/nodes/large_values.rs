@@ -104,6 +104,7 @@ fn the_rest_of_a_row_is_read_and_written_without_its_large_value() {
         node.run(
             "SELECT siding.set_scope_column('photos', 'region');
              CREATE TABLE audit (id int, size int, was_changed bool);
+             SELECT siding.set_replication('audit', 'both');
              CREATE FUNCTION stamp() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
                  NEW.caption := upper(NEW.caption); NEW.jpeg := coalesce(NEW.jpeg, OLD.jpeg); RETURN NEW; END $$;
              CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN

@@ -192,6 +192,8 @@ impl Runner {
                     .name
                     .clone_from(to);
                 check_label(&found.labels, to)?;
+                self.transaction
+                    .require_label_unused_by_rules(definition.oid, from)?;
                 self.keeping_bound_bodies(|| self.store(Definition::Enum(definition)))
             }
         }

@@ -140,7 +140,7 @@ impl<'a> Describer<'a> {
             Suspect::Orphan { constraint, .. } => {
                 let link = self
                     .catalog
-                    .link_by_oid(*constraint)
+                    .any_link_by_oid(*constraint)
                     .expect("it was verified");
                 (
                     "foreign_key",
@@ -159,7 +159,7 @@ impl<'a> Describer<'a> {
         self.add(
             kind,
             &Subject::visible(table.key(row), document),
-            Some(name.clone()),
+            Some(name.clone()).filter(|it| !it.is_empty()),
             &cells(table, columns),
         )
     }

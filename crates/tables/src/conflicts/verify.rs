@@ -36,7 +36,7 @@ impl Suspect {
         let Self::Orphan { constraint, row } = self else {
             return None;
         };
-        let link = catalog.link_by_oid(*constraint)?;
+        let link = catalog.any_link_by_oid(*constraint)?;
         link.decides_scope().then(|| link.child.key(*row))
     }
 }
@@ -142,7 +142,7 @@ pub(crate) fn suspects(snapshot: &Snapshot, pages: &[NotePage]) -> Result<BTreeS
         }
     }
     for (constraint, mut lost) in lost_parents {
-        let Some(link) = catalog.link_by_oid(constraint) else {
+        let Some(link) = catalog.any_link_by_oid(constraint) else {
             continue;
         };
         lost.retain(|referenced| referenced.len() == link.key.columns.len());
@@ -224,12 +224,18 @@ pub(crate) fn guilty_rows(snapshot: &Snapshot, suspect: &Suspect) -> Result<Vec<
             Ok(if rows.len() > 1 { rows } else { Vec::new() })
         }
         Suspect::Orphan { constraint, row } => {
-            let Some(link) = catalog.link_by_oid(*constraint) else {
+            let Some(link) = catalog.any_link_by_oid(*constraint) else {
                 return Ok(Vec::new());
             };
             let Some(values) = snapshot.row(link.child, *row, &link.key.columns)? else {
                 return Ok(Vec::new());
             };
+            if !link.is_enforced() {
+                let key = snapshot.scope_key_of(&link, *row)?;
+                let succession = key.map(|key| snapshot.succession(&link, *row, &key));
+                let is_stranded = succession.transpose()? == Some(Succession::Stranded);
+                return Ok(Vec::from_iter(is_stranded.then_some(*row)));
+            }
             let is_orphan = match link.parent_key(&values, &mut found_key) {
                 Reference::None => false,
                 Reference::Key => {
@@ -253,21 +259,22 @@ pub(crate) fn guilty_rows(snapshot: &Snapshot, suspect: &Suspect) -> Result<Vec<
 }
 
 /// Whether the suspect is a child that is innocent only while its would-be parents stay where they
-/// are. No note would tell of their leaving.
+/// are. No note would tell of their leaving, or of the coming of a parent that no foreign key demands.
 pub(crate) fn is_waiting(snapshot: &Snapshot, suspect: &Suspect) -> Result<bool> {
     let Suspect::Orphan { constraint, row } = suspect else {
         return Ok(false);
     };
-    let link = snapshot.catalog().link_by_oid(*constraint);
+    let link = snapshot.catalog().any_link_by_oid(*constraint);
     let Some(link) = link.filter(Link::decides_scope) else {
         return Ok(false);
     };
-    let Some(values) = snapshot.row(link.child, *row, &link.key.columns)? else {
+    let Some(key) = snapshot.scope_key_of(&link, *row)? else {
         return Ok(false);
     };
-    let mut key = Vec::new();
-    Ok(link.parent_key(&values, &mut key) == Reference::Key
-        && snapshot.succession(&link, *row, &key)? == Succession::Waiting)
+    Ok(
+        !link.is_enforced() && snapshot.parents(&link, &key)?.is_empty()
+            || snapshot.succession(&link, *row, &key)? == Succession::Waiting,
+    )
 }
 
 /// A foreign key that is `NOT VALID` binds only the children whose key was written after it.

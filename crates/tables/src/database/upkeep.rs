@@ -252,6 +252,15 @@ impl Upkeep<'_> {
         if self.snapshot.parentage(&link, id, &key)? == Parentage::Wrong {
             return Ok(None);
         }
-        locator.under_chosen(&link, parent).map(Some)
+        let wanted = locator.under_chosen(&link, parent)?;
+        // No row leaves the global scope under its own id, so this one is closed instead.
+        let is_to_be_closed = document.scope() == Some(ScopeId::GLOBAL)
+            && closing::has_open_rows(catalog, table)
+            && !locator.is_open_at(table, wanted)?;
+        Ok(Some(if is_to_be_closed {
+            Location::GLOBAL
+        } else {
+            wanted
+        }))
     }
 }

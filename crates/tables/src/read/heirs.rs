@@ -32,9 +32,10 @@ use siding_values::Result;
 use super::snapshot::Snapshot;
 use crate::errors::from_store;
 use crate::portions::Portions;
-use crate::schema::keys::Link;
+use crate::schema::keys::{Link, Reference};
 use crate::schema::layout::Decoder;
 use crate::schema::renumbering::{Acknowledgement, FormerKeys};
+use crate::schema::scopes;
 
 /// What the local keys start with that record the parents' keys which this depot has lately
 /// written. The rest is a row and a column, and the value is that of the cell.
@@ -133,6 +134,18 @@ pub(crate) fn forget_own_keys(store: &Store, records: OwnKeys) -> Result<()> {
 }
 
 impl Snapshot {
+    /// The key that a child points to, if it takes its scope through `link`. Its type column may name another table.
+    pub(crate) fn scope_key_of(&self, link: &Link, child: RowId) -> Result<Option<Vec<u8>>> {
+        let Some(row) = self.row(link.child, child, scopes::deciding_columns(link.child))? else {
+            return Ok(None);
+        };
+        let (chosen, mut key) = (scopes::key_for(link.child, &row), Vec::new());
+        let is_chosen = chosen
+            .and_then(|it| it.foreign_key())
+            .is_some_and(|it| it.parent == link.parent.oid);
+        Ok((is_chosen && link.parent_key(&row, &mut key) == Reference::Key).then_some(key))
+    }
+
     /// For a child that takes its scope through `link`, and points to `key`.
     pub(crate) fn succession(&self, link: &Link, child: RowId, key: &[u8]) -> Result<Succession> {
         if let Some(write) = self.own_write(link.child, child)

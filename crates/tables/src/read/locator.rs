@@ -127,7 +127,15 @@ impl<'a> Locator<'a> {
         if wanted.is_none() {
             wanted = self.by_rule(table, id, row, seen)?;
         }
-        self.if_allowed(table, seen, wanted.unwrap_or(stored))
+        let mut wanted = wanted.unwrap_or(stored);
+        // An orphan goes where any parent would have taken it.
+        if let Some(scope) =
+            scopes::only_scope(self.catalog, table).filter(|it| *it != wanted.scope)
+            && let Some(link) = scopes::keys(table).find_map(|key| self.catalog.link(key))
+        {
+            wanted = link.under_nobody(scope);
+        }
+        self.if_allowed(table, seen, wanted)
     }
 
     fn if_allowed(&mut self, table: &Table, seen: &Document, wanted: Location) -> Result<Location> {

@@ -461,13 +461,14 @@ impl Link<'_> {
 
     /// Whether the child takes its scope from the parent.
     pub fn decides_scope(&self) -> bool {
-        let deciding = self
-            .child
-            .scope_key
-            .as_ref()
-            .and_then(|constraint| constraint.foreign_key());
-        deciding
-            .is_some_and(|key| (key.parent, &key.columns) == (self.key.parent, &self.key.columns))
+        super::scopes::keys(self.child)
+            .filter_map(|constraint| constraint.foreign_key())
+            .any(|key| (key.parent, &key.columns) == (self.key.parent, &self.key.columns))
+    }
+
+    /// False if the key only stands for a scope rule.
+    pub(crate) fn is_enforced(&self) -> bool {
+        self.child.constraint(self.constraint.oid).is_some()
     }
 
     /// The values of a parent row that children point to, pairwise with the foreign key's columns.
@@ -546,6 +547,14 @@ impl Catalog {
             self.table(self.objects.any(constraint)?.heading().parent)?
                 .constraint(constraint)?,
         )
+    }
+
+    /// The same, or else the link of an [unenforced key](super::scopes::unenforced_keys).
+    pub(crate) fn any_link_by_oid(&self, constraint: Oid) -> Option<Link<'_>> {
+        self.link_by_oid(constraint).or_else(|| {
+            let table = self.table(self.objects.any(constraint)?.heading().parent)?;
+            self.link(super::scopes::unenforced_keys(table).find(|it| it.oid == constraint)?)
+        })
     }
 
     /// `None` if the constraint is not a foreign key.

@@ -51,6 +51,49 @@ pub(crate) fn key_for<'a>(table: &'a Table, row: &[Value]) -> Option<&'a Arc<Con
     found.map(|(_, key)| key)
 }
 
+/// Those of a table's [`keys`] that no foreign key stands behind, so that a row may lack its parent.
+pub(crate) fn unenforced_keys(table: &Table) -> impl Iterator<Item = &Arc<Constraint>> {
+    keys(table).filter(|key| {
+        !table.foreign_keys().any(|(_, other)| {
+            key.foreign_key().is_some_and(|key| {
+                (key.parent, &key.columns, &key.parent_columns)
+                    == (other.parent, &other.columns, &other.parent_columns)
+            })
+        })
+    })
+}
+
+/// Those of all tables that lead to `parent`.
+pub(crate) fn unenforced_keys_to(
+    catalog: &Catalog,
+    parent: Oid,
+) -> impl Iterator<Item = &Arc<Constraint>> {
+    let all = catalog.tables().flat_map(|table| unenforced_keys(table));
+    all.filter(move |key| key.foreign_key().is_some_and(|it| it.parent == parent))
+}
+
+/// The scope of all of a table's rows, if its ancestors' rules leave only one.
+pub(crate) fn only_scope(catalog: &Catalog, table: &Table) -> Option<ScopeId> {
+    let mut only = None;
+    for ancestor in lineage(catalog, table) {
+        let named = ancestor
+            .scope_options
+            .keyless
+            .as_ref()
+            .map_or(1, |it| it.parents.len());
+        let scope = match ancestor.scope {
+            ScopeRule::Global => ScopeId::GLOBAL,
+            ScopeRule::Depots => ScopeId::DEPOTS,
+            ScopeRule::Parent(_) if keys(ancestor).count() == named => continue,
+            _ => return None,
+        };
+        if *only.get_or_insert(scope) != scope {
+            return None;
+        }
+    }
+    only
+}
+
 pub(crate) fn parent_tables(table: &Table) -> impl Iterator<Item = Oid> {
     keys(table).filter_map(|key| Some(key.foreign_key()?.parent))
 }

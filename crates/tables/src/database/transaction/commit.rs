@@ -38,6 +38,7 @@ use crate::schema::keys::Link;
 use crate::schema::large::HeldBlob;
 use crate::schema::layout::{CellSource, LazyRow, RowBuffers};
 use crate::schema::row_version::RowVersion;
+use crate::schema::scopes;
 use crate::sequences::Uses;
 
 /// Something to be done to every row of a table.
@@ -690,7 +691,8 @@ fn own_keys_to_record(latest: &Snapshot, may_leave_orphans: bool) -> usize {
 /// The cells of the keys by which other tables' rows take their scope from this table's.
 fn parent_key_cells(catalog: &Catalog, table: &Table) -> Vec<ColumnId> {
     let mut cells = Vec::new();
-    for constraint in catalog.references_to(table.oid) {
+    let references = catalog.references_to(table.oid).iter();
+    for constraint in references.chain(scopes::unenforced_keys_to(catalog, table.oid)) {
         if let Some(link) = catalog.link(constraint).filter(Link::decides_scope) {
             cells.extend(link.key_cells());
         }
@@ -838,6 +840,7 @@ impl RowWriter<'_> {
             return Ok(());
         }
         let location = self.locator.locate(table, write.row, version, &seen)?;
+        self.closed_rows.allow_move(table, &seen, location)?;
         self.watch_if_parentless(location);
         let mut converted = conversions::cells(version, &seen, location.scope);
         converted.retain(|cell| !erased.contains(&cell.column));

@@ -279,6 +279,15 @@ impl Transaction {
         }
 
         let Some(old) = change.old else { return Ok(()) };
+        // No constraint looks after such children, so the notes must lead to them.
+        if change.touches_key()
+            && crate::schema::scopes::unenforced_keys_to(catalog, table.oid)
+                .next()
+                .is_some()
+        {
+            self.forget_parents();
+            self.state.lock().keeps_notes = true;
+        }
         for constraint in references {
             if catalog
                 .link(constraint)

@@ -226,7 +226,7 @@ impl Transaction {
     /// is not stranded.
     pub(super) fn accept_heir(&self, row: RowId) -> Result<bool> {
         let catalog = self.catalog();
-        let keys = catalog.tables().filter_map(|it| it.scope_key.as_ref());
+        let keys = catalog.tables().flat_map(|it| scopes::keys(it));
         for link in keys.filter_map(|key| catalog.link(key)) {
             if self.move_if_stranded(link, row)? {
                 return Ok(true);
@@ -238,7 +238,7 @@ impl Transaction {
     /// Has the commit find a stranded child's parent anew, as if its foreign key had been written.
     fn move_if_stranded(&self, link: Link, child: RowId) -> Result<bool> {
         let latest = self.latest();
-        let Some(key) = key_of(&latest, link, child)? else {
+        let Some(key) = latest.scope_key_of(&link, child)? else {
             return Ok(false);
         };
         // An heir may have lost its claim by the time that the upkeep comes to the child.

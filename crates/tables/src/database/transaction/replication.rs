@@ -130,11 +130,44 @@ impl Transaction {
         {
             self.set_named_scope(table, scope, child.scope_options.clone(), false)?;
         }
+        self.follow_new_scope_key(table, Some(key))?;
         let (catalog, child) = (self.catalog(), self.table_to_place(table)?);
         match child.constraint(key) {
             Some(key) if lacks_parents(&catalog, key) => Err(parents_out_of_reach(&catalog, key)),
             _ => Ok(()),
         }
+    }
+
+    /// To be called when a foreign key has been `added` or dropped. If the key of the table's scope rule is gone, and its
+    /// columns refer to other rows now, the rule goes by those. It never gives every node the table so.
+    pub fn follow_new_scope_key(&self, table: Oid, added: Option<Oid>) -> Result<()> {
+        let (catalog, child) = (self.catalog(), self.table_to_place(table)?);
+        let dropped = scopes::unenforced_keys(&child).find(|it| !it.name.is_empty());
+        let Some(old) = dropped.and_then(|it| it.foreign_key()) else {
+            return Ok(());
+        };
+        for (constraint, key) in child.foreign_keys() {
+            if key.columns != old.columns || added.is_some_and(|it| it != constraint.oid) {
+                continue;
+            }
+            if catalog.is_private(key.parent) || !catalog.is_private(table) {
+                let (rule, options) = (
+                    ScopeRule::Parent(constraint.oid),
+                    child.scope_options.clone(),
+                );
+                return self.set_scope_rule(table, rule, options, false);
+            } else if added.is_some() {
+                let error = error!(
+                    OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "table \"{}\" would take its scope through foreign key \"{}\" from a table that has none",
+                    child.name,
+                    constraint.name
+                );
+                return Err(error
+                    .with_hint("Give that table a scope rule first, or give this one another."));
+            }
+        }
+        Ok(())
     }
 
     /// To be called when a constraint has been renamed, since a waiting rule knows its key by name.
@@ -146,6 +179,27 @@ impl Transaction {
             name.clone_into(key);
         }
         self.set_replication(old.table, replication)
+    }
+
+    /// To be called when a value of an enum is renamed, since a rule with a type column knows its values as text.
+    pub fn require_label_unused_by_rules(&self, enum_type: Oid, label: &str) -> Result<()> {
+        for table in self.catalog().tables() {
+            if let Some(rule) = &table.scope_options.keyless
+                && let Some(position) = rule.type_column.and_then(|it| table.position_of(it))
+                && table.columns[position].data_type.base().oid() == enum_type
+                && rule.parents.iter().any(|it| it.type_value == label)
+            {
+                let error = error!(
+                    DEPENDENT_OBJECTS_STILL_EXIST,
+                    "cannot rename value \"{label}\" because the scopes of table {} depend on it",
+                    table.name
+                );
+                return Err(error.with_hint(
+                    "Add the new value, call siding.set_scope_parent for it, and update the rows.",
+                ));
+            }
+        }
+        Ok(())
     }
 
     /// Fails if the table's mode keeps this node's statements from writing it.
@@ -167,10 +221,7 @@ impl Transaction {
 
     /// Whether this node is neither a full depot nor a regional one.
     pub fn is_on_tablet(&self) -> Result<bool> {
-        let local = Roster::new(&self.database().store().snapshot()).local();
-        Ok(local
-            .map_err(from_members)?
-            .is_some_and(|it| !it.role().is_depot()))
+        is_on_tablet(&self.database().store().snapshot())
     }
 
     fn table_to_place(&self, table: Oid) -> Result<Arc<Table>> {
@@ -278,6 +329,11 @@ impl Transaction {
             ..table.definition.clone()
         }))
     }
+}
+
+pub(super) fn is_on_tablet(stored: &siding_store::Snapshot) -> Result<bool> {
+    let local = Roster::new(stored).local().map_err(from_members)?;
+    Ok(local.is_some_and(|it| !it.role().is_depot()))
 }
 
 fn keys_that_lack_parents(catalog: &Catalog) -> impl Iterator<Item = &Arc<Constraint>> {

@@ -13,9 +13,10 @@ use siding_members::{Lineage, Roster};
 use siding_store::{
     Document, Location, RowId, RowKey, ScopeId, ScopeSet, Store, Successor, TableId, WriteSet,
 };
-use siding_values::{Result, Value, error};
+use siding_values::{Error, Result, Value, error};
 
 use super::Transaction;
+use super::replication::is_on_tablet;
 use super::rows::Change;
 use crate::database::Database;
 use crate::database::locks::{TableLock, Wait};
@@ -201,7 +202,11 @@ impl Transaction {
     /// Fails if a statement's `change` is of a closed row, or gives one a child that takes its scope from it.
     pub(super) fn require_open(&self, change: Change, version: &RowVersion) -> Result<()> {
         let table = change.table;
-        if table.scope == ScopeRule::Global || !self.is_closed_to_statements(table.oid) {
+        if table.scope == ScopeRule::Global {
+            return Ok(());
+        }
+        self.require_not_closing(change, version)?;
+        if !self.is_closed_to_statements(table.oid) {
             return Ok(());
         }
         let (catalog, seen) = (self.catalog(), version.seen()?);
@@ -227,6 +232,45 @@ impl Transaction {
         Ok(())
     }
 
+    /// The same for a row that this transaction's commit will close, since every node would be sent the values. Only
+    /// its deciding columns may still be written.
+    fn require_not_closing(&self, change: Change, version: &RowVersion) -> Result<()> {
+        let (table, deciding) = (change.table, scopes::deciding_columns(change.table));
+        let state = self.state.lock();
+        let mut ruled = state.rescoping.changed.clone();
+        // The update that gives an open row its scope is an edit of an open row.
+        if change.old.is_none() || !change.touches(deciding) {
+            ruled.extend(&state.rescoping.to_restate);
+        }
+        drop(state);
+        if ruled.is_empty() || change.new.is_none() || table.materialized.is_some() {
+            return Ok(());
+        }
+        let (catalog, latest, seen) = (self.catalog(), self.latest(), version.seen()?);
+        let writes_values = change.old.is_none()
+            || (0..table.columns.len()).any(|it| !deciding.contains(&it) && change.touches(&[it]));
+        if !writes_values
+            || seen.scope().is_some_and(|it| it != ScopeId::GLOBAL)
+            || !closing::is_confined(&catalog, table)
+            || !lineage(&catalog, table).any(|it| ruled.contains(&it.oid))
+        {
+            return Ok(());
+        }
+        let mut locator = Locator::new(&catalog, &latest, Default::default());
+        locator.rescoped = lineage(&catalog, table).map(|it| it.oid).collect();
+        let is_closing = match locator.by_rule(table, change.row, version, &seen)? {
+            Some(wanted) if seen.is_empty() && wanted.scope != ScopeId::GLOBAL => false,
+            Some(wanted) => !locator.is_open_at(table, wanted)?,
+            None => !seen.is_empty(),
+        };
+        if !is_closing || self.database().other_members()?.is_empty() {
+            return Ok(());
+        }
+        let error = closing::refusal(table, change.old.map_or("insert", |_| "update"));
+        Err(error
+            .with_hint("Every node would be sent the values. Commit the change of scope first."))
+    }
+
     /// For an update that gives a row's deciding columns these `values`, and so this `location` unless a parent decides.
     /// Only a depot may put a row on every node, or take it from there.
     pub(super) fn allow_change_of_null_scope(
@@ -249,12 +293,7 @@ impl Transaction {
         {
             return Ok(());
         } else if self.is_on_tablet()? {
-            let error = error!(
-                INSUFFICIENT_PRIVILEGE,
-                "permission denied for table {}: only a depot may change a row's scope to or from NULL",
-                table.name
-            );
-            return Err(error.with_hint("Run the statement on a depot."));
+            return Err(only_depots_change_null_scopes(table));
         } else if was_global {
             self.require_schema_right()?;
             let tables = &mut self.state.lock().rescoping.to_restate;
@@ -472,6 +511,15 @@ impl Transaction {
     }
 }
 
+fn only_depots_change_null_scopes(table: &Table) -> Error {
+    let error = error!(
+        INSUFFICIENT_PRIVILEGE,
+        "permission denied for table {}: only a depot may change a row's scope to or from NULL",
+        table.name
+    );
+    error.with_hint("Run the statement on a depot.")
+}
+
 /// Keeps a commit from writing rows that were closed, or have moved, after its statements.
 #[derive(Clone, Copy)]
 pub(super) struct ClosedRows<'a> {
@@ -482,6 +530,18 @@ pub(super) struct ClosedRows<'a> {
 }
 
 impl ClosedRows<'_> {
+    /// Fails if a tablet would take a scoped row to every node. Its statements could not know where a new parent ends up.
+    pub fn allow_move(self, table: &Table, seen: &Document, location: Location) -> Result<()> {
+        if location.scope == ScopeId::GLOBAL
+            && seen.scope().is_some_and(|it| it != ScopeId::GLOBAL)
+            && closing::has_open_rows(self.catalog, table)
+            && is_on_tablet(&self.latest.stored)?
+        {
+            return Err(only_depots_change_null_scopes(table));
+        }
+        Ok(())
+    }
+
     pub fn allow_write(self, key: RowKey, seen: &Document) -> Result<()> {
         if !closing::may_have_closed_rows(&self.latest.stored) || seen.is_empty() {
             return Ok(());

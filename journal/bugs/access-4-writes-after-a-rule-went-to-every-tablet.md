@@ -1,0 +1,15 @@
+# ACCESS-4: what a transaction wrote after its own rule went to every tablet
+
+**Found by** an independent model-run test of access.
+
+**How it showed.** A migration set two rules and then copied scoped values into the tables. Another scope's tablet had them in its folder.
+
+**Cause.** Rows closed only at the commit, so the transaction's values and new children were committed in the global scope.
+
+**Fix.** Such a write fails with `55000`, as it would after the commit. Deciding columns may still be written, and a lone node, whose rows move with the commit, is not held to it. The same holds for a row that the transaction has given its first scope.
+
+**Still open.** The one `UPDATE` that gives an open row its scope sends its other values to every node, unless the copy guard knows them for private. To refuse it would stop every ORM that writes `updated_at`.
+
+**Tests.** `--case ACCESS-4`, and the seeded `random_copies_leave_no_foreign_mark_on_a_tablet`.
+
+**Cost.** A migration must backfill before the rule, or after its commit.

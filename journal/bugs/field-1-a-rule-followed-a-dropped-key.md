@@ -1,0 +1,15 @@
+# FIELD-1: a scope rule followed a dropped key
+
+**Found by** an independent model-run test of migrations.
+
+**How it showed.** A foreign key got another target, and the rows went on taking their scopes from the old table.
+
+**Cause.** A rule outlasts its key, since migrations drop keys only to add them again.
+
+**Fix.** When `ALTER TABLE` leaves the rule's columns with a key to another table only, the rule is set to that key and the rows move. A new key to an unscoped table is refused, since to follow it would give every tablet the rows. Choosing the key when the schema is read would have moved no rows.
+
+**Still open.** A fleet that made this migration under 0.4.0 must call `set_scope_parent` again.
+
+**Tests.** `--case FIELD-1`.
+
+**Cost.** The migration moves the table's rows.
