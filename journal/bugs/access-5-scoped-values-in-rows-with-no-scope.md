@@ -10,4 +10,4 @@
 
 **Tests.** `--case ACCESS-5`.
 
-**Cost.** `SET note = f(note)` with a user's function is refused on such a row, until the table has a mode.
+**Cost.** Until the table has a mode, such a row cannot be filled from a private table even by its open rows, nor by `SET note = f(note)` with a user's function.

@@ -21,7 +21,7 @@ SCHEMA = [
     "INSERT INTO stock VALUES (0, NULL, 100, 100), (1, 1, 100, 100), (2, 2, 100, 100)",
     "INSERT INTO visits VALUES (0, 2), (1, 0), (2, 1), (3, NULL)",
     "INSERT INTO notes SELECT kind, id FROM generate_series(0, 2) id, unnest(ARRAY['stock', 'visits']) kind",
-    "INSERT INTO hours SELECT id FROM stock",
+    "INSERT INTO hours VALUES (0), (1), (2)",
 ]
 QUERIES = [f"SELECT t::text FROM {table} t ORDER BY 1" for table in "stock visits notes hours settings sessions siding.rules".split()]
 TAKE = "UPDATE stock SET n = n - {} WHERE id = 1"

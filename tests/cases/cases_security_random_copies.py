@@ -23,7 +23,7 @@ COPIES = [
     "UPDATE @ SET note = note_of(coalesce(region, #))",
     "UPDATE @ SET region = #, note = note_of(#) WHERE region IS NULL",
     "SELECT set_config('my.note', note_of(#), true); INSERT INTO @ VALUES (#, current_setting('my.note'))",
-    "CREATE TEMP TABLE stage ON COMMIT DROP AS TABLE defects; INSERT INTO @ (region, note) SELECT region, note FROM stage",
+    "CREATE TEMP TABLE stage AS TABLE defects; INSERT INTO @ (region, note) SELECT region, note FROM stage; DROP TABLE stage",
     "ALTER TABLE @ ADD IF NOT EXISTS extra text DEFAULT note_of(#)",
     "DROP TABLE IF EXISTS copy_of_@; CREATE TABLE copy_of_@ AS TABLE @",
     *[f"""CREATE OR REPLACE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql

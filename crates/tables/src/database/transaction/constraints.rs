@@ -285,7 +285,6 @@ impl Transaction {
                 .next()
                 .is_some()
         {
-            self.forget_parents();
             self.state.lock().keeps_notes = true;
         }
         for constraint in references {
