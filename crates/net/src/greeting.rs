@@ -117,6 +117,8 @@ pub enum Notice {
     Relinquishment(Option<Relinquishment>),
     /// From a depot that was restored: the copies that it now calls complete. Its word in the membership may be older.
     Copies(BTreeSet<ScopeId>),
+    /// Bytes that only show the sender how fast the link is.
+    Padding(Vec<u8>),
 }
 
 /// About one hop of a tunnel. Whoever opens it chooses its id.
