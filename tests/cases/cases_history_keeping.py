@@ -3,7 +3,7 @@ import os
 import shutil
 import time
 
-from rig import answer, case, connect, expected_failure, until
+from rig import answer, case, connect, until
 from steps_store import small_disk
 from steps_expiry import days_later
 
@@ -19,7 +19,6 @@ def delete_and_start_once_with_the_clock_ahead(f, days):
     f.expect((got := answer(depot, f"SELECT siding.undo('{mistake}')")) == [("500",)], f"kept-for-30-days: seconds after the delete, its undo gives {got}")
 
 
-@expected_failure
 @case("loss", "LEFT-1")
 def one_start_with_a_wrong_date_erases_the_history(f):
     delete_and_start_once_with_the_clock_ahead(f, 31)
@@ -51,7 +50,6 @@ def export_and_delete(f, is_tight):
         f.expect("7002" in str(seen), f"kept-somewhere: the table, the conflicts and the history of both nodes have {seen}")
 
 
-@expected_failure
 @case("loss", "LEFT-1")
 def delete_on_a_tight_disk_leaves_no_trace_of_an_unseen_row(f):
     export_and_delete(f, True)

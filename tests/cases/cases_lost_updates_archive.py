@@ -1,7 +1,7 @@
 """Archiving lost updates."""
 
 
-from rig import case, expected_failure, skewed, until
+from rig import case, skewed, until
 from steps_merges import pause, resume
 
 
@@ -38,7 +38,6 @@ def second_loss_after_archiving(f, *updates):
     f.expect(lost(depot) == ["20 mph", "cracked"], f"listed: 'cracked' and '20 mph' have lost unseen, and the depot lists {lost(depot)}")
 
 
-@expected_failure
 @case("loss", "LEDGER-10")
 def archive_takes_a_second_lost_value_of_one_transaction(f):
     second_loss_after_archiving(f, "UPDATE defects SET note = 'cracked', speed = '20 mph'")

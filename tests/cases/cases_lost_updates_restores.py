@@ -1,7 +1,7 @@
 """Archived lost updates after a restore."""
 import time
 
-from rig import answer, case, expected_failure, until
+from rig import answer, case, until
 from steps_strict import restart
 from steps_sync import DEFECTS, TWO_DEFECTS, back_up, restore
 from steps_expiry import LOST, PROMPT, collected, days_later
@@ -30,7 +30,6 @@ def restore_after_archiving(f, is_restored):
     f.expect(not is_gone or until(lambda: depot.rows(LOST), 12), "listed: the entry was in the backup, nobody has ended it, and it is gone")
 
 
-@expected_failure
 @case("loss", "LIMIT-16")
 def backup_of_two_days_ago_loses_an_archived_entry(f):
     restore_after_archiving(f, True)

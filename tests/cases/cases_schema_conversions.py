@@ -1,5 +1,5 @@
 """Late values under a change of type."""
-from rig import answer, case, expected_failure
+from rig import answer, case
 
 
 def shortened(f, using):
@@ -14,7 +14,6 @@ def shortened(f, using):
     f.expect(note in str(found), f"kept: the note reads {found[0]}, and no list or history has the rest")
 
 
-@expected_failure
 @case("loss", "FIELD-4")
 def late_text_that_a_cast_cuts_short_can_still_be_read(f):
     """Django writes this USING when a TextField becomes a CharField. Every value that the depot could see fitted."""

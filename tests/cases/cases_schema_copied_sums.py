@@ -1,6 +1,6 @@
 """Migrations of columns that have a merge policy."""
 
-from rig import case, connect, expected_failure
+from rig import case, connect
 from steps_photos import go_offline
 from steps_policies import STOCK, SUM, SUM_OR_SET, comes_back, entries
 
@@ -22,20 +22,17 @@ GRAMS = (["ALTER TABLE stock ADD grams bigint", "UPDATE stock SET grams = qty * 
 REBUILD = (["CREATE TABLE rebuilt AS TABLE stock"], "DROP TABLE stock")
 
 
-@expected_failure
 @case("loss", "MERGE-2")
 def drop_of_a_copied_sum_erases_a_late_addition(f):
     """The migration that the error for a sum's change of type advises. Only the row's newest addition is tested for being late."""
     copy_and_remove(f, *GRAMS, "qty = qty - 30", "qty = qty - 1", "-30")
 
 
-@expected_failure
 @case("loss", "MERGE-2")
 def drop_of_a_copied_table_erases_a_late_addition(f):
     copy_and_remove(f, *REBUILD, "qty = qty - 30", "qty = qty - 1", "-30")
 
 
-@expected_failure
 @case("loss", "MERGE-2")
 def drop_of_a_copied_table_erases_a_late_lost_update(f):
     copy_and_remove(f, *REBUILD, "note = 'cracked'", "note = 'ok'", "cracked")
@@ -58,7 +55,6 @@ def write_back(f, *rules):
     f.expect(qty == 71 or "qty" in entries(depot), f"D80: the 30 that were taken neither count nor are listed: {qty}, {entries(depot)}")
 
 
-@expected_failure
 @case("loss", "MERGE-3")
 def sum_that_is_written_back_from_a_copy_loses_an_addition(f):
     """In one transaction, where any other column's late value is listed."""
@@ -80,7 +76,6 @@ def give_a_sum_its_lost_value(f, *before):
     f.expect(entries(depot) == "[]", f"D56: the value that is shown is listed as lost: {entries(depot)}")
 
 
-@expected_failure
 @case("wrong", "MERGE-21")
 def lost_set_stays_listed_when_the_sum_is_given_its_value(f):
     give_a_sum_its_lost_value(f, "UPDATE stock SET qty = qty - 1")

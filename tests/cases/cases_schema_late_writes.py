@@ -22,7 +22,6 @@ def migrate_by_trigger(f, is_nested):
     f.expect("7002" in str(seen), f"kept-or-listed: the row, the conflicts and the lost updates are {seen}")
 
 
-@expected_failure
 @case("loss", "DEFAULT-5")
 def migration_by_a_triggers_helper_erases_a_late_update(f):
     """The migration replaces only a function that the trigger's function calls."""

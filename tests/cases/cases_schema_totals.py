@@ -1,6 +1,6 @@
 """Stored totals beside a peer's deletes."""
 
-from rig import answer, case, connect, expected_failure, listed
+from rig import answer, case, connect, listed
 
 
 def turn_stock_over(f, total):
@@ -17,7 +17,6 @@ def turn_stock_over(f, total):
     f.expect(not found, f"lists only conflicts: {found}, such as {listed(depot)[:1]}")
 
 
-@expected_failure
 @case("wrong", "RESYNC-12")
 def stored_total_does_not_list_a_peers_plain_deletes(f):
     turn_stock_over(f, "INSERT INTO totals SELECT sum(amount) FROM stock")

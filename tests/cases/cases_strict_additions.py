@@ -4,7 +4,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 
-from rig import LAN, Profile, case, connect, expected_failure, listed, until
+from rig import LAN, Profile, case, connect, listed, until
 from steps_sync import back_up, founder, restore
 
 
@@ -34,7 +34,6 @@ def unconfirmed_addition(f, other_row):
         f.expect((got := node.one("SELECT sum(qty) FROM stock")) == 165, f"settled: 30 and 5 were taken from 200, and {node.name} has {got}, and lists {listed(node)}")
 
 
-@expected_failure
 @case("loss", "LEDGER-13")
 def unconfirmed_addition_outlives_its_writer_beside_a_later_one(f):
     unconfirmed_addition(f, other_row=1)

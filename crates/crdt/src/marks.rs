@@ -15,8 +15,8 @@
 //! | the greatest number that an edit of the row has had: 4 | [the sum of the digests of all stubs that were dropped: 8] |
 //! ```
 //!
-//! The number sees to it that no author uses one twice. It misses edits that the dropper has not had, so an old mark can
-//! end a new edit, which is then not listed (PROM-870).
+//! The number keeps a new edit from ending those whose stubs were dropped. It misses edits that the dropper has not had, so
+//! an author must itself see to it that it uses no number twice.
 //!
 //! A depot that has missed the end of a value may archive it, and cannot know. So a stub says where its value was, and
 //! any node that has had that dot and has no trace of it answers that the stub is [stale](stale_stubs). Both name the

@@ -48,6 +48,11 @@ pub enum Error {
     OtherFleet,
     #[error("the disk is full; free some space and try again")]
     DiskFull,
+    #[error(
+        "siding.history has no room for what this transaction overwrites or deletes, which may be a peer's work; \
+         change fewer rows at once, free some space, raise --history-mb, or take a backup and start with --history-days 0"
+    )]
+    NoRoomForHistory,
     #[error("stored data is damaged: {0}")]
     Damaged(String),
     #[error(
@@ -100,7 +105,7 @@ impl Error {
             | Self::OlderFormat { .. }
             | Self::UpgradeRefused(_)
             | Self::OtherFleet => "55000",
-            Self::DiskFull | Self::NoRoomToUpgrade { .. } => "53100",
+            Self::DiskFull | Self::NoRoomForHistory | Self::NoRoomToUpgrade { .. } => "53100",
             Self::RowTooBig | Self::ValueTooBig => "54000",
             Self::BlobUnavailable(_) => "58P01",
             Self::Damaged(_) | Self::NotUpgradable(_) | Self::KeyLost | Self::Malformed(_) => {

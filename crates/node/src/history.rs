@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use siding_members::Roster;
 use siding_store::{HistoryKeeper, Store};
 use siding_tables::MassDelete;
 
@@ -29,6 +30,7 @@ pub fn start(store: &Arc<Store>) -> Result<Chore> {
             if let Err(error) = log_mass_deletes(store, &mut logged) {
                 tracing::debug!(%error, "could not look for mass deletes");
             }
+            keeper.has_peers = Roster::new(&store.snapshot()).is_larger_than(1);
             if let Err(error) = keeper.tidy(store) {
                 tracing::debug!(%error, "could not tidy the history");
             }

@@ -262,6 +262,7 @@ impl Store {
             large_merges: RwLock::default(),
             brake: Brake::default(),
             note_numbers: AtomicU64::new(next_note),
+            used_numbers: Default::default(),
             outbox_bytes_added: AtomicU64::new(footprint::TRIM_EVERY_BYTES),
             recent: Mutex::new(recent),
             borders: Mutex::new(borders),

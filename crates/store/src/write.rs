@@ -32,6 +32,7 @@ pub(crate) mod run;
 pub(crate) mod shared;
 mod sorter;
 pub(crate) mod staged;
+mod stub_receipts;
 mod successors;
 pub(crate) mod terms;
 pub(crate) mod undecided;

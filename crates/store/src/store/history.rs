@@ -29,6 +29,8 @@ const COMMIT_BYTES: usize = 64 << 10;
 /// to do is cheap.
 #[derive(Default)]
 pub struct HistoryKeeper {
+    /// If so, a step is old only once a peer's clock says so too.
+    pub has_peers: bool,
     /// The steps from this position on, and before `end`, come to `bytes`. There are no earlier ones but `marker`.
     start: u64,
     end: u64,
@@ -64,7 +66,12 @@ impl HistoryKeeper {
         let options = store.options();
         let limit = limit(options, disk_size(store.folder()).map(|(_, size)| size));
         let life = u64::from(options.history_days).saturating_mul(DAY_MICROS);
-        let (time, start) = ((options.clock)(), self.start);
+        let time = if self.has_peers {
+            store.confirmed_time().unwrap_or(0)
+        } else {
+            (options.clock)()
+        };
+        let start = self.start;
         let mut edits = Edits::new(store);
         for step in now.steps(start, Direction::Forward) {
             let step = step?;

@@ -1,7 +1,10 @@
 //! Giving a local update its [edits](Edit), and the marks that end what it has knowingly replaced.
 
+use std::hash::BuildHasher;
+use std::sync::atomic::{AtomicU32, Ordering};
+
 use siding_crdt::marks::{Archiver, stub_value};
-use siding_crdt::{Cell, CellValue, Document, Edit, Role, ScopeTag, WriterId};
+use siding_crdt::{Cell, CellValue, ColumnId, Document, Edit, Role, RowKey, ScopeTag, WriterId};
 use smallvec::SmallVec;
 
 /// How an update gives a cell its value.
@@ -21,6 +24,24 @@ pub enum Assignment {
 
 /// Tells whether an edit has the value of another cell of its column, or else the value of a row that has no cell there.
 pub type IsSame<'a> = &'a dyn Fn(&Cell, Option<&Cell>) -> bool;
+
+/// For each row, a number that none of this run's edits of it exceeds. Many rows share one.
+///
+/// A row that has dropped marks may have forgotten a number, while another node still has a mark that would end its next use.
+pub(crate) struct UsedNumbers(Box<[AtomicU32]>);
+
+impl Default for UsedNumbers {
+    fn default() -> Self {
+        Self((0..4096).map(|_| AtomicU32::new(0)).collect())
+    }
+}
+
+impl UsedNumbers {
+    pub(crate) fn of(&self, row: RowKey) -> &AtomicU32 {
+        let hash = foldhash::fast::FixedState::default().hash_one(row);
+        &self.0[hash as usize % self.0.len()]
+    }
+}
 
 /// One transaction's edits of one row.
 pub(crate) struct Editor<'a> {
@@ -48,7 +69,13 @@ impl<'a> Editor<'a> {
     }
 
     /// Gives the new `cell` its edit, and takes in what that replaces.
-    pub(crate) fn assign(&mut self, cell: &mut Cell, assignment: Assignment, is_same: IsSame<'_>) {
+    pub(crate) fn assign(
+        &mut self,
+        cell: &mut Cell,
+        assignment: Assignment,
+        used: &AtomicU32,
+        is_same: IsSame<'_>,
+    ) {
         let (shown, already_ended) = (self.seen.cell(cell.column), self.ended.len());
         for &old in &self.standing {
             if old.column != cell.column || !old.is_edit_with_value() {
@@ -94,6 +121,11 @@ impl<'a> Editor<'a> {
                 last_kept = last_kept.max(number);
             }
         }
+        let mut cells = self.seen.cells().iter();
+        if cells.any(|it| it.column == ColumnId::MARKS_DROPPED) {
+            last_used = last_used.max(used.load(Ordering::Relaxed));
+        }
+        used.fetch_max(last_used.saturating_add(1), Ordering::Relaxed);
         // A tally includes all of its author's earlier ones, in whatever fragment they have stayed.
         if role == Role::Tally {
             last_kept = 0;

@@ -276,6 +276,9 @@ fn write_together(
     rewriter.keeper = shared.cutter.lock().keeper(&now, Size::Small);
     let history = Recording::begin(shared, &now);
     if let Some(history) = &history {
+        for (terms, _) in &accepted {
+            history.take_terms(terms);
+        }
         rewriter.recorder = Recorder::new(history, ScopeSet::clone(&shown), clients, &accepted);
     }
     let rows = round.write(&mut rewriter);
@@ -283,7 +286,7 @@ fn write_together(
     let heads = placer.write(&now, &[], &mut rewriter)?;
     let (mut writes, mut totals) = rewriter.finish();
     if let Some(history) = &history {
-        history.finish(&now, (now.schema(), now.holdings(), &shown), &mut writes);
+        history.finish(&now, (now.schema(), now.holdings(), &shown), &mut writes)?;
         for receipt in outcomes.iter_mut().flatten().flatten() {
             receipt.lacks_history = history.lacks_clients_values();
         }

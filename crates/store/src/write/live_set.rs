@@ -737,7 +737,9 @@ impl<'a> Sieve<'a> {
     ) -> Result<()> {
         self.sift_cells(key, stored, change)?;
         for stub in marks::stale_stubs(stored, change, |scope, dot| self.has_had(scope, dot))? {
-            change.join_cell(stub);
+            if !self.snapshot.remembers_stub(key, &stub)? {
+                change.join_cell(stub);
+            }
         }
         last_writes::judge_late_writes(self.snapshot, key, stored, change)?;
         last_writes::judge_late_delete(self.snapshot, key, stored, change)?;

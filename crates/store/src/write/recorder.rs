@@ -398,7 +398,10 @@ impl<'a> Recorder<'a> {
 
     fn close_page(&mut self, sink: &mut impl Sink) {
         let blobs = (&self.blobs[..], self.cost_of_blobs);
-        let is_kept = self.page.entries == 0 || self.recording.add_page(&self.page, blobs, sink);
+        let is_kept = self.page.entries == 0
+            || self
+                .recording
+                .add_page((&self.page, self.has_clients_values), blobs, sink);
         if !is_kept && self.has_clients_values {
             self.recording.note_lack_of_clients_values();
         }

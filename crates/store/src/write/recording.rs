@@ -1,7 +1,9 @@
 //! Writing the step that one atomic change leaves in the history. `recorder.rs` makes its entries.
 //!
-//! History never makes a change fail for lack of room, since a delete may be what frees the disk. A step that reaches its
-//! allowance leaves out the rest of its entries, and a commit's receipt says so.
+//! A step that reaches its allowance leaves out the rest of its entries, and a commit's receipt says so.
+//!
+//! That will not do for what a client replaces on a depot with peers. It may be a crew's write that nobody has seen, of
+//! which the history gets the only copy. Such entries may take room that others may not, and else the commit fails.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -9,7 +11,7 @@ use std::sync::{Arc, OnceLock};
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use siding_crdt::{BlobId, RowKey, ScopeId, ScopeSet, TableId, Version, WriterId};
-use siding_disk::{Result, size_unless_nearly_full};
+use siding_disk::{Error, Result, disk_size, size_unless_nearly_full};
 
 use crate::history::index::POSTING_BYTES;
 use crate::history::page::Page;
@@ -21,6 +23,7 @@ use crate::read::schema::Schema;
 use crate::read::snapshot::Snapshot;
 use crate::rocks::tuning::Room;
 use crate::write::shared::Shared;
+use crate::write::terms::Terms;
 
 /// What the keys of a step count for, and those of a page or of a large value.
 const STEP_OVERHEAD: u64 = 128;
@@ -90,6 +93,7 @@ pub(crate) struct Recording<'a> {
     /// Whether it has left an entry out for lack of room, and whether one of those had what a client replaced.
     is_full: AtomicBool,
     lacks_clients_values: AtomicBool,
+    must_keep_clients_values: AtomicBool,
     written: Mutex<Written>,
 }
 
@@ -103,9 +107,10 @@ struct Written {
 }
 
 /// The most that a step may come to.
-#[derive(Default)]
 struct Allowance {
     bytes: u64,
+    /// The same for entries without which the commit fails.
+    bytes_if_needed: u64,
     /// Whether it is of room that compaction may need.
     is_overdraft: bool,
 }
@@ -123,6 +128,7 @@ impl<'a> Recording<'a> {
                 is_first_copy: AtomicBool::new(false),
                 is_full: AtomicBool::new(false),
                 lacks_clients_values: AtomicBool::new(false),
+                must_keep_clients_values: AtomicBool::new(false),
                 written: Mutex::default(),
             })
         })
@@ -131,6 +137,17 @@ impl<'a> Recording<'a> {
     /// Takes in that all of the change is this transaction of a client's.
     pub fn attribute_to(&self, client: Version) {
         assert!(self.client.set(client).is_ok(), "a change is one commit");
+    }
+
+    /// Takes in the terms of one of the change's commits.
+    pub fn take_terms(&self, terms: &Terms) {
+        if terms.needs_history && self.is_of_everything {
+            self.must_keep_clients_values.store(true, Ordering::Relaxed);
+        }
+    }
+
+    fn must_keep_clients_values(&self) -> bool {
+        self.must_keep_clients_values.load(Ordering::Relaxed)
     }
 
     /// Takes in that the change is a merge into `before`. One that fills an empty store leaves no entries.
@@ -168,17 +185,19 @@ impl<'a> Recording<'a> {
     /// Adds a page, whose old values refer to `blobs` of this cost. False if there is no room for it.
     pub(super) fn add_page(
         &self,
-        page: &Page,
+        (page, has_clients_values): (&Page, bool),
         (blobs, cost_of_blobs): (&[BlobId], u64),
         sink: &mut impl Sink,
     ) -> bool {
         let index_bytes = page.entries * POSTING_BYTES as u64;
         let bytes = KEY_OVERHEAD + page.bytes.len() as u64 + index_bytes + cost_of_blobs;
         let mut written = self.written.lock();
-        let allowance = written
-            .allowance
-            .get_or_insert_with(|| self.allowance())
-            .bytes;
+        let allowance = written.allowance.get_or_insert_with(|| self.allowance());
+        let allowance = if has_clients_values && self.must_keep_clients_values() {
+            allowance.bytes_if_needed
+        } else {
+            allowance.bytes
+        };
         if written.contents.bytes + bytes > allowance {
             self.is_full.store(true, Ordering::Relaxed);
             return false;
@@ -222,7 +241,10 @@ impl<'a> Recording<'a> {
         now: &Snapshot,
         (schema, holdings, shown): (&Arc<dyn Schema>, &ScopeSet, &ScopeSet),
         sink: &mut impl Sink,
-    ) {
+    ) -> Result<()> {
+        if self.must_keep_clients_values() && self.lacks_clients_values() {
+            return Err(Error::NoRoomForHistory);
+        }
         let written = std::mem::take(&mut *self.written.lock());
         let (mut contents, mut has_gap) = (written.contents, self.is_full.load(Ordering::Relaxed));
         // A feed must hear of every change, if only that it does not know what that was.
@@ -243,7 +265,7 @@ impl<'a> Recording<'a> {
         contents.mass_deletes = deletes.filter(MassDelete::is_notable).collect();
         (contents.mass_deletes).sort_by_key(|it| (it.transaction, it.table));
         if !has_gap && contents == Contents::default() {
-            return;
+            return Ok(());
         }
 
         contents.bytes += STEP_OVERHEAD;
@@ -258,13 +280,20 @@ impl<'a> Recording<'a> {
         };
         let step = self.shared.new_step(Some(self.number), coverage);
         Step { contents, ..step }.write(sink);
+        Ok(())
     }
 
     /// For a step that begins now.
     fn allowance(&self) -> Allowance {
         let (engine, overdraft) = (&self.shared.engine, &self.shared.steps.overdraft);
         let Ok(sizes) = size_unless_nearly_full(engine.folder.path()) else {
-            return Allowance::default();
+            let (free, size) = disk_size(engine.folder.path()).unzip();
+            let room = free.unwrap_or(0) / SHARE_OF_NEEDED_ROOM;
+            return Allowance {
+                bytes: 0,
+                bytes_if_needed: room.min(self.step_limit(size)),
+                is_overdraft: false,
+            };
         };
         let (free, size) = sizes.unzip();
         let disk = Room {
@@ -278,11 +307,15 @@ impl<'a> Recording<'a> {
             overdraft.store(0, Ordering::Relaxed);
             disk.free / SHARE_OF_FREE_ROOM
         };
-        // With the whole limit, one step would push out all others, and then be pushed out by the next.
-        let bytes = room.min(limit(&self.shared.options, size) / 2);
         Allowance {
-            bytes,
+            bytes: room.min(self.step_limit(size)),
+            bytes_if_needed: (disk.free / SHARE_OF_FREE_ROOM).min(self.step_limit(size)),
             is_overdraft,
         }
+    }
+
+    /// With the whole limit, one step would push out all others, and then be pushed out by the next.
+    fn step_limit(&self, disk_bytes: Option<u64>) -> u64 {
+        limit(&self.shared.options, disk_bytes) / 2
     }
 }

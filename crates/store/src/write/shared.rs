@@ -17,6 +17,7 @@ use crate::rocks::engine::Engine;
 use crate::size::Size;
 use crate::write::brake::Brake;
 use crate::write::cutter::{Change, Cutter, Outcome};
+use crate::write::editing::UsedNumbers;
 use crate::write::evolution::BusyTables;
 use crate::write::merge::Written;
 use crate::write::recording::Steps;
@@ -103,6 +104,7 @@ pub(crate) struct Shared {
     pub(crate) large_merges: RwLock<()>,
     pub(crate) brake: Brake,
     pub(crate) note_numbers: AtomicU64,
+    pub(crate) used_numbers: UsedNumbers,
     pub(crate) steps: Steps,
     /// Since the footprints were last trimmed.
     pub(crate) outbox_bytes_added: AtomicU64,

@@ -25,6 +25,8 @@ pub(crate) struct Terms {
     pub(crate) is_behind_heads: bool,
     pub(crate) must_bring_no_doubt: bool,
     pub(crate) is_reissue: bool,
+    /// As in a [`WriteSet`](crate::WriteSet).
+    pub(crate) needs_history: bool,
     /// For a local commit, the newest snapshot when its draft was begun.
     pub(crate) drafted_at: Option<Snapshot>,
     pub(crate) local: LocalWrites,

@@ -89,6 +89,8 @@ pub struct WriteSet {
     /// Notes are kept if there was a merge after this sequence. `None` keeps them anyway.
     pub(crate) checked_at: Option<u64>,
     pub(crate) is_gated: bool,
+    /// Whether a depot must fail the commit if its history has no room for what that overwrites or deletes.
+    pub needs_history: bool,
     /// How long the transaction has waited for others, for the [`CommitHook`](crate::CommitHook) to know.
     pub waited: Duration,
     /// For the hook too: what the transaction set out to write, even if it changed nothing.
@@ -134,6 +136,7 @@ impl WriteSet {
             moved: Vec::new(),
             checked_at,
             is_gated: true,
+            needs_history: false,
             attempt: None,
             touched_scopes: BTreeSet::new(),
             waited,
@@ -336,7 +339,12 @@ impl WriteSet {
             let mut cell = self.cell(replaced, location.scope, column, value);
             // Whoever writes a row has seen its insert, so that is never lost.
             if !seen.is_empty() {
-                editor.assign(&mut cell, assignment, is_same);
+                editor.assign(
+                    &mut cell,
+                    assignment,
+                    self.shared.used_numbers.of(key),
+                    is_same,
+                );
             }
             self.has_tallies |= assignment == Assignment::Tally;
             if assignment == Assignment::Together {

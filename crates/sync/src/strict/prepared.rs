@@ -234,7 +234,9 @@ impl Traces {
         }
         for cell in change.all_cells() {
             let known = stored.cell(cell.column);
-            if known.is_none_or(|known| known.version < cell.version) {
+            // A later write takes the place of no edit that it has not seen: an addition counts, and a loser is listed.
+            let is_unseen_edit = cell.may_win() && cell.is_edit_with_value() && stored.lacks(cell);
+            if is_unseen_edit || known.is_none_or(|known| known.version < cell.version) {
                 self.lacks_value |= cell.may_win();
                 self.seems_to_lack_other_cell |= !cell.may_win();
             }

@@ -159,14 +159,19 @@ impl Snapshot {
         let document = self.stored.document(key).map_err(from_store)?;
         let (columns, mut found) = (Columns::new(self.catalog(), key.table.0), BTreeMap::new());
         let mut add = |cells: Vec<Cell>, archived, needs_review| {
-            if let Some(id) = cells.first().map(EntryId::of) {
-                found.entry(id).or_insert(Entry {
-                    id,
-                    cells,
-                    archived,
-                    needs_review,
-                });
-            }
+            let Some(id) = cells.first().map(EntryId::of) else {
+                return;
+            };
+            // Some of a transaction's values may have been archived before others lost.
+            let entry = found.entry(id).or_insert(Entry {
+                id,
+                cells: Vec::new(),
+                archived,
+                needs_review,
+            });
+            let known = Vec::from_iter(entry.cells.iter().map(|it| it.column));
+            let new = cells.into_iter().filter(|it| !known.contains(&it.column));
+            entry.cells.extend(new);
         };
         let unseen = columns.unseen_additions(&document);
         for entry in entries(&columns.lost(&document)).chain(entries(&Vec::from_iter(&unseen))) {

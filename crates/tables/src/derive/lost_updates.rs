@@ -154,7 +154,7 @@ impl<'a> Columns<'a> {
             return hash_of_payload(&edit.value) == hash_of_payload(bytes);
         }
         self.column(edit.column)
-            .filter(|it| it.storage.retyped)
+            .filter(|it| it.storage.retyped || it.has_been_sum())
             .is_some_and(|column| {
                 let values = (column.try_read(&edit.value), column.try_read(bytes));
                 matches!(values, (Ok(ours), Ok(theirs)) if ours.is_identical(&theirs))

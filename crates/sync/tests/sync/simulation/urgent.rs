@@ -158,8 +158,8 @@ fn urgent_transactions_and_whole_lanes_pass_a_half_together() {
     run_seeds_with(simulation, Simulation::run_urgent);
 }
 
+/// PROM-870.
 #[test]
-#[should_panic(expected = "listed and lost")] // Open bug: PROM-870
 fn a_dropped_mark_ends_no_later_edit() {
     Simulation::urgent(8565033, false).run_urgent();
 }

@@ -8,7 +8,8 @@ use std::sync::Arc;
 
 use siding_store::{ColumnId, RowId};
 use siding_values::{
-    Context, Expr, ExprKind, NoSession, Result, Type, Value, Volatility, builtins, cell, error,
+    Category, Context, Expr, ExprKind, NoSession, Result, Type, Value, Volatility, builtins, cell,
+    error,
 };
 
 use super::commit::SweepKind;
@@ -267,6 +268,7 @@ fn choose_method(table: &Table, position: usize, convert: &Expr, context: &dyn C
     if reads_only_itself && needs_no_session(convert) {
         let mut expression = convert.clone();
         expression.map_columns(|_| 0);
+        expression.walk_mut(&mut refuse_to_cut);
         return Method::Replay(expression, Environment::of(context));
     }
     let is_same_for_all = reads_only_itself
@@ -278,6 +280,25 @@ fn choose_method(table: &Table, position: usize, convert: &Expr, context: &dyn C
         missing = Some(cell::to_vec(&value));
     }
     Method::Rewrite { missing }
+}
+
+/// Has a cast fail where it would cut a text short. Nobody has looked at a late value, so that is then listed whole.
+/// The rows that the migration sees, and means to cut, no longer read as converted, and so are written.
+fn refuse_to_cut(expression: &mut Expr) {
+    let to = expression.ty.base();
+    let category = to.element().as_ref().unwrap_or(to).category();
+    if let ExprKind::Cast { operand, explicit } = &mut expression.kind
+        && *explicit
+        && category == Category::String
+        && to.typmod() >= 0
+    {
+        let kind = ExprKind::Cast {
+            operand: operand.clone(),
+            explicit: true,
+        };
+        let ty = to.without_typmod();
+        (**operand, *explicit) = (Expr { kind, ty }, false);
+    }
 }
 
 /// Whether an expression is the column at `position`, with only casts that lose nothing on its way to the type `to`.

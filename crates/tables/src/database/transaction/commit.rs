@@ -216,6 +216,7 @@ impl Transaction {
         }
         let Drafted { mut draft, touched } = self.draft(&catalog, &rescoped)?;
         copies.forget_expired(&mut draft);
+        draft.needs_history = Roster::new(&database.store().snapshot()).is_larger_than(1);
         for link in &new_links {
             self.note_parents_of_stored_rows(&self.latest(), link, &mut draft)?;
         }
@@ -826,7 +827,7 @@ impl RowWriter<'_> {
         converted.retain(|cell| !erased.contains(&cell.column));
         let is_copied = |cell| !erased.contains(&cell) && version.change(cell).is_none();
         let overwritten = match &self.written_back {
-            Some((cells, late)) => late.keep_overwritten(key, version, cells)?,
+            Some((cells, late)) => late.keep_overwritten((table, key), version, cells)?,
             None => Vec::new(),
         };
         let overwritten = overwritten.iter().map(|(cell, value)| (*cell, &value[..]));

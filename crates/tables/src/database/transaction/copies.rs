@@ -14,7 +14,7 @@
 //! queries the table, and then fills what its session has just created, or writes as many rows as the table has.
 //!
 //! A new trigger counts as a copy of its whole table, since it does not fire for the writes of nodes that have not heard of it.
-//! So does one that is replaced or enabled, or whose function is replaced.
+//! So does one that is replaced or enabled, or that may call a function which is replaced.
 //!
 //! A DROP goes by all copies (`copy_records.rs`), also those of other depots (`shared_copies.rs`). TRUNCATE and DELETE are
 //! everyday statements, so they only go by a copy that their session has made just before.
@@ -173,6 +173,23 @@ fn is_written_by_peers(catalog: &Catalog, table: Oid) -> bool {
     table.is_some_and(|it| !it.is_temporary() && it.materialized.is_none())
 }
 
+/// A function, and all that may call it, directly or not. Most bodies are bound only when they run, so to name it is enough.
+fn with_callers(catalog: &Catalog, function: Oid) -> BTreeSet<Oid> {
+    let (mut found, mut waiting) = (BTreeSet::from([function]), vec![function]);
+    while let Some(oid) = waiting.pop() {
+        let name = catalog.function(oid).map(|it| it.name.to_lowercase());
+        for caller in catalog.functions() {
+            let is_named = |name: &String| caller.routine.body.to_lowercase().contains(name);
+            let may_call =
+                caller.routine.depends_on().contains(&oid) || name.as_ref().is_some_and(is_named);
+            if may_call && found.insert(caller.oid) {
+                waiting.push(caller.oid);
+            }
+        }
+    }
+    found
+}
+
 /// The triggers that may do something new since the objects `defined` were changed, each with its table.
 fn changed_triggers(
     before: &Catalog,
@@ -196,7 +213,8 @@ fn changed_triggers(
                 if old.routine != new.routine =>
             {
                 let triggers = before.relations().flat_map(|it| before.triggers(it.oid()));
-                let callers = triggers.filter(|trigger| trigger.function == oid);
+                let functions = with_callers(after, oid);
+                let callers = triggers.filter(|trigger| functions.contains(&trigger.function));
                 changed.extend(callers.map(|trigger| (trigger.oid, trigger.table)));
             }
             _ => {}
@@ -441,7 +459,7 @@ impl Transaction {
         let of_session = connection.copies.of(table).filter(|it| it.counts);
         earlier.extend(of_session.map(|it| it.record.clone()));
         drop(connection);
-        earlier.retain(|it| !it.is_expired());
+        earlier.retain(|it| !it.is_expired(store));
         Ok(earlier)
     }
 
@@ -464,7 +482,7 @@ impl Transaction {
             it.counts
                 && it.next_tick == Some(start)
                 && it.record.objects.contains(&table)
-                && !it.record.is_expired()
+                && !it.record.is_expired(self.database().store())
         });
         let oldest = preceding.min_by_key(|it| it.record.first_at)?;
         Some((oldest.record.clone(), oldest.rows))
@@ -507,7 +525,8 @@ impl Transaction {
         if copies.is_empty() {
             return Ok(committed);
         }
-        let written = self.rows_written().into_values().max().unwrap_or(0);
+        let rows_written = self.rows_written();
+        let most_written = rows_written.values().copied().max().unwrap_or(0);
         let fills_new_object = !self.flows_to_new_objects().is_empty();
         let state = self.state.lock();
         let has_defined = !state.definitions.is_empty();
@@ -522,8 +541,14 @@ impl Transaction {
                 continue;
             };
             let rows = first.row_count(TableId(copy.table));
-            let is_large = has_defined || written >= BATCH_ROWS_MIN.min(rows.div_ceil(2));
             let is_traced = traced.contains(&(copy.table, copy.target));
+            // What the transaction wrote to the original itself says nothing of the size of a copy in another table.
+            let mut written = most_written;
+            if is_traced && copy.target != copy.table && rows_written.contains_key(&copy.target) {
+                let others = rows_written.iter().filter(|(it, _)| **it != copy.table);
+                written = others.map(|(_, rows)| *rows).max().unwrap_or(0);
+            }
+            let is_large = has_defined || written >= BATCH_ROWS_MIN.min(rows.div_ceil(2));
             if !is_large && !is_traced {
                 continue;
             }
@@ -538,7 +563,7 @@ impl Transaction {
             let connection = self.connection.0.state.lock();
             let next_tick = is_evident.then_some(connection.tick);
             let last = connection.copies.0.get(&(copy.table, copy.target));
-            let last = last.filter(|it| !it.record.is_expired());
+            let last = last.filter(|it| !it.record.is_expired(self.database().store()));
             let (rows_before, has_counted) = last.map_or((0, false), |it| (it.rows, it.counts));
             // Look-ups are no first batch of a copy that is large by itself.
             let last = last.filter(|it| it.counts || !is_large);
@@ -554,7 +579,7 @@ impl Transaction {
             }
             let copied = written + if is_large { 0 } else { rows_before };
             committed.of_session.push(SessionCopy {
-                record: copy.after(last.as_ref()),
+                record: copy.after(last.as_ref(), self.database().store()),
                 rows: copied,
                 counts: is_large || has_counted || copied >= BATCH_ROWS_MIN.min(rows),
                 next_tick,
@@ -572,10 +597,12 @@ impl Transaction {
         if stored.is_none() {
             // A new target each day, as for backups, must not leave records for ever.
             let others = stored_records(&self.database().store().snapshot(), copy.table)?;
-            let expired = others.into_iter().filter(CopyRecord::is_expired);
+            let expired = others
+                .into_iter()
+                .filter(|it| it.is_expired(self.database().store()));
             committed.expired.extend(expired);
         }
-        let copy = copy.after(stored.as_ref());
+        let copy = copy.after(stored.as_ref(), self.database().store());
         if stored.is_none_or(|stored| copy.adds_to(&stored)) {
             self.put_local(&key, to_bytes(&copy));
             committed.stored.push(copy);
@@ -605,7 +632,9 @@ impl Transaction {
         }
         // A job that archives rows and deletes them starts afresh in its next round.
         copies.retain(|(table, _), copy| {
-            !thinned.contains(table) && catalog.table(*table).is_some() && !copy.record.is_expired()
+            !thinned.contains(table)
+                && catalog.table(*table).is_some()
+                && !copy.record.is_expired(self.database().store())
         });
     }
 }

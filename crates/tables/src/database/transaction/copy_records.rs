@@ -15,7 +15,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use siding_store::{Cell, Document, Dot, DotSet, NodeId, Snapshot, WriterId};
+use siding_store::{Cell, Document, Dot, DotSet, NodeId, Snapshot, Store, WriterId};
 use siding_values::{Error, Result, timestamp_now};
 
 use crate::errors::from_store;
@@ -111,18 +111,18 @@ impl CopyRecord {
             .map_err(|_| Error::internal("the record of a table's copy cannot be read"))
     }
 
-    pub fn is_expired(&self) -> bool {
-        self.last_at.saturating_add(COPY_MICROS) <= timestamp_now()
+    pub fn is_expired(&self, store: &Store) -> bool {
+        is_long_past(self.last_at, store)
     }
 
     /// Joins this copy to an earlier one with the same target.
     ///
     /// It counts as a further batch, so the whole has missed what came after the first one.
-    pub fn after(self, earlier: Option<&Self>) -> Self {
+    pub fn after(self, earlier: Option<&Self>, store: &Store) -> Self {
         let Some(earlier) = earlier else {
             return self;
         };
-        if self.first_at.saturating_sub(earlier.first_at) >= COPY_MICROS {
+        if is_long_past(earlier.first_at, store) {
             return self;
         }
         Self {
@@ -151,6 +151,15 @@ impl CopyRecord {
             && matches!(target, Some(Definition::Column(it)) if it.table == table.oid)
             && columns.any(|it| self.objects.contains(&it.oid))
     }
+}
+
+/// Whether [`COPY_MICROS`] have passed since `time`, by a peer's clock as well as this node's.
+fn is_long_past(time: i64, store: &Store) -> bool {
+    store.confirmed_time().is_some_and(|confirmed| {
+        // The store's times have another epoch than SQL's.
+        let lead = (store.options().clock)().saturating_sub(confirmed);
+        time.saturating_add(COPY_MICROS) <= timestamp_now().saturating_sub_unsigned(lead)
+    })
 }
 
 fn prefix(table: Oid) -> Vec<u8> {

@@ -37,6 +37,7 @@ use crate::schema::catalog::{Catalog, Column, Definition, Oid, Table};
 use crate::schema::late_defaults::FILLED_AT;
 use crate::schema::layout::cell_for_overwritten;
 use crate::schema::row_version::RowVersion;
+use crate::schema::sums::Sum;
 
 /// Counts the commits of this node's sessions.
 #[derive(Default)]
@@ -478,17 +479,25 @@ impl LateWrites {
     /// The cells that keep those late values of a row's `cells` which `version` overwrites, so that they are listed.
     pub fn keep_overwritten(
         &self,
-        key: RowKey,
+        (table, key): (&Table, RowKey),
         version: &RowVersion,
         cells: &[ColumnId],
     ) -> Result<Vec<(ColumnId, Vec<u8>)>> {
         let document = self.authors.now.document(key).map_err(from_store)?;
         let mut kept = Vec::new();
         for &cell in cells {
-            let (Some(old), Some(new)) = (document.value(cell), version.change(cell)) else {
+            let Some(new) = version.change(cell) else {
                 continue;
             };
-            if old == new || !self.has_any(key, &document, &[cell])? {
+            let mut sums = table.sums().map(|(_, sum)| sum);
+            let total = match sums.find(|sum| sum.column.storage.cell == cell) {
+                Some(sum) => self.late_total(key, sum, version.seen()?)?,
+                None => None,
+            };
+            let Some(old) = total.as_deref().or(document.value(cell)) else {
+                continue;
+            };
+            if old == new || (total.is_none() && !self.has_any(key, &document, &[cell])?) {
                 continue;
             }
             // A reference to a large value must stay in its cell, and a value that is listed must stay listed.
@@ -500,6 +509,23 @@ impl LateWrites {
             kept.push((keeper, old.to_vec()));
         }
         Ok(kept)
+    }
+
+    /// The total of a sum in the row that an update has `found`, as a cell, if it has late additions.
+    fn late_total(&self, key: RowKey, sum: Sum, found: Document) -> Result<Option<Vec<u8>>> {
+        let earlier = self.first.document(key).map_err(from_store)?;
+        let known = earlier.tallies(sum.cells.tallies);
+        for tally in found.tallies(sum.cells.tallies) {
+            let is_known = known.iter().any(|it| it.version == tally.version);
+            if self.authors.is_unseen(is_known, &found, tally)?
+                && let Some(total) = sum.read(&found)
+            {
+                let mut bytes = Vec::new();
+                sum.column.encode(&total.value, &mut bytes);
+                return Ok(Some(bytes));
+            }
+        }
+        Ok(None)
     }
 
     /// Whether one of these cells of a row is late.
@@ -591,6 +617,11 @@ impl Authors {
         let is_known = earlier
             .cell(cell.column)
             .is_some_and(|known| known.version >= cell.version);
+        self.is_unseen(is_known, document, cell)
+    }
+
+    /// Whether a peer's `cell` is missing from a copy, or from the transaction's first snapshot unless it `is_known`.
+    fn is_unseen(&self, is_known: bool, document: &Document, cell: &Cell) -> Result<bool> {
         if cell.erased || cell.version.time == FILLED_AT {
             return Ok(false);
         }
@@ -625,11 +656,16 @@ impl Authors {
                 seen.push(cell.clone());
             }
         }
-        // No copy has a row's rivals, so those count as seen if they had come by then.
+        // A rival can be late although it is older than its column's winner, so only the edit itself tells.
         let edit = |cell: &Cell| (cell.column, cell.edit);
         let known = BTreeSet::from_iter(earlier.all_cells().map(edit));
-        let rivals = document.rivals().iter();
-        seen.extend(rivals.filter(|it| known.contains(&edit(it))).cloned());
+        for rival in document.rivals() {
+            if known.contains(&edit(rival))
+                && !(rival.is_edit_with_value() && self.is_unseen(true, &document, rival)?)
+            {
+                seen.push(rival.clone());
+            }
+        }
         Ok(Document::from_cells(seen))
     }
 }

@@ -1,7 +1,8 @@
 //! The *archive*: entries that have left their rows, and that only full depots hold.
 //!
-//! Each is a row in the depots' scope. Its id is a hash of its user's row and its [`EntryId`], so two depots that archive
-//! one entry write one row, and an entry that has been ended stays ended.
+//! Each is a row in the depots' scope. Its id is a hash of its user's row, its [`EntryId`] and its columns, so two depots
+//! that archive one entry write one row, and an entry that has been ended stays ended. Values of one transaction that lose
+//! at different times are in several rows, which are listed as one entry.
 //!
 //! Each value leaves a [stub](Role::Archived) in its row. A node that has not heard of that may still replace or dismiss the
 //! value, and the row then [says so](Document::has_ended_archived).
@@ -36,6 +37,9 @@ pub(crate) const TABLE: TableId = TableId(28);
 /// No column is stored in this cell.
 const HEADER: ColumnId = ColumnId(1 << 28);
 const FIRST_FACT: ColumnId = ColumnId(1 << 29);
+/// Release 0.4.0 stored no facts, but its verdicts on a value's stubs: a 1 in the cell at this distance from the value's.
+const UPHELD_IN_FORMAT_8: u32 = 1 << 28;
+const STALE_IN_FORMAT_8: u32 = 1 << 29;
 const LOCATION: Location = Location::of(ScopeId::DEPOTS);
 
 /// What is known of an archived value. Each fact has a cell of its own, so none is overwritten and their order does not matter.
@@ -43,6 +47,8 @@ const LOCATION: Location = Location::of(ScopeId::DEPOTS);
 enum Fact {
     Stub(Testimony),
     Ended,
+    /// Each of its archivers is named. Those of release 0.4.0 are not, so no testimony refutes them.
+    HasNamedArchivers,
 }
 
 impl Fact {
@@ -108,7 +114,8 @@ pub(crate) fn add(
         kind,
     } = EntryId::of(entry[0]);
     let is_repeat = kind == Kind::Repeated;
-    let name = to_bytes(&(row, micros, author, is_repeat));
+    let columns = Vec::from_iter(entry.iter().map(|cell| cell.column));
+    let name = to_bytes(&(row, micros, author, is_repeat, columns));
     let key = RowKey::new(TABLE, RowId::named(&[&name]));
     if !stored.document(key).map_err(from_store)?.is_empty() {
         return Ok(());
@@ -136,6 +143,7 @@ pub(crate) fn add(
     let mut values = vec![(HEADER, header)];
     for cell in entry {
         values.push((cell.column, cell.value.to_vec()));
+        values.push(Fact::HasNamedArchivers.about(cell));
         values.extend(archiver.map(|it| Fact::Stub(Testimony::ArchivedBy(it)).about(cell)));
     }
     draft.insert(key, LOCATION, values).map_err(from_store)
@@ -243,6 +251,15 @@ impl Archived {
     }
 
     fn is_withdrawn(&self, column: ColumnId) -> bool {
+        if !self.facts(column).any(|it| it == Fact::HasNamedArchivers) {
+            let has = |verdict: u32| {
+                let bytes = self
+                    .document
+                    .value(ColumnId(verdict.saturating_add(column.0)));
+                bytes.is_some_and(|it| it == [1])
+            };
+            return has(STALE_IN_FORMAT_8) && !has(UPHELD_IN_FORMAT_8);
+        }
         let is_refuted = |archiver| {
             (self.facts(column)).any(|fact| matches!(fact, Fact::Stub(it) if it.refutes(archiver)))
         };

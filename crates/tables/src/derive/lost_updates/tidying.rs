@@ -223,13 +223,20 @@ fn noted_cells(pages: &[NotePage], tag: &[u8]) -> Result<Vec<(RowKey, Document)>
     Ok(rows)
 }
 
-/// On a full depot, archives, judges and ends the values that `pages` note, unless that has been done.
+/// On a full depot, archives, judges and ends the values that `pages` note, unless that has been done. Any other node
+/// only remembers which were archived.
 pub(crate) fn archive_noted(store: &Store, pages: &[NotePage]) -> Result<()> {
     let stored = store.snapshot();
-    if *stored.holdings() != ScopeSet::Everything {
-        return Ok(());
-    }
     let mut draft = new_draft(store, &stored);
+    if *stored.holdings() != ScopeSet::Everything {
+        for (key, noted) in noted_cells(pages, STUBS_TAG)? {
+            let stubs = noted.all_cells();
+            for stub in stubs.filter(|it| it.role() == Some(Role::Archived)) {
+                draft.remember_stub(key, stub);
+            }
+        }
+        return store.commit(draft).map(drop).map_err(from_store);
+    }
     let decode = |note: &[u8]| postcard::from_bytes::<Note>(note.strip_prefix(NOTE_TAG)?).ok();
     for note in pages.iter().flat_map(NotePage::notes).filter_map(decode) {
         let outline = Document::decode(&note.outline).map_err(from_store)?;
