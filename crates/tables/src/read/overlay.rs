@@ -5,7 +5,7 @@
 //! see a peer's transaction in every row but this one.
 //!
 //! The columns that the transaction has written stay as it found them. What a peer has written there since was shown to
-//! nobody, so the commit must not count it as replaced.
+//! nobody, so the commit must not count it as replaced. An addition to a sum replaces nothing, so it is added to the new total.
 
 use siding_store::{ColumnId, Document, Record, TableId};
 use siding_values::Result;
@@ -15,7 +15,7 @@ use super::writes::Write;
 use crate::errors::from_store;
 use crate::schema::catalog::Table;
 use crate::schema::conversions;
-use crate::schema::row_version::{CellList, RowVersion};
+use crate::schema::row_version::{CellList, RowVersion, push_change, read_changes};
 
 impl Snapshot {
     /// Whether a merge may have changed rows of the table since the transaction wrote them.
@@ -44,9 +44,34 @@ impl Snapshot {
             return Ok(None);
         };
         let now = Record(&base).document().map_err(from_store)?;
-        let row = with_columns_of(now, &version.seen()?, &written_cells(table, &version));
-        Ok(Some(version.over(&row)))
+        let (seen, mut written) = (version.seen()?, written_cells(table, &version));
+        let mut totals = new_totals(table, &version, (&seen, &now))?;
+        for (_, sum) in table.sums() {
+            if read_changes(&totals).any(|(cell, _)| cell == sum.column.storage.cell) {
+                written.retain(|cell| sum.column.value_cells().all(|it| it != *cell));
+            }
+        }
+        let row = with_columns_of(now, &seen, &written);
+        Ok(Some(version.changed(&mut totals).over(&row)))
     }
+}
+
+/// The changes that add to the sums of `now` what `version` has added to those of `seen`.
+fn new_totals(
+    table: &Table,
+    version: &RowVersion,
+    (seen, now): (&Document, &Document),
+) -> Result<Vec<u8>> {
+    let mut changes = Vec::new();
+    for (_, sum) in table.sums() {
+        let cell = sum.column.storage.cell;
+        if let Some(amount) = sum.added_by(version, seen)?
+            && let Some(total) = sum.total_with(now, &amount)
+        {
+            push_change(&mut changes, cell, |out| sum.column.encode(&total, out));
+        }
+    }
+    Ok(changes)
 }
 
 /// `row`, with all that it has in `columns` replaced by what `other` has there.

@@ -158,9 +158,9 @@ fn cells_of(table: &Table, positions: &[usize]) -> Vec<ColumnId> {
         match &column.generated {
             Some(generated) => {
                 let inputs = generated.bound.columns().into_iter();
-                cells.extend(inputs.map(|it| table.columns[it].storage.cell));
+                cells.extend(inputs.flat_map(|it| table.columns[it].value_cells()));
             }
-            None => cells.push(column.storage.cell),
+            None => cells.extend(column.value_cells()),
         }
     }
     cells

@@ -25,8 +25,9 @@ use siding_store::bytes::{Reader, put_sized};
 use siding_store::{Cell, CellValue, ColumnId, Document, Version};
 use siding_values::{Coercion, NoSession, Numeric, Type, Value, cell};
 
-use super::catalog::Column;
 use super::catalog::identity::{COLUMN_CELLS, WITNESS_CELLS, hash_within};
+use super::catalog::{Column, MergePolicy};
+use super::row_version::{CellList, RowVersion};
 
 /// No value starts with this.
 const TAG: u8 = 25;
@@ -304,6 +305,36 @@ impl Sum<'_> {
             self.exact(base, &added)?
         };
         finite(new)?.subtract(&old).ok().filter(Numeric::is_finite)
+    }
+
+    /// What a transaction's `version` of the row `seen` adds. `None` if it leaves the column alone, or sets it.
+    pub fn added_by(
+        self,
+        version: &RowVersion,
+        seen: &Document,
+    ) -> siding_values::Result<Option<Numeric>> {
+        let base = self.column.storage.cell;
+        let is_relative = !CellList::SET.has(version, base);
+        let Some(bytes) = version.change(base).filter(|_| self.may_add(is_relative)) else {
+            return Ok(None);
+        };
+        Ok(self.difference(seen, &self.column.try_read(bytes)?, is_relative))
+    }
+
+    /// Whether the column's policy makes an addition of such an update.
+    pub fn may_add(self, is_relative: bool) -> bool {
+        match self.column.merge {
+            Some(MergePolicy::Sum) => true,
+            Some(MergePolicy::SumOrSet) => is_relative,
+            _ => false,
+        }
+    }
+
+    /// What `row` would read with `amount` more. `None` if it is no number or overflows, before or after.
+    pub fn total_with(self, row: &Document, amount: &Numeric) -> Option<Value> {
+        let exact = self.exact(self.base(row), &total_of(&row.tallies(self.cells.tallies)))?;
+        let total = fit(add(&exact, amount), &self.column.data_type).ok();
+        total.filter(|_| self.excess(row).is_zero())
     }
 
     /// A run's tally once it has added `amount` to `row`.

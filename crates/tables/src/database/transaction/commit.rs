@@ -216,7 +216,7 @@ impl Transaction {
         }
         let Drafted { mut draft, touched } = self.draft(&catalog, &rescoped)?;
         copies.forget_expired(&mut draft);
-        draft.needs_history = Roster::new(&database.store().snapshot()).is_larger_than(1);
+        draft.needs_history = self.has_peers();
         for link in &new_links {
             self.note_parents_of_stored_rows(&self.latest(), link, &mut draft)?;
         }

@@ -104,11 +104,7 @@ impl PolicyWrites {
             };
             let new = sum.column.try_read(bytes)?;
             let is_relative = !CellList::SET.has(row, base);
-            let may_add = match sum.column.merge {
-                Some(MergePolicy::Sum) => !gets_new_id,
-                Some(MergePolicy::SumOrSet) => !gets_new_id && is_relative,
-                _ => false,
-            };
+            let may_add = !gets_new_id && sum.may_add(is_relative);
             draft.depend_on(seen, |cell| cell == tallies || (may_add && cell == base));
             self.replaced.push(base);
             match sum.difference(seen, &new, is_relative).filter(|_| may_add) {

@@ -551,7 +551,7 @@ impl Transaction {
         })
     }
 
-    fn has_peers(&self) -> bool {
+    pub(super) fn has_peers(&self) -> bool {
         let look = || Roster::new(&self.database().store().snapshot()).is_larger_than(1);
         *self.state.lock().has_peers.get_or_insert_with(look)
     }
