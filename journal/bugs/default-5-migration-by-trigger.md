@@ -18,3 +18,5 @@ the later. The earlier is now shown as `mm (2)`.
 **What is left.** Replacing a function that the trigger's function calls is not noticed. What a drop then erases is in [the history](../history.md).
 
 **Tests.** `migration_by_trigger_erases_a_late_update` and the three cases after it, and two kinds of migration in `siding-lab migrations`.
+
+**The rest, fixed later.** Replacing a function now counts for each trigger whose function names it, directly or through others. `migration_by_a_triggers_helper_erases_a_late_update` shows it.

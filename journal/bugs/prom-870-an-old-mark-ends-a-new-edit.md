@@ -1,4 +1,4 @@
-# PROM-870: a number is used twice, and an old mark ends the new edit (open)
+# PROM-870: a number is used twice, and an old mark ends the new edit
 
 **How it shows.** In seed 8565033 of `urgent_transactions_tear_nothing`, a value loses to a write that never saw it, and no node lists it as a lost update. The row's winner is right.
 
@@ -14,4 +14,7 @@ It has not been tried on real nodes, and neither has the advice to restart, whic
 | Renew the editor at every drop | Reasoned. It has the same gaps, and each new editor leaves marks of its own in the rows that it writes, which dropping is meant to limit. |
 | The author writes a `MARKS_DROPPED` cell with the greater number | Reasoned. The cell has to win over the dropper's and over later ones that are also too low, and peers have to accept it from a tablet. |
 
-**Test.** `a_dropped_mark_ends_no_later_edit` runs that seed, and is expected to fail. A change of the simulation can make a seed pass without fixing anything, so a fix should come with a scripted test.
+**Fix.** None of those. A run remembers the greatest number that it has given out (`UsedNumbers`, 4,096 counters that rows share), and in a row that has dropped marks it goes on from there.
+That needs no hook where marks are dropped, and no new format. Such edits may have numbers of a byte or two more.
+
+**Test.** `a_dropped_mark_ends_no_later_edit` runs that seed.

@@ -58,3 +58,15 @@ def delete_on_a_tight_disk_leaves_no_trace_of_an_unseen_row(f):
 @case("held", "LEFT-1")
 def delete_on_a_roomy_disk_leaves_an_unseen_row_in_the_history(f):
     export_and_delete(f, False)
+
+
+@case("loss", "LEFT-1")
+def removal_that_the_history_cannot_keep_fails_whole(f):
+    depot, tablet = f.pair("CREATE TABLE notes (id int PRIMARY KEY, body text)", flags=["--history-mb", "1"])
+    for rows, width in (900, 1000), (60000, 10):
+        tablet.rows(f"DELETE FROM notes; INSERT INTO notes SELECT generate_series(1, {rows}), repeat('a', {width})")
+        f.sync()
+        for removal in "DELETE FROM notes", "UPDATE notes SET body = ''", "DROP TABLE notes":
+            f.expect((state := depot.state(removal)) == "53100", f"fails: {removal} gave {state}")
+        depot.rows("DELETE FROM notes WHERE id <= 100")
+        f.expect((left := depot.one("SELECT count(*) FROM notes WHERE body <> ''")) == rows - 100, f"whole: {left} rows are left")

@@ -1,6 +1,8 @@
 """Archived lost updates after a restore."""
 import time
 
+from cases_lost_updates import DEFECTS as ROWS
+from cases_lost_updates import race, restore_and_archive, tidied_until
 from rig import answer, case, until
 from steps_strict import restart
 from steps_sync import DEFECTS, TWO_DEFECTS, back_up, restore
@@ -38,3 +40,22 @@ def backup_of_two_days_ago_loses_an_archived_entry(f):
 @case("held", "LIMIT-16")
 def restart_keeps_an_archived_entry_of_a_collected_row(f):
     restore_after_archiving(f, False)
+
+
+@case("loss", "LIMIT-16")
+def entry_that_is_archived_again_outlasts_its_collected_row(f):
+    """The restored depot archives it before it meets the tablet, which has collected the first stub."""
+    depot, tablet = f.pair(*ROWS, flags=PROMPT)
+    elsewhere = f.add("elsewhere", [depot], (3,))
+    race(f, depot, tablet, "UPDATE defects SET note = 'rail cracked' WHERE id = 1", "UPDATE defects SET note = 'ok'")
+    back_up(f, depot)
+    days_later(31, depot, tablet, elsewhere)
+    f.require(tidied_until(depot, lambda: not tablet.rows(LOST)), "set-up: nothing was archived")
+    tablet.rows("DELETE FROM defects")
+    f.sync()
+    collected(f, depot, tablet)
+    tablet.stop()
+    restore_and_archive(f, depot, elsewhere)
+    tablet.start()
+    f.sync()
+    f.expect(not until(lambda: not depot.rows(LOST), 8, 0.5), "listed: nobody has ended the entry, and it is gone")

@@ -34,7 +34,7 @@ impl<'p> LockRows<'p> {
             let locked =
                 transaction.lock_row(&run.shared.snapshot, &slots.table, id, *mode, *wait)?;
             if let Locked::Same(row) | Locked::Changed(row) = &locked {
-                transaction.note_locked_row(row);
+                transaction.note_locked_row(&run.shared.snapshot, row);
             }
             match locked {
                 Locked::Same(mut row) => {

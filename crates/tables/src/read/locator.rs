@@ -10,7 +10,7 @@ use siding_values::{Error, Result, SqlState, error};
 use super::heirs::{Parent, is_under_nobody};
 use super::snapshot::Snapshot;
 use crate::derive::closing;
-use crate::errors::{concurrent, from_store};
+use crate::errors::{concurrent, from_store, schema_moved};
 use crate::schema::catalog::{Catalog, Oid, ScopeRule, Table};
 use crate::schema::keys::{Link, Reference};
 use crate::schema::layout::{CellSource, Decoder};
@@ -238,6 +238,8 @@ impl<'a> Locator<'a> {
         };
         match Location::decode(change) {
             Some(location) => Ok(location),
+            // The statement left it to a parent, by a rule that has been replaced since.
+            None if !matches!(table.scope, ScopeRule::Parent(_)) => Err(schema_moved()),
             None => {
                 let found = self
                     .under_parent(table, id, version)?

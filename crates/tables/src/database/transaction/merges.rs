@@ -70,6 +70,8 @@ pub(super) struct Sight {
     is_writer: bool,
     /// The rows that it has locked with FOR UPDATE or its kin, as they were stored at the first such lock.
     locked_rows: HashMap<RowId, Arc<[u8]>>,
+    /// Their tables, each with the snapshot of the first such lock.
+    first_row_locks: HashMap<Oid, siding_store::Snapshot>,
 }
 
 impl State {
@@ -335,8 +337,12 @@ impl Transaction {
     }
 
     /// Remembers a row that FOR UPDATE has locked, so that deleting or overwriting it erases no later merge.
-    pub fn note_locked_row(&self, row: &LockedRow) {
+    pub fn note_locked_row(&self, snapshot: &Snapshot, row: &LockedRow) {
         self.note_locked_version(row.id, &row.version);
+        let first = &mut self.state.lock().sight.first_row_locks;
+        first
+            .entry(row.table.oid)
+            .or_insert_with(|| snapshot.stored.clone());
     }
 
     pub(super) fn note_locked_version(&self, row: RowId, version: &RowVersion) {
@@ -390,11 +396,41 @@ impl Transaction {
         seen: Option<EarlierCopies>,
         now: &siding_store::Snapshot,
     ) -> Option<LateWrites> {
-        if seen.is_some() || self.may_have_copied(table) || self.has_queried(table) {
+        let late = if seen.is_some() || self.may_have_copied(table) || self.has_queried(table) {
             self.writes_after_copy(table, seen, now)
         } else {
             self.writes_past_lock(table, now)
+        };
+        match (late, self.first_lock_of_a_parent(table)) {
+            (None, Some(locked)) => self.writes_between(table, locked, now),
+            (Some(late), Some(first)) if first.sequence() < late.first.sequence() => {
+                Some(LateWrites { first, ..late })
+            }
+            (late, _) => late,
         }
+    }
+
+    /// When the transaction first locked a row that one of the table's may descend from. In PostgreSQL that keeps new
+    /// children out, so a client need not look for them again before it deletes the row.
+    fn first_lock_of_a_parent(&self, table: Oid) -> Option<siding_store::Snapshot> {
+        if self.state.lock().sight.first_row_locks.is_empty() {
+            return None;
+        }
+        let (catalog, mut ancestors, mut waiting) = (self.catalog(), BTreeSet::new(), vec![table]);
+        while let Some(child) = waiting.pop() {
+            let constraints = catalog
+                .table(child)
+                .into_iter()
+                .flat_map(|it| &it.constraints);
+            for link in constraints.filter_map(|it| catalog.link(it)) {
+                if ancestors.insert(link.parent.oid) {
+                    waiting.push(link.parent.oid);
+                }
+            }
+        }
+        let locks = &self.state.lock().sight.first_row_locks;
+        let of_ancestors = ancestors.iter().filter_map(|it| locks.get(it));
+        of_ancestors.min_by_key(|it| it.sequence()).cloned()
     }
 
     /// What peers have written to a table since the transaction has both read it and locked writers out.

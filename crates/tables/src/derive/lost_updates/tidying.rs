@@ -127,6 +127,8 @@ fn is_idle_repeat(columns: Columns, document: &Document, cell: &Cell) -> bool {
 }
 
 const NOTE_TAG: &[u8] = b"a";
+/// Is followed by a [`Note`] of the lost values of a row that has vanished, since peers have collected its delete.
+const VANISHED_TAG: &[u8] = b"v";
 
 /// Says that some values have left a row for the archive. It follows [`NOTE_TAG`], in postcard's format.
 #[derive(Serialize, Deserialize)]
@@ -147,7 +149,30 @@ pub(crate) fn note_archived(
     new: &Document,
     out: &mut Derived,
 ) {
-    let values = new.edits_archived_since(old);
+    let columns = || Columns::new(catalog, key.table.0);
+    let archived = new.edits_archived_since(old);
+    if !archived.is_empty() {
+        note_values(NOTE_TAG, columns(), (key, old), archived, out);
+    } else if !old.rivals().is_empty() && old.is_visible() && !new.has_root() {
+        let lost = columns().lost(old);
+        let values = archivable(columns(), old, &lost).flat_map(|(_, entry)| entry);
+        note_values(
+            VANISHED_TAG,
+            columns(),
+            (key, old),
+            values.copied().collect(),
+            out,
+        );
+    }
+}
+
+fn note_values(
+    tag: &[u8],
+    columns: Columns,
+    (key, old): (RowKey, &Document),
+    values: Vec<&Cell>,
+    out: &mut Derived,
+) {
     if values.is_empty() {
         return;
     }
@@ -156,14 +181,14 @@ pub(crate) fn note_archived(
         Document::from_cells(cells.into_iter().cloned().collect()).encode(&mut bytes);
         bytes
     };
-    let mut outline = Columns::new(catalog, key.table.0).key(old);
+    let mut outline = columns.key(old);
     outline.extend(old.location_cell());
     let note = Note {
         row: key,
         outline: encode(outline),
         values: encode(values),
     };
-    out.note(&[NOTE_TAG, &to_bytes(&note)].concat());
+    out.note(&[tag, &to_bytes(&note)].concat());
 }
 
 /// Is followed by a row's key, and a record of what it has that can end archived values.
@@ -237,11 +262,18 @@ pub(crate) fn archive_noted(store: &Store, pages: &[NotePage]) -> Result<()> {
         }
         return store.commit(draft).map(drop).map_err(from_store);
     }
-    let decode = |note: &[u8]| postcard::from_bytes::<Note>(note.strip_prefix(NOTE_TAG)?).ok();
-    for note in pages.iter().flat_map(NotePage::notes).filter_map(decode) {
+    let due = (store.options().clock)().saturating_sub(KEPT_MICROS);
+    for bytes in pages.iter().flat_map(NotePage::notes) {
+        let vanished = bytes.strip_prefix(VANISHED_TAG);
+        let bytes = vanished.or(bytes.strip_prefix(NOTE_TAG));
+        let Some(note) = bytes.and_then(|it| postcard::from_bytes::<Note>(it).ok()) else {
+            continue;
+        };
         let outline = Document::decode(&note.outline).map_err(from_store)?;
         let values = Document::decode(&note.values).map_err(from_store)?;
         let mut lost = Vec::from_iter(values.all_cells());
+        // The delete has ended the values that were still in the row, but none that had been archived by then.
+        lost.retain(|cell| vanished.is_none() || cell.version.time.peak() <= due);
         lost.sort_unstable_by_key(|cell| EntryId::of(cell));
         for entry in entries(&lost) {
             archive::add(&stored, (note.row, &outline), entry, None, &mut draft)?;

@@ -1,0 +1,9 @@
+# LEFT-1: the history was dropped on a tight disk, or by a wrong date
+
+- **Found by:** a model-run reading of the journal and the manual.
+- **How it showed:** A `DELETE` on a nearly full disk left no trace of a tablet's unseen row. One start with the clock 31 days ahead erased the history.
+- **Cause:** The history never failed a commit, and went by the node's own clock.
+- **Fix:** On a depot with peers, what a client replaces may take room that other entries may not, and else the commit fails with `53100`. In a fleet, the history and the records of copies expire only by a time that a peer confirms.
+- **Test:** `cases_history_keeping.py`.
+- **Cost:** A very large `DROP`, `DELETE` or `UPDATE` on such a depot needs batches, a higher `--history-mb`, or `--history-days 0`. A node that has met no peer since it started keeps its history up to its size limit.
+- **Left open:** a node with no peers has only its own clock.
