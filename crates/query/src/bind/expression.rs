@@ -81,10 +81,12 @@ impl Binder<'_> {
     pub(super) fn expression(&mut self, expr: &ast::Expr) -> Result<Expr> {
         crate::check_stack()?;
         self.count_parts(1)?;
-        let outer = std::mem::replace(
-            &mut self.overruled,
-            super::collation::overruled_operands(expr)?,
-        );
+        let overruled = match expr {
+            // Its fields are the operands of what compares it.
+            ast::Expr::Row(_) => return self.expression_of_any_collation(expr),
+            _ => super::collation::overruled_operands(expr)?,
+        };
+        let outer = std::mem::replace(&mut self.overruled, overruled);
         let bound = self.expression_of_any_collation(expr);
         self.overruled = outer;
         if self.overruled.contains(&std::ptr::from_ref(expr)) {
@@ -167,7 +169,7 @@ impl Binder<'_> {
             } => {
                 let (left, array) = (self.expression(left)?, self.expression(array)?);
                 Expr::quantified(
-                    symbol(operator)?,
+                    symbol(operator, &self.catalog)?,
                     *quantifier == Quantifier::All,
                     left,
                     array,
@@ -237,12 +239,12 @@ impl Binder<'_> {
         let bound = match (left, right) {
             (Some(ast::Expr::Row(_)), ast::Expr::Subquery(_)) => self.subquery_expression(whole),
             (Some(left), _) => Expr::binary(
-                symbol(name)?,
+                symbol(name, &self.catalog)?,
                 self.operand(left)?,
                 self.operand(right)?,
                 self,
             ),
-            (None, _) => Expr::prefix(symbol(name)?, self.expression(right)?, self),
+            (None, _) => Expr::prefix(symbol(name, &self.catalog)?, self.expression(right)?, self),
         };
         bound.map_err(at(name.position))
     }
@@ -347,9 +349,21 @@ impl Binder<'_> {
         branches: &[(ast::Expr, ast::Expr)],
         otherwise: Option<&ast::Expr>,
     ) -> Result<Expr> {
+        let is_mixed = operand.is_some_and(|it| super::collation::has_mixed_clauses(it, branches));
         let operand = operand
             .map(|operand| self.expression(operand))
             .transpose()?;
+        if is_mixed
+            && operand
+                .as_ref()
+                .is_some_and(|it| it.ty.collation().is_some())
+        {
+            let error = error!(
+                FEATURE_NOT_SUPPORTED,
+                "a CASE whose values have different COLLATE clauses is not supported"
+            );
+            return Err(error.with_hint("Write each comparison out: CASE WHEN x = ... THEN."));
+        }
         let branch = |(when, then): &(ast::Expr, ast::Expr)| {
             Ok((self.expression(when)?, self.expression(then)?))
         };
@@ -438,10 +452,16 @@ impl Binder<'_> {
     }
 }
 
-/// The symbol of an operator. They are all built in.
-pub fn symbol(operator: &ast::Name) -> Result<&str> {
+/// The symbol of an operator. They are all built in, but PostgreSQL has those of an extension in its schema.
+pub fn symbol<'n>(operator: &'n ast::Name, catalog: &siding_tables::Catalog) -> Result<&'n str> {
+    let has_extension = |name| {
+        catalog
+            .schema_named(name)
+            .is_some_and(|schema| catalog.extensions().any(|it| it.schema == schema.oid))
+    };
     match operator.schema.as_deref() {
         None | Some("pg_catalog") => Ok(&operator.name),
+        Some(schema) if has_extension(schema) => Ok(&operator.name),
         Some(schema) => bail!(
             UNDEFINED_FUNCTION,
             "operator does not exist: {schema}.{}",

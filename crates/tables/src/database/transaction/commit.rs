@@ -21,6 +21,7 @@ use super::priority::UpdateInputs;
 use super::rescoping::{ClosedRows, is_alone, move_table};
 use super::{Transaction, copies, twins};
 use crate::conflicts;
+use crate::database::moving::itinerary::Itinerary;
 use crate::derive::flaws::{self, Flaw};
 use crate::derive::lost_updates::{Columns, repeats};
 use crate::derive::{catalog_of, refreshes};
@@ -381,6 +382,7 @@ impl Transaction {
             sweeps: &sweeps,
             locked_rows,
             inputs: UpdateInputs::default(),
+            itinerary: Itinerary::new(self.database().store()),
             late: None,
             is_refilled: false,
             written_back: None,
@@ -420,14 +422,23 @@ impl Transaction {
         let RowWriter {
             mut draft,
             mut locator,
+            mut itinerary,
             touched,
             ..
         } = writer;
         let moving = rescoped.iter().chain(&answered);
         for table in moving.filter_map(|oid| catalog.table(*oid)) {
             let erased = erased_cells(&sweeps, table);
-            move_table(&latest, table, &erased, &mut locator, &mut draft)?;
+            move_table(
+                &latest,
+                table,
+                &erased,
+                &mut locator,
+                &mut itinerary,
+                &mut draft,
+            )?;
         }
+        itinerary.write(&mut draft)?;
         for (place, (_, sweep)) in sweeps
             .iter()
             .enumerate()
@@ -702,6 +713,7 @@ struct RowWriter<'a> {
     late: Option<LateWrites>,
     /// Whether the rows that are deleted from that table may have been inserted again from a copy.
     is_refilled: bool,
+    itinerary: Itinerary<'a>,
     /// The cells of that table that are written back from a copy, and what has arrived too late for it.
     written_back: Option<(Vec<ColumnId>, LateWrites)>,
     /// Of the table that is being written.
@@ -805,6 +817,7 @@ impl RowWriter<'_> {
     ) -> Result<()> {
         let (mut key, mut seen) = (table.key(write.row), version.seen()?);
         self.closed_rows.allow_write(key, &seen)?;
+        self.inputs.note(write, version, &seen, &mut self.draft);
         if write.deleted {
             // What got past a lock or a copy is not erased, so it is listed.
             seen = self.locked_rows.seen_part(write.row, seen)?;
@@ -827,7 +840,6 @@ impl RowWriter<'_> {
         }
         let location = self.locator.locate(table, write.row, version, &seen)?;
         self.watch_if_parentless(location);
-        self.inputs.note(version, &seen, &mut self.draft);
         let mut converted = conversions::cells(version, &seen, location.scope);
         converted.retain(|cell| !erased.contains(&cell.column));
         let is_copied = |cell| !erased.contains(&cell) && version.change(cell).is_none();
@@ -859,6 +871,7 @@ impl RowWriter<'_> {
             self.draft
                 .insert_anew(key, &seen, successor, is_copied)
                 .map_err(from_store)?;
+            self.itinerary.add(key, location.scope, &mut self.draft)?;
             seen = Document::default();
         }
         key = new_key;

@@ -151,7 +151,7 @@ impl Transaction {
         values: &mut [Value],
         context: &dyn Context,
     ) -> Result<RowId> {
-        self.complete(table, None, values, context)?;
+        self.unless_restored(table.oid, self.complete(table, None, values, context))?;
         let location = self.under_former_parent(table, values)?;
         self.insert_completed(table, values, location, context)
     }
@@ -284,7 +284,9 @@ impl Transaction {
             let stand_in = changes.store(table, position, &values[position])?;
             stand_ins.extend(stand_in.map(|value| (position, value)));
         }
-        if !changes.cells.is_empty() && row.version.base.is_some() {
+        if changes.cells.is_empty() {
+            self.note_saved_unchanged(row.id);
+        } else if row.version.base.is_some() {
             let cell = |position: &usize| table.columns[*position].storage.cell;
             let sums = set.replaced.iter().filter(|it| row.is_sum(**it));
             CellList::REPEATED.extend(
@@ -591,6 +593,10 @@ impl Transaction {
         footprint.write(
             change.table.oid,
             Some(&keys::flaw(change.table.key(change.row))),
+        );
+        footprint.cover(
+            change.table.oid,
+            change.table.indexes.iter().map(|it| it.oid),
         );
         for values in change.old.into_iter().chain(change.new) {
             for index in &change.table.indexes {
