@@ -6,3 +6,4 @@
 - **Fix:** A full depot archives the entries of over 30 days in a row that vanishes. Other nodes keep a receipt for each stub (`write/stub_receipts.rs`), and call none stale that they have had. The receipts alone were tried first, and the case failed alike.
 - **Test:** `backup_of_two_days_ago_loses_an_archived_entry`, `entry_that_is_archived_again_outlasts_its_collected_row`.
 - **Cost:** A tablet keeps about 45 bytes for each archived value, for good. After a restore, an old entry that a delete had ended can be listed again.
+- **Changed cases:** three in `cases_lost_updates.py` demanded this loss as a step on their way, until a second depot came back. They now demand that the entry stays listed there.

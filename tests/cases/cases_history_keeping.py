@@ -3,7 +3,7 @@ import os
 import shutil
 import time
 
-from rig import answer, case, connect, until
+from rig import answer, case, connect, expected_failure, until
 from steps_store import small_disk
 from steps_expiry import days_later
 
@@ -27,6 +27,16 @@ def one_start_with_a_wrong_date_erases_the_history(f):
 @case("held", "LEFT-1")
 def one_start_with_a_date_that_is_less_wrong_keeps_the_history(f):
     delete_and_start_once_with_the_clock_ahead(f, 29)
+
+
+@expected_failure
+@case("loss", "LEFT-1")
+def wrong_date_erases_the_history_of_a_node_with_no_peers(f):
+    node = f.add("depot")
+    node.run(["CREATE TABLE readings (mm int)", "INSERT INTO readings VALUES (7002)", "DELETE FROM readings"])
+    days_later(31, node)
+    is_gone = until(lambda: not node.rows("SELECT FROM siding.history WHERE operation = 'delete'"), 30)
+    f.expect(not is_gone, "kept-for-30-days: seconds after the delete, it is not in the history")
 
 
 def export_and_delete(f, is_tight):

@@ -366,7 +366,7 @@ def restored_depot_archives_entries_that_had_been_ended(f):
 
 @case("held")
 def entries_that_a_restored_depot_archives_again_stay_listed(f):
-    """Their stubs have been dropped or collected, so the tablet cannot tell them from those that were ended. The other depot can."""
+    """Their stubs have been dropped or collected, so only its receipts let the tablet tell them from the one that was ended."""
     flags = ["--collect-every-ms", "100"]
     depot, tablet = f.pair(*DEFECTS, "INSERT INTO defects SELECT generate_series(4, 5), 1", flags=flags)
     other, elsewhere = f.add("other", [depot], flags=flags), f.add("elsewhere", [depot], (3,))
@@ -387,7 +387,8 @@ def entries_that_a_restored_depot_archives_again_stay_listed(f):
         node.stop()
     restore_and_archive(f, depot, elsewhere)
     tablet.start()
-    comes_to(f, "withdrawn", depot, LOST, [], 30)
+    f.sync(tablet)
+    comes_to(f, "not-withdrawn", depot, LOST_IDS, [("1 4",)], 30)
     other.start()
     for node in depot, other:
         comes_to(f, "kept", node, LOST_IDS, [("1 4",)], 30)
@@ -421,7 +422,8 @@ def depot_does_not_uphold_the_stubs_that_it_drops(f):
         node.stop()
     restore_and_archive(f, depot, elsewhere)
     tablet.start()
-    comes_to(f, "withdrawn", depot, LOST, [], 30)
+    f.sync(tablet)
+    comes_to(f, "not-withdrawn", depot, LOST_IDS, [("1",)], 30)
     other.start()
     comes_to(f, "kept", depot, LOST_IDS, [("1 3",)], 30)
     f.agree([depot, other], ["SELECT siding.fingerprint()", LOST])
@@ -456,7 +458,8 @@ def entry_is_withdrawn_if_the_depot_that_dropped_its_stub_is_lost(f):
     tablet.stop()
     restore_and_archive(f, depot, elsewhere)
     tablet.start()
-    comes_to(f, "set-up", depot, LOST, [], 30)
+    f.sync(tablet)
+    comes_to(f, "not-withdrawn", depot, LOST_IDS, [("1",)], 30)
     other.start()
     f.sync()
     for node in depot, other:

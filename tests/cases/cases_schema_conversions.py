@@ -1,5 +1,5 @@
 """Late values under a change of type."""
-from rig import answer, case
+from rig import answer, case, expected_failure
 
 
 def shortened(f, using):
@@ -23,3 +23,22 @@ def late_text_that_a_cast_cuts_short_can_still_be_read(f):
 @case("held")
 def late_text_that_is_too_long_is_listed(f):
     shortened(f, "")
+
+
+@case("loss", "FIELD-4")
+def cast_cuts_the_texts_that_its_migration_sees(f):
+    depot, tablet = f.pair("CREATE TABLE notes (id int PRIMARY KEY, body text)", "INSERT INTO notes VALUES (1, 'seen and long')")
+    tablet.cut()
+    tablet.run(["INSERT INTO notes VALUES (2, 'late and long'), (3, 'fits')"])
+    depot.run(["ALTER TABLE notes ALTER body TYPE varchar(4) USING body::varchar(4)"])
+    tablet.heal()
+    f.sync()
+    for node in f.nodes:
+        got = node.rows("TABLE notes ORDER BY id"), node.rows("SELECT row_data->>'body' FROM siding.conflicts")
+        f.expect(got == ([(1, "seen"), (2, None), (3, "fits")], [("late and long",)]), f"converted: {node.name} has {got}")
+
+
+@expected_failure
+@case("loss", "FIELD-4")
+def late_text_that_a_function_cuts_short_can_still_be_read(f):
+    shortened(f, "USING left(body, 11)")

@@ -266,16 +266,19 @@ def copy_in_a_temporary_table_concerns_other_sessions(f):
     f.expect(not listed(depot), f"listed-unless-seen: {listed(depot)}")
 
 
-def listed_by_drops_after(f, days):
+def listed_by_drops_after(f, days, is_confirmed=True):
     """A depot copies a table and a column, a tablet updates both, and so many days later the depot drops them. Gives the tables with an entry."""
     tables = ("readings", "gauges")
     depot, tablet = f.pair(*[f"CREATE TABLE {table} AS SELECT i AS id, 10 AS mm FROM generate_series(1, 200) i" for table in tables])
     depot.run(["CREATE TABLE rebuilt AS TABLE readings", "ALTER TABLE gauges ADD cm numeric", "UPDATE gauges SET cm = mm / 10.0"])
     tablet.run([f"UPDATE {table} SET mm = 7002 WHERE id = 1" for table in tables])
     f.sync()
-    depot.stop()
-    depot.env = skewed(days * 86400)
-    depot.start().run(["DROP TABLE readings", "ALTER TABLE gauges DROP mm"])
+    for node in f.nodes if is_confirmed else [depot]:
+        node.stop()
+        node.env = skewed(days * 86400)
+        node.start()
+    f.sync()
+    depot.run(["DROP TABLE readings", "ALTER TABLE gauges DROP mm"])
     return depot.rows("SELECT table_name::text FROM siding.conflicts WHERE row_data->>'mm' = '7002' ORDER BY 1")
 
 
@@ -283,6 +286,11 @@ def listed_by_drops_after(f, days):
 def drop_weeks_after_a_copy_erases_what_it_missed(f):
     """A migration waits for the crews before it drops the original. What they wrote meanwhile is in no copy, and must be listed."""
     f.expect((named := listed_by_drops_after(f, 29)) == [("gauges",), ("readings",)], f"kept-or-listed: there are entries for {named}")
+
+
+@case("loss", "LEFT-1")
+def wrong_date_on_the_depot_does_not_age_a_copy(f):
+    f.expect((named := listed_by_drops_after(f, 31, is_confirmed=False)) == [("gauges",), ("readings",)], f"kept-or-listed: there are entries for {named}")
 
 
 @case("loss", "SCHEMA-79")
