@@ -1,4 +1,4 @@
-//! What a node that lacks the archive remembers of the stubs that it has had.
+//! What a node remembers of the stubs that it has had.
 //!
 //! Stubs are dropped in time, or collected with their rows. A node that has no trace of a value could then not tell
 //! whether somebody had ended it, or whether it is in the archive. If the only full depot is restored and archives the
@@ -8,11 +8,11 @@
 //! key, in the node's own key space   "stubs/" | the row's key | column: 4 | the edit's author: 8 | its number: 4
 //! ```
 
-use siding_crdt::{Cell, RowKey};
+use siding_crdt::{Cell, Document, Role, RowKey, ScopeSet};
 use siding_disk::Result;
 
+use crate::keys::{self, Sink};
 use crate::read::snapshot::Snapshot;
-use crate::write::write_set::WriteSet;
 
 fn key(row: RowKey, stub: &Cell) -> Vec<u8> {
     let edit = stub.edit.expect("a stub stands for an edit");
@@ -23,15 +23,19 @@ fn key(row: RowKey, stub: &Cell) -> Vec<u8> {
     key
 }
 
-impl WriteSet {
-    /// Has the node remember for good that the value of `stub` left `row` for the archive.
-    pub fn remember_stub(&mut self, row: RowKey, stub: &Cell) {
-        self.put_local(&key(row, stub), &[]);
+/// Keeps a receipt for each stub that `row` gains as it goes from `old` to `new`.
+#[inline]
+pub(crate) fn record(row: RowKey, old: &Document, new: &Document, sink: &mut impl Sink) {
+    for stub in new.stubs_since(old) {
+        if stub.role() == Some(Role::Archived) {
+            sink.put(&keys::prefixed(keys::LOCAL, &key(row, stub)), &[]);
+        }
     }
 }
 
 impl Snapshot {
+    /// A full depot goes by its archive instead, which also knows what has been dismissed there.
     pub(crate) fn remembers_stub(&self, row: RowKey, stub: &Cell) -> Result<bool> {
-        Ok(self.local(&key(row, stub))?.is_some())
+        Ok(*self.holdings() != ScopeSet::Everything && self.local(&key(row, stub))?.is_some())
     }
 }

@@ -248,20 +248,13 @@ fn noted_cells(pages: &[NotePage], tag: &[u8]) -> Result<Vec<(RowKey, Document)>
     Ok(rows)
 }
 
-/// On a full depot, archives, judges and ends the values that `pages` note, unless that has been done. Any other node
-/// only remembers which were archived.
+/// On a full depot, archives, judges and ends the values that `pages` note, unless that has been done.
 pub(crate) fn archive_noted(store: &Store, pages: &[NotePage]) -> Result<()> {
     let stored = store.snapshot();
-    let mut draft = new_draft(store, &stored);
     if *stored.holdings() != ScopeSet::Everything {
-        for (key, noted) in noted_cells(pages, STUBS_TAG)? {
-            let stubs = noted.all_cells();
-            for stub in stubs.filter(|it| it.role() == Some(Role::Archived)) {
-                draft.remember_stub(key, stub);
-            }
-        }
-        return store.commit(draft).map(drop).map_err(from_store);
+        return Ok(());
     }
+    let mut draft = new_draft(store, &stored);
     let due = (store.options().clock)().saturating_sub(KEPT_MICROS);
     for bytes in pages.iter().flat_map(NotePage::notes) {
         let vanished = bytes.strip_prefix(VANISHED_TAG);
