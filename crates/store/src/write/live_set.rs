@@ -1099,6 +1099,8 @@ impl<'a> Sieve<'a> {
         gone.remove_late_writes(stored);
         let key_columns = self.snapshot.schema().key_columns(key.table);
         match gone.scope().filter(|_| gone.has_moved()) {
+            // A salvage writes to rows that live elsewhere too. No peer would ever be sent a position in such a scope.
+            Some(home) if !self.snapshot.shown_scopes().contains(home) => false,
             Some(home) => change.join(deaths::last_words(&gone, home, &key_columns)),
             None => change.join(epitaph(&gone, change, &key_columns)),
         };

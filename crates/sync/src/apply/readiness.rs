@@ -220,6 +220,7 @@ impl<'a> Judge<'a> {
                         from,
                         to: from,
                     },
+                    surviving: from,
                     hops: 0,
                     senders: BTreeSet::new(),
                 });
@@ -255,6 +256,7 @@ impl<'a> Judge<'a> {
         for (tag, mut want) in wants {
             if !join.meets(&want.span.dependency())? {
                 want.span.from = join.reaches[&want.span.lane];
+                want.surviving = want.surviving.max(want.span.from);
                 left.push((tag, want));
             }
         }

@@ -7,10 +7,11 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use siding_store::{Dependency, NodeId, ScopeId, ScopeSet, Snapshot};
+use siding_store::{Dependency, NodeId, ScopeId, ScopeSet, Seq, Snapshot};
 
 use crate::apply::readiness::Judge;
 use crate::error::Result;
+use crate::proto::manifest::Lane;
 use crate::proto::message::Want;
 use crate::replica::Replica;
 use crate::replica::ways::Ways;
@@ -84,6 +85,14 @@ impl Wants {
             all.extend(wants.iter().map(|want| (Some(*peer), want.clone())));
         }
         all
+    }
+
+    /// How far other depots have said that `lane` survives.
+    pub(crate) fn surviving_elsewhere(&self, lane: Lane) -> Seq {
+        let heard = self.heard.lock();
+        let wants = heard.values().flat_map(|(_, wants)| wants);
+        let of_lane = wants.filter(|want| want.span.lane == lane);
+        of_lane.map(|want| want.surviving).max().unwrap_or(0)
     }
 
     /// What other nodes have said that they hold batches of `sender` back for, and this node lacks.

@@ -84,7 +84,7 @@ impl Passer {
     }
 
     /// Takes in all that the peer now waits for. The two nodes share `scopes`.
-    pub(crate) fn hear(&self, wants: Vec<Want>, scopes: &ScopeSet) -> Result<()> {
+    pub(crate) fn hear(&self, mut wants: Vec<Want>, scopes: &ScopeSet) -> Result<()> {
         let senders: usize = wants.iter().map(|want| want.senders.len()).sum();
         if wants.len() > WANTS_MAX || senders > SENDERS_MAX {
             return Err(Error::Malformed("it lists too much"));
@@ -93,6 +93,12 @@ impl Passer {
             return Err(Error::Forbidden(
                 "it waits for a scope that the two nodes do not share".into(),
             ));
+        }
+        // A tablet could otherwise keep a release from ever taking effect.
+        if !self.is_depot(self.peer) {
+            for want in &mut wants {
+                want.surviving = 0;
+            }
         }
         let snapshot = self.replica.store.snapshot();
         let mut to_carry = BTreeSet::from_iter(wants.iter().map(|want| want.span.lane.0));
@@ -178,6 +184,7 @@ impl Passer {
             // A further position has its own count of hops, or a near want would keep it alive.
             if (want.span.to, known.hops) > (known.span.to, want.hops) {
                 (known.span.to, known.hops) = (want.span.to, want.hops);
+                known.surviving = want.surviving;
             }
             known.senders.extend(&want.senders);
         }
@@ -240,11 +247,14 @@ impl Passer {
     /// Whether the peer can take `transfer` further, if that is held back for a row that has moved. Only a node that has had such a
     /// batch can clear it, and this one may be its sender's only way there.
     ///
-    /// A visitor's batch goes to a full depot. This node cannot say what it waits for in scopes that it lacks, so nobody could release it.
+    /// A regional depot also takes all held work to the full depots. It may have the only copy, and be told to give the scope up.
+    /// Nor can it say what a visitor's batch waits for in scopes that it lacks.
     fn can_help(&self, transfer: &Transfer) -> bool {
-        if transfer.visitors_scopes.is_some()
+        let role = |node| self.replica.authority.role(&node);
+        if role(self.replica.store.node()) == NodeRole::RegionalDepot
+            && role(transfer.first_sender()) != NodeRole::FullDepot
             && transfer.is_held_work()
-            && self.replica.authority.role(&self.peer) == NodeRole::FullDepot
+            && role(self.peer) == NodeRole::FullDepot
         {
             return true;
         }
@@ -282,6 +292,7 @@ impl Passer {
                     .filter(|it| scopes.contains(it.lane.0))
                     .map(|&span| Want {
                         span,
+                        surviving: span.from,
                         hops: 0,
                         senders: BTreeSet::new(),
                     }),

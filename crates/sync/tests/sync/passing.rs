@@ -300,3 +300,36 @@ fn a_depot_releases_a_part_that_only_a_doubt_waits_for() {
 fn a_release_reaches_a_part_behind_a_mate_whose_depot_lacks_the_lost_scope() {
     release_a_part_behind_a_mate("ab");
 }
+
+/// A regional depot of a and b holds the only copy of a part in a, and then loses that scope.
+fn take_a_scope_with_held_work(has_met_the_depot: bool) {
+    let (regional, lost) = (2, 3);
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "a", "ab", "all"]);
+    fleet.make_regional_depot(regional);
+    fleet.insert(lost, "ab", 1);
+    fleet.sync(TABLET, lost);
+    fleet.sync(TABLET, regional);
+    fleet.connect(regional, DEPOT);
+    if has_met_the_depot {
+        wait(&mut fleet, 10);
+    }
+    fleet.set_scopes(regional, "b");
+    fleet.inform(DEPOT);
+    fleet.inform(regional);
+    wait(&mut fleet, 10);
+    let awaited = fleet.nodes[&DEPOT].replica.releasable(&fleet.id(TABLET));
+    release(fleet.store(DEPOT), &awaited);
+    wait(&mut fleet, 10);
+    assert_eq!(fleet.rows(DEPOT), 1, "the held work is gone");
+}
+
+#[test]
+fn a_full_depot_has_the_held_work_of_a_scope_that_a_regional_one_loses() {
+    take_a_scope_with_held_work(true);
+}
+
+#[test]
+#[should_panic(expected = "the held work is gone")] // Open bug: WAITS-6
+fn held_work_outlasts_a_scope_that_is_lost_before_a_full_depot_is_met() {
+    take_a_scope_with_held_work(false);
+}

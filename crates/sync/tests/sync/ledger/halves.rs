@@ -2,11 +2,24 @@
 //!
 //! It does not matter where a row was when the transaction wrote it.
 
-use siding_store::{ColumnId, Document, Store};
+use siding_store::{ColumnId, Document, Snapshot, Store};
 
 use super::{Ledger, Write, visible_rows};
 
 impl Ledger {
+    /// Takes in a release by the depot that has `snapshot`.
+    pub fn excuse_those_missing_from(&mut self, snapshot: &Snapshot) {
+        for (version, (number, writes)) in &self.transactions {
+            let has_come = |write: &Write| {
+                let head = snapshot.head(write.scope, version.author).unwrap();
+                head.is_some_and(|it| it.covers(*version))
+            };
+            if !writes.iter().all(has_come) {
+                self.excused.insert(*number);
+            }
+        }
+    }
+
     /// Describes a transaction that shows in one visible row, or that the node's own client committed, while another visible
     /// row has neither its write nor a later one. No statement reads a table that is in doubt.
     pub fn find_half(&self, store: &Store) -> Option<String> {
@@ -27,6 +40,9 @@ impl Ledger {
             row.is_some_and(|row| is_delete || version_in(row, write) < Some(write.version))
         };
         for (version, (number, writes)) in &self.transactions {
+            if self.excused.contains(number) {
+                continue;
+            }
             let shown = writes.iter().find(is_shown);
             if (shown.is_some() || self.authored.contains(&(store.node(), *version)))
                 && let Some(missing) = writes.iter().find(is_missing)

@@ -108,3 +108,9 @@ fn the_doubt_of_a_settled_copy_goes_with_its_row() {
 fn a_salvage_finds_no_gap_in_a_sound_table() {
     Simulation::crossed(5070127, false).run_crossed();
 }
+
+/// SYNC-980.
+#[test]
+fn a_salvage_takes_no_position_in_a_scope_that_the_node_lacks() {
+    Simulation::crossed(9100670, false).run_crossed();
+}

@@ -74,7 +74,8 @@ impl Simulation {
         assert_no_head_covers_a_lost_delete(&before, &after);
         release_given_up_places(self.fleet.store(node));
         // A listed loss says that transactions may show in part.
-        self.has_released |= !after.losses().unwrap().is_empty();
+        self.has_listed_loss |= !after.losses().unwrap().is_empty();
+        self.has_released |= self.has_listed_loss;
         self.may_be_in_doubt.insert(node);
         self.forget(node);
         self.check_whole(node);

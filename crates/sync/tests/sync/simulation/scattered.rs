@@ -8,7 +8,6 @@ use siding_store::ScopeSet;
 
 use super::{NODES, Simulation, run_seeds};
 use crate::link::Step;
-use crate::membership::release_lost;
 
 /// It holds the scopes of the nodes from 2 to 4, until scopes change.
 pub(super) const HUB: usize = 5;
@@ -68,10 +67,8 @@ impl Simulation {
             let senders = self.fleet.roll.keys();
             let awaited = Vec::from_iter(senders.flat_map(|id| replica.releasable(id)));
             let is_depot = self.fleet.roll[&self.fleet.id(depot)].write == ScopeSet::Everything;
-            if is_depot && !awaited.is_empty() {
-                self.trace(|| format!("releasing {awaited:?} on {depot}"));
-                self.has_released = true;
-                release_lost(self.fleet.store(depot), replica, &awaited);
+            if is_depot {
+                self.release_on(depot, &awaited);
             }
         }
     }
