@@ -59,6 +59,12 @@ pub trait Schema: Any + Send + Sync {
         false
     }
 
+    /// Whether the rule of the scoped `table` puts `row`, which is in the global scope, on every node. An empty document
+    /// stands for any row.
+    fn is_open(&self, _table: TableId, _row: &Document) -> bool {
+        false
+    }
+
     /// Whether `table` was dropped, so that its rows may live on in a copy.
     fn is_dropped(&self, _table: TableId) -> bool {
         false
@@ -105,7 +111,12 @@ pub trait Schema: Any + Send + Sync {
         !definitions.is_empty()
     }
 
-    /// Whether this cell of a definition can be what a row [rests on](Self::rests_on).
+    /// False only if no version of this document of a schema table decides how the rows of `table` are read, or which are allowed.
+    fn may_govern(&self, _definition: RowKey, _table: TableId) -> bool {
+        true
+    }
+
+    /// Whether this cell of a definition can be what [governs](Self::may_govern) rows.
     fn bears_on_rows(&self, _cell: ColumnId) -> bool {
         true
     }

@@ -20,6 +20,7 @@ pub(crate) mod doubts;
 mod load;
 mod local_tables;
 mod locking;
+mod merged_rows;
 mod merges;
 mod numbering;
 mod parents;
@@ -99,6 +100,10 @@ struct State {
     isolation: Isolation,
     has_read: bool,
     is_over: bool,
+    /// Whether its commit has begun, which takes the rows as they were written, even those that a peer has deleted since.
+    is_writing_out: bool,
+    /// The sequence of the first snapshot that it has taken.
+    first_sequence: Option<u64>,
     /// `session_replication_role = replica`.
     is_replica: bool,
     /// How many advisory locks it has taken for itself.
@@ -119,7 +124,7 @@ struct State {
     exclusive: Vec<(Oid, usize)>,
     checks: Vec<Check>,
     /// While there is a list, new unique keys go there unchecked: each row with its table and the index.
-    postponed_keys: Option<Vec<(Arc<crate::Table>, Oid, siding_store::RowId)>>,
+    postponed_keys: Option<Vec<unique::PostponedKey>>,
     load: Option<Box<load::Load>>,
     timing: Timing,
     definitions: Vec<(Tick, Oid, Cells)>,
@@ -135,8 +140,8 @@ struct State {
     sweeps: Vec<(Tick, Sweep)>,
     rescoping: rescoping::Rescoping,
     dismissed: Vec<(Tick, Dismissal)>,
-    /// The records of what it has [undone](crate::derive::undone).
-    undone: BTreeMap<siding_store::RowKey, Tick>,
+    /// The records of what it has [undone](crate::derive::undone). That of a restored row has its new id.
+    undone: BTreeMap<siding_store::RowKey, (Tick, Option<siding_store::RowId>)>,
     /// Those whose state the commit must take to other nodes.
     sequences: BTreeSet<Oid>,
     restarts: Vec<(Tick, Oid, Restart)>,
@@ -304,30 +309,36 @@ impl Transaction {
             is_pinned: state.pinned.is_some(),
             participant: state.participant.clone(),
             dismissed,
-            ..self.overlay(stored)
+            ..self.overlay_in(state, stored)
         }
     }
 
     /// The newest committed rows with this transaction's writes, whatever the isolation. Constraints hold for these.
     fn latest(&self) -> Snapshot {
         let stored = self.stored();
-        self.state
-            .lock()
-            .first_checked
-            .get_or_insert_with(|| stored.clone());
-        self.overlay(stored)
+        let state = &mut *self.state.lock();
+        state.first_checked.get_or_insert_with(|| stored.clone());
+        self.overlay_in(state, stored)
     }
 
     /// The transaction's own view, if that can be older than [`Self::latest`].
     fn pinned(&self) -> Option<Snapshot> {
-        let stored = self.state.lock().pinned.clone()?;
+        let state = &mut *self.state.lock();
+        let stored = state.pinned.clone()?;
         Some(Snapshot {
             is_pinned: true,
-            ..self.overlay(stored)
+            ..self.overlay_in(state, stored)
         })
     }
 
+    /// The rows of `stored` with this transaction's writes.
     fn overlay(&self, stored: siding_store::Snapshot) -> Snapshot {
+        self.overlay_in(&mut self.state.lock(), stored)
+    }
+
+    fn overlay_in(&self, state: &mut State, stored: siding_store::Snapshot) -> Snapshot {
+        let first_sequence = *state.first_sequence.get_or_insert(stored.sequence());
+        let follows_merges = state.isolation == Isolation::ReadCommitted && !state.is_writing_out;
         let connection = self.connection.0.state.lock();
         let (writes, reader) = (Arc::clone(&connection.writes), Arc::clone(&self.reader));
         Snapshot {
@@ -335,6 +346,7 @@ impl Transaction {
             is_pinned: false,
             writes,
             tick: connection.tick,
+            follows_merges_after: follows_merges.then_some(first_sequence),
             reader,
             participant: None,
             dismissed: Vec::new(),
@@ -381,7 +393,7 @@ impl Transaction {
         state.ddl_statements.retain(|ticks| ticks.end <= tick);
         state.sweeps.retain(|(at, _)| *at < tick);
         state.dismissed.retain(|(at, _)| *at < tick);
-        state.undone.retain(|_, at| *at < tick);
+        state.undone.retain(|_, (at, _)| *at < tick);
         self.reader.dismissed_updates.lock().roll_back(tick);
         state.restarts.retain(|(at, ..)| *at < tick);
         state.timing = savepoint.timing.clone();

@@ -181,6 +181,7 @@ impl Transaction {
 
     /// `is_committed` can be true after an error: in strict mode, peers may fail to confirm.
     fn write_out(&self, is_committed: &mut bool) -> Result<()> {
+        self.state.lock().is_writing_out = true;
         // First, since the copy of an empty table has nothing else to write.
         let copies = self.store_copies()?;
         let state = self.state.lock();
@@ -327,9 +328,9 @@ impl Transaction {
             definitions.entry(*oid).or_default().push(change);
         }
         let (mut sweeps, dismissed) = (state.sweeps.clone(), state.dismissed.clone());
-        for record in state.undone.keys() {
+        for (record, (_, new_id)) in &state.undone {
             crate::derive::undone::write(
-                *record,
+                (*record, *new_id),
                 self.database().store().writers()[0],
                 &mut draft,
             )?;
@@ -579,7 +580,12 @@ impl Transaction {
                 document = without_listed_values(catalog_of(seen), key, document);
             }
             match kind {
-                SweepKind::Delete if may_be_copied => draft.delete_yielding(key, &document, &keep),
+                SweepKind::Delete if may_be_copied && is_dropped => {
+                    draft.delete_yielding(key, &document, &keep)
+                }
+                SweepKind::Delete if may_be_copied => {
+                    draft.delete_for_refill(key, &document, &keep)
+                }
                 SweepKind::Delete => draft.delete(key, &document, &keep),
                 SweepKind::EraseConverted(at)
                     if table.columns[*at]
@@ -810,6 +816,7 @@ impl RowWriter<'_> {
     ) -> Result<()> {
         let (mut key, mut seen) = (table.key(write.row), version.seen()?);
         self.closed_rows.allow_write(key, &seen)?;
+        self.inputs.note(write, version, &seen, &mut self.draft);
         if write.deleted {
             // What got past a lock or a copy is not erased, so it is listed.
             seen = self.locked_rows.seen_part(write.row, seen)?;
@@ -817,7 +824,7 @@ impl RowWriter<'_> {
                 seen = late.seen_part(key, seen)?;
             }
             let outcome = if self.is_refilled {
-                self.draft.delete_yielding(key, &seen, keep)
+                self.draft.delete_for_refill(key, &seen, keep)
             } else {
                 self.draft.delete(key, &seen, keep)
             };
@@ -832,7 +839,6 @@ impl RowWriter<'_> {
         }
         let location = self.locator.locate(table, write.row, version, &seen)?;
         self.watch_if_parentless(location);
-        self.inputs.note(version, &seen, &mut self.draft);
         let mut converted = conversions::cells(version, &seen, location.scope);
         converted.retain(|cell| !erased.contains(&cell.column));
         let is_copied = |cell| !erased.contains(&cell) && version.change(cell).is_none();
