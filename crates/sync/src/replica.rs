@@ -549,11 +549,9 @@ impl Replica {
         awaited
     }
 
-    /// How far the lane of `dependency` survives here or on other depots, applied or staged. A release gives up only what lies beyond.
+    /// How far the lane of `dependency` survives here, applied or staged. A release gives up only what lies beyond.
     pub fn surviving_position(&self, dependency: &Dependency) -> Result<Seq> {
-        let lane = dependency.lane();
-        let here = Judge::new(&self.view(), &*self.authority).surviving_position(lane)?;
-        Ok(here.max(self.wants.surviving_elsewhere(lane)))
+        Judge::new(&self.view(), &*self.authority).surviving_position(dependency.lane())
     }
 
     /// The scopes of what is [awaited](Self::awaited).

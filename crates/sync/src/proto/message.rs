@@ -121,7 +121,7 @@ impl Way {
 pub(crate) struct Want {
     /// It starts where the teller's rows end, applied or staged.
     pub span: Span,
-    /// How far the lane survives on the depots that the want has come through. A release spares that.
+    /// How far the lane survives on the nodes that the want has come through.
     pub surviving: Seq,
     /// How many nodes it has come through.
     pub hops: u8,

@@ -7,11 +7,11 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use siding_store::{Dependency, NodeId, ScopeId, ScopeSet, Seq, Snapshot};
+use siding_store::{Dependency, NodeId, ScopeId, ScopeSet, Snapshot};
 
 use crate::apply::readiness::Judge;
 use crate::error::Result;
-use crate::proto::manifest::Lane;
+use crate::proto::manifest::Span;
 use crate::proto::message::Want;
 use crate::replica::Replica;
 use crate::replica::ways::Ways;
@@ -87,14 +87,6 @@ impl Wants {
         all
     }
 
-    /// How far other depots have said that `lane` survives.
-    pub(crate) fn surviving_elsewhere(&self, lane: Lane) -> Seq {
-        let heard = self.heard.lock();
-        let wants = heard.values().flat_map(|(_, wants)| wants);
-        let of_lane = wants.filter(|want| want.span.lane == lane);
-        of_lane.map(|want| want.surviving).max().unwrap_or(0)
-    }
-
     /// What other nodes have said that they hold batches of `sender` back for, and this node lacks.
     pub(crate) fn awaited_elsewhere(
         &self,
@@ -128,6 +120,16 @@ impl Wants {
             }
         }
         for (peer, mut want) in self.all_heard() {
+            // A release here must give up nothing that is staged elsewhere, so that is fetched. It is not taken on a tablet's word.
+            if *judge.held_scopes() == ScopeSet::Everything {
+                let staged = Want {
+                    span: Span { lane: want.span.lane, from: 0, to: want.surviving.min(want.span.to) },
+                    surviving: 0,
+                    hops: 0,
+                    senders: BTreeSet::new(),
+                };
+                wants.push((None, staged));
+            }
             if want.hops < HOPS_MAX {
                 want.hops += 1;
                 wants.push((peer, want));

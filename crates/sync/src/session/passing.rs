@@ -84,7 +84,7 @@ impl Passer {
     }
 
     /// Takes in all that the peer now waits for. The two nodes share `scopes`.
-    pub(crate) fn hear(&self, mut wants: Vec<Want>, scopes: &ScopeSet) -> Result<()> {
+    pub(crate) fn hear(&self, wants: Vec<Want>, scopes: &ScopeSet) -> Result<()> {
         let senders: usize = wants.iter().map(|want| want.senders.len()).sum();
         if wants.len() > WANTS_MAX || senders > SENDERS_MAX {
             return Err(Error::Malformed("it lists too much"));
@@ -93,12 +93,6 @@ impl Passer {
             return Err(Error::Forbidden(
                 "it waits for a scope that the two nodes do not share".into(),
             ));
-        }
-        // A tablet could otherwise keep a release from ever taking effect.
-        if !self.is_depot(self.peer) {
-            for want in &mut wants {
-                want.surviving = 0;
-            }
         }
         let snapshot = self.replica.store.snapshot();
         let mut to_carry = BTreeSet::from_iter(wants.iter().map(|want| want.span.lane.0));
@@ -184,8 +178,8 @@ impl Passer {
             // A further position has its own count of hops, or a near want would keep it alive.
             if (want.span.to, known.hops) > (known.span.to, want.hops) {
                 (known.span.to, known.hops) = (want.span.to, want.hops);
-                known.surviving = want.surviving;
             }
+            known.surviving = known.surviving.max(want.surviving);
             known.senders.extend(&want.senders);
         }
         let mut wants = Vec::from_iter(by_lane.into_values());

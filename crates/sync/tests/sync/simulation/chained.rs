@@ -113,3 +113,10 @@ impl Simulation {
 fn every_wait_in_a_tree_ends_and_a_release_gives_up_only_what_is_lost() {
     run_seeds(Simulation::chained);
 }
+
+#[test]
+fn a_release_spares_what_is_staged_further_down_the_tree() {
+    for seed in [1180, 1345] {
+        Simulation::chained(seed, false).run();
+    }
+}
