@@ -40,6 +40,8 @@ pub(crate) enum Source {
         proposer: Origin,
         /// The scopes in which it says only that rows have left.
         left_scopes: Vec<ScopeId>,
+        /// See [`WriteSet::write_aside`](crate::WriteSet::write_aside).
+        scope_aside: Option<ScopeId>,
         inherited: Vec<Dependency>,
         ticket: Ticket,
         footprint: Option<FinishedFootprint>,
@@ -122,13 +124,14 @@ impl Terms {
                 ticket,
                 footprint,
                 left_scopes,
+                scope_aside,
                 inherited,
                 ..
             } => {
                 placer.date(*version);
                 placer.pass_over(ticket.commit());
                 placer.leave_footprint(footprint.clone());
-                for scope in &self.scopes {
+                for scope in self.scopes.iter().filter(|it| Some(**it) != *scope_aside) {
                     placer.touch(*scope);
                 }
                 placer.note_left_scopes(left_scopes);

@@ -79,6 +79,8 @@ pub struct WriteSet {
     pub(crate) scopes: BTreeSet<ScopeId>,
     /// Those of them in which it has written more than that rows have left.
     pub(crate) scopes_with_writes: BTreeSet<ScopeId>,
+    /// A scope that it has written only [aside](Self::write_aside).
+    pub(crate) scope_aside: Option<ScopeId>,
     /// The rows that get another scope or parent. They are listed only until there are too many for a medium commit.
     moved: Vec<RowKey>,
     /// The wall clock when the draft began, which says what is in the future and needs a floor.
@@ -132,6 +134,7 @@ impl WriteSet {
             unsigned,
             scopes,
             scopes_with_writes: BTreeSet::new(),
+            scope_aside: None,
             replaces,
             moved: Vec::new(),
             checked_at,
@@ -497,6 +500,14 @@ impl WriteSet {
         self.add(key, change)
     }
 
+    /// Runs `write`, whose writes in `scope` no peer is to wait for, unless the transaction has others there.
+    pub fn write_aside<T>(&mut self, scope: ScopeId, write: impl FnOnce(&mut Self) -> T) -> T {
+        let is_a_part = self.scopes.contains(&scope) && self.scope_aside != Some(scope);
+        let outcome = write(self);
+        self.scope_aside = (!is_a_part).then_some(scope);
+        outcome
+    }
+
     /// Stores a large value that a cell of `row` refers to. It is durable before the commit is.
     pub fn put_blob(&mut self, row: RowKey, value: &StagedBlob) -> Result<()> {
         self.blobs.put(&self.shared.engine.blobs, row, value)
@@ -715,6 +726,7 @@ impl WriteSet {
             let is_move = cell.column == ColumnId::RELOCATION || cell.column.is_link();
             let is_old_half =
                 is_move && home.is_some_and(|home| home != cell.scope && change.has_fragment(home));
+            self.scope_aside.take_if(|scope| *scope == cell.scope);
             if !is_old_half {
                 self.scopes_with_writes.insert(cell.scope);
             }

@@ -123,7 +123,11 @@ impl Wants {
             // A release here must give up nothing that is staged elsewhere, so that is fetched. It is not taken on a tablet's word.
             if *judge.held_scopes() == ScopeSet::Everything {
                 let staged = Want {
-                    span: Span { lane: want.span.lane, from: 0, to: want.surviving.min(want.span.to) },
+                    span: Span {
+                        lane: want.span.lane,
+                        from: 0,
+                        to: want.surviving.min(want.span.to),
+                    },
                     surviving: 0,
                     hops: 0,
                     senders: BTreeSet::new(),

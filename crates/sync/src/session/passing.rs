@@ -13,6 +13,8 @@
 //! A node also tells its other peers what it has heard, so the two need not be neighbours. A depot
 //! so learns what any node waits for, and `siding.release` can give that up.
 //!
+//! A batch also goes back to its own sender, if that has been restored to before it.
+//!
 //! A tablet's batch that is held for a row that has moved is passed on unasked, towards a depot that can clear it (`replica/ways.rs`).
 //!
 //! A batch is *passed on* just as it came, but for the scopes that the peer lacks (`narrowing.rs`),
@@ -41,6 +43,7 @@ use crate::reconcile::sets::is_within;
 use crate::replica::Replica;
 use crate::replica::wants::{Moment, returning_scopes};
 use crate::session::narrowing::{Narrowing, narrow_cursor};
+use crate::session::receiver::Receiver;
 use crate::staging::files::OpenFile;
 use crate::staging::transfer::{Transfer, TransferId};
 use crate::staging::view::InboxView;
@@ -223,14 +226,19 @@ impl Passer {
     }
 
     /// The transfers that the peer waits for and has not been sent. It may be sent `scopes`.
-    pub(crate) fn bundles(&mut self, scopes: &ScopeSet) -> Result<Vec<Bundle>> {
+    pub(crate) fn bundles(
+        &mut self,
+        scopes: &ScopeSet,
+        receiver: &Receiver,
+    ) -> Result<Vec<Bundle>> {
         let heard = self.replica.wants.heard.lock().get(&self.number).cloned();
         let view = self.replica.view();
         let mut wants = heard.map_or_else(Vec::new, |(_, wants)| wants);
         wants.extend(self.doubted_spans(&view, scopes));
         let mut bundles = Vec::new();
         for transfer in choose(&view, &*self.replica.authority, &wants, scopes)? {
-            if transfer.peer != self.peer && self.passed.insert(transfer.id) {
+            let is_news = transfer.peer != self.peer || receiver.has_peer_lost(transfer, &view)?;
+            if is_news && self.passed.insert(transfer.id) {
                 bundles.push(Bundle::new(transfer, &view, scopes)?);
             }
         }

@@ -620,7 +620,7 @@ impl Round {
             return Ok(Vec::new());
         }
         if sender.is_live() {
-            let bundles = self.passer.bundles(&sender.scopes)?;
+            let bundles = self.passer.bundles(&sender.scopes, &self.receiver)?;
             if !bundles.is_empty() {
                 sender.bundles.queue.extend(bundles);
                 (self.setting.replica.wake)();

@@ -333,3 +333,25 @@ fn a_full_depot_has_the_held_work_of_a_scope_that_a_regional_one_loses() {
 fn held_work_outlasts_a_scope_that_is_lost_before_a_full_depot_is_met() {
     take_a_scope_with_held_work(false);
 }
+
+/// The half in a is left only in the inbox of a node whose only peer is the one that sent it, and has been restored since.
+#[test]
+fn a_held_batch_goes_back_to_a_sender_that_has_lost_it() {
+    let (sender, holder, in_b, lost) = (0, 1, 2, 3);
+    let mut fleet = Fleet::new(Tuning::REAL, &["a", "abc", "b", "all"]);
+    fleet.back_up(sender);
+    fleet.insert(lost, "ab", 1);
+    fleet.sync(sender, lost);
+    fleet.sync(sender, holder);
+    // The holder cannot apply the half in b either, since that comes with a part of another transaction.
+    fleet.insert(lost, "bc", 1);
+    fleet.sync(in_b, lost);
+    fleet.restore(sender);
+    fleet.set_scopes(sender, "ab");
+    (0..3).for_each(|node| fleet.inform(node));
+    fleet.connect(sender, holder);
+    wait(&mut fleet, 10);
+    fleet.connect(sender, in_b);
+    wait(&mut fleet, 20);
+    assert_eq!(fleet.rows(sender), 3);
+}

@@ -67,7 +67,7 @@ pub(super) fn share(store: &Store, records: &[CopyRecord], expired: &[CopyRecord
     store.commit(draft).map(drop).map_err(from_store)
 }
 
-fn has_other_depot(now: &Snapshot, this_node: NodeId) -> Result<bool> {
+pub(super) fn has_other_depot(now: &Snapshot, this_node: NodeId) -> Result<bool> {
     let members = Roster::new(now).members().map_err(from_members)?;
     let mut others = members.iter().filter(|it| it.node != this_node);
     Ok(others.any(|it| it.scopes == Scopes::Everything))
