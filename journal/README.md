@@ -76,6 +76,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [Transactions on one node](transactions.md)
 - [A schema that merges](schema-changes.md)
 - [No excuses for a late write, and a history of what is removed](history.md)
+- [Bringing held work to a full depot](ending-waits.md)
 - [A history of all that a depot applies, undo, and the feed](history-of-merges.md)
 - [One change of the schema at a time](schema-ownership.md)
 - [The check after a fork](schema-forks.md)

@@ -18,3 +18,4 @@ beyond a fix. An author that kept the row's values until a second depot or a bac
 A second depot or a backup after the move prevents it.
 
 **Test.** `lost_scoping_of_a_late_row_holds_tablet` demanded that sync go on. It now demands the wait, a false `reached_depot()`, and after a release the tablet's later work and an `incomplete` entry.
+`late_row_is_lost_with_the_only_depot_of_its_new_scope` demands the row, and is expected to fail. The [record of moves](sync-310-release-after-the-old-rows-were-collected.md) does not help, since no survivor has the values.

@@ -10,4 +10,7 @@ Found by an independent model-run test of 0.4.0.
 
 **Tests.** `dropping_an_unrelated_scope_discards_a_held_batch`.
 
-**Cost, and what is left.** A held batch with rows in a scope that is dropped or hidden is still discarded. The hand-over should pass it on first.
+A regional depot also passes all held work on to the full depots, so that it is not the only copy (`a_full_depot_has_the_held_work_of_a_scope_that_a_regional_one_loses`). That costs one more transfer to each.
+
+**What is left.** A held batch with rows in a scope that is taken away is still discarded. It is lost if its sender is too, and the holder is a tablet, or has not met a full depot in between.
+To close that, a hand-over would need a receipt for batches that are passed on. `held_work_outlasts_a_scope_that_is_lost_before_a_full_depot_is_met` is expected to fail.

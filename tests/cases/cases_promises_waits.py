@@ -3,7 +3,7 @@ import os
 import shutil
 import time
 
-from rig import LAN, Profile, answer, by_hand, case, errors, fleet, listed, until
+from rig import LAN, Profile, answer, by_hand, case, errors, expected_failure, fleet, listed, until
 from steps_schema import take_schema
 from steps_promises import DEFECTS, scope_taken_while_away, siding
 
@@ -342,6 +342,17 @@ def lost_scoping_of_a_late_row_holds_tablet(f):
     f.agree([depot, tablet], ["SELECT * FROM defects WHERE region = 1"])
     f.expect(depot.rows("SELECT 1 FROM defects WHERE id = 2"), "delivers: the tablet's later row is missing")
     f.expect("incomplete" in str(listed(depot)), f"listed: the depot lists {listed(depot)}")
+
+
+@expected_failure
+@case("loss", "PROM-14")
+def late_row_is_lost_with_the_only_depot_of_its_new_scope(f):
+    """The tablet that inserted defect 1 is sound, and has given its copy up on the word of one depot."""
+    depot, _ = depot_restored_after_late_row(f, 3)
+    until(lambda: depot.rows("SELECT 1 FROM siding.peers WHERE held_back"), 60)
+    depot.rows("SELECT siding.release('tablet')")
+    f.sync(seconds=30)
+    f.expect(until(lambda: depot.rows("SELECT 1 FROM defects WHERE id = 1"), 10), "kept: the late row is gone")
 
 
 @case("held")

@@ -1,6 +1,6 @@
 """A depot that is restored to before an undo."""
 
-from rig import case, expected_failure
+from rig import case
 from steps_sync import DEFECTS, back_up, bulk, comes_to, restore
 
 
@@ -17,7 +17,6 @@ def restore_across_a_repair(f, repair):
     comes_to(f, "delivers", depot, "SELECT id FROM defects WHERE note = 'later' ORDER BY id", [("100",), ("105",)])
 
 
-@expected_failure
 @case("stuck", "OPS-4")
 def depot_that_is_restored_to_before_an_undo_holds_its_tablets_back(f):
     """Every row is in one scope, and the tablet has them all."""

@@ -328,12 +328,12 @@ impl Transaction {
             definitions.entry(*oid).or_default().push(change);
         }
         let (mut sweeps, dismissed) = (state.sweeps.clone(), state.dismissed.clone());
-        for (record, (_, new_id)) in &state.undone {
-            crate::derive::undone::write(
-                (*record, *new_id),
-                self.database().store().writers()[0],
-                &mut draft,
-            )?;
+        if !state.undone.is_empty() {
+            let records = state
+                .undone
+                .iter()
+                .map(|(key, (_, new_id))| (*key, *new_id));
+            super::undo::write_records(self.database().store(), records, &mut draft)?;
         }
         let may_leave_orphans = state.keeps_notes;
         let answered = state.rescoping.answered.clone();

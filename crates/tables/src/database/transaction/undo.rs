@@ -14,13 +14,14 @@ use std::sync::Arc;
 
 use siding_store::{
     Attempt, HistoryEntry, HistorySearch, Location, MassDelete, Operation, RowId, RowKey, ScopeId,
-    Version,
+    Store, Version, WriteSet,
 };
 use siding_values::{Context, Error, Result, Value, error};
 
 use self::shortfalls::{Shortfall, Shortfalls};
 use self::values::{Comparison, Reversal};
 use super::rows::SetColumns;
+use super::shared_copies::has_other_depot;
 use super::{Locked, LockedRow, Transaction};
 use crate::conflicts::transaction_id;
 use crate::database::locks::{RowLock, Subject, TableLock, Wait};
@@ -399,4 +400,23 @@ fn depth_of(catalog: &Catalog, oid: Oid, depths: &mut BTreeMap<Oid, usize>) -> u
     }
     depths.insert(oid, depth);
     depth
+}
+
+/// Adds a transaction's `records` of what it has undone to its commit.
+///
+/// Another depot must not show the undo without them. With no other depot they are for this one alone, and to wait for them after
+/// its restore would be to wait for ever.
+pub(super) fn write_records(
+    store: &Store,
+    mut records: impl Iterator<Item = (RowKey, Option<RowId>)>,
+    draft: &mut WriteSet,
+) -> Result<()> {
+    let writer = store.writers()[0];
+    let mut write =
+        |draft: &mut WriteSet| records.try_for_each(|it| undone::write(it, writer, draft));
+    if has_other_depot(&store.snapshot(), store.node())? {
+        write(draft)
+    } else {
+        draft.write_aside(ScopeId::DEPOTS, write)
+    }
 }
