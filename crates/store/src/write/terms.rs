@@ -17,6 +17,8 @@ use crate::write::write_set::LocalWrites;
 /// All that there is to a change besides its rows.
 #[derive(Default)]
 pub(crate) struct Terms {
+    /// See [`WriteSet::write_aside`](crate::WriteSet::write_aside).
+    pub(crate) scope_aside: Option<ScopeId>,
     pub(crate) source: Source,
     pub(crate) scopes: BTreeSet<ScopeId>,
     /// As in a [`Publication`](crate::Publication).
@@ -40,8 +42,6 @@ pub(crate) enum Source {
         proposer: Origin,
         /// The scopes in which it says only that rows have left.
         left_scopes: Vec<ScopeId>,
-        /// See [`WriteSet::write_aside`](crate::WriteSet::write_aside).
-        scope_aside: Option<ScopeId>,
         inherited: Vec<Dependency>,
         ticket: Ticket,
         footprint: Option<FinishedFootprint>,
@@ -124,14 +124,17 @@ impl Terms {
                 ticket,
                 footprint,
                 left_scopes,
-                scope_aside,
                 inherited,
                 ..
             } => {
                 placer.date(*version);
                 placer.pass_over(ticket.commit());
                 placer.leave_footprint(footprint.clone());
-                for scope in self.scopes.iter().filter(|it| Some(**it) != *scope_aside) {
+                for scope in self
+                    .scopes
+                    .iter()
+                    .filter(|it| Some(**it) != self.scope_aside)
+                {
                     placer.touch(*scope);
                 }
                 placer.note_left_scopes(left_scopes);
