@@ -17,6 +17,8 @@ use crate::write::write_set::LocalWrites;
 /// All that there is to a change besides its rows.
 #[derive(Default)]
 pub(crate) struct Terms {
+    /// See [`WriteSet::write_aside`](crate::WriteSet::write_aside).
+    pub(crate) scope_aside: Option<ScopeId>,
     pub(crate) source: Source,
     pub(crate) scopes: BTreeSet<ScopeId>,
     /// As in a [`Publication`](crate::Publication).
@@ -130,7 +132,11 @@ impl Terms {
                 placer.date(*version);
                 placer.pass_over(ticket.commit());
                 placer.leave_footprint(footprint.clone());
-                for scope in &self.scopes {
+                for scope in self
+                    .scopes
+                    .iter()
+                    .filter(|it| Some(**it) != self.scope_aside)
+                {
                     placer.touch(*scope);
                 }
                 placer.note_left_scopes(left_scopes);

@@ -11,6 +11,7 @@ use siding_store::{Dependency, NodeId, ScopeId, ScopeSet, Snapshot};
 
 use crate::apply::readiness::Judge;
 use crate::error::Result;
+use crate::proto::manifest::Span;
 use crate::proto::message::Want;
 use crate::replica::Replica;
 use crate::replica::ways::Ways;
@@ -119,6 +120,20 @@ impl Wants {
             }
         }
         for (peer, mut want) in self.all_heard() {
+            // A release here must give up nothing that is staged elsewhere, so that is fetched. It is not taken on a tablet's word.
+            if *judge.held_scopes() == ScopeSet::Everything {
+                let staged = Want {
+                    span: Span {
+                        lane: want.span.lane,
+                        from: 0,
+                        to: want.surviving.min(want.span.to),
+                    },
+                    surviving: 0,
+                    hops: 0,
+                    senders: BTreeSet::new(),
+                };
+                wants.push((None, staged));
+            }
             if want.hops < HOPS_MAX {
                 want.hops += 1;
                 wants.push((peer, want));
