@@ -129,8 +129,10 @@ def rows_that_get_new_ids_leave_no_entry(f):
     depot = f.add("depot")
     second = f.add("second", [depot])
     for table, rows in ("few", 1), ("many", 3000):
-        depot.run([f"CREATE TABLE {table} AS SELECT generate_series(1, {rows}) AS id, 1 AS region, 'old' AS note", f"UPDATE {table} SET note = 'new'"])
-        f.sync()
+        # If the two arrived together, the second depot would never have the inserted value.
+        for sql in f"CREATE TABLE {table} AS SELECT generate_series(1, {rows}) AS id, 1 AS region, 'old' AS note", f"UPDATE {table} SET note = 'new'":
+            depot.rows(sql)
+            f.sync()
         before, position = second.rows(ENTRIES), second.one("SELECT siding.feed_position()")
         depot.rows(f"SELECT siding.set_scope_column('{table}', 'region')")
         arrives(f, second, f"SELECT count(*), count(row_data) FROM siding.changes('{position}')", [(str(2 * rows), str(rows))])

@@ -110,6 +110,7 @@ impl Snapshot {
         }
         for key in unsent {
             describer.add_flaws(key)?;
+            take(&mut describer.conflicts);
         }
         Ok(describer)
     }
