@@ -13,6 +13,8 @@
 //! A node also tells its other peers what it has heard, so the two need not be neighbours. A depot
 //! so learns what any node waits for, and `siding.release` can give that up.
 //!
+//! A batch also goes back to its own sender, if that has been restored to before it.
+//!
 //! A tablet's batch that is held for a row that has moved is passed on unasked, towards a depot that can clear it (`replica/ways.rs`).
 //!
 //! A batch is *passed on* just as it came, but for the scopes that the peer lacks (`narrowing.rs`),
@@ -41,6 +43,7 @@ use crate::reconcile::sets::is_within;
 use crate::replica::Replica;
 use crate::replica::wants::{Moment, returning_scopes};
 use crate::session::narrowing::{Narrowing, narrow_cursor};
+use crate::session::receiver::Receiver;
 use crate::staging::files::OpenFile;
 use crate::staging::transfer::{Transfer, TransferId};
 use crate::staging::view::InboxView;
@@ -179,6 +182,7 @@ impl Passer {
             if (want.span.to, known.hops) > (known.span.to, want.hops) {
                 (known.span.to, known.hops) = (want.span.to, want.hops);
             }
+            known.surviving = known.surviving.max(want.surviving);
             known.senders.extend(&want.senders);
         }
         let mut wants = Vec::from_iter(by_lane.into_values());
@@ -222,14 +226,19 @@ impl Passer {
     }
 
     /// The transfers that the peer waits for and has not been sent. It may be sent `scopes`.
-    pub(crate) fn bundles(&mut self, scopes: &ScopeSet) -> Result<Vec<Bundle>> {
+    pub(crate) fn bundles(
+        &mut self,
+        scopes: &ScopeSet,
+        receiver: &Receiver,
+    ) -> Result<Vec<Bundle>> {
         let heard = self.replica.wants.heard.lock().get(&self.number).cloned();
         let view = self.replica.view();
         let mut wants = heard.map_or_else(Vec::new, |(_, wants)| wants);
         wants.extend(self.doubted_spans(&view, scopes));
         let mut bundles = Vec::new();
         for transfer in choose(&view, &*self.replica.authority, &wants, scopes)? {
-            if transfer.peer != self.peer && self.passed.insert(transfer.id) {
+            let is_news = transfer.peer != self.peer || receiver.has_peer_lost(transfer, &view)?;
+            if is_news && self.passed.insert(transfer.id) {
                 bundles.push(Bundle::new(transfer, &view, scopes)?);
             }
         }
@@ -240,11 +249,14 @@ impl Passer {
     /// Whether the peer can take `transfer` further, if that is held back for a row that has moved. Only a node that has had such a
     /// batch can clear it, and this one may be its sender's only way there.
     ///
-    /// A visitor's batch goes to a full depot. This node cannot say what it waits for in scopes that it lacks, so nobody could release it.
+    /// A regional depot also takes all held work to the full depots. It may have the only copy, and be told to give the scope up.
+    /// Nor can it say what a visitor's batch waits for in scopes that it lacks.
     fn can_help(&self, transfer: &Transfer) -> bool {
-        if transfer.visitors_scopes.is_some()
+        let role = |node| self.replica.authority.role(&node);
+        if role(self.replica.store.node()) == NodeRole::RegionalDepot
+            && role(transfer.first_sender()) != NodeRole::FullDepot
             && transfer.is_held_work()
-            && self.replica.authority.role(&self.peer) == NodeRole::FullDepot
+            && role(self.peer) == NodeRole::FullDepot
         {
             return true;
         }
@@ -282,6 +294,7 @@ impl Passer {
                     .filter(|it| scopes.contains(it.lane.0))
                     .map(|&span| Want {
                         span,
+                        surviving: span.from,
                         hops: 0,
                         senders: BTreeSet::new(),
                     }),

@@ -300,3 +300,58 @@ fn a_depot_releases_a_part_that_only_a_doubt_waits_for() {
 fn a_release_reaches_a_part_behind_a_mate_whose_depot_lacks_the_lost_scope() {
     release_a_part_behind_a_mate("ab");
 }
+
+/// A regional depot of a and b holds the only copy of a part in a, and then loses that scope.
+fn take_a_scope_with_held_work(has_met_the_depot: bool) {
+    let (regional, lost) = (2, 3);
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "a", "ab", "all"]);
+    fleet.make_regional_depot(regional);
+    fleet.insert(lost, "ab", 1);
+    fleet.sync(TABLET, lost);
+    fleet.sync(TABLET, regional);
+    fleet.connect(regional, DEPOT);
+    if has_met_the_depot {
+        wait(&mut fleet, 10);
+    }
+    fleet.set_scopes(regional, "b");
+    fleet.inform(DEPOT);
+    fleet.inform(regional);
+    wait(&mut fleet, 10);
+    let awaited = fleet.nodes[&DEPOT].replica.releasable(&fleet.id(TABLET));
+    release(fleet.store(DEPOT), &awaited);
+    wait(&mut fleet, 10);
+    assert_eq!(fleet.rows(DEPOT), 1, "the held work is gone");
+}
+
+#[test]
+fn a_full_depot_has_the_held_work_of_a_scope_that_a_regional_one_loses() {
+    take_a_scope_with_held_work(true);
+}
+
+#[test]
+#[should_panic(expected = "the held work is gone")] // Open bug: WAITS-6
+fn held_work_outlasts_a_scope_that_is_lost_before_a_full_depot_is_met() {
+    take_a_scope_with_held_work(false);
+}
+
+/// The half in a is left only in the inbox of a node whose only peer is the one that sent it, and has been restored since.
+#[test]
+fn a_held_batch_goes_back_to_a_sender_that_has_lost_it() {
+    let (sender, holder, in_b, lost) = (0, 1, 2, 3);
+    let mut fleet = Fleet::new(Tuning::REAL, &["a", "abc", "b", "all"]);
+    fleet.back_up(sender);
+    fleet.insert(lost, "ab", 1);
+    fleet.sync(sender, lost);
+    fleet.sync(sender, holder);
+    // The holder cannot apply the half in b either, since that comes with a part of another transaction.
+    fleet.insert(lost, "bc", 1);
+    fleet.sync(in_b, lost);
+    fleet.restore(sender);
+    fleet.set_scopes(sender, "ab");
+    (0..3).for_each(|node| fleet.inform(node));
+    fleet.connect(sender, holder);
+    wait(&mut fleet, 10);
+    fleet.connect(sender, in_b);
+    wait(&mut fleet, 20);
+    assert_eq!(fleet.rows(sender), 3);
+}

@@ -10,7 +10,7 @@ use siding_values::{Error, Result, SqlState, error};
 use super::heirs::{Parent, is_under_nobody};
 use super::snapshot::Snapshot;
 use crate::derive::closing;
-use crate::errors::{concurrent, from_store};
+use crate::errors::{concurrent, from_store, schema_moved};
 use crate::schema::catalog::{Catalog, Oid, ScopeRule, Table};
 use crate::schema::keys::{Link, Reference};
 use crate::schema::layout::{CellSource, Decoder};
@@ -135,7 +135,15 @@ impl<'a> Locator<'a> {
         if wanted.is_none() {
             wanted = self.by_rule(table, id, row, seen)?;
         }
-        self.if_allowed(table, seen, wanted.unwrap_or(stored))
+        let mut wanted = wanted.unwrap_or(stored);
+        // An orphan goes where any parent would have taken it.
+        if let Some(scope) =
+            scopes::only_scope(self.catalog, table).filter(|it| *it != wanted.scope)
+            && let Some(link) = scopes::keys(table).find_map(|key| self.catalog.link(key))
+        {
+            wanted = link.under_nobody(scope);
+        }
+        self.if_allowed(table, seen, wanted)
     }
 
     fn if_allowed(&mut self, table: &Table, seen: &Document, wanted: Location) -> Result<Location> {
@@ -252,6 +260,8 @@ impl<'a> Locator<'a> {
         };
         match Location::decode(change) {
             Some(location) => Ok(location),
+            // The statement left it to a parent, by a rule that has been replaced since.
+            None if !matches!(table.scope, ScopeRule::Parent(_)) => Err(schema_moved()),
             None => {
                 let found = self
                     .under_parent(table, id, version)?

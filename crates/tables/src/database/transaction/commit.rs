@@ -39,6 +39,7 @@ use crate::schema::keys::Link;
 use crate::schema::large::HeldBlob;
 use crate::schema::layout::{CellSource, LazyRow, RowBuffers};
 use crate::schema::row_version::RowVersion;
+use crate::schema::scopes;
 use crate::sequences::Uses;
 
 /// Something to be done to every row of a table.
@@ -220,6 +221,7 @@ impl Transaction {
         }
         let Drafted { mut draft, touched } = self.draft(&catalog, &rescoped)?;
         copies.forget_expired(&mut draft);
+        draft.needs_history = self.has_peers();
         for link in &new_links {
             self.note_parents_of_stored_rows(&self.latest(), link, &mut draft)?;
         }
@@ -331,12 +333,12 @@ impl Transaction {
             definitions.entry(*oid).or_default().push(change);
         }
         let (mut sweeps, dismissed) = (state.sweeps.clone(), state.dismissed.clone());
-        for (record, (_, new_id)) in &state.undone {
-            crate::derive::undone::write(
-                (*record, *new_id),
-                self.database().store().writers()[0],
-                &mut draft,
-            )?;
+        if !state.undone.is_empty() {
+            let records = state
+                .undone
+                .iter()
+                .map(|(key, (_, new_id))| (*key, *new_id));
+            super::undo::write_records(self.database().store(), records, &mut draft)?;
         }
         let hidden_deletes = state.hidden_deletes.clone();
         let may_leave_orphans = state.keeps_notes;
@@ -695,7 +697,8 @@ fn own_keys_to_record(latest: &Snapshot, may_leave_orphans: bool) -> usize {
 /// The cells of the keys by which other tables' rows take their scope from this table's.
 fn parent_key_cells(catalog: &Catalog, table: &Table) -> Vec<ColumnId> {
     let mut cells = Vec::new();
-    for constraint in catalog.references_to(table.oid) {
+    let references = catalog.references_to(table.oid).iter();
+    for constraint in references.chain(scopes::unenforced_keys_to(catalog, table.oid)) {
         if let Some(link) = catalog.link(constraint).filter(Link::decides_scope) {
             cells.extend(link.key_cells());
         }
@@ -851,12 +854,13 @@ impl RowWriter<'_> {
             return Ok(());
         }
         let location = self.locator.locate(table, write.row, version, &seen)?;
+        self.closed_rows.allow_move(table, &seen, location)?;
         self.watch_if_parentless(location);
         let mut converted = conversions::cells(version, &seen, location.scope);
         converted.retain(|cell| !erased.contains(&cell.column));
         let is_copied = |cell| !erased.contains(&cell) && version.change(cell).is_none();
         let overwritten = match &self.written_back {
-            Some((cells, late)) => late.keep_overwritten(key, version, cells)?,
+            Some((cells, late)) => late.keep_overwritten((table, key), version, cells)?,
             None => Vec::new(),
         };
         let overwritten = overwritten.iter().map(|(cell, value)| (*cell, &value[..]));
