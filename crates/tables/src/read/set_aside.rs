@@ -5,14 +5,14 @@
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use siding_store::{ColumnId, Document, RowId};
+use siding_store::RowId;
 use siding_values::{Result, Value};
 
 use super::scan::Scan;
 use super::snapshot::Snapshot;
 use crate::schema::catalog::Table;
 use crate::schema::keys::Membership;
-use crate::schema::late_defaults::FILLED_AT;
+use crate::schema::policies::seniority;
 
 /// Finds the rows of one table that share the key.
 pub(crate) struct Duplicates {
@@ -95,20 +95,6 @@ impl Duplicates {
             .seen()?;
         Ok(seniority(&self.table, &stored).unwrap_or(0))
     }
-}
-
-/// The time by which a stored row ranks among its duplicates, if its table sets those aside.
-pub(crate) fn seniority(table: &Table, row: &Document) -> Option<u64> {
-    // A row that is given a new id gets a new location, but its key keeps its time.
-    let inputs = table.layout.indexes[table.set_aside_key()?].inputs.iter();
-    let columns = inputs.map(|it| table.columns[*it].storage.cell);
-    let cells = columns
-        .chain([ColumnId::LOCATION])
-        .filter_map(|it| row.cell(it));
-    let times = cells
-        .map(|cell| cell.version.time)
-        .filter(|it| *it != FILLED_AT);
-    times.map(|time| time.micros).min()
 }
 
 /// Tells the rows that were set aside before a transaction, and still are. No statement can mend one, so none fails for it.

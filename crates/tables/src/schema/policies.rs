@@ -1,8 +1,10 @@
 //! Which columns can have which merge policies, which merge `together`, and which keys can have their duplicates set aside.
 
+use siding_store::{ColumnId, Document};
 use siding_values::{Error, Result, Type, error};
 
 use super::catalog::{Catalog, Column, Index, MergePolicy, Oid, Table};
+use super::late_defaults::FILLED_AT;
 use super::scopes;
 
 impl Table {
@@ -196,4 +198,18 @@ pub(crate) fn only_widening(column: &Column) -> Error {
         "column \"{}\" has been a sum, so its type can only be widened", column.name
     );
     error.with_hint(COPY_IT)
+}
+
+/// The time by which a stored row ranks among its duplicates, if its table sets those aside.
+pub(crate) fn seniority(table: &Table, row: &Document) -> Option<u64> {
+    // A row that is given a new id gets a new location, but its key keeps its time.
+    let inputs = table.layout.indexes[table.set_aside_key()?].inputs.iter();
+    let columns = inputs.map(|it| table.columns[*it].storage.cell);
+    let cells = columns
+        .chain([ColumnId::LOCATION])
+        .filter_map(|it| row.cell(it));
+    let times = cells
+        .map(|cell| cell.version.time)
+        .filter(|it| *it != FILLED_AT);
+    times.map(|time| time.micros).min()
 }
