@@ -29,7 +29,6 @@ def dump_of_rows_with_no_scope(f, grandchild):
     f.expect(not listed(restored), f"exact: a row that has its parent is listed: {listed(restored)}")
 
 
-@expected_failure
 @case("wrong", "OPS-10")
 def restored_dump_keeps_grandchildren_of_a_row_with_no_scope_on_depots(f):
     """A dump goes by name, so it adds the key of `checks` before that of `visits`."""
@@ -55,7 +54,6 @@ def keys_after_a_dump(f, column):
     f.expect(not listed(restored), f"fresh-values: {len(listed(restored))} of 22 rows are listed: {listed(restored)[:2]}")
 
 
-@expected_failure
 @case("wrong", "OPS-11")
 def fleet_from_a_dump_repeats_the_values_of_a_sequence(f):
     """The values are part of a text. The dump's `setval` tells of none that tablets have taken."""

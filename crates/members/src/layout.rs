@@ -10,6 +10,7 @@
 //!                            witnessed(invite)    Certificate   any node, since the value proves itself
 //!                            rescoping(hash)      Rescoping     a node with the `members` right: to everything
 //!                          * rescoping(run)       Rescoping     the same: to some scopes
+//!                          * follows(column)      digests       the same: the changes that the signer of that one had seen
 //!                            given(hash)          names         the same: scopes that it is rescoped to for the first time
 //!                            distrusted(terms)    -             the same
 //!                            disowned(invite)     -             the same
@@ -107,6 +108,7 @@ pub(crate) enum Kind {
     Admission,
     Placed,
     Given,
+    Follows,
     GivenUp = 14,
     Disowned = 15,
 }
@@ -175,6 +177,11 @@ pub fn cells_of_rights(snapshot: &Snapshot, node: NodeId) -> siding_store::Resul
     let mut cells = snapshot.document(node_row(node))?.into_cells();
     cells.retain(|cell| cell.column == DEPOT_STATE || kinds.iter().any(|it| it.has(cell.column)));
     Ok(cells)
+}
+
+/// Whether the row is a node's, and `column`, if there is one, has a change of its scopes.
+pub fn may_change_scopes(row: RowKey, column: Option<ColumnId>) -> bool {
+    row.table == NODES && column.is_none_or(|it| Kind::Rescoping.has(it))
 }
 
 pub(crate) fn invite_row(invite: InviteId) -> RowKey {

@@ -11,6 +11,7 @@ mod expression;
 mod from;
 mod grouping;
 mod join;
+mod later_names;
 mod lock;
 mod naming;
 mod query;
@@ -92,7 +93,12 @@ pub struct Uses {
     /// The functions in FROM and the operands of `.*` that give the rows of a table: the [place](crate::record_offset) of each, and the table.
     pub row_functions: Vec<(u32, Oid)>,
     pub calls: Calls,
+    /// Kept only for a stored statement, which [has used](Parameters::used) something.
+    pub operators: Operators,
 }
+
+/// The types that the operands of a statement's own operators and INs have been given, by their places in its text.
+pub type Operators = BTreeMap<u32, Vec<Type>>;
 
 /// The functions that a statement's own text calls, by the places of their names in it.
 pub type Calls = BTreeMap<u32, Arc<siding_values::Function>>;
@@ -133,6 +139,8 @@ pub struct Binder<'a> {
     known_views: BTreeSet<Oid>,
     /// Whether a view is being bound that was bound before.
     in_repeated_view: bool,
+    /// What [`Self::count_unknown_columns`] has found for each view.
+    unknown_columns: BTreeMap<Oid, usize>,
 }
 
 impl Context for Binder<'_> {
@@ -187,6 +195,7 @@ impl<'a> Binder<'a> {
             in_named_window: false,
             known_views: BTreeSet::new(),
             in_repeated_view: false,
+            unknown_columns: BTreeMap::new(),
         }
     }
 

@@ -186,7 +186,13 @@ impl Effects {
         columns: &[usize],
     ) -> Result<Writer> {
         if let WriteTarget::Table(table) = target {
-            host.transaction().require_writable(&self.catalog, table)?;
+            match event {
+                // These are refused row by row, since an ORM's cascade sends some that find none.
+                Event::Update | Event::Delete => {
+                    host.transaction().require_held(&self.catalog, table)?
+                }
+                _ => host.transaction().require_writable(&self.catalog, table)?,
+            }
         }
         let is_updated = |position: &usize| {
             columns.contains(position) || self.is_generated_anew(target, *position, columns, event)
@@ -196,9 +202,16 @@ impl Effects {
                 || trigger.columns.is_empty()
                 || trigger.columns.iter().any(is_updated);
             let has_work = match (trigger.searched_columns(), target, event) {
-                (Some(names), WriteTarget::Table(table), Event::Update) => (0..)
-                    .zip(&table.columns)
-                    .any(|(position, it)| names.contains(&it.name) && is_updated(&position)),
+                // If a name is wrong, the trigger must run to say so.
+                (Some(names), WriteTarget::Table(table), Event::Update)
+                    if names
+                        .iter()
+                        .all(|name| table.columns.iter().any(|it| it.name == *name)) =>
+                {
+                    (0..)
+                        .zip(&table.columns)
+                        .any(|(position, it)| names.contains(&it.name) && is_updated(&position))
+                }
                 _ => true,
             };
             watches
@@ -280,6 +293,8 @@ impl Effects {
         new: &mut Vec<Value>,
         set: SetColumns,
     ) -> Result<bool> {
+        host.transaction()
+            .require_writable(&self.catalog, writer.table()?)?;
         if !self.before_change(host, writer, old, new)? {
             return Ok(false);
         }
@@ -291,6 +306,8 @@ impl Effects {
 
     /// False if a trigger skipped the row.
     pub fn delete(&mut self, host: &dyn Host, writer: &Writer, old: &LockedRow) -> Result<bool> {
+        host.transaction()
+            .require_writable(&self.catalog, writer.table()?)?;
         if !self.before_change(host, writer, old, &mut Vec::new())? {
             return Ok(false);
         }

@@ -31,7 +31,7 @@ use crate::rocks::log_files::{
 };
 use crate::rocks::packed::Shape;
 use crate::rocks::table_file::{Change, Gap, Kind, TableFile};
-use crate::rocks::watermark::{LIST_PREFIX, Level, SPARE_LIST, current_list};
+use crate::rocks::watermark::{LIST_PREFIX, Level, SPARE_LIST, current_list, last_copy};
 use crate::upgrade::{Format, format_of_damaged};
 
 pub(crate) struct DamagedDatabase {
@@ -202,7 +202,6 @@ impl DamagedDatabase {
         }
         self.logged.sort_by(|one, next| one.key.cmp(&next.key));
 
-        let count = |change: &Change| Fingerprint::decode(&change.value).map_or(0, |it| it.count);
         let (mut added_up, mut stated) = (0, 0);
         self.scan_changes(keys::WRITES_STATED[0], |changes| {
             if changes[0].key == keys::WRITES_STATED {
@@ -212,6 +211,9 @@ impl DamagedDatabase {
             }
             Ok(())
         })?;
+        if self.add_copy_of_write(rows, stated.saturating_add(1)) {
+            (added_up, stated) = (added_up.saturating_add(1), stated.saturating_add(1));
+        }
         let numbers = self
             .logged
             .iter()
@@ -227,6 +229,30 @@ impl DamagedDatabase {
             self.intact_before = self.intact_before.min(self.first_change_not_logged());
         }
         Ok(())
+    }
+
+    /// Adds the watermark's copy of the last write as the newest changes, if it has this number. Tells whether it did.
+    fn add_copy_of_write(&mut self, rows: &Path, number: u64) -> bool {
+        // With a table lost, that write may have been flushed, and be older than an ingested file.
+        if self.has_gaps() || self.may_lack_tables {
+            return false;
+        }
+        let copy = last_copy(rows).filter(|copy| copy.number == number);
+        let Some(changes) = copy.and_then(|copy| changes_of(&copy.bytes)) else {
+            return false;
+        };
+        let of_tables = self
+            .tables
+            .iter()
+            .map(|it| it.sequence.unwrap_or(it.file.last_sequence));
+        let newest = of_tables
+            .chain(self.logged.iter().map(|it| it.sequence))
+            .max();
+        for (change, sequence) in changes.into_iter().zip(newest.unwrap_or(0) + 1..) {
+            self.logged.push(Change { sequence, ..change });
+        }
+        self.logged.sort_by(|one, next| one.key.cmp(&next.key));
+        true
     }
 
     /// The first sequence number after those of the tables that the logs lack.
@@ -309,6 +335,29 @@ impl DamagedDatabase {
     pub(crate) fn has_gap_between(&self, first: &[u8], last: &[u8]) -> bool {
         let overlaps = |(gap, _): &(Gap, u64)| &gap.first[..] <= last && first <= &gap.last[..];
         self.gaps.iter().any(overlaps)
+    }
+
+    /// How many visible rows `table` had. It is 0 if a part of that count may be lost, or be there twice.
+    pub(crate) fn row_count(&self, table: siding_crdt::TableId) -> Result<u64> {
+        let mut count = 0u64;
+        if self.may_lack_tables || self.is_order_in_doubt() || self.has_gap_in(keys::TABLE_SIZE) {
+            return Ok(0);
+        }
+        self.scan_histories(keys::TABLE_SIZE, u64::MAX, |history| {
+            for change in history
+                .iter()
+                .filter(|it| it.key[1..] == table.0.to_be_bytes())
+            {
+                if change.kind != Kind::Delete {
+                    count = count.wrapping_add(Fingerprint::decode(&change.value)?.count);
+                }
+                if change.kind != Kind::Merge {
+                    break;
+                }
+            }
+            Ok(())
+        })?;
+        Ok(count)
     }
 
     /// Calls `visit` with each key in `space` and its newest readable value. The space's keys must each be stored by themselves.
@@ -658,10 +707,16 @@ fn numbered_files(rows: &Path, prefix: &str, suffix: &str) -> Result<BTreeSet<u6
 
 /// The changes of one write to the log, each of which is `| kind: 1 | key | value, unless it deletes |`.
 fn changes_of(write: &[u8]) -> Option<Vec<Change>> {
+    /// RocksDB's tag for bytes that change no key, and take no sequence number.
+    const LOG_DATA: u8 = 3;
     let mut reader = Reader(write);
     let (first, _count) = (u64::from_le_bytes(reader.array()?), reader.take(4)?);
     let mut changes = Vec::new();
     while let Some([kind]) = reader.array() {
+        if kind == LOG_DATA {
+            reader.sized()?;
+            continue;
+        }
         let kind = Kind::from_byte(kind)?;
         let key = reader.sized().filter(|key| !key.is_empty())?.to_vec();
         let value = match kind {
@@ -677,4 +732,9 @@ fn changes_of(write: &[u8]) -> Option<Vec<Change>> {
         });
     }
     Some(changes)
+}
+
+/// The number in a change to one of the counts of the log's writes.
+fn count(change: &Change) -> u64 {
+    Fingerprint::decode(&change.value).map_or(0, |it| it.count)
 }

@@ -32,6 +32,7 @@ use crate::rocks::data_directory::{
 use crate::rocks::engine::{Engine, Writes};
 use crate::rocks::errors::from_rocksdb;
 use crate::rocks::health::{bytes_in, room_for};
+use crate::rocks::log_files;
 use crate::start::format_2::{DatabaseOfFormat2, refuse_held_batches};
 use crate::start::progress::Progress;
 use crate::store::Store;
@@ -50,7 +51,10 @@ pub(crate) fn upgrade_folder(
     schema: &Arc<dyn Schema>,
 ) -> Result<()> {
     let folder = Folder::lock(path)?;
-    let number = read_format(path)?.unwrap_or(FORMAT);
+    let number = match read_format(path)? {
+        Some(number) => number,
+        None => spare_format(&folder, options)?,
+    };
     let format = Format::from_number(number)?;
     if format == Format::Present {
         return put_in_place(&folder);
@@ -94,6 +98,22 @@ pub(crate) fn upgrade_folder(
     put_in_place(&folder)?;
     tracing::info!(seconds = began.elapsed().as_secs(), "upgraded the folder");
     Ok(())
+}
+
+/// The format of a folder whose `FORMAT` is lost. To take an earlier one for the present would skip its upgrade for good.
+fn spare_format(folder: &Folder, options: &Options) -> Result<u32> {
+    if !folder.has(KEY_FILE) {
+        return Ok(FORMAT);
+    }
+    match Engine::peek(folder, options, keys::FORMAT) {
+        Ok(Some(bytes)) => Ok(bytes.try_into().map_or(FORMAT, u32::from_be_bytes)),
+        Ok(None) => Err(Error::UpgradeRefused(format!(
+            "{} cannot be read. Start the earlier release once, which writes it again",
+            folder.path().join(FORMAT_FILE).display()
+        ))),
+        Err(Error::Damaged(_)) => Ok(FORMAT),
+        Err(error) => Err(error),
+    }
 }
 
 fn is_table(file: &Path) -> bool {
@@ -140,7 +160,12 @@ fn make_twin(
             }
         }
         if folder.rows().exists() {
-            mirror(&folder.rows(), &work.rows())?;
+            let mirrored = mirror(&folder.rows(), &work.rows());
+            if mirrored.is_err() {
+                // A sector that cannot be read is damage, which no further start would get past.
+                log_files::check(&folder.rows())?;
+            }
+            mirrored?;
         }
         rewrite_records(&salvage::open_or_replace(work, options)?, format)?;
 

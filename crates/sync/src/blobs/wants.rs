@@ -2,9 +2,9 @@
 //!
 //! A wanted blob is queued on every link whose peer can supply it, and the first with room in its
 //! window *claims* it. So each is read once, faster links take more of the work, and a blob whose
-//! link has stalled goes on over another from where it broke off.
+//! link has stalled, or is far slower, goes on over another from where it broke off.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::Instant;
@@ -31,7 +31,7 @@ pub(super) struct Want {
     pub own_priority: Option<Priority>,
     /// The most urgent of that and the waiters', when they were last looked at.
     priority: Priority,
-    /// A peer that holds none of these cannot have it. Empty if they are not known.
+    /// A peer that holds none of these cannot have it, unless its row has moved. Empty if they are not known.
     pub scopes: Vec<ScopeId>,
     pub author: Option<NodeId>,
     /// The newest write of it, if it is an attachment and its row is here.
@@ -186,8 +186,10 @@ impl Want {
         Some(Answer::Has { is_here })
     }
 
-    fn is_worth_asking(&self, link_id: LinkId, link: &Link) -> bool {
-        let holds_row = link.holds_any(&self.scopes);
+    fn is_worth_asking(&self, id: BlobId, link_id: LinkId, link: &Link) -> bool {
+        // The bytes may have stayed with a depot of a scope that the row has left, and its cells here do not say which.
+        let has_moved = self.scopes.iter().any(|it| !id.row.row.is_born_in(*it));
+        let holds_row = link.holds_any(&self.scopes) || (has_moved && link.is_depot);
         let is_author = self.author == Some(link.peer);
         let is_likely = is_author || (holds_row && (link.is_hub() || self.is_author_gone));
         let is_possible = is_author || holds_row || self.scopes.is_empty();
@@ -323,7 +325,7 @@ impl State {
         if !want.answers.contains_key(&link_id) {
             if let Some(answer) = want.foresee(id, link) {
                 want.answers.insert(link_id, answer);
-            } else if (want.is_worth_asking(link_id, link) || want.doubts_offer(id, link))
+            } else if (want.is_worth_asking(id, link_id, link) || want.doubts_offer(id, link))
                 && !(is_background && link.is_silent)
             {
                 want.answers.insert(link_id, Answer::Awaited);
@@ -490,6 +492,14 @@ impl State {
         }
     }
 
+    /// Lets the other links see whether they should take over what `link` is reading.
+    pub(super) fn contest_reads(&mut self, link: LinkId) {
+        let reads = self.links[&link].reads.values();
+        for id in BTreeSet::from_iter(reads.map(|(read, _)| read.blob)) {
+            self.advance(id);
+        }
+    }
+
     /// The next read to send on a link, if its window has room.
     pub(super) fn next_read(&mut self, link_id: LinkId, now: Instant) -> Option<Read> {
         loop {
@@ -589,7 +599,10 @@ impl State {
             if claimant == link {
                 return true;
             }
-            if !self.links[&claimant].is_stalled(now) {
+            let (claimant, window) = (&self.links[&claimant], &self.links[&link].window);
+            let left = u64::from(id.length) - want.received;
+            let is_outpaced = *is_here && claimant.window.yields_to(window, left, now);
+            if !is_outpaced && !claimant.is_stalled(now) {
                 return false;
             }
         }

@@ -59,6 +59,7 @@ impl Transaction {
                 let mut rowless = conflicts::incomplete(&shown.stored)?;
                 rowless.extend(conflicts::dropped_definitions(&shown.stored)?);
                 rowless.extend(conflicts::repeated_undos(&shown.stored)?);
+                rowless.extend(conflicts::overruled_scopes(&shown.stored)?);
                 let unsalvaged = conflicts::salvage_losses(&shown.stored)?;
                 let mut records = Vec::new();
                 if rowless.iter().any(|entry| entry.row_id == row)
@@ -128,7 +129,11 @@ fn acceptance(table: &Table, id: RowId, seen: &Document) -> Result<Option<Remedy
                 }
                 rewritten.push((column.storage.cell, bytes));
             }
-            Flaw::Null(_) | Flaw::Check(_) | Flaw::Generation(_) | Flaw::Overflow(_) => {}
+            Flaw::Null(_)
+            | Flaw::Check(_)
+            | Flaw::Generation(_)
+            | Flaw::Overflow(_)
+            | Flaw::Unsent => {}
         }
     }
     if let Some(error) = row.failure.take() {
