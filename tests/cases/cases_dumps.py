@@ -3,7 +3,7 @@ import os
 import subprocess
 
 import fleet
-from rig import answer, case, expected_failure, listed
+from rig import answer, case, listed
 from steps_sync import comes_to, founder
 
 
