@@ -12,4 +12,6 @@
 
 **Tests.** `--case ACCESS-4`, and the seeded `random_copies_leave_no_foreign_mark_on_a_tablet`.
 
+In `scoping_rows.sql` a child was inserted after the rule, which is this bug. It now comes one statement earlier, with the same answers.
+
 **Cost.** A migration must backfill before the rule, or after its commit.

@@ -21,7 +21,8 @@ def dump_of_rows_with_no_scope(f, grandchild):
         "CREATE TABLE defects (id int PRIMARY KEY, region int)", "SELECT siding.set_scope_column('defects', 'region', nulls => 'everywhere')",
         "CREATE TABLE visits (id int PRIMARY KEY, defect int REFERENCES defects)", "SELECT siding.set_scope_parent('visits', 'defect')",
         f"CREATE TABLE {grandchild} (id int PRIMARY KEY, visit int REFERENCES visits)", f"SELECT siding.set_scope_parent('{grandchild}', 'visit')",
-        "INSERT INTO defects VALUES (1, 1), (2, NULL)", "INSERT INTO visits VALUES (1, 1), (2, 2)", f"INSERT INTO {grandchild} TABLE visits")
+        "INSERT INTO defects VALUES (1, 1), (2, NULL)", "INSERT INTO visits VALUES (1, 1), (2, 2)",
+        f"INSERT INTO {grandchild} VALUES (1, 1), (2, 2)")
     ids, both = f"SELECT id FROM {grandchild} ORDER BY id", [("1",), ("2",)]
     f.require(answer(tablet, ids) == both, "set-up: the first fleet's tablet lacks a row")
     restored = founded_on_a_dump(f, depot)

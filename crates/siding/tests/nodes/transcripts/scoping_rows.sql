@@ -19,8 +19,8 @@ BEGIN;
 UPDATE defects SET note = 'own' WHERE id = 1; UPDATE defects SET note = note WHERE id = 2; DELETE FROM defects WHERE id = 5;
 INSERT INTO defects VALUES (6, 4, 4, 'f');
 SELECT siding.set_scope_parent('photos', 'reading'), siding.set_scope_parent('readings', 'defect');
-SELECT siding.set_scope_column('defects', 'region', freeze => true);
 INSERT INTO readings VALUES (4, 1);
+SELECT siding.set_scope_column('defects', 'region', freeze => true);
 COMMIT;
 -- @sync
 -- @sync
