@@ -1,5 +1,5 @@
 """Migrations and triggers beside the foreign key of a scope rule."""
-from rig import answer, case, expected_failure, listed, until
+from rig import answer, case, listed, until
 from steps_inspections import AUDIT, DEFECTS, beside_an_orphan, succeeds
 
 
