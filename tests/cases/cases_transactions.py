@@ -3,8 +3,9 @@ import threading
 
 import psycopg
 
-from rig import case, connect, listed, now, until
+from rig import case, connect, listed, now, skewed, until
 from steps_merges import pause, resume
+from steps_strict import restart
 
 # ---------------------------------------------------------------- a peer's transaction, seen by a client that writes
 
@@ -119,3 +120,38 @@ def addition_that_arrives_under_a_lock_counts(f):
 @case("held")
 def control_addition_that_arrives_after_the_commit_counts(f):
     total_written_under_a_lock(f, is_offline=True)
+
+
+# ---------------------------------------------------------------- a peer's value that comes between a lock and its UPDATE
+
+def value_written_under_a_lock(f, first, ahead=0):
+    depot, tablet = f.pair("CREATE TABLE rails (id int PRIMARY KEY, state text, previous text)", "INSERT INTO rails VALUES (1, 'new')")
+    if ahead:
+        restart(depot, env=skewed(ahead))
+        f.sync()
+    with connect(tablet.port) as client, client.transaction():
+        client.execute(first)
+        depot.rows("UPDATE rails SET state = 'cracked'")
+        f.require(until(lambda: tablet.one("SELECT state FROM rails") == "cracked", 30), "set-up: the value has not arrived")
+        client.execute("UPDATE rails SET state = 'sound', previous = state")
+    f.sync()
+    for node in f.nodes:
+        got = node.rows("SELECT state, previous FROM rails")
+        f.expect(got == [("sound", "cracked")], f"beats: {node.name} shows {got}")
+        got = node.rows("SELECT row_data->>'state' FROM siding.lost_updates")
+        f.expect(got == [("cracked",)], f"listed: {node.name} lists {got}")
+
+
+@case("held", "FLAKY-3")
+def value_that_arrives_under_a_lock_is_listed(f):
+    value_written_under_a_lock(f, "SELECT state FROM rails FOR UPDATE")
+
+
+@case("wrong", "FLAKY-3")
+def update_of_a_locked_row_beats_a_received_value_from_a_fast_clock(f):
+    value_written_under_a_lock(f, "SELECT state FROM rails FOR UPDATE", ahead=300)
+
+
+@case("wrong", "FLAKY-3")
+def update_of_a_written_row_beats_a_received_value_from_a_fast_clock(f):
+    value_written_under_a_lock(f, "UPDATE rails SET previous = 'none'", ahead=3 * 24 * 3600)

@@ -180,7 +180,20 @@ impl WriteSet {
         values: impl IntoIterator<Item = (ColumnId, V, Assignment)>,
         is_same: IsSame<'_>,
     ) -> Result<()> {
-        let cells = self.cells_of_update(key, seen, location, values, is_same)?;
+        self.assign_over(key, (seen, Document::EMPTY), location, values, is_same)
+    }
+
+    /// The same for a row that merges have since made `received`. The values beat that one's too, whatever the clocks say,
+    /// but replace only what was `seen`.
+    pub fn assign_over<V: AsRef<[u8]>>(
+        &mut self,
+        key: RowKey,
+        (seen, received): (&Document, &Document),
+        location: Location,
+        values: impl IntoIterator<Item = (ColumnId, V, Assignment)>,
+        is_same: IsSame<'_>,
+    ) -> Result<()> {
+        let cells = self.cells_of_update(key, (seen, received), location, values, is_same)?;
         self.add(key, Document::from_cells(cells))
     }
 
@@ -287,7 +300,8 @@ impl WriteSet {
         let Some(replaced) = seen.location_cell() else {
             return Ok(());
         };
-        let mut cells = self.cells_of_update::<&[u8]>(key, seen, location, [], &|_, _| false)?;
+        let row = (seen, Document::EMPTY);
+        let mut cells = self.cells_of_update::<&[u8]>(key, row, location, [], &|_, _| false)?;
         for cell in &mut cells {
             if cell.column == ColumnId::RELOCATION {
                 cell.version = replaced.version.converted();
@@ -299,7 +313,7 @@ impl WriteSet {
     fn cells_of_update<V: AsRef<[u8]>>(
         &mut self,
         key: RowKey,
-        seen: &Document,
+        (seen, received): (&Document, &Document),
         location: Location,
         values: impl IntoIterator<Item = (ColumnId, V, Assignment)>,
         is_same: IsSame<'_>,
@@ -337,6 +351,9 @@ impl WriteSet {
             self.note_shared_blob(key, replaced, column);
             let value = CellValue::from_slice(value.as_ref());
             let mut cell = self.cell(replaced, location.scope, column, value);
+            if assignment != Assignment::Repeat && !received.is_empty() {
+                self.raise_above([seen, received], std::slice::from_mut(&mut cell));
+            }
             // Whoever writes a row has seen its insert, so that is never lost.
             if !seen.is_empty() {
                 editor.assign(&mut cell, assignment, is_same);
@@ -348,7 +365,7 @@ impl WriteSet {
                 cells.push(cell);
             }
         }
-        self.share_floors(seen, &mut together);
+        self.raise_above([seen, received], &mut together);
         cells.append(&mut together);
         if editor.has_ended_any() {
             editor.write_marks(
@@ -382,11 +399,13 @@ impl WriteSet {
         Ok(cells)
     }
 
-    /// Gives `cells` one version. With floors of their own, a wrong clock could have some win and others lose.
-    fn share_floors(&self, seen: &Document, cells: &mut [Cell]) {
-        let replaced = cells.iter().filter_map(|cell| seen.cell(cell.column));
-        if let Some(latest) = replaced.map(|cell| cell.version.time).max() {
-            let (floors, _) = latest.to_beat(self.began);
+    /// Gives `cells` one version, which beats all that `rows` have in their columns. With floors of their own, a wrong
+    /// clock could have some win and others lose.
+    fn raise_above(&mut self, rows: [&Document; 2], cells: &mut [Cell]) {
+        let beaten = (cells.iter()).flat_map(|cell| rows.map(|row| row.cell(cell.column)));
+        if let Some(latest) = beaten.flatten().map(|cell| cell.version.time).max() {
+            let (floors, micros) = latest.to_beat(self.began);
+            self.replaces = self.replaces.max(micros);
             for cell in cells {
                 cell.version.time.floors = floors;
             }

@@ -383,6 +383,7 @@ impl Transaction {
             inputs: UpdateInputs::default(),
             itinerary: Itinerary::new(self.database().store()),
             late: None,
+            merged: None,
             is_refilled: false,
             written_back: None,
             touched: Vec::new(),
@@ -407,6 +408,9 @@ impl Transaction {
             writer.inputs = self.inputs_of_updates(&table, &writer.draft);
             writer.parent_key_cells = parent_key_cells(catalog, &table);
             writer.together = table.together();
+            let began = self.state.lock().first_sequence.unwrap_or_default();
+            let has_merges = (latest.stored.merged_since(began)).any(|it| it.0 == table.oid);
+            writer.merged = has_merges.then_some(&latest.stored);
             let copy = self.copy_before_delete(table.oid);
             writer.late = self.writes_unseen_by_delete(table.oid, copy, &latest.stored);
             writer.is_refilled = self.is_refilled(&latest, &table)?;
@@ -710,6 +714,8 @@ struct RowWriter<'a> {
     locked_rows: LockedRows,
     /// What was merged into the table that is being written, after the transaction had copied or locked it.
     late: Option<LateWrites>,
+    /// The newest rows, if a merge has changed that table since the transaction began.
+    merged: Option<&'a siding_store::Snapshot>,
     /// Whether the rows that are deleted from that table may have been inserted again from a copy.
     is_refilled: bool,
     itinerary: Itinerary<'a>,
@@ -896,9 +902,10 @@ impl RowWriter<'_> {
         } else {
             let changes = changes.map(|(cell, value)| (cell, value, columns.assignment(cell)));
             let is_same = |edit: &Cell, other: Option<&Cell>| columns.is_same(edit, other);
-            self.draft.assign(
+            let received = self.merged.map(|it| it.document(key)).transpose();
+            self.draft.assign_over(
                 key,
-                &seen,
+                (&seen, &received.map_err(from_store)?.unwrap_or_default()),
                 location,
                 changes.chain(repeats).chain(by_policy),
                 &is_same,
