@@ -186,7 +186,13 @@ impl Effects {
         columns: &[usize],
     ) -> Result<Writer> {
         if let WriteTarget::Table(table) = target {
-            host.transaction().require_writable(&self.catalog, table)?;
+            match event {
+                // These are refused row by row, since an ORM's cascade sends some that find none.
+                Event::Update | Event::Delete => {
+                    host.transaction().require_held(&self.catalog, table)?
+                }
+                _ => host.transaction().require_writable(&self.catalog, table)?,
+            }
         }
         let is_updated = |position: &usize| {
             columns.contains(position) || self.is_generated_anew(target, *position, columns, event)
@@ -275,6 +281,7 @@ impl Effects {
     /// Inserts a row that the BEFORE triggers have seen.
     pub fn insert(&mut self, host: &dyn Host, writer: &Writer, new: &mut [Value]) -> Result<RowId> {
         let id = host.transaction().insert(writer.table()?, new, host)?;
+        host.note_stored_row(writer.table()?, new)?;
         self.note(host, writer, &[], new).map(|()| id)
     }
 
@@ -287,17 +294,23 @@ impl Effects {
         new: &mut Vec<Value>,
         set: SetColumns,
     ) -> Result<bool> {
+        host.transaction()
+            .require_writable(&self.catalog, writer.table()?)?;
         if !self.before_change(host, writer, old, new)? {
             return Ok(false);
         }
         host.transaction()
             .update_columns(writer.table()?, old, new, set, host)?;
+        host.note_stored_row(writer.table()?, &old.values)?;
+        host.note_stored_row(writer.table()?, new)?;
         self.find_orphans(host, writer, old, Some(new))?;
         self.note(host, writer, &old.values, new).map(|()| true)
     }
 
     /// False if a trigger skipped the row.
     pub fn delete(&mut self, host: &dyn Host, writer: &Writer, old: &LockedRow) -> Result<bool> {
+        host.transaction()
+            .require_writable(&self.catalog, writer.table()?)?;
         if !self.before_change(host, writer, old, &mut Vec::new())? {
             return Ok(false);
         }

@@ -17,6 +17,8 @@ use crate::write::write_set::LocalWrites;
 /// All that there is to a change besides its rows.
 #[derive(Default)]
 pub(crate) struct Terms {
+    /// See [`WriteSet::write_aside`](crate::WriteSet::write_aside).
+    pub(crate) scope_aside: Option<ScopeId>,
     pub(crate) source: Source,
     pub(crate) scopes: BTreeSet<ScopeId>,
     /// As in a [`Publication`](crate::Publication).
@@ -25,6 +27,8 @@ pub(crate) struct Terms {
     pub(crate) is_behind_heads: bool,
     pub(crate) must_bring_no_doubt: bool,
     pub(crate) is_reissue: bool,
+    /// As in a [`WriteSet`](crate::WriteSet).
+    pub(crate) needs_history: bool,
     /// For a local commit, the newest snapshot when its draft was begun.
     pub(crate) drafted_at: Option<Snapshot>,
     pub(crate) local: LocalWrites,
@@ -128,7 +132,11 @@ impl Terms {
                 placer.date(*version);
                 placer.pass_over(ticket.commit());
                 placer.leave_footprint(footprint.clone());
-                for scope in &self.scopes {
+                for scope in self
+                    .scopes
+                    .iter()
+                    .filter(|it| Some(**it) != self.scope_aside)
+                {
                     placer.touch(*scope);
                 }
                 placer.note_left_scopes(left_scopes);

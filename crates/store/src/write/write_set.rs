@@ -79,6 +79,8 @@ pub struct WriteSet {
     pub(crate) scopes: BTreeSet<ScopeId>,
     /// Those of them in which it has written more than that rows have left.
     pub(crate) scopes_with_writes: BTreeSet<ScopeId>,
+    /// A scope that it has written only [aside](Self::write_aside).
+    pub(crate) scope_aside: Option<ScopeId>,
     /// The rows that get another scope or parent. They are listed only until there are too many for a medium commit.
     moved: Vec<RowKey>,
     /// The wall clock when the draft began, which says what is in the future and needs a floor.
@@ -91,6 +93,8 @@ pub struct WriteSet {
     /// Notes are kept if there was a merge after this sequence. `None` keeps them anyway.
     pub(crate) checked_at: Option<u64>,
     pub(crate) is_gated: bool,
+    /// Whether a depot must fail the commit if its history has no room for what that overwrites or deletes.
+    pub needs_history: bool,
     /// How long the transaction has waited for others, for the [`CommitHook`](crate::CommitHook) to know.
     pub waited: Duration,
     /// For the hook too: what the transaction set out to write, even if it changed nothing.
@@ -132,10 +136,12 @@ impl WriteSet {
             unsigned,
             scopes,
             scopes_with_writes: BTreeSet::new(),
+            scope_aside: None,
             replaces,
             moved: Vec::new(),
             checked_at,
             is_gated: true,
+            needs_history: false,
             attempt: None,
             touched_scopes: BTreeSet::new(),
             waited,
@@ -356,7 +362,12 @@ impl WriteSet {
             }
             // Whoever writes a row has seen its insert, so that is never lost.
             if !seen.is_empty() {
-                editor.assign(&mut cell, assignment, is_same);
+                editor.assign(
+                    &mut cell,
+                    assignment,
+                    self.shared.used_numbers.of(key),
+                    is_same,
+                );
             }
             self.has_tallies |= assignment == Assignment::Tally;
             if assignment == Assignment::Together {
@@ -514,6 +525,14 @@ impl WriteSet {
             self.depend_on(&stored, |it| it.is_location() || change.cell(it).is_some());
         }
         self.add(key, change)
+    }
+
+    /// Runs `write`, whose writes in `scope` no peer is to wait for, unless the transaction has others there.
+    pub fn write_aside<T>(&mut self, scope: ScopeId, write: impl FnOnce(&mut Self) -> T) -> T {
+        let is_a_part = self.scopes.contains(&scope) && self.scope_aside != Some(scope);
+        let outcome = write(self);
+        self.scope_aside = (!is_a_part).then_some(scope);
+        outcome
     }
 
     /// Stores a large value that a cell of `row` refers to. It is durable before the commit is.
@@ -734,6 +753,7 @@ impl WriteSet {
             let is_move = cell.column == ColumnId::RELOCATION || cell.column.is_link();
             let is_old_half =
                 is_move && home.is_some_and(|home| home != cell.scope && change.has_fragment(home));
+            self.scope_aside.take_if(|scope| *scope == cell.scope);
             if !is_old_half {
                 self.scopes_with_writes.insert(cell.scope);
             }

@@ -10,7 +10,7 @@ use siding_values::{Error, Result, SqlState, error};
 use super::heirs::{Parent, is_under_nobody};
 use super::snapshot::Snapshot;
 use crate::derive::closing;
-use crate::errors::{concurrent, from_store};
+use crate::errors::{concurrent, from_store, schema_moved};
 use crate::schema::catalog::{Catalog, Oid, ScopeRule, Table};
 use crate::schema::keys::{Link, Reference};
 use crate::schema::layout::{CellSource, Decoder};
@@ -88,6 +88,14 @@ impl<'a> Locator<'a> {
             return self.locate_afresh(table, id, version, seen, is_repointed);
         }
         let wanted = self.as_written(table, id, version, seen)?;
+        // 0.4.0 let a scope parent become local, and a fork still can.
+        if wanted.scope == ScopeId::LOCAL && !table.is_local() && !seen.is_local() {
+            let error = error!(
+                INVALID_FOREIGN_KEY,
+                "table \"{}\" takes its scope from a row that never leaves this node", table.name
+            );
+            return Err(error.with_hint("Give it another scope rule, or make it local."));
+        }
         // The statement found its new parent on every node.
         if wanted.scope != ScopeId::GLOBAL
             && closing::is_global_despite_rule(self.catalog, table, seen)
@@ -127,7 +135,15 @@ impl<'a> Locator<'a> {
         if wanted.is_none() {
             wanted = self.by_rule(table, id, row, seen)?;
         }
-        self.if_allowed(table, seen, wanted.unwrap_or(stored))
+        let mut wanted = wanted.unwrap_or(stored);
+        // An orphan goes where any parent would have taken it.
+        if let Some(scope) =
+            scopes::only_scope(self.catalog, table).filter(|it| *it != wanted.scope)
+            && let Some(link) = scopes::keys(table).find_map(|key| self.catalog.link(key))
+        {
+            wanted = link.under_nobody(scope);
+        }
+        self.if_allowed(table, seen, wanted)
     }
 
     fn if_allowed(&mut self, table: &Table, seen: &Document, wanted: Location) -> Result<Location> {
@@ -135,7 +151,7 @@ impl<'a> Locator<'a> {
             return Ok(wanted);
         };
         let may_move = closing::may_move(self.catalog, table, seen, wanted)
-            || self.is_open_at(table, wanted)?;
+            || (!seen.is_local() && self.is_open_at(table, wanted)?);
         Ok(if may_move { wanted } else { stored })
     }
 
@@ -149,9 +165,15 @@ impl<'a> Locator<'a> {
             let parent = location
                 .parent
                 .and_then(|it| Some((catalog.table(it.table.0)?, it.row)));
-            let Some((table, row)) = parent.filter(|_| location.scope == ScopeId::GLOBAL) else {
+            let Some((table, mut row)) = parent.filter(|_| location.scope == ScopeId::GLOBAL)
+            else {
                 break;
             };
+            // A lone node's commit gives the parent a new id, which is not stored yet.
+            if self.is_alone && self.rescoped.contains(&table.oid) {
+                let stored = self.snapshot.stored.visible_successor(table.key(row));
+                row = stored.map_err(from_store)?.map_or(row, |key| key.row);
+            }
             let Some(version) = self.snapshot.version(table, row)? else {
                 return Ok(!is_under_nobody(location) && !self.snapshot.has_successor(table, row)?);
             };
@@ -238,6 +260,8 @@ impl<'a> Locator<'a> {
         };
         match Location::decode(change) {
             Some(location) => Ok(location),
+            // The statement left it to a parent, by a rule that has been replaced since.
+            None if !matches!(table.scope, ScopeRule::Parent(_)) => Err(schema_moved()),
             None => {
                 let found = self
                     .under_parent(table, id, version)?

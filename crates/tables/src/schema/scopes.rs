@@ -51,6 +51,49 @@ pub(crate) fn key_for<'a>(table: &'a Table, row: &[Value]) -> Option<&'a Arc<Con
     found.map(|(_, key)| key)
 }
 
+/// Those of a table's [`keys`] that no foreign key stands behind, so that a row may lack its parent.
+pub(crate) fn unenforced_keys(table: &Table) -> impl Iterator<Item = &Arc<Constraint>> {
+    keys(table).filter(|key| {
+        !table.foreign_keys().any(|(_, other)| {
+            key.foreign_key().is_some_and(|key| {
+                (key.parent, &key.columns, &key.parent_columns)
+                    == (other.parent, &other.columns, &other.parent_columns)
+            })
+        })
+    })
+}
+
+/// Those of all tables that lead to `parent`.
+pub(crate) fn unenforced_keys_to(
+    catalog: &Catalog,
+    parent: Oid,
+) -> impl Iterator<Item = &Arc<Constraint>> {
+    let all = catalog.tables().flat_map(|table| unenforced_keys(table));
+    all.filter(move |key| key.foreign_key().is_some_and(|it| it.parent == parent))
+}
+
+/// The scope of all of a table's rows, if its ancestors' rules leave only one.
+pub(crate) fn only_scope(catalog: &Catalog, table: &Table) -> Option<ScopeId> {
+    let mut only = None;
+    for ancestor in lineage(catalog, table) {
+        let named = ancestor
+            .scope_options
+            .keyless
+            .as_ref()
+            .map_or(1, |it| it.parents.len());
+        let scope = match ancestor.scope {
+            ScopeRule::Global => ScopeId::GLOBAL,
+            ScopeRule::Depots => ScopeId::DEPOTS,
+            ScopeRule::Parent(_) if keys(ancestor).count() == named => continue,
+            _ => return None,
+        };
+        if *only.get_or_insert(scope) != scope {
+            return None;
+        }
+    }
+    only
+}
+
 pub(crate) fn parent_tables(table: &Table) -> impl Iterator<Item = Oid> {
     keys(table).filter_map(|key| Some(key.foreign_key()?.parent))
 }
@@ -139,6 +182,15 @@ pub(crate) fn is_misplaced(row: &mut LazyRow) -> bool {
                 && !has_null_scope(table, row.with(deciding_columns(table)))
         }
     }
+}
+
+/// Whether a row that its table's rule puts on every node is in a scope, because it was written under an earlier rule.
+pub(crate) fn is_to_be_opened(row: &mut LazyRow) -> bool {
+    let table = row.table;
+    table.scope_options.nulls_everywhere
+        && matches!(table.scope, ScopeRule::Column(_) | ScopeRule::Parent(_))
+        && !matches!(row.document.scope(), Some(ScopeId::GLOBAL | ScopeId::LOCAL))
+        && has_null_scope(table, row.with(deciding_columns(table)))
 }
 
 /// Checks the rule that a table has just been given.

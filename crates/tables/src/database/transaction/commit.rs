@@ -19,6 +19,7 @@ use super::merges::{LateWrites, LockedRows};
 use super::policies::PolicyWrites;
 use super::priority::UpdateInputs;
 use super::rescoping::{ClosedRows, is_alone, move_table};
+use super::set_aside::Cause;
 use super::{Transaction, copies, twins};
 use crate::conflicts;
 use crate::database::moving::itinerary::Itinerary;
@@ -38,6 +39,7 @@ use crate::schema::keys::Link;
 use crate::schema::large::HeldBlob;
 use crate::schema::layout::{CellSource, LazyRow, RowBuffers};
 use crate::schema::row_version::RowVersion;
+use crate::schema::scopes;
 use crate::sequences::Uses;
 
 /// Something to be done to every row of a table.
@@ -102,6 +104,8 @@ impl Transaction {
         let outcome = self
             .run_deferred_checks()
             .and_then(|()| self.restate_rules())
+            .and_then(|()| self.replace_masked_values_of_rescoped_tables())
+            .and_then(|()| self.settle_rules_for_duplicates())
             .and_then(|()| self.write_out(&mut is_committed));
         let warnings = self.take_warnings();
         let rescoping = std::mem::take(&mut self.state.lock().rescoping);
@@ -217,6 +221,7 @@ impl Transaction {
         }
         let Drafted { mut draft, touched } = self.draft(&catalog, &rescoped)?;
         copies.forget_expired(&mut draft);
+        draft.needs_history = self.has_peers();
         for link in &new_links {
             self.note_parents_of_stored_rows(&self.latest(), link, &mut draft)?;
         }
@@ -328,13 +333,14 @@ impl Transaction {
             definitions.entry(*oid).or_default().push(change);
         }
         let (mut sweeps, dismissed) = (state.sweeps.clone(), state.dismissed.clone());
-        for (record, (_, new_id)) in &state.undone {
-            crate::derive::undone::write(
-                (*record, *new_id),
-                self.database().store().writers()[0],
-                &mut draft,
-            )?;
+        if !state.undone.is_empty() {
+            let records = state
+                .undone
+                .iter()
+                .map(|(key, (_, new_id))| (*key, *new_id));
+            super::undo::write_records(self.database().store(), records, &mut draft)?;
         }
+        let hidden_deletes = state.hidden_deletes.clone();
         let may_leave_orphans = state.keeps_notes;
         let answered = state.rescoping.answered.clone();
         if !answered.is_empty() {
@@ -385,6 +391,7 @@ impl Transaction {
             late: None,
             merged: None,
             is_refilled: false,
+            hidden_deletes,
             written_back: None,
             touched: Vec::new(),
             parent_key_cells: Vec::new(),
@@ -694,7 +701,8 @@ fn own_keys_to_record(latest: &Snapshot, may_leave_orphans: bool) -> usize {
 /// The cells of the keys by which other tables' rows take their scope from this table's.
 fn parent_key_cells(catalog: &Catalog, table: &Table) -> Vec<ColumnId> {
     let mut cells = Vec::new();
-    for constraint in catalog.references_to(table.oid) {
+    let references = catalog.references_to(table.oid).iter();
+    for constraint in references.chain(scopes::unenforced_keys_to(catalog, table.oid)) {
         if let Some(link) = catalog.link(constraint).filter(Link::decides_scope) {
             cells.extend(link.key_cells());
         }
@@ -718,6 +726,7 @@ struct RowWriter<'a> {
     merged: Option<&'a siding_store::Snapshot>,
     /// Whether the rows that are deleted from that table may have been inserted again from a copy.
     is_refilled: bool,
+    hidden_deletes: BTreeMap<RowId, (Tick, Cause)>,
     itinerary: Itinerary<'a>,
     /// The cells of that table that are written back from a copy, and what has arrived too late for it.
     written_back: Option<(Vec<ColumnId>, LateWrites)>,
@@ -829,6 +838,13 @@ impl RowWriter<'_> {
             if let Some(late) = &self.late {
                 seen = late.seen_part(key, seen)?;
             }
+            // No copy has a row that was set aside.
+            if let Some((_, cause)) = self.hidden_deletes.get(&write.row)
+                && (self.is_refilled || *cause == Cause::ReferentialAction)
+            {
+                seen.retain(|cell| !cell.column.is_user());
+                self.draft.keep_notes();
+            }
             let outcome = if self.is_refilled {
                 self.draft.delete_for_refill(key, &seen, keep)
             } else {
@@ -844,12 +860,13 @@ impl RowWriter<'_> {
             return Ok(());
         }
         let location = self.locator.locate(table, write.row, version, &seen)?;
+        self.closed_rows.allow_move(table, &seen, location)?;
         self.watch_if_parentless(location);
         let mut converted = conversions::cells(version, &seen, location.scope);
         converted.retain(|cell| !erased.contains(&cell.column));
         let is_copied = |cell| !erased.contains(&cell) && version.change(cell).is_none();
         let overwritten = match &self.written_back {
-            Some((cells, late)) => late.keep_overwritten(key, version, cells)?,
+            Some((cells, late)) => late.keep_overwritten((table, key), version, cells)?,
             None => Vec::new(),
         };
         let overwritten = overwritten.iter().map(|(cell, value)| (*cell, &value[..]));

@@ -37,6 +37,7 @@ use crate::schema::catalog::{Catalog, Column, Definition, Oid, Table};
 use crate::schema::late_defaults::FILLED_AT;
 use crate::schema::layout::cell_for_overwritten;
 use crate::schema::row_version::RowVersion;
+use crate::schema::sums::Sum;
 
 /// Counts the commits of this node's sessions.
 #[derive(Default)]
@@ -69,6 +70,8 @@ pub(super) struct Sight {
     is_writer: bool,
     /// The rows that it has locked with FOR UPDATE or its kin, as they were stored at the first such lock.
     locked_rows: HashMap<RowId, Arc<[u8]>>,
+    /// Their tables, each with the snapshot of the first such lock.
+    first_row_locks: HashMap<Oid, siding_store::Snapshot>,
 }
 
 impl State {
@@ -334,8 +337,12 @@ impl Transaction {
     }
 
     /// Remembers a row that FOR UPDATE has locked, so that deleting or overwriting it erases no later merge.
-    pub fn note_locked_row(&self, row: &LockedRow) {
+    pub fn note_locked_row(&self, snapshot: &Snapshot, row: &LockedRow) {
         self.note_locked_version(row.id, &row.version);
+        let first = &mut self.state.lock().sight.first_row_locks;
+        first
+            .entry(row.table.oid)
+            .or_insert_with(|| snapshot.stored.clone());
     }
 
     pub(super) fn note_locked_version(&self, row: RowId, version: &RowVersion) {
@@ -389,11 +396,41 @@ impl Transaction {
         seen: Option<EarlierCopies>,
         now: &siding_store::Snapshot,
     ) -> Option<LateWrites> {
-        if seen.is_some() || self.may_have_copied(table) || self.has_queried(table) {
+        let late = if seen.is_some() || self.may_have_copied(table) || self.has_queried(table) {
             self.writes_after_copy(table, seen, now)
         } else {
             self.writes_past_lock(table, now)
+        };
+        match (late, self.first_lock_of_a_parent(table)) {
+            (None, Some(locked)) => self.writes_between(table, locked, now),
+            (Some(late), Some(first)) if first.sequence() < late.first.sequence() => {
+                Some(LateWrites { first, ..late })
+            }
+            (late, _) => late,
         }
+    }
+
+    /// When the transaction first locked a row that one of the table's may descend from. In PostgreSQL that keeps new
+    /// children out, so a client need not look for them again before it deletes the row.
+    fn first_lock_of_a_parent(&self, table: Oid) -> Option<siding_store::Snapshot> {
+        if self.state.lock().sight.first_row_locks.is_empty() {
+            return None;
+        }
+        let (catalog, mut ancestors, mut waiting) = (self.catalog(), BTreeSet::new(), vec![table]);
+        while let Some(child) = waiting.pop() {
+            let constraints = catalog
+                .table(child)
+                .into_iter()
+                .flat_map(|it| &it.constraints);
+            for link in constraints.filter_map(|it| catalog.link(it)) {
+                if ancestors.insert(link.parent.oid) {
+                    waiting.push(link.parent.oid);
+                }
+            }
+        }
+        let locks = &self.state.lock().sight.first_row_locks;
+        let of_ancestors = ancestors.iter().filter_map(|it| locks.get(it));
+        of_ancestors.min_by_key(|it| it.sequence()).cloned()
     }
 
     /// What peers have written to a table since the transaction has both read it and locked writers out.
@@ -478,17 +515,25 @@ impl LateWrites {
     /// The cells that keep those late values of a row's `cells` which `version` overwrites, so that they are listed.
     pub fn keep_overwritten(
         &self,
-        key: RowKey,
+        (table, key): (&Table, RowKey),
         version: &RowVersion,
         cells: &[ColumnId],
     ) -> Result<Vec<(ColumnId, Vec<u8>)>> {
         let document = self.authors.now.document(key).map_err(from_store)?;
         let mut kept = Vec::new();
         for &cell in cells {
-            let (Some(old), Some(new)) = (document.value(cell), version.change(cell)) else {
+            let Some(new) = version.change(cell) else {
                 continue;
             };
-            if old == new || !self.has_any(key, &document, &[cell])? {
+            let mut sums = table.sums().map(|(_, sum)| sum);
+            let total = match sums.find(|sum| sum.column.storage.cell == cell) {
+                Some(sum) => self.late_total(key, sum, version.seen()?)?,
+                None => None,
+            };
+            let Some(old) = total.as_deref().or(document.value(cell)) else {
+                continue;
+            };
+            if old == new || (total.is_none() && !self.has_any(key, &document, &[cell])?) {
                 continue;
             }
             // A reference to a large value must stay in its cell, and a value that is listed must stay listed.
@@ -500,6 +545,23 @@ impl LateWrites {
             kept.push((keeper, old.to_vec()));
         }
         Ok(kept)
+    }
+
+    /// The total of a sum in the row that an update has `found`, as a cell, if it has late additions.
+    fn late_total(&self, key: RowKey, sum: Sum, found: Document) -> Result<Option<Vec<u8>>> {
+        let earlier = self.first.document(key).map_err(from_store)?;
+        let known = earlier.tallies(sum.cells.tallies);
+        for tally in found.tallies(sum.cells.tallies) {
+            let is_known = known.iter().any(|it| it.version == tally.version);
+            if self.authors.is_unseen(is_known, &found, tally)?
+                && let Some(total) = sum.read(&found)
+            {
+                let mut bytes = Vec::new();
+                sum.column.encode(&total.value, &mut bytes);
+                return Ok(Some(bytes));
+            }
+        }
+        Ok(None)
     }
 
     /// Whether one of these cells of a row is late.
@@ -591,6 +653,11 @@ impl Authors {
         let is_known = earlier
             .cell(cell.column)
             .is_some_and(|known| known.version >= cell.version);
+        self.is_unseen(is_known, document, cell)
+    }
+
+    /// Whether a peer's `cell` is missing from a copy, or from the transaction's first snapshot unless it `is_known`.
+    fn is_unseen(&self, is_known: bool, document: &Document, cell: &Cell) -> Result<bool> {
         if cell.erased || cell.version.time == FILLED_AT {
             return Ok(false);
         }
@@ -625,11 +692,16 @@ impl Authors {
                 seen.push(cell.clone());
             }
         }
-        // No copy has a row's rivals, so those count as seen if they had come by then.
+        // A rival can be late although it is older than its column's winner, so only the edit itself tells.
         let edit = |cell: &Cell| (cell.column, cell.edit);
         let known = BTreeSet::from_iter(earlier.all_cells().map(edit));
-        let rivals = document.rivals().iter();
-        seen.extend(rivals.filter(|it| known.contains(&edit(it))).cloned());
+        for rival in document.rivals() {
+            if known.contains(&edit(rival))
+                && !(rival.is_edit_with_value() && self.is_unseen(true, &document, rival)?)
+            {
+                seen.push(rival.clone());
+            }
+        }
         Ok(Document::from_cells(seen))
     }
 }

@@ -10,6 +10,8 @@ use siding_values::{Context, NoSession, Result, Value, Volatility, bail};
 
 use super::commit::SweepKind;
 use super::copy_records::EarlierCopies;
+use super::masked_values;
+use super::set_aside::Cause;
 use super::{LockedRow, Transaction};
 use crate::conflicts::hearing::Hearing;
 use crate::database::locks::{Mode, RowLock, Subject, TableLock, Wait};
@@ -18,6 +20,7 @@ use crate::read::writes::Tick;
 use crate::schema::catalog::{ConstraintKind, Oid, ScopeRule, Table};
 use crate::schema::keys;
 use crate::schema::large::{self, ByteUse, is_unreadable};
+use crate::schema::layout::CellSource;
 use crate::schema::row_version::{CellList, RowChanges, RowVersion, push_change, read_changes};
 use crate::schema::scopes;
 use crate::schema::violations::Violation;
@@ -273,6 +276,10 @@ impl Transaction {
         if change.touches(scopes::deciding_columns(table)) {
             let location = self.locate(table, values, &mut changes.cells)?;
             self.allow_change_of_null_scope(table, &row.version, values, location)?;
+            let mut masked = masked_values::masked_columns(table);
+            masked.retain(|it| !change.touches(&[*it]) && !restored.contains(it));
+            let owner = row.version.owner(table, row.id);
+            masked_values::replace(table, (&owner, &row.version), &masked, values, &mut changes)?;
             self.forget_parents();
         }
         for &(_, position) in table
@@ -323,7 +330,11 @@ impl Transaction {
             ..change
         };
         self.claim_keys(change, context)?;
-        self.delete_duplicates(change)?;
+        let cause = match set.by_action {
+            [] => Cause::Statement,
+            _ => Cause::ReferentialAction,
+        };
+        self.delete_duplicates(change, cause)?;
         let version = self.version_to_update(row, set)?;
         self.record(change, version.changed_with_blobs(changes))?;
         let_go_of_bytes(table, values, stand_ins);
@@ -343,12 +354,13 @@ impl Transaction {
                 self.delete(table, &newer)
             };
         }
-        self.delete_duplicates(Change {
+        let change = Change {
             table,
             row: row.id,
             old: Some(&row.values),
             new: None,
-        })?;
+        };
+        self.delete_duplicates(change, Cause::Statement)?;
         self.delete_alone(table, row)
     }
 

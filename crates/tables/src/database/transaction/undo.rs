@@ -14,13 +14,14 @@ use std::sync::Arc;
 
 use siding_store::{
     Attempt, HistoryEntry, HistorySearch, Location, MassDelete, Operation, RowId, RowKey, ScopeId,
-    Version,
+    Store, Version, WriteSet,
 };
 use siding_values::{Context, Error, Result, Value, error};
 
 use self::shortfalls::{Shortfall, Shortfalls};
 use self::values::{Comparison, Reversal};
 use super::rows::SetColumns;
+use super::shared_copies::has_other_depot;
 use super::{Locked, LockedRow, Transaction};
 use crate::conflicts::transaction_id;
 use crate::database::locks::{RowLock, Subject, TableLock, Wait};
@@ -195,8 +196,15 @@ impl Undo<'_> {
             (self.by).lock_table(table, TableLock::RowExclusive, Wait::Block)?;
             depth_of(&self.by.catalog(), table, &mut depths);
         }
-        // A row comes after the parent that it takes its scope from.
-        entries.sort_by_key(|it| (it.operation, depths[&it.key.table.0], it.key));
+        // A row comes after the parent that it takes its scope from, and after the one for which it was set aside.
+        entries.sort_by_cached_key(|it| {
+            (
+                it.operation,
+                depths[&it.key.table.0],
+                it.seniority(),
+                it.key,
+            )
+        });
         entries.dedup_by_key(|it| (it.operation, it.key));
 
         let (catalog, snapshot) = (self.by.catalog(), self.by.snapshot());
@@ -399,4 +407,23 @@ fn depth_of(catalog: &Catalog, oid: Oid, depths: &mut BTreeMap<Oid, usize>) -> u
     }
     depths.insert(oid, depth);
     depth
+}
+
+/// Adds a transaction's `records` of what it has undone to its commit.
+///
+/// Another depot must not show the undo without them. With no other depot they are for this one alone, and to wait for them after
+/// its restore would be to wait for ever.
+pub(super) fn write_records(
+    store: &Store,
+    mut records: impl Iterator<Item = (RowKey, Option<RowId>)>,
+    draft: &mut WriteSet,
+) -> Result<()> {
+    let writer = store.writers()[0];
+    let mut write =
+        |draft: &mut WriteSet| records.try_for_each(|it| undone::write(it, writer, draft));
+    if has_other_depot(&store.snapshot(), store.node())? {
+        write(draft)
+    } else {
+        draft.write_aside(ScopeId::DEPOTS, write)
+    }
 }
