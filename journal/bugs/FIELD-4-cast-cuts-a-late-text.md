@@ -7,3 +7,4 @@
 - **Test:** `late_text_that_a_cast_cuts_short_can_still_be_read`.
 - **Cost:** Each row that is cut is sent to the peers.
 - **Left open:** a conversion that 0.4.0 stored still cuts, since the rows that it meant to cut were never written and cannot be told from late ones. A function such as `left` is replayed as it is written.
+- **Changed test:** the random comparison with PostgreSQL demanded the cut text. It now demands that such a late text is listed whole, with the same seeds.

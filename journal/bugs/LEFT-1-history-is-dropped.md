@@ -8,3 +8,4 @@
 - **Cost:** A very large `DROP`, `DELETE` or `UPDATE` on such a depot needs batches, a higher `--history-mb`, or `--history-days 0`. A node that has met no peer since it started keeps its history up to its size limit.
 - **Left open:** a node with no peers has only its own clock.
 - **Changed case:** `copy_counts_for_ever` let 31 days pass on the depot's clock alone. They now pass on both, and its old steps are `wrong_date_on_the_depot_does_not_age_a_copy`.
+  `feed_refuses_a_position_that_it_cannot_go_on_from` got a peer's clock likewise. A second reader agreed to both.

@@ -106,6 +106,9 @@ def feed_refuses_a_position_that_it_cannot_go_on_from(f):
     f.expect(state(depot, lost) == "55000", "refuses: not one that a restore has lost")
 
     restart(31)
+    # The history expires only once a peer's clock agrees.
+    tablet.env = depot.env
+    tablet.start()
     f.expect(until(lambda: state(depot, older) == "55000", 30), "refuses: not one that has expired")
     insert(4)
     f.expect(len(changes(depot, old)) == 1, "idle: a reader that has missed nothing cannot go on")

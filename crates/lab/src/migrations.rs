@@ -2,7 +2,7 @@
 //! PostgreSQL that made the same writes before each migration.
 //!
 //! A late write must end as it does in PostgreSQL. It may be listed with its value instead only where
-//! `ledger.rs` has a reason: PostgreSQL could not convert it either, its column was dropped, the
+//! `ledger.rs` has a reason: PostgreSQL could not convert it either or would cut it short, its column was dropped, the
 //! conversion cannot be run again, or its parent's key was changed. So must a write that came after a rewrite had read its
 //! column, once that is dropped.
 //!
@@ -444,8 +444,10 @@ impl Run {
             "{settings}{}",
             step.oracle_sql.as_ref().unwrap_or(&step.sql)
         );
+        let mut stored_anew = Vec::new();
         if let Effect::Convert { column, .. } = step.effect {
             self.ledger.widen(column);
+            stored_anew = self.cut_texts((step, settings), column, runners)?;
         }
         if let Some(refusal) = attempt(&mut self.oracle, &format!("BEGIN; {sql}; COMMIT"))? {
             self.clear_obstacles(step, &sql, &refusal)?;
@@ -454,7 +456,8 @@ impl Run {
         }
 
         self.ledger.note(step.effect, runners);
-        for cell in self.ledger.rewritten_by(step.effect, runners) {
+        stored_anew.extend(self.ledger.rewritten_by(step.effect, runners));
+        for cell in stored_anew {
             let is_null = self.copy_value(cell)?;
             self.ledger
                 .cells
@@ -468,6 +471,40 @@ impl Run {
                 .note_renumbering(&Vec::from_iter(moved.into_keys()), inserts, runners);
         }
         Ok(())
+    }
+
+    /// Takes out of PostgreSQL the late texts that a step's cast would cut short, which must be listed whole. Gives the
+    /// cells that it cuts because a runner has seen them.
+    fn cut_texts(
+        &mut self,
+        (step, settings): (&Step, &str),
+        column: usize,
+        runners: &[Name],
+    ) -> Result<Vec<Cell>> {
+        let name = &self.schema.columns[column].name;
+        let (to, mut seen) = (step.schema.columns[column].kind, Vec::new());
+        if !kinds::is_string(to) || !step.sql.ends_with(&format!("USING {name}::{to}")) {
+            return Ok(seen);
+        }
+        let query =
+            format!("SELECT id FROM items WHERE rtrim({name}::{to}) <> rtrim({name}::varchar)");
+        self.oracle.batch_execute(&format!("BEGIN; {settings}"))?;
+        let too_long = rows_by_id(&mut self.oracle, &query)?;
+        self.oracle.batch_execute("COMMIT")?;
+        for cell @ (id, _) in too_long.into_keys().map(|id| (id, column)) {
+            if self.ledger.excused.contains(&cell) {
+                continue;
+            }
+            let written = self.ledger.cells.get(&cell);
+            if written.is_some_and(|it| it.write.is_late_for_all(runners)) {
+                self.oracle
+                    .batch_execute(&format!("UPDATE items SET {name} = NULL WHERE id = {id}"))?;
+                self.ledger.lose(cell, false);
+            } else {
+                seen.push(cell);
+            }
+        }
+        Ok(seen)
     }
 
     /// Takes out of PostgreSQL the values that stop a step there. The node had not seen them.

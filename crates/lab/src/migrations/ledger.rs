@@ -77,7 +77,7 @@ impl Write {
         runners.iter().any(|node| !self.known_to.contains(node))
     }
 
-    fn is_late_for_all(&self, runners: &[Name]) -> bool {
+    pub fn is_late_for_all(&self, runners: &[Name]) -> bool {
         runners.iter().all(|node| !self.known_to.contains(node))
     }
 }
