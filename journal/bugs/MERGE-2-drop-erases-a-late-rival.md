@@ -5,4 +5,4 @@
 - **Cause:** Only each column's winner was compared with the copy's version vector. All other tallies and losing values counted as seen.
 - **Fix:** One test, `Authors::is_unseen`, judges winners and rivals.
 - **Test:** `drop_of_a_copied_sum_erases_a_late_addition` and the two cases after it.
-- **Cost:** None.
+- **Cost:** A lost update that came after a copy now outlives the drop of its table. `transcripts/lost_updates.sql` had expected one to go.

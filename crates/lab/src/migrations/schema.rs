@@ -17,7 +17,7 @@ const FOREIGN_KEY: &str =
 #[derive(Clone)]
 pub struct Column {
     pub name: String,
-    kind: Kind,
+    pub kind: Kind,
     /// For a string, the kind of value that it spells.
     meaning: Kind,
     /// For a generated column, the one that it is computed from.

@@ -157,7 +157,9 @@ UPDATE defects SET note = 'last words' WHERE id = 17;
 UPDATE defects SET note = 'closed' WHERE id = 17;
 DROP TABLE defects;
 -- @sync
+-- The rewrite counts as a copy, and the 100 came after it.
 SELECT table_name, row_data, siding.dismiss_update(row_id) FROM siding.lost_updates;
+--> defects | {"id": 16, "depth": 100} | t
 --> defects | {"id": 17, "note": "last words"} | t
 SELECT count(*) FROM siding.conflicts;
 --> 0
