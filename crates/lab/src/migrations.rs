@@ -481,7 +481,7 @@ impl Run {
         column: usize,
         runners: &[Name],
     ) -> Result<Vec<Cell>> {
-        let name = &self.schema.columns[column].name;
+        let name = &step.schema.columns[column].name;
         let (to, mut seen) = (step.schema.columns[column].kind, Vec::new());
         if !kinds::is_string(to) || !step.sql.ends_with(&format!("USING {name}::{to}")) {
             return Ok(seen);
