@@ -255,7 +255,7 @@ def table_made_from_a_scoped_one_stays_on_depots_until_it_is_given_a_rule(f):
     expect_rows(f, second, "SELECT a.note, b.note FROM a JOIN b USING (id) ORDER BY id", [("seen", "seen"), ("secret", "secret")])
 
 
-WRITES = ["INSERT INTO defects VALUES (7, 1)", "UPDATE defects SET note = ''", "DELETE FROM defects WHERE false", "TRUNCATE defects",
+WRITES = ["INSERT INTO defects VALUES (7, 1)", "UPDATE defects SET note = ''", "DELETE FROM defects", "TRUNCATE defects",
           "MERGE INTO defects USING (SELECT) s ON true WHEN MATCHED THEN DELETE", block("DELETE FROM defects")]
 
 

@@ -35,7 +35,7 @@ pub(crate) mod shared;
 pub(crate) mod skipped_numbers;
 mod sorter;
 pub(crate) mod staged;
-mod stub_receipts;
+pub(crate) mod stub_receipts;
 mod successors;
 pub(crate) mod terms;
 pub(crate) mod undecided;

@@ -97,6 +97,7 @@ fn the_short_way_gives_a_plain_row_what_the_long_way_does() {
                 out.document(key, &old, &new);
                 out.pointers(&Unindexed, key, &old, &new);
                 out.sums(key, &old, &new);
+                crate::write::stub_receipts::record(key, &old, &new, &mut out.sink);
             });
             prop_assert_eq!(written(&|out| out.row(&Unindexed, key, &old, &new)), long_way);
         }
