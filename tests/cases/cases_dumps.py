@@ -3,7 +3,7 @@ import os
 import subprocess
 
 import fleet
-from rig import answer, case, expected_failure, listed
+from rig import answer, case, listed
 from steps_sync import comes_to, founder
 
 
@@ -21,7 +21,8 @@ def dump_of_rows_with_no_scope(f, grandchild):
         "CREATE TABLE defects (id int PRIMARY KEY, region int)", "SELECT siding.set_scope_column('defects', 'region', nulls => 'everywhere')",
         "CREATE TABLE visits (id int PRIMARY KEY, defect int REFERENCES defects)", "SELECT siding.set_scope_parent('visits', 'defect')",
         f"CREATE TABLE {grandchild} (id int PRIMARY KEY, visit int REFERENCES visits)", f"SELECT siding.set_scope_parent('{grandchild}', 'visit')",
-        "INSERT INTO defects VALUES (1, 1), (2, NULL)", "INSERT INTO visits VALUES (1, 1), (2, 2)", f"INSERT INTO {grandchild} TABLE visits")
+        "INSERT INTO defects VALUES (1, 1), (2, NULL)", "INSERT INTO visits VALUES (1, 1), (2, 2)",
+        f"INSERT INTO {grandchild} VALUES (1, 1), (2, 2)")
     ids, both = f"SELECT id FROM {grandchild} ORDER BY id", [("1",), ("2",)]
     f.require(answer(tablet, ids) == both, "set-up: the first fleet's tablet lacks a row")
     restored = founded_on_a_dump(f, depot)
@@ -29,7 +30,6 @@ def dump_of_rows_with_no_scope(f, grandchild):
     f.expect(not listed(restored), f"exact: a row that has its parent is listed: {listed(restored)}")
 
 
-@expected_failure
 @case("wrong", "OPS-10")
 def restored_dump_keeps_grandchildren_of_a_row_with_no_scope_on_depots(f):
     """A dump goes by name, so it adds the key of `checks` before that of `visits`."""

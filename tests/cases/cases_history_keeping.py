@@ -19,7 +19,6 @@ def delete_and_start_once_with_the_clock_ahead(f, days):
     f.expect((got := answer(depot, f"SELECT siding.undo('{mistake}')")) == [("500",)], f"kept-for-30-days: seconds after the delete, its undo gives {got}")
 
 
-@expected_failure
 @case("loss", "LEFT-1")
 def one_start_with_a_wrong_date_erases_the_history(f):
     delete_and_start_once_with_the_clock_ahead(f, 31)
@@ -28,6 +27,16 @@ def one_start_with_a_wrong_date_erases_the_history(f):
 @case("held", "LEFT-1")
 def one_start_with_a_date_that_is_less_wrong_keeps_the_history(f):
     delete_and_start_once_with_the_clock_ahead(f, 29)
+
+
+@expected_failure
+@case("loss", "LEFT-1")
+def wrong_date_erases_the_history_of_a_node_with_no_peers(f):
+    node = f.add("depot")
+    node.run(["CREATE TABLE readings (mm int)", "INSERT INTO readings VALUES (7002)", "DELETE FROM readings"])
+    days_later(31, node)
+    is_gone = until(lambda: not node.rows("SELECT FROM siding.history WHERE operation = 'delete'"), 30)
+    f.expect(not is_gone, "kept-for-30-days: seconds after the delete, it is not in the history")
 
 
 def export_and_delete(f, is_tight):
@@ -51,7 +60,6 @@ def export_and_delete(f, is_tight):
         f.expect("7002" in str(seen), f"kept-somewhere: the table, the conflicts and the history of both nodes have {seen}")
 
 
-@expected_failure
 @case("loss", "LEFT-1")
 def delete_on_a_tight_disk_leaves_no_trace_of_an_unseen_row(f):
     export_and_delete(f, True)
@@ -60,3 +68,15 @@ def delete_on_a_tight_disk_leaves_no_trace_of_an_unseen_row(f):
 @case("held", "LEFT-1")
 def delete_on_a_roomy_disk_leaves_an_unseen_row_in_the_history(f):
     export_and_delete(f, False)
+
+
+@case("loss", "LEFT-1")
+def removal_that_the_history_cannot_keep_fails_whole(f):
+    depot, tablet = f.pair("CREATE TABLE notes (id int PRIMARY KEY, body text)", flags=["--history-mb", "1"])
+    for rows, width in (900, 1000), (60000, 10):
+        tablet.rows(f"DELETE FROM notes; INSERT INTO notes SELECT generate_series(1, {rows}), repeat('a', {width})")
+        f.sync()
+        for removal in "DELETE FROM notes", "UPDATE notes SET body = ''", "DROP TABLE notes":
+            f.expect((state := depot.state(removal)) == "53100", f"fails: {removal} gave {state}")
+        depot.rows("DELETE FROM notes WHERE id <= 100")
+        f.expect((left := depot.one("SELECT count(*) FROM notes WHERE body <> ''")) == rows - 100, f"whole: {left} rows are left")

@@ -20,8 +20,8 @@ SCHEMA = [
     "SELECT siding.set_duplicates('settings_name_key', 'set_aside'), siding.set_replication('sessions', 'local')",
     "INSERT INTO stock VALUES (0, NULL, 100, 100), (1, 1, 100, 100), (2, 2, 100, 100)",
     "INSERT INTO visits VALUES (0, 2), (1, 0), (2, 1), (3, NULL)",
-    "INSERT INTO notes SELECT kind, id FROM stock, unnest(ARRAY['stock', 'visits']) kind",
-    "INSERT INTO hours SELECT id FROM stock",
+    "INSERT INTO notes SELECT kind, id FROM generate_series(0, 2) id, unnest(ARRAY['stock', 'visits']) kind",
+    "INSERT INTO hours VALUES (0), (1), (2)",
 ]
 QUERIES = [f"SELECT t::text FROM {table} t ORDER BY 1" for table in "stock visits notes hours settings sessions siding.rules".split()]
 TAKE = "UPDATE stock SET n = n - {} WHERE id = 1"
@@ -30,7 +30,7 @@ LEFT = "SELECT n FROM stock WHERE id = 1"
 
 @case("held")
 def dump_carries_policies_and_keyless_parents(f):
-    """A dump has `hours` and `notes` before their parents, and no row that is set aside."""
+    """A dump has `hours` and `notes` before their parents. One with no labels has no row that is set aside."""
     depot, tablet = f.pair(*SCHEMA, "INSERT INTO sessions VALUES ('depot')")
     tablet.cut()
     for node in depot, tablet:

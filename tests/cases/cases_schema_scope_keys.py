@@ -1,5 +1,5 @@
 """Migrations and triggers beside the foreign key of a scope rule."""
-from rig import answer, case, expected_failure, listed, until
+from rig import answer, case, listed, until
 from steps_inspections import AUDIT, DEFECTS, beside_an_orphan, succeeds
 
 
@@ -18,7 +18,6 @@ def new_target(f, states_the_rule_again):
     f.expect(until(lambda: held() == due, 15, 0.5), f"scope: the tablet has {held()}, its jobs have {due}, and the depot lists {listed(depot)}")
 
 
-@expected_failure
 @case("wrong", "FIELD-1")
 def children_follow_a_scope_key_that_gets_another_target(f):
     """A migration points the foreign key of a scope rule at another table. Rows must go by that table, and not by the key that was dropped."""
@@ -40,7 +39,6 @@ def rebuilt_parent(f, last_step):
         succeeds(f, node, f"INSERT INTO defects VALUES ({key}, 1); INSERT INTO notes VALUES ({key}, {key})")
 
 
-@expected_failure
 @case("stuck", "FIELD-1")
 def rebuilt_scope_parent_takes_children(f):
     """The old table is kept under another name, and no foreign key refers to it any more."""
@@ -74,7 +72,6 @@ def audit_row_can_be_written_before_the_delete(f):
 WIDEN = "ALTER TABLE audit ALTER defect TYPE bigint USING defect::bigint"
 
 
-@expected_failure
 @case("stuck", "FIELD-7")
 def column_is_widened_beside_a_row_whose_keyless_parent_is_gone(f):
     """Such a row is in order: it stays in its scope, and is not listed."""

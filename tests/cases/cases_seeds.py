@@ -1,7 +1,8 @@
 """Tablets that are imaged from one seed."""
 import shutil
 
-from rig import case
+from cases_upgrades_saved import Saved
+from rig import case, expected_failure
 from steps_sync import DEFECTS, bulk, comes_to, founder, siding
 
 
@@ -35,3 +36,27 @@ def tablets_from_an_image_of_a_seed_with_moved_rows_are_two_nodes(f):
 @case("held")
 def tablets_that_each_restore_the_seed_are_two_nodes(f):
     tablets_from_a_seed(f, False)
+
+
+def depots_from_an_image(f, file, *options):
+    """Loading the rows of this saved fleet makes the new node write."""
+    saved, image = Saved(f, "0.3.0"), f.dir / "image"
+    f.nodes[:] = [head := saved.nodes["head"].start()]
+    siding(f, "restore", *options, "--data", image, f.dir / file)
+    for name in "copy-1", "copy-2":
+        node = f.add(name, [head], start=False)
+        shutil.copytree(image, node.dir)
+        node.env, node.invite = saved.env, head.one("SELECT siding.create_invite()")
+        node.start().sync(20)
+    comes_to(f, "own-node", head, "SELECT name FROM siding.nodes WHERE name LIKE 'copy-%' ORDER BY 1", [("copy-1",), ("copy-2",)], 5)
+
+
+@case("promise", "OPS-2")
+def depots_from_an_image_of_an_upgraded_fleets_seed_are_two_nodes(f):
+    depots_from_an_image(f, "all.seed")
+
+
+@expected_failure
+@case("promise", "OPS-2")
+def depots_from_an_image_of_an_upgraded_fleets_backup_are_one_node(f):
+    depots_from_an_image(f, "head.backup", "--as-seed")

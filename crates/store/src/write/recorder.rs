@@ -40,7 +40,10 @@ type Group<'a> = &'a [(&'a Terms, Vec<Dependency>)];
 #[derive(Clone, Copy)]
 struct Row<'r> {
     key: RowKey,
+    /// With totals in place of its sums' tallies.
     old: &'r Document,
+    /// The same as it was stored.
+    stored: &'r Document,
     new: &'r Document,
     scopes: (ScopeId, ScopeId),
     /// See [`HistoryEntry::is_open`].
@@ -138,6 +141,7 @@ impl<'a> Recorder<'a> {
         let row = Row {
             key,
             old: sums.as_ref().map_or(old, |sums| &sums.old),
+            stored: old,
             new,
             scopes,
             is_open: scopes.1 == ScopeId::GLOBAL
@@ -298,6 +302,9 @@ impl<'a> Recorder<'a> {
         for cell in row.old.columns().filter(|cell| !cell.erased) {
             self.add_value(row.key, cell.column, (Some(cell), None), root);
         }
+        if let Some(rank) = (self.recording.schema_before).seniority(row.key.table, row.old) {
+            HistoryValue::of_seniority(&rank.to_be_bytes()).encode(&mut self.values);
+        }
         // A column with no cell has its default. Only now is it known which columns the row has.
         let columns = self.columns.take().expect(LOOKED_AT);
         for column in columns.all.iter().flatten() {
@@ -311,9 +318,15 @@ impl<'a> Recorder<'a> {
             let time = |cell: &Cell| cell.version.time;
             erasure.erased
                 && erasure.column < ColumnId::SUCCESSOR
-                && row.old.cell(erasure.column).map(time) != Some(time(erasure))
+                && row.stored.cell(erasure.column).map(time) != Some(time(erasure))
         };
-        let is_partial = Some(deleter) != row.client && row.new.columns().any(was_never_here);
+        // A delete erases only the newest tally of a sum, and ends the others by marks.
+        let sums = &self.columns.as_ref().expect(LOOKED_AT).sums;
+        let is_partial = Some(deleter) != row.client
+            && (row.new.columns().any(was_never_here)
+                || sums
+                    .iter()
+                    .any(|it| row.has_mark_of_unknown_edit(it.tally_column())));
         self.push(row, Operation::Delete, deleter, is_partial);
     }
 
@@ -411,7 +424,10 @@ impl<'a> Recorder<'a> {
 
     fn close_page(&mut self, sink: &mut impl Sink) {
         let blobs = (&self.blobs[..], self.cost_of_blobs);
-        let is_kept = self.page.entries == 0 || self.recording.add_page(&self.page, blobs, sink);
+        let is_kept = self.page.entries == 0
+            || self
+                .recording
+                .add_page((&self.page, self.has_clients_values), blobs, sink);
         if !is_kept && self.has_clients_values {
             self.recording.note_lack_of_clients_values();
         }
@@ -502,13 +518,17 @@ impl<'r> Row<'r> {
 
     /// Whether the new `cell` may have replaced a value that never came here: its own author's, or one that a mark ends.
     fn has_replaced_unknown(&self, cell: &Cell) -> bool {
-        let is_its_mark = |it: &&Cell| it.column == cell.column && it.role() == Some(Role::Mark);
+        follows_unknown_edit(cell, self.stored, self.new)
+            || self.has_mark_of_unknown_edit(cell.column)
+    }
+
+    fn has_mark_of_unknown_edit(&self, column: ColumnId) -> bool {
+        let is_its_mark = |it: &&Cell| it.column == column && it.role() == Some(Role::Mark);
         let mut marks = self.new.rivals().iter().filter(is_its_mark);
-        follows_unknown_edit(cell, self.old, self.new)
-            || marks.any(|mark| {
-                mark.edit
-                    .is_some_and(|it| it.last > last_number(self.old, mark))
-            })
+        marks.any(|mark| {
+            mark.edit
+                .is_some_and(|it| it.last > last_number(self.stored, mark))
+        })
     }
 
     /// A rival may have won until now, or be a copy that a move has made.

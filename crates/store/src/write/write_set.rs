@@ -79,6 +79,8 @@ pub struct WriteSet {
     pub(crate) scopes: BTreeSet<ScopeId>,
     /// Those of them in which it has written more than that rows have left.
     pub(crate) scopes_with_writes: BTreeSet<ScopeId>,
+    /// A scope that it has written only [aside](Self::write_aside).
+    pub(crate) scope_aside: Option<ScopeId>,
     /// The rows that get another scope or parent. They are listed only until there are too many for a medium commit.
     moved: Vec<RowKey>,
     /// The wall clock when the draft began, which says what is in the future and needs a floor.
@@ -91,6 +93,8 @@ pub struct WriteSet {
     /// Notes are kept if there was a merge after this sequence. `None` keeps them anyway.
     pub(crate) checked_at: Option<u64>,
     pub(crate) is_gated: bool,
+    /// Whether a depot must fail the commit if its history has no room for what that overwrites or deletes.
+    pub needs_history: bool,
     /// How long the transaction has waited for others, for the [`CommitHook`](crate::CommitHook) to know.
     pub waited: Duration,
     /// For the hook too: what the transaction set out to write, even if it changed nothing.
@@ -132,10 +136,12 @@ impl WriteSet {
             unsigned,
             scopes,
             scopes_with_writes: BTreeSet::new(),
+            scope_aside: None,
             replaces,
             moved: Vec::new(),
             checked_at,
             is_gated: true,
+            needs_history: false,
             attempt: None,
             touched_scopes: BTreeSet::new(),
             waited,
@@ -180,7 +186,20 @@ impl WriteSet {
         values: impl IntoIterator<Item = (ColumnId, V, Assignment)>,
         is_same: IsSame<'_>,
     ) -> Result<()> {
-        let cells = self.cells_of_update(key, seen, location, values, is_same)?;
+        self.assign_over(key, (seen, Document::EMPTY), location, values, is_same)
+    }
+
+    /// The same for a row that merges have since made `received`. The values beat that one's too, whatever the clocks say,
+    /// but replace only what was `seen`.
+    pub fn assign_over<V: AsRef<[u8]>>(
+        &mut self,
+        key: RowKey,
+        (seen, received): (&Document, &Document),
+        location: Location,
+        values: impl IntoIterator<Item = (ColumnId, V, Assignment)>,
+        is_same: IsSame<'_>,
+    ) -> Result<()> {
+        let cells = self.cells_of_update(key, (seen, received), location, values, is_same)?;
         self.add(key, Document::from_cells(cells))
     }
 
@@ -287,7 +306,8 @@ impl WriteSet {
         let Some(replaced) = seen.location_cell() else {
             return Ok(());
         };
-        let mut cells = self.cells_of_update::<&[u8]>(key, seen, location, [], &|_, _| false)?;
+        let row = (seen, Document::EMPTY);
+        let mut cells = self.cells_of_update::<&[u8]>(key, row, location, [], &|_, _| false)?;
         for cell in &mut cells {
             if cell.column == ColumnId::RELOCATION {
                 cell.version = replaced.version.converted();
@@ -299,7 +319,7 @@ impl WriteSet {
     fn cells_of_update<V: AsRef<[u8]>>(
         &mut self,
         key: RowKey,
-        seen: &Document,
+        (seen, received): (&Document, &Document),
         location: Location,
         values: impl IntoIterator<Item = (ColumnId, V, Assignment)>,
         is_same: IsSame<'_>,
@@ -337,9 +357,17 @@ impl WriteSet {
             self.note_shared_blob(key, replaced, column);
             let value = CellValue::from_slice(value.as_ref());
             let mut cell = self.cell(replaced, location.scope, column, value);
+            if assignment != Assignment::Repeat && !received.is_empty() {
+                self.raise_above([seen, received], std::slice::from_mut(&mut cell));
+            }
             // Whoever writes a row has seen its insert, so that is never lost.
             if !seen.is_empty() {
-                editor.assign(&mut cell, assignment, is_same);
+                editor.assign(
+                    &mut cell,
+                    assignment,
+                    self.shared.used_numbers.of(key),
+                    is_same,
+                );
             }
             self.has_tallies |= assignment == Assignment::Tally;
             if assignment == Assignment::Together {
@@ -348,7 +376,7 @@ impl WriteSet {
                 cells.push(cell);
             }
         }
-        self.share_floors(seen, &mut together);
+        self.raise_above([seen, received], &mut together);
         cells.append(&mut together);
         if editor.has_ended_any() {
             editor.write_marks(
@@ -382,11 +410,13 @@ impl WriteSet {
         Ok(cells)
     }
 
-    /// Gives `cells` one version. With floors of their own, a wrong clock could have some win and others lose.
-    fn share_floors(&self, seen: &Document, cells: &mut [Cell]) {
-        let replaced = cells.iter().filter_map(|cell| seen.cell(cell.column));
-        if let Some(latest) = replaced.map(|cell| cell.version.time).max() {
-            let (floors, _) = latest.to_beat(self.began);
+    /// Gives `cells` one version, which beats all that `rows` have in their columns. With floors of their own, a wrong
+    /// clock could have some win and others lose.
+    fn raise_above(&mut self, rows: [&Document; 2], cells: &mut [Cell]) {
+        let beaten = (cells.iter()).flat_map(|cell| rows.map(|row| row.cell(cell.column)));
+        if let Some(latest) = beaten.flatten().map(|cell| cell.version.time).max() {
+            let (floors, micros) = latest.to_beat(self.began);
+            self.replaces = self.replaces.max(micros);
             for cell in cells {
                 cell.version.time.floors = floors;
             }
@@ -495,6 +525,14 @@ impl WriteSet {
             self.depend_on(&stored, |it| it.is_location() || change.cell(it).is_some());
         }
         self.add(key, change)
+    }
+
+    /// Runs `write`, whose writes in `scope` no peer is to wait for, unless the transaction has others there.
+    pub fn write_aside<T>(&mut self, scope: ScopeId, write: impl FnOnce(&mut Self) -> T) -> T {
+        let is_a_part = self.scopes.contains(&scope) && self.scope_aside != Some(scope);
+        let outcome = write(self);
+        self.scope_aside = (!is_a_part).then_some(scope);
+        outcome
     }
 
     /// Stores a large value that a cell of `row` refers to. It is durable before the commit is.
@@ -715,6 +753,7 @@ impl WriteSet {
             let is_move = cell.column == ColumnId::RELOCATION || cell.column.is_link();
             let is_old_half =
                 is_move && home.is_some_and(|home| home != cell.scope && change.has_fragment(home));
+            self.scope_aside.take_if(|scope| *scope == cell.scope);
             if !is_old_half {
                 self.scopes_with_writes.insert(cell.scope);
             }

@@ -8,14 +8,17 @@ use std::sync::Arc;
 
 use siding_store::{ColumnId, RowId};
 use siding_values::{
-    Context, Expr, ExprKind, NoSession, Result, Type, Value, Volatility, builtins, cell, error,
+    Category, Context, Expr, ExprKind, NoSession, Result, Type, Value, Volatility, builtins, cell,
+    error,
 };
 
 use super::commit::SweepKind;
 use super::{Copying, Flow, Transaction};
+use crate::read::set_aside::HiddenRows;
 use crate::read::snapshot::Snapshot;
 use crate::schema::catalog::identity::stable_hash;
 use crate::schema::catalog::{Column, Definition, Table};
+use crate::schema::keys::Reference;
 use crate::schema::large::{ByteUse, Owner};
 use crate::schema::layout::{CellSource, Decoder};
 use crate::schema::row_version::{RowChanges, RowVersion};
@@ -136,13 +139,18 @@ impl Transaction {
             witnessed.clear();
         }
         let all = Vec::from_iter(0..old.columns.len());
+        let (mut hidden, now) = (HiddenRows::new(before, old), self.latest());
         self.rewrite_rows(before, old, &all, |id, version, old_row, changes| {
             let owner = version.owner(old, id);
             // Converting the NULL that stands in for a value would overwrite the value.
             if old_row[position].is_null() && !has_value(old_column, &owner, version)? {
                 return Ok(());
             }
-            let value = convert.eval(old_row, context)?;
+            let value = match convert.eval(old_row, context) {
+                // It stays in its cell, and is listed as a late value that does not fit would be.
+                Err(_) if from == to && hidden.has(id)? => return Ok(()),
+                value => value?,
+            };
             decoder.decode(id, version, &mut new_row)?;
             let reads_the_same = value.is_identical(&new_row[new_position])
                 && (!value.is_null() || has_value(new_column, &owner, version)?);
@@ -159,7 +167,9 @@ impl Transaction {
                     conversions::push_cell(&mut changes.cells, version, (cell, cell), &bytes);
                 }
             }
-            if decides_scope {
+            if decides_scope
+                && (has_scope(before, old, old_row)? || has_scope(&now, &new, &new_row)?)
+            {
                 self.locate(&new, &new_row, &mut changes.cells)?;
             }
             Ok(())
@@ -246,6 +256,21 @@ impl Transaction {
     }
 }
 
+/// False for a row that only stays where it is, since it has lost its scope parent or a merge has left it with a NULL.
+fn has_scope(snapshot: &Snapshot, table: &Table, row: &[Value]) -> Result<bool> {
+    if scopes::deciding_columns(table)
+        .iter()
+        .any(|it| row[*it].is_null())
+    {
+        return Ok(table.scope_options.nulls_everywhere);
+    }
+    let Some(link) = scopes::key_for(table, row).and_then(|it| snapshot.catalog().link(it)) else {
+        return Ok(true);
+    };
+    let mut key = Vec::new();
+    Ok(link.parent_key(row, &mut key) == Reference::Key && snapshot.parent(&link, &key)?.is_some())
+}
+
 /// False if a row reads NULL only because its value does not fit, or has yet to be filled in.
 pub(super) fn has_value(column: &Column, owner: &Owner, row: &RowVersion) -> Result<bool> {
     if column.generated.is_some() {
@@ -267,6 +292,7 @@ fn choose_method(table: &Table, position: usize, convert: &Expr, context: &dyn C
     if reads_only_itself && needs_no_session(convert) {
         let mut expression = convert.clone();
         expression.map_columns(|_| 0);
+        expression.walk_mut(&mut refuse_to_cut);
         return Method::Replay(expression, Environment::of(context));
     }
     let is_same_for_all = reads_only_itself
@@ -278,6 +304,25 @@ fn choose_method(table: &Table, position: usize, convert: &Expr, context: &dyn C
         missing = Some(cell::to_vec(&value));
     }
     Method::Rewrite { missing }
+}
+
+/// Has a cast fail where it would cut a text short. Nobody has looked at a late value, so that is then listed whole.
+/// The rows that the migration sees, and means to cut, no longer read as converted, and so are written.
+fn refuse_to_cut(expression: &mut Expr) {
+    let to = expression.ty.base();
+    let category = to.element().as_ref().unwrap_or(to).category();
+    if let ExprKind::Cast { operand, explicit } = &mut expression.kind
+        && *explicit
+        && category == Category::String
+        && to.typmod() >= 0
+    {
+        let kind = ExprKind::Cast {
+            operand: operand.clone(),
+            explicit: true,
+        };
+        let ty = to.without_typmod();
+        (**operand, *explicit) = (Expr { kind, ty }, false);
+    }
 }
 
 /// Whether an expression is the column at `position`, with only casts that lose nothing on its way to the type `to`.

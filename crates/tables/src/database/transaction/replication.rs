@@ -8,9 +8,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use siding_members::Roster;
-use siding_values::{Error, Result, error};
+use siding_store::ScopeId;
+use siding_values::{Error, Result, Value, error};
 
 use super::Transaction;
+use crate::derive::closing;
 use crate::errors::{from_members, vanished};
 use crate::schema::catalog::{
     Catalog, Constraint, ConstraintKind, Deferral, Definition, ForeignKey, Mode, NamedScope,
@@ -91,24 +93,32 @@ impl Transaction {
         self.place_by_name(&table, Some(mode), scope.or(lost_rule), freeze)
     }
 
-    /// Keeps a table that this transaction has created on depots, until it is given a mode or a scope rule. It is a
-    /// copy of a table with this [epoch](TableDefinition::epoch).
-    pub fn keep_copy_private(&self, table: Oid, epoch: i32) -> Result<()> {
-        self.place(
-            &*self.table_to_place(table)?,
-            ScopeRule::Depots,
-            (None, None),
-            false,
-        )?;
-        self.set_epoch(table, epoch)
+    /// Keeps a table that this transaction has created on depots, until it is given a mode or a scope rule.
+    pub fn keep_copy_private(&self, table: Oid) -> Result<()> {
+        let table = self.table_to_place(table)?;
+        self.place(&table, ScopeRule::Depots, (None, None), false)
     }
 
-    pub fn set_epoch(&self, table: Oid, epoch: i32) -> Result<()> {
-        let replication = Replication {
-            epoch: Some(epoch),
-            ..self.table_to_place(table)?.replication.clone()
-        };
-        self.set_replication(table, replication)
+    /// Whether a table has a rule that leaves some of its rows on every node.
+    pub fn has_open_rows(&self, table: Oid) -> bool {
+        let catalog = self.catalog();
+        catalog
+            .table(table)
+            .is_some_and(|it| closing::has_open_rows(&catalog, it))
+    }
+
+    /// Whether a row with these values is one of those. `None` while its parent is missing.
+    pub fn is_for_every_node(&self, table: &Arc<Table>, row: &[Value]) -> Result<Option<bool>> {
+        if !self.has_open_rows(table.oid) {
+            return Ok(Some(false));
+        }
+        let has_null_scope = scopes::has_null_scope(table, row);
+        if has_null_scope || !matches!(table.scope, ScopeRule::Parent(_)) {
+            return Ok(Some(has_null_scope));
+        }
+        Ok(self
+            .likely_scope(table, row)?
+            .map(|it| it == ScopeId::GLOBAL))
     }
 
     /// To be called when a foreign key has been added. A scope rule may have been waiting for it.
@@ -120,11 +130,44 @@ impl Transaction {
         {
             self.set_named_scope(table, scope, child.scope_options.clone(), false)?;
         }
+        self.follow_new_scope_key(table, Some(key))?;
         let (catalog, child) = (self.catalog(), self.table_to_place(table)?);
         match child.constraint(key) {
             Some(key) if lacks_parents(&catalog, key) => Err(parents_out_of_reach(&catalog, key)),
             _ => Ok(()),
         }
+    }
+
+    /// To be called when a foreign key has been `added` or dropped. If the key of the table's scope rule is gone, and its
+    /// columns refer to other rows now, the rule goes by those. It never gives every node the table so.
+    pub fn follow_new_scope_key(&self, table: Oid, added: Option<Oid>) -> Result<()> {
+        let (catalog, child) = (self.catalog(), self.table_to_place(table)?);
+        let dropped = scopes::unenforced_keys(&child).find(|it| !it.name.is_empty());
+        let Some(old) = dropped.and_then(|it| it.foreign_key()) else {
+            return Ok(());
+        };
+        for (constraint, key) in child.foreign_keys() {
+            if key.columns != old.columns || added.is_some_and(|it| it != constraint.oid) {
+                continue;
+            }
+            if catalog.is_private(key.parent) || !catalog.is_private(table) {
+                let (rule, options) = (
+                    ScopeRule::Parent(constraint.oid),
+                    child.scope_options.clone(),
+                );
+                return self.set_scope_rule(table, rule, options, false);
+            } else if added.is_some() {
+                let error = error!(
+                    OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "table \"{}\" would take its scope through foreign key \"{}\" from a table that has none",
+                    child.name,
+                    constraint.name
+                );
+                return Err(error
+                    .with_hint("Give that table a scope rule first, or give this one another."));
+            }
+        }
+        Ok(())
     }
 
     /// To be called when a constraint has been renamed, since a waiting rule knows its key by name.
@@ -138,29 +181,50 @@ impl Transaction {
         self.set_replication(old.table, replication)
     }
 
+    /// To be called when a value of an enum is renamed, since a rule with a type column knows its values as text.
+    pub fn require_label_unused_by_rules(&self, enum_type: Oid, label: &str) -> Result<()> {
+        for table in self.catalog().tables() {
+            if let Some(rule) = &table.scope_options.keyless
+                && let Some(position) = rule.type_column.and_then(|it| table.position_of(it))
+                && table.columns[position].data_type.base().oid() == enum_type
+                && rule.parents.iter().any(|it| it.type_value == label)
+            {
+                let error = error!(
+                    DEPENDENT_OBJECTS_STILL_EXIST,
+                    "cannot rename value \"{label}\" because the scopes of table {} depend on it",
+                    table.name
+                );
+                return Err(error.with_hint(
+                    "Add the new value, call siding.set_scope_parent for it, and update the rows.",
+                ));
+            }
+        }
+        Ok(())
+    }
+
     /// Fails if the table's mode keeps this node's statements from writing it.
     pub fn require_writable(&self, catalog: &Catalog, table: &Table) -> Result<()> {
-        let writers =
-            if catalog.scope_root(table).scope == ScopeRule::Depots && !self.holds_everything() {
-                "depots that hold everything have its rows"
-            } else if table.replication.mode == Some(Mode::Down) && self.is_on_tablet()? {
-                "depots may write it"
-            } else {
-                return Ok(());
-            };
-        let error = error!(
-            INSUFFICIENT_PRIVILEGE,
-            "permission denied for table {}: only {writers}", table.name
-        );
-        Err(error.with_hint("Run the statement there. siding.rules shows the table's mode."))
+        self.require_held(catalog, table)?;
+        if table.replication.mode == Some(Mode::Down) && self.is_on_tablet()? {
+            return Err(only_on_depots(table, "depots may write it"));
+        }
+        Ok(())
+    }
+
+    /// Fails if the table's mode keeps its rows off this node.
+    pub fn require_held(&self, catalog: &Catalog, table: &Table) -> Result<()> {
+        if catalog.scope_root(table).scope == ScopeRule::Depots && !self.holds_everything() {
+            return Err(only_on_depots(
+                table,
+                "depots that hold everything have its rows",
+            ));
+        }
+        Ok(())
     }
 
     /// Whether this node is neither a full depot nor a regional one.
     pub fn is_on_tablet(&self) -> Result<bool> {
-        let local = Roster::new(&self.database().store().snapshot()).local();
-        Ok(local
-            .map_err(from_members)?
-            .is_some_and(|it| !it.role().is_depot()))
+        is_on_tablet(&self.database().store().snapshot())
     }
 
     fn table_to_place(&self, table: Oid) -> Result<Arc<Table>> {
@@ -212,12 +276,6 @@ impl Transaction {
             return Err(error.with_hint("Create another table, and copy the rows to it."));
         }
         let before = self.catalog();
-        let is_first_rule = table.scope == ScopeRule::Global && rule != ScopeRule::Global;
-        let epoch = if is_first_rule {
-            before.epoch().saturating_add(1)
-        } else {
-            table.epoch()
-        };
         let has_rule =
             rule != ScopeRule::Global && (rule != ScopeRule::Depots || waiting.is_some());
         let options = if has_rule {
@@ -231,7 +289,6 @@ impl Transaction {
             Replication {
                 mode,
                 rule: waiting.or_else(|| table.name_scope(rule)),
-                epoch: Some(epoch),
             },
         )?;
         self.require_parents_in_reach(&before)
@@ -275,6 +332,19 @@ impl Transaction {
             ..table.definition.clone()
         }))
     }
+}
+
+pub(super) fn is_on_tablet(stored: &siding_store::Snapshot) -> Result<bool> {
+    let local = Roster::new(stored).local().map_err(from_members)?;
+    Ok(local.is_some_and(|it| !it.role().is_depot()))
+}
+
+fn only_on_depots(table: &Table, writers: &str) -> Error {
+    let error = error!(
+        INSUFFICIENT_PRIVILEGE,
+        "permission denied for table {}: only {writers}", table.name
+    );
+    error.with_hint("Run the statement there. siding.rules shows the table's mode.")
 }
 
 fn keys_that_lack_parents(catalog: &Catalog) -> impl Iterator<Item = &Arc<Constraint>> {
