@@ -6,8 +6,8 @@
 
 **Cause.** Notes and suspects went by foreign keys alone.
 
-**Fix.** They go by a rule's unenforced keys too. Such an orphan is not listed, but stays a suspect until its key is used again. It then follows, or is listed as stranded. Noting each new parent instead was rejected: with no index on the child's column, every insert would cost a scan. So orphans that 0.4.0 has left are not found. The first try also forgot the transaction's known parents at the delete, which failed a `BEFORE DELETE` audit row.
+**Fix.** They go by a rule's unenforced keys too. Such an orphan is not listed, but is remembered (CORE-44) until its key is used again. It then follows, or is listed as stranded. Noting each new parent instead was rejected: with no index on the child's column, every insert would cost a scan. So orphans that 0.4.0 has left are not found. The first try also forgot the transaction's known parents at the delete, which failed a `BEFORE DELETE` audit row.
 
 **Tests.** `--case CORE-3`.
 
-**Cost.** A delete of such a parent has its children looked up in the background, and a depot looks at each orphan in each round.
+**Cost.** A delete of such a parent has its children looked up in the background.

@@ -6,9 +6,9 @@
 
 **Cause.** A rule outlasts its key, since migrations drop keys only to add them again.
 
-**Fix.** When `ALTER TABLE` leaves the rule's columns with a key to another table only, the rule is set to that key and the rows move. A new key to an unscoped table is refused, since to follow it would give every tablet the rows. Choosing the key when the schema is read would have moved no rows.
+**Fix.** When the rule's key is gone and its columns get one to another table, the rule is set to that key and the rows move. A new key to an unscoped table is refused, since to follow it would give every tablet the rows. Choosing the key when the schema is read would have moved no rows.
 
-**Still open.** A fleet that made this migration under 0.4.0 must call `set_scope_parent` again.
+**Still open.** A fleet that made this migration under 0.4.0 must call `set_scope_parent` again. So must one that adds the new key before it drops the old (CORE-42).
 
 **Tests.** `--case FIELD-1`.
 

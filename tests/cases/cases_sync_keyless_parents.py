@@ -87,3 +87,11 @@ def parent_rule_outlives_the_renaming_of_its_type_value(f):
 @case("held", "CORE-9")
 def control_parent_rule_outlives_the_renaming_of_another_value(f):
     add_note_after_renaming(f, "Unused")
+
+
+@case("wrong", "CORE-3")
+def keyless_child_follows_a_parent_that_comes_back_after_a_restart(f):
+    depot, _ = f.pair(*DEFECTS, *SAMPLES, "INSERT INTO defects VALUES (1, 1)", "INSERT INTO samples VALUES (10, 1)", "DELETE FROM defects")
+    depot.stop()
+    depot.start().run(["INSERT INTO defects VALUES (1, 2)"])
+    expect_in_second_scope(f, depot, "samples")

@@ -15,6 +15,7 @@ mod describe;
 pub(crate) mod hearing;
 pub(crate) mod listed;
 pub(crate) mod lost_updates;
+pub(crate) mod parentless;
 pub(crate) mod suspects;
 pub(crate) mod verify;
 

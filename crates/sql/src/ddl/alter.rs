@@ -183,11 +183,6 @@ impl Runner {
                 _ => bail!(WRONG_OBJECT_TYPE, "\"{}\" is not a table", alter.name.name),
             }
         }
-        let mut actions = alter.actions.iter();
-        if actions.any(|it| matches!(it, TableAction::DropConstraint { .. })) {
-            self.transaction
-                .follow_new_scope_key(relation.oid(), None)?;
-        }
         Ok(())
     }
 

@@ -119,7 +119,7 @@ impl Runner {
     }
 
     /// To be called when the running trigger returns a `row` that is to be stored in `relation`.
-    pub fn trace_returned_row(&self, relation: Oid, row: &[Value]) -> Result<()> {
+    pub fn trace_returned_row(&self, relation: Oid, row: &[Value], old: Secrecy) -> Result<()> {
         let secrecy = self
             .session
             .secrets
@@ -134,9 +134,9 @@ impl Runner {
         else {
             return Ok(());
         };
-        // A row whose parent is yet to come may keep its own values.
+        // A row that is losing its scope, or whose parent is yet to come, may keep its own values.
         let is_for_every_node = self.transaction.is_for_every_node(table, row)?;
-        if is_for_every_node.unwrap_or(secrecy.0 != Some(relation)) {
+        if secrecy != old && is_for_every_node.unwrap_or(secrecy.0 != Some(relation)) {
             self.allow_on_every_node(table, secrecy)?;
         }
         self.allow_in_table(relation, secrecy)

@@ -289,7 +289,7 @@ impl Runner {
                 && operation != "DELETE"
                 && let Some(row) = result.as_ref().ok().and_then(Value::as_record)
             {
-                self.trace_returned_row(trigger.table, &row.values)?;
+                self.trace_returned_row(trigger.table, &row.values, secrecies[1])?;
             }
             result
         };

@@ -18,6 +18,7 @@ use crate::read::snapshot::Snapshot;
 use crate::schema::catalog::{Catalog, Oid};
 use crate::schema::keys::{Link, Membership, Reference};
 use crate::schema::renumbering::{self, Parentage};
+use crate::schema::scopes;
 
 /// Where a conflict was when somebody last looked.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -100,8 +101,15 @@ pub(crate) fn suspects(snapshot: &Snapshot, pages: &[NotePage]) -> Result<BTreeS
             .map(|it| it == Parentage::Wrong),
         None => Ok(false),
     };
+    let unenforced = catalog.tables().flat_map(|it| scopes::unenforced_keys(it));
+    let unenforced = Vec::from_iter(unenforced.filter_map(|it| catalog.link(it)));
     for note in notes.filter_map(Note::decode) {
         snapshot.reader.interrupt.check()?;
+        if let Note::Unique { key } = &note {
+            for link in &unenforced {
+                suspects.extend(super::parentless::awaiting(snapshot, link, key)?);
+            }
+        }
         match note {
             Note::Unique { key } if counter.count(key)? == Count::Many => {
                 suspects.insert(Suspect::Duplicate { key: key.to_vec() });
@@ -259,7 +267,7 @@ pub(crate) fn guilty_rows(snapshot: &Snapshot, suspect: &Suspect) -> Result<Vec<
 }
 
 /// Whether the suspect is a child that is innocent only while its would-be parents stay where they
-/// are. No note would tell of their leaving, or of the coming of a parent that no foreign key demands.
+/// are. No note would tell of their leaving.
 pub(crate) fn is_waiting(snapshot: &Snapshot, suspect: &Suspect) -> Result<bool> {
     let Suspect::Orphan { constraint, row } = suspect else {
         return Ok(false);
@@ -271,10 +279,7 @@ pub(crate) fn is_waiting(snapshot: &Snapshot, suspect: &Suspect) -> Result<bool>
     let Some(key) = snapshot.scope_key_of(&link, *row)? else {
         return Ok(false);
     };
-    Ok(
-        !link.is_enforced() && snapshot.parents(&link, &key)?.is_empty()
-            || snapshot.succession(&link, *row, &key)? == Succession::Waiting,
-    )
+    Ok(snapshot.succession(&link, *row, &key)? == Succession::Waiting)
 }
 
 /// A foreign key that is `NOT VALID` binds only the children whose key was written after it.

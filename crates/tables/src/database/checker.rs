@@ -20,6 +20,7 @@ use siding_values::{Result, error};
 use super::Database;
 use super::moving::{self, Occasion, Progress, rescue};
 use super::upkeep::Upkeep;
+use crate::conflicts::parentless;
 use crate::conflicts::suspects::{self, local_key};
 use crate::conflicts::verify::{self};
 use crate::derive::StoredSchema;
@@ -412,13 +413,19 @@ impl Work {
         for suspect in suspects::stored(&snapshot.stored) {
             let suspect = suspect?;
             let follower = upkeep.as_ref().zip(suspect.follower(snapshot.catalog()));
-            if (all || follower.is_some())
+            let record = parentless::record(&snapshot, &suspect)?;
+            if (all || follower.is_some() || record.is_some())
                 && verify::guilty_rows(&snapshot, &suspect)?.is_empty()
                 && !verify::is_waiting(&snapshot, &suspect)?
             {
                 let draft = portions.draft()?;
                 if let Some((upkeep, key)) = follower {
                     upkeep.settle(key, draft)?;
+                }
+                match record {
+                    Some((record, true)) => draft.put_local(&record, &[]),
+                    Some((record, false)) => draft.delete_local(&record),
+                    None => {}
                 }
                 draft.delete_local(&local_key(&suspect));
             } else {

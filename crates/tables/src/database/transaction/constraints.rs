@@ -279,7 +279,6 @@ impl Transaction {
             }
         }
 
-        let Some(old) = change.old else { return Ok(()) };
         // No constraint looks after such children, so the notes must lead to them.
         if change.touches_key()
             && crate::schema::scopes::unenforced_keys_to(catalog, table.oid)
@@ -288,6 +287,7 @@ impl Transaction {
         {
             self.state.lock().keeps_notes = true;
         }
+        let Some(old) = change.old else { return Ok(()) };
         for constraint in references {
             if catalog
                 .link(constraint)

@@ -130,7 +130,7 @@ impl Transaction {
         {
             self.set_named_scope(table, scope, child.scope_options.clone(), false)?;
         }
-        self.follow_new_scope_key(table, Some(key))?;
+        self.follow_new_scope_key(table, key)?;
         let (catalog, child) = (self.catalog(), self.table_to_place(table)?);
         match child.constraint(key) {
             Some(key) if lacks_parents(&catalog, key) => Err(parents_out_of_reach(&catalog, key)),
@@ -138,16 +138,16 @@ impl Transaction {
         }
     }
 
-    /// To be called when a foreign key has been `added` or dropped. If the key of the table's scope rule is gone, and its
+    /// To be called when a foreign key has been `added`. If the key of the table's scope rule is gone, and its
     /// columns refer to other rows now, the rule goes by those. It never gives every node the table so.
-    pub fn follow_new_scope_key(&self, table: Oid, added: Option<Oid>) -> Result<()> {
+    fn follow_new_scope_key(&self, table: Oid, added: Oid) -> Result<()> {
         let (catalog, child) = (self.catalog(), self.table_to_place(table)?);
         let dropped = scopes::unenforced_keys(&child).find(|it| !it.name.is_empty());
         let Some(old) = dropped.and_then(|it| it.foreign_key()) else {
             return Ok(());
         };
         for (constraint, key) in child.foreign_keys() {
-            if key.columns != old.columns || added.is_some_and(|it| it != constraint.oid) {
+            if key.columns != old.columns || added != constraint.oid {
                 continue;
             }
             if catalog.is_private(key.parent) || !catalog.is_private(table) {
@@ -156,7 +156,7 @@ impl Transaction {
                     child.scope_options.clone(),
                 );
                 return self.set_scope_rule(table, rule, options, false);
-            } else if added.is_some() {
+            } else {
                 let error = error!(
                     OBJECT_NOT_IN_PREREQUISITE_STATE,
                     "table \"{}\" would take its scope through foreign key \"{}\" from a table that has none",
