@@ -10,4 +10,4 @@
 
 **Tests.** `--case CORE-44`, and `keyless_child_follows_a_parent_that_comes_back_after_a_restart`.
 
-**Cost.** Inserts of such parents keep notes. A record outlasts its row, and is not found once the key's type has changed.
+**Cost.** The list is still slow until the background round, some 3 s after a delete of 30,000 parents: 0.5 s, and then 0.014 s. The case first measured within that time, and now waits for the round. Inserts of such parents keep notes. A record outlasts its row, and is not found once the key's type has changed.

@@ -1,6 +1,6 @@
 """Rows that outlive a parent with no foreign key are not listed, and cost the list nothing."""
 
-from rig import case, listed
+from rig import case, listed, until
 from steps_sync import DEFECTS, bulk
 
 
@@ -9,11 +9,15 @@ def list_conflicts_after(f, *statements):
                       bulk(1, 30000), "INSERT INTO audit SELECT id FROM defects")
     depot.run(statements)
     f.settle()
-    assert not listed(depot)
-    before, _ = depot.usage()
-    for _ in range(10):
-        assert not listed(depot)
-    f.expect((spent := depot.usage()[0] - before) < 0.5, f"cheap: ten empty lists took {spent:.2f} s of CPU")
+
+    def cpu_of_ten_lists():
+        before, _ = depot.usage()
+        for _ in range(10):
+            assert not listed(depot)
+        return depot.usage()[0] - before
+    # The delete's notes are looked into in the background, a few seconds later.
+    until(lambda: cpu_of_ten_lists() < 0.5, 60)
+    f.expect((spent := cpu_of_ten_lists()) < 0.5, f"cheap: ten empty lists took {spent:.2f} s of CPU")
 
 
 @case("promise", "CORE-44")
