@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use siding_query::{Event, Firing, Relation, Variable, VirtualRelation};
 use siding_syntax::ast;
+use siding_syntax::visit::Visitor;
 use siding_tables::Oid;
 use siding_tables::catalog::{Timing, Trigger};
 use siding_values::{Array, Error, Result, Type, Value};
@@ -40,6 +41,31 @@ pub struct Conditions(RefCell<BTreeMap<Oid, Cached<Trigger, Condition>>>);
 struct Condition {
     expr: ast::Expr,
     plan: PlanCache,
+}
+
+impl Condition {
+    fn parse(sql: &str) -> Result<Self> {
+        let mut expr = siding_syntax::parse_expression(sql)?;
+        BuiltInTypes.expression(&mut expr);
+        Ok(Self {
+            expr,
+            plan: PlanCache::default(),
+        })
+    }
+}
+
+/// A stored condition names a user's type with its schema, so no namesake may take a bare name.
+struct BuiltInTypes;
+
+impl Visitor for BuiltInTypes {
+    fn type_name(&mut self, written: &mut ast::TypeName) {
+        if siding_tables::catalog::is_later_type(&written.name.name) {
+            written
+                .name
+                .schema
+                .get_or_insert_with(|| "pg_catalog".into());
+        }
+    }
 }
 
 /// A firing of a constraint trigger that waits for the end of the transaction.
@@ -313,10 +339,7 @@ impl Runner {
             .cloned();
         let condition = match known {
             Some((_, condition)) => condition,
-            None => Rc::new(Condition {
-                expr: siding_syntax::parse_expression(sql)?,
-                plan: PlanCache::default(),
-            }),
+            None => Rc::new(Condition::parse(sql)?),
         };
         conditions
             .borrow_mut()

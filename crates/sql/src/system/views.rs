@@ -657,6 +657,10 @@ impl Visitor for Qualifier<'_> {
     }
 
     fn type_name(&mut self, name: &mut TypeName) {
+        // Only its schema tells the user's type from the built-in one.
+        if siding_tables::catalog::is_later_type(&name.name.name) {
+            return;
+        }
         if let Ok(Some(ty)) = self.reader.runner.find_type(&name.name)
             && self.reader.user_type_name(ty.oid()).is_some()
         {

@@ -68,7 +68,9 @@ pub(super) fn replace(
         };
         let (named, _) = cell::split_conversion(&bytes);
         // A write that does not convert, or is behind a fence, is listed only for as long as its cell stays as it is.
+        // A sum reads as its cell and its additions, so to store that would count them twice.
         if column.storage.history.may_mask(named)
+            && !column.has_been_sum()
             && has_value(column, owner, row)?
             && !column.is_behind_fence_in(row)?
         {
