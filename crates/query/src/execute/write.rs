@@ -193,6 +193,7 @@ impl<'p> WriteRows<'p> {
                             by_action: &[],
                             repeated: &self.set_unread(shared, columns, is_same),
                             replaced: &self.set_unread(shared, columns, |at| !is_same(at)),
+                            derived: &self.set_from_itself(shared, columns),
                         };
                         effects(run).update(run.session(), &writer, old, &mut self.row, set)?
                     }
@@ -221,18 +222,29 @@ impl<'p> WriteRows<'p> {
     ) -> Vec<usize> {
         let mut unread = Vec::new();
         for &(position, ref value) in columns {
-            let is_own = |slot| slot == self.write.first + position;
-            let leads_to_own = |slot| {
-                is_own(slot)
-                    || shared
-                        .iter()
-                        .any(|(it, row)| *it == slot && reads_any(row, is_own))
-            };
+            let leads_to_own = |slot| self.leads_to(slot, position, shared);
             if is_wanted(position) && !reads_any(value, leads_to_own) {
                 unread.push(position);
             }
         }
         unread
+    }
+
+    /// Those of an update's `columns` whose new values are computed from their old ones.
+    fn set_from_itself(&self, shared: &[(Slot, Expr)], columns: &[(usize, Expr)]) -> Vec<usize> {
+        let derived = columns.iter().filter(|(position, value)| {
+            computes_from(value, &|slot| self.leads_to(slot, *position, shared))
+        });
+        derived.map(|(position, _)| *position).collect()
+    }
+
+    /// Whether `slot` has the old value of the column at `position`, or a `shared` row that reads it.
+    fn leads_to(&self, slot: Slot, position: usize, shared: &[(Slot, Expr)]) -> bool {
+        let is_own = |slot| slot == self.write.first + position;
+        is_own(slot)
+            || shared
+                .iter()
+                .any(|(it, row)| *it == slot && reads_any(row, is_own))
     }
 
     fn insert(&mut self, run: &Run, frame: &mut [Value]) -> Result<bool> {
@@ -422,5 +434,26 @@ impl<'p> Operator<'p> for WriteRows<'p> {
                 return Ok(true);
             }
         }
+    }
+}
+
+/// Whether `value` is computed from a slot that `is_old`. To fall back on that, as `COALESCE($1, qty)` does, is not.
+fn computes_from(value: &Expr, is_old: &dyn Fn(Slot) -> bool) -> bool {
+    let is_computed = |result: &Expr| computes_from(result, is_old);
+    match &value.kind {
+        ExprKind::Column(_) => false,
+        ExprKind::Relabel(operand) | ExprKind::Cast { operand, .. } => is_computed(operand),
+        ExprKind::Coalesce(results) => results.iter().any(is_computed),
+        ExprKind::Case {
+            branches,
+            otherwise,
+            ..
+        } => branches.iter().any(|(_, result)| is_computed(result)) || is_computed(otherwise),
+        ExprKind::Switch {
+            branches,
+            otherwise,
+            ..
+        } => branches.iter().any(|(.., result)| is_computed(result)) || is_computed(otherwise),
+        _ => reads_any(value, is_old),
     }
 }

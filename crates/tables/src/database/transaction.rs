@@ -313,6 +313,7 @@ impl Transaction {
             .collect();
         Snapshot {
             is_pinned: state.pinned.is_some(),
+            is_statements: true,
             participant: state.participant.clone(),
             dismissed,
             ..self.overlay_in(state, stored)
@@ -353,6 +354,7 @@ impl Transaction {
             writes,
             tick: connection.tick,
             follows_merges_after: follows_merges.then_some(first_sequence),
+            is_statements: false,
             reader,
             participant: None,
             dismissed: Vec::new(),

@@ -7,12 +7,12 @@
 //! The columns that the transaction has written stay as it found them. What a peer has written there since was shown to
 //! nobody, so the commit must not count it as replaced. An addition to a sum replaces nothing, so it is added to the new total.
 
-use siding_store::{ColumnId, Document, Record, TableId};
+use siding_store::{ColumnId, Document, Record, ScopeSet, TableId};
 use siding_values::Result;
 
 use super::snapshot::Snapshot;
 use super::writes::Write;
-use crate::errors::from_store;
+use crate::errors::{concurrent, from_store};
 use crate::schema::catalog::Table;
 use crate::schema::conversions;
 use crate::schema::row_version::{CellList, RowVersion, push_change, read_changes};
@@ -24,6 +24,22 @@ impl Snapshot {
             let mut merged = self.stored.merged_since(sequence);
             merged.any(|it| it == TableId(table.oid))
         })
+    }
+
+    /// Fails if a merge has taken away a row that the transaction has written.
+    pub(crate) fn require_written_rows(&self, table: &Table) -> Result<()> {
+        let Some(log) = self
+            .log(table)
+            .filter(|_| self.has_merges_under_writes(table))
+        else {
+            return Ok(());
+        };
+        for write in log.lock().rows(None, self.tick).filter(|it| !it.deleted) {
+            if self.written_row(table, &write)?.is_none() {
+                return Err(concurrent("delete on another node"));
+            }
+        }
+        Ok(())
     }
 
     /// The row of `write`. `None` if the transaction or a peer has deleted it, or it has left this node's scopes.
@@ -41,6 +57,14 @@ impl Snapshot {
             return Ok(Some(version));
         }
         let Some(base) = base else {
+            // The row lives on elsewhere, where the commit would give it a value that later statements could not change.
+            let remains = self.stored.document(table.key(write.row));
+            if self.is_statements
+                && *self.stored.holdings() != ScopeSet::Everything
+                && !remains.map_err(from_store)?.is_deleted()
+            {
+                return Err(concurrent("move of a row out of this node's scopes"));
+            }
             return Ok(None);
         };
         let now = Record(&base).document().map_err(from_store)?;

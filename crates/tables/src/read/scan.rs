@@ -702,7 +702,8 @@ impl IndexScan {
                 &mut bounds.0
             } = Bound::Excluded(last);
         }
-        let has_merges = snapshot.has_merges_under_writes(table);
+        // Checks would read all written rows again for each row. They may miss a key that a merge has made, which is listed.
+        let has_merges = snapshot.is_statements && snapshot.has_merges_under_writes(table);
         let view = View {
             tick: snapshot.tick,
             last_merge: has_merges.then(|| snapshot.stored.last_merge()),

@@ -78,6 +78,8 @@ impl Transaction {
         };
         let is_rewrite = matches!(method, Method::Rewrite { .. });
         if is_rewrite {
+            // Its new value would not be converted, and so be erased with the old cell.
+            before.require_written_rows(&table)?;
             self.sweep_at_commit(&table, &before, SweepKind::EraseConverted(position), None);
         }
         let formula = using.sql.map(|sql| stable_hash(&sql) as Formula);

@@ -14,7 +14,7 @@ use crate::errors::{concurrent, from_store};
 use crate::read::overlay::with_columns_of;
 use crate::read::snapshot::Snapshot;
 use crate::schema::catalog::{MergePolicy, Table};
-use crate::schema::row_version::RowVersion;
+use crate::schema::row_version::{RowVersion, read_changes};
 
 /// The cells that a row has gained, by who wrote them.
 #[derive(Default)]
@@ -73,8 +73,13 @@ impl Transaction {
         }))
     }
 
-    /// The version of `row` that an update builds on, if it has `set` these columns.
-    pub(super) fn version_to_update(&self, row: &LockedRow, set: SetColumns) -> Result<RowVersion> {
+    /// The version of `row` that an update builds on, if it has `set` these columns and comes to these `changes`.
+    pub(super) fn version_to_update(
+        &self,
+        row: &LockedRow,
+        set: SetColumns,
+        changes: &[u8],
+    ) -> Result<RowVersion> {
         let locked = self.as_first_locked(row.id);
         let Some(locked) = locked.filter(|it| it.base != row.version.base) else {
             return Ok(row.version.clone());
@@ -82,10 +87,18 @@ impl Transaction {
         let (then, now) = (locked.seen()?, row.version.seen()?);
         let new = self.new_cells(&then, &now)?;
         let mut unseen = Vec::new();
-        for position in set.replaced.iter().chain(set.repeated) {
-            let column = &row.table.columns[*position];
+        let (group, mut splits_group, mut keeps_part_of_group) =
+            (row.table.together(), false, false);
+        for (position, column) in row.table.columns.iter().enumerate() {
             let is_its = |cell: &&Cell| column.value_cells().any(|it| it == cell.column);
             if !new.merged.iter().any(|it| is_its(it) && !it.is_mark()) {
+                continue;
+            }
+            // A trigger may have changed more columns than the statement names.
+            let is_changed = read_changes(changes).any(|(cell, _)| cell == column.storage.cell);
+            let is_replaced = is_changed && !set.derived.contains(&position);
+            if !is_replaced && !set.repeated.contains(&position) {
+                keeps_part_of_group |= group.contains(&position);
                 continue;
             }
             // The amount depends on whether the client has read the total again, and nothing tells that.
@@ -95,9 +108,13 @@ impl Transaction {
                 ));
             }
             // A weak lock lets other sessions write, and an edit must follow all of its own node's.
-            if set.replaced.contains(position) && !new.local.iter().any(is_its) {
+            if is_replaced && !new.local.iter().any(is_its) {
+                splits_group |= group.contains(&position);
                 unseen.extend(column.value_cells());
             }
+        }
+        if splits_group && keeps_part_of_group {
+            return Err(concurrent("update of columns that belong together"));
         }
         if unseen.is_empty() {
             return Ok(row.version.clone());

@@ -34,6 +34,8 @@ pub struct SetColumns<'a> {
     pub repeated: &'a [usize],
     /// Those to which it has assigned other values, without reading them.
     pub replaced: &'a [usize],
+    /// Those whose new values it has computed from their old ones.
+    pub derived: &'a [usize],
 }
 
 /// A write of one row. An insert has no old values and a delete no new ones.
@@ -335,7 +337,7 @@ impl Transaction {
             _ => Cause::ReferentialAction,
         };
         self.delete_duplicates(change, cause)?;
-        let version = self.version_to_update(row, set)?;
+        let version = self.version_to_update(row, set, &changes.cells)?;
         self.record(change, version.changed_with_blobs(changes))?;
         let_go_of_bytes(table, values, stand_ins);
         Ok(())
