@@ -15,6 +15,7 @@ use siding_crdt::{
 use smallvec::SmallVec;
 
 use self::sums::{StepKind, SumChanges};
+use crate::history::index::POSTING_BYTES;
 use crate::history::page::{HistoryEntry, HistoryValue, Operation, Page};
 use crate::keys::Sink;
 use crate::read::schema::{Schema, Sum};
@@ -83,6 +84,8 @@ pub(crate) struct Recorder<'a> {
     blobs: Vec<BlobId>,
     cost_of_blobs: u64,
     has_clients_values: bool,
+    /// What the plain inserts in `page` count for.
+    cost_of_inserts: u64,
     /// Of the entry that is being made.
     values: Vec<u8>,
     deletes: HashMap<(Version, TableId), u64>,
@@ -109,6 +112,7 @@ impl<'a> Recorder<'a> {
             blobs: Vec::new(),
             cost_of_blobs: 0,
             has_clients_values: false,
+            cost_of_inserts: 0,
             values: Vec::new(),
             deletes: HashMap::default(),
         })
@@ -171,7 +175,9 @@ impl<'a> Recorder<'a> {
         if self.recording.is_of_everything
             && self.scopes.contains(scope)
             && self.look_at_table(schema, key.table)
+            && self.recording.admit_insert()
         {
+            let before = self.page.bytes.len();
             self.page.push(&HistoryEntry {
                 key,
                 transaction: version,
@@ -181,6 +187,7 @@ impl<'a> Recorder<'a> {
                 scopes: (scope, scope),
                 values: &[],
             });
+            self.cost_of_inserts += (self.page.bytes.len() - before + POSTING_BYTES) as u64;
             self.close_page_if_full(sink);
         }
     }
@@ -424,15 +431,14 @@ impl<'a> Recorder<'a> {
 
     fn close_page(&mut self, sink: &mut impl Sink) {
         let blobs = (&self.blobs[..], self.cost_of_blobs);
-        let is_kept = self.page.entries == 0
-            || self
-                .recording
-                .add_page((&self.page, self.has_clients_values), blobs, sink);
+        let page = (&self.page, self.has_clients_values, self.cost_of_inserts);
+        let is_kept = self.page.entries == 0 || self.recording.add_page(page, blobs, sink);
         if !is_kept && self.has_clients_values {
             self.recording.note_lack_of_clients_values();
         }
         self.page.clear();
         self.blobs.clear();
+        self.cost_of_inserts = 0;
         (self.cost_of_blobs, self.has_clients_values) = (0, false);
     }
 }

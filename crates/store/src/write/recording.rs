@@ -94,12 +94,16 @@ pub(crate) struct Recording<'a> {
     is_full: AtomicBool,
     lacks_clients_values: AtomicBool,
     must_keep_clients_values: AtomicBool,
+    /// Whether it has room only for entries without which the commit fails.
+    is_past_allowance: AtomicBool,
     written: Mutex<Written>,
 }
 
 #[derive(Default)]
 struct Written {
     contents: Contents,
+    /// How much of that counts against [`Allowance::bytes_if_needed`].
+    needed_bytes: u64,
     /// The disk is looked at only once there is an entry.
     allowance: Option<Allowance>,
     /// How many rows each of the peers' transactions has deleted.
@@ -109,7 +113,7 @@ struct Written {
 /// The most that a step may come to.
 struct Allowance {
     bytes: u64,
-    /// The same for entries without which the commit fails.
+    /// The most that the entries without which the commit fails may come to, whatever else the step has.
     bytes_if_needed: u64,
     /// Whether it is of room that compaction may need.
     is_overdraft: bool,
@@ -129,6 +133,7 @@ impl<'a> Recording<'a> {
                 is_full: AtomicBool::new(false),
                 lacks_clients_values: AtomicBool::new(false),
                 must_keep_clients_values: AtomicBool::new(false),
+                is_past_allowance: AtomicBool::new(false),
                 written: Mutex::default(),
             })
         })
@@ -171,6 +176,16 @@ impl<'a> Recording<'a> {
         self.lacks_clients_values.store(true, Ordering::Relaxed);
     }
 
+    /// Whether an insert still gets an entry. If not, the step has a gap.
+    #[inline]
+    pub(super) fn admit_insert(&self) -> bool {
+        let is_refused = self.is_past_allowance.load(Ordering::Relaxed);
+        if is_refused && !self.is_full.load(Ordering::Relaxed) {
+            self.is_full.store(true, Ordering::Relaxed);
+        }
+        !is_refused
+    }
+
     /// The serial of the next page.
     pub(super) fn next_serial(&self) -> u32 {
         self.written.lock().contents.pages
@@ -185,7 +200,7 @@ impl<'a> Recording<'a> {
     /// Adds a page, whose old values refer to `blobs` of this cost. False if there is no room for it.
     pub(super) fn add_page(
         &self,
-        (page, has_clients_values): (&Page, bool),
+        (page, has_clients_values, cost_of_inserts): (&Page, bool, u64),
         (blobs, cost_of_blobs): (&[BlobId], u64),
         sink: &mut impl Sink,
     ) -> bool {
@@ -193,12 +208,14 @@ impl<'a> Recording<'a> {
         let bytes = KEY_OVERHEAD + page.bytes.len() as u64 + index_bytes + cost_of_blobs;
         let mut written = self.written.lock();
         let allowance = written.allowance.get_or_insert_with(|| self.allowance());
-        let allowance = if has_clients_values && self.must_keep_clients_values() {
-            allowance.bytes_if_needed
-        } else {
-            allowance.bytes
-        };
-        if written.contents.bytes + bytes > allowance {
+        let (allowed, allowed_if_needed) = (allowance.bytes, allowance.bytes_if_needed);
+        let mut fits = written.contents.bytes + bytes <= allowed;
+        self.is_past_allowance.fetch_or(!fits, Ordering::Relaxed);
+        if has_clients_values && self.must_keep_clients_values() {
+            written.needed_bytes += bytes - cost_of_inserts;
+            fits = written.needed_bytes <= allowed_if_needed;
+        }
+        if !fits {
             self.is_full.store(true, Ordering::Relaxed);
             return false;
         }

@@ -533,11 +533,16 @@ impl Column {
 
     /// Reads the lazy `value` of the cell `bytes` as if it were small. `None` if it does not fit.
     fn load_and_convert(&self, value: &Value, bytes: &[u8]) -> Result<Option<Value>> {
+        Ok(self.try_read(&Self::as_if_small(value, bytes)?).ok())
+    }
+
+    /// The cell `bytes`, with its lazy `value` in place of the reference.
+    pub(crate) fn as_if_small(value: &Value, bytes: &[u8]) -> Result<Vec<u8>> {
         let (named, _) = cell::split_conversion(bytes);
         let mut inline = Vec::new();
         cell::write_conversion(named, &mut inline);
         inline.extend(inline_cell(value)?);
-        Ok(self.try_read(&inline).ok())
+        Ok(inline)
     }
 
     fn unfit_attachment(&self) -> Error {

@@ -423,7 +423,22 @@ impl Column {
         if self.storage.fill().is_some() || self.generated.is_some() {
             return Some(Value::Null);
         }
-        self.try_read(self.storage.missing_cell()?).ok()
+        let missing = self.storage.missing_cell()?;
+        self.try_read(missing)
+            .ok()
+            .or_else(|| self.cut_as_asked(missing, i64::MIN))
+    }
+
+    /// The value of a cell that fits only if the changes of type made after `time` cut it short, as they were asked to.
+    pub(crate) fn cut_as_asked(&self, bytes: &[u8], time: i64) -> Option<Value> {
+        let history = &self.storage.history;
+        if !history.has_cut() || BlobRef::decode(bytes).is_some() || self.try_read(bytes).is_ok() {
+            return None;
+        }
+        let (named, value) = cell::split_conversion(bytes);
+        history
+            .replay_as_of(time, named, sums::without_seen(value), &self.data_type)
+            .ok()
     }
 }
 

@@ -75,6 +75,32 @@ pub(crate) enum Method {
     /// them, or renumbered the key that they point to. It made the cells that it saw name the fence,
     /// so one that does not is late, and is listed. `read_marks.rs` has an exception.
     Fence,
+    /// A replay whose casts may cut a text short. Nobody has looked at a late value, so reading evaluates `whole`, which
+    /// fails instead, and the text is listed. `asked` is for values that are known not to be late.
+    Cut {
+        asked: Expr,
+        whole: Expr,
+        environment: Environment,
+    },
+}
+
+impl Method {
+    /// What reading evaluates, if anything.
+    fn replayed(&self, may_be_late: bool) -> Option<(&Expr, &Environment)> {
+        match self {
+            Self::Replay(expression, environment) => Some((expression, environment)),
+            Self::Cut {
+                asked,
+                whole,
+                environment,
+            } => Some((if may_be_late { whole } else { asked }, environment)),
+            Self::Relabel | Self::Rewrite { .. } | Self::Fence => None,
+        }
+    }
+
+    fn is_replay(&self) -> bool {
+        self.replayed(true).is_some()
+    }
 }
 
 /// What an expression could ask of the session in which a migration ran.
@@ -108,7 +134,7 @@ impl Context for Environment {
 impl Conversion {
     /// Whether cells that are written after it must say so.
     fn is_named_by_cells(&self) -> bool {
-        matches!(self.method, Method::Replay(..) | Method::Fence)
+        self.method.is_replay() || self.method == Method::Fence
     }
 
     /// Whether it is the fence of a column that a `USING` has read. Nothing lifts such a fence.
@@ -121,7 +147,7 @@ impl Conversion {
     }
 
     fn is_cast(&self) -> bool {
-        self.formula.is_none() && matches!(self.method, Method::Relabel | Method::Replay(..))
+        self.formula.is_none() && (self.method == Method::Relabel || self.method.is_replay())
     }
 
     /// Whether it may round, cut or refuse a value, as from `numeric` or `bigint` to `integer`.
@@ -131,10 +157,10 @@ impl Conversion {
 
     /// A definition may be a peer's, and must not make reading panic.
     pub fn is_well_formed(&self) -> bool {
-        let reads_one_column = match &self.method {
-            Method::Replay(expression, _) => expression.columns().iter().all(|it| *it == 0),
-            _ => true,
-        };
+        let reads_one_column = [true, false]
+            .into_iter()
+            .filter_map(|may_be_late| self.method.replayed(may_be_late))
+            .all(|(expression, _)| expression.columns().iter().all(|it| *it == 0));
         reads_one_column && self.id.get() < CONVERSION_IDS
     }
 }
@@ -292,7 +318,7 @@ impl TypeHistory {
         // one migration, and what each writes afterwards must still count.
         let kind = match method {
             Method::Relabel => 0,
-            Method::Replay(..) => 1,
+            Method::Replay(..) | Method::Cut { .. } => 1,
             Method::Rewrite { .. } => 2,
             Method::Fence => 3,
         };
@@ -343,7 +369,7 @@ impl TypeHistory {
     /// What a cell names whose value is of the present type, but is behind any fences that have come since.
     pub fn current_before_fences(&self) -> Option<ConversionId> {
         let mut steps = self.steps[self.first_in_cell..].iter();
-        let last_replay = steps.rfind(|step| matches!(step.method, Method::Replay(..)));
+        let last_replay = steps.rfind(|step| step.method.is_replay());
         last_replay.map(|step| step.id)
     }
 
@@ -362,6 +388,12 @@ impl TypeHistory {
         let rewrites = self.all().filter(|it| it.is_rewrite());
         let later = rewrites.map(move |it| (cell_id(column, it.id.get()), Some(&**it)));
         [(cell_id(column, 0), None)].into_iter().chain(later)
+    }
+
+    pub fn has_cut(&self) -> bool {
+        self.steps
+            .iter()
+            .any(|it| matches!(it.method, Method::Cut { .. }))
     }
 
     pub fn has_fence(&self) -> bool {
@@ -408,6 +440,17 @@ impl TypeHistory {
         written: &[u8],
         data_type: &Type,
     ) -> Result<Value> {
+        self.replay_as_of(i64::MAX, named, written, data_type)
+    }
+
+    /// The same for a value that is not late for the steps made after `time`, which so cut it as they were asked to.
+    pub fn replay_as_of(
+        &self,
+        time: i64,
+        named: Option<ConversionId>,
+        written: &[u8],
+        data_type: &Type,
+    ) -> Result<Value> {
         let Origin {
             mut next, detour, ..
         } = self.origin(named).ok_or_else(unknown_conversion)?;
@@ -418,7 +461,7 @@ impl TypeHistory {
             next += 1;
         }
         for (place, step) in self.steps.iter().enumerate().skip(next) {
-            if let Method::Replay(expression, environment) = &step.method {
+            if let Some((expression, environment)) = step.method.replayed(step.rank <= time) {
                 let old = cell::decode(converted.as_deref().unwrap_or(written), &step.from)?;
                 let new = evaluate(expression, &[old], environment)?;
                 if place + 1 == self.steps.len() && data_type.definition().is_none() {
@@ -432,7 +475,7 @@ impl TypeHistory {
 
     /// Whether [`Self::replay`] would leave the value of a cell that names `named` as it is.
     pub fn keeps_value(&self, named: Option<ConversionId>) -> bool {
-        let is_replay = |it: &Conversion| matches!(it.method, Method::Replay(..));
+        let is_replay = |it: &Conversion| it.method.is_replay();
         named == self.current
             || self.origin(named).is_some_and(|origin| {
                 !origin.detour.iter().any(|it| is_replay(it))
@@ -474,7 +517,8 @@ impl TypeHistory {
             .map_or(&[][..], |it| &self.steps[it.next..]);
         pending
             .iter()
-            .any(|step| matches!(&step.method, Method::Replay(using, _) if !only_restates(using)))
+            .filter_map(|step| step.method.replayed(true))
+            .any(|(using, _)| !only_restates(using))
     }
 
     fn origin(&self, named: Option<ConversionId>) -> Option<Origin<'_>> {
@@ -518,10 +562,9 @@ impl TypeHistory {
         next: usize,
         written: &[u8],
     ) -> Result<Option<Vec<u8>>> {
-        let changed = detour.iter().find_map(|it| match &it.method {
-            Method::Replay(_, environment) => Some((&it.to, environment)),
-            _ => None,
-        });
+        let changed = detour
+            .iter()
+            .find_map(|it| Some((&it.to, it.method.replayed(true)?.1)));
         let Some((written_type, environment)) = changed else {
             return Ok(None);
         };

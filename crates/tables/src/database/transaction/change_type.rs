@@ -292,8 +292,20 @@ fn choose_method(table: &Table, position: usize, convert: &Expr, context: &dyn C
     if reads_only_itself && needs_no_session(convert) {
         let mut expression = convert.clone();
         expression.map_columns(|_| 0);
-        expression.walk_mut(&mut refuse_to_cut);
-        return Method::Replay(expression, Environment::of(context));
+        let (mut whole, environment) = (expression.clone(), Environment::of(context));
+        // Nothing comes late to a local table. A cut on the way to another type only picks what is to be parsed.
+        if table.is_replicated() && holds_text(&expression.ty) {
+            whole.walk_mut(&mut refuse_to_cut);
+        }
+        return if whole == expression {
+            Method::Replay(expression, environment)
+        } else {
+            Method::Cut {
+                asked: expression,
+                whole,
+                environment,
+            }
+        };
     }
     let is_same_for_all = reads_only_itself
         && convert.volatility() != Volatility::Volatile
@@ -306,14 +318,18 @@ fn choose_method(table: &Table, position: usize, convert: &Expr, context: &dyn C
     Method::Rewrite { missing }
 }
 
+fn holds_text(data_type: &Type) -> bool {
+    let base = data_type.base();
+    base.element().as_ref().unwrap_or(base).category() == Category::String
+}
+
 /// Has a cast fail where it would cut a text short. Nobody has looked at a late value, so that is then listed whole.
 /// The rows that the migration sees, and means to cut, no longer read as converted, and so are written.
 fn refuse_to_cut(expression: &mut Expr) {
     let to = expression.ty.base();
-    let category = to.element().as_ref().unwrap_or(to).category();
     if let ExprKind::Cast { operand, explicit } = &mut expression.kind
         && *explicit
-        && category == Category::String
+        && holds_text(to)
         && to.typmod() >= 0
     {
         let kind = ExprKind::Cast {

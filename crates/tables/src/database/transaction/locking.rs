@@ -285,6 +285,9 @@ impl Transaction {
             }
             return Ok(Locked::Skipped);
         }
+        if mode == RowLock::NoKeyUpdate && !is_new {
+            self.note_row_lock_in(snapshot, table.oid);
+        }
         if let Some(write) = own {
             return self.lock_written_row(snapshot, table, &write);
         }

@@ -70,7 +70,7 @@ pub(super) struct Sight {
     is_writer: bool,
     /// The rows that it has locked with FOR UPDATE or its kin, as they were stored at the first such lock.
     locked_rows: HashMap<RowId, Arc<[u8]>>,
-    /// Their tables, each with the snapshot of the first such lock.
+    /// The tables in which it has locked a row, also by an UPDATE, each with the snapshot of the first such lock.
     first_row_locks: HashMap<Oid, siding_store::Snapshot>,
 }
 
@@ -339,9 +339,14 @@ impl Transaction {
     /// Remembers a row that FOR UPDATE has locked, so that deleting or overwriting it erases no later merge.
     pub fn note_locked_row(&self, snapshot: &Snapshot, row: &LockedRow) {
         self.note_locked_version(row.id, &row.version);
+        self.note_row_lock_in(snapshot, row.table.oid);
+    }
+
+    /// See [`Self::first_lock_of_a_parent`].
+    pub(super) fn note_row_lock_in(&self, snapshot: &Snapshot, table: Oid) {
         let first = &mut self.state.lock().sight.first_row_locks;
         first
-            .entry(row.table.oid)
+            .entry(table)
             .or_insert_with(|| snapshot.stored.clone());
     }
 
@@ -410,10 +415,12 @@ impl Transaction {
         }
     }
 
-    /// When the transaction first locked a row that one of the table's may descend from. In PostgreSQL that keeps new
-    /// children out, so a client need not look for them again before it deletes the row.
+    /// When the transaction first locked, alone or with its table, a row that one of the table's may descend from. In
+    /// PostgreSQL that keeps new children out, so a client need not look for them again before it deletes the row.
     fn first_lock_of_a_parent(&self, table: Oid) -> Option<siding_store::Snapshot> {
-        if self.state.lock().sight.first_row_locks.is_empty() {
+        if !self.reader.has_locked_writers_out()
+            && self.state.lock().sight.first_row_locks.is_empty()
+        {
             return None;
         }
         let (catalog, mut ancestors, mut waiting) = (self.catalog(), BTreeSet::new(), vec![table]);
@@ -428,9 +435,11 @@ impl Transaction {
                 }
             }
         }
-        let locks = &self.state.lock().sight.first_row_locks;
-        let of_ancestors = ancestors.iter().filter_map(|it| locks.get(it));
-        of_ancestors.min_by_key(|it| it.sequence()).cloned()
+        let of_row = |table| self.state.lock().sight.first_row_locks.get(table).cloned();
+        let locks = ancestors
+            .iter()
+            .flat_map(|it| [of_row(it), self.reader.locked_out_since(*it)]);
+        locks.flatten().min_by_key(siding_store::Snapshot::sequence)
     }
 
     /// What peers have written to a table since the transaction has both read it and locked writers out.

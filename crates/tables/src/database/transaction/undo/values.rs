@@ -15,6 +15,7 @@ use crate::schema::late_defaults::FILLED_AT;
 use crate::schema::layout::{Decoder, LazyRow, RowBuffers};
 use crate::schema::row_version::{CellList, RowVersion, push_change};
 use crate::schema::sums::{self, RecordedSum};
+use crate::time::timestamp;
 
 /// What becomes of one column.
 pub(super) enum Reversal {
@@ -187,7 +188,11 @@ pub(super) fn obstacle(column: &Column, entry: &HistoryEntry, old: &Value) -> Op
     };
     let mut cells = column.storage.history.cells(column.oid);
     let fits = match bytes_of(column.storage.cell) {
-        Some(bytes) => BlobRef::decode(bytes).is_some() || column.try_read(bytes).is_ok(),
+        Some(bytes) => {
+            BlobRef::decode(bytes).is_some()
+                || column.try_read(bytes).is_ok()
+                || cut_since(entry, column, bytes).is_some()
+        }
         None => cells.all(|(former, _)| bytes_of(former).is_none()),
     };
     if !fits {
@@ -222,6 +227,11 @@ fn excess(row: &LockedRow, position: usize) -> Result<Numeric> {
     }
 }
 
+/// What is left of one of the entry's texts, if a later migration would have cut it short had it still been in its row.
+fn cut_since(entry: &HistoryEntry, column: &Column, bytes: &[u8]) -> Option<Value> {
+    column.cut_as_asked(bytes, timestamp(entry.transaction.time.micros))
+}
+
 /// The row that has one side of an entry's values, and no other cells.
 fn decode(
     table: &Arc<Table>,
@@ -231,7 +241,25 @@ fn decode(
     let mut cells = Vec::new();
     for value in &entry.values {
         if let Some(bytes) = side(value) {
-            push_change(&mut cells, value.column, |out| out.extend_from_slice(bytes));
+            let column = table
+                .columns
+                .iter()
+                .find(|it| it.storage.cell == value.column);
+            let cut = column.and_then(|it| {
+                let Some(reference) =
+                    BlobRef::decode(bytes).filter(|_| it.storage.history.has_cut())
+                else {
+                    return Some((it, cut_since(entry, it, bytes)?));
+                };
+                let owner = large::Owner::local(table, entry.key.row);
+                let lazy = owner.lazy_value(reference, bytes, &it.data_type);
+                let small = Column::as_if_small(&lazy, bytes).ok()?;
+                Some((it, cut_since(entry, it, &small)?))
+            });
+            push_change(&mut cells, value.column, |out| match &cut {
+                Some((column, cut)) => column.encode(cut, out),
+                None => out.extend_from_slice(bytes),
+            });
         }
     }
     let mut decoder = Decoder::all(table);
