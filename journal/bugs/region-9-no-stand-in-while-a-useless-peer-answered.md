@@ -13,3 +13,5 @@
 **Cost.** Mates that are offline together make the calls that a lone tablet makes.
 
 **What the first fix missed.** `tablets_stay_with_a_revoked_depot_that_is_still_running` still failed. The search began, but preferred a holder that was alive, and so chose the revoked depot at its advertised address. The same test of a depot now decides both whether to search and whom to call.
+
+The case of the full disk then failed once on a busy machine: the office had the rows, and the tablet had not heard so. The likely cause, only read, is that a depot stops saying that it has no room while it tries again, which ends the search and dismisses the stand-in. A depot now counts as full until it has taken the tablet's work.

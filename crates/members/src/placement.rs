@@ -171,7 +171,8 @@ impl Placer {
                 next.state.returns = mark.saturating_add(1);
             }
             if let Some(policy) = census.policy {
-                next.state.placed = self.scopes_to_place(own, (census, policy), sight, disk);
+                next.state.placed =
+                    self.scopes_to_place(own, (census, policy), (sight, disk), has_copied);
                 next.state.borders = borders_to_state(census, disk);
             }
             if self.doubts_copies(disk) {
@@ -207,8 +208,8 @@ impl Placer {
         &self,
         own: &Depot,
         (census, policy): (&Census, CopyPolicy),
-        sight: &Sight,
-        disk: &Disk,
+        (sight, disk): (&Sight, &Disk),
+        has_copied: &mut dyn FnMut(ScopeId, NodeId) -> bool,
     ) -> BTreeSet<String> {
         // A depot that is in sight is about to answer its mark.
         let is_absent = |it: &Depot| it.is_marked_absent() && !self.lookout.sees(it.node);
@@ -223,18 +224,18 @@ impl Placer {
             }
         }
         // Only a full depot is to keep a scope that no member is given any more, once its last crew has handed it over.
-        let has_full_depot = census
-            .depots
-            .iter()
-            .any(|it| !it.is_regional() && is_at_hand(it));
-        let is_left_over = |name: &&String| {
+        // One that has just died still seems at hand, so it must answer first.
+        for name in &own.state.placed {
             let scope = ScopeId::named(name);
+            if !disk.held.contains(scope) || census.names.contains_key(&scope) {
+                continue;
+            }
             let is_awaited = census.awaited.iter().any(|it| it.contains(scope));
-            disk.held.contains(scope)
-                && !census.names.contains_key(&scope)
-                && (is_awaited || !has_full_depot)
-        };
-        placed.extend(own.state.placed.iter().filter(is_left_over).cloned());
+            let mut full_depots = census.depots.iter().filter(|it| !it.is_regional());
+            if is_awaited || !full_depots.any(|it| is_at_hand(it) && has_copied(scope, it.node)) {
+                placed.insert(name.clone());
+            }
+        }
         for name in own.own.names() {
             placed.remove(name);
         }

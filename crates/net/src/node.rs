@@ -205,7 +205,7 @@ impl Node {
             placement: Placement::new(store.node(), peers.last_seen.keys().copied()),
             peers: Mutex::new(peers),
             backlogs: Backlogs::load(&store)?,
-            dialling: Schedule::load(&store, catch_up.is_joining(), config.is_suspended)?,
+            dialling: Schedule::load(&store, catch_up.needs_peers(), config.is_suspended)?,
             listening: Router::new(false, Transport::Udp),
             calling: Router::new(true, Transport::Udp),
             // Only members, and those who have an invite, know the fleet's id.

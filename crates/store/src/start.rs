@@ -219,6 +219,18 @@ impl Store {
         Self::open_as_it_is(Folder::open(folder)?, options, schema)
     }
 
+    /// Removes the rows, large values and key of a closed store that was never finished, and no other file.
+    pub fn discard(folder: &Path) -> Result<()> {
+        let folder = Folder::lock(folder)?;
+        folder.unmark(KEY_FILE)?;
+        for directory in [folder.rows(), folder.blobs()] {
+            if directory.exists() {
+                std::fs::remove_dir_all(directory)?;
+            }
+        }
+        folder.sync()
+    }
+
     /// Has the next opening draw another key, so that each copy of the folder is a node of its own. It is for a store
     /// that no peer has met, and that is about to be closed.
     pub fn forget_key(&self) -> Result<()> {

@@ -167,6 +167,13 @@ impl CatchUp {
         !self.state.lock().has_first_copy
     }
 
+    /// Whether it takes no login until it has synced.
+    pub fn needs_peers(&self) -> bool {
+        let state = self.state.lock();
+        let waits = state.is_from_backup && !self.skips_absent_peers.load(Ordering::Acquire);
+        waits || !state.has_first_copy
+    }
+
     pub fn awaits_newer_copy(&self) -> bool {
         self.state.lock().awaits_newer_copy
     }
@@ -382,7 +389,9 @@ impl Node {
                 )),
                 None => self.unanswered(state.was_old).or_else(|| {
                     let wait = || self.wait_for_absentees(state.refreshed.as_ref());
-                    let wait = state.is_from_backup.then(wait)??;
+                    // No peer would supply a node that is shut out.
+                    let can_catch_up = state.is_from_backup && self.shut_out().is_none();
+                    let wait = can_catch_up.then(wait)??;
                     Some(format!("it was restored from a backup: {wait}"))
                 }),
             };

@@ -163,6 +163,7 @@ pub(crate) async fn keep_enquiring(node: Arc<Node>) {
 impl Node {
     /// The clients' commits that no node of that kind, and in good standing, was last seen to have.
     pub fn unsynced(&self, reached: Reached) -> Option<Unsynced> {
+        self.forget_former_holders();
         self.store.unsynced_in(&|peer| {
             if self.authority.has_left(&peer) {
                 self.note_departure(peer);
@@ -172,6 +173,15 @@ impl Node {
             let member = self.authority.member(peer)?;
             (reached == Reached::Peer || self.is_depot(peer)).then(|| member.holdings.clone())
         })
+    }
+
+    fn forget_former_holders(&self) {
+        self.store.forget_given_up(&|peer, scope| {
+            let member = self.authority.member(peer);
+            member.is_some_and(|it| it.ever_held.contains(scope) && !it.holdings.contains(scope))
+                // A batch that is held back may give it the scope again, and its marks then be new ones.
+                && !self.authority.rights(&peer).is_some_and(|it| it.read.contains(scope))
+        });
     }
 
     /// A keeper that has left is doubted once, as if it had been restored to nothing.
@@ -316,6 +326,9 @@ impl Node {
     }
 
     fn review_enquiries(&self) -> Result<()> {
+        if !self.is_depot(self.id) {
+            self.forget_former_holders();
+        }
         let connections = self.connections();
         let state = &mut *self.deliveries.state.lock();
         // A full depot answers for itself, and is where every enquiry ends.

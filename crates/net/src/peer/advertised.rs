@@ -47,6 +47,7 @@ pub(crate) async fn keep_calling(
         read_at: None,
         calls: BTreeMap::new(),
         absence: Some(Absence::since(node.catch_up.started)),
+        full: BTreeSet::new(),
         next_review: None,
     };
     if own_address.is_some() && !node.is_depot(node.id) {
@@ -73,7 +74,7 @@ pub(crate) async fn keep_calling(
 
 /// The connections to those of a tablet's `--peer`s that can take its work: the depots that are in good standing and have
 /// room. A mate counts only for a tablet that was given no depot, since it may have lost the same one.
-fn outlets(node: &Node) -> Vec<Arc<Connection>> {
+fn outlets(node: &Node, full: &BTreeSet<NodeId>) -> Vec<Arc<Connection>> {
     let peers = node.peers.lock();
     let named = Vec::from_iter(peers.dials.iter().filter_map(|it| it.node));
     let met = named.iter().filter_map(|it| peers.met.get(it));
@@ -81,15 +82,14 @@ fn outlets(node: &Node) -> Vec<Arc<Connection>> {
     drop(peers);
     let mut members = named.iter().filter_map(|it| node.authority.member(*it));
     if members.any(|it| it.role().is_depot()) {
-        connections.retain(|it| node.is_depot(it.peer) && !is_known_useless(node, it.peer));
+        connections.retain(|it| node.is_depot(it.peer) && !is_known_useless(node, full, it.peer));
     }
     connections
 }
 
 /// Whether a depot has said that it is revoked, or has no room.
-fn is_known_useless(node: &Node, depot: NodeId) -> bool {
-    let connection = node.peers.lock().connection_to(depot).cloned();
-    node.authority.is_expelled(&depot) || connection.is_some_and(|it| it.status().peer_out_of_room)
+fn is_known_useless(node: &Node, full: &BTreeSet<NodeId>, depot: NodeId) -> bool {
+    node.authority.is_expelled(&depot) || full.contains(&depot)
 }
 
 /// A time in which none of a tablet's [`outlets`] has answered.
@@ -129,6 +129,8 @@ struct Caller {
     read_at: Option<u64>,
     calls: BTreeMap<NodeId, (String, JoinHandle<()>)>,
     absence: Option<Absence>,
+    /// The peers that have had no room, and have not taken this node's work since. They say nothing of it while they try again.
+    full: BTreeSet<NodeId>,
     next_review: Option<Instant>,
 }
 
@@ -167,19 +169,33 @@ impl Caller {
         if named.is_empty() || self.addresses.is_empty() || node.shut_out().is_some() {
             return BTreeSet::new();
         }
+        self.note_full_peers();
         let Some(turn) = self.turn() else {
             return self.busy_stand_ins();
         };
         // A `--peer` may be among them under another address.
         let mut depots = depots(&self.addresses);
-        depots.retain(|it| !is_known_useless(&node, *it));
+        depots.retain(|it| !is_known_useless(&node, &self.full, *it));
         self.choose(depots, turn)
+    }
+
+    fn note_full_peers(&mut self) {
+        for connection in self.node.connections() {
+            let peer = connection.peer;
+            if connection.status().peer_out_of_room {
+                self.full.insert(peer);
+            } else if self.full.contains(&peer)
+                && self.node.store.unsynced(&|it| it == peer).is_none()
+            {
+                self.full.remove(&peer);
+            }
+        }
     }
 
     /// The turn of the search for a stand-in, if it is time for one.
     fn turn(&mut self) -> Option<usize> {
         let (node, now) = (&self.node, Instant::now());
-        let outlets = outlets(node);
+        let outlets = outlets(node, &self.full);
         let peers = node.peers.lock();
         let mut lines = Vec::from_iter(outlets.iter().map(|it| &it.line));
         // A `--peer` may be reached in these other ways too, which it would not be without them.

@@ -81,8 +81,8 @@ impl Wishes {
 }
 
 impl Schedule {
-    /// A node without its first copy takes no logins, so nobody could end a pause. It syncs.
-    pub fn load(store: &Store, is_joining: bool, is_suspended: bool) -> Result<Self> {
+    /// A new or restored node takes no logins, so nobody could end a pause. It syncs.
+    pub fn load(store: &Store, needs_peers: bool, is_suspended: bool) -> Result<Self> {
         let mut mode = local::read(store, local::SYNC_MODE)?.unwrap_or_default();
         // What was read from a damaged database may be an earlier mode.
         if let Some(spare) = store.spare(SPARE_MODE)
@@ -91,7 +91,7 @@ impl Schedule {
         {
             mode = spare;
         }
-        if is_joining && mode == SyncMode::Paused {
+        if needs_peers && mode == SyncMode::Paused {
             mode = SyncMode::Rows;
         }
         let wishes = Wishes { mode, is_suspended };

@@ -106,6 +106,28 @@ impl Store {
         commits.or(returned)
     }
 
+    /// Takes back what each peer was seen to have in the scopes that it `has_given_up`, so that it does not count again
+    /// when the peer is given them back.
+    pub fn forget_given_up(&self, has_given_up: &dyn Fn(NodeId, ScopeId) -> bool) {
+        // `has_given_up` may read the disk, and commits wait for this lock.
+        let mut given_up = BTreeSet::new();
+        for trail in self.shared.tally.lock().trails.values() {
+            let written = trail.stretches.iter().flat_map(|it| &it.reach);
+            for scope in BTreeSet::from_iter(written.map(|it| it.scope)) {
+                given_up.extend(trail.marks.keys().map(|peer| (*peer, scope)));
+            }
+            given_up.extend(trail.parts.keys());
+        }
+        given_up.retain(|(peer, scope)| has_given_up(*peer, *scope));
+        for trail in self.shared.tally.lock().trails.values_mut() {
+            for &(peer, scope) in &given_up {
+                let kept = trail.follow(0, |it| it.reach.iter().all(|write| write.scope != scope));
+                trail.set_mark(peer, kept.min(trail.mark(peer)));
+                trail.parts.remove(&(peer, scope));
+            }
+        }
+    }
+
     /// Takes in a comparison of heads with `peer`, which holds `scopes` and is `behind` in these lanes.
     pub fn note_comparison(
         &self,

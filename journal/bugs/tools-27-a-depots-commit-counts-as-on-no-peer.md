@@ -1,0 +1,7 @@
+# TOOLS-27: a depot's commit that was handed on twice counts as on no peer
+
+**Found by** an independent model-run test of the fixes for readiness and receipts.
+
+**Cause,** by reading. Since REGION-6's fix a former holder's mark does not count, and a depot among depots makes no enquiry.
+
+**Open.** No fix has been tried. `depot_counts_a_commit_that_was_handed_on_twice_as_on_no_peer` is expected to fail.

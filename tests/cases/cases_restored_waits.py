@@ -1,0 +1,37 @@
+"""Restored nodes that wait for a peer with which they will never sync."""
+from rig import case, until
+from steps_sync import DEFECTS, TWO_DEFECTS, back_up, restore
+
+
+def answers_or_says_why(f, tablet, *words):
+    restore(f, tablet, wait=False)
+    if not until(tablet.usable, 15):
+        f.expect(any(word in str(tablet.refusal) for word in words), f"answers: beside a running depot, {tablet.refusal}")
+        tablet.skip_absent_peers()
+        tablet.ready()
+
+
+def restore_in_mode(f, mode):
+    _, tablet = f.pair(*DEFECTS, TWO_DEFECTS)
+    tablet.rows(f"SELECT siding.set_sync_mode('{mode}')")
+    back_up(f, tablet)
+    answers_or_says_why(f, tablet, "paused")
+
+
+@case("stuck", "TOOLS-23")
+def tablet_that_was_backed_up_while_paused_never_answers(f):
+    """It waits for a sync, and only a login can end the pause."""
+    restore_in_mode(f, "paused")
+
+
+@case("held", "TOOLS-23")
+def tablet_that_was_backed_up_while_syncing_rows_answers(f):
+    restore_in_mode(f, "rows")
+
+
+@case("stuck", "TOOLS-23")
+def restored_tablet_waits_for_the_depot_that_has_revoked_it(f):
+    depot, tablet = f.pair(*DEFECTS, TWO_DEFECTS)
+    back_up(f, tablet)
+    depot.rows("SELECT siding.revoke('tablet')")
+    answers_or_says_why(f, tablet, "revoked", "shut out")
