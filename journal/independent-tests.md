@@ -1,0 +1,41 @@
+# Independent tests since 0.4.0
+
+Each was run by a model that had not written the code, on real nodes. The kinds are model-labelled. [bugs/](bugs) has the pages.
+
+| Wave | What was tested | New bugs | Losses | Wrong answers and leaks | Others |
+| --- | --- | --- | --- | --- | --- |
+| 1, cut short | The core and the operator's tools | TOOLS-1 | 0 | 0 | 1 |
+| 2 | The core | CORE-1 to 10 | 4 | 3 | 3 |
+| 2 | Clients and connectors | DRIVER-1 to 9 | 2 | 5 | 2 |
+| 2 | The operator's tools | TOOLS-2 to 5 | 1 | 2 | 1 |
+| 3 | The fixes of clients, queries and dumps | DRIVER-20 to 30 | 2 | 5 | 4 |
+| 3 | Those of transactions, migrations and undo | CORE-20 to 27 | 3 | 3 | 2 |
+| 3 | Those of receipts, readiness, disks and upgrades | TOOLS-20 to 28 | 2 | 4 | 3 |
+| 3 | Those of held and urgent work, and privacy | CORE-40 to 45 | 1 | 2 | 3 |
+
+The fixes themselves caused 26 of the third wave's 34 bugs, although their own cases passed. The fixes of those have had no independent test yet.
+
+**The record.** The second wave checked 57 fault runs, with 33,351 commits, against the core's promises. 54 passed. In seeds 7019 and 7123 a depot's history had one write twice, as won and as lost, after a move;
+about 30 directed tries did not repeat that. Seed 7021 listed a plain cascade as a `schema` conflict, which may be RESYNC-12. None of the three has been traced.
+
+**Upgrades.** About 900 cases' end states went through a backup, a restore and new nodes, some after an upgrade from 0.1.0 or 0.4.0. 500 random chains of type changes from each of 0.1.0 and 0.2.0 read the same afterwards.
+
+## Leads
+
+- Set up on an old release and then upgraded, these fail, and were not traced: `drop_breaks_the_default_of_a_kept_functions_parameter` and `later_namesake_takes_a_stored_call_of_a_built_in` (0.2.0),
+  `stored_calls_of_one_name_keep_their_own_functions` (0.1.0 and 0.2.0), and `values_that_are_put_off_are_handed_out_last` (0.1.0).
+- A folder of 0.4.0 with a spoilt `FORMAT` and no `node.key` opens without an upgrade. An interrupted backup leaves files that the next does not remove.
+- The import does not report a partition's identity or generated column. `pg_restore -a` fails on a scope child that comes before its parent.
+- An upsert through a view, onto a row that it hides, gives `55000`. A prepared `FETCH` fails once its cursor has another `varchar` length. Of two exports that start together on an empty database, one exits.
+- With an `updated_at` trigger, the transaction that sets a scope rule cannot change a scope column.
+- Gaining a scope takes 4 to 5 s of CPU for each million stored rows since LEDGER-12's fix, against 0.1 s.
+
+## Tests that failed once, with no cause found
+
+All were in one run, with a load average of about 170 on 32 cores.
+
+| Test | What happened | Since then |
+| --- | --- | --- |
+| `a_download_outlives_a_mate_that_is_killed_with_its_pieces` | The tablet was not in sync after 120 s. | It passed 42 times of 42. |
+| `the_links_of_a_crew_with_a_hotspot_carry_each_byte_about_once` | 2.4 times the bytes went up, against a bound of 2. | It passed twice. |
+| `a_tablet_behind_a_nat_that_rebinds_keeps_its_connection` | After 20 s of silence it made a second connection. | |
