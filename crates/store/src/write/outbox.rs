@@ -641,10 +641,17 @@ impl<'a> Search<'a> {
     fn freeings_before(&self, index: usize, writes: Vec<Freeing>) -> Result<Vec<(ScopeId, Dot)>> {
         let (mut earlier, mut followed) = (Vec::new(), BTreeSet::from([index]));
         let mut unexamined = writes;
+        // A row that is no older than the transaction has freed nothing for it. A full depot has no footprint to say so.
+        let is_no_older = |(scope, dot): (ScopeId, Dot)| {
+            let mut ranges = self.footprints[index].dots.ranges();
+            ranges.any(|(lane, from, _)| lane == (scope, dot.writer) && from < dot.position)
+        };
+        unexamined.retain(|write| !write.earliest.is_some_and(is_no_older));
         while let Some(Freeing {
             scope,
             dot,
             may_hide_another,
+            earliest,
         }) = unexamined.pop()
         {
             let Some(later) = self.owner(scope, dot).filter(|it| self.is_from(*it, index)) else {
@@ -657,6 +664,7 @@ impl<'a> Search<'a> {
                         scope,
                         dot,
                         may_hide_another,
+                        earliest,
                     });
                 }
             }

@@ -111,6 +111,8 @@ pub(super) struct Freeing {
     pub(super) dot: Dot,
     /// Whether it may have replaced an earlier such write, of which its row then has no trace.
     pub(super) may_hide_another: bool,
+    /// A write that is no later than it, nor than any that it hides, if one is known.
+    pub(super) earliest: Option<Place>,
 }
 
 /// The writes that took rows out of one index.
@@ -240,11 +242,15 @@ impl<'a> Vacancies<'a> {
                 (cell.column == ColumnId::DELETED || is_new_key(&row, cell, columns))
                     && (is_for_all || peer.lacks(cell.scope, cell.place))
             };
+            // A move, or another node's announcement, gives the insert a later place.
+            let root = row.cell(ColumnId::LOCATION);
+            let root = root.filter(|it| !row.has_moved() && it.place.writer == it.version.author);
             let leavings = row.cells().iter().filter(leaves);
             let places = Vec::from_iter(leavings.map(|cell| Freeing {
                 scope: cell.scope,
                 dot: cell.place,
                 may_hide_another: cell.column != ColumnId::DELETED,
+                earliest: root.map(|it| (it.scope, it.place)),
             }));
             if places.is_empty() {
                 continue;
