@@ -15,3 +15,5 @@ Tracing it showed a bug of that fix too, which this run had not reported. The ne
 **Tests.** `value_that_arrives_under_a_lock_is_listed` forces the race, and states the checker's rule. `update_of_a_locked_row_beats_a_received_value_from_a_fast_clock` and `update_of_a_written_row_beats_a_received_value_from_a_fast_clock` fail without the fix.
 
 **Cost.** If a merge has changed a table during a transaction, its commit reads each row that it updates there once more. That was not measured.
+
+**Still open.** Now and then an UPDATE after `FOR UPDATE` does replace the peer's value, in a few of its rows. That value is then neither shown nor listed, and the locked one may be listed instead. It showed in 1 of 24 runs with seed 1, and in 1 of 6 with a pause of 120 ms between the two statements. In the first, the stored marks prove that the UPDATE ended the peer's edit in 2 of its rows and in no other. The cause is not known. In the second, a trace ruled out the exception for local cells in `version_to_update`.
