@@ -16,4 +16,4 @@ Tracing it showed a bug of that fix too, which this run had not reported. The ne
 
 **Cost.** If a merge has changed a table during a transaction, its commit reads each row that it updates there once more. That was not measured.
 
-**Still open.** Now and then an UPDATE after `FOR UPDATE` does replace the peer's value, in a few of its rows. That value is then neither shown nor listed, and the locked one may be listed instead. It showed in 1 of 24 runs with seed 1, and in 1 of 6 with a pause of 120 ms between the two statements. In the first, the stored marks prove that the UPDATE ended the peer's edit in 2 of its rows and in no other. The cause is not known. In the second, a trace ruled out the exception for local cells in `version_to_update`.
+**A loss that the new checker then found.** In 1 of 24 runs, an UPDATE after `FOR UPDATE` did replace the peer's value in two rows, unlisted. An urgent parcel carries marks that are made from its author's later edits, and have their versions. The locked row had such a mark, so `new_cells`, which compared only column and version, took the later value for one that was there at the lock. Now a mark does not stand for a value there. The page cache, RocksDB's snapshots and the test for local writes were suspected wrongly. A trace in a private build, with a pause between the two statements, showed it. `value_that_follows_urgent_work_under_a_lock_is_listed` fails without that fix.

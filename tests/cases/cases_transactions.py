@@ -3,7 +3,7 @@ import threading
 
 import psycopg
 
-from rig import case, connect, listed, now, skewed, until
+from rig import Profile, case, connect, listed, now, skewed, until
 from steps_merges import pause, resume
 from steps_strict import restart
 
@@ -155,3 +155,27 @@ def update_of_a_locked_row_beats_a_received_value_from_a_fast_clock(f):
 @case("wrong", "FLAKY-3")
 def update_of_a_written_row_beats_a_received_value_from_a_fast_clock(f):
     value_written_under_a_lock(f, "UPDATE rails SET previous = 'none'", ahead=3 * 24 * 3600)
+
+
+@case("loss", "FLAKY-3")
+def value_that_follows_urgent_work_under_a_lock_is_listed(f):
+    """The urgent transaction brings a mark with the version of the tablet's later value."""
+    depot, tablet = f.pair("CREATE TABLE rails (id int PRIMARY KEY, state text)", "INSERT INTO rails VALUES (1, 'new')")
+    tablet.cut()
+    tablet.rows("INSERT INTO rails SELECT n, md5(random()::text) || md5(random()::text) FROM generate_series(2, 50000) n")
+    with connect(tablet.port) as client, client.transaction():
+        client.execute("SET LOCAL siding.priority = 'urgent'")
+        client.execute("UPDATE rails SET state = 'worn' WHERE id = 1")
+    tablet.rows("UPDATE rails SET state = 'cracked' WHERE id = 1")
+    tablet.heal(Profile(0.2, 100, 0))
+    state = "SELECT state FROM rails WHERE id = 1"
+    f.require(until(lambda: depot.one(state) == "worn", 30), "set-up: the urgent value has not arrived")
+    with connect(depot.port) as client, client.transaction():
+        client.execute(f"{state} FOR UPDATE")
+        tablet.heal(Profile(1000, 1, 0))
+        f.require(until(lambda: depot.one(state) == "cracked", 30), "set-up: the later value has not arrived")
+        client.execute("UPDATE rails SET state = 'sound' WHERE id = 1")
+    f.sync()
+    for node in f.nodes:
+        got = node.rows("SELECT row_data->>'state' FROM siding.lost_updates")
+        f.expect(got == [("cracked",)], f"listed: {node.name} lists {got}")

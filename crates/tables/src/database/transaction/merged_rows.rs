@@ -110,7 +110,11 @@ impl Transaction {
         let store = self.database().store();
         let (stored, mut new) = (store.snapshot(), NewCells::default());
         for cell in now.proven_cells() {
-            let is_same = |it: &Cell| (it.column, it.version) == (cell.column, cell.version);
+            // Urgent work can bring a mark with the version of a value that is yet to come.
+            let is_same = |it: &Cell| {
+                (it.column, it.version) == (cell.column, cell.version)
+                    && (cell.is_mark() || !it.is_mark())
+            };
             if then.proven_cells().any(is_same) {
                 continue;
             }
