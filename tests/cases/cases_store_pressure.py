@@ -75,3 +75,22 @@ def open_transactions_that_have_inserted_fill_the_disk(f):
 def open_transactions_that_have_updated_leave_the_disk_its_room(f):
     """The same, but each updates a row. They keep the same snapshots."""
     updates_beside_open_transactions(f, "UPDATE jobs SET n = 1 WHERE id = {}")
+
+
+@case("promise", "DISK-5")
+def open_cursor_keeps_replaced_files(f):
+    """A cursor has begun to read a table that is too large for the cache. Later it must get the other rows as they were."""
+    depot = f.add("depot", flags=["--cache-mb", "16"])
+    depot.run([*READINGS, insert(1, 100000)])
+    query = "SELECT id, note FROM readings"
+    with connect(depot.port) as conn:
+        conn.execute(f"BEGIN ISOLATION LEVEL REPEATABLE READ; DECLARE c NO SCROLL CURSOR FOR {query}")
+        rows = conn.execute("FETCH 50001 c").fetchall()
+        first_files = list(depot.dir.glob("rows/*.sst"))
+
+        def is_replaced():
+            depot.rows("UPDATE readings SET note = md5(random()::text)")
+            return not any(file.exists() for file in first_files)
+        f.expect(any(is_replaced() for _ in range(20)), "costs-nothing: a file from the cursor's time outlasts twenty rewrites")
+        rows += conn.execute("FETCH ALL c").fetchall()
+        f.expect(rows == conn.execute(query).fetchall(), f"whole: the cursor gave {len(rows)} rows, which are not its snapshot's")
