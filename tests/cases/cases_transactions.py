@@ -161,13 +161,14 @@ def update_of_a_written_row_beats_a_received_value_from_a_fast_clock(f):
 def value_that_follows_urgent_work_under_a_lock_is_listed(f):
     """The urgent transaction brings a mark with the version of the tablet's later value."""
     depot, tablet = f.pair("CREATE TABLE rails (id int PRIMARY KEY, state text)", "INSERT INTO rails VALUES (1, 'new')")
-    tablet.cut()
+    pause(tablet)  # With a peer, it would pack the parcel before the later value is written.
     tablet.rows("INSERT INTO rails SELECT n, md5(random()::text) || md5(random()::text) FROM generate_series(2, 50000) n")
     with connect(tablet.port) as client, client.transaction():
         client.execute("SET LOCAL siding.priority = 'urgent'")
         client.execute("UPDATE rails SET state = 'worn' WHERE id = 1")
     tablet.rows("UPDATE rails SET state = 'cracked' WHERE id = 1")
     tablet.heal(Profile(0.2, 100, 0))
+    resume(tablet)
     state = "SELECT state FROM rails WHERE id = 1"
     f.require(until(lambda: depot.one(state) == "worn", 30), "set-up: the urgent value has not arrived")
     with connect(depot.port) as client, client.transaction():
