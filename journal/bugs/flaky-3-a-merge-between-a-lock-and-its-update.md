@@ -15,3 +15,5 @@ Tracing it showed a bug of that fix too, which this run had not reported. The ne
 **Tests.** `value_that_arrives_under_a_lock_is_listed` forces the race, and states the checker's rule. `update_of_a_locked_row_beats_a_received_value_from_a_fast_clock` and `update_of_a_written_row_beats_a_received_value_from_a_fast_clock` fail without the fix.
 
 **Cost.** If a merge has changed a table during a transaction, its commit reads each row that it updates there once more. That was not measured.
+
+**A loss that the new checker then found.** In 1 of 24 runs, an UPDATE after `FOR UPDATE` did replace the peer's value in two rows, unlisted. An urgent parcel carries marks that are made from its author's later edits, and have their versions. The locked row had such a mark, so `new_cells`, which compared only column and version, took the later value for one that was there at the lock. Now a mark does not stand for a value there. The page cache, RocksDB's snapshots and the test for local writes were suspected wrongly. A trace in a private build, with a pause between the two statements, showed it. `value_that_follows_urgent_work_under_a_lock_is_listed` fails without that fix.
