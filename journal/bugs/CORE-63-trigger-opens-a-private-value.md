@@ -1,0 +1,7 @@
+# CORE-63: a trigger copies a private value into a row that goes to every node
+
+- **Found by:** an independent model-run test of the latest fixes.
+- **How it showed:** A trigger copies from a table in mode `depots`, and then reads `OLD`. `UPDATE SET region = NULL` sends the copy to every tablet. The fix of CORE-43 caused it.
+- **Cause, as read:** `Secrecy` keeps only the last table that was read, so the row seems to have only its own values.
+- **Fix:** None yet.
+- **Test:** `cases_security_opening_triggers.py`.

@@ -1,0 +1,42 @@
+"""An update that only falls back on a column's old value erases nothing that has merged into its locked row."""
+import psycopg
+from rig import case, connect, expected_failure
+from steps_policies import STOCK, SUM, entries
+
+
+def assign_after_a_merge(f, merged, assignment):
+    depot, tablet = f.pair(*STOCK, SUM, "ALTER TABLE stock ADD opened bool")
+    with connect(depot.port) as conn:
+        conn.execute("BEGIN; UPDATE stock SET opened = true WHERE id = 1 RETURNING *")
+        tablet.run([f"UPDATE stock SET {merged} WHERE id = 1"])
+        f.settle()
+        try:
+            conn.execute(f"UPDATE stock SET {assignment} WHERE id = 1; COMMIT")
+        except psycopg.errors.SerializationFailure:
+            conn.execute("ROLLBACK")
+    f.sync()
+    return depot
+
+
+def replace_the_note(f, value):
+    depot = assign_after_a_merge(f, "note = 'cracked'", f"note = {value}")
+    found = str(depot.rows("TABLE stock")) + entries(depot)
+    f.expect("cracked" in found, f"kept-or-listed: {found}")
+
+
+@expected_failure
+@case("loss", "CORE-60")
+def trimmed_optional_text_lists_the_merged_one(f):
+    replace_the_note(f, "trim(coalesce('fine', note))")
+
+
+@case("held", "CORE-60")
+def optional_trimmed_text_lists_the_merged_one(f):
+    replace_the_note(f, "coalesce(trim('fine'), note)")
+
+
+@expected_failure
+@case("loss", "CORE-60")
+def clamped_optional_total_keeps_a_merged_addition(f):
+    depot = assign_after_a_merge(f, "qty = qty - 20", "qty = greatest(0, coalesce(90, qty))")
+    f.expect((total := depot.one("SELECT qty FROM stock WHERE id = 1")) in (70, 80), f"counted-once: the total is {total}")
