@@ -437,23 +437,22 @@ impl<'p> Operator<'p> for WriteRows<'p> {
     }
 }
 
-/// Whether `value` is computed from a slot that `is_old`. To fall back on that, as `COALESCE($1, qty)` does, is not.
+/// Whether `value` is computed from a slot that `is_old`, whichever of its arms are taken. `COALESCE($1, qty)` is not.
 fn computes_from(value: &Expr, is_old: &dyn Fn(Slot) -> bool) -> bool {
     let is_computed = |result: &Expr| computes_from(result, is_old);
     match &value.kind {
-        ExprKind::Column(_) => false,
-        ExprKind::Relabel(operand) | ExprKind::Cast { operand, .. } => is_computed(operand),
-        ExprKind::Coalesce(results) => results.iter().any(is_computed),
+        ExprKind::Coalesce(results) => results.first().is_some_and(is_computed),
         ExprKind::Case {
             branches,
             otherwise,
             ..
-        } => branches.iter().any(|(_, result)| is_computed(result)) || is_computed(otherwise),
+        } => branches.iter().all(|(_, result)| is_computed(result)) && is_computed(otherwise),
         ExprKind::Switch {
             branches,
             otherwise,
             ..
-        } => branches.iter().any(|(.., result)| is_computed(result)) || is_computed(otherwise),
-        _ => reads_any(value, is_old),
+        } => branches.iter().all(|(.., result)| is_computed(result)) && is_computed(otherwise),
+        _ if value.children().is_empty() => reads_any(value, is_old),
+        _ => value.children().into_iter().any(is_computed),
     }
 }
