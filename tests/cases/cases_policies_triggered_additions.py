@@ -1,6 +1,6 @@
 """An addition that merges into a locked row counts once, also if a trigger or a CASE has read the new total."""
 import psycopg
-from rig import case, connect, expected_failure
+from rig import case, connect
 from steps_policies import STOCK, SUM_OR_SET, entries
 
 TAKE_FIVE = ["CREATE FUNCTION take() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.qty = OLD.qty - 5; RETURN NEW; END $$",
@@ -24,13 +24,11 @@ def take_five_after_a_merge(f, assignment):
     f.expect(total == told, f"counted-once: the update returned {told}, the total is {total}, and {entries(depot)} is listed")
 
 
-@expected_failure
 @case("loss", "CORE-65")
 def merged_addition_counts_once_beside_a_triggers(f):
     take_five_after_a_merge(f, "note = 'taken'")
 
 
-@expected_failure
 @case("loss", "CORE-65")
 def merged_addition_counts_once_beside_a_case_that_has_read_it(f):
     take_five_after_a_merge(f, "qty = CASE WHEN qty = 80 THEN 75 ELSE qty END")

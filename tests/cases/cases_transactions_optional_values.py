@@ -1,6 +1,6 @@
 """An update that only falls back on a column's old value erases nothing that has merged into its locked row."""
 import psycopg
-from rig import case, connect, expected_failure
+from rig import case, connect
 from steps_policies import STOCK, SUM, entries
 
 
@@ -24,7 +24,6 @@ def replace_the_note(f, value):
     f.expect("cracked" in found, f"kept-or-listed: {found}")
 
 
-@expected_failure
 @case("loss", "CORE-60")
 def trimmed_optional_text_lists_the_merged_one(f):
     replace_the_note(f, "trim(coalesce('fine', note))")
@@ -35,7 +34,6 @@ def optional_trimmed_text_lists_the_merged_one(f):
     replace_the_note(f, "coalesce(trim('fine'), note)")
 
 
-@expected_failure
 @case("loss", "CORE-60")
 def clamped_optional_total_keeps_a_merged_addition(f):
     depot = assign_after_a_merge(f, "qty = qty - 20", "qty = greatest(0, coalesce(90, qty))")

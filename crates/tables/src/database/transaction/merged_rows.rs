@@ -102,7 +102,12 @@ impl Transaction {
                 continue;
             }
             // The amount depends on whether the client has read the total again, and nothing tells that.
-            if column.merge == Some(MergePolicy::Sum) {
+            let may_be_addition = match column.merge {
+                Some(MergePolicy::Sum) => true,
+                Some(MergePolicy::SumOrSet) => is_replaced && !set.replaced.contains(&position),
+                _ => false,
+            };
+            if may_be_addition {
                 return Err(concurrent("update of a sum on another node").with_hint(
                     "Retry the transaction, or add to the column, as in SET qty = qty - 5.",
                 ));
