@@ -428,7 +428,10 @@ impl Node {
 
         let mut suppliers = Suppliers::default();
         for (connection, status) in connections.iter().zip(statuses) {
-            if connection.peer_joining {
+            // A restored node waits for a holder without end, and this connection may be its only one.
+            let counts_by_now =
+                state.is_from_backup && connection.peer_has_joined.load(Ordering::Relaxed);
+            if connection.peer_joining && !counts_by_now {
                 continue;
             }
             if status.has_applied {
