@@ -16,5 +16,5 @@ LEDGER-11's case passed once on a busy machine with nothing fixed, so it runs by
 The refused work's changes to the checkers have had none either.
 
 The saved fleet of 0.4.0 has no archived lost update. TOOLS-5's case covers those, with that release's binary.
-CI's fault run has not yet passed 100 times in a row, and seed 9200235 of the urgent simulation passes without having been traced.
+CI's fault run passed 43 times of 44 before the fix of FLAKY-4, and has not been counted since. Seed 9200235 of the urgent simulation passes without having been traced.
 [The independent tests](independent-tests.md) have a page of their own.

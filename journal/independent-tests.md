@@ -12,8 +12,10 @@ Each was run by a model that had not written the code, on real nodes. The kinds 
 | 3 | Those of transactions, migrations and undo | CORE-20 to 27 | 3 | 3 | 2 |
 | 3 | Those of receipts, readiness, disks and upgrades | TOOLS-20 to 28 | 2 | 4 | 3 |
 | 3 | Those of held and urgent work, and privacy | CORE-40 to 45 | 1 | 2 | 3 |
+| 4 | The fixes of the third wave's bugs | CORE-60 to 66 | 2 | 4 | 1 |
 
-The fixes themselves caused 26 of the third wave's 34 bugs, although their own cases passed. The fixes of those have had no independent test yet.
+The fixes themselves caused 26 of the third wave's 34 bugs, although their own cases passed. Five of the fourth wave's seven are again in rows that merge under an open transaction, so that needs a simpler rule, and no more patches.
+The fixes of CORE-60, CORE-65, FLAKY-3, FLAKY-4 and DRIVER-20 to 30 have had no independent test.
 
 **The record.** The second wave checked 57 fault runs, with 33,351 commits, against the core's promises. 54 passed. In seeds 7019 and 7123 a depot's history had one write twice, as won and as lost, after a move;
 about 30 directed tries did not repeat that. Seed 7021 listed a plain cascade as a `schema` conflict, which may be RESYNC-12. None of the three has been traced.
