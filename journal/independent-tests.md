@@ -42,3 +42,10 @@ The first three were in one run, with a load average of about 170 on 32 cores. T
 | `the_links_of_a_crew_with_a_hotspot_carry_each_byte_about_once` | 2.4 times the bytes went up, against a bound of 2. | It passed twice. |
 | `a_tablet_behind_a_nat_that_rebinds_keeps_its_connection` | After 20 s of silence it made a second connection. | |
 | `owner_is_restored` | The second depot's `ALTER TABLE`, just after the first's, got `40001`. | It passed 73 times of 73. |
+
+## What has not been checked
+
+- Some remainders have neither an expected failure nor a line in the README. Their pages name them: DRIVER-1, 22, 24 and 25, CORE-25 and 40, DISK-4, OPS-3 and OPS-11.
+- These fixes have no test that fails without them: FLAKY-2, DRIVER-29 and 30, the flush of held batches, and SYNC-910's change to `siding.distrust`.
+- No second reader has judged the refused work's changes to `record.py` and to the simulation's ledger. One has judged the later changes to the checkers.
+- `return` and `writes` were timed before the last fixes.
