@@ -6,10 +6,9 @@
 
 **Cause.** The rehearsal relies on a rollback, and those calls commit at once.
 
-**Fix.** A statement that names one is not rehearsed, and the report says so. Refusing it would have broken files that work.
+**Fix.** The import sets `siding.rehearsal`, under which the node refuses such a call with `2F003`. The statement is then not rehearsed, and the report says so. Refusing the file would have broken some that work.
+The first fix searched the text for the functions' names. It missed calls through functions and `search_path`, and caused DRIVER-28.
 
 **Tests.** `--case CLIENT-8`.
 
 **Cost.** A mistake in such a call shows only after the copy.
-
-**What is left.** The names are found in the text, so a call through `search_path` or a function that is already on the node is still rehearsed.

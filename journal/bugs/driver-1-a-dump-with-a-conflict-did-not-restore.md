@@ -12,4 +12,6 @@
 
 **Cost.** A dump goes through the listed rows once: 1.8 s for 50,000. The first fix kept them all in memory, 380 MB (DRIVER-30). It now keeps one at a time, which has no test.
 
-**What is left.** It takes the session that applied the label, so `pg_restore --jobs` and a restore of data alone still report errors. So do a value that breaks its domain, and a restore into PostgreSQL.
+**Second fix.** The label counted only for the session that had applied it, so `pg_restore --jobs` still reported errors. The node now keeps it. The test is `restore_in_several_sessions_takes_listed_rows`.
+
+**What is left.** A value that breaks its domain is refused. So are listed rows that are restored without their label, or into PostgreSQL.

@@ -178,10 +178,9 @@ def dump_restores_a_row_whose_check_raises_an_error(f):
     restore_after_a_merge(f, "UPDATE limits SET low = 10 WHERE id = 1", "ALTER TABLE limits ADD CHECK (100 / (high - low) > 0)")
 
 
-@expected_failure
 @case("wrong", "DRIVER-23")
 def dump_restores_the_children_of_twins_in_two_scopes(f):
-    """A dump does not say whose child it is, so it stays on the depots."""
+    """Its key does not say whose child it is."""
     depot, tablet = f.pair("CREATE TABLE jobs (id int PRIMARY KEY, region int NOT NULL)", "SELECT siding.set_scope_column('jobs', 'region')",
                            "CREATE TABLE readings (job int NOT NULL REFERENCES jobs)", "SELECT siding.set_scope_parent('readings', 'job')")
     tablet.cut()

@@ -60,7 +60,6 @@ def feed_names_what_is_gone(f, *statements):
     f.expect(("defects", None) in got, f"complete: a reader keeps its copy of defects for ever, since it is told only {got}")
 
 
-@expected_failure
 @case("wrong", "DRIVER-7")
 def feed_names_a_table_that_was_renamed_and_dropped(f):
     """The feed has only a table's last name, which its reader has never heard."""
@@ -70,3 +69,15 @@ def feed_names_a_table_that_was_renamed_and_dropped(f):
 @case("held")
 def feed_names_a_table_that_was_dropped(f):
     feed_names_what_is_gone(f, "DROP TABLE defects")
+
+
+@case("wrong", "DRIVER-7")
+def feed_names_each_lost_name_once(f):
+    depot = f.add("depot")
+    depot.run(["CREATE SCHEMA old", *(f"CREATE TABLE {name} ()" for name in ("a", "b", "c", "d", "old.e", "kept"))])
+    position = depot.one("SELECT siding.feed_position()")
+    depot.run(["ALTER TABLE a RENAME TO x; ALTER TABLE b RENAME TO a; ALTER TABLE x RENAME TO b", "ALTER TABLE c RENAME TO y; DROP TABLE y",
+               "ALTER SCHEMA old RENAME TO new", "ALTER TABLE d SET SCHEMA new"])
+    depot.stop()
+    got = depot.start().one(f"SELECT string_agg(table_name, ' ' ORDER BY table_name) FROM siding.changes('{position}') WHERE table_name <> 'y'")
+    f.expect(got == "a b c d new.d new.e old.e", f"complete: {got}")

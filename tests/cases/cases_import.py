@@ -154,3 +154,14 @@ def rules_may_define_a_function_that_sets_scopes(f):
     (f.dir / "rules.sql").write_text("CREATE FUNCTION assign() RETURNS void LANGUAGE sql AS $$SELECT siding.set_scopes('a', '{1}')$$; COMMENT ON FUNCTION assign IS 'x'")
     with postgres() as (url, _):
         f.expect((done := run_import(f, url, depot, "--rules", f.dir / "rules.sql")).returncode == 0, f"imports: {done.stderr}")
+
+
+@case("wrong", "CLIENT-8")
+def dry_run_leaves_out_a_call_that_a_function_hides(f):
+    depot, _ = f.pair()
+    (f.dir / "rules.sql").write_text("CREATE FUNCTION assign() RETURNS void LANGUAGE sql AS $$SELECT siding.set_scopes('tablet', '{2}')$$; SELECT assign()")
+    scopes = "SELECT scopes FROM siding.nodes WHERE name = 'tablet'"
+    with postgres() as (url, _):
+        for options, wanted in [(["--dry-run"], "{1}"), ([], "{2}")]:
+            f.require((done := run_import(f, url, depot, "--rules", f.dir / "rules.sql", *options)).returncode == 0, f"imports: {done.stderr}")
+            f.expect((got := answer(depot, scopes)) == [(wanted,)], f"scopes: {got} after {options}")

@@ -1,6 +1,7 @@
 """Sequences, casts and triggers that fill a column."""
 
 from rig import case, expected_failure, listed
+from steps_queries import same_as_postgresql
 from steps_schema import differs_from_postgresql
 
 
@@ -35,7 +36,6 @@ STAFF = ["CREATE COLLATION caseless (provider = icu, locale = 'und-u-ks-level2',
          "CREATE TABLE staff (name text COLLATE caseless)", "CREATE TABLE visits (name text)", "INSERT INTO staff VALUES ('Ann')", "INSERT INTO visits VALUES ('Ann')"]
 
 
-@expected_failure
 @case("wrong", "SUSPECT-4")
 def cast_to_char_drops_a_columns_collation(f):
     differs_from_postgresql(f, STAFF, "SELECT name FROM staff WHERE name::char(3) = 'ann'", [("Ann",)])
@@ -63,3 +63,23 @@ def search_trigger_overwrites_an_update_of_its_own_column(f):
 @case("held", "SUSPECT-5")
 def search_trigger_of_the_text_alone_leaves_an_update_of_its_own_column(f):
     add_a_lexeme_by_hand(f, "OF body")
+
+
+@case("wrong", "SUSPECT-4")
+def padded_texts_with_collations_answer_as_in_postgresql(f):
+    same_as_postgresql(
+        f, *STAFF, "INSERT INTO staff VALUES ('ann '), ('Bo'), ('al')", "INSERT INTO visits VALUES ('al'), ('Bo ')",
+        "CREATE TABLE badges AS SELECT name::char(4) FROM staff", "CREATE INDEX ON badges (name)",
+        'CREATE TABLE codes (code char(3) COLLATE caseless PRIMARY KEY, loose bpchar COLLATE "en-x-icu")',
+        "INSERT INTO codes VALUES ('a', 'x '), ('B', 'x'), ('c', 'X')", "INSERT INTO codes VALUES ('A ')",
+        "CREATE TABLE uses (code char(5) COLLATE caseless REFERENCES codes, plain text COLLATE caseless REFERENCES codes)",
+        "INSERT INTO uses VALUES ('b', 'A')", "INSERT INTO uses VALUES ('z')", "DELETE FROM codes WHERE code = 'b'", "DELETE FROM codes WHERE code = 'a'",
+        "SELECT name, length(name), octet_length(name), name || '.', upper(name), pg_typeof(name) FROM badges WHERE name = 'BO'",
+        "SELECT lower(name), count(*) FROM badges GROUP BY name ORDER BY name", "SELECT min(name), max(name) FROM badges",
+        "SELECT count(DISTINCT loose) FROM codes", "SELECT count(*) FROM codes GROUP BY loose ORDER BY loose",
+        "SELECT count(*) FROM badges JOIN staff USING (name)", "SELECT count(*) FROM badges b JOIN visits v ON b.name = v.name::char(9)",
+        "SELECT count(*) FROM badges WHERE name IN ('ANN', 'bo  ') OR name = ANY ('{AL}')", "SELECT count(*) FROM codes WHERE loose LIKE 'x_'",
+        'SELECT name::char(3) COLLATE "en-x-icu" FROM visits ORDER BY 1', "SELECT count(*) FROM staff WHERE (name COLLATE \"C\")::char(3) = 'Ann'",
+        "SELECT array_agg(code ORDER BY code), json_agg(code ORDER BY code), 'b' = ANY (array_agg(code)) FROM codes",
+        "ALTER TABLE visits ALTER name TYPE char(4) COLLATE caseless", "ALTER TABLE visits ADD CHECK (name <> 'no ')", "INSERT INTO visits VALUES ('NO')",
+        "TABLE visits ORDER BY 1", 'ALTER TABLE visits ALTER name TYPE char(4) COLLATE "C"', "TABLE visits ORDER BY 1")

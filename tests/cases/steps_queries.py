@@ -2,6 +2,7 @@
 
 import psycopg
 from rig import connect
+from steps_photos import postgres
 
 
 def result_of(result):
@@ -32,3 +33,8 @@ def script(f, conn, *steps):
 def session(f, *steps):
     with connect(f.add("node").port) as conn:
         script(f, conn, *steps)
+
+
+def same_as_postgresql(f, *statements):
+    with postgres() as (_, theirs):
+        session(f, *((sql, outcome(theirs, sql)) for sql in statements))

@@ -5,7 +5,6 @@ use std::sync::LazyLock;
 use anyhow::{Result, bail};
 use postgres::error::SqlState;
 use serde::Deserialize;
-use siding_syntax::ast::{Definition, Statement};
 
 use crate::causes::Causes;
 use crate::dump::Step;
@@ -59,12 +58,6 @@ pub(crate) fn rehearse(
     target.run("BEGIN")?;
     for steps in [&mut *before, after] {
         for step in std::mem::take(steps) {
-            if step.is_required && commits_at_once(&step.sql) {
-                let reason = "it was not rehearsed, since no rollback would take it back";
-                findings.different.push(Finding::new(&step.object, reason));
-                steps.push(step);
-                continue;
-            }
             match attempt(target, &step.sql)? {
                 None => {
                     findings.different.extend(
@@ -72,6 +65,15 @@ pub(crate) fn rehearse(
                             .warnings()
                             .map(|warning| Finding::new(&step.object, warning)),
                     );
+                    steps.push(step);
+                }
+                Some(failure)
+                    if step.is_required
+                        && failure.state
+                            == Some(SqlState::S_R_E_PROHIBITED_SQL_STATEMENT_ATTEMPTED) =>
+                {
+                    let reason = "it was not rehearsed, since no rollback would take it back";
+                    findings.different.push(Finding::new(&step.object, reason));
                     steps.push(step);
                 }
                 Some(failure) => findings.refuse(&step, &failure)?,
@@ -91,36 +93,10 @@ pub(crate) fn rehearse(
     Ok(findings)
 }
 
-/// Whether `sql` names a function that acts outside its transaction. The text is searched, since the call may be in a `DO` block.
-fn commits_at_once(sql: &str) -> bool {
-    const FUNCTIONS: [&str; 12] = [
-        "create_invite",
-        "create_invites",
-        "distrust",
-        "release",
-        "revoke",
-        "set_all_scopes",
-        "set_copies",
-        "set_scopes",
-        "set_sync_mode",
-        "settle",
-        "sync_now",
-        "take_schema",
-    ];
-    let defines = |it: siding_syntax::Parsed| matches!(it.statement, Ok(Statement::Definition(it)) if matches!(*it, Definition::CreateFunction(_)));
-    if siding_syntax::parse(sql).is_ok_and(|statements| statements.into_iter().any(defines)) {
-        return false;
-    }
-    let mut bare = sql.to_ascii_lowercase();
-    bare.retain(|it| !it.is_whitespace() && it != '"');
-    FUNCTIONS
-        .iter()
-        .any(|name| bare.contains(&format!("siding.{name}(")))
-}
-
 /// Why the node refuses `sql`, if it does. The transaction goes on either way.
 fn attempt(target: &mut Target, sql: &str) -> Result<Option<Failure>> {
-    target.run("SAVEPOINT step")?;
+    // The setting has the node refuse the calls that commit at once. An earlier step may have reset it.
+    target.run("SET LOCAL siding.rehearsal = on; SAVEPOINT step")?;
     let failure = target.run(sql).err();
     target.run(if failure.is_some() {
         "ROLLBACK TO step; RELEASE step"

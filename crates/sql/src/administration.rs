@@ -187,6 +187,19 @@ fn administrator<'a>(call: &Call<'a>) -> Result<&'a Runner> {
     Ok(runner)
 }
 
+/// The same for a call that no rollback takes back.
+fn lasting_administrator<'a>(call: &Call<'a>) -> Result<&'a Runner> {
+    let runner = administrator(call)?;
+    if runner.values().get("siding.rehearsal") == Some("on") {
+        bail!(
+            PROHIBITED_SQL_STATEMENT_ATTEMPTED,
+            "siding.{}() cannot be rehearsed, since no rollback would take it back",
+            call.function.name
+        );
+    }
+    Ok(runner)
+}
+
 fn scopes(value: &Value) -> Result<Scopes> {
     if *value == Value::from_text(ALL_SCOPES, &Type::TEXT.array()?, &NoSession)? {
         return Ok(Scopes::Everything);
@@ -211,7 +224,7 @@ fn duration(value: &Value) -> Result<Duration> {
 
 /// The terms are the arguments from `first` on.
 fn invites(call: &Call, count: i64, first: usize) -> Result<Vec<String>> {
-    let membership = administrator(call)?.engine().network.membership();
+    let membership = lasting_administrator(call)?.engine().network.membership();
     if !(1..=MOST_INVITES).contains(&count) {
         bail!(
             INVALID_PARAMETER_VALUE,
@@ -248,7 +261,7 @@ fn forced(force: &Value) -> LastFullDepot {
 }
 
 fn revoke(call: &Call) -> Result<Value> {
-    let (runner, name) = (administrator(call)?, call.text(0));
+    let (runner, name) = (lasting_administrator(call)?, call.text(0));
     let membership = runner.engine().network.membership();
     let revoked = membership
         .revoke_with(name, forced(call.value(1)))
@@ -269,7 +282,7 @@ fn revoke(call: &Call) -> Result<Value> {
 
 fn distrust(call: &Call) -> Result<Value> {
     void(
-        administrator(call)?
+        lasting_administrator(call)?
             .engine()
             .network
             .membership()
@@ -283,7 +296,7 @@ fn set_scopes(
     last: LastFullDepot,
     scopes: impl FnOnce() -> Result<Scopes>,
 ) -> Result<Value> {
-    let (runner, name) = (administrator(call)?, call.text(0));
+    let (runner, name) = (lasting_administrator(call)?, call.text(0));
     let membership = runner.engine().network.membership();
     let is_standing = membership
         .set_scopes_with(name, &scopes()?, last)
@@ -299,7 +312,7 @@ fn set_scopes(
 }
 
 fn set_copies(call: &Call) -> Result<Value> {
-    let membership = administrator(call)?.engine().network.membership();
+    let membership = lasting_administrator(call)?.engine().network.membership();
     let policy = CopyPolicy {
         copies: u32::try_from(call.value(0).as_int().unwrap_or(0)).unwrap_or(0),
         absent_after: duration(call.value(1))?,
@@ -308,7 +321,7 @@ fn set_copies(call: &Call) -> Result<Value> {
 }
 
 fn release(call: &Call) -> Result<Value> {
-    administrator(call)?
+    lasting_administrator(call)?
         .engine()
         .network
         .release(call.text(0))
@@ -317,7 +330,7 @@ fn release(call: &Call) -> Result<Value> {
 }
 
 fn take_schema(call: &Call) -> Result<Value> {
-    let runner = administrator(call)?;
+    let runner = lasting_administrator(call)?;
     let interrupt = runner.session.connection.interrupt();
     void(runner.engine().database.take_schema(interrupt))
 }
@@ -328,7 +341,7 @@ fn changing_schema(call: &Call, body: fn(&Call) -> Result<Value>) -> Result<Valu
 }
 
 fn settle(call: &Call) -> Result<Value> {
-    administrator(call)?
+    lasting_administrator(call)?
         .engine()
         .network
         .settle(call.text(0), call.bool(1))
@@ -425,7 +438,7 @@ fn sync_mode(call: &Call) -> Result<Value> {
 }
 
 fn set_sync_mode(call: &Call) -> Result<Value> {
-    let network = &administrator(call)?.engine().network;
+    let network = &lasting_administrator(call)?.engine().network;
     let mode = call.text(0).parse().map_err(from_network)?;
     void(network.set_sync_mode(mode).map_err(from_network))
 }

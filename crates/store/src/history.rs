@@ -88,6 +88,8 @@ pub(crate) struct Contents {
     /// The tables whose rows read differently under the schema that it brought.
     pub(crate) reshaped: Vec<TableId>,
     pub(crate) mass_deletes: Vec<MassDelete>,
+    /// The names that tables have lost under that schema, which keeps only the last of each.
+    pub(crate) former_names: Vec<String>,
 }
 
 /// A peer's transaction that has deleted much of one table.
@@ -114,7 +116,8 @@ impl MassDelete {
 
 impl Step {
     fn decode(bytes: &[u8]) -> Result<Self> {
-        postcard::from_bytes(bytes).map_err(|_| damaged())
+        // A step of 0.4.0 ends before `former_names`, and a zero is an empty list.
+        postcard::from_bytes(&[bytes, &[0]].concat()).map_err(|_| damaged())
     }
 
     pub(crate) fn encode(&self) -> Vec<u8> {
@@ -253,6 +256,7 @@ mod tests {
                 has_blobs: false,
                 reshaped: vec![TableId(8)],
                 mass_deletes: vec![delete],
+                former_names: Vec::new(),
             },
         };
         let stored = [

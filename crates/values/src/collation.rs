@@ -81,14 +81,14 @@ impl Type {
         self.collation().is_none_or(|it| it.rules.is_deterministic)
     }
 
-    /// Only `text`, `varchar` and their arrays can have one, and other types stay as they are. A domain gives way to its base.
+    /// Only `text`, `varchar`, `char` and their arrays can have one, and other types stay as they are. A domain gives way to its base.
     pub fn with_collation(&self, collation: Option<&Collation>) -> Self {
         if self.collation() == collation {
             return self.clone();
         }
         let base = self.base();
         match (base.oid, base.element()) {
-            (oid::TEXT | oid::VARCHAR, _) => Self {
+            (oid::TEXT | oid::VARCHAR | oid::BPCHAR, _) => Self {
                 definition: collation.map(|it| Arc::new(Definition::Collated(it.clone()))),
                 ..base.clone()
             },
@@ -106,25 +106,39 @@ impl Type {
 pub struct CollatedText {
     pub(crate) text: Text,
     pub(crate) rules: Arc<CollationRules>,
+    /// Whether it is a `char(n)`, whose trailing blanks do not count.
+    pub(crate) is_padded: bool,
     key: OnceLock<Vec<u8>>,
 }
 
 impl CollatedText {
-    pub(crate) fn value(text: Text, rules: Arc<CollationRules>) -> Value {
+    pub(crate) fn value(text: Text, rules: Arc<CollationRules>, is_padded: bool) -> Value {
         Value::Collated(Arc::new(Self {
             text,
             rules,
+            is_padded,
             key: OnceLock::new(),
         }))
     }
 
+    /// The part of it that is compared.
+    pub fn unpadded(&self) -> &str {
+        if self.is_padded {
+            self.text.trim_end_matches(' ')
+        } else {
+            &self.text
+        }
+    }
+
     /// ICU's sort key, and then what breaks a tie. Comparisons and index keys are both made of these, so they cannot disagree.
     pub(crate) fn sort_key(&self) -> (&[u8], &str) {
-        let key = self.key.get_or_init(|| self.rules.sort_key(&self.text));
+        let key = self
+            .key
+            .get_or_init(|| self.rules.sort_key(self.unpadded()));
         (
             key,
             if self.rules.is_deterministic {
-                &self.text
+                self.unpadded()
             } else {
                 ""
             },
@@ -142,9 +156,10 @@ impl CollatedText {
 impl Value {
     /// Gives a text, or those of an array, this collation in place of any that it has.
     pub(crate) fn with_collation(self, collation: Option<&Collation>) -> Result<Self> {
-        let text = match self {
-            Self::Text(text) => text,
-            Self::Collated(collated) => collated.text.clone(),
+        let (text, is_padded) = match self {
+            Self::Text(text) => (text, false),
+            Self::Padded(text) => (Text::new(&text), true),
+            Self::Collated(collated) => (collated.text.clone(), collated.is_padded),
             Self::Array(array) => {
                 return Ok(array
                     .map(|element| element.clone().with_collation(collation))?
@@ -153,7 +168,8 @@ impl Value {
             other => return Ok(other),
         };
         Ok(match collation {
-            Some(collation) => CollatedText::value(text, Arc::clone(&collation.rules)),
+            Some(collation) => CollatedText::value(text, Arc::clone(&collation.rules), is_padded),
+            None if is_padded => Self::Padded(text.as_str().into()),
             None => Self::Text(text),
         })
     }

@@ -160,7 +160,7 @@ pub fn explicit(expr: &Expr) -> Option<&str> {
             right,
         } if operator.name == "||" => explicit(right).or_else(|| explicit(left)),
         Expr::Cast { operand, target }
-            if ["text", "varchar"].contains(&target.name.name.as_str()) =>
+            if ["text", "varchar", "bpchar"].contains(&target.name.name.as_str()) =>
         {
             explicit(operand)
         }

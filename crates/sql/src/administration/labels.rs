@@ -3,11 +3,12 @@
 //! A label is a JSON list. `["attachment", "photo"]` in it stands for `siding.set_attachment(table, 'photo')`. So
 //! whatever [`rules::all`] gives is dumped and restored, with no code of its own here.
 //!
-//! A dump has the label right after its table, and so before any row, index or key. Two entries allow for that:
+//! A dump has the label right after its table, and so before any row, index or key. Three entries allow for that:
 //!
 //! ```text
 //! ["scope_parent", column, key]   names the foreign key, for which the rule waits
 //! ["conflicts"]                   some of the dumped rows break constraints, and are to be listed again
+//! ["children", list]              where the rows belong whose keys have no scope parent, or several
 //! ```
 //!
 //! The named arguments of a scope call come last, each as its name and its value.
@@ -47,7 +48,16 @@ pub fn labels<'c>(runner: &Runner, catalog: &'c Catalog) -> Result<Vec<(&'c Tabl
         }
     }
     if runner.values().is_dumping() {
-        for table in runner.snapshot().tables_that_break_constraints()? {
+        let snapshot = runner.snapshot();
+        let broken = snapshot.tables_that_break_constraints()?;
+        for (table, children) in snapshot.dumped_children(&broken)? {
+            let list = serde_json::to_string(&children).expect("numbers serialise");
+            entries
+                .entry(table)
+                .or_default()
+                .push(vec!["children".to_owned(), list]);
+        }
+        for table in broken {
             entries
                 .entry(table)
                 .or_default()
@@ -113,6 +123,10 @@ impl Runner {
         for entry in entries {
             match &Vec::from_iter(entry.iter().map(String::as_str))[..] {
                 ["conflicts"] => self.transaction.expect_conflicts_in(oid),
+                ["children", list] => {
+                    let children: Vec<_> = serde_json::from_str(list).map_err(|_| invalid(list))?;
+                    self.transaction.expect_children(oid, &children);
+                }
                 // Dumps of 0.4.0 have this entry, which says nothing that counts.
                 ["age", number] => _ = number.parse::<u16>().map_err(|_| invalid(number))?,
                 ["scope_parent", column, key, rest @ ..] => {

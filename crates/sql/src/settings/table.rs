@@ -195,6 +195,7 @@ pub const DEFINITIONS: &[Definition] = {
         "session_authorization" = "": Text,
         "session_replication_role" = "origin": Choice(&["origin", "replica", "local"]),
         "siding.priority" = "normal": Choice(&["normal", "urgent"]),
+        "siding.rehearsal" = "off": Boolean,
         "ssl" = "off": Fixed,
         "ssl_renegotiation_limit" = "0": DefaultOnly,
         "standard_conforming_strings" = "on": DefaultOnly,

@@ -63,6 +63,15 @@ impl Snapshot {
         }))
     }
 
+    /// The names that tables have lost since `after`.
+    pub fn former_names(&self, after: FeedPosition) -> Result<BTreeSet<String>> {
+        let mut names = BTreeSet::new();
+        for step in self.steps(after.position + 1, Direction::Forward) {
+            names.extend(step?.contents.former_names);
+        }
+        Ok(names)
+    }
+
     /// `None` if `after` has expired, or is no position of this snapshot's past.
     pub fn changed_rows(&self, after: FeedPosition) -> Result<Option<ChangedRows>> {
         if self.step_at(after.position)?.map(|step| step.run) != Some(after.run) {

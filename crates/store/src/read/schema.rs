@@ -59,6 +59,11 @@ pub trait Schema: Any + Send + Sync {
         Vec::new()
     }
 
+    /// The names under `earlier` of the tables that have been renamed or moved to another schema.
+    fn former_names(&self, _earlier: &dyn Schema) -> Vec<String> {
+        Vec::new()
+    }
+
     /// Whether some nodes are not to have all rows of `table`, or were not when it was dropped.
     fn was_last_scoped(&self, _table: TableId) -> bool {
         false

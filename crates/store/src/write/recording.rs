@@ -270,6 +270,7 @@ impl<'a> Recording<'a> {
             has_gap |= *shown != now.shown_scopes();
             if !Arc::ptr_eq(schema, now.schema()) {
                 contents.reshaped = schema.reshaped_tables(&**now.schema());
+                contents.former_names = schema.former_names(&**now.schema());
             }
         }
         let deletes = written.deletes.into_iter();

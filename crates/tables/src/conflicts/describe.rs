@@ -21,7 +21,7 @@ use super::verify::{Suspect, index_of};
 use crate::derive::flaws::{self, Flaw, Loss};
 use crate::errors::{from_members, from_store, vanished};
 use crate::read::snapshot::Snapshot;
-use crate::schema::catalog::{Catalog, Column, Definition, Oid, Table};
+use crate::schema::catalog::{Catalog, Column, Oid, Table};
 use crate::schema::choices::Choice;
 use crate::schema::late_defaults::FILLED_AT;
 use crate::schema::layout::{LazyRow, RowBuffers};
@@ -630,7 +630,7 @@ impl<'a> Describer<'a> {
         self.conflicts.push(Conflict {
             kind,
             table: Some(key.table.0),
-            table_name: self.table_name(key.table.0),
+            table_name: self.catalog.listed_name(key.table.0),
             constraint_name,
             row_id: key.row,
             row_data,
@@ -672,7 +672,9 @@ impl<'a> Describer<'a> {
         self.conflicts.push(Conflict {
             kind: "incomplete",
             table: None,
-            table_name: loss.table.and_then(|table| self.table_name(table.0)),
+            table_name: loss
+                .table
+                .and_then(|table| self.catalog.listed_name(table.0)),
             constraint_name: None,
             row_id,
             row_data: Json::object([
@@ -688,23 +690,6 @@ impl<'a> Describer<'a> {
             written_at: Value::TimestampTz(timestamp(loss.found_at)),
         });
         Ok(())
-    }
-
-    /// With its schema, unless that is `public`.
-    fn table_name(&self, oid: Oid) -> Option<String> {
-        let Definition::Table(stored) = self.catalog.objects.any(oid)? else {
-            return None;
-        };
-        let table = self
-            .catalog
-            .table(oid)
-            .map_or(stored, |table| &table.definition);
-        Some(match self.catalog.objects.any(table.schema) {
-            Some(Definition::Schema(schema)) if schema.name != "public" => {
-                format!("{}.{}", schema.name, table.name)
-            }
-            _ => table.name.clone(),
-        })
     }
 }
 

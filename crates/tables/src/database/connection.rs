@@ -30,8 +30,6 @@ pub(crate) struct Shared {
 
 #[derive(Default)]
 pub(crate) struct State {
-    /// See `transaction/restoring.rs`.
-    pub dumped_with_conflicts: std::collections::BTreeSet<Oid>,
     /// The running transaction's writes, and the rows of temporary tables.
     pub writes: Writes,
     /// The tick of the next write.

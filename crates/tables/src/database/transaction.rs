@@ -17,6 +17,7 @@ mod copy_records;
 mod define;
 mod dismiss_updates;
 pub(crate) mod doubts;
+mod dumped_children;
 mod load;
 mod local_tables;
 mod locking;

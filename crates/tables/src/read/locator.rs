@@ -49,6 +49,8 @@ pub(crate) struct Locator<'a> {
     pub leaving: Vec<Oid>,
     /// Whether the node has never had a peer, so that no other knows those tables' rows by their ids.
     pub is_alone: bool,
+    /// Where a dump had the restored rows whose keys do not say where they belong.
+    pub dumped: HashMap<RowKey, Location>,
     decoder: Option<Decoder>,
     depth: usize,
 }
@@ -70,6 +72,7 @@ impl<'a> Locator<'a> {
             rescoped: Vec::new(),
             leaving: Vec::new(),
             is_alone: false,
+            dumped: HashMap::default(),
             decoder: None,
             depth: 0,
         }
@@ -367,6 +370,12 @@ impl<'a> Locator<'a> {
             return Err(scopes::no_parent(table)
                 .with_hint("Call siding.set_scope_parent for each value of its type column."));
         };
+        if let Some(&dumped) = self.dumped.get(&table.key(id)) {
+            return match dumped.parent.filter(|_| !is_under_nobody(dumped)) {
+                Some(parent) => self.under(link.parent, parent.row).map(Some),
+                None => Ok(Some(dumped)),
+            };
+        }
         let has_key = link.parent_key(&row, &mut key) == Reference::Key;
         for parents in [&self.remembered, &self.known] {
             if let Some(Some(location)) = parents.get(&key) {

@@ -284,6 +284,20 @@ impl Catalog {
         self.schema(oid).map_or("pg_temp", |schema| &schema.name)
     }
 
+    /// The last name of a table, even a dropped one. It has its schema, unless that is `public`.
+    pub(crate) fn listed_name(&self, oid: Oid) -> Option<String> {
+        let Definition::Table(stored) = self.objects.any(oid)? else {
+            return None;
+        };
+        let table = self.table(oid).map_or(stored, |table| &table.definition);
+        Some(match self.objects.any(table.schema) {
+            Some(Definition::Schema(schema)) if schema.name != "public" => {
+                format!("{}.{}", schema.name, table.name)
+            }
+            _ => table.name.clone(),
+        })
+    }
+
     pub fn schema_named(&self, name: &str) -> Option<&Arc<Schema>> {
         self.schemas().find(|schema| schema.name == name)
     }

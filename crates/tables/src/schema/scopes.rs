@@ -123,6 +123,7 @@ fn name_of(value: &Value, data_type: &Type) -> String {
     match value {
         Value::Bool(value) => value.to_string(),
         Value::Padded(text) => text.trim_end_matches(' ').to_owned(),
+        Value::Collated(text) => text.unpadded().to_owned(),
         _ => value.to_text(data_type, &NoSession),
     }
 }

@@ -58,7 +58,8 @@ pub(crate) mod tag {
     pub const RECORD: u8 = 15;
     pub const CASELESS: u8 = 16;
     pub const RANGE: u8 = 17;
-    /// A text with the rules of its collation, in spilt rows and in constants. A stored one is a plain [`TEXT`].
+    /// A text with the rules of its collation, in spilt rows and in constants. [`PADDED`] follows a `char(n)`.
+    /// A stored one is a plain [`TEXT`] or [`PADDED`].
     pub const WHOLE_COLLATED: u8 = 18;
     // 25 starts the parts of a sum, 26 the digest of a repeated value, and 27 and 28 the store's references to large values.
     pub const CONVERTED: u8 = 29;
@@ -327,6 +328,7 @@ fn fits_range(range: &Range, ty: &Type) -> bool {
 
 fn natural_type(value: &Value) -> Type {
     match value {
+        Value::Collated(collated) if collated.is_padded => Type::BPCHAR,
         Value::Null | Value::Text(_) | Value::Collated(_) | Value::Enum(_) => Type::TEXT,
         Value::Bool(_) => Type::BOOL,
         Value::Int(_) => Type::INT8,
@@ -413,12 +415,20 @@ pub(super) fn write(value: &Value, detail: Detail, out: &mut Vec<u8>) {
         }
         Value::Text(text) => put(View::Bytes(tag::TEXT, text.as_bytes())),
         Value::Collated(collated) if detail == Detail::Stored => {
-            put(View::Bytes(tag::TEXT, collated.text.as_bytes()))
+            let tag = if collated.is_padded {
+                tag::PADDED
+            } else {
+                tag::TEXT
+            };
+            put(View::Bytes(tag, collated.text.as_bytes()))
         }
-        Value::Collated(collated) => put(View::Bytes(
-            tag::WHOLE_COLLATED,
-            &serialise(&(&collated.rules, collated.text.as_str())),
-        )),
+        Value::Collated(collated) => {
+            let mut bytes = serialise(&(&collated.rules, collated.text.as_str()));
+            if collated.is_padded {
+                bytes.push(tag::PADDED);
+            }
+            put(View::Bytes(tag::WHOLE_COLLATED, &bytes))
+        }
         Value::Caseless(text) => put(View::Bytes(tag::CASELESS, text.as_bytes())),
         Value::Padded(text) => put(View::Bytes(tag::PADDED, text.as_bytes())),
         Value::Bytes(bytes) => put(View::Bytes(tag::BYTES, bytes)),
@@ -540,8 +550,8 @@ fn read_payload(tag: u8, mut payload: &[u8], detail: Detail, depth: usize) -> Op
     Some(match tag {
         tag::TEXT => Value::text(text(payload)?),
         tag::WHOLE_COLLATED if detail == Detail::Whole => {
-            let (rules, bytes) = postcard::from_bytes(payload).ok()?;
-            crate::CollatedText::value(text(bytes)?.into(), rules)
+            let ((rules, bytes), rest) = postcard::take_from_bytes(payload).ok()?;
+            crate::CollatedText::value(text(bytes)?.into(), rules, rest == [tag::PADDED])
         }
         tag::CASELESS => Value::Caseless(text(payload)?.into()),
         tag::PADDED => Value::Padded(text(payload)?.into()),

@@ -419,7 +419,7 @@ impl<'a> Candidate<'a> {
             _ => {}
         }
         if let Body::Compare(comparison) = function.body {
-            // Neither `name` nor `character` can have a collation, so they meet one as `text`.
+            // A `name` cannot have a collation, so it meets one as `text`.
             if collation.is_some()
                 && values
                     .iter()

@@ -1,6 +1,6 @@
 //! Making the rows of `siding.changes`: the history says which rows have changed, and the snapshot what they are now.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use siding_store::{ChangedRows, FeedPosition, RowId, RowKey, TableId};
 use siding_values::{Error, Result, Value, error};
@@ -25,6 +25,8 @@ pub struct Feed {
     snapshot: Snapshot,
     /// For each table, its rows. `None` is all of them.
     tables: BTreeMap<Oid, Option<Vec<RowId>>>,
+    /// A reader may have a table under any of these.
+    former_names: BTreeSet<String>,
 }
 
 impl Snapshot {
@@ -85,6 +87,7 @@ impl Snapshot {
                 ..self.clone()
             },
             tables,
+            former_names: self.stored.former_names(after).map_err(from_store)?,
         })
     }
 }
@@ -108,19 +111,31 @@ impl Feed {
 
     /// A table's rows come together.
     pub fn into_rows(self) -> impl Iterator<Item = Result<FeedRow>> + Send {
-        let Self { snapshot, tables } = self;
+        let Self {
+            snapshot,
+            tables,
+            mut former_names,
+        } = self;
         let mut keys = Vec::new();
         for (table, rows) in tables {
-            if let Some(name) = Describer::new(&snapshot).table_name(table) {
-                keys.push((table, name, rows));
+            if let Some(name) = snapshot.catalog().listed_name(table) {
+                let was_lost = former_names.remove(&name);
+                keys.push((table, name, rows.filter(|_| !was_lost)));
             }
         }
+        let gone = former_names.into_iter().map(|table_name| {
+            Ok(FeedRow {
+                table_name,
+                row_id: None,
+                row_data: Value::Null,
+            })
+        });
         let keys = keys.into_iter().flat_map(|(table, name, rows)| {
             let whole = rows.is_none().then_some(None);
             let rows = rows.into_iter().flatten().map(Some).chain(whole);
             rows.map(move |row| (table, name.clone(), row))
         });
-        keys.map(move |(table, table_name, row_id)| {
+        gone.chain(keys.map(move |(table, table_name, row_id)| {
             snapshot.check_interrupt()?;
             let data = |row| current_data(&snapshot, RowKey::new(TableId(table), row));
             Ok(FeedRow {
@@ -128,7 +143,7 @@ impl Feed {
                 row_id,
                 row_data: row_id.map_or(Ok(Value::Null), data)?,
             })
-        })
+        }))
     }
 }
 

@@ -142,7 +142,7 @@ impl HistoryRows {
             written_at: transaction.map(|it| time(it.time.micros)).into(),
             written_by: self.authors[&writer].clone(),
             table: entry.key.table.0,
-            table_name: describer.table_name(entry.key.table.0),
+            table_name: describer.catalog.listed_name(entry.key.table.0),
             row_id: entry.key.row,
             operation,
             old_data,

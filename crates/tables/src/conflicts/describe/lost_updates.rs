@@ -25,7 +25,7 @@ impl Describer<'_> {
         self.conflicts.push(Conflict {
             kind: entry.id.kind.name(),
             table: Some(key.table.0),
-            table_name: self.table_name(key.table.0),
+            table_name: self.catalog.listed_name(key.table.0),
             constraint_name: None,
             row_id: key.row,
             row_data: row_data.into(),

@@ -41,7 +41,7 @@ impl Snapshot {
                 transaction_id: transaction_id(delete.transaction),
                 applied_at,
                 written_by: describer.name_of_writer(author, ScopeId::GLOBAL)?,
-                table_name: describer.table_name(delete.table.0),
+                table_name: describer.catalog.listed_name(delete.table.0),
                 rows: delete.rows,
                 rows_before: delete.rows_before,
                 is_undone: undone::has(&self.stored, undone::key(delete.transaction, None))?,

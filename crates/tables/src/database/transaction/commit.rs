@@ -372,6 +372,7 @@ impl Transaction {
         locator.is_alone = !rescoped.is_empty() && is_alone(self.database().store())?;
         locator.leaving = self.tables_that_need_no_answers(catalog, rescoped)?;
         locator.leaving.extend(&answered);
+        locator.dumped = self.dumped_locations(catalog, &latest, rescoped)?;
         let closed_rows = ClosedRows {
             catalog,
             latest: &latest,

@@ -1,12 +1,21 @@
 //! Restoring a dump whose rows break their constraints, as merged rows may.
 //!
-//! The dump's label says which tables have such rows. While the session that has applied it restores, those rows are taken and
-//! listed again. Otherwise one of them would cost its whole table, or its key.
+//! The dump's label says which tables have such rows. The node keeps that, since several sessions can share a restore. While one
+//! of them restores, those rows are taken and listed again. Otherwise one of them would cost its whole table, or its key.
 
-use siding_values::Result;
+use siding_values::{Error, Result};
 
 use super::Transaction;
+use super::dumped_children::DumpedChild;
 use crate::schema::catalog::Oid;
+
+/// What the local keys start with. The rest is a table.
+const WITH_CONFLICTS: &[u8] = b"dumped conflicts/";
+const CHILDREN: &[u8] = b"dumped children/";
+
+fn key(prefix: &[u8], table: Oid) -> Vec<u8> {
+    [prefix, &table.to_be_bytes()].concat()
+}
 
 impl Transaction {
     /// Whether the session has the settings of a restore.
@@ -16,30 +25,36 @@ impl Transaction {
 
     /// Notes that the dump has listed rows in `table`.
     pub fn expect_conflicts_in(&self, table: Oid) {
-        self.connection
-            .0
-            .state
-            .lock()
-            .dumped_with_conflicts
-            .insert(table);
+        self.put_local(&key(WITH_CONFLICTS, table), vec![1]);
+    }
+
+    /// Notes where the dump says that some rows of `table` belong.
+    pub fn expect_children(&self, table: Oid, children: &[DumpedChild]) {
+        let bytes = postcard::to_stdvec(children).expect("numbers serialise");
+        self.put_local(&key(CHILDREN, table), bytes);
+    }
+
+    /// Those again, if the session is restoring.
+    pub(super) fn expected_children(&self, table: Oid) -> Result<Vec<DumpedChild>> {
+        let bytes = self.noted_for_restore(CHILDREN, table)?;
+        let children = bytes.map_or(Ok(Vec::new()), |it| postcard::from_bytes(&it));
+        children.map_err(|_| Error::corrupt("what a dump's label said of a table's rows"))
+    }
+
+    fn noted_for_restore(&self, prefix: &[u8], table: Oid) -> Result<Option<Vec<u8>>> {
+        if !self.state.lock().is_restoring {
+            return Ok(None);
+        }
+        self.local(&key(prefix, table))
     }
 
     /// Passes on the outcome of checking rows of `table`, unless they are to be listed instead.
     pub(super) fn unless_restored(&self, table: Oid, outcome: Result<()>) -> Result<()> {
-        if outcome.as_ref().is_err_and(crate::errors::is_of_row) {
-            let mut state = self.state.lock();
-            if state.is_restoring
-                && self
-                    .connection
-                    .0
-                    .state
-                    .lock()
-                    .dumped_with_conflicts
-                    .contains(&table)
-            {
-                state.keeps_notes = true;
-                return Ok(());
-            }
+        if outcome.as_ref().is_err_and(crate::errors::is_of_row)
+            && self.noted_for_restore(WITH_CONFLICTS, table)?.is_some()
+        {
+            self.state.lock().keeps_notes = true;
+            return Ok(());
         }
         outcome
     }
