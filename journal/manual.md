@@ -29,3 +29,9 @@ dense.
   that went line by line.
 
 The examples of fourteen pages now run as tests, where seven did.
+
+## The contradictions in 0.4.0's manual
+
+An independent model-run reading listed 34 places where two pages disagreed. Each was looked up again by searching today's manual. The rewriting had removed or reconciled about half. These were still there, and the page that left the exception out now has it:
+who lists and who dismisses a conflict, what revoking costs, a paused strict node, "sent once", erasing a value, relays and restarts, waiting for the head office, `--version`, held batches in an upgrade,
+tablets' backups, restored logins, what a thief can read, a depot's free space, the library's options, and tablets' ports. The mode `down` is a bug, and is in the README until it is fixed.

@@ -16,7 +16,8 @@ typedef struct siding_node siding_node;
 /* Starts a node, on threads of its own.
  *
  * `options` has names and values in turn, and then NULL. The names are those of `siding serve` without the dashes in front,
- * and "password". "data" is needed, and so is "password" for a new folder. "listen" is by default a free port on loopback.
+ * except "config", "log" and "log-format", and also "password".
+ * "data" is needed, and so is "password" for a new folder. "listen" is by default a free port on loopback.
  *
  * It does not wait for peers: a node that is joining refuses logins with 57P03 until it has its first copy.
  * If it fails it returns NULL, and writes why into `error`, unless that is NULL. */
