@@ -3,7 +3,16 @@
 - **Found by:** a model-run review of the documented limits.
 - **How it showed:** `pg_dump` said nothing of the rows that it left out. A salvage that lost 64 local rows reported 0.
 - **Cause:** A dump reads as any query does. Local rows have no items to count.
-- **Fix:** A transaction that reads the security labels under `row_security = off`, as `pg_dump` does, then gets the hidden rows after the others. A salvage compares each local table with its stored count of rows.
-- **Not chosen:** A warning at `LOCK TABLE` was built first. `pg_dump` printed nothing of it. Showing them to every dump came next, and broke the documented restore with no labels.
+- **Fix:** A read-only transaction under `row_security = off`, as `pg_dump` has, gets the hidden rows after the others. A salvage compares each local table with its stored count of rows.
+- **Not chosen:** A warning at `LOCK TABLE` was built first. `pg_dump` printed nothing of it. Showing them only to a dump that reads the labels left any other silently short.
 - **Test:** `dump_silently_leaves_out_a_row_that_is_set_aside`, `restored_dump_hides_and_lists_the_same_rows`, `salvage_does_not_count_lost_local_rows`.
-- **Cost:** A dump with no labels still lacks them, and says nothing.
+- **Cost:** The key of a dump with no labels now fails to restore, as with any listed duplicate. `--enable-row-security` leaves the rows out, and `dump_carries_policies_and_keyless_parents` now passes it.
+
+## A late addition that a `USING` missed
+
+- **How it showed:** `ALTER price TYPE bigint USING price * qty` ran while a tablet took 30 off `qty`. Nothing was listed.
+- **Cause:** A sum got no fence, since a tally cannot be told late by the conversion that it names: its run replaces it at each addition.
+- **Fix:** The migration marks the total that it read, and each tally keeps what it had before it heard of the fence. The row is listed while the two differ.
+- **Not chosen:** The migration could set the sum. That would beat an offline count, and end the undo of earlier additions.
+- **Test:** `only_additions_that_a_conversion_missed_are_listed`.
+- **Cost:** Two cells in each row, and about 12 bytes in each later tally. A migration of 0.4.0 left no marks, so what it missed stays unlisted.

@@ -8,7 +8,7 @@
 
 **Fix.** Such a write fails with `55000`, as it would after the commit. Deciding columns may still be written, and a lone node, whose rows move with the commit, is not held to it. The same holds for a row that the transaction has given its first scope.
 
-**Still open.** The one `UPDATE` that gives an open row its scope sends its other values to every node, unless the copy guard knows them for private. To refuse it would stop every ORM that writes `updated_at`.
+The first fix spared the `UPDATE` that gives the scope, since every ORM adds `updated_at` to it, and so sent its other values to every node. Now only timestamps and numbers that go up by one are spared.
 
 **Tests.** `--case ACCESS-4`, and the seeded `random_copies_leave_no_foreign_mark_on_a_tablet`.
 

@@ -30,7 +30,7 @@ LEFT = "SELECT n FROM stock WHERE id = 1"
 
 @case("held")
 def dump_carries_policies_and_keyless_parents(f):
-    """A dump has `hours` and `notes` before their parents. One with no labels has no row that is set aside."""
+    """A dump has `hours` and `notes` before their parents. One with no labels restores if it leaves out the row that is set aside."""
     depot, tablet = f.pair(*SCHEMA, "INSERT INTO sessions VALUES ('depot')")
     tablet.cut()
     for node in depot, tablet:
@@ -46,7 +46,7 @@ def dump_carries_policies_and_keyless_parents(f):
     f.expect(witness.one("SELECT count(*) FROM notes") == 4, "private: the tablet has other notes than its own and everybody's")
 
     plain = f.add("plain")
-    psql(plain, client(depot, "pg_dump", "--no-security-labels") + depot.one("SELECT siding.dump_rules()"))
+    psql(plain, client(depot, "pg_dump", "--no-security-labels", "--enable-row-security") + depot.one("SELECT siding.dump_rules()"))
     f.agree([depot, plain], QUERIES, 10)
 
 

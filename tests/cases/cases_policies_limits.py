@@ -20,7 +20,6 @@ def convert_from_another_column(f, *policy):
     f.expect(row == [("70", "140")] or until(lambda: listed(depot), 5), f"converted-or-listed: the row is {row}, and the lost updates {answer(depot, LOST)}")
 
 
-@expected_failure
 @case("wrong", "LIMIT-22")
 def addition_that_a_conversion_missed_is_not_listed(f):
     convert_from_another_column(f, "SELECT siding.set_merge('stock', 'qty', 'sum')")
@@ -29,6 +28,37 @@ def addition_that_a_conversion_missed_is_not_listed(f):
 @case("held", "LIMIT-22")
 def update_that_a_conversion_missed_is_listed(f):
     convert_from_another_column(f)
+
+
+@case("wrong", "LIMIT-22")
+def only_additions_that_a_conversion_missed_are_listed(f):
+    depot, tablet = f.pair("CREATE TABLE stock (id int PRIMARY KEY, qty int NOT NULL, price int)", "SELECT siding.set_merge('stock', 'qty', 'sum_or_set')",
+                           "INSERT INTO stock SELECT g, 100, 2 FROM generate_series(1, 6) g")
+    straggler = f.add("straggler", [depot], (1,))
+    take = "UPDATE stock SET qty = qty - 1"
+    tablet.rows(take)
+    f.sync()
+    tablet.cut()
+    straggler.cut()
+    tablet.run([f"{take} WHERE id IN (1, 2)", "UPDATE stock SET qty = 50 WHERE id = 3"])
+    straggler.rows(f"{take} WHERE id = 1")
+    depot.run(["BEGIN", f"{take} WHERE id IN (2, 4)", "UPDATE stock SET qty = 70 WHERE id = 5", "INSERT INTO stock VALUES (7, 10, 2)",
+               "ALTER TABLE stock ALTER price TYPE bigint USING price * qty", take, "COMMIT", "INSERT INTO stock VALUES (8, 10, 2)"])
+    tablet.heal()
+    f.sync(tablet)
+    tablet.rows(take)
+    depot.run(["ALTER TABLE stock ALTER qty TYPE numeric", take])
+    f.sync(tablet)
+    late = "SELECT (row_data ->> 'id')::int FROM siding.conflicts WHERE kind = 'schema' ORDER BY 1"
+    for node in depot, tablet:
+        f.expect(node.rows(late) == [(1,), (2,), (3,)], f"listed: {listed(node)}")
+        totals = node.one("SELECT array_agg(qty::int ORDER BY id) FROM stock")
+        f.expect(totals == [95, 94, 47, 95, 67, 96, 7, 8], f"each-addition-counts: {totals}")
+    depot.rows("SELECT siding.dismiss(row_id) FROM siding.conflicts")
+    f.expect(not listed(depot), f"dismissed: {listed(depot)}")
+    straggler.heal()
+    f.sync()
+    f.expect(depot.rows(late) == [(1,)], f"listed-again: {listed(depot)}")
 
 
 def dump_duplicates(f, rule, *options):
@@ -49,7 +79,6 @@ def dump_silently_leaves_out_a_row_that_is_set_aside(f):
     dump_duplicates(f, "set_aside")
 
 
-@expected_failure
 @case("loss", "LIMIT-22")
 def dump_with_no_labels_silently_leaves_out_a_row_that_is_set_aside(f):
     dump_duplicates(f, "set_aside", "--no-security-labels")

@@ -1,6 +1,6 @@
 """Rows that are written in the transaction of their scope rule."""
 
-from rig import case, connect, expected_failure
+from rig import case, connect
 from steps_security import attempt
 from steps_privacy import DEFECTS, SECRET, expect_not_in_folder
 
@@ -49,8 +49,18 @@ def child_of_a_row_that_has_just_got_a_scope_stays_off_other_tablets(f):
     write_after_a_rule(f, [*OPEN_SITE, "UPDATE sites SET region = 2 WHERE id = 9"], f"INSERT INTO codes VALUES (1, 9, '{SECRET}')", together=True)
 
 
-@expected_failure
 @case("hole", "ACCESS-4")
 def value_sent_with_a_rows_first_scope_stays_off_other_tablets(f):
     """One UPDATE gives a row on every node its scope, and a value of the client's."""
     write_after_a_rule(f, OPEN_SITE, f"UPDATE sites SET region = 2, note = '{SECRET}' WHERE id = 9", together=True)
+
+
+@case("held", "ACCESS-4")
+def row_gets_its_first_scope_with_its_stamps(f):
+    """Both in the transaction of the rule, and later."""
+    depot, tablet = f.pair("CREATE TABLE sites (id int PRIMARY KEY, region int, note text, updated_at timestamptz, version int)",
+                           "INSERT INTO sites VALUES (1, NULL, 'a', now(), 1), (2, NULL, 'a', now(), 1)")
+    assign = "UPDATE sites SET region = 1, note = 'a', updated_at = now(), version = version + 1 WHERE id = "
+    depot.run(["BEGIN", "SELECT siding.set_scope_column('sites', 'region', nulls => 'everywhere', freeze => true)", assign + "1", "COMMIT", assign + "2"])
+    f.sync()
+    f.expect((rows := tablet.rows("SELECT region, version FROM sites")) == [(1, 2)] * 2, f"assigned: {rows}")

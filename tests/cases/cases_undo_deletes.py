@@ -1,5 +1,5 @@
 """Undoing a mistaken delete of many rows."""
-from rig import answer, case, expected_failure, until
+from rig import answer, case, until
 from steps_sync import comes_to
 from steps_inspections import DEFECTS, beside_an_orphan, succeeds
 
@@ -25,7 +25,6 @@ def mistaken_delete(f, has_sent_the_bytes):
     f.expect(until(lambda: count() == [("21",)], 10), f"undone: {count()} of 21 photographs; a second undo gave {again}")
 
 
-@expected_failure
 @case("loss", "FIELD-3")
 def undo_brings_photographs_back_although_one_was_still_on_its_tablet(f):
     """One row's bytes have not reached the depot when all rows are deleted by mistake. The column is NOT NULL."""

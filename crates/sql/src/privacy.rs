@@ -19,15 +19,44 @@ use siding_values::Result;
 
 use crate::runner::Runner;
 
-/// A private table that some values may come from, if there is one.
+/// Which private values some others may be made of.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Secrecy(Option<Oid>);
+pub enum Secrecy {
+    #[default]
+    Public,
+    /// Only those of the row of this table that the running trigger was fired for.
+    OwnRow(Oid),
+    Table(Oid),
+    /// Those of this table and of others.
+    Tables(Oid),
+}
 
 impl Secrecy {
-    const PUBLIC: Self = Self(None);
+    /// The table that a message names.
+    fn table(self) -> Option<Oid> {
+        match self {
+            Self::Public => None,
+            Self::OwnRow(oid) | Self::Table(oid) | Self::Tables(oid) => Some(oid),
+        }
+    }
 
+    /// Forgets no source, in whatever order they come.
     fn add(&mut self, other: Self) {
-        self.0 = other.0.or(self.0);
+        *self = match (*self, other) {
+            (one, other) if one == other => one,
+            (Self::Public, it) | (it, Self::Public) => it,
+            (Self::Tables(oid), _) | (_, Self::Tables(oid)) => Self::Tables(oid),
+            (one, other) if one.elsewhere() == other.elsewhere() => one.elsewhere(),
+            (Self::Table(oid), _) | (_, Self::Table(oid) | Self::OwnRow(oid)) => Self::Tables(oid),
+        };
+    }
+
+    /// For values that are kept where another row's trigger can find them.
+    fn elsewhere(self) -> Self {
+        match self {
+            Self::OwnRow(oid) => Self::Table(oid),
+            other => other,
+        }
     }
 }
 
@@ -126,7 +155,7 @@ impl Secrets {
     /// To be called when a statement of the client's begins.
     pub fn start_afresh(&mut self) {
         self.call = Call::default();
-        self.reached = Secrecy::PUBLIC;
+        self.reached = Secrecy::Public;
     }
 
     /// Takes in that a variable gets a part of an error's text, which can quote any value.
@@ -138,8 +167,11 @@ impl Secrets {
     /// Takes in that `set_config`, which has this OID, gives a setting its arguments.
     pub fn assign_setting(&mut self, name: &str, function: Oid) {
         let secrecy = self.call.statement.arguments_of(function);
-        if secrecy != Secrecy::PUBLIC {
-            self.settings.insert(name.to_lowercase(), secrecy);
+        if secrecy != Secrecy::Public {
+            self.settings
+                .entry(name.to_lowercase())
+                .or_default()
+                .add(secrecy.elsewhere());
         }
     }
 
@@ -150,7 +182,7 @@ impl Secrets {
             self.call.variables.insert(slot, secrecy);
         }
         self.call.transition_tables = tables;
-        self.call.returned = Some(Secrecy::PUBLIC);
+        self.call.returned = Some(Secrecy::Public);
     }
 
     /// What the running statement has given so far.
@@ -161,7 +193,7 @@ impl Secrets {
     /// Takes in that a variable gets some of that.
     pub fn assign(&mut self, slot: usize) {
         let secrecy = self.latest();
-        if secrecy != Secrecy::PUBLIC {
+        if secrecy != Secrecy::Public {
             self.call.variables.entry(slot).or_default().add(secrecy);
         }
     }
@@ -191,9 +223,9 @@ impl Secrets {
 
     /// Takes in that the running function is in PL/pgSQL, and has its arguments in its first `count` variables.
     pub fn assign_arguments(&mut self, count: usize) {
-        self.call.returned = Some(Secrecy::PUBLIC);
+        self.call.returned = Some(Secrecy::Public);
         let secrecy = take(&mut self.call.arguments);
-        if secrecy != Secrecy::PUBLIC {
+        if secrecy != Secrecy::Public {
             self.call
                 .variables
                 .extend((0..count).map(|slot| (slot, secrecy)));
@@ -225,7 +257,7 @@ impl Runner {
             .unwrap_or_default()
             .1;
         let has_private_inputs =
-            reached != Secrecy::PUBLIC || !self.session.secrets.borrow().settings.is_empty();
+            reached != Secrecy::Public || !self.session.secrets.borrow().settings.is_empty();
         for table in plan.relations() {
             reached.add(self.secrecy_of_table(table));
         }
@@ -332,7 +364,7 @@ impl Runner {
     }
 
     fn trace_found(&self, secrecy: Secrecy, outlets: fn(&Statement) -> &Outlets) -> Result<()> {
-        if secrecy == Secrecy::PUBLIC {
+        if secrecy == Secrecy::Public {
             return Ok(());
         }
         self.note_reached(secrecy);
@@ -353,7 +385,7 @@ impl Runner {
                 self.allow_on_every_node(&*self.table(table)?, secrecy)
             }
             // A table's own values may go back into its rows.
-            Some((table, _)) if secrecy.0 == Some(table) => Ok(()),
+            Some((table, _)) if secrecy.elsewhere() == Secrecy::Table(table) => Ok(()),
             Some((table, Filling::AllRows)) if self.transaction.has_open_rows(table) => {
                 self.allow_on_every_node(&*self.table(table)?, secrecy)
             }
@@ -367,7 +399,7 @@ impl Runner {
         let mut secrecy = call
             .statement
             .dynamic
-            .map_or(Secrecy::PUBLIC, |(text, _)| text);
+            .map_or(Secrecy::Public, |(text, _)| text);
         for table in &values.tables {
             secrecy.add(self.secrecy_of_table(*table));
         }
@@ -394,6 +426,10 @@ impl Runner {
         let may_be_staged = catalog.table(oid).is_some_and(|it| it.is_local())
             && catalog.has_had_private_table()
             && !self.transaction.is_on_tablet().unwrap_or(false);
-        Secrecy((may_be_staged || catalog.is_private(oid)).then_some(oid))
+        if may_be_staged || catalog.is_private(oid) {
+            Secrecy::Table(oid)
+        } else {
+            Secrecy::Public
+        }
     }
 }

@@ -38,6 +38,7 @@ mod offers;
 mod outdated;
 mod records;
 mod reference;
+mod restored;
 mod searches;
 mod similar;
 mod spared;
@@ -165,6 +166,8 @@ enum Event {
     Damaged(BlobId),
     /// The collector has found that no row refers to the blob any more.
     Unneeded(BlobId),
+    /// A keeper will not fetch this owed attachment, since it has been deleted or overwritten.
+    Unwanted(BlobId, records::Record),
     /// A client used the blob at this time, in microseconds since 1970.
     Used(BlobId, u64),
     /// The rows that the blob came for will not be applied.

@@ -27,8 +27,6 @@ use crate::statement::{Inputs, PlanCache};
 
 /// The label of each table that has one.
 pub fn labels<'c>(runner: &Runner, catalog: &'c Catalog) -> Result<Vec<(&'c Table, String)>> {
-    // Only a dump that has the labels can be restored with the rows that they hide.
-    (runner.transaction).show_hidden_rows(runner.values().wants_all_rows);
     let mut entries = BTreeMap::<Oid, Vec<Vec<String>>>::new();
     for rule in rules::all(catalog) {
         let words = [rule.name].into_iter().chain(rule.arguments());

@@ -36,7 +36,7 @@ impl Runner {
                 secrecy.add(self.secrecy_of_table(table.oid));
             }
         }
-        if secrecy == Secrecy::PUBLIC || copy.scope == ScopeRule::Depots {
+        if secrecy == Secrecy::Public || copy.scope == ScopeRule::Depots {
             return Ok(());
         }
         self.transaction.keep_copy_private(copy.oid)?;
@@ -52,7 +52,7 @@ impl Runner {
 
     /// Takes in that the running statement stores such values in a relation.
     pub(super) fn trace_store(&self, target: Oid, secrecy: Secrecy) -> Result<()> {
-        if secrecy == Secrecy::PUBLIC {
+        if secrecy == Secrecy::Public {
             return Ok(());
         }
         self.note_reached(secrecy);
@@ -62,7 +62,9 @@ impl Runner {
             .call
             .statement
             .stored
-            .insert(target, secrecy);
+            .entry(target)
+            .or_default()
+            .add(secrecy.elsewhere());
         self.allow_in_table(target, secrecy)
     }
 
@@ -71,7 +73,11 @@ impl Runner {
         match catalog.table(target) {
             Some(table) if table.is_temporary() => {
                 let mut secrets = self.session.secrets.borrow_mut();
-                secrets.temporary_tables.insert(target, secrecy);
+                secrets
+                    .temporary_tables
+                    .entry(target)
+                    .or_default()
+                    .add(secrecy.elsewhere());
                 Ok(())
             }
             Some(table) if !catalog.is_private(target) => self.allow_on_every_node(table, secrecy),
@@ -82,7 +88,7 @@ impl Runner {
     /// To be called for each row that a statement stores, since a private table may have some rows on every node.
     pub fn trace_stored_row(&self, table: &Arc<Table>, row: &[Value]) -> Result<()> {
         let secrecy = self.secrecy_stored_in(table.oid);
-        if secrecy != Secrecy::PUBLIC
+        if secrecy != Secrecy::Public
             && self.transaction.is_for_every_node(table, row)? != Some(false)
         {
             self.allow_on_every_node(table, secrecy)?;
@@ -106,12 +112,15 @@ impl Runner {
             // A view's rows are made of whatever its query reads.
             return Ok([self.session.secrets.borrow().call.statement.reached; 2]);
         };
-        let mut secrecies = [Secrecy::PUBLIC; 2];
+        let mut secrecies = [Secrecy::Public; 2];
         for (secrecy, row) in secrecies.iter_mut().zip(rows) {
             if let Some(row) = row.as_record()
                 && self.transaction.is_for_every_node(table, &row.values)? != Some(true)
             {
-                *secrecy = self.secrecy_of_table(relation);
+                *secrecy = match self.secrecy_of_table(relation) {
+                    Secrecy::Table(oid) if oid == relation => Secrecy::OwnRow(oid),
+                    other => other,
+                };
             }
         }
         secrecies[0].add(self.secrecy_stored_in(relation));
@@ -130,13 +139,15 @@ impl Runner {
         let catalog = self.catalog();
         let Some(table) = catalog
             .table(relation)
-            .filter(|_| secrecy != Secrecy::PUBLIC)
+            .filter(|_| secrecy != Secrecy::Public)
         else {
             return Ok(());
         };
         // A row that is losing its scope, or whose parent is yet to come, may keep its own values.
         let is_for_every_node = self.transaction.is_for_every_node(table, row)?;
-        if secrecy != old && is_for_every_node.unwrap_or(secrecy.0 != Some(relation)) {
+        if secrecy != old
+            && is_for_every_node.unwrap_or(secrecy.elsewhere() != Secrecy::Table(relation))
+        {
             self.allow_on_every_node(table, secrecy)?;
         }
         self.allow_in_table(relation, secrecy)
@@ -147,11 +158,15 @@ impl Runner {
     pub fn trace_dynamic_statement(&self, statement: &Statement) -> Result<()> {
         let mut secrets = self.session.secrets.borrow_mut();
         let (text, _) = secrets.call.statement.dynamic.unwrap_or_default();
-        if text == Secrecy::PUBLIC || self.transaction.is_on_tablet()? {
+        if text == Secrecy::Public || self.transaction.is_on_tablet()? {
             return Ok(());
         }
         match statement {
-            Statement::Set { name, .. } => _ = secrets.settings.insert(name.to_lowercase(), text),
+            Statement::Set { name, .. } => secrets
+                .settings
+                .entry(name.to_lowercase())
+                .or_default()
+                .add(text.elsewhere()),
             Statement::Definition(_) | Statement::Prepare { .. } | Statement::Do { .. } => {
                 let error = error!(
                     INSUFFICIENT_PRIVILEGE,
@@ -190,7 +205,7 @@ impl Runner {
 const HINT: &str = "Say which nodes are to have its rows, with siding.set_scope_column, siding.set_scope_parent or siding.set_replication.";
 
 fn describe(catalog: &Catalog, secrecy: Secrecy) -> String {
-    match secrecy.0.and_then(|it| catalog.table(it)) {
+    match secrecy.table().and_then(|it| catalog.table(it)) {
         Some(table) => format!("table \"{}\"", table.name),
         None => "a table that has been dropped".to_owned(),
     }

@@ -5,6 +5,7 @@
 //! blobs/arrived/ | blob     Arrival    it came before its row, and stays until that is applied
 //! blobs/excused/ | blob     [u64]      its row was applied without it; the last question that its author denied
 //! blobs/spared/  | blob     -          a cell in the global scope is to be erased once it has come
+//! blobs/leftover/ | blob    Leftover   its row let go of it before a keeper had it, and an undo may need it
 //! blobs/held/ | blob | holder  -        a strict writer's prepared transaction refers to it
 //! blobs/outdated/ | blob | write  -     a staged batch has this write, and can be applied without the bytes
 //! blobs/stored/  | blob     -          this keeper has had the attachment, so it is a fault if it lacks it
@@ -32,6 +33,7 @@ pub(super) const CUSTODY: &[u8] = b"blobs/custody/";
 pub(super) const ARRIVED: &[u8] = b"blobs/arrived/";
 pub(super) const EXCUSED: &[u8] = b"blobs/excused/";
 pub(super) const SPARED: &[u8] = b"blobs/spared/";
+pub(super) const LEFTOVER: &[u8] = b"blobs/leftover/";
 pub(super) const HELD: &[u8] = b"blobs/held/";
 pub(super) const OUTDATED: &[u8] = b"blobs/outdated/";
 pub(super) const STORED: &[u8] = b"blobs/stored/";

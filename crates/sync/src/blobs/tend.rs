@@ -15,6 +15,7 @@ use super::records::{
     self, ARRIVED, Arrival, BACKUPS, CUSTODY, Record, SPARED, STORED, Stage, Writes,
 };
 use super::reference::Reference;
+use super::restored::Leftovers;
 use super::{Event, Exchange, State};
 use crate::error::Result;
 
@@ -49,6 +50,7 @@ pub(super) struct Chores {
     pub writes: Writes,
     /// The blobs whose cells in the global scope are to be erased: see `spared.rs`.
     pub spared: BTreeSet<BlobId>,
+    pub leftovers: Leftovers,
     reviewed_at: Option<Instant>,
     reviews: u32,
     /// When those are next looked for, unless that has not been done since the start.
@@ -219,6 +221,11 @@ impl Exchange {
         let scan = std::mem::replace(&mut chores.scan, Scan::Due);
         let mut has_overflowed = false;
         let mut arrivals = Vec::<BlobPin>::new();
+        // A delete and its undo can come in one merge, and no event tells of the delete.
+        if (events.iter()).any(|it| matches!(it, Event::Referenced(it) if it.commit.is_none())) {
+            let owed = self.state.lock().custody.owed.clone();
+            self.examine_unreferenced(chores, owed)?;
+        }
         for event in events {
             match event {
                 Event::Referenced(references) => {
@@ -233,9 +240,17 @@ impl Exchange {
                     arrivals.push(pin);
                 }
                 Event::Copied(id, keeper) => self.examine(chores, id, Cause::Copied(keeper))?,
-                Event::Withdrawn => self.examine_unreferenced(chores)?,
+                Event::Withdrawn => {
+                    let state = self.state.lock();
+                    let in_custody = &state.custody.owed | &state.custody.reached;
+                    drop(state);
+                    self.examine_unreferenced(chores, in_custody)?
+                }
                 Event::Damaged(id) | Event::Unneeded(id) => {
                     self.examine(chores, id, Cause::Other)?
+                }
+                Event::Unwanted(id, record) => {
+                    self.note_leftover(chores, &self.store.snapshot(), id, record)?
                 }
                 Event::Used(id, used_at) => {
                     let custody = &mut self.state.lock().custody;
@@ -275,11 +290,8 @@ impl Exchange {
         Ok(())
     }
 
-    /// Examines the attachments in custody that no row refers to any more.
-    fn examine_unreferenced(&self, chores: &mut Chores) -> Result<()> {
-        let state = self.state.lock();
-        let ids = Vec::from_iter(state.custody.owed.union(&state.custody.reached).copied());
-        drop(state);
+    /// Examines those of `ids` that no row refers to any more.
+    fn examine_unreferenced(&self, chores: &mut Chores, ids: BTreeSet<BlobId>) -> Result<()> {
         let snapshot = self.store.snapshot();
         for id in ids {
             if !snapshot.refers_to(&id)? {
@@ -297,6 +309,7 @@ impl Exchange {
                 chores.first_skipped = None;
                 chores.has_shed = false;
                 chores.spared.extend(records::list(&snapshot, SPARED)?);
+                self.review_leftovers(chores, &snapshot)?;
                 let mut recorded = records::list(&snapshot, CUSTODY)?;
                 recorded.extend(records::list(&snapshot, ARRIVED)?);
                 recorded.extend(self.store.blobs().kept()?);
@@ -326,7 +339,10 @@ impl Exchange {
                     last = Some(id);
                     // Most are as they should be, and their rows need not be read.
                     let belongs_here = is_keeper || !is_attachment;
-                    if is_leaving || self.store.blobs().has(&id) != belongs_here {
+                    if is_leaving
+                        || self.store.blobs().has(&id) != belongs_here
+                        || chores.leftovers.has_bytes_of(id)
+                    {
                         self.examine(chores, id, Cause::Other)?;
                     } else if is_keeper && is_attachment {
                         // It may have come with a seed, or just before a crash.
@@ -349,11 +365,22 @@ impl Exchange {
         let mut lacking_heir = None;
         if reference.is_none() {
             self.keep_if_withdrawn(&snapshot, id, stored)?;
+            let known = self.state.lock().custody.get(id).or(stored);
+            if let Some(record) =
+                known.filter(|it| it.stage == Stage::Owed && it.dropped_at.is_none())
+            {
+                self.note_leftover(chores, &snapshot, id, record)?;
+            }
             lacking_heir = self.lacking_heir(&snapshot, id)?;
         } else if reference.is_some_and(|it| it.scopes.contains(&ScopeId::GLOBAL)) {
             self.note_if_spared(chores, &snapshot, id)?;
         } else if reference.is_some_and(|it| it.is_attachment) {
             stored = stored.or(self.inherit(&snapshot, id)?);
+        }
+        if let Some(reference) = reference.filter(|it| it.is_attachment) {
+            stored = self
+                .take_leftover(chores, &snapshot, id, reference)?
+                .or(stored);
         }
         if let Some(heir) = lacking_heir.filter(|_| self.store.blobs().has(&id)) {
             self.store.blobs().copy(id, heir.row)?;
@@ -560,6 +587,10 @@ impl Exchange {
         chores.rewritten.retain(|id| custody.get(*id).is_some());
         drop(state);
 
+        self.take_from_history(&snapshot, &hopeless)?;
+        if chores.reviews.is_multiple_of(LONGEST_REST_REVIEWS) {
+            self.review_leftovers(chores, &snapshot)?;
+        }
         // No event tells of a file that has turned up.
         doubtful.extend(hopeless.iter().filter(|id| self.store.blobs().has(id)));
         candidates.extend(&hopeless);

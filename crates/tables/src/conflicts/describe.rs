@@ -221,7 +221,8 @@ impl<'a> Describer<'a> {
                 | Flaw::Retired(_)
                 | Flaw::Overruled(_)
                 | Flaw::Disputed(_)
-                | Flaw::OutdatedMark(_) => {
+                | Flaw::OutdatedMark(_)
+                | Flaw::UnreadAdditions(_) => {
                     continue;
                 }
             };
@@ -242,7 +243,9 @@ impl<'a> Describer<'a> {
                     late.push((Choice::of(&table.columns, position).chosen, None))
                 }
                 Flaw::Retired(cell) => late.push((cell, None)),
-                Flaw::Disputed(_) | Flaw::OutdatedMark(_) => is_disputed = true,
+                Flaw::Disputed(_) | Flaw::OutdatedMark(_) | Flaw::UnreadAdditions(_) => {
+                    is_disputed = true
+                }
                 Flaw::Null(_)
                 | Flaw::Check(_)
                 | Flaw::Generation(_)

@@ -36,6 +36,8 @@ pub(crate) enum Flaw {
     Disputed(Witness),
     /// This read mark shows that a `USING` missed a write of a column that was dropped meanwhile.
     OutdatedMark(ColumnId),
+    /// A `USING` has read the sum at this position without some late additions.
+    UnreadAdditions(usize),
     /// A referential action has overwritten an update of the column at this position, which it had not seen.
     Overruled(usize),
     /// It has taken its scope from a local row, and so stays on this node although its table replicates.
@@ -103,6 +105,9 @@ pub(crate) fn in_row_except(
     for (position, sum) in table.sums() {
         if sum.read(document).is_some_and(|it| it.has_overflowed) {
             flaws.push(Flaw::Overflow(position));
+        }
+        if !sum.column.outdated_totals(document).is_empty() {
+            flaws.push(Flaw::UnreadAdditions(position));
         }
     }
     for (place, check) in table.layout.checks.iter().enumerate() {

@@ -167,6 +167,7 @@ impl<'a> Owner<'a> {
             is_attachment: reference.is_attachment,
             may_fetch: self.may_fetch,
             failure: None,
+            is_awaited: false,
         }
     }
 }
@@ -185,6 +186,8 @@ struct Source {
     may_fetch: bool,
     /// What every read gives, if the value could not be converted to its column's type.
     failure: Option<Error>,
+    /// Whether it is to be written as a reference, with no bytes.
+    is_awaited: bool,
 }
 
 impl Source {
@@ -330,6 +333,39 @@ pub(crate) fn is_local(large: &LargeValue) -> bool {
     }
 }
 
+/// An old attachment as a value that an undo can write without its bytes. Whichever node has those supplies them later.
+/// `None` if no row may be without them.
+pub(crate) fn awaited(column: &Column, large: &LargeValue) -> Option<Value> {
+    let old = Source::of(large);
+    if !old.is_attachment || old.failure.is_some() || !column.may_lack_bytes() {
+        return None;
+    }
+    let source = Source {
+        blobs: Arc::clone(&old.blobs),
+        blob: Arc::clone(&old.blob),
+        failure: None,
+        is_awaited: true,
+        ..*old
+    };
+    let awaited = LargeValue {
+        data_type: large.data_type.clone(),
+        source: Box::new(source),
+        ..*large
+    };
+    Some(awaited.into())
+}
+
+/// Whether [`awaited`] has made the value.
+pub(crate) fn is_awaited(value: &Value) -> bool {
+    let Value::Large(large) = value else {
+        return false;
+    };
+    let source: &dyn Any = &*large.source;
+    source
+        .downcast_ref::<Source>()
+        .is_some_and(|it| it.is_awaited)
+}
+
 /// Appends the reference that `large` was read from. It is right only in a cell of the same row.
 pub(crate) fn write_reference(large: &LargeValue, out: &mut Vec<u8>) {
     let reference = BlobRef {
@@ -353,6 +389,7 @@ pub(crate) fn read_stored(
         is_attachment,
         may_fetch: true,
         failure: None,
+        is_awaited: false,
     };
     source.read(context)
 }
@@ -452,6 +489,10 @@ impl Column {
         out: &mut Vec<u8>,
         held: &mut Vec<Arc<HeldBlob>>,
     ) -> Result<Option<Value>> {
+        if is_awaited(value) {
+            self.encode(value, out);
+            return Ok(None);
+        }
         debug_assert!(
             !value.is_lazy(),
             "a new write has its own copy of the bytes"
@@ -481,6 +522,7 @@ impl Column {
             is_attachment,
             may_fetch: false,
             failure: None,
+            is_awaited: false,
         };
         Ok(Some(source.into_value(reference, tag, &self.data_type)))
     }

@@ -7,6 +7,9 @@
 //!
 //! So the fence also leaves a *read mark* in each row: the number of the write that it read. A cell
 //! that does not name the fence is late only if it comes from another write than that.
+//!
+//! A sum has a second mark: the total of the additions that the `USING` read. Each tally says how much of it was
+//! added without knowing of the fence, so those parts come to another total only if an addition was late.
 
 use siding_store::{Cell, ColumnId, Document};
 use siding_values::{Result, cell};
@@ -88,8 +91,48 @@ impl Column {
 
     /// Those of all the fences that leave marks.
     pub(crate) fn read_mark_cells(&self) -> Vec<ColumnId> {
-        let fences = self.storage.history.all().filter(|it| it.is_input_fence());
-        fences.map(|fence| self.read_mark_cell(fence)).collect()
+        Vec::from_iter(self.input_fences().map(|it| self.read_mark_cell(it)))
+    }
+
+    /// One for each `USING` that has read this column.
+    pub(crate) fn input_fences(&self) -> impl Iterator<Item = &Conversion> {
+        let all = self.storage.history.all().map(|it| &**it);
+        all.filter(|it| it.is_input_fence())
+    }
+
+    /// The cell in which a fence of this sum marks what had been added.
+    pub(crate) fn total_mark_cell(&self, fence: &Conversion) -> ColumnId {
+        let content = ("added", self.oid, fence.id);
+        ColumnId(hash_within(
+            &content,
+            WITNESS_CELLS.start,
+            WITNESS_CELLS.end,
+        ))
+    }
+
+    /// Both marks of a migration that reads the stored row `seen`, if this is a sum.
+    pub(crate) fn marks_of_sum(
+        &self,
+        fence: &Conversion,
+        seen: &Document,
+    ) -> Option<[(ColumnId, Vec<u8>); 2]> {
+        let total = self.as_sum()?.added_before(seen, fence);
+        let base = number_of(seen.cell(self.storage.cell), self.storage.fill.is_some());
+        Some([
+            (self.read_mark_cell(fence), base.to_be_bytes().into()),
+            (self.total_mark_cell(fence), total),
+        ])
+    }
+
+    /// The marks of this sum that lack late additions, each with the value that would have them.
+    pub(crate) fn outdated_totals(&self, document: &Document) -> Vec<(ColumnId, Vec<u8>)> {
+        let outdated = |fence| {
+            let (sum, cell) = (self.as_sum()?, self.total_mark_cell(fence));
+            let read = document.value(cell).filter(|it| !it.is_empty())?;
+            let total = sum.added_before(document, fence);
+            (read != total).then_some((cell, total))
+        };
+        self.input_fences().filter_map(outdated).collect()
     }
 
     /// The mark of a migration that reads this column of `row`. `None` if it reads its own

@@ -19,6 +19,9 @@
 //! tally:  | [TAG | 0 | scale: 2] | TAG | total: sized | latest addition: sized | [digest of a set: 4 | added since that set] |
 //! ```
 //!
+//! Before that, a tally has `| TAG | 0 | 255 | 255 | fence: 4 | total: sized |` for each `USING` that its writer knew to have
+//! read the sum. That is what it had added until it knew. See `read_marks.rs`.
+//!
 //! A dismissal is stored as a tally is, in a cell of its own. It has what was listed as added since the set.
 
 use siding_store::bytes::{Reader, put_sized};
@@ -28,9 +31,12 @@ use siding_values::{Coercion, NoSession, Numeric, Type, Value, cell};
 use super::catalog::identity::{COLUMN_CELLS, WITNESS_CELLS, hash_within};
 use super::catalog::{Column, MergePolicy};
 use super::row_version::{CellList, RowVersion};
+use super::type_history::Conversion;
 
 /// No value starts with this.
 const TAG: u8 = 25;
+/// No scale is this great.
+const FENCE_TAG: [u8; 4] = [TAG, 0, u8::MAX, u8::MAX];
 
 /// Where a sum keeps what is not in the column's own cell.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -55,6 +61,8 @@ struct Tally {
     since_set: Option<([u8; 4], Numeric)>,
     /// How many decimal places its latest transaction left the sum, if that is fewer than adding gives.
     scale: Option<u16>,
+    /// The id of each fence that it has heard of, and its total until then.
+    before_fences: Vec<(u32, Numeric)>,
 }
 
 impl Tally {
@@ -63,6 +71,7 @@ impl Tally {
         latest: Numeric::ZERO,
         since_set: None,
         scale: None,
+        before_fences: Vec::new(),
     };
 
     /// One that makes no sense, which only altered software writes, adds nothing.
@@ -70,13 +79,21 @@ impl Tally {
         Self::decode(&cell.value).unwrap_or(Self::NONE)
     }
 
-    fn decode(bytes: &[u8]) -> Option<Self> {
+    fn decode(mut bytes: &[u8]) -> Option<Self> {
+        let mut before_fences = Vec::new();
+        while let Some(rest) = bytes.strip_prefix(&FENCE_TAG) {
+            let mut reader = Reader(rest);
+            let fence = u32::from_be_bytes(reader.array()?);
+            before_fences.push((fence, decode_number(reader.sized()?)?));
+            bytes = reader.0;
+        }
         let (scale, numbers) = match bytes {
             [TAG, 0, high, low, rest @ ..] => (Some(u16::from_be_bytes([*high, *low])), rest),
             _ => (None, bytes),
         };
         Some(Self {
             scale,
+            before_fences,
             ..Self::decode_numbers(numbers)?
         })
     }
@@ -89,6 +106,7 @@ impl Tally {
                 total,
                 since_set: None,
                 scale: None,
+                before_fences: Vec::new(),
             });
         };
         let mut reader = Reader(rest);
@@ -97,15 +115,28 @@ impl Tally {
             latest: decode_number(reader.sized()?)?,
             since_set: reader.array().zip(decode_number(reader.0)),
             scale: None,
+            before_fences: Vec::new(),
         })
     }
 
     fn encode(&self) -> CellValue {
-        let mut bytes = self.encode_numbers();
-        if let Some([high, low]) = self.scale.map(u16::to_be_bytes) {
-            bytes.insert_from_slice(0, &[TAG, 0, high, low]);
+        let mut front = Vec::new();
+        for (fence, total) in &self.before_fences {
+            front.extend(FENCE_TAG.into_iter().chain(fence.to_be_bytes()));
+            put_sized(&mut front, &encode_number(total));
         }
+        if let Some([high, low]) = self.scale.map(u16::to_be_bytes) {
+            front.extend([TAG, 0, high, low]);
+        }
+        let mut bytes = self.encode_numbers();
+        bytes.insert_from_slice(0, &front);
         bytes
+    }
+
+    /// What it has added without knowing of `fence`.
+    fn added_before(&self, fence: &Conversion) -> Numeric {
+        let known = self.before_fences.iter().find(|it| it.0 == fence.id.get());
+        known.map_or(&self.total, |(_, total)| total).clone()
     }
 
     fn encode_numbers(&self) -> CellValue {
@@ -138,6 +169,7 @@ impl Tally {
             since_set: set.map(|set| (set.digest(), add(&self.added_since(set), &amount))),
             latest: amount,
             scale: None,
+            before_fences: self.before_fences.clone(),
         }
     }
 }
@@ -399,11 +431,23 @@ impl Sum<'_> {
         let scale = finite(new)
             .map(|it| it.scale())
             .filter(|it| Some(*it) < by_adding);
+        let own = own.map_or(Tally::NONE, Tally::of);
+        let fences = self.column.input_fences();
         let tally = Tally {
             scale: scale.and_then(|it| it.try_into().ok()),
-            ..own.map_or(Tally::NONE, Tally::of).plus(amount, set)
+            before_fences: Vec::from_iter(fences.map(|it| (it.id.get(), own.added_before(it)))),
+            ..own.plus(amount, set)
         };
         tally.encode()
+    }
+
+    /// The total that nodes have added to `row` without knowing of `fence`. Equal totals have the same bytes.
+    pub fn added_before(self, row: &Document, fence: &Conversion) -> Vec<u8> {
+        let mut total = Numeric::ZERO;
+        for tally in row.tallies(self.cells.tallies) {
+            total = add(&total, &Tally::of(tally).added_before(fence));
+        }
+        encode_number(&total.trim_scale())
     }
 
     /// The base that has `row` read `value`.

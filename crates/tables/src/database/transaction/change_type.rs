@@ -192,8 +192,7 @@ impl Transaction {
 
     /// Has the writes of a column that this node has not seen listed. See [`Method::Fence`].
     fn fence(&self, column: &Column, reliance: Reliance, context: &dyn Context) -> Result<()> {
-        // Tallies name no conversion, so a fence could not tell the late ones.
-        if !self.is_shared(column.table) || column.has_been_sum() {
+        if !self.is_shared(column.table) {
             return Ok(());
         }
         let (table, position) = self.lock_column(column)?;
@@ -218,6 +217,13 @@ impl Transaction {
         let mark_cell = fence.map(|fence| new.read_mark_cell(fence));
         let cell = old.storage.cell;
         self.rewrite_rows(&before, &table, &[position], |id, version, row, changes| {
+            // To write a sum's total would count its additions twice, so it gets only marks.
+            if let Some(fence) = fence.filter(|_| version.base.is_some() && new.has_been_sum()) {
+                for (mark, bytes) in new.marks_of_sum(fence, &version.seen()?).iter().flatten() {
+                    conversions::push_cell(&mut changes.cells, version, (*mark, *mark), bytes);
+                }
+                return Ok(());
+            }
             if let Some(bytes) = version.cell_value(cell)? {
                 let value = old.read(&version.owner(&table, id), &bytes, ByteUse::Always)?;
                 if value.is_none() || old.is_behind_fence_in(version)? {

@@ -77,7 +77,11 @@ impl Sweep {
                 let cells = cells.map(|(cell, _)| cell);
                 let of_sum = column.storage.sum.iter();
                 let cells = cells.chain(of_sum.flat_map(|it| [it.tallies, it.dismissal]));
-                cells.chain(column.read_mark_cells()).collect()
+                let totals = column.input_fences().map(|it| column.total_mark_cell(it));
+                cells
+                    .chain(column.read_mark_cells())
+                    .chain(totals)
+                    .collect()
             }
             SweepKind::EraseConverted(position) => vec![self.table.columns[position].storage.cell],
         }
@@ -604,7 +608,10 @@ impl Transaction {
                 {
                     Ok(())
                 }
-                SweepKind::EraseDropped(at) if table.columns[*at].is_behind_fence(&document) => {
+                SweepKind::EraseDropped(at)
+                    if table.columns[*at].is_behind_fence(&document)
+                        || !table.columns[*at].outdated_totals(&document).is_empty() =>
+                {
                     Ok(())
                 }
                 _ => erase(draft, key, &document, &cells)
@@ -813,6 +820,14 @@ impl RowWriter<'_> {
             };
             match &*owner.blob(&reference) {
                 HeldBlob::Staged(staged) => self.draft.put_blob(key, staged),
+                // An undo has put it back without its bytes.
+                HeldBlob::Stored(pin)
+                    if version.base.is_none()
+                        && reference.is_attachment
+                        && !table.blobs().has(&pin.id()) =>
+                {
+                    Ok(())
+                }
                 HeldBlob::Stored(pin) if pin.id().row != key => self.draft.copy_blob(pin.id(), key),
                 HeldBlob::Stored(_) => Ok(()),
             }

@@ -113,6 +113,9 @@ fn acceptance(table: &Table, id: RowId, seen: &Document) -> Result<Option<Remedy
             Flaw::Retired(cell) if is_missed_attachment(cell) => {}
             Flaw::Retired(cell) | Flaw::OutdatedMark(cell) => retired.push(cell),
             Flaw::Overruled(position) => retired.push(Choice::of(&table.columns, position).chosen),
+            Flaw::UnreadAdditions(position) => {
+                rewritten.extend(table.columns[position].outdated_totals(seen))
+            }
             Flaw::Disputed(witness) => retired.extend(witness.0),
             Flaw::Unfit(position) | Flaw::BehindFence(position) => {
                 let column = &table.columns[position];

@@ -13,7 +13,7 @@ use siding_members::{Lineage, Roster};
 use siding_store::{
     Document, Location, RowId, RowKey, ScopeId, ScopeSet, Store, Successor, TableId, WriteSet,
 };
-use siding_values::{Error, Result, Value, error};
+use siding_values::{Error, Result, Type, Value, error};
 
 use super::Transaction;
 use super::replication::is_on_tablet;
@@ -233,22 +233,20 @@ impl Transaction {
     }
 
     /// The same for a row that this transaction's commit will close, since every node would be sent the values. Only
-    /// its deciding columns may still be written.
+    /// its deciding columns and its [stamps](is_stamp) may still be written.
     fn require_not_closing(&self, change: Change, version: &RowVersion) -> Result<()> {
         let (table, deciding) = (change.table, scopes::deciding_columns(change.table));
         let state = self.state.lock();
-        let mut ruled = state.rescoping.changed.clone();
-        // The update that gives an open row its scope is an edit of an open row.
-        if change.old.is_none() || !change.touches(deciding) {
-            ruled.extend(&state.rescoping.to_restate);
-        }
+        let ruled = [&state.rescoping.changed[..], &state.rescoping.to_restate].concat();
         drop(state);
         if ruled.is_empty() || change.new.is_none() || table.materialized.is_some() {
             return Ok(());
         }
         let (catalog, latest, seen) = (self.catalog(), self.latest(), version.seen()?);
         let writes_values = change.old.is_none()
-            || (0..table.columns.len()).any(|it| !deciding.contains(&it) && change.touches(&[it]));
+            || (0..table.columns.len()).any(|it| {
+                !deciding.contains(&it) && change.touches(&[it]) && !is_stamp(change, it)
+            });
         if !writes_values
             || seen.scope().is_some_and(|it| it != ScopeId::GLOBAL)
             || !closing::is_confined(&catalog, table)
@@ -509,6 +507,25 @@ impl Transaction {
             tracing::warn!("the rows that were given scopes have left tombstones: {error}");
         }
     }
+}
+
+/// Whether an update's new value at `position` is what an ORM or a trigger adds to every update, and so tells nothing of
+/// the row: a time, or a version that counts up. A generated column is not sent at all.
+fn is_stamp(change: Change, position: usize) -> bool {
+    let column = &change.table.columns[position];
+    let data_type = column.data_type.base();
+    let counts_up = match change
+        .old
+        .zip(change.new)
+        .map(|(old, new)| (&old[position], &new[position]))
+    {
+        Some((Value::Int(old), Value::Int(new))) => old.checked_add(1) == Some(*new),
+        _ => false,
+    };
+    counts_up
+        || data_type.is(&Type::TIMESTAMP)
+        || data_type.is(&Type::TIMESTAMPTZ)
+        || column.generated.is_some()
 }
 
 fn only_depots_change_null_scopes(table: &Table) -> Error {

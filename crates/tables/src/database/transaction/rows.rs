@@ -428,7 +428,7 @@ impl Transaction {
             }
             if old.is_some_and(|old| old.values[position].is_identical(value)) {
                 has_kept_large_value = true;
-            } else {
+            } else if !large::is_awaited(value) {
                 *value = value.load(context)?;
             }
         }

@@ -29,7 +29,7 @@ use crate::derive::undone;
 use crate::errors::from_store;
 use crate::read::snapshot::Snapshot;
 use crate::schema::catalog::{Catalog, Oid, ScopeRule, Table};
-use crate::schema::scopes;
+use crate::schema::{large, scopes};
 
 /// One transaction that is being undone.
 struct Undo<'a> {
@@ -37,6 +37,8 @@ struct Undo<'a> {
     context: &'a dyn Context,
     undoers: BTreeSet<Version>,
     shortfalls: Shortfalls,
+    /// How many attachments have come back without their bytes.
+    awaited: usize,
 }
 
 /// What the history has of a transaction, in the scopes where it has not been undone.
@@ -64,6 +66,7 @@ impl Transaction {
             context,
             undoers: undone::undoers(&self.latest().stored)?,
             shortfalls: Shortfalls::new(is_mass_delete, work.has_gap),
+            awaited: 0,
         };
         for position in work.positions {
             undo.note_untraced_additions(transaction, position)?;
@@ -226,6 +229,12 @@ impl Undo<'_> {
                 _ => false,
             });
         }
+        if self.awaited > 0 {
+            self.by.state.lock().warnings.push(format!(
+                "this depot lacks the bytes of {} attachments, which can be read once a node that has them has synced",
+                self.awaited
+            ));
+        }
         if dropped > 0 {
             self.by.state.lock().warnings.push(format!(
                 "{dropped} of the transaction's rows are of a table that has been dropped or made local, and stay as they are"
@@ -295,6 +304,7 @@ impl Undo<'_> {
             self.by.record_undone(record, None)?;
         }
         if is_changed {
+            self.awaited += values.iter().filter(|it| large::is_awaited(it)).count();
             let set = SetColumns {
                 replaced: &replaced_sums,
                 ..SetColumns::default()
@@ -313,13 +323,15 @@ impl Undo<'_> {
         }
         let mut values = values::old_values(table, delete)?;
         for (value, column) in values.iter_mut().zip(&table.columns) {
-            if column.generated.is_some() {
-                *value = Value::Null;
-            } else if let Some(shortfall) = values::obstacle(column, delete, value) {
-                self.shortfalls.note(shortfall, delete.key);
-                *value = Value::Null;
+            let old = std::mem::take(value);
+            if column.generated.is_none() {
+                match values::to_write(column, delete, old) {
+                    Ok(old) => *value = old,
+                    Err(shortfall) => self.shortfalls.note(shortfall, delete.key),
+                }
             }
         }
+        self.awaited += values.iter().filter(|it| large::is_awaited(it)).count();
         let checked = self.by.complete(table, None, &mut values, self.context);
         self.shortfalls.judge(checked)?;
         let location = self.location_of_stray(table, &values, delete.scopes.1)?;

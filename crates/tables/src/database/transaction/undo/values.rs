@@ -90,7 +90,7 @@ impl Comparison<'_> {
             return Ok(Reversal::Unknown(Shortfall::NeverHere));
         }
         let old = old_values(table, entry)?.swap_remove(position);
-        Ok(obstacle(column, entry, &old).map_or(Reversal::Set(old), Reversal::Unknown))
+        Ok(to_write(column, entry, old).map_or_else(Reversal::Unknown, Reversal::Set))
     }
 
     /// Takes the transaction's change off the total, so that later additions stay. `None` if a total is no number.
@@ -180,8 +180,12 @@ impl Comparison<'_> {
     }
 }
 
-/// Why `column` cannot be given `old`, which is its value among the entry's [`old_values`].
-pub(super) fn obstacle(column: &Column, entry: &HistoryEntry, old: &Value) -> Option<Shortfall> {
+/// What puts `old` back, which is the value of `column` among the entry's [`old_values`], or else why nothing can.
+pub(super) fn to_write(
+    column: &Column,
+    entry: &HistoryEntry,
+    old: Value,
+) -> std::result::Result<Value, Shortfall> {
     let bytes_of = |cell| {
         let value = entry.values.iter().find(|it| it.column == cell);
         value.and_then(|it| it.old.as_deref())
@@ -196,9 +200,14 @@ pub(super) fn obstacle(column: &Column, entry: &HistoryEntry, old: &Value) -> Op
         None => cells.all(|(former, _)| bytes_of(former).is_none()),
     };
     if !fits {
-        return Some(Shortfall::ChangedType);
+        return Err(Shortfall::ChangedType);
     }
-    matches!(old, Value::Large(large) if !large::is_local(large)).then_some(Shortfall::MissingBytes)
+    match &old {
+        Value::Large(large) if !large::is_local(large) => {
+            large::awaited(column, large).ok_or(Shortfall::MissingBytes)
+        }
+        _ => Ok(old),
+    }
 }
 
 /// A row with the entry's old values, as its table reads them now.
