@@ -74,6 +74,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 ## Tables
 
 - [Transactions on one node](transactions.md)
+- [Rows that merge under an open transaction](open-transactions.md)
 - [A schema that merges](schema-changes.md)
 - [No excuses for a late write, and a history of what is removed](history.md)
 - [Bringing held work to a full depot](ending-waits.md)

@@ -1,6 +1,6 @@
 """An upsert or a join that misses a written row, which has left the node's scopes, lets no passing value commit."""
 import psycopg
-from rig import case, connect, expected_failure
+from rig import case, connect
 
 JOBS = ["CREATE TABLE jobs (id int PRIMARY KEY, region int NOT NULL, name text UNIQUE)", "SELECT siding.set_scope_column('jobs', 'region')",
         "CREATE TABLE tasks (id int PRIMARY KEY, job int NOT NULL REFERENCES jobs, position int)", "SELECT siding.set_scope_parent('tasks', 'job')",
@@ -24,13 +24,11 @@ def swap(f, region, last_step):
     f.expect(tasks in ([(1, 2), (2, 1)], [(1, 1), (2, 2)]), f"all-or-nothing: the tasks are {tasks}")
 
 
-@expected_failure
 @case("wrong", "CORE-61")
 def swap_by_an_upsert_is_whole_although_its_row_leaves_the_tablet(f):
     swap(f, 3, UPSERT)
 
 
-@expected_failure
 @case("wrong", "CORE-61")
 def swap_by_a_join_is_whole_although_its_row_leaves_the_tablet(f):
     swap(f, 3, "UPDATE tasks SET position = 2 FROM jobs WHERE job = jobs.id AND name = 'a'")

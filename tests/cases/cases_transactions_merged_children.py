@@ -1,6 +1,6 @@
 """A foreign key protects a child that the transaction can see, also one that it has written and a merge has reassigned."""
 import psycopg
-from rig import case, connect, expected_failure, listed
+from rig import case, connect, listed
 
 
 def delete_the_new_parent(f, indexed):
@@ -18,7 +18,6 @@ def delete_the_new_parent(f, indexed):
     f.expect(depot.one("SELECT count(*) FROM visits") == 2, f"refused: the parent is gone, and {listed(depot)} is listed")
 
 
-@expected_failure
 @case("wrong", "CORE-62")
 def parent_of_a_reassigned_child_stays_under_an_index_of_two_columns(f):
     delete_the_new_parent(f, "visit, number")

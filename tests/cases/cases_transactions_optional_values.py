@@ -38,3 +38,14 @@ def optional_trimmed_text_lists_the_merged_one(f):
 def clamped_optional_total_keeps_a_merged_addition(f):
     depot = assign_after_a_merge(f, "qty = qty - 20", "qty = greatest(0, coalesce(90, qty))")
     f.expect((total := depot.one("SELECT qty FROM stock WHERE id = 1")) in (70, 80), f"counted-once: the total is {total}")
+
+
+@case("loss", "CORE-60")
+def function_that_ignores_the_old_text_lists_the_merged_one(f):
+    replace_the_note(f, "format('%s', 'fine', note)")
+
+
+@case("loss", "CORE-60")
+def function_that_ignores_the_old_total_keeps_a_merged_addition(f):
+    depot = assign_after_a_merge(f, "qty = qty - 20", """qty = (jsonb_populate_record(stock, '{"qty": 90}')).qty""")
+    f.expect((total := depot.one("SELECT qty FROM stock WHERE id = 1")) in (70, 80), f"counted-once: the total is {total}")

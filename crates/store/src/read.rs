@@ -4,6 +4,7 @@ pub(crate) mod blob_index;
 pub(crate) mod cached;
 pub(crate) mod departures;
 pub(crate) mod lookup;
+pub(crate) mod merged_rows;
 pub(crate) mod packed_rows;
 pub(crate) mod ranges;
 pub(crate) mod recent;

@@ -81,6 +81,7 @@ pub(crate) fn load(
         has_wanderers: false,
         in_doubt: Arc::default(),
         merged,
+        merged_rows: Arc::default(),
     };
     let stored = Snapshot::new(engine, facts.clone());
 

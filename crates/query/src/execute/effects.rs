@@ -296,9 +296,16 @@ impl Effects {
     ) -> Result<bool> {
         host.transaction()
             .require_writable(&self.catalog, writer.table()?)?;
+        let totals = Vec::from_iter(set.added.iter().map(|it| (*it, new[*it].clone())));
         if !self.before_change(host, writer, old, new)? {
             return Ok(false);
         }
+        // Nothing tells what a trigger has made its total from.
+        let kept = totals
+            .iter()
+            .filter(|(it, total)| new[*it].is_identical(total));
+        let added = &Vec::from_iter(kept.map(|(position, _)| *position));
+        let set = SetColumns { added, ..set };
         host.transaction()
             .update_columns(writer.table()?, old, new, set, host)?;
         host.note_stored_row(writer.table()?, &old.values)?;

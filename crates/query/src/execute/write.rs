@@ -6,6 +6,7 @@ use std::sync::Arc;
 use siding_tables::{Locked, LockedRow, RowId, RowLock, SetColumns, Table, Wait};
 use siding_values::{Body, Expr, ExprKind, Result, Value, bail, error, require_computed};
 
+use super::additions::adds_to;
 use super::buffer::Overwritten;
 use super::effects::{Effects, Writer};
 use super::lock::still_qualifies;
@@ -193,7 +194,10 @@ impl<'p> WriteRows<'p> {
                             by_action: &[],
                             repeated: &self.set_unread(shared, columns, is_same),
                             replaced: &self.set_unread(shared, columns, |at| !is_same(at)),
-                            derived: &self.set_from_itself(shared, columns),
+                            assigned: &self.set_sums(old, columns, |_, _| true),
+                            added: &self.set_sums(old, columns, |value, total| {
+                                adds_to(value, total, (shared, run.shared.plan))
+                            }),
                         };
                         effects(run).update(run.session(), &writer, old, &mut self.row, set)?
                     }
@@ -230,12 +234,20 @@ impl<'p> WriteRows<'p> {
         unread
     }
 
-    /// Those of an update's `columns` whose new values are computed from their old ones.
-    fn set_from_itself(&self, shared: &[(Slot, Expr)], columns: &[(usize, Expr)]) -> Vec<usize> {
-        let derived = columns.iter().filter(|(position, value)| {
-            computes_from(value, &|slot| self.leads_to(slot, *position, shared))
-        });
-        derived.map(|(position, _)| *position).collect()
+    /// The sums among an update's `columns` that `is_wanted` picks by their expressions and their old values' slots.
+    fn set_sums(
+        &self,
+        old: &LockedRow,
+        columns: &[(usize, Expr)],
+        is_wanted: impl Fn(&Expr, Slot) -> bool,
+    ) -> Vec<usize> {
+        let mut sums = Vec::new();
+        for &(position, ref value) in columns {
+            if old.is_sum(position) && is_wanted(value, self.write.first + position) {
+                sums.push(position);
+            }
+        }
+        sums
     }
 
     /// Whether `slot` has the old value of the column at `position`, or a `shared` row that reads it.
@@ -434,25 +446,5 @@ impl<'p> Operator<'p> for WriteRows<'p> {
                 return Ok(true);
             }
         }
-    }
-}
-
-/// Whether `value` is computed from a slot that `is_old`, whichever of its arms are taken. `COALESCE($1, qty)` is not.
-fn computes_from(value: &Expr, is_old: &dyn Fn(Slot) -> bool) -> bool {
-    let is_computed = |result: &Expr| computes_from(result, is_old);
-    match &value.kind {
-        ExprKind::Coalesce(results) => results.first().is_some_and(is_computed),
-        ExprKind::Case {
-            branches,
-            otherwise,
-            ..
-        } => branches.iter().all(|(_, result)| is_computed(result)) && is_computed(otherwise),
-        ExprKind::Switch {
-            branches,
-            otherwise,
-            ..
-        } => branches.iter().all(|(.., result)| is_computed(result)) && is_computed(otherwise),
-        _ if value.children().is_empty() => reads_any(value, is_old),
-        _ => value.children().into_iter().any(is_computed),
     }
 }

@@ -302,6 +302,7 @@ fn write_together(
     totals.write(&mut writes);
     totals.apply(&mut facts);
     if let Some(by_others) = by_others {
+        facts.note_merged_rows(&totals.altered);
         facts.note_merged(
             totals
                 .tables

@@ -311,13 +311,14 @@ impl Transaction {
             .iter()
             .map(|(_, dismissal)| dismissal.key.row)
             .collect();
-        Snapshot {
+        let snapshot = Snapshot {
             is_pinned: state.pinned.is_some(),
-            is_statements: true,
             participant: state.participant.clone(),
             dismissed,
             ..self.overlay_in(state, stored)
-        }
+        };
+        snapshot.note_departed_rows();
+        snapshot
     }
 
     /// The newest committed rows with this transaction's writes, whatever the isolation. Constraints hold for these.
@@ -354,7 +355,6 @@ impl Transaction {
             writes,
             tick: connection.tick,
             follows_merges_after: follows_merges.then_some(first_sequence),
-            is_statements: false,
             reader,
             participant: None,
             dismissed: Vec::new(),

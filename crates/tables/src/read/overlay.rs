@@ -7,11 +7,14 @@
 //! The columns that the transaction has written stay as it found them. What a peer has written there since was shown to
 //! nobody, so the commit must not count it as replaced. An addition to a sum replaces nothing, so it is added to the new total.
 
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
 use siding_store::{ColumnId, Document, Record, ScopeSet, TableId};
 use siding_values::Result;
 
 use super::snapshot::Snapshot;
-use super::writes::Write;
+use super::writes::{View, Write};
 use crate::errors::{concurrent, from_store};
 use crate::schema::catalog::Table;
 use crate::schema::conversions;
@@ -20,10 +23,32 @@ use crate::schema::row_version::{CellList, RowVersion, push_change, read_changes
 impl Snapshot {
     /// Whether a merge may have changed rows of the table since the transaction wrote them.
     pub(crate) fn has_merges_under_writes(&self, table: &Table) -> bool {
-        self.follows_merges_after.is_some_and(|sequence| {
-            let mut merged = self.stored.merged_since(sequence);
-            merged.any(|it| it == TableId(table.oid))
-        })
+        let last_merge = || self.stored.last_merge_into(TableId(table.oid));
+        self.follows_merges_after
+            .is_some_and(|it| it < last_merge())
+    }
+
+    /// Remembers the written rows that a statement with this snapshot cannot see, although they live on elsewhere.
+    pub(crate) fn note_departed_rows(&self) {
+        if *self.stored.holdings() == ScopeSet::Everything {
+            return;
+        }
+        for log in self.writes.values() {
+            let mut log = log.lock();
+            if !self.has_merges_under_writes(&log.table) {
+                continue;
+            }
+            let table = Arc::clone(&log.table);
+            let view = View {
+                tick: self.tick,
+                merged: Some(&self.stored),
+                row: &|write| self.written_row(&table, write),
+            };
+            log.find_departed(&view, |row| {
+                let remains = self.stored.document(table.key(row));
+                !remains.is_ok_and(|it| it.is_visible() || it.is_deleted())
+            });
+        }
     }
 
     /// Fails if a merge has taken away a row that the transaction has written.
@@ -51,20 +76,13 @@ impl Snapshot {
         if version.base.is_none() || !self.has_merges_under_writes(table) {
             return Ok(Some(version));
         }
+        self.reader.keys_read.fetch_add(1, Ordering::Relaxed);
         let stored = self.stored.with_row(table.key(write.row), |it| it.0.into());
         let base = stored.map_err(from_store)?;
         if base == version.base {
             return Ok(Some(version));
         }
         let Some(base) = base else {
-            // The row lives on elsewhere, where the commit would give it a value that later statements could not change.
-            let remains = self.stored.document(table.key(write.row));
-            if self.is_statements
-                && *self.stored.holdings() != ScopeSet::Everything
-                && !remains.map_err(from_store)?.is_deleted()
-            {
-                return Err(concurrent("move of a row out of this node's scopes"));
-            }
             return Ok(None);
         };
         let now = Record(&base).document().map_err(from_store)?;

@@ -446,26 +446,9 @@ impl Scan {
             let Some(entry) = scan.stored.next(scan.backwards)? else {
                 break;
             };
-            let write = log.lock().get(keys::split(entry)?.1, tick);
-            let is_shown = match write {
-                None => true,
-                // A merge may have given a written row this key.
-                Some(write) if self.snapshot.has_merges_under_writes(&self.table) => {
-                    match self.snapshot.written_row(&self.table, &write)? {
-                        Some(it) => log
-                            .lock()
-                            .has_entry((&self.table, scan.place), &it, entry)?,
-                        None => false,
-                    }
-                }
-                Some(_) => false,
-            };
-            if is_shown {
+            if log.lock().get(keys::split(entry)?.1, tick).is_none() {
                 scan.waiting.extend_from_slice(entry);
             }
-        }
-        if matches!(&scan.own, Some((own, _)) if own[OID_LEN..] == *scan.waiting) {
-            scan.waiting.clear();
         }
         let is_first = scan
             .own
@@ -702,11 +685,11 @@ impl IndexScan {
                 &mut bounds.0
             } = Bound::Excluded(last);
         }
-        // Checks would read all written rows again for each row. They may miss a key that a merge has made, which is listed.
-        let has_merges = snapshot.is_statements && snapshot.has_merges_under_writes(table);
         let view = View {
             tick: snapshot.tick,
-            last_merge: has_merges.then(|| snapshot.stored.last_merge()),
+            merged: snapshot
+                .has_merges_under_writes(table)
+                .then_some(&snapshot.stored),
             row: &|write| snapshot.written_row(table, write),
         };
         self.own = log

@@ -38,8 +38,6 @@ pub struct Snapshot {
     pub(crate) tick: Tick,
     /// The sequence of the transaction's first snapshot, if the rows that it has written show later merges (`overlay.rs`).
     pub(crate) follows_merges_after: Option<u64>,
-    /// Whether a statement reads it. Constraints are checked against others, of which each row may have its own.
-    pub(crate) is_statements: bool,
     pub(crate) reader: Arc<Reader>,
     /// Set if what is read must be remembered for SERIALIZABLE.
     pub(crate) participant: Option<Arc<Participant>>,
@@ -137,7 +135,6 @@ impl Snapshot {
             writes: Writes::default(),
             tick: 0,
             follows_merges_after: None,
-            is_statements: false,
             reader,
             participant: None,
             dismissed: Vec::new(),

@@ -4,26 +4,29 @@
 //! own tick, which hides its own writes from it, and a savepoint is just a tick to cut the log back to.
 //!
 //! Index entries are made only when a statement reads the index, so a bulk load pays for unique indexes alone. They are
-//! never removed: a reader checks each against the version that it can see.
+//! never removed: a reader checks each against the version that it can see. A merge can give a written row another key
+//! (`overlay.rs`), and that gets an entry here too, so **no reader needs the stored entries of a written row**.
 //!
 //! The versions of a large UPDATE or DELETE go to a temporary file. They count against the limit on uncommitted writes all the same.
 //!
 //! A temporary table is such a log that is never committed.
 
-use std::collections::{BTreeMap, BTreeSet, btree_set};
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
 use std::num::{NonZeroU16, NonZeroU32};
 use std::ops::Bound;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use siding_store::{ColumnId, RowId};
+use siding_store::{RowId, TableId};
 use siding_values::{Result, Value};
 
 use super::version_file::VersionFile;
+use crate::errors::concurrent;
 use crate::schema::catalog::{Index, Oid, Table};
 use crate::schema::keys;
 use crate::schema::layout::Decoder;
-use crate::schema::row_version::{CellList, RowVersion};
+use crate::schema::row_version::RowVersion;
 
 /// Counts a connection's writes.
 pub(crate) type Tick = u64;
@@ -100,6 +103,10 @@ pub(crate) struct TableWrites {
     /// Each TRUNCATE hides the stored rows and the writes before it.
     truncations: Vec<Tick>,
     indexes: Vec<IndexEntries>,
+    /// The rows that some statement could not see, since a merge had taken them out of the node's scopes.
+    departed: BTreeSet<RowId>,
+    /// The views that have been searched for those.
+    searched: KnownViews,
     memory_size: usize,
     compacted_len: usize,
 }
@@ -107,10 +114,20 @@ pub(crate) struct TableWrites {
 /// How one statement sees the log.
 pub(crate) struct View<'a> {
     pub tick: Tick,
-    /// Its snapshot's last merge, if any may have changed the written rows.
-    pub last_merge: Option<u64>,
+    /// Its stored rows, if a merge may have changed the written ones.
+    pub merged: Option<&'a siding_store::Snapshot>,
     /// The row of a write, unless it is gone.
     pub row: &'a dyn Fn(&Write) -> Result<Option<RowVersion>>,
+}
+
+/// Views whose rows have all been visited, each as its tick and its last merge into the table.
+#[derive(Default)]
+struct KnownViews(BTreeSet<(Tick, u64)>);
+
+impl KnownViews {
+    fn roll_back(&mut self, tick: Tick) {
+        self.0.split_off(&(tick, u64::MAX));
+    }
 }
 
 struct IndexEntries {
@@ -118,13 +135,8 @@ struct IndexEntries {
     /// How much of the log has entries.
     covered: usize,
     entries: EntrySet,
-    /// The cells that a key is made from.
-    inputs: Vec<ColumnId>,
-    /// The stored rows in which the transaction has written some of those. If a merge changes the others, the key is
-    /// neither the logged nor the stored one.
-    partly_written: BTreeSet<RowId>,
-    /// The [`View::last_merge`] and the tick for which they last got entries.
-    renewed_for: Option<(u64, Tick)>,
+    /// The views in which all rows that merges have changed have entries.
+    views: KnownViews,
     maker: EntryMaker,
 }
 
@@ -151,21 +163,6 @@ impl EntryMaker {
     }
 }
 
-/// The cells that the columns at `positions` are read or generated from.
-fn cells_of(table: &Table, positions: &[usize]) -> Vec<ColumnId> {
-    let mut cells = Vec::new();
-    for column in positions.iter().map(|it| &table.columns[*it]) {
-        match &column.generated {
-            Some(generated) => {
-                let inputs = generated.bound.columns().into_iter();
-                cells.extend(inputs.flat_map(|it| table.columns[it].value_cells()));
-            }
-            None => cells.extend(column.value_cells()),
-        }
-    }
-    cells
-}
-
 /// An ordered set of index entries. A load in the order of a unique key, which looks each key up and then adds it, never touches the tree.
 #[derive(Default)]
 struct EntrySet {
@@ -188,17 +185,14 @@ impl EntrySet {
         }
     }
 
-    /// `None` if all entries lie before `bounds`.
-    fn range(
-        &mut self,
-        bounds: (Bound<&[u8]>, Bound<&[u8]>),
-    ) -> Option<btree_set::Range<'_, Box<[u8]>>> {
-        if let Bound::Included(start) | Bound::Excluded(start) = bounds.0
+    /// All entries, unless all lie before `start`.
+    fn reaching(&mut self, start: Bound<&[u8]>) -> Option<&BTreeSet<Box<[u8]>>> {
+        if let Bound::Included(start) | Bound::Excluded(start) = start
             && self.last() < Some(start)
         {
             return None;
         }
-        Some(self.whole_tree().range::<[u8], _>(bounds))
+        Some(self.whole_tree())
     }
 
     fn whole_tree(&mut self) -> &mut BTreeSet<Box<[u8]>> {
@@ -221,6 +215,8 @@ impl TableWrites {
             latest,
             truncations,
             indexes,
+            departed: BTreeSet::new(),
+            searched: KnownViews::default(),
             memory_size: 0,
             compacted_len: 0,
         }
@@ -291,10 +287,11 @@ impl TableWrites {
             };
         }
         for index in &mut self.indexes {
-            if index.covered > self.log.len() {
-                (index.covered, index.renewed_for) = (self.log.len(), None);
-            }
+            index.covered = index.covered.min(self.log.len());
+            index.views.roll_back(tick);
         }
+        self.searched.roll_back(tick);
+        self.departed.retain(|row| self.latest.contains_key(row));
     }
 
     /// The last TRUNCATE before `tick`.
@@ -364,20 +361,65 @@ impl TableWrites {
         found
     }
 
-    /// Whether a version of a row has this entry, which lacks the OID, in the index at `place`.
-    pub fn has_entry(
-        &mut self,
-        (table, place): (&Arc<Table>, usize),
-        version: &RowVersion,
-        entry: &[u8],
-    ) -> Result<bool> {
-        let (slot, mut has_it) = (self.index_slot(table, place), false);
-        let row = (keys::split(entry)?.1, version);
-        let maker = &mut self.indexes[slot].maker;
-        maker.for_each(&table.indexes[place], row, |own| {
-            has_it |= own[keys::OID_LEN..] == *entry
-        })?;
-        Ok(has_it)
+    /// Remembers the rows of `view` for which `has_left` holds.
+    pub fn find_departed(&mut self, view: &View, has_left: impl Fn(RowId) -> bool) {
+        let mut searched = std::mem::take(&mut self.searched);
+        let mut found = Vec::new();
+        let Ok(()) = self.visit_news(&mut searched, view, |write| {
+            if has_left(write.row) {
+                found.push(write.row);
+            }
+            Ok::<_, Infallible>(())
+        });
+        self.searched = searched;
+        self.departed.extend(found);
+    }
+
+    /// Whether a commit would give one of those rows a value.
+    pub fn updates_departed_row(&self) -> bool {
+        let mut writes = self
+            .departed
+            .iter()
+            .filter_map(|it| self.get(*it, Tick::MAX));
+        writes.any(|it| it.has_changes && !it.deleted)
+    }
+
+    /// Visits the stored rows that `view` may show otherwise than any of the `known` views, and adds it to those.
+    /// They are the rows that were written or merged since the nearest one, so the cost follows what has happened.
+    fn visit_news<E>(
+        &self,
+        known: &mut KnownViews,
+        view: &View,
+        mut visit: impl FnMut(Write) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let (Some(stored), table) = (view.merged, TableId(self.table.oid)) else {
+            return Ok(());
+        };
+        let this = (view.tick, stored.last_merge_into(table));
+        let news = known
+            .0
+            .range(..=this)
+            .next_back()
+            .and_then(|&(tick, merge)| {
+                let mut rows = stored.rows_merged_between(table, merge)?;
+                let place = |tick: Tick| self.log.partition_point(|it| it.tick < tick);
+                rows.extend(
+                    self.log[place(tick)..place(view.tick)]
+                        .iter()
+                        .map(Logged::row),
+                );
+                Some(rows)
+            });
+        let mut rows = news.unwrap_or_else(|| self.latest.keys().copied().collect());
+        rows.sort_unstable();
+        rows.dedup();
+        for write in rows.into_iter().filter_map(|it| self.get(it, view.tick)) {
+            if !write.is_of_new_row() {
+                visit(write)?;
+            }
+        }
+        known.0.insert(this);
+        Ok(())
     }
 
     fn index_slot(&mut self, table: &Arc<Table>, place: usize) -> usize {
@@ -397,66 +439,33 @@ impl TableWrites {
                 signature,
                 covered: 0,
                 entries,
-                inputs: cells_of(table, &layout.inputs),
-                partly_written: BTreeSet::new(),
-                renewed_for: None,
+                views: KnownViews::default(),
                 maker: maker(),
             });
             return self.indexes.len() - 1;
         };
         let index = &mut self.indexes[slot];
         if !index.maker.decoder.is_for(table) {
-            (index.maker, index.inputs) = (maker(), cells_of(table, &layout.inputs));
+            index.maker = maker();
         }
         slot
     }
 
-    /// Sees to it that every key which `view` shows is among the entries or in the store.
+    /// Sees to it that every key which `view` shows is among the entries.
     fn cover(&self, own: &mut IndexEntries, index: &Index, view: &View) -> Result<()> {
         for logged in self.log[own.covered..].iter().filter(|it| !it.deleted) {
             let (row, version) = (logged.row(), self.write(logged).version()?);
             own.maker
                 .for_each(index, (row, &version), |it| own.entries.insert(it.into()))?;
-            // The policy `together` writes columns that are not among the changes.
-            let is_written = |cell: &ColumnId| {
-                version.change(*cell).is_some() || CellList::REPEATED.has(&version, *cell)
-            };
-            if version.base.is_some()
-                && own.inputs.len() > 1
-                && (own.inputs.iter().any(is_written) || !self.table.together().is_empty())
-            {
-                own.partly_written.insert(row);
-            }
         }
         own.covered = self.log.len();
-
-        let Some(last_merge) = view.last_merge.filter(|_| !own.partly_written.is_empty()) else {
-            return Ok(());
-        };
-        let rows = match own.renewed_for {
-            Some((merge, tick)) if merge == last_merge => {
-                // A cursor's tick may be the earlier one.
-                let place = |tick: Tick| self.log.partition_point(|it| it.tick < tick);
-                let between = &self.log[place(tick.min(view.tick))..place(tick.max(view.tick))];
-                Vec::from_iter(
-                    between
-                        .iter()
-                        .map(Logged::row)
-                        .filter(|it| own.partly_written.contains(it)),
-                )
+        self.visit_news(&mut own.views, view, |write| match (view.row)(&write)? {
+            Some(version) => {
+                let insert = |entry: &[u8]| own.entries.insert(entry.into());
+                own.maker.for_each(index, (write.row, &version), insert)
             }
-            _ => Vec::from_iter(own.partly_written.iter().copied()),
-        };
-        for row in rows {
-            if let Some(write) = self.get(row, view.tick)
-                && let Some(version) = (view.row)(&write)?
-            {
-                own.maker
-                    .for_each(index, (row, &version), |it| own.entries.insert(it.into()))?;
-            }
-        }
-        own.renewed_for = Some((last_merge, view.tick));
-        Ok(())
+            None => Ok(()),
+        })
     }
 
     fn find_entry(
@@ -468,7 +477,10 @@ impl TableWrites {
         view: &View,
     ) -> Result<Option<(Box<[u8]>, RowVersion)>> {
         self.cover(own, index, view)?;
-        let mut range = own.entries.range(bounds).into_iter().flatten();
+        let Some(entries) = own.entries.reaching(bounds.0) else {
+            return Ok(None);
+        };
+        let mut range = entries.range::<[u8], _>(bounds);
         while let Some(entry) = if backwards {
             range.next_back()
         } else {
@@ -480,10 +492,15 @@ impl TableWrites {
             let Some(version) = (view.row)(&write)? else {
                 continue;
             };
-            let mut is_current = false;
+            let (mut is_current, mut lacks_entry) = (false, false);
             own.maker.for_each(index, (write.row, &version), |it| {
-                is_current |= *it == **entry
+                is_current |= *it == **entry;
+                lacks_entry |= view.merged.is_some() && !is_current && !entries.contains(it);
             })?;
+            if lacks_entry {
+                // `cover` rules this out. A scan of the row's new key would miss it.
+                return Err(concurrent("update of an indexed column on another node"));
+            }
             if is_current {
                 return Ok(Some((entry.clone(), version)));
             }
@@ -511,7 +528,7 @@ mod tests {
                     plain.insert(start.into());
                 } else {
                     let bounds = (Bound::Included(&start[..]), Bound::Excluded(&end[..]));
-                    let found = set.range(bounds).into_iter().flatten();
+                    let found = set.reaching(bounds.0).into_iter().flat_map(|it| it.range::<[u8], _>(bounds));
                     prop_assert!(found.eq(plain.range::<[u8], _>(bounds)));
                 }
             }

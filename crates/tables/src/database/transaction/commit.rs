@@ -102,7 +102,8 @@ impl Transaction {
     pub fn commit(&self) -> Result<()> {
         let mut is_committed = false;
         let outcome = self
-            .run_deferred_checks()
+            .require_no_departed_rows()
+            .and_then(|()| self.run_deferred_checks())
             .and_then(|()| self.restate_rules())
             .and_then(|()| self.replace_masked_values_of_rescoped_tables())
             .and_then(|()| self.settle_rules_for_duplicates())

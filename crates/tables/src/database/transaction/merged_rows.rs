@@ -2,8 +2,10 @@
 //!
 //! - **A lock follows this node's commits, and no merge.** A statement locks its rows one by one, so it would otherwise
 //!   see a peer's transaction in the later ones alone. The merge counts as coming after the statement.
-//! - **A value that the client has computed replaces only what was there at the lock.** The client relies on the lock, and
-//!   may have read the row only then. What a peer has written since is listed as a lost update.
+//! - **An update replaces only what was there at the lock,** whatever its expression. The client relies on the lock, and
+//!   may have read the row only then. What a peer has written since is listed as a lost update. A sum that a peer has
+//!   changed since can only be added to.
+//! - **A transaction fails if it has gone on without a row that it has updated,** since that had left the node's scopes.
 
 use siding_store::{Cell, ColumnId, Document, RowId};
 use siding_values::Result;
@@ -73,6 +75,15 @@ impl Transaction {
         }))
     }
 
+    /// The later statements could neither see nor change such a row, so its value may have been only a passing one.
+    pub(super) fn require_no_departed_rows(&self) -> Result<()> {
+        let writes = &self.connection.0.state.lock().writes;
+        if writes.values().any(|it| it.lock().updates_departed_row()) {
+            return Err(concurrent("move of a row out of this node's scopes"));
+        }
+        Ok(())
+    }
+
     /// The version of `row` that an update builds on, if it has `set` these columns and comes to these `changes`.
     pub(super) fn version_to_update(
         &self,
@@ -96,24 +107,25 @@ impl Transaction {
             }
             // A trigger may have changed more columns than the statement names.
             let is_changed = read_changes(changes).any(|(cell, _)| cell == column.storage.cell);
-            let is_replaced = is_changed && !set.derived.contains(&position);
-            if !is_replaced && !set.repeated.contains(&position) {
-                keeps_part_of_group |= group.contains(&position);
-                continue;
+            if let Some(policy @ (MergePolicy::Sum | MergePolicy::SumOrSet)) = column.merge {
+                let is_written = is_changed || set.assigned.contains(&position);
+                if !is_written || set.added.contains(&position) {
+                    continue;
+                }
+                let is_unread =
+                    set.replaced.contains(&position) || set.repeated.contains(&position);
+                // The amount depends on whether the client has read the total again, and nothing tells that.
+                if policy == MergePolicy::Sum || !is_unread {
+                    return Err(concurrent("update of a sum on another node").with_hint(
+                        "Retry the transaction, or add to the column, as in SET qty = qty - 5.",
+                    ));
+                }
             }
-            // The amount depends on whether the client has read the total again, and nothing tells that.
-            let may_be_addition = match column.merge {
-                Some(MergePolicy::Sum) => true,
-                Some(MergePolicy::SumOrSet) => is_replaced && !set.replaced.contains(&position),
-                _ => false,
-            };
-            if may_be_addition {
-                return Err(concurrent("update of a sum on another node").with_hint(
-                    "Retry the transaction, or add to the column, as in SET qty = qty - 5.",
-                ));
-            }
-            // A weak lock lets other sessions write, and an edit must follow all of its own node's.
-            if is_replaced && !new.local.iter().any(is_its) {
+            if !is_changed {
+                keeps_part_of_group |=
+                    group.contains(&position) && !set.repeated.contains(&position);
+            } else if !new.local.iter().any(is_its) {
+                // A weak lock lets other sessions write, and an edit must follow all of its own node's.
                 splits_group |= group.contains(&position);
                 unseen.extend(column.value_cells());
             }

@@ -34,8 +34,10 @@ pub struct SetColumns<'a> {
     pub repeated: &'a [usize],
     /// Those to which it has assigned other values, without reading them.
     pub replaced: &'a [usize],
-    /// Those whose new values it has computed from their old ones.
-    pub derived: &'a [usize],
+    /// The sums that it names.
+    pub assigned: &'a [usize],
+    /// Those of them to which it plainly adds an amount, as `qty = qty - 5` does.
+    pub added: &'a [usize],
 }
 
 /// A write of one row. An insert has no old values and a delete no new ones.

@@ -1,0 +1,63 @@
+//! Telling an assignment that only adds to a column, whatever that holds. Any form that is not known here does not.
+
+use siding_values::{Expr, ExprKind};
+
+use crate::plan::{Plan, Slot, Step, reads_any, substitute};
+
+/// Whether `value` is the `total` in that slot, plus or minus amounts that do not read it. `shared` are the rows of
+/// `SET (a, b) = (SELECT ...)`.
+pub fn adds_to(value: &Expr, total: Slot, (shared, plan): (&[(Slot, Expr)], &Plan)) -> bool {
+    let is_sum = |part: &Expr| adds_to(part, total, (shared, plan));
+    let is_amount = |part: &Expr| !reads_any(part, |slot| slot == total);
+    match &value.kind {
+        ExprKind::Column(slot) => *slot == total,
+        ExprKind::Relabel(operand) | ExprKind::Cast { operand, .. } => is_sum(operand),
+        ExprKind::Coalesce(choices) => choices.first().is_some_and(is_sum),
+        ExprKind::Case {
+            branches,
+            otherwise,
+        } => branches.iter().all(|(_, result)| is_sum(result)) && is_sum(otherwise),
+        ExprKind::Switch {
+            branches,
+            otherwise,
+            ..
+        } => branches.iter().all(|(.., result)| is_sum(result)) && is_sum(otherwise),
+        ExprKind::Call {
+            function,
+            arguments,
+        } => match (function.name.as_str(), &arguments[..]) {
+            ("+" | "-", [left, right]) if is_amount(right) => is_sum(left),
+            ("+", [left, right]) => is_amount(left) && is_sum(right),
+            _ => false,
+        },
+        ExprKind::Field { record, index } => {
+            let row = shared
+                .iter()
+                .find(|it| record.kind == ExprKind::Column(it.0));
+            row.and_then(|(_, row)| output_of(row, *index, total, plan))
+                .is_some_and(|(output, total)| adds_to(&output, total, (&[], plan)))
+        }
+        _ => false,
+    }
+}
+
+/// One output of a subquery that gives a row, and the slot in which that subquery has the `total`.
+fn output_of(row: &Expr, index: usize, total: Slot, plan: &Plan) -> Option<(Expr, Slot)> {
+    let ExprKind::Subquery { id, arguments } = &row.kind else {
+        return None;
+    };
+    let subquery = plan.subqueries[*id].as_ref()?;
+    let ExprKind::Row(outputs) = &subquery.result.kind else {
+        return None;
+    };
+    let mut output = outputs.get(index)?.clone();
+    subquery.node.walk(&mut |node| {
+        if let Step::Project(assignments) = &node.step {
+            substitute(&mut output, assignments);
+        }
+    });
+    let place = arguments
+        .iter()
+        .position(|it| it.kind == ExprKind::Column(total))?;
+    Some((output, *subquery.outer.get(place)?))
+}
