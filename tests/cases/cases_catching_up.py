@@ -64,10 +64,8 @@ def restored_fleet_of_one_never_waits(f):
     f.require(until(restore(f, depot, wait=False).usable, 30), "answers: it waits")
 
 
-@expected_failure
 @case("wrong", "LEFT-7")
 def folder_that_is_put_back_by_hand_answers_while_a_link_stalls(f):
-    """It cannot be told from a folder that was only moved, and that must work offline."""
     depot, tablet = f.pair(*DEFECTS, TWO_DEFECTS)
     depot.stop()
     shutil.copytree(depot.dir, f.dir / "copy")
@@ -78,6 +76,42 @@ def folder_that_is_put_back_by_hand_answers_while_a_link_stalls(f):
     shutil.rmtree(depot.dir)
     shutil.copytree(f.dir / "copy", depot.dir)
     f.expect(not until(depot.start(wait=False).usable, 30), "caught-up: it answers without its own update")
+
+
+def move_folder(f, node, meanwhile=lambda: None):
+    node.stop()
+    shutil.copytree(node.dir, f.dir / "moved")
+    meanwhile()
+    shutil.rmtree(node.dir)
+    shutil.move(f.dir / "moved", node.dir)
+
+
+@case("held", "LEFT-7")
+def moved_depot_waits_once_and_a_moved_tablet_works_offline(f):
+    depot, tablet = f.pair(*DEFECTS, TWO_DEFECTS)
+    move_folder(f, depot)
+    f.require(until(depot.start(wait=False).usable, 60), f"catches-up: {getattr(depot, 'refusal', None)}")
+    depot.stop()
+    move_folder(f, tablet)
+    f.require(until(tablet.start(wait=False).usable, 60), f"offline: {getattr(tablet, 'refusal', None)}")
+    tablet.stop()
+    f.require(until(depot.start(wait=False).usable, 60), f"waits-once: {getattr(depot, 'refusal', None)}")
+
+
+@expected_failure
+@case("wrong", "LEFT-7")
+def tablet_that_is_put_back_by_hand_answers_offline(f):
+    """It cannot be told from a folder that was only moved, and that must work offline."""
+    _, tablet = f.pair(*DEFECTS, TWO_DEFECTS)
+
+    def work():
+        tablet.start().rows("UPDATE defects SET note = 'broken rail' WHERE id = 1")
+        f.sync()
+        tablet.kill()
+
+    move_folder(f, tablet, work)
+    tablet.cut()
+    f.expect(not until(tablet.start(wait=False).usable, 60), "caught-up: it answers without its own update")
 
 
 def start_from_a_narrow_seed(f, is_behind):

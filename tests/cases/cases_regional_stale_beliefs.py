@@ -99,7 +99,6 @@ def restore_beside_a_neighbour(f, is_restored_too):
     f.expect((found := answer(depot.ready(), "SELECT note FROM jobs")) == [("new",)], f"first-answer: {found}")
 
 
-@expected_failure
 @case("wrong", "TOOLS-26")
 def two_restored_depots_end_each_others_wait(f):
     restore_beside_a_neighbour(f, True)
@@ -110,7 +109,6 @@ def restored_depot_catches_up_with_a_sound_neighbour(f):
     restore_beside_a_neighbour(f, False)
 
 
-@expected_failure
 @case("wrong", "TOOLS-26")
 def new_tablet_ends_the_wait_of_the_depot_that_it_was_copied_from(f):
     depot, crew = f.pair(*JOBS, "INSERT INTO jobs VALUES (1, 1, 'old')")

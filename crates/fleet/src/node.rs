@@ -31,7 +31,6 @@ pub struct Fleet {
     folder: PathBuf,
     /// Shared with every node, so that the folder outlives them all.
     _temporary: Option<Arc<TempDir>>,
-    has_precedence: bool,
 }
 
 impl Fleet {
@@ -44,19 +43,12 @@ impl Fleet {
             binary: binary.into(),
             folder,
             _temporary: None,
-            has_precedence: false,
         })
     }
 
     /// A fleet in a folder that is deleted when it and its nodes have been dropped.
     pub fn temporary(binary: impl Into<PathBuf>) -> Result<Self> {
         Self::temporary_in(binary, &std::env::temp_dir())
-    }
-
-    /// Its nodes run before other programs, where the system allows that. It is for a promise that holds only if a peer is prompt.
-    pub fn with_precedence(mut self) -> Self {
-        self.has_precedence = true;
-        self
     }
 
     /// The same, under `parent`.
@@ -66,7 +58,6 @@ impl Fleet {
             binary: binary.into(),
             folder: temporary.path().into(),
             _temporary: Some(Arc::new(temporary)),
-            has_precedence: false,
         })
     }
 
@@ -319,6 +310,16 @@ impl Node {
     /// Waits until it accepts logins, which it does not while it is catching up. A restored node that has caught up
     /// with all peers in its reach is told to go on without the others.
     pub fn wait_until_ready(&mut self) -> Result<()> {
+        self.wait_for_logins(true)
+    }
+
+    /// Starts it again, and waits until it accepts logins by its own decision.
+    pub fn restart_unaided(&mut self) -> Result<()> {
+        self.respawn()?;
+        self.wait_for_logins(false)
+    }
+
+    fn wait_for_logins(&mut self, skips_absent_peers: bool) -> Result<()> {
         let what = format!("{} accepts logins", self.name());
         let ready = wait_until(&what, self.settings.patience, || {
             if let Some(status) = self.process()?.exit_status()? {
@@ -332,7 +333,9 @@ impl Node {
                         .is_none_or(|code| *code == SqlState::CANNOT_CONNECT_NOW) =>
                 {
                     let reason = error.as_db_error().and_then(|it| it.detail());
-                    if reason.is_some_and(|it| it.contains("was restored from a backup")) {
+                    if skips_absent_peers
+                        && reason.is_some_and(|it| it.contains("was restored from a backup"))
+                    {
                         self.skip_absent_peers()?;
                     }
                     Ok(false)
@@ -491,9 +494,6 @@ impl Node {
             Some(host) => host.command(),
             None => tethered("KILL"),
         };
-        if settings.fleet.has_precedence {
-            command.args(["nice", "-n", "-15"]);
-        }
         if let Some(cores) = &settings.cores {
             command.args([
                 "taskset",

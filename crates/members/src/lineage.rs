@@ -22,6 +22,8 @@ use crate::layout::decode;
 /// How the name of the empty file starts.
 const FILE_PREFIX: &str = "ORIGINAL-";
 const KEY: &[u8] = b"members/lineage";
+/// It is there from when a copy of the files is found until [`Lineage::forget_file_copy`], and has no value.
+const FILE_COPY_KEY: &[u8] = b"members/file-copy";
 
 /// Held from reading the record to writing it, so that one copy is counted once.
 static UPDATING: Mutex<()> = Mutex::new(());
@@ -76,6 +78,22 @@ impl Lineage {
         lineage.record(store)
     }
 
+    /// Whether the directory's files are a copy that nobody has acted on yet. A database that took another's place is none.
+    pub fn is_file_copy(store: &Store) -> Result<bool> {
+        let snapshot = store.snapshot();
+        let record = snapshot.local(KEY)?.and_then(|it| decode::<Record>(&it));
+        Ok(record.is_some_and(|it| it.has_copied_file(store))
+            || snapshot.local(FILE_COPY_KEY)?.is_some())
+    }
+
+    pub fn forget_file_copy(store: &Store) -> Result<()> {
+        let snapshot = store.snapshot();
+        let mut draft = store.draft(&snapshot);
+        draft.delete_local(FILE_COPY_KEY);
+        store.commit(draft)?;
+        Ok(())
+    }
+
     /// Records that a copy has heard what there is to hear of its original.
     pub(crate) fn note_caught_up(store: &Store) -> Result<()> {
         let _updating = UPDATING.lock();
@@ -128,6 +146,9 @@ impl Lineage {
         };
         let mut draft = store.draft(&snapshot);
         draft.put_local(KEY, &encode(&record));
+        if Self::is_file_copy(store)? {
+            draft.put_local(FILE_COPY_KEY, &[]);
+        }
         store.commit(draft)?;
         // A file that is left over does no harm, and goes at the next start.
         _ = remove_other_files(store.folder(), &record.file);
@@ -163,6 +184,12 @@ impl Lineage {
             offset: (self.offset + distance).fract(),
             may_lack_work: true,
         }
+    }
+}
+
+impl Record {
+    fn has_copied_file(&self, store: &Store) -> bool {
+        Identity::of(&store.folder().join(&self.file)).is_ok_and(|it| it != self.identity)
     }
 }
 

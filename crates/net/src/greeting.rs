@@ -47,6 +47,8 @@ pub struct Hello {
     pub is_read_only: bool,
     /// Whether the sender has yet to get its first copy.
     pub joining: bool,
+    /// Whether the sender was restored from a backup, and has yet to catch up.
+    pub is_stale: bool,
     /// Whether the sender is mending, and may yet go back to its damaged database and forget what it is sent.
     pub may_go_back: bool,
     /// Those that the sender has been shown, about itself or others. The receiver may not have heard.
@@ -101,6 +103,8 @@ pub enum Notice {
     ClockStep(i64),
     /// The sender, which may have greeted as one that is joining, has its first copy.
     Joined,
+    /// The sender, which may have greeted as one that is stale, has caught up.
+    Refreshed,
     /// Between nodes that hold everything: when other nodes were last heard from.
     LastSeenTable(Vec<(NodeId, LastSeen)>),
     /// How much has arrived of the large batch that the receiver is sending, if there is one.

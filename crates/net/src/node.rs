@@ -148,8 +148,8 @@ impl Node {
             Err(siding_members::Error::Store(error)) if error.is_bad_disk() => {}
             recorded => recorded?,
         }
-        let is_listed = membership.roster().member(store.node())?.is_some();
-        let catch_up = CatchUp::start(&store, is_listed, config.skips_absent_peers)?;
+        let own = membership.roster().member(store.node())?;
+        let catch_up = CatchUp::start(&store, own.as_ref(), config.skips_absent_peers)?;
         let mut peers = Peers::new(store.node(), last_seen::load(&store));
         for address in &config.peers {
             if peers.dials.iter().all(|dial| dial.address != *address) {

@@ -10,8 +10,9 @@
 //! An old folder catches up first, once with every peer that is sending. If nobody answers, or the peers go away again, the node answers from
 //! what it has, because working offline is its job. Only a strict node waits on for its peers.
 //!
-//! A node that is new, or that `siding restore` has made, knows by itself that it lacks something. It waits for a holder of
-//! each of its scopes for as long as that takes, unless its operator tells it to go on (`absentees.rs`).
+//! A node that is new, or that `siding restore` has made, knows by itself that it lacks something. So may a depot whose
+//! files are a copy. It waits for a holder of each of its scopes for as long as that takes, unless its operator tells it to
+//! go on (`absentees.rs`). A tablet's system may move its files unasked, and far from any peer, so a tablet's copy does not.
 //!
 //! An emptied node has a new key, so nobody remembers it. It knows itself by its name, and waits for strict callers too.
 
@@ -24,10 +25,13 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
+use siding_members::{Lineage, Member};
 use siding_store::{Dependency, NodeId, ScopeSet, Store};
 use siding_sync::Authority;
 use tokio::sync::watch;
 
+pub(crate) use self::absentees::Freshness;
+use self::absentees::Supplied;
 use crate::error::Trouble;
 use crate::greeting::Run;
 use crate::node::Node;
@@ -74,6 +78,8 @@ pub(crate) struct CatchUp {
     pub run: Run,
     /// Whether the first copy has come in during this run.
     pub joined: watch::Sender<bool>,
+    /// If the folder was a backup's at the start, whether it has yet to catch up.
+    pub is_stale: watch::Sender<Option<bool>>,
     /// Whether a peer has met a later run than this one.
     is_restored: AtomicBool,
     /// Whether the operator has said to go on without the peers that are out of reach.
@@ -87,10 +93,10 @@ struct State {
     has_first_copy: bool,
     /// Whether the folder had no rows at the start, not even a seed's.
     began_empty: bool,
-    /// Whether `siding restore` has made the folder, and it has not answered since.
+    /// Whether `siding restore` has made the folder, or it is a depot's copy, and it has not answered since.
     is_from_backup: bool,
-    /// The scopes in which such a folder has caught up with a holder. With `None`, not even in the global one.
-    refreshed: Option<ScopeSet>,
+    /// What such a folder has caught up with.
+    refreshed: Supplied,
     /// Whether it has been behind at any time in this run, or has joined in an earlier node's place.
     was_old: bool,
     /// When a damaged node first had a whole new copy.
@@ -118,9 +124,9 @@ struct State {
 
 impl CatchUp {
     /// Counts this start. A node that the roster lists may still have had only part of its scopes from its first peer.
-    pub fn start(store: &Store, is_listed: bool, skips_absent_peers: bool) -> Result<Self> {
+    pub fn start(store: &Store, own: Option<&Member>, skips_absent_peers: bool) -> Result<Self> {
         // A damaged folder can also be made whole while the node is stopped, so that state is not recorded here.
-        if !is_listed && !store.needs_salvage() {
+        if own.is_none() && !store.needs_salvage() {
             local::write(store, local::JOINING, &true)?;
         }
         let has_first_copy =
@@ -129,13 +135,15 @@ impl CatchUp {
         saved.runs += 1;
         // Peers do not remember a read-only run. Any other that goes uncounted makes the next look like that of an old folder.
         local::write_if_possible(store, local::SELF, &saved)?;
-        let is_from_backup = local::read(store, local::FROM_BACKUP)? == Some(true);
+        let is_depot = own.is_some_and(|it| it.role().is_depot());
+        let is_from_backup =
+            note_copy(store, is_depot)? || local::read(store, local::FROM_BACKUP)? == Some(true);
         let state = State {
             saved,
             has_first_copy,
             began_empty: store.snapshot().scopes()?.is_empty(),
             is_from_backup,
-            refreshed: None,
+            refreshed: Supplied::default(),
             was_old: false,
             copied_at: None,
             shared_before_damage: None,
@@ -156,6 +164,7 @@ impl CatchUp {
         Ok(Self {
             run,
             joined: watch::Sender::new(false),
+            is_stale: watch::Sender::new(is_from_backup.then_some(true)),
             is_restored: AtomicBool::new(false),
             skips_absent_peers: skips_absent_peers.into(),
             started: Instant::now(),
@@ -232,6 +241,21 @@ pub fn note_restored(store: &Store) -> Result<()> {
             ..saved
         },
     )
+}
+
+/// Takes a copy of a depot's files for a backup, which it may be. Tells whether this folder is one.
+fn note_copy(store: &Store, is_depot: bool) -> Result<bool> {
+    if !Lineage::is_file_copy(store)? {
+        return Ok(false);
+    }
+    if is_depot {
+        local::write_if_possible(store, local::FROM_BACKUP, &true)?;
+    }
+    match Lineage::forget_file_copy(store) {
+        Err(siding_members::Error::Store(error)) if error.is_bad_disk() => {}
+        forgotten => forgotten?,
+    }
+    Ok(is_depot)
 }
 
 /// For a store that is salvaged with no copy. It may have lost what its peers have, so it catches up as an old folder does.
@@ -337,7 +361,7 @@ impl Node {
             has_whole_copy && self.awaits_newer_copy(&mut state, &connections)?;
         let mut absentees = None;
         if has_whole_copy && !self.store.needs_salvage() {
-            absentees = self.wait_for_absentees(Some(&self.copied_scopes_of(&state, &suppliers)));
+            absentees = self.wait_for_absentees(&self.first_copy_from(&state, &suppliers));
         }
         let has_copy = has_whole_copy && !state.awaits_newer_copy && absentees.is_none();
         if has_copy && self.store.needs_salvage() {
@@ -370,9 +394,12 @@ impl Node {
         if state.saved.behind != was_behind {
             local::write_if_possible(&self.store, local::SELF, &state.saved)?;
         }
-        if state.is_from_backup && !suppliers.done.is_empty() {
-            let refreshed = state.refreshed.get_or_insert(ScopeSet::only([]));
-            *refreshed = refreshed.union(&self.scopes_of(&suppliers.done, true));
+        if state.is_from_backup {
+            for connection in &suppliers.done {
+                state
+                    .refreshed
+                    .add(connection, self.scopes_of(connection, true));
+            }
         }
         if state.waiting.is_some() {
             state.waiting = match progress {
@@ -388,15 +415,16 @@ impl Node {
                     "its folder is older than what it once had: {progress}"
                 )),
                 None => self.unanswered(state.was_old).or_else(|| {
-                    let wait = || self.wait_for_absentees(state.refreshed.as_ref());
+                    let wait = || self.wait_for_absentees(&state.refreshed);
                     // No peer would supply a node that is shut out.
                     let can_catch_up = state.is_from_backup && self.shut_out().is_none();
                     let wait = can_catch_up.then(wait)??;
-                    Some(format!("it was restored from a backup: {wait}"))
+                    Some(format!("it was restored from a backup, or copied: {wait}"))
                 }),
             };
             if state.waiting.is_none() {
                 if std::mem::take(&mut state.is_from_backup) {
+                    self.catch_up.is_stale.send_replace(Some(false));
                     local::write_if_possible(&self.store, local::FROM_BACKUP, &false)?;
                 }
                 tracing::info!("ready for queries");

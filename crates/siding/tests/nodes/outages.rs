@@ -139,8 +139,7 @@ fn a_connection_outlives_a_suspend_of_either_side() {
 /// The tablet has nothing to say, and has long stopped asking for signs of life at every beat.
 #[test]
 fn an_idle_tablet_tells_a_restored_depot_that_it_is_old_before_that_answers() {
-    // The depot waits two seconds for callers, however busy other tests keep the machine.
-    let fleet = fleet().with_precedence();
+    let fleet = fleet();
     let mut depot = found(&fleet, TABLE);
     let (tablet, _link) = enrol(&fleet, "tablet", &depot, &["3"]);
     depot.stop().unwrap();
@@ -158,7 +157,7 @@ fn an_idle_tablet_tells_a_restored_depot_that_it_is_old_before_that_answers() {
     depot.kill();
     std::fs::remove_dir_all(depot.data()).unwrap();
     std::fs::rename(&old, depot.data()).unwrap();
-    depot.restart().unwrap();
+    depot.restart_unaided().unwrap();
     depot.expect("SELECT count(*) FROM t", &["200"]);
 }
 

@@ -1,41 +1,93 @@
 //! Whom a new or restored node still waits for, once it has all that the peers in its reach can give.
+//!
+//! A peer that answers queries stands for all holders of the scopes that it has supplied. One that is itself restored, and
+//! still waits, stands only for itself.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 
 use siding_members::listed;
-use siding_store::ScopeSet;
-use siding_sync::Authority;
+use siding_store::{NodeId, ScopeSet};
+use siding_sync::{Authority, Ticket};
 
 use super::{State, Suppliers};
 use crate::node::Node;
 use crate::peer::connection::Connection;
 
+/// Whether a peer's rows are more than a backup's.
+#[derive(Clone, Copy)]
+pub(crate) enum Freshness {
+    Fresh,
+    Stale,
+    /// It has caught up during this connection. What that brought it is here once this is answered.
+    Refreshed(Ticket),
+}
+
+/// The scopes in which a node has caught up.
+#[derive(Default)]
+pub(super) struct Supplied {
+    /// With `None`, not even the global one.
+    by_fresh_peers: Option<ScopeSet>,
+    by_stale_peers: BTreeMap<NodeId, ScopeSet>,
+}
+
+impl Supplied {
+    pub fn add(&mut self, connection: &Connection, scopes: ScopeSet) {
+        let freshness = *connection.peer_freshness.lock();
+        let is_fresh = match freshness {
+            Freshness::Fresh => true,
+            Freshness::Stale => false,
+            Freshness::Refreshed(ticket) => {
+                connection.session.is_answered(ticket) || connection.status().holding_back
+            }
+        };
+        if is_fresh {
+            let known = self.by_fresh_peers.get_or_insert(ScopeSet::only([]));
+            *known = known.union(&scopes);
+        } else {
+            self.by_stale_peers.insert(connection.peer, scopes);
+        }
+    }
+
+    fn stands_for(&self, holder: NodeId, scopes: &ScopeSet) -> bool {
+        let supplied = self
+            .by_fresh_peers
+            .iter()
+            .chain(self.by_stale_peers.get(&holder));
+        let supplied = supplied.cloned().reduce(|all, next| all.union(&next));
+        supplied.is_some_and(|it| it.includes(scopes))
+    }
+}
+
 impl Node {
-    /// The scopes that `peers` have supplied. One that has been given a scope may have yet to fetch it itself.
+    /// The scopes that a peer has supplied. One that has been given a scope may have yet to fetch it itself.
     ///
     /// A folder that has whole rows of its own `accepts_held` batches, since only a login can release those.
-    pub(super) fn scopes_of(&self, peers: &[&Connection], accepts_held: bool) -> ScopeSet {
-        let mut scopes = ScopeSet::only([]);
-        for connection in peers {
-            scopes = scopes.union(&connection.session.served_scopes());
-            if accepts_held
-                && connection.status().holding_back
-                && let Some(peer) = self.authority.member(connection.peer)
-            {
-                scopes = scopes.union(&peer.holdings);
+    pub(super) fn scopes_of(&self, connection: &Connection, accepts_held: bool) -> ScopeSet {
+        let served = connection.session.served_scopes();
+        match self.authority.member(connection.peer) {
+            Some(peer) if accepts_held && connection.status().holding_back => {
+                served.union(&peer.holdings)
             }
+            _ => served,
         }
-        scopes
     }
 
     /// The scopes in which a joining node has its first copy.
-    pub(super) fn copied_scopes_of(&self, state: &State, suppliers: &Suppliers) -> ScopeSet {
-        let supplied = self.scopes_of(&suppliers.done, !state.began_empty);
-        supplied.intersection(self.store.snapshot().holdings())
+    pub(super) fn first_copy_from(&self, state: &State, suppliers: &Suppliers) -> Supplied {
+        let mut supplied = Supplied::default();
+        for connection in &suppliers.done {
+            let scopes = self.scopes_of(connection, !state.began_empty);
+            supplied.add(
+                connection,
+                scopes.intersection(self.store.snapshot().holdings()),
+            );
+        }
+        supplied
     }
 
-    /// Names the members that hold a scope of this node's beyond `caught_up`, if there are any to wait for.
-    pub(super) fn wait_for_absentees(&self, caught_up: Option<&ScopeSet>) -> Option<String> {
+    /// Names the members that hold a scope of this node's beyond what is `supplied`, if there are any to wait for.
+    pub(super) fn wait_for_absentees(&self, supplied: &Supplied) -> Option<String> {
         if self.catch_up.skips_absent_peers.load(Ordering::Acquire) {
             return None;
         }
@@ -43,7 +95,7 @@ impl Node {
         let mut holders = self.authority.members();
         holders.retain(|(node, scopes)| {
             let shared = scopes.intersection(&own.holdings);
-            *node != self.id && caught_up.is_none_or(|it| !it.includes(&shared))
+            *node != self.id && !supplied.stands_for(*node, &shared)
         });
         let holders = holders.iter().filter_map(|it| self.authority.member(it.0));
         let mut holders = Vec::from_iter(holders);
