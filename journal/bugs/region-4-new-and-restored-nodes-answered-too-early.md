@@ -14,4 +14,6 @@ Many tests restore a node while they keep its peers away. The test rigs then giv
 
 **Cost.** A restored only depot waits for a tablet of every scope, or for its operator.
 
-**Open.** A folder that is put back by hand looks like one that was only moved, which must work offline. `folder_that_is_put_back_by_hand_answers_while_a_link_stalls` is expected to fail.
+**A folder that is put back by hand** was first left with its 2 s, since it looks like one that was only moved. Then CI failed once in `an_idle_tablet_tells_a_restored_depot_that_it_is_old_before_that_answers`, which does just that. Its message was not kept, but the test has failed on this race before: an idle caller's keepalives are 1.92 s apart, and a higher priority had only made it rare. The manual offers a copy as a backup, so a depot whose files are a copy now waits like a restored one. A copy is known by a lineage file that is there with another inode. A missing file does not count, since a node that goes back to its damaged database has none. The test has lost its priority, and its rig no longer tells the depot to go on. `folder_that_is_put_back_by_hand_answers_while_a_link_stalls` fails without the fix. It costs a depot that is moved to another disk one such wait.
+
+**Open.** A tablet's system can move its files far from any peer, and a week without logins would be worse, so a tablet's copy answers offline: `tablet_that_is_put_back_by_hand_answers_offline` is expected to fail. A snapshot of a disk cannot be told at all.

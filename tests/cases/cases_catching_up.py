@@ -76,6 +76,9 @@ def folder_that_is_put_back_by_hand_answers_while_a_link_stalls(f):
     shutil.rmtree(depot.dir)
     shutil.copytree(f.dir / "copy", depot.dir)
     f.expect(not until(depot.start(wait=False).usable, 30), "caught-up: it answers without its own update")
+    tablet.heal()
+    f.require(until(depot.usable, 120), f"catches-up: {depot.refusal}")
+    f.require(answer(depot, "SELECT note FROM defects WHERE id = 1") == [("broken rail",)], "caught-up: the first answer is old")
 
 
 def move_folder(f, node, meanwhile=lambda: None):

@@ -69,7 +69,6 @@ def reached_depot_counts_an_empty_depot_that_is_given_the_scope_back(f):
     reassign_the_former_holder(f, ["1", "3"])
 
 
-@expected_failure
 @case("loss", "TOOLS-25")
 def reached_depot_counts_an_empty_depot_if_it_hears_of_both_changes_at_once(f):
     reassign_the_former_holder(f, ["1", "3"], hears_between=False)
@@ -144,7 +143,6 @@ def hand_over_twice(f, scopes):
     comes_to(f, "unsynced", far, "SELECT on_no_peer FROM siding.unsynced", [("0",)], 15)
 
 
-@expected_failure
 @case("wrong", "TOOLS-27")
 def depot_counts_a_commit_that_was_handed_on_twice_as_on_no_peer(f):
     hand_over_twice(f, ["2"])

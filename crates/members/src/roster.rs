@@ -54,6 +54,8 @@ pub struct Member {
     pub holdings: ScopeSet,
     /// Every scope that the node ever had. It may still have writes there to deliver.
     pub ever_held: ScopeSet,
+    /// The number of the latest change of its scopes.
+    pub rescoping: Option<u32>,
     /// When the scopes and rights that it has lost stop counting, in seconds since 1970, if that is settled.
     pub lapses_at: Option<u64>,
     pub rights: Rights,
@@ -361,6 +363,7 @@ impl Roster {
             depot: depot.map(Arc::new),
             stated_policy: history.stated_policy,
             ever_held: history.ever_held(),
+            rescoping: history.latest_change(invite).map(|it| it.number),
             lapses_at: self.lapses_at(&history, certificate, shut_out.is_some())?,
             rights,
             shut_out,

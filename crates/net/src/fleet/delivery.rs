@@ -19,6 +19,7 @@ mod ways;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -109,6 +110,8 @@ pub(crate) struct Deliveries {
     state: Mutex<State>,
     /// The peers that had commits of this node's, and have been found in this run to have left.
     departed: Mutex<BTreeSet<NodeId>>,
+    /// Whether answers to this node's own enquiry have been forgotten, so that it is to be made anew.
+    has_forgotten: AtomicBool,
 }
 
 #[derive(Default)]
@@ -176,12 +179,46 @@ impl Node {
     }
 
     fn forget_former_holders(&self) {
+        if !self.is_depot(self.id) {
+            let mut peers = self.store.marked_peers();
+            peers.extend(self.connections().iter().map(|it| it.peer));
+            peers.into_iter().for_each(|it| self.forget_if_rescoped(it));
+        }
         self.store.forget_given_up(&|peer, scope| {
             let member = self.authority.member(peer);
             member.is_some_and(|it| it.ever_held.contains(scope) && !it.holdings.contains(scope))
                 // A batch that is held back may give it the scope again, and its marks then be new ones.
                 && !self.authority.rights(&peer).is_some_and(|it| it.read.contains(scope))
         });
+    }
+
+    /// Only the latest change of a depot's scopes is kept, so before that it may have given any scope up. Unless sync
+    /// with it shows what it has, it has to say so again.
+    fn forget_if_rescoped(&self, peer: NodeId) {
+        let depot = self
+            .authority
+            .member(peer)
+            .filter(|it| it.role().is_depot());
+        let Some(latest) = depot.and_then(|it| it.rescoping) else {
+            return;
+        };
+        let key = local::rescoping_key(peer);
+        if local::read(&self.store, &key).is_ok_and(|seen| seen == Some(latest)) {
+            return;
+        }
+        let is_heard = self
+            .peers
+            .lock()
+            .connection_to(peer)
+            .is_some_and(|it| !it.line.is_silent());
+        if !is_heard {
+            self.store.forget_given_up(&|holder, _| holder == peer);
+            self.deliveries.has_forgotten.store(true, Ordering::Release);
+            self.wakers.deliveries.notify_one();
+        }
+        if self.store.save_tally().is_ok() {
+            _ = local::write(&self.store, &key, &latest);
+        }
     }
 
     /// A keeper that has left is doubted once, as if it had been restored to nothing.
@@ -333,14 +370,19 @@ impl Node {
         let state = &mut *self.deliveries.state.lock();
         // A full depot answers for itself, and is where every enquiry ends.
         let is_end = self.holds_everything(self.id);
-        // Its own disk counts, and it hands a scope over to those depots themselves. So it has nothing to ask.
+        if self.deliveries.has_forgotten.swap(false, Ordering::AcqRel) {
+            state.own = None;
+        }
+        // Its own disk counts, so it asks only about the scopes that it has given up.
         let is_depot_among_depots = self.is_depot(self.id)
             && (connections.iter()).any(|it| !it.line.is_silent() && self.is_depot(it.peer));
-        let needs_ways = !is_end && (!is_depot_among_depots || !state.open.is_empty());
+        let asks = !is_depot_among_depots || !self.store.own_lanes(true).is_empty();
+        let needs_ways = !is_end && (asks || !state.open.is_empty());
         let ways = needs_ways.then(|| Ways::new(self, &connections));
         match &ways {
-            Some(ways) if !is_depot_among_depots => {
-                self.renew_own_enquiry(state, &connections, ways.serve_all_scopes())
+            Some(ways) if asks => {
+                let only_given_up = is_depot_among_depots || ways.serve_all_scopes();
+                self.renew_own_enquiry(state, &connections, only_given_up)
             }
             _ => state.own = None,
         }

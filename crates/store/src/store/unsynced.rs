@@ -67,6 +67,16 @@ impl Store {
             .all(|peers| peers.iter().any(|peer| counts(*peer)))
     }
 
+    /// The peers that have been seen to have some of this node's commits.
+    pub fn marked_peers(&self) -> BTreeSet<NodeId> {
+        let mut peers = BTreeSet::new();
+        for trail in self.shared.tally.lock().trails.values() {
+            peers.extend(trail.marks.keys().copied());
+            peers.extend(trail.parts.keys().map(|(peer, _)| *peer));
+        }
+        peers
+    }
+
     /// The clients' commits that no peer which `counts` was last seen to have, if there are any.
     pub fn unsynced(&self, counts: &dyn Fn(NodeId) -> bool) -> Option<Unsynced> {
         self.unsynced_in(&|peer| counts(peer).then_some(ScopeSet::Everything))
@@ -75,11 +85,7 @@ impl Store {
     /// The same, if each peer counts only in the scopes that it `keeps`.
     pub fn unsynced_in(&self, keeps: &dyn Fn(NodeId) -> Option<ScopeSet>) -> Option<Unsynced> {
         // `keeps` may read the disk, and commits wait for this lock.
-        let mut peers = BTreeSet::new();
-        for trail in self.shared.tally.lock().trails.values() {
-            peers.extend(trail.marks.keys().copied());
-            peers.extend(trail.parts.keys().map(|(peer, _)| *peer));
-        }
+        let peers = self.marked_peers();
         let peers = BTreeMap::from_iter(peers.into_iter().filter_map(|it| Some((it, keeps(it)?))));
 
         let tally = self.shared.tally.lock();
