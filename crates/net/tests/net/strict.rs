@@ -141,7 +141,9 @@ fn an_administrator_settles_what_a_destroyed_writer_left() {
     assert_eq!((listed.writer.as_str(), listed.rows), ("writer", 1));
 
     let stopped = depot.stop();
-    let (discarding, depot) = (stopped.copy().listening().ready(), stopped.ready());
+    let mut copy = stopped.copy().listening();
+    copy.config.skips_absent_peers = true;
+    let (discarding, depot) = (copy.ready(), stopped.ready());
     assert!(discarding.network.settle(&listed.id, false).unwrap());
     assert!(in_doubt(&discarding) == 0 && !discarding.has(1));
     assert!(depot.network.settle(&listed.id, true).unwrap());
