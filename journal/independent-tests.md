@@ -34,14 +34,12 @@ about 30 directed tries did not repeat that. Seed 7021 listed a plain cascade as
 
 ## Tests that failed once, with no cause found
 
-The first three were in one run, with a load average of about 170 on 32 cores. The last was at about 80.
+They were in one run, with a load average of about 170 on 32 cores.
 
 | Test | What happened | Since then |
 | --- | --- | --- |
-| `a_download_outlives_a_mate_that_is_killed_with_its_pieces` | The tablet was not in sync after 120 s. | It passed 42 times of 42. |
+| `a_download_outlives_a_mate_that_is_killed_with_its_pieces` | The tablet was not in sync after 120 s. | It passed 42 times of 42. FLAKY-7 may have been the cause. |
 | `the_links_of_a_crew_with_a_hotspot_carry_each_byte_about_once` | 2.4 times the bytes went up, against a bound of 2. | It passed twice. |
-| `a_tablet_behind_a_nat_that_rebinds_keeps_its_connection` | After 20 s of silence it made a second connection. | |
-| `owner_is_restored` | The second depot's `ALTER TABLE`, just after the first's, got `40001`. | It passed 73 times of 73. |
 
 ## What has not been checked
 

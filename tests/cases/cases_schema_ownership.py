@@ -129,6 +129,24 @@ def borrower_keeps_the_right_until_its_transaction_ends(f):
     expect_all_may_change(f, [north, south, east], ["before_commit", "before_rollback"])
 
 
+@case("promise", "FLAKY-5")
+def change_that_is_overtaken_before_it_needs_the_right_runs_again(f):
+    """The domain's check holds one depot's statement up, after it has read the table, until the other's change has arrived."""
+    gate = "CREATE FUNCTION gate() RETURNS bool LANGUAGE plpgsql AS 'BEGIN PERFORM pg_advisory_xact_lock(1); RETURN true; END'"
+    north, south = two_depots(f, NOTES, "INSERT INTO notes VALUES (1)", gate, "CREATE DOMAIN gated AS int CHECK (gate())")
+    with connect(south.port) as keeper, connect(south.port) as conn:
+        keeper.execute("SELECT pg_advisory_lock(1)")
+        finish = in_background(conn, "ALTER TABLE notes ADD by_south gated")
+        arrives(f, south, "SELECT count(*) FROM pg_locks WHERE NOT granted", [("1",)])
+        north.rows("ALTER TABLE notes ADD by_north int")
+        arrives(f, south, COLUMNS, [("by_north",)])
+        keeper.execute("SELECT pg_advisory_unlock(1)")
+        f.require((got := finish()) == "ALTER TABLE", f"in-turn: {got}")
+    for depot in north, south:
+        arrives(f, depot, COLUMNS, [("by_north by_south",)])
+    expect_no_fork(f)
+
+
 def holder_fails(f, is_owner, fault):
     """A depot is in the midst of a change, after one that its backup lacks, while tablets write."""
     north, south = two_depots(f, NOTES)

@@ -18,6 +18,7 @@ for module in sorted(Path(__file__).parent.glob("cases_*.py")):
 # How the process of one case ends. Python itself ends with 1 or 2.
 PASSED, FAILED, UNPROVEN, BROKEN = 0, 10, 11, 12
 SECONDS_MAX = 3600
+LINES_REPEATED = 15
 
 
 def labels_of(name):
@@ -62,7 +63,7 @@ def run_apart(name, opts):
     verdict = verdict_on(name, done.returncode)
     output = "" if opts.quick and verdict in ("ok", "failed as expected") else done.stdout
     print(f"{output}case {name} ({rig.CASES[name][1].bug or 'control'}, {rig.now() - began:.0f} s) ... {verdict}\n", end="", flush=True)
-    return verdict
+    return verdict, output
 
 
 def main():
@@ -99,12 +100,15 @@ def main():
     together = [name for name in names if not rig.CASES[name][1].why_by_hand]
     alone = [name for name in names if name not in together and not opts.quick]
     with ThreadPoolExecutor(opts.jobs) as pool:
-        verdicts = dict(zip(together, pool.map(lambda name: run_apart(name, opts), together)))
-    verdicts.update((name, run_apart(name, opts)) for name in alone)
+        outcomes = dict(zip(together, pool.map(lambda name: run_apart(name, opts), together)))
+    outcomes.update((name, run_apart(name, opts)) for name in alone)
+    verdicts = {name: verdict for name, (verdict, _) in outcomes.items()}
 
     wrong = [name for name, verdict in verdicts.items() if verdict.isupper()]
     for name in wrong:
         print(f"{verdicts[name]}: {name}")
+        for line in outcomes[name][1].splitlines()[-LINES_REPEATED:]:
+            print(f"    {line[:400]}")
     count = Counter(verdicts.values())
     print(f"{count['failed as expected']} cases of open bugs failed, as expected")
     print(f"cases: {count['ok']} passed, {len(wrong)} failed, {count['skipped']} skipped")

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use s2n_quic::client::Connect;
+use s2n_quic::provider::datagram::default::Endpoint as Datagrams;
 use s2n_quic::provider::io::Provider;
 use s2n_quic::provider::limits::{ConnectionInfo, Limiter, Limits};
 use s2n_quic::provider::tls::rustls as quic_tls;
@@ -69,6 +70,7 @@ impl Listener {
                 .with_address_token(Tokens::new())?
                 .with_congestion_controller(Controllers(router.clone()))?
                 .with_connection_id(ConnectionIds(router.clone()))?
+                .with_datagram(pings()?)?
                 .with_event(Meters(router.clone()))?
                 .start()?)
         };
@@ -120,6 +122,7 @@ impl Dialler {
                 .with_limits(ProbedLimits(limits()?, router.clone()))?
                 .with_congestion_controller(Controllers(router.clone()))?
                 .with_connection_id(ConnectionIds(router.clone()))?
+                .with_datagram(pings()?)?
                 .with_event(Meters(router.clone()))?
                 .start()?)
         };
@@ -241,6 +244,12 @@ fn io_for(
         // With offload each slot of the queue takes 64 KB, which an idle tablet should not pay for.
         .with_gro(false)?
         .build()
+}
+
+/// QUIC's datagrams serve only as [pings](crate::route::Route::send_ping), so nobody reads them.
+fn pings() -> Result<Datagrams, Box<dyn std::error::Error + Send + Sync>> {
+    let builder = Datagrams::builder().with_send_capacity(1)?;
+    Ok(builder.with_recv_capacity(1)?.build()?)
 }
 
 fn limits() -> Result<Limits, Box<dyn std::error::Error + Send + Sync>> {

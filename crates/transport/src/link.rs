@@ -189,6 +189,14 @@ impl Line {
         self.until(|contact| contact >= Contact::Silent).await;
     }
 
+    /// The same, but a silence counts even if it is over by the time that the caller's task runs again.
+    pub async fn until_has_been_silent(&self) {
+        let mut contacts = self.route.contact.subscribe();
+        if *contacts.borrow() == Contact::Heard {
+            _ = contacts.changed().await;
+        }
+    }
+
     /// Waits until [`Line::is_lost`].
     pub async fn until_lost(&self) {
         self.until(|contact| contact >= Contact::Lost).await;

@@ -10,8 +10,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use s2n_quic::connection::Handle;
+use s2n_quic::provider::datagram::default::Sender as DatagramSender;
 use s2n_quic_core::path::LocalAddress;
 use tokio::sync::watch;
 
@@ -274,6 +276,9 @@ impl Route {
         if let Some(handle) = handle.and_then(|handle| handle.upgrade()) {
             // If the connection has closed, its owner hears so anyway.
             _ = Handle::clone(&handle).ping();
+            // QUIC sends no ping while it takes an earlier one to be on its way, and after an outage is slow to think otherwise.
+            let filler = Bytes::from_static(&[0]);
+            _ = handle.datagram_mut(|it: &mut DatagramSender| it.send_datagram_forced(filler));
         }
     }
 

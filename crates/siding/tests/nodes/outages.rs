@@ -115,6 +115,28 @@ fn a_long_outage_in_a_transfer_costs_only_probes_and_what_was_in_flight() {
     assert_eq!(connections(&tablet), 1, "{}", tablet.log());
 }
 
+/// QUIC's own timer backs off throughout an outage. The lengths differ, so that it is far from firing after one of them.
+#[test]
+fn a_connection_with_little_to_send_outlives_a_long_outage_and_a_new_address() {
+    let fleet = fleet();
+    let depot = found(&fleet, TABLE);
+    let tablets = ["one", "two", "three"].map(|name| enrol(&fleet, name, &depot, &["3"]));
+    for (tablet, link) in &tablets {
+        link.cut();
+        insert(tablet, 1);
+    }
+    insert(&depot, 1);
+    for ((_, link), seconds) in tablets.iter().zip([20, 5, 7]) {
+        std::thread::sleep(Duration::from_secs(seconds));
+        link.rebind();
+        link.heal();
+    }
+    for (tablet, _) in &tablets {
+        tablet.eventually("SELECT count(*) FROM t", &["4"]);
+        assert_eq!(connections(tablet), 1, "{}", tablet.log());
+    }
+}
+
 #[test]
 fn a_connection_outlives_a_suspend_of_either_side() {
     let fleet = fleet();

@@ -3,9 +3,10 @@
 //! DDL that changes nothing needs no right, so that an application which makes sure of its tables can start offline.
 //! Only running a statement shows whether it does. So it runs until its first change, and if the node lacks the right,
 //! it is undone, waits with none of its locks, and runs again on the schema that came with the right.
+//! It is also run again if it fails before that change, because another depot's has arrived under it.
 
 use siding_store::WriteSet;
-use siding_values::Result;
+use siding_values::{Result, SqlState};
 
 use super::Transaction;
 use super::merges::has_merged;
@@ -63,28 +64,44 @@ impl Transaction {
         Ok(ticket.is_some())
     }
 
-    /// Runs a statement that may change the schema, and obtains the right if it does. It may be run twice.
+    /// Runs a statement that may change the schema, and obtains the right if it does. It may be run more than once.
     pub fn changing_schema<T>(&self, mut statement: impl FnMut() -> Result<T>) -> Result<T> {
         if self.holds_schema() {
             return statement();
         }
         let savepoint = self.savepoint();
         let first_uses = self.reader.first_uses.lock().clone();
-        let trial = Trial {
-            began_at: self.database().store().snapshot().sequence(),
-            was_stopped: false,
-        };
-        let outer = self.state.lock().schema_right.trial.replace(trial);
-        let outcome = statement();
-        let trial = std::mem::replace(&mut self.state.lock().schema_right.trial, outer);
-        if !trial.is_some_and(|it| it.was_stopped) {
-            return outcome;
+        loop {
+            let began_at = self.database().store().snapshot().sequence();
+            let trial = Trial {
+                began_at,
+                was_stopped: false,
+            };
+            let outer = self.state.lock().schema_right.trial.replace(trial);
+            let outcome = statement();
+            let trial = std::mem::replace(&mut self.state.lock().schema_right.trial, outer);
+            let was_stopped = trial.is_some_and(|it| it.was_stopped);
+            let was_overtaken = || {
+                let error = outcome.as_ref().err();
+                error.is_some_and(|it| it.state == SqlState::SERIALIZATION_FAILURE)
+                    && !self.holds_schema()
+                    && self.has_schema_moved(began_at)
+            };
+            if !was_stopped && !was_overtaken() {
+                return outcome;
+            }
+            self.roll_back_to(&savepoint);
+            // Nobody has seen what this run read, so the next need not find it unchanged.
+            *self.reader.first_uses.lock() = first_uses.clone();
+            if was_stopped {
+                self.hold_schema()?;
+                return statement();
+            }
         }
-        self.roll_back_to(&savepoint);
-        // Nobody has seen what the first run read, so the second need not find it unchanged.
-        *self.reader.first_uses.lock() = first_uses;
-        self.hold_schema()?;
-        statement()
+    }
+
+    fn has_schema_moved(&self, since: u64) -> bool {
+        has_merged(&self.database().store().snapshot(), since, DEFINITIONS)
     }
 
     /// Makes this the transaction that checks the schema after a fork. False if no check is due.
@@ -114,18 +131,17 @@ impl Transaction {
         if self.holds_schema() {
             return Ok(());
         }
-        let has_moved = |since| has_merged(&database.store().snapshot(), since, DEFINITIONS);
         let Some(mut trial) = self.state.lock().schema_right.trial else {
             let began_at = database.store().snapshot().sequence();
             self.hold_schema()?;
-            return if has_moved(began_at) {
+            return if self.has_schema_moved(began_at) {
                 Err(schema_moved())
             } else {
                 Ok(())
             };
         };
         let ticket = database.ownership.try_enter()?;
-        trial.was_stopped = ticket.is_none() || has_moved(trial.began_at);
+        trial.was_stopped = ticket.is_none() || self.has_schema_moved(trial.began_at);
         let right = &mut self.state.lock().schema_right;
         (right.ticket, right.trial) = (ticket, Some(trial));
         if trial.was_stopped {
