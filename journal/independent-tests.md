@@ -24,8 +24,8 @@ about 30 directed tries did not repeat that. Seed 7021 listed a plain cascade as
 
 ## Leads
 
-- Set up on an old release and then upgraded, these fail, and were not traced: `drop_breaks_the_default_of_a_kept_functions_parameter` and `later_namesake_takes_a_stored_call_of_a_built_in` (0.2.0),
-  `stored_calls_of_one_name_keep_their_own_functions` (0.1.0 and 0.2.0), and `values_that_are_put_off_are_handed_out_last` (0.1.0).
+- Set up on an old release and then upgraded, these fail, and were not traced: `drop_breaks_the_default_of_a_kept_functions_parameter` (0.2.0) and `values_that_are_put_off_are_handed_out_last` (0.1.0).
+  Two more are no bugs of the upgrade, since their definitions answer as they did on 0.1.0 and 0.2.0: `later_namesake_takes_a_stored_call_of_a_built_in` and `stored_calls_of_one_name_keep_their_own_functions`.
 - A folder of 0.4.0 with a spoilt `FORMAT` and no `node.key` opens without an upgrade. An interrupted backup leaves files that the next does not remove.
 - The import does not report a partition's identity or generated column. `pg_restore -a` fails on a scope child that comes before its parent.
 - An upsert through a view, onto a row that it hides, gives `55000`. A prepared `FETCH` fails once its cursor has another `varchar` length. Of two exports that start together on an empty database, one exits.

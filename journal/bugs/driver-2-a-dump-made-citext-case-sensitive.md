@@ -12,4 +12,6 @@
 
 **Cost.** A dump binds each view.
 
-**What is left.** Forms that name no operator, such as a view's BETWEEN, `CASE x WHEN` and `USING`, and comparisons of rows or with subqueries. One case is expected to fail.
+**Second fix.** A view's BETWEEN, and its comparisons of rows and with subqueries, are now written with operators that have schemas.
+
+**What is left.** `CASE x WHEN`, `IS DISTINCT FROM`, `NULLIF` and `USING` have no place for a schema. PostgreSQL's own dumps lose the operator there too, as `postgresql_loses_the_same_operators_in_its_own_dump` shows. A restore into Siding keeps their meaning.

@@ -12,4 +12,5 @@
 
 **Cost.** As for DRIVER-2.
 
-**What is left.** A view that names a relation in a plain string, or writes a function as a column, fails to restore. Both cases are expected to fail.
+**Second fix.** A view that named a relation in a plain string, or wrote a function as a column, did not restore. Both looked the name up in the reader's search path. Such a string is now stored as an OID, like one with a cast, and `t.f` means the function
+that the view has used and is dumped as a call. `--case DRIVER-4` shows both. An earlier view with such a string must be created again.

@@ -10,4 +10,7 @@
 
 **Tests.** `--case upgrades_names`, with 0.3.0's binary.
 
-**Cost, and what is left.** 0.4.0 recorded nothing, so its namesakes come first too; its views and indexes keep their meaning. A built-in function that fits the arguments better still takes a call, since hiding it would break an overload that 0.4.0 allowed. A materialized view that `version` makes ambiguous cannot be refreshed. Both have expected failures. A dump has the text as it was written, so the restored database reads it with today's names.
+**Cost, and what is left.** 0.4.0 recorded nothing, so its namesakes come first too; its views and indexes keep their meaning. A built-in function that fits the arguments better still takes a call. 0.3.0 and 0.4.0 store `point(numeric, numeric)` alike, and `point(1, 2)` calls it in one and the built-in in the other,
+so no rule is right for both. That has an expected failure. A dump does not say which of two namesakes came first.
+
+**Second fix.** A materialized view that `version` made ambiguous could not be refreshed. A view's text, which refreshes and dumps use, now selects only the columns of `siding`'s relations that the view knows.

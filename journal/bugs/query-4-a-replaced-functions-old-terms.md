@@ -8,8 +8,9 @@
 
 **Fix.** Strictness is asked of the catalog when an argument is NULL. The first attempt missed the executor, which wraps the session's context.
 
+**Second fix.** A check or domain also kept the default arguments that the function had. The bound form does not say which arguments were left out, which was first taken to need a new format. But the SQL beside it does,
+so replacing a function's defaults now binds those expressions again, among the functions that they called.
+
 **Tests.** `--case QUERY-4`.
 
-**Cost.** One lookup for each call with a NULL.
-
-**What is left.** A check or domain keeps the default arguments that the function had. The stored form does not say which arguments were defaults, so mending it takes a new format. Its case is expected to fail.
+**Cost.** One lookup for each call with a NULL. Defaults that 0.4.0 replaced, or the other branch of a fork, count once the check is created again.

@@ -16,3 +16,7 @@ It moves past the last key of up to 1,024 values at once, because each gap is st
 The tests are `small_sequence_that_reaches_its_key_by_an_argument_repeats_keys`, `sequence_that_only_a_client_calls_repeats_keys` and `values_that_are_put_off_are_handed_out_last`.
 
 **Cost.** A column that code fills needs `OWNED BY` if it begins no unique index, or for the founder's plain count. PostgreSQL gives `23505` there too.
+
+**Third fix.** A depot replaced a sequence that filled a column with no index, and called `setval`. The new one had the same lanes, so a tablet repeated all that it had taken offline from the old one. Reading every integer column would stall a large depot.
+So a node begins such a sequence after its own counts of all others (`put_off_values_of_predecessors`). The test is `new_sequence_that_no_column_owns_repeats_tickets`. It costs one reading of the saved counts, which was not measured.
+It cannot cover values that another node borrowed from the old sequence, or that an application chose itself. PostgreSQL's sequences repeat such values too.

@@ -1,7 +1,7 @@
 """Whether what `pg_dump` writes comes back as it was, on a new node or in PostgreSQL."""
 import subprocess
 
-from rig import answer, case, expected_failure
+from rig import answer, case
 from steps_client import run_import, url_of
 from steps_photos import POSTGRES, postgres
 
@@ -107,10 +107,43 @@ def dump_keeps_lists_and_patterns_of_citext_caseless(f):
     restore_into_postgresql(f, "name IN ('ann', 'bob') AND name LIKE 'an%' AND name ~ '^a' AND name = ANY ('{ann}') AND NOT name NOT IN ('ann')")
 
 
-@expected_failure
 @case("wrong", "DRIVER-2")
 def dump_keeps_a_range_of_citext_caseless(f):
     restore_into_postgresql(f, "name BETWEEN 'ann' AND 'ann'")
+
+
+def restore_conditions(f, *conditions):
+    depot = f.add("depot")
+    depot.run(["CREATE EXTENSION citext", "CREATE TABLE staff (name citext, plain text, n int)", "INSERT INTO staff VALUES ('Ann', 'ann', 1)",
+               f"CREATE VIEW tests AS SELECT ARRAY[{', '.join(conditions)}]::text FROM staff"])
+    with postgres() as (url, theirs):
+        f.require(not (errors := restore(f, depot, url, "--no-security-labels")), f"restores: {errors}")
+        f.expect((got := theirs.execute("TABLE tests").fetchall()) == (had := answer(depot, "TABLE tests")), f"equal: {got} for {had}")
+
+
+@case("wrong", "DRIVER-2")
+def dump_keeps_rows_and_subqueries_of_citext_caseless(f):
+    restore_conditions(
+        f, "(name, n) = ('ann', 1)", "(n, name) <> (1, 'ann')", "(name, n) IN (('ann', 1), ('bo', 2))", "(name, plain) NOT IN (('ann', 'Ann'))",
+        "(name, name) >= ('ann', 'ann')", "name IN (SELECT 'ann'::citext)", "name <> ALL (SELECT 'ann'::citext)", "name IN (SELECT 'ann'::text)",
+        "name NOT BETWEEN SYMMETRIC 'b' AND 'a'", "name BETWEEN plain AND 'b'", "name = plain", "name IN (plain, 'x')", "name IN ('ann', 'x')",
+        "staff = staff", "(SELECT s = s FROM (SELECT name) s)")
+
+
+@case("held", "DRIVER-2")
+def postgresql_loses_the_same_operators_in_its_own_dump(f):
+    """These forms have no place for an operator's schema. They keep their meaning on a node."""
+    schema = """CREATE EXTENSION citext; CREATE TABLE staff AS SELECT 'Ann'::citext AS name; CREATE VIEW tests AS SELECT ARRAY[name IS NOT DISTINCT FROM 'ann',
+        nullif(name, 'ann') IS NULL, CASE name WHEN 'ann' THEN true ELSE false END, EXISTS (SELECT FROM staff JOIN (SELECT 'ann'::citext AS name) s USING (name))]::text FROM staff"""
+    depot, founder = f.add("depot"), f.add("founder")
+    depot.rows(schema)
+    restore(f, depot, url_of(founder))
+    f.expect((got := answer(founder, "TABLE tests")) == [("{t,t,t,t}",)], f"equal: {got}")
+    with postgres() as (url, theirs):
+        theirs.execute(schema)
+        dump = subprocess.run([POSTGRES / "pg_dump", "--clean", url], capture_output=True, check=True).stdout
+        subprocess.run([POSTGRES / "psql", "-qX", url], input=dump, capture_output=True, check=True)
+        f.expect((got := theirs.execute("TABLE tests").fetchall()) == [("{f,f,f,f}",)], f"as-postgresql: {got}")
 
 
 @case("held")
@@ -156,13 +189,11 @@ def restored_view_calls_the_same_overload(f):
     restore_a_view(f, "km(metres)", "CREATE FUNCTION km(int) RETURNS numeric RETURN $1 / 1000")
 
 
-@expected_failure
 @case("promise", "DRIVER-4")
 def restored_view_finds_a_relation_that_a_string_names(f):
     restore_a_view(f, "pg_relation_size('spans') >= 0")
 
 
-@expected_failure
 @case("promise", "DRIVER-4")
 def restored_view_finds_a_function_that_is_written_as_a_column(f):
     restore_a_view(f, "spans.feet")
@@ -193,3 +224,8 @@ def dump_restores_the_children_of_twins_in_two_scopes(f):
     crew = f.add("crew", [founder], (1,))
     f.sync(crew)
     f.expect((got := crew.rows("TABLE readings")) == [(3,)], f"restores: a new tablet has {got}")
+
+
+@case("wrong", "DRIVER-4")
+def view_keeps_the_relation_that_a_string_names(f):
+    restore_a_view(f, "pg_relation_size('spans') >= 0", "ALTER TABLE spans RENAME TO lengths", "TABLE report")

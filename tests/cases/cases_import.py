@@ -2,7 +2,7 @@
 import threading
 
 import psycopg
-from rig import answer, case, expected_failure, until
+from rig import answer, case, until
 from steps_client import run_import, running, set_on_server, url_of
 from steps_photos import postgres
 
@@ -136,7 +136,6 @@ def imported_sequence_counts_on(f, position):
         f.expect(got == [("t",)] or "defects_id_seq" in done.stdout, f"inserts: {node.name} gives {got}")
 
 
-@expected_failure
 @case("promise", "CLIENT-12")
 def imported_sequence_counts_on_in_its_upper_half(f):
     """A `bigserial` stands above 2^62. The import reports nothing, and then no node of the fleet can insert."""

@@ -1,6 +1,6 @@
 """Sequences, casts and triggers that fill a column."""
 
-from rig import case, expected_failure, listed
+from rig import case, listed
 from steps_queries import same_as_postgresql
 from steps_schema import differs_from_postgresql
 
@@ -21,7 +21,6 @@ def replace_a_sequence(f, *more):
     f.expect(not repeats, f"no-collision: {repeats} of 50 tickets were handed out before, and {listed(tablet)} is listed")
 
 
-@expected_failure
 @case("wrong", "STRICT-130")
 def new_sequence_that_no_column_owns_repeats_tickets(f):
     replace_a_sequence(f)

@@ -1,8 +1,8 @@
 """Replaced functions, and time-outs in built-in ones."""
 import select
 
-from rig import case, connect, expected_failure
-from steps_queries import script, session
+from rig import case, connect
+from steps_queries import same_as_postgresql, script, session
 
 
 def joined_notes(f, at_first, later):
@@ -50,7 +50,6 @@ def lowered_limit(f, check):
             ("SELECT is_slow(150)", "f"), ("INSERT INTO runs VALUES (150)", "ERROR 23514"))
 
 
-@expected_failure
 @case("wrong", "QUERY-4")
 def a_check_takes_its_functions_new_default_argument(f):
     lowered_limit(f, ["CREATE TABLE runs (speed int CHECK (is_slow(speed)))"])
@@ -59,6 +58,28 @@ def a_check_takes_its_functions_new_default_argument(f):
 @case("held", "QUERY-4")
 def a_later_check_takes_its_functions_new_default_argument(f):
     lowered_limit(f, ["CREATE TABLE runs (speed int)", "ALTER TABLE runs ADD CHECK (is_slow(speed))"])
+
+
+@case("wrong", "QUERY-4")
+def only_arguments_that_were_left_out_take_new_defaults(f):
+    define = "CREATE OR REPLACE FUNCTION top(most int DEFAULT {}, more int DEFAULT 0) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN most + more; END'"
+    same_as_postgresql(
+        f, define.format(200), "CREATE DOMAIN speed AS bigint DEFAULT top() CHECK (VALUE <= top(more => 1))",
+        "CREATE TABLE runs (given int CHECK (given <= top(200)), own int CHECK (own <= top(more => 0::int2)), typed speed)",
+        "INSERT INTO runs VALUES (150, 150, 150)", "ALTER TABLE runs RENAME own TO plain", "CREATE FUNCTION top(more int2) RETURNS int RETURN 999",
+        "BEGIN", define.format(10), "ROLLBACK", "INSERT INTO runs VALUES (50, 50, 50)", define.format(100),
+        "CREATE TABLE other (CHECK (true))",  # PostgreSQL's session has the domain's old check until some constraint changes.
+        *(f"INSERT INTO runs ({column}) VALUES (150)" for column in ("given", "plain", "typed")), "TABLE runs ORDER BY 1, 2")
+
+
+@case("wrong", "DEFINER-1")
+def definer_that_would_answer_otherwise_is_refused(f):
+    define = "CREATE OR REPLACE FUNCTION who() RETURNS text LANGUAGE sql {} AS $$SELECT {}$$"
+    session(f, (define.format("SECURITY DEFINER", "CURRENT_USER"), "ERROR 0A000"),
+            define.format("", "user"), ("ALTER FUNCTION who SECURITY DEFINER", "ERROR 0A000"),
+            define.format("SECURITY DEFINER", "t.user || ' user' FROM (SELECT session_user AS user) t -- current_user"),
+            "CREATE USER report", ("ALTER FUNCTION who OWNER TO report", "ERROR 0A000"), "ALTER FUNCTION who OWNER TO siding",
+            "SET search_path = ''; SET check_function_bodies = off", define.format("SECURITY DEFINER", "user").replace("who", "public.who"))
 
 
 def ranking_times_out(f, function):

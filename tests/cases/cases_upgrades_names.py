@@ -127,7 +127,6 @@ def new_column_of_the_nodes_is_ambiguous_in_a_view(f):
     ], ["TABLE installed", "SELECT app FROM both_ways"])
 
 
-@expected_failure
 @by_hand(NEEDS_BINARY)
 @case("promise", "OPS-6")
 def materialized_view_of_the_nodes_is_not_refreshed_after_an_upgrade(f):

@@ -52,14 +52,13 @@ def condition_of_a_trigger_works_beside_another_domain(f):
     trigger_beside_a_domain(f, "amount")
 
 
-def view_with_an_outer_column(f, column):
+def view_with_an_outer_column(f, column, result="node"):
     same_after_the_upgrade(f, [
         f"CREATE TABLE apps (node text, {column} text)", "INSERT INTO apps VALUES ('depot', '7')",
-        f"CREATE VIEW current AS SELECT node FROM apps WHERE EXISTS (SELECT FROM siding.nodes WHERE name = node AND {column} = '7')",
+        f"CREATE VIEW current AS SELECT {result} FROM apps WHERE EXISTS (SELECT FROM siding.nodes WHERE name = node AND {column} = '7')",
     ], ["TABLE current"])
 
 
-@expected_failure
 @by_hand(NEEDS_BINARY)
 @case("wrong", "TOOLS-22")
 def new_column_of_the_nodes_hides_an_outer_one_in_a_view(f):
@@ -70,3 +69,11 @@ def new_column_of_the_nodes_hides_an_outer_one_in_a_view(f):
 @case("held", "TOOLS-22")
 def other_outer_columns_mean_the_same_in_a_view(f):
     view_with_an_outer_column(f, "build")
+
+
+@expected_failure
+@by_hand(NEEDS_BINARY)
+@case("wrong", "TOOLS-22")
+def new_column_of_the_nodes_hides_an_outer_one_that_the_view_also_shows(f):
+    """0.3.0 and 0.4.0 store this view alike, and mean different columns by it."""
+    view_with_an_outer_column(f, "version", "version")

@@ -37,6 +37,7 @@ use siding_values::{
 };
 
 pub use from::record_offset;
+pub use later_names::columns_known_to;
 pub use naming::column_name;
 pub use relation::row_type;
 use scope::{Column, Item, Level, Place};
@@ -141,6 +142,8 @@ pub struct Binder<'a> {
     in_repeated_view: bool,
     /// What [`Self::count_unknown_columns`] has found for each view.
     unknown_columns: BTreeMap<Oid, usize>,
+    /// Within how many views the names are that count as dependencies.
+    depth_of_dependencies: usize,
 }
 
 impl Context for Binder<'_> {
@@ -195,6 +198,7 @@ impl<'a> Binder<'a> {
             in_named_window: false,
             known_views: BTreeSet::new(),
             in_repeated_view: false,
+            depth_of_dependencies: 0,
             unknown_columns: BTreeMap::new(),
         }
     }
@@ -465,7 +469,7 @@ impl<'a> Binder<'a> {
 
     /// Notes that the statement itself, rather than a view that it reads, names an object.
     fn depend_on(&mut self, oid: Oid) {
-        if self.views.is_empty() {
+        if self.views.len() == self.depth_of_dependencies {
             self.uses.dependencies.insert(oid);
         }
     }

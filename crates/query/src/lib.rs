@@ -21,7 +21,7 @@ mod row_log;
 mod signature;
 mod statement;
 
-pub use bind::{Calls, Operators, column_name, record_offset, row_type};
+pub use bind::{Calls, Operators, column_name, columns_known_to, record_offset, row_type};
 pub use copying::flows::{Flows, Ingredients};
 pub use execute::Loader;
 pub use explain::ExplainOptions;

@@ -10,6 +10,8 @@ mod alter;
 mod bound_body;
 mod column;
 mod constraint;
+mod default_arguments;
+mod definer;
 mod dependency;
 mod expression;
 mod index;
@@ -206,7 +208,7 @@ impl Runner {
                 object: ast::Object::Database(_),
                 ..
             } => Ok(()),
-            Written::SetOwner { object, .. } => self.object(object).map(drop),
+            Written::SetOwner { object, owner } => self.check_owner(self.object(object)?, owner),
             Written::Comment { object, text } => self.comment(object, text.as_deref()),
             Written::SecurityLabel {
                 provider,

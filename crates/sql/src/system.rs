@@ -9,6 +9,7 @@ mod definitions;
 mod deparse;
 mod functions;
 mod information_schema;
+mod later_columns;
 mod naming;
 mod pg_depend;
 mod pg_objects;

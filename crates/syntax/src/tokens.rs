@@ -1,8 +1,8 @@
-//! Three things that need a text's tokens, and not its tree.
+//! What needs a text's tokens, and not its tree.
 //!
 //! One is to refuse the numbers that the grammar takes and PostgreSQL 15 does not: `1_000`, `0x1F`,
 //! `0o17`, `0b1` and `$1a`. The tree does not say how a number was written. Another is to tell
-//! whether there is memory to make the tree at all. The third is to split a dump.
+//! whether there is memory to make the tree at all. Others split a dump, and search a function's body.
 
 use siding_values::{Result, error};
 
@@ -54,6 +54,23 @@ pub fn split_unquoted<'a>(text: &'a str, separator: &str) -> Vec<&'a str> {
     }
     pieces.push(&text[start..]);
     pieces
+}
+
+/// Whether a text has one of these reserved words, other than in a string, a comment or a name such as `NEW.user`.
+pub fn has_keyword(text: &str, keywords: &[&str]) -> bool {
+    let mut last: &[u8] = b"";
+    for (_, token) in tokens(text).filter(|(_, it)| !it[0].is_ascii_whitespace()) {
+        let is_name = last == b"." || last.eq_ignore_ascii_case(b"as");
+        if !is_name
+            && keywords
+                .iter()
+                .any(|it| token.eq_ignore_ascii_case(it.as_bytes()))
+        {
+            return true;
+        }
+        last = token;
+    }
+    false
 }
 
 /// Each word, number, string, comment or other single byte of any text, with its offset.

@@ -66,7 +66,7 @@ impl Binder<'_> {
                 Ok(columns)
             }
             ast::Expr::Column(names, position) => {
-                Ok(vec![self.column(names).map_err(at(*position))?])
+                Ok(vec![self.column(names, *position).map_err(at(*position))?])
             }
             ast::Expr::Subquery(query) if super::naming::starts_with_star(query) => {
                 Ok(vec![self.scalar_subquery(query)?])
@@ -104,7 +104,9 @@ impl Binder<'_> {
                 Ok(literal)
             }
             Ast::Parameter(number, position) => self.parameter(*number).map_err(at(*position)),
-            Ast::Column(names, position) => Ok(self.column(names).map_err(at(*position))?.expr),
+            Ast::Column(names, position) => {
+                Ok(self.column(names, *position).map_err(at(*position))?.expr)
+            }
             Ast::Star(qualifiers, position) => self.star_as_row(qualifiers).map_err(at(*position)),
             Ast::Default(position) => Err(at(*position)(error!(
                 SYNTAX_ERROR,
@@ -144,7 +146,7 @@ impl Binder<'_> {
                 symmetric,
                 position,
             } => self
-                .between([operand, low, high], *negated, *symmetric)
+                .between([operand, low, high], *negated, *symmetric, *position)
                 .map_err(at(*position)),
             Ast::InList {
                 operand,
@@ -152,14 +154,13 @@ impl Binder<'_> {
                 negated,
                 position,
             } => {
-                let is_in = Expr::in_list(
-                    self.operand(operand)?,
-                    list.iter()
-                        .map(|item| self.operand(item))
-                        .collect::<Result<_>>()?,
-                    self,
-                );
-                let is_in = self.noted_as_operator(is_in.map_err(at(*position))?, *position);
+                let operand = self.operand(operand)?;
+                let list: Vec<_> = list
+                    .iter()
+                    .map(|item| self.operand(item))
+                    .collect::<Result<_>>()?;
+                self.note_operands(*position, || [&operand].into_iter().chain(&list).collect());
+                let is_in = Expr::in_list(operand, list, self).map_err(at(*position))?;
                 Ok(negate_if(*negated, is_in))
             }
             Ast::QuantifiedArray {
@@ -240,27 +241,35 @@ impl Binder<'_> {
     ) -> Result<Expr> {
         let bound = match (left, right) {
             (Some(ast::Expr::Row(_)), ast::Expr::Subquery(_)) => self.subquery_expression(whole),
-            (Some(left), _) => Expr::binary(
-                self.symbol(name)?,
-                self.operand(left)?,
-                self.operand(right)?,
-                self,
-            ),
-            (None, _) => Expr::prefix(self.symbol(name)?, self.expression(right)?, self),
+            (Some(left), _) => {
+                let symbol = self.symbol(name)?;
+                let (left, right) = (self.operand(left)?, self.operand(right)?);
+                self.note_operands(name.position, || vec![&left, &right]);
+                Expr::binary(symbol, left, right, self)
+            }
+            (None, _) => Expr::prefix(self.symbol(name)?, self.expression(right)?, self)
+                .map(|bound| self.noted_as_operator(bound, name.position)),
         };
-        let bound = bound.map_err(at(name.position))?;
-        Ok(self.noted_as_operator(bound, name.position))
+        bound.map_err(at(name.position))
     }
 
     fn noted_as_operator(&mut self, bound: Expr, position: ast::Position) -> Expr {
+        self.note_operands(position, || bound.children());
+        bound
+    }
+
+    pub(super) fn note_operands<'e>(
+        &mut self,
+        position: ast::Position,
+        operands: impl FnOnce() -> Vec<&'e Expr>,
+    ) {
         if let Some(offset) = position.0
             && self.parameters.used.is_some()
             && !self.is_in_stored_sql()
         {
-            let types = bound.children().iter().map(|it| it.ty.clone()).collect();
+            let types = operands().iter().map(|it| it.ty.clone()).collect();
             self.uses.operators.insert(offset, types);
         }
-        bound
     }
 
     /// Binds one side of a comparison.
@@ -315,12 +324,14 @@ impl Binder<'_> {
         [operand, low, high]: [&ast::Expr; 3],
         negated: bool,
         symmetric: bool,
+        position: ast::Position,
     ) -> Result<Expr> {
         let operand = copyable(self.operand(operand)?)?;
         let (low, high) = (
             copyable(self.operand(low)?)?,
             copyable(self.operand(high)?)?,
         );
+        self.note_operands(position, || vec![&operand, &low, &high]);
         let compare = |symbol, bound: &Expr| {
             self.note_copy(&operand)?;
             Expr::binary(symbol, operand.clone(), bound.clone(), self)

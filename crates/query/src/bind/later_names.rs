@@ -8,7 +8,7 @@ use siding_tables::catalog::{View, is_later_type};
 use siding_values::{Field, Result, Type};
 
 use super::Binder;
-use crate::VirtualRelation;
+use crate::{Host, Parameters, VirtualRelation};
 
 /// The columns that relations of the schema `siding` have gained at their ends, newest first.
 const LATER_COLUMNS: [(&str, &str); 3] = [
@@ -50,21 +50,44 @@ impl Binder<'_> {
         &relation.columns[..known.count()]
     }
 
-    /// How many of [`LATER_COLUMNS`] a view must not see. It does not record its release, so that is the fewest with which it binds.
+    /// How many of [`LATER_COLUMNS`] a view must not see. It does not record its release, but it does record the columns of
+    /// tables that it has used. So that is the fewest with which it binds, and with which none of them takes such a column's place.
     fn count_unknown_columns(&mut self, view: &Arc<View>) -> usize {
         if let Some(count) = self.unknown_columns.get(&view.oid) {
             return *count;
         }
-        let binds_without = |count: &usize| {
+        let (mut best, mut fewest_missed) = (0, usize::MAX);
+        for count in 0..=LATER_COLUMNS.len() {
             let mut trial = Binder::new(self.host, self.parameters);
+            trial.depth_of_dependencies = 1;
             trial.unknown_columns = take(&mut self.unknown_columns);
-            trial.unknown_columns.insert(view.oid, *count);
+            trial.unknown_columns.insert(view.oid, count);
             let binds = trial.view(view).is_ok();
             self.unknown_columns = trial.unknown_columns;
-            binds
-        };
-        let count = (0..=LATER_COLUMNS.len()).find(binds_without).unwrap_or(0);
-        self.unknown_columns.insert(view.oid, count);
-        count
+            let used = view.query.depends_on.iter();
+            let missed = used
+                .filter(|it| !trial.uses.dependencies.contains(it))
+                .count();
+            if binds && missed < fewest_missed {
+                (best, fewest_missed) = (count, missed);
+            }
+            if fewest_missed == 0 {
+                break;
+            }
+        }
+        self.unknown_columns.insert(view.oid, best);
+        best
     }
+}
+
+/// The columns that `relation` had when `view` was stored.
+pub fn columns_known_to<'r>(
+    host: &dyn Host,
+    view: View,
+    relation: &'r VirtualRelation,
+) -> &'r [Field] {
+    let parameters = Parameters::default();
+    let mut binder = Binder::new(host, &parameters);
+    binder.views.push(Arc::new(view));
+    binder.known_columns(relation)
 }

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use siding_syntax::ast;
 use siding_tables::Oid;
+use siding_tables::catalog::Parameter;
 use siding_values::{Error, Expr, ExprKind, Field, Result, Test, Text, Type, bail, error};
 
 use super::Binder;
@@ -239,7 +240,7 @@ fn ambiguous(name: &str) -> Error {
 
 impl Binder<'_> {
     /// Resolves `a`, `t.a` or `s.t.a`, which may also be a variable, a variable's field or a whole row.
-    pub(super) fn column(&mut self, names: &[String]) -> Result<Column> {
+    pub(super) fn column(&mut self, names: &[String], position: ast::Position) -> Result<Column> {
         let Some((name, qualifiers)) = names.split_last() else {
             bail!(SYNTAX_ERROR, "a column has no name")
         };
@@ -277,7 +278,7 @@ impl Binder<'_> {
                 bail!(UNDEFINED_COLUMN, "column \"{name}\" does not exist")
             }
             (None, None) => match self.item(qualifiers)? {
-                Some(place) if let Some(call) = self.call_as_field(place, name) => {
+                Some(place) if let Some(call) = self.call_as_field(place, name, position) => {
                     Ok(Column::new(name, call))
                 }
                 Some(_) => bail!(
@@ -316,11 +317,25 @@ impl Binder<'_> {
     }
 
     /// `t.f` can mean `f(t)`, if that is a plain function.
-    fn call_as_field(&mut self, item: (usize, usize), name: &str) -> Option<Expr> {
+    fn call_as_field(
+        &mut self,
+        item: (usize, usize),
+        name: &str,
+        position: ast::Position,
+    ) -> Option<Expr> {
         let row = self.whole_row(item).ok()?;
-        let call = self
-            .resolve_call(&ast::Name::bare(name), vec![row].into())
-            .ok()?;
+        // Stored SQL cannot give the schema here, and must not depend on its reader's search path.
+        let used = self.used_when_stored().unwrap_or_default().iter();
+        let mut functions = used.filter_map(|oid| self.catalog.function(*oid));
+        let takes_row = |it: &Parameter| it.data_type.is(&row.ty) || it.data_type.is_polymorphic();
+        let function = match functions
+            .find(|it| it.name == name && it.routine.inputs().next().is_some_and(takes_row))
+        {
+            Some(used) => ast::Name::qualified(self.catalog.schema_name(used.schema), name),
+            None => ast::Name::bare(name),
+        };
+        let call = self.resolve_call(&function, vec![row].into()).ok()?;
+        self.note_call(&call, position);
         let is_plain =
             |function: &siding_values::Function| !function.is_aggregate() && !function.returns_set;
         matches!(&call.kind, ExprKind::Call { function, .. } if is_plain(function)).then_some(call)

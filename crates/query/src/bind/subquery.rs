@@ -148,20 +148,12 @@ impl Binder<'_> {
             let slot = self.new_slot("", "", operand.ty.clone());
             operands.push((slot, std::mem::replace(operand, self.read(slot))));
         }
-        let test = match left.len() {
-            1 => Expr::binary(
-                self.symbol(operator)?,
-                left.remove(0),
-                right.remove(0),
-                self,
-            )?,
-            _ => Expr::binary(
-                self.symbol(operator)?,
-                Expr::row(left),
-                Expr::row(right),
-                self,
-            )?,
+        let (left, right) = match left.len() {
+            1 => (left.remove(0), right.remove(0)),
+            _ => (Expr::row(left), Expr::row(right)),
         };
+        self.note_operands(operator.position, || vec![&left, &right]);
+        let test = Expr::binary(self.symbol(operator)?, left, right, self)?;
         if !test.ty.is(&Type::BOOL) {
             bail!(
                 DATATYPE_MISMATCH,

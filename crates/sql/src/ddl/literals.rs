@@ -1,8 +1,8 @@
 //! Strings in SQL that is kept in the schema.
 //!
 //! What `'01/02/2020 09:00'` or `'today'` means depends on the session that reads it, and PostgreSQL reads it once, at
-//! the DDL. We keep SQL, so such strings are rewritten in a form that every session reads alike. An enum's label gets a
-//! cast, by which it is found if it is renamed.
+//! the DDL. We keep SQL, so such strings are rewritten in a form that every session reads alike. An enum's label or a
+//! relation's name gets a cast, by which it is found if it is renamed.
 //!
 //! Only binding tells the type of a string, and it tells it by the string's text. Where one text is read in several
 //! ways, a copy is bound for each place, with a mark in that place.
@@ -146,7 +146,7 @@ impl Runner {
     /// What to keep in the place of a string, unless it will do as it is.
     fn pinned_literal(&self, place: &Place, ty: &Type) -> Option<ast::Expr> {
         let text = self.pinned_text(place, ty);
-        if holds_labels(ty) && !place.is_cast {
+        if (holds_labels(ty) || ty.is(&Type::REGCLASS)) && !place.is_cast {
             let text = text.as_deref().unwrap_or(place.text);
             return Some(string(text).cast(type_name(ty)));
         }

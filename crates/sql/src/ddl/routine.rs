@@ -58,6 +58,7 @@ impl Runner {
         );
         let mut routine = self.routine(create)?;
         self.bind_body(&name, &mut routine, &create.body)?;
+        self.check_definer(&routine)?;
         self.store_routine(schema, name, routine, create.or_replace)
     }
 
@@ -106,6 +107,14 @@ impl Runner {
         self.keeping_inlined_bodies(|| {
             self.store(Definition::Function(Function::clone(&function)))
         })?;
+        let defaults =
+            |it: &Function| Vec::from_iter(it.routine.inputs().map(|input| input.default.clone()));
+        if catalog
+            .function(oid)
+            .is_some_and(|old| defaults(old) != defaults(&function))
+        {
+            self.renew_default_arguments(oid)?;
+        }
         self.transaction.forget_earlier_authors(oid)?;
         self.note_author(&function)?;
         if self.overloads_called(&function) != called {
@@ -344,6 +353,9 @@ impl Runner {
         let old = self.locked_function(signature)?;
         let mut function = Function::clone(&old);
         self.apply_function_options(&mut function.routine, options)?;
+        if options.security_definer.is_some() {
+            self.check_definer(&function.routine)?;
+        }
         if function != *old {
             // The options share a cell with the body, which this node would sign without having written it.
             self.check_author_of(&old)?;

@@ -11,9 +11,10 @@ use siding_syntax::ast::*;
 use siding_syntax::visit::{self, Visitor};
 use siding_syntax::{Brackets, parse_statement};
 use siding_tables::Oid;
-use siding_tables::catalog::{Relation, Routine, ViewQuery};
+use siding_tables::catalog::{Relation, Routine, View, ViewQuery};
 
 use super::Reader;
+use super::later_columns::HideLaterColumns;
 use super::relations::{Attribute, Listed, Origin};
 use crate::extensions;
 use crate::runner::Runner;
@@ -39,10 +40,23 @@ fn rewritten_query(
         return None;
     };
     rewrite(reader, &view.depends_on, &mut statement);
+    let relation = reader.relation(oid)?;
+    let as_plain_view = View {
+        oid,
+        schema: relation.schema,
+        name: relation.name.to_owned(),
+        query: view.clone(),
+        options: Vec::new(),
+    };
+    HideLaterColumns {
+        runner,
+        view: as_plain_view,
+    }
+    .statement(&mut statement);
     let DataStatement::Query(mut query) = statement else {
         return None;
     };
-    name_results(&mut query, view, reader.relation(oid)?.name);
+    name_results(&mut query, view, relation.name);
     Some(query)
 }
 
@@ -757,7 +771,7 @@ fn result_name(target: &Target) -> String {
     target.alias.clone().unwrap_or_else(own_name)
 }
 
-fn selection(columns: impl Iterator<Item = Expr>, source: FromItem) -> Query {
+pub(super) fn selection(columns: impl Iterator<Item = Expr>, source: FromItem) -> Query {
     let targets = columns.map(|expr| Target { expr, alias: None }).collect();
     QueryBody::Select(Box::new(Select {
         targets,

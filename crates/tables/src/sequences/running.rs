@@ -499,6 +499,9 @@ impl Running {
             }
         }
         if is_shared && !self.terms.layout.is_wide() {
+            if self.taken == 0 && self.run.number == 0 {
+                self.put_off_values_of_predecessors(subject, &snapshot)?;
+            }
             self.put_off_keys(subject, rows)?;
         }
         let mut warning = None;
@@ -527,6 +530,40 @@ impl Running {
         }
         let value = self.count.position.last;
         Ok(Next::Value { value, warning })
+    }
+
+    /// A sequence that is set forward may be taking over from another, whose lanes are the same. With no column to show
+    /// what this node has used of those, it begins after all that it has taken from any sequence. That uses nothing up.
+    fn put_off_values_of_predecessors(
+        &mut self,
+        subject: Subject,
+        snapshot: &Snapshot,
+    ) -> Result<()> {
+        let (sequence, layout) = (subject.sequence, self.terms.layout);
+        let is_set_forward =
+            sequence.start > 1 || self.floors().highest().set_to != Floor::NONE.set_to;
+        let Some(stretch) = self.stretch.filter(|it| it.is_in_lane() && is_set_forward) else {
+            return Ok(());
+        };
+        if Columns::of(subject.catalog).show_values_of(sequence.oid) {
+            return Ok(());
+        }
+        let (mut counts, mut next) = (snapshot.locals(COUNTS), stretch.first);
+        while let Some((_, bytes)) = counts.advance().map_err(from_store)? {
+            // A damaged count fails its own sequence only.
+            let Ok(saved) = postcard::from_bytes::<Saved>(bytes) else {
+                continue;
+            };
+            let following = layout.rank(saved.count.position.last) + layout.step;
+            // From further up, this count would soon have to go round.
+            if following < layout.plain_end.midpoint(layout.end) {
+                next = next.max(following);
+            }
+        }
+        self.count.position = Position::before(next, &layout);
+        self.turn();
+        self.find_stretch();
+        Ok(())
     }
 
     /// Moves on in the lanes while the next value is a key of a column that the sequence may fill. That uses nothing up.

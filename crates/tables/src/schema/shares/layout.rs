@@ -165,6 +165,10 @@ impl Layout {
             first = start + count(start..end_of(tier)) * step;
             tier += 1;
         }
+        // The last tier has more values than lanes can be laid over.
+        while first + SPAN_MAX * step <= set_to.min(end_of(tier) - 1) {
+            first += SPAN_MAX * step;
+        }
         let span = count(first..end_of(tier)).min(SPAN_MAX);
         let weights = match span {
             _ if span > WIDE_MIN => WIDE,
