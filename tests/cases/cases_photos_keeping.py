@@ -241,6 +241,8 @@ def lost_tablets_unfinished_batch_keeps_a_deleted_value(f):
 def absent_tablets_unfinished_batch_keeps_a_deleted_value(f):
     """The tablet stays a member, and away. The mate delivers its row itself. When that is deleted, its file must go."""
     depot, mate, _ = cut_off_amid_values(f)
+    # A connection keeps for ten minutes what it was about to send when its peer fell silent.
+    f.require(until(lambda: not depot.one("SELECT connected FROM siding.peers WHERE name = 'tablet'"), 60), "set-up: the tablet seems connected")
     mate.start()
     f.require(until(lambda: read(depot, 0) == digest(0), 60), f"converges: {errors(mate)}")
     depot.rows("DELETE FROM photos")

@@ -162,7 +162,7 @@ fn a_restored_depot_is_known_to_be_old_even_if_it_wrote_nothing_after_the_backup
     restore(&file, second.data());
     // So that it waits to hear from its peer, however busy the machine is.
     second.reconfigure(|second| second.arguments(["--strict"]));
-    second.restart().unwrap();
+    second.restart_unaided().unwrap();
     assert_identical(&[&second, &first], QUERIES);
 }
 

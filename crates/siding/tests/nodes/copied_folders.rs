@@ -166,7 +166,7 @@ fn a_restored_node_goes_on_past_the_keys_that_it_took_after_a_setval() {
         "{INSERT}; COMMIT; SELECT setval('t_id_seq', count(*) * 100) FROM t; COMMIT; {INSERT}"
     );
     lose_some_inserts(&mut other, &insert, |other| other.wait_for_sync().unwrap());
-    other.restart().unwrap();
+    other.restart_unaided().unwrap();
     other.run(INSERT);
     other.expect("SELECT count(DISTINCT id) FROM t", &["250"]);
 }
