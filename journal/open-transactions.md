@@ -7,7 +7,7 @@ CORE-20, 26, 27, 60 to 62, 64 and 65, and each is now a rule.
 | The guess | The rule |
 | --- | --- |
 | A written row's key is the logged one or the stored one, unless it is "partly written". Checks may miss the rest. | The log has an entry for every key that any snapshot shows. Stored entries of written rows are never read. |
-| A statement needs a row that has left the node's scopes only if it meets that row. | The commit fails if any statement has run without an updated row. |
+| A statement needs a row that has left the node's scopes only if it meets that row. | The commit fails if any statement has run without a locked or updated row. |
 | An expression that reads its column has seen the merged value. | An update replaces only what was there at the lock. A changed sum may only be added to. |
 
 The first two need to know which written rows a merge has changed.

@@ -22,6 +22,7 @@ SELECT = "SELECT id, a, b, qty FROM marks WHERE"
 class Own:
     """What the transaction has done, as far as a savepoint takes it back."""
     values: dict = field(default_factory=dict)
+    locked: set = field(default_factory=set)
     has_gone_on_without_a_row: bool = False
 
 
@@ -46,7 +47,7 @@ class Mix:
     def execute(self, sql):
         self.trace.append(sql)
         for own in self.own, *self.savepoints:
-            own.has_gone_on_without_a_row |= any(self.stored[id]["region"] == AWAY for id, _ in own.values)
+            own.has_gone_on_without_a_row |= any(self.stored[id]["region"] == AWAY for id in own.locked)
         return self.client.execute(sql)
 
     def shown(self):
@@ -69,20 +70,23 @@ class Mix:
 
     def read(self):
         condition, rows = self.search()
-        self.compare(self.execute(f"{SELECT} {condition} {self.random.choice(['', 'FOR UPDATE'])}").fetchall(), rows)
+        lock = self.random.choice(["", "", "", "FOR UPDATE"])
+        self.compare(self.execute(f"{SELECT} {condition} {lock}").fetchall(), rows)
+        self.own.locked.update(id for id, *_ in rows if lock)
 
     def write(self):
         (condition, rows), column, value = self.search(), self.random.choice(["a", "b", "qty"]), self.fresh()
         expression = f"qty + {value}" if column == "qty" else self.random.choice([value, f"greatest({column}, {value})"])
         self.compare(self.execute(f"UPDATE marks SET {column} = {expression} WHERE {condition} RETURNING id").fetchall(), [row[:1] for row in rows])
         for id, *_ in rows:
+            self.own.locked.add(id)
             self.own.values[id, column] = value + (self.own.values.get((id, column), 0) if column == "qty" else 0)
 
     def peer_writes(self):
         id, column, value = self.random.choice(list(self.stored)), self.random.choice(["a", "b", "qty"]), self.fresh()
         self.merge(f"UPDATE marks SET {column} = {'qty + ' * (column == 'qty')}{value} WHERE id = {id}")
         self.stored[id][column] = value + (self.stored[id][column] if column == "qty" else 0)
-        if column != "qty" and not self.savepoints and any(id == written for written, _ in self.own.values):
+        if column != "qty" and not self.savepoints and id in self.own.locked:
             self.unseen[id, column] = value
         else:
             self.unseen.pop((id, column), None)

@@ -15,6 +15,7 @@ mod constraints;
 mod copies;
 mod copy_records;
 mod define;
+mod departed_rows;
 mod dismiss_updates;
 pub(crate) mod doubts;
 mod dumped_children;
@@ -118,6 +119,7 @@ struct State {
     /// The tables that the latest statement reads.
     expected_reads: Vec<Oid>,
     sight: Sight,
+    held_rows: departed_rows::HeldRows,
     copies: Copies,
     participant: Option<Arc<Participant>>,
     watcher: Option<Watcher>,
@@ -318,7 +320,8 @@ impl Transaction {
             dismissed,
             ..self.overlay_in(state, stored)
         };
-        snapshot.note_departed_rows();
+        let began = state.first_sequence.unwrap_or_default();
+        state.held_rows.look_in(&snapshot.stored, began);
         snapshot
     }
 
@@ -395,6 +398,7 @@ impl Transaction {
         self.connection.0.roll_back(tick);
         let mut state = self.state.lock();
         state.load = None;
+        state.held_rows.roll_back(savepoint.locks);
         while state.checks.pop_if(|check| check.tick >= tick).is_some() {}
         while state.definitions.pop_if(|(at, ..)| *at >= tick).is_some() {
             state.catalog = None;

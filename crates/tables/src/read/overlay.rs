@@ -7,14 +7,13 @@
 //! The columns that the transaction has written stay as it found them. What a peer has written there since was shown to
 //! nobody, so the commit must not count it as replaced. An addition to a sum replaces nothing, so it is added to the new total.
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use siding_store::{ColumnId, Document, Record, ScopeSet, TableId};
+use siding_store::{ColumnId, Document, Record, TableId};
 use siding_values::Result;
 
 use super::snapshot::Snapshot;
-use super::writes::{View, Write};
+use super::writes::Write;
 use crate::errors::{concurrent, from_store};
 use crate::schema::catalog::Table;
 use crate::schema::conversions;
@@ -26,29 +25,6 @@ impl Snapshot {
         let last_merge = || self.stored.last_merge_into(TableId(table.oid));
         self.follows_merges_after
             .is_some_and(|it| it < last_merge())
-    }
-
-    /// Remembers the written rows that a statement with this snapshot cannot see, although they live on elsewhere.
-    pub(crate) fn note_departed_rows(&self) {
-        if *self.stored.holdings() == ScopeSet::Everything {
-            return;
-        }
-        for log in self.writes.values() {
-            let mut log = log.lock();
-            if !self.has_merges_under_writes(&log.table) {
-                continue;
-            }
-            let table = Arc::clone(&log.table);
-            let view = View {
-                tick: self.tick,
-                merged: Some(&self.stored),
-                row: &|write| self.written_row(&table, write),
-            };
-            log.find_departed(&view, |row| {
-                let remains = self.stored.document(table.key(row));
-                !remains.is_ok_and(|it| it.is_visible() || it.is_deleted())
-            });
-        }
     }
 
     /// Fails if a merge has taken away a row that the transaction has written.

@@ -12,7 +12,6 @@
 //! A temporary table is such a log that is never committed.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::convert::Infallible;
 use std::num::{NonZeroU16, NonZeroU32};
 use std::ops::Bound;
 use std::sync::Arc;
@@ -103,10 +102,6 @@ pub(crate) struct TableWrites {
     /// Each TRUNCATE hides the stored rows and the writes before it.
     truncations: Vec<Tick>,
     indexes: Vec<IndexEntries>,
-    /// The rows that some statement could not see, since a merge had taken them out of the node's scopes.
-    departed: BTreeSet<RowId>,
-    /// The views that have been searched for those.
-    searched: KnownViews,
     memory_size: usize,
     compacted_len: usize,
 }
@@ -215,8 +210,6 @@ impl TableWrites {
             latest,
             truncations,
             indexes,
-            departed: BTreeSet::new(),
-            searched: KnownViews::default(),
             memory_size: 0,
             compacted_len: 0,
         }
@@ -290,8 +283,6 @@ impl TableWrites {
             index.covered = index.covered.min(self.log.len());
             index.views.roll_back(tick);
         }
-        self.searched.roll_back(tick);
-        self.departed.retain(|row| self.latest.contains_key(row));
     }
 
     /// The last TRUNCATE before `tick`.
@@ -361,37 +352,14 @@ impl TableWrites {
         found
     }
 
-    /// Remembers the rows of `view` for which `has_left` holds.
-    pub fn find_departed(&mut self, view: &View, has_left: impl Fn(RowId) -> bool) {
-        let mut searched = std::mem::take(&mut self.searched);
-        let mut found = Vec::new();
-        let Ok(()) = self.visit_news(&mut searched, view, |write| {
-            if has_left(write.row) {
-                found.push(write.row);
-            }
-            Ok::<_, Infallible>(())
-        });
-        self.searched = searched;
-        self.departed.extend(found);
-    }
-
-    /// Whether a commit would give one of those rows a value.
-    pub fn updates_departed_row(&self) -> bool {
-        let mut writes = self
-            .departed
-            .iter()
-            .filter_map(|it| self.get(*it, Tick::MAX));
-        writes.any(|it| it.has_changes && !it.deleted)
-    }
-
     /// Visits the stored rows that `view` may show otherwise than any of the `known` views, and adds it to those.
     /// They are the rows that were written or merged since the nearest one, so the cost follows what has happened.
-    fn visit_news<E>(
+    fn visit_news(
         &self,
         known: &mut KnownViews,
         view: &View,
-        mut visit: impl FnMut(Write) -> Result<(), E>,
-    ) -> Result<(), E> {
+        mut visit: impl FnMut(Write) -> Result<()>,
+    ) -> Result<()> {
         let (Some(stored), table) = (view.merged, TableId(self.table.oid)) else {
             return Ok(());
         };

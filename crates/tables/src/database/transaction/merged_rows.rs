@@ -5,7 +5,6 @@
 //! - **An update replaces only what was there at the lock,** whatever its expression. The client relies on the lock, and
 //!   may have read the row only then. What a peer has written since is listed as a lost update. A sum that a peer has
 //!   changed since can only be added to.
-//! - **A transaction fails if it has gone on without a row that it has updated,** since that had left the node's scopes.
 
 use siding_store::{Cell, ColumnId, Document, RowId};
 use siding_values::Result;
@@ -75,15 +74,6 @@ impl Transaction {
         }))
     }
 
-    /// The later statements could neither see nor change such a row, so its value may have been only a passing one.
-    pub(super) fn require_no_departed_rows(&self) -> Result<()> {
-        let writes = &self.connection.0.state.lock().writes;
-        if writes.values().any(|it| it.lock().updates_departed_row()) {
-            return Err(concurrent("move of a row out of this node's scopes"));
-        }
-        Ok(())
-    }
-
     /// The version of `row` that an update builds on, if it has `set` these columns and comes to these `changes`.
     pub(super) fn version_to_update(
         &self,
@@ -91,7 +81,7 @@ impl Transaction {
         set: SetColumns,
         changes: &[u8],
     ) -> Result<RowVersion> {
-        let locked = self.as_first_locked(row.id);
+        let locked = self.as_first_locked(&row.table, row.id)?;
         let Some(locked) = locked.filter(|it| it.base != row.version.base) else {
             return Ok(row.version.clone());
         };

@@ -339,6 +339,9 @@ impl Transaction {
     /// Remembers a row that FOR UPDATE has locked, so that deleting or overwriting it erases no later merge.
     pub fn note_locked_row(&self, snapshot: &Snapshot, row: &LockedRow) {
         self.note_locked_version(row.id, &row.version);
+        if row.version.base.is_some() {
+            self.note_held_row(row.table.key(row.id));
+        }
         self.note_row_lock_in(snapshot, row.table.oid);
     }
 
@@ -357,10 +360,28 @@ impl Transaction {
         }
     }
 
-    /// What that has remembered.
-    pub(super) fn as_first_locked(&self, row: RowId) -> Option<RowVersion> {
-        let locked = self.state.lock().sight.locked_rows.get(&row).cloned();
-        locked.map(RowVersion::stored)
+    /// What that has remembered, or the row as it was under its table's lock, if that came first and a merge has passed it.
+    pub(super) fn as_first_locked(&self, table: &Table, row: RowId) -> Result<Option<RowVersion>> {
+        let mut locked = self.state.lock().sight.locked_rows.get(&row).cloned();
+        // DDL locks its table too, but only a query can have given a client its values.
+        let is_relied_on = || !self.state.lock().has_defined_for_all();
+        if self.reader.locked_out_since(table.oid).is_some()
+            && (self.has_queried(table.oid) || is_relied_on())
+            && let Some(LateWrites { first, .. }) = self.writes_past_lock(table.oid, &self.stored())
+        {
+            let row_lock = self
+                .state
+                .lock()
+                .sight
+                .first_row_locks
+                .get(&table.oid)
+                .cloned();
+            if locked.is_none() || row_lock.is_some_and(|it| it.sequence() > first.sequence()) {
+                let then = first.with_row(table.key(row), |it| it.0.into());
+                locked = then.map_err(from_store)?.or(locked);
+            }
+        }
+        Ok(locked.map(RowVersion::stored))
     }
 
     /// What tells a table's late writes from those that the transaction has seen, if `now` may have any.

@@ -340,6 +340,9 @@ impl Transaction {
         };
         self.delete_duplicates(change, cause)?;
         let version = self.version_to_update(row, set, &changes.cells)?;
+        if version.base.is_some() {
+            self.note_held_row(table.key(row.id));
+        }
         self.record(change, version.changed_with_blobs(changes))?;
         let_go_of_bytes(table, values, stand_ins);
         Ok(())

@@ -1,0 +1,100 @@
+//! Rows that a merge takes out of the node's scopes after a transaction has locked or updated them.
+//!
+//! Later statements can neither see nor change such a row, though it lives on. The transaction would commit half of a
+//! transfer, or the passing value of a swap. So **it commits no write if a statement has run without such a row**.
+
+use std::collections::hash_map::Entry;
+
+use foldhash::HashMap;
+use siding_store::{RowId, RowKey, ScopeSet, Snapshot, TableId};
+use siding_values::Result;
+
+use super::Transaction;
+use crate::errors::concurrent;
+
+#[derive(Default)]
+pub(super) struct HeldRows {
+    /// Whether rows can leave the node at all.
+    has_scopes: bool,
+    /// Those that no statement has looked for yet. Each row has the number of locks that the transaction held with it.
+    new: Vec<(RowKey, usize)>,
+    /// The others, in the same order.
+    known: Vec<(RowKey, usize)>,
+    tables: HashMap<TableId, HeldInTable>,
+    /// The least such number of a row that some statement has run without.
+    first_departed: Option<usize>,
+}
+
+#[derive(Default)]
+struct HeldInTable {
+    rows: HashMap<RowId, usize>,
+    /// The last merge into the table after which they were looked for.
+    last_merge: u64,
+}
+
+impl HeldRows {
+    /// To be called with each statement's snapshot. `began` is the sequence of the transaction's first.
+    pub fn look_in(&mut self, stored: &Snapshot, began: u64) {
+        self.has_scopes |= *stored.holdings() != ScopeSet::Everything;
+        let mut look_for = |key: RowKey, locks: usize| {
+            let is_known = || {
+                stored
+                    .document(key)
+                    .is_ok_and(|it| it.is_visible() || it.is_deleted())
+            };
+            if stored.last_merge_into(key.table) > began && !is_known() {
+                self.first_departed = Some(self.first_departed.unwrap_or(locks).min(locks));
+            }
+        };
+        for (&table, held) in &mut self.tables {
+            let known = std::mem::replace(&mut held.last_merge, stored.last_merge_into(table));
+            if known == held.last_merge {
+                continue;
+            }
+            let merged = stored.rows_merged_between(table, known);
+            for row in merged.unwrap_or_else(|| held.rows.keys().copied().collect()) {
+                if let Some(locks) = held.rows.get(&row) {
+                    look_for(RowKey::new(table, row), *locks);
+                }
+            }
+        }
+        for (key, locks) in self.new.drain(..) {
+            let held = self.tables.entry(key.table).or_default();
+            held.last_merge = stored.last_merge_into(key.table);
+            if let Entry::Vacant(entry) = held.rows.entry(key.row) {
+                entry.insert(locks);
+                self.known.push((key, locks));
+                look_for(key, locks);
+            }
+        }
+    }
+
+    /// Forgets the rows that were not held with the first so many `locks`.
+    pub fn roll_back(&mut self, locks: usize) {
+        while self.new.pop_if(|(_, it)| *it > locks).is_some() {}
+        while let Some((key, _)) = self.known.pop_if(|(_, it)| *it > locks) {
+            if let Some(held) = self.tables.get_mut(&key.table) {
+                held.rows.remove(&key.row);
+            }
+        }
+        self.first_departed.take_if(|it| *it > locks);
+    }
+}
+
+impl Transaction {
+    /// To be called for a stored row once it is locked.
+    pub(super) fn note_held_row(&self, key: RowKey) {
+        let state = &mut *self.state.lock();
+        if state.held_rows.has_scopes && state.pinned.is_none() {
+            state.held_rows.new.push((key, state.locks.len()));
+        }
+    }
+
+    pub(super) fn require_no_departed_rows(&self) -> Result<()> {
+        let has_written = self.start() != self.connection.0.state.lock().tick;
+        if has_written && self.state.lock().held_rows.first_departed.is_some() {
+            return Err(concurrent("move of a row out of this node's scopes"));
+        }
+        Ok(())
+    }
+}
