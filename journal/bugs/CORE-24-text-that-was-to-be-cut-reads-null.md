@@ -7,4 +7,4 @@
 - **Not chosen:** undoing FIELD-4's fix, which would lose the end of a late text silently, where this bug lists it whole. Storing a digest of each text that the migration cut would tell old texts from new, but a definition would grow with its table.
 - **Test:** `cases_schema_cut_texts.py`.
 - **Cost:** One more kind of stored conversion. Whether a transaction came before the migration goes by their two clocks.
-- **Left open:** under `together`, an offline edit of another column writes the long text again. That counts as a late text, so the column reads NULL and the row is listed with the whole text: `cut_text_survives_a_late_edit_of_a_column_that_belongs_with_it`.
+- **A second step:** under `together`, an offline edit of another column writes the long text again, and that read NULL. Nothing tells it from a new text. So in such a column a cast [cuts as a function does](FIELD-4-cast-cuts-a-late-text.md#functions): the value reads as asked, and is listed whole. That costs an entry that needs no action. The test is `cut_text_survives_a_late_edit_of_a_column_that_belongs_with_it`.

@@ -6,8 +6,11 @@
 
 **Cause.** The fix of ACCESS-3 replaces the original by a conversion that the winner does not know.
 
-**Fix.** None yet. Undoing that fix would bring back a leak in plain use, while this takes a fork and is listed.
+**Fix.** `trim`, a change of case, `coalesce` and `nullif(x, '')` hide nothing, so a move leaves their originals alone.
 
-**Tests.** `--case CORE-41`, which is expected to fail.
+**What is left.** After a `USING` that may hide something, such as `replace`, the move destroys the original on purpose, and the winner has nothing to convert.
+To show the loser's result instead would be a guess that the two formulas mean the same. It is listed.
+
+**Tests.** `--case CORE-41`, of which one is expected to fail.
 
 **Cost.** None.

@@ -5,6 +5,7 @@ from pathlib import Path
 
 import psycopg
 from rig import answer, case, connect, listed, skewed, until
+from steps_expiry import days_later
 from steps_photos import ATTACH, PROMPT, SCOPE, TABLE, back_up, digest, files, restore, siding, take
 from steps_schema import arrives
 from steps_store import flip, manifest, records, small_disk
@@ -123,10 +124,11 @@ def history_leaves_with_its_scope(f):
 
 @case("held", "SCHEMA-1")
 def history_expires_and_can_be_switched_off(f):
-    depot = f.add("depot")
+    depot, tablet = f.pair()
     depot.run([*DEFECTS, "INSERT INTO defects VALUES (1, 1, 'day 0')", "UPDATE defects SET note = 'day 29'"])
     for days, flags, wanted in (29, [], ["day 0", "day 29"]), (31, [], ["day 29", "day 31"]), (33, ["--history-days", "3"], ["day 31", "day 33"]), (35, ["--history-days", "0"], []):
         depot.stop()
+        days_later(days, tablet)
         depot.env, depot.flags = skewed(days * 86400), flags
         depot.start().rows(f"UPDATE defects SET note = 'day {days + 2}'")
         arrives(f, depot, NOTES, [(note,) for note in wanted])

@@ -3,7 +3,7 @@ import os
 import shutil
 import time
 
-from rig import answer, case, connect, expected_failure, until
+from rig import answer, case, connect, until
 from steps_store import small_disk
 from steps_expiry import days_later
 
@@ -29,7 +29,6 @@ def one_start_with_a_date_that_is_less_wrong_keeps_the_history(f):
     delete_and_start_once_with_the_clock_ahead(f, 29)
 
 
-@expected_failure
 @case("loss", "LEFT-1")
 def wrong_date_erases_the_history_of_a_node_with_no_peers(f):
     node = f.add("depot")

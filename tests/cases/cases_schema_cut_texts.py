@@ -1,5 +1,5 @@
 """A migration that cuts texts short on purpose leaves NULL only where a late text is new."""
-from rig import answer, case, expected_failure
+from rig import answer, case
 from steps_policies import comes_back, last_id
 
 NOTES = ["CREATE TABLE notes (id int PRIMARY KEY, day text NOT NULL, crew int)", "INSERT INTO notes VALUES (1, '2020-01-01 10:00'), (2, '2020-01-02')"]
@@ -21,7 +21,6 @@ def edit_the_other_column_offline(f, migration):
     expect_days(f, depot)
 
 
-@expected_failure
 @case("wrong", "CORE-24")
 def cut_text_survives_a_late_edit_of_a_column_that_belongs_with_it(f):
     edit_the_other_column_offline(f, CUT)

@@ -32,12 +32,12 @@ def moves_keep_a_sum_that_was_once_cast(f):
     move_stock(f, CAST, "UPDATE stock SET region = 2", "SELECT siding.set_scope_column('stock', 'store')")
 
 
-def convert_on_both_sides(f, update):
+def convert_on_both_sides(f, update, using="trim(note)"):
     depot = founder(f, *DEFECTS, "INSERT INTO defects VALUES (1, 1, ' 7')")
     second = f.add("second", [depot])
     f.settle()
     second.cut()
-    migration = "ALTER TABLE defects ALTER note TYPE {} USING trim(note)::{}"
+    migration = "ALTER TABLE defects ALTER note TYPE {} USING " + using + "::{}"
     depot.run([migration.format("int", "int"), update])
     second.run(["SELECT siding.take_schema()", migration.format("bigint", "bigint")])
     second.heal()
@@ -45,7 +45,6 @@ def convert_on_both_sides(f, update):
     f.expect((note := depot.one("SELECT note FROM defects")) == 7, f"kept: 7 became {note}, and the depot lists {listed(depot)}")
 
 
-@expected_failure
 @case("wrong", "CORE-41")
 def row_that_moved_during_a_fork_keeps_a_value_that_nobody_wrote_there(f):
     convert_on_both_sides(f, "UPDATE defects SET region = 2")
@@ -54,3 +53,9 @@ def row_that_moved_during_a_fork_keeps_a_value_that_nobody_wrote_there(f):
 @case("held")
 def row_that_was_renumbered_during_a_fork_keeps_its_other_values(f):
     convert_on_both_sides(f, "UPDATE defects SET id = 2")
+
+
+@expected_failure
+@case("wrong", "CORE-41")
+def row_that_moved_during_a_fork_keeps_a_value_that_may_have_been_masked(f):
+    convert_on_both_sides(f, "UPDATE defects SET region = 2", "replace(note, 'mm', '')")

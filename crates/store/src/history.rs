@@ -17,6 +17,7 @@
 //! jr | see `history/index.rs`
 //! jd                                    -         present on a regional depot
 //! js                                    scopes    what the node held when the pages were last rid of other scopes
+//! jt                                    time      how far a node with no peers has come to believe its clock
 //! ```
 //!
 //! A large change writes its pages long before it is known where it comes in the order. So a step has a *number* from its
@@ -43,6 +44,7 @@ use crate::read::snapshot::{Cursor, Snapshot};
 pub(crate) const PAGES: &[u8] = &[HISTORY, b'p'];
 const LOG: &[u8] = &[HISTORY, b'l'];
 const MASS_DELETES: &[u8] = &[HISTORY, b'm'];
+pub(crate) const AGED_TO: &[u8] = &[HISTORY, b't'];
 const BLOBS: &[u8] = &[HISTORY, b'b'];
 const INDEX: &[u8] = &[HISTORY, b'r'];
 pub(crate) const REGIONAL: &[u8] = &[HISTORY, b'd'];

@@ -1,6 +1,7 @@
 //! Looking after the history: where it begins, its index, and removing what is too old, over the limit or of other scopes.
 
 use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
 
 use parking_lot::MutexGuard;
 use siding_disk::{Result, disk_size};
@@ -11,7 +12,7 @@ use crate::history::index::{Segment, segment_size};
 use crate::history::page::{Page, read_entries};
 use crate::history::pages::Pages;
 use crate::history::{
-    Contents, Coverage, REGIONAL, SCOPES, Step, blob_key, limit, log_key, mass_delete_key,
+    AGED_TO, Contents, Coverage, REGIONAL, SCOPES, Step, blob_key, limit, log_key, mass_delete_key,
     page_key, step_key, voids_prefix,
 };
 use crate::keys::{Direction, Sink};
@@ -22,6 +23,9 @@ use crate::write::shared::CommitLock;
 use crate::write::write_set::WriteSet;
 
 const DAY_MICROS: u64 = 24 * 3_600_000_000;
+/// How much faster than it runs a node with no peers ages its history, to make up for having been switched off.
+const CATCH_UP_RATE: u32 = 4;
+const AGING_SAVED_EVERY: Duration = Duration::from_secs(600);
 /// So much is written in one group commit, which keeps clients' commits waiting.
 const COMMIT_BYTES: usize = 64 << 10;
 
@@ -39,6 +43,8 @@ pub struct HistoryKeeper {
     marker: Option<Step>,
     /// The pages and the entries that no segment has, or more.
     unindexed: (u64, u64),
+    /// Since when the running time has not been added to [`AGED_TO`].
+    running_since: Option<Instant>,
 }
 
 impl HistoryKeeper {
@@ -66,13 +72,13 @@ impl HistoryKeeper {
         let options = store.options();
         let limit = limit(options, disk_size(store.folder()).map(|(_, size)| size));
         let life = u64::from(options.history_days).saturating_mul(DAY_MICROS);
+        let mut edits = Edits::new(store);
         let time = if self.has_peers {
             store.confirmed_time().unwrap_or(0)
         } else {
-            (options.clock)()
+            self.time_alone(store, now, &mut edits)?
         };
         let start = self.start;
-        let mut edits = Edits::new(store);
         for step in now.steps(start, Direction::Forward) {
             let step = step?;
             let is_due = self.bytes > limit || time.saturating_sub(step.applied_at) >= life;
@@ -97,6 +103,27 @@ impl HistoryKeeper {
             }
         }
         edits.commit()
+    }
+
+    /// The time by which a node with no peers judges ages. It follows the clock, but only as the node runs, so that no
+    /// jump ages anything at once.
+    fn time_alone(&mut self, store: &Store, now: &Snapshot, edits: &mut Edits) -> Result<u64> {
+        let Some(oldest) = now.steps(0, Direction::Forward).next().transpose()? else {
+            return Ok(0);
+        };
+        let stored = now.read(AGED_TO, |it| it.try_into().map_or(0, u64::from_be_bytes))?;
+        let before = stored.unwrap_or(0).max(oldest.applied_at);
+        let running = self
+            .running_since
+            .get_or_insert_with(Instant::now)
+            .elapsed();
+        let allowed = before.saturating_add((running * CATCH_UP_RATE).as_micros() as u64);
+        let time = allowed.min((store.options().clock)());
+        if running >= AGING_SAVED_EVERY {
+            edits.set(AGED_TO.to_vec(), Some(time.to_be_bytes().to_vec()))?;
+            self.running_since = Some(Instant::now());
+        }
+        Ok(time)
     }
 
     fn index(&mut self, store: &Store) -> Result<()> {

@@ -179,7 +179,10 @@ fn damage_is_never_read_as_data_and_is_mended_from_a_peer() {
 
 fn let_history_expire(node: &Node) {
     node.skew.store(31 * 86_400_000_000, Ordering::Relaxed);
-    HistoryKeeper::default().tidy(&node.store).unwrap();
+    node.store.hear_clock((node.store.options().clock)());
+    let mut keeper = HistoryKeeper::default();
+    keeper.has_peers = true;
+    keeper.tidy(&node.store).unwrap();
 }
 
 #[test]

@@ -189,6 +189,8 @@ fn an_expired_history_leaves_one_step_and_is_indexed_afresh() {
     depot
         .skew
         .store(31 * 86_400_000_000, std::sync::atomic::Ordering::Relaxed);
+    depot.store.hear_clock((depot.store.options().clock)());
+    keeper.has_peers = true;
     keeper.tidy(&depot.store).unwrap();
     let stored = depot.store.snapshot().stored_history();
     assert_eq!(stored.decoded(|_, _| Ok(())).count(), 1);

@@ -190,7 +190,7 @@ fn in_computed_column(row: &mut LazyRow, position: usize) -> SmallVec<[Flaw; 2]>
                 flaws.push(Flaw::BehindFence(position));
             }
             row.read(column, bytes, ByteUse::Always)
-                .filter(|_| !column.is_cut_short(bytes))
+                .filter(|_| !column.is_cut_short(bytes) && !column.loses_text(bytes))
                 .ok_or(Flaw::Unfit(position))
         }
         (None, None) if table.layout.needs_cell[position] => Err(Flaw::Unfit(position)),

@@ -186,6 +186,8 @@ impl Column {
     /// Whether this column of a stored row is listed as a `schema` conflict.
     pub(crate) fn is_listed(&self, owner: &Owner, document: &Document) -> Result<bool> {
         let bytes = document.value(self.storage.cell).unwrap_or_default();
-        Ok(self.read(owner, bytes, ByteUse::Always)?.is_none() || self.is_behind_fence(document))
+        Ok(self.read(owner, bytes, ByteUse::Always)?.is_none()
+            || self.is_behind_fence(document)
+            || self.loses_text(bytes))
     }
 }

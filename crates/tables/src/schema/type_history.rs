@@ -81,6 +81,8 @@ pub(crate) enum Method {
         asked: Expr,
         whole: Expr,
         environment: Environment,
+        /// Whether even `whole` may drop a part of a text, as `left` does. Such a value is converted, and listed too.
+        is_compared: bool,
     },
 }
 
@@ -93,9 +95,20 @@ impl Method {
                 asked,
                 whole,
                 environment,
+                ..
             } => Some((if may_be_late { whole } else { asked }, environment)),
             Self::Relabel | Self::Rewrite { .. } | Self::Fence => None,
         }
+    }
+
+    fn is_compared(&self) -> bool {
+        matches!(
+            self,
+            Self::Cut {
+                is_compared: true,
+                ..
+            }
+        )
     }
 
     fn is_replay(&self) -> bool {
@@ -165,10 +178,12 @@ impl Conversion {
     }
 }
 
-/// Whether an expression gives its column in another type or unit, or with something added.
-fn only_restates(expression: &Expr) -> bool {
+/// Whether an expression gives its column in another type, unit or case, without blanks, or with something added.
+pub(crate) fn only_restates(expression: &Expr) -> bool {
     match &expression.kind {
         ExprKind::Column(_) => true,
+        ExprKind::Coalesce(choices) => choices.first().is_some_and(only_restates),
+        ExprKind::NullIf { left, right } => only_restates(left) && is_blank(right),
         ExprKind::Relabel(operand) | ExprKind::Cast { operand, .. } => only_restates(operand),
         ExprKind::Call {
             function,
@@ -178,6 +193,10 @@ fn only_restates(expression: &Expr) -> bool {
                 "+" | "-" | "*" | "||" => {
                     expression.ty.category() == Category::Numeric || expression.ty.is(&Type::TEXT)
                 }
+                "btrim" | "ltrim" | "rtrim" => arguments.last().is_some_and(is_blank),
+                "upper" | "lower" => arguments
+                    .iter()
+                    .all(|it| it.ty.category() == Category::String),
                 "/" => !expression.ty.is_integer(),
                 _ => false,
             };
@@ -185,6 +204,19 @@ fn only_restates(expression: &Expr) -> bool {
         }
         _ => false,
     }
+}
+
+fn is_blank(expression: &Expr) -> bool {
+    matches!(&expression.kind, ExprKind::Constant(it) if it.0.as_str().map(str::trim) == Some(""))
+}
+
+/// Whether all of the text `old` is within `new`, apart from blanks and case.
+fn keeps_text(old: &Value, new: &Value) -> bool {
+    let [old, new] = [old, new].map(|it| {
+        let words = it.as_str().unwrap_or_default().split_whitespace();
+        String::from_iter(words).to_uppercase()
+    });
+    new.contains(&old)
 }
 
 /// Whether each value of the type `from` has a counterpart of its own in `to`.
@@ -451,6 +483,38 @@ impl TypeHistory {
         written: &[u8],
         data_type: &Type,
     ) -> Result<Value> {
+        self.replay_and_compare(time, named, written, data_type, |_, _| ())
+    }
+
+    /// Whether a cell that names `named` has yet to take a step that may drop a part of its text.
+    pub fn may_drop_text(&self, named: Option<ConversionId>) -> bool {
+        let last = self.steps.iter().rposition(|it| it.method.is_compared());
+        last.is_some_and(|last| self.origin(named).is_some_and(|it| it.next <= last))
+    }
+
+    /// Whether such a step does.
+    pub fn drops_text(
+        &self,
+        named: Option<ConversionId>,
+        written: &[u8],
+        data_type: &Type,
+    ) -> bool {
+        let mut is_kept = true;
+        let compare = |old: &Value, new: &Value| is_kept &= keeps_text(old, new);
+        self.replay_and_compare(i64::MAX, named, written, data_type, compare)
+            .is_ok()
+            && !is_kept
+    }
+
+    /// `compare` gets the values before and after each such step.
+    fn replay_and_compare(
+        &self,
+        time: i64,
+        named: Option<ConversionId>,
+        written: &[u8],
+        data_type: &Type,
+        mut compare: impl FnMut(&Value, &Value),
+    ) -> Result<Value> {
         let Origin {
             mut next, detour, ..
         } = self.origin(named).ok_or_else(unknown_conversion)?;
@@ -463,7 +527,10 @@ impl TypeHistory {
         for (place, step) in self.steps.iter().enumerate().skip(next) {
             if let Some((expression, environment)) = step.method.replayed(step.rank <= time) {
                 let old = cell::decode(converted.as_deref().unwrap_or(written), &step.from)?;
-                let new = evaluate(expression, &[old], environment)?;
+                let new = evaluate(expression, std::slice::from_ref(&old), environment)?;
+                if step.method.is_compared() {
+                    compare(&old, &new);
+                }
                 if place + 1 == self.steps.len() && data_type.definition().is_none() {
                     return Ok(new);
                 }

@@ -22,7 +22,7 @@ use crate::schema::keys::Reference;
 use crate::schema::large::{ByteUse, Owner};
 use crate::schema::layout::{CellSource, Decoder};
 use crate::schema::row_version::{RowChanges, RowVersion};
-use crate::schema::type_history::{Environment, Formula, Method};
+use crate::schema::type_history::{Environment, Formula, Method, only_restates};
 use crate::schema::witness::Witness;
 use crate::schema::{conversions, policies, scopes};
 
@@ -153,8 +153,17 @@ impl Transaction {
                 Err(_) if from == to && hidden.has(id)? => return Ok(()),
                 value => value?,
             };
+            let stored = version
+                .cell_value(from)?
+                .filter(|_| from == to)
+                .unwrap_or_default();
+            // It was late for an earlier migration, and is listed only for as long as its cell stays as it is.
+            if old_column.loses_text(&stored) {
+                return Ok(());
+            }
             decoder.decode(id, version, &mut new_row)?;
             let reads_the_same = value.is_identical(&new_row[new_position])
+                && !new_column.loses_text(&stored)
                 && (!value.is_null() || has_value(new_column, &owner, version)?);
             // Even so, it must beat what another node makes of an older write of the cell.
             let has_moved = from != to && version.cell_value(from)?.is_some();
@@ -226,7 +235,7 @@ impl Transaction {
             }
             if let Some(bytes) = version.cell_value(cell)? {
                 let value = old.read(&version.owner(&table, id), &bytes, ByteUse::Always)?;
-                if value.is_none() || old.is_behind_fence_in(version)? {
+                if value.is_none() || old.loses_text(&bytes) || old.is_behind_fence_in(version)? {
                     return Ok(());
                 }
                 conversions::push(changes, version, cell, (&table, &new), &row[position])?;
@@ -302,16 +311,25 @@ fn choose_method(table: &Table, position: usize, convert: &Expr, context: &dyn C
         expression.map_columns(|_| 0);
         let (mut whole, environment) = (expression.clone(), Environment::of(context));
         // Nothing comes late to a local table. A cut on the way to another type only picks what is to be parsed.
+        let mut is_compared = false;
         if table.is_replicated() && holds_text(&expression.ty) {
             whole.walk_mut(&mut refuse_to_cut);
+            if is_text(&old.data_type) && is_text(&expression.ty) {
+                // An edit of another column writes the old text again, which must not come to read as NULL.
+                if whole != expression && table.together().contains(&position) {
+                    (whole, is_compared) = (expression.clone(), true);
+                }
+                is_compared |= !only_restates(&expression) && !expression.any(&mut is_hash);
+            }
         }
-        return if whole == expression {
+        return if whole == expression && !is_compared {
             Method::Replay(expression, environment)
         } else {
             Method::Cut {
                 asked: expression,
                 whole,
                 environment,
+                is_compared,
             }
         };
     }
@@ -324,6 +342,18 @@ fn choose_method(table: &Table, position: usize, convert: &Expr, context: &dyn C
         missing = Some(cell::to_vec(&value));
     }
     Method::Rewrite { missing }
+}
+
+/// A hash is meant to hide its text, which an entry would show.
+fn is_hash(expression: &Expr) -> bool {
+    const HASHES: [&str; 7] = [
+        "md5", "sha224", "sha256", "sha384", "sha512", "digest", "hmac",
+    ];
+    matches!(&expression.kind, ExprKind::Call { function, .. } if HASHES.contains(&function.name.as_str()))
+}
+
+fn is_text(data_type: &Type) -> bool {
+    data_type.base().category() == Category::String
 }
 
 fn holds_text(data_type: &Type) -> bool {

@@ -71,6 +71,7 @@ pub(super) fn replace(
         // A sum reads as its cell and its additions, so to store that would count them twice.
         if column.storage.history.may_mask(named)
             && !column.has_been_sum()
+            && !column.loses_text(&bytes)
             && has_value(column, owner, row)?
             && !column.is_behind_fence_in(row)?
         {
