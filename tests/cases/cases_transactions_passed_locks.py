@@ -1,6 +1,6 @@
 """A merge passes locks. A client that relies on its lock loses no peer's write unlisted, and commits no half of its own work."""
 import psycopg
-from rig import case, connect, expected_failure
+from rig import case, connect
 
 STOCK = ["CREATE TABLE stock (id int PRIMARY KEY, region int NOT NULL, qty int NOT NULL, note text, marks int[])",
          "SELECT siding.set_scope_column('stock', 'region')", "SELECT siding.set_merge('stock', 'qty', 'sum')",
@@ -45,13 +45,11 @@ def transfer(f, region):
     f.expect(total == 200, f"all-or-nothing: a transfer between two locked rows made {total} of 200")
 
 
-@expected_failure
 @case("loss", "CORE-100")
 def addition_that_passes_a_table_lock_counts_although_another_session_commits(f):
     take_five_on_each_node(f, TABLE_LOCK, "95", [VISIT])
 
 
-@expected_failure
 @case("loss", "CORE-100")
 def value_that_passes_a_table_lock_is_listed_although_another_session_commits(f):
     overwrite(f, TABLE_LOCK, "note = '%d'", [VISIT])
@@ -67,7 +65,6 @@ def value_that_passes_a_table_lock_is_listed(f):
     overwrite(f, TABLE_LOCK, "note = '%d'")
 
 
-@expected_failure
 @case("wrong", "CORE-101")
 def transfer_is_whole_although_a_locked_row_leaves_the_tablet(f):
     transfer(f, 3)
@@ -78,7 +75,6 @@ def transfer_is_whole_although_a_locked_row_moves_within_the_tablet(f):
     transfer(f, 2)
 
 
-@expected_failure
 @case("loss", "CORE-102")
 def optional_total_that_equals_the_merged_one_is_not_dropped(f):
     take_five_on_each_node(f, ROW_LOCK, "CASE id WHEN 1 THEN 95 ELSE qty END")
@@ -89,7 +85,6 @@ def plain_total_that_equals_the_merged_one_is_not_dropped(f):
     take_five_on_each_node(f, ROW_LOCK, "95")
 
 
-@expected_failure
 @case("loss", "CORE-103")
 def element_that_passes_a_row_lock_is_listed(f):
     overwrite(f, ROW_LOCK, "marks[1] = %d")
