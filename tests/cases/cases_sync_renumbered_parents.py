@@ -2,7 +2,7 @@
 import time
 
 from cases_sync_keyless_parents import SAMPLES, expect_in_second_scope
-from rig import case, expected_failure
+from rig import case
 from steps_sync import DEFECTS
 
 
@@ -15,7 +15,6 @@ def use_the_key_again(f, statement):
     expect_in_second_scope(f, depot, "samples")
 
 
-@expected_failure
 @case("wrong", "CORE-66")
 def keyless_orphan_follows_a_row_that_is_renumbered_to_its_key(f):
     use_the_key_again(f, "UPDATE defects SET id = 1 WHERE id = 7")

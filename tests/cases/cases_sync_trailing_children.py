@@ -36,7 +36,6 @@ def assign_a_job(f, are_readings_late):
     f.expect(until(lambda: tablet.rows(COUNTS) == [(0, 0)], 60), "moves: the rows stay on the tablet")
 
 
-@expected_failure
 @case("wrong", "CORE-109")
 def late_children_move_together_with_their_closed_parent(f):
     assign_a_job(f, are_readings_late=True)

@@ -543,6 +543,13 @@ fn parent_of(document: &Document) -> Option<RowKey> {
     document.location()?.parent
 }
 
+impl Snapshot {
+    /// The rows whose locations name one of the ascending `parents`.
+    pub fn children(&self, parents: &[RowKey]) -> Result<Vec<RowKey>> {
+        stored_children(self, parents, usize::MAX)
+    }
+}
+
 /// Up to `limit` children of the ascending `parents`.
 pub(crate) fn stored_children(
     snapshot: &Snapshot,

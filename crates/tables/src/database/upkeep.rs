@@ -6,6 +6,9 @@
 //! Only nodes that hold everything do this, so that a crew's tablets do not
 //! all write the same. Several depots may, and their writes merge.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
 use siding_store::{
     Cell, ColumnId, Document, Dot, Location, RowId, RowKey, ScopeId, Version, WriteSet, WriterId,
     system_clock,
@@ -77,6 +80,42 @@ impl Upkeep<'_> {
             let moved = draft.update::<&[u8]>(key, &document, Location::GLOBAL, []);
             return moved.map_err(from_store);
         }
+        self.relocate(table, key, document, draft)
+    }
+
+    /// Closes the rows that were written under the closed rows of `tables`, by nodes that took those for open.
+    pub fn close_late_children(&self, tables: &[Arc<Table>], draft: &mut WriteSet) -> Result<()> {
+        let (stored, catalog) = (&self.snapshot.stored, self.snapshot.catalog());
+        let tables = tables
+            .iter()
+            .filter(|it| closing::has_open_rows(catalog, it));
+        let closed = tables.flat_map(|it| closing::closed_rows(stored, it.oid));
+        let mut parents = closed.collect::<Result<Vec<_>>>()?;
+        let mut reached = BTreeSet::new();
+        while !parents.is_empty() {
+            parents.sort_unstable();
+            parents = stored.children(&parents).map_err(from_store)?;
+            parents.retain(|it| reached.insert(*it));
+            for &key in &parents {
+                self.snapshot.check_interrupt()?;
+                let document = stored.document(key).map_err(from_store)?;
+                if let Some(table) = catalog.table(key.table.0)
+                    && document.is_visible()
+                {
+                    self.relocate(table, key, document, draft)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn relocate(
+        &self,
+        table: &Table,
+        key: RowKey,
+        document: Document,
+        draft: &mut WriteSet,
+    ) -> Result<()> {
         if let Some(location) = self.rightful_location(table, key.row, &document)?
             && closing::may_move(self.snapshot.catalog(), table, &document, location)
         {
@@ -271,7 +310,8 @@ impl Upkeep<'_> {
         let Succession::Heir(parent) = self.snapshot.succession(&link, id, &key)? else {
             return Ok(None);
         };
-        if self.snapshot.parentage(&link, id, &key)? == Parentage::Wrong {
+        // Only a foreign key would list such a child. Without one, nothing but the key says whose it is.
+        if link.is_enforced() && self.snapshot.parentage(&link, id, &key)? == Parentage::Wrong {
             return Ok(None);
         }
         let wanted = locator.under_chosen(&link, parent)?;

@@ -14,8 +14,9 @@ use siding_values::Result;
 use super::roll_call;
 use crate::database::Database;
 use crate::database::transaction::Isolation;
-use crate::derive::closing::{closed_rows, tables_with_closed_rows};
-use crate::errors::from_members;
+use crate::database::upkeep::Upkeep;
+use crate::derive::closing::{closed_rows, has_open_rows, rule_chain, tables_with_closed_rows};
+use crate::errors::{from_members, from_store};
 use crate::ownership::is_passing;
 use crate::read::locator::Locator;
 use crate::read::snapshot::Snapshot;
@@ -125,12 +126,21 @@ impl Mover {
             Occasion::AtLeisure => LOCK_PATIENCE,
         };
         // Rows that cannot move must not cost the writers a lock at every attempt.
-        if !can_any_move(
-            &Snapshot::committed(stored.clone(), interrupt, None),
-            &tables,
-        )? {
+        let snapshot = &Snapshot::committed(stored.clone(), interrupt, None);
+        if !can_any_move(snapshot, &tables)? {
             return Ok(Progress::Done);
         }
+        // They have come no later than the answers, and must move with their parents.
+        let mut draft = database.store().draft(&stored);
+        draft.skip_gate();
+        Upkeep { snapshot }.close_late_children(&tables, &mut draft)?;
+        database.store().commit(draft).map_err(from_store)?;
+        let descends = |table: &Arc<Table>| {
+            rule_chain(snapshot.catalog(), table)
+                .any(|it| tables.iter().any(|parent| parent.oid == it.oid))
+        };
+        let answered = self.answered_tables(database, &database.store().snapshot())?;
+        let tables = Vec::from_iter(answered.into_iter().filter(descends));
 
         let connection = database.connect();
         connection.interrupt().set_lock_timeout(Some(patience));
@@ -154,12 +164,18 @@ impl Mover {
     ) -> Result<Vec<Arc<Table>>> {
         // They are read after the answers, so each newcomer is among them that a node let in before it answered.
         let (members, mut answered) = (database.other_members()?, Vec::new());
+        let (catalog, mut held_up) = (Database::catalog_of(stored), Vec::new());
         for table in tables_with_closed_rows(stored)? {
             match roll_call::awaited(stored, &table, members.clone())?.pop() {
-                Some(member) => *self.awaited.lock() = Some(member),
+                Some(member) => {
+                    *self.awaited.lock() = Some(member);
+                    held_up.extend(rule_chain(catalog, &table).map(|it| it.oid));
+                }
                 None => answered.push(table),
             }
         }
+        // An open row is closed in one transaction with its children, so it does not move without them.
+        answered.retain(|it| !(held_up.contains(&it.oid) && has_open_rows(catalog, it)));
         Ok(answered)
     }
 }

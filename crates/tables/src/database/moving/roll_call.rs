@@ -24,7 +24,7 @@ use siding_store::{ColumnId, Document, Location, NodeId, RowId, RowKey, Snapshot
 use siding_values::Result;
 
 use crate::database::Database;
-use crate::derive::closing::{is_confined, rule_times, tables_with_closed_rows};
+use crate::derive::closing::{is_confined, rule_chain, rule_times, tables_with_closed_rows};
 use crate::errors::{from_members, from_store};
 use crate::interrupt::Interrupt;
 use crate::schema::catalog::Table;
@@ -87,8 +87,16 @@ impl RollCall {
         }
 
         let (given, mut due) = (closures_in(&own), BTreeSet::new());
-        for table in tables_with_closed_rows(&stored)? {
-            due.extend(closure_of(&stored, &table)?);
+        let (catalog, closed) = (
+            Database::catalog_of(&stored),
+            tables_with_closed_rows(&stored)?,
+        );
+        // A late child of a closed row is closed too, and then needs no roll call of its own.
+        for table in catalog.tables().filter(|_| !closed.is_empty()) {
+            if rule_chain(catalog, table).any(|it| closed.iter().any(|parent| parent.oid == it.oid))
+            {
+                due.extend(closure_of(&stored, table)?);
+            }
         }
         if due.is_subset(&given) {
             return Ok(true);
@@ -96,7 +104,6 @@ impl RollCall {
             return Ok(false);
         }
         // A late insert may yet come for a table whose rows have moved, and then needs no second roll call.
-        let catalog = Database::catalog_of(&stored);
         for table in catalog.tables().filter(|it| is_confined(catalog, it)) {
             due.extend(closure_of(&stored, table)?.filter(|it| given.contains(it)));
         }
