@@ -532,6 +532,7 @@ impl Effects {
         ) else {
             return Err(Error::internal("a foreign key has lost its table"));
         };
+        let is_parent_deleted = orphans.new_key.is_none();
         let assignments = self.assignments(host, &table, key, orphans.new_key)?;
         let event = if assignments.is_empty() {
             Event::Delete
@@ -555,6 +556,10 @@ impl Effects {
             } else if event == Event::Delete {
                 self.delete(host, &writer, &child)?;
                 continue;
+            }
+            if is_parent_deleted {
+                host.transaction()
+                    .require_known_child(&child, &key.columns)?;
             }
             let mut new = child.values.clone();
             for (position, value) in &assignments {

@@ -2,15 +2,18 @@
 //!
 //! Later statements can neither see nor change such a row, though it lives on. The transaction would commit half of a
 //! transfer, or the passing value of a swap. So **it commits no write if a statement has run without such a row**.
+//!
+//! A row that leaves the global scope gets a new id, and no lock follows it. That fails the commit too.
 
 use std::collections::hash_map::Entry;
 
 use foldhash::HashMap;
-use siding_store::{RowId, RowKey, ScopeSet, Snapshot, TableId};
+use siding_store::{RowId, RowKey, ScopeId, ScopeSet, Snapshot, TableId};
 use siding_values::Result;
 
-use super::Transaction;
-use crate::errors::concurrent;
+use super::{LockedRow, Transaction};
+use crate::derive::closing::may_have_closed_rows;
+use crate::errors::{concurrent, from_store};
 
 #[derive(Default)]
 pub(super) struct HeldRows {
@@ -23,6 +26,8 @@ pub(super) struct HeldRows {
     tables: HashMap<TableId, HeldInTable>,
     /// The least such number of a row that some statement has run without.
     first_departed: Option<usize>,
+    /// The rows of the global scope that it has locked. The commit sees to written ones by itself.
+    global: Vec<(RowKey, usize)>,
 }
 
 #[derive(Default)]
@@ -72,6 +77,7 @@ impl HeldRows {
     /// Forgets the rows that were not held with the first so many `locks`.
     pub fn roll_back(&mut self, locks: usize) {
         while self.new.pop_if(|(_, it)| *it > locks).is_some() {}
+        while self.global.pop_if(|(_, it)| *it > locks).is_some() {}
         while let Some((key, _)) = self.known.pop_if(|(_, it)| *it > locks) {
             if let Some(held) = self.tables.get_mut(&key.table) {
                 held.rows.remove(&key.row);
@@ -90,10 +96,39 @@ impl Transaction {
         }
     }
 
+    /// The same for one that FOR UPDATE or its kin has locked.
+    pub(super) fn note_claimed_row(&self, row: &LockedRow) {
+        let key = row.table.key(row.id);
+        self.note_held_row(key);
+        if !row
+            .version
+            .seen()
+            .is_ok_and(|it| it.scope() != Some(ScopeId::GLOBAL))
+        {
+            let state = &mut *self.state.lock();
+            state.held_rows.global.push((key, state.locks.len()));
+        }
+    }
+
     pub(super) fn require_no_departed_rows(&self) -> Result<()> {
-        let has_written = self.start() != self.connection.0.state.lock().tick;
-        if has_written && self.state.lock().held_rows.first_departed.is_some() {
+        if self.start() == self.connection.0.state.lock().tick {
+            return Ok(());
+        }
+        let held = std::mem::take(&mut self.state.lock().held_rows);
+        if held.first_departed.is_some() {
             return Err(concurrent("move of a row out of this node's scopes"));
+        }
+        if !held.global.is_empty()
+            && let now = self.database().store().snapshot()
+            && may_have_closed_rows(&now)
+        {
+            for (key, _) in held.global {
+                // A row that has been collected may have had a successor.
+                let row = now.document(key).map_err(from_store)?;
+                if row.successor(key).is_some() || !row.has_root() {
+                    return Err(concurrent("move of a row to its scope"));
+                }
+            }
         }
         Ok(())
     }

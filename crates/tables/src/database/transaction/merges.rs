@@ -340,7 +340,7 @@ impl Transaction {
     pub fn note_locked_row(&self, snapshot: &Snapshot, row: &LockedRow) {
         self.note_locked_version(row.id, &row.version);
         if row.version.base.is_some() {
-            self.note_held_row(row.table.key(row.id));
+            self.note_claimed_row(row);
         }
         self.note_row_lock_in(snapshot, row.table.oid);
     }
@@ -434,6 +434,22 @@ impl Transaction {
             }
             (late, _) => late,
         }
+    }
+
+    /// For `ON DELETE SET NULL` or `SET DEFAULT`, which leave nothing to list. Fails if a peer has given the child these
+    /// columns' values since the [first lock of a parent](Self::first_lock_of_a_parent).
+    pub fn require_known_child(&self, child: &LockedRow, columns: &[usize]) -> Result<()> {
+        let table = &child.table;
+        if let Some(locked) = self.first_lock_of_a_parent(table.oid)
+            && let latest = self.latest()
+            && let Some(late) = self.writes_between(table.oid, locked, &latest.stored)
+        {
+            let cells = Vec::from_iter(columns.iter().map(|it| table.columns[*it].storage.cell));
+            if late.has_decided(&latest, table, child.id, &cells)? {
+                return Err(concurrent("reference to a locked row on another node"));
+            }
+        }
+        Ok(())
     }
 
     /// When the transaction first locked, alone or with its table, a row that one of the table's may descend from. In

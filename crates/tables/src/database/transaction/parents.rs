@@ -170,11 +170,14 @@ impl Transaction {
             return Ok(());
         };
         let has_written_key = latest.has_written_key(&link, heir)?;
-        // A depot's upkeep sees to those, and a renumbering writes many keys.
-        if has_written_key && self.holds_everything() {
+        let committed = Snapshot::committed(latest.stored.clone(), &self.reader.interrupt, None);
+        // A depot's upkeep sees to those, and a renumbering writes many keys. But children must change scope with this commit.
+        if has_written_key
+            && self.holds_everything()
+            && !self.replaces_elsewhere(&link, (&committed, &latest), &key, heir)?
+        {
             return Ok(());
         }
-        let committed = Snapshot::committed(latest.stored.clone(), &self.reader.interrupt, None);
         let is_renumbered = |row: &RowId| {
             let write = latest.own_write(link.parent, *row);
             write.is_some_and(|write| !write.deleted) && *row != heir
@@ -193,6 +196,34 @@ impl Transaction {
             }
         }
         Ok(())
+    }
+
+    /// Whether `heir` takes `key` from a row of another scope that this transaction has deleted.
+    fn replaces_elsewhere(
+        &self,
+        link: &Link,
+        (committed, latest): (&Snapshot, &Snapshot),
+        key: &[u8],
+        heir: RowId,
+    ) -> Result<bool> {
+        for row in committed.parents(link, key)? {
+            if latest
+                .own_write(link.parent, row)
+                .is_some_and(|it| it.deleted)
+            {
+                let (catalog, old) = (self.catalog(), latest.stored.document(link.parent.key(row)));
+                let scope = old.map_err(from_store)?.scope();
+                // If the heir has no place yet, the commit will say why.
+                let mut locator = Locator::new(&catalog, latest, KnownParents::default());
+                let is_elsewhere = |it: Location| {
+                    scope.is_some_and(|old| old != it.scope && old != ScopeId::GLOBAL)
+                };
+                if locator.under_any(link, &[heir]).is_ok_and(is_elsewhere) {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
     }
 
     /// Whether a child of `key` was stranded, and this transaction has renumbered the row that it
