@@ -1,6 +1,6 @@
 """A child that arrives after its parent was locked is listed when the parent is deleted, whatever the foreign key's action."""
 import psycopg
-from rig import case, connect, expected_failure, listed
+from rig import case, connect, listed
 
 
 def delete_a_childless_visit(f, action):
@@ -19,7 +19,6 @@ def delete_a_childless_visit(f, action):
     f.expect(readings == [(1, 1)] or listed(depot) or depot.rows("TABLE siding.lost_updates"), f"listed: the readings are {readings}, and nothing is listed")
 
 
-@expected_failure
 @case("loss", "CORE-110")
 def child_that_passed_its_parents_lock_is_listed_when_set_to_null(f):
     delete_a_childless_visit(f, "SET NULL")
