@@ -81,3 +81,21 @@ def history_does_not_give_a_forwarded_write_to_a_depots_client(f):
 @case("held")
 def control_history_does_not_give_an_ordinary_write_to_a_depots_client(f):
     authors_of_neighbouring_writes(f, "region")
+
+
+@case("wrong", "LEDGER-20")
+def history_has_a_write_once_although_a_losing_move_has_copied_it(f):
+    """The depot has replaced the write for good when another node's copy of it arrives."""
+    depot, mover = f.pair(*DEFECTS, "INSERT INTO defects VALUES (1, 1, 'open')", scopes=(1, 2))
+    mover.cut()
+    depot.run(["UPDATE defects SET note = 'cracked'", "SELECT pg_sleep(0.01)"])
+    mover.rows("UPDATE defects SET note = 'sound'")
+    mover.heal()
+    f.sync()
+    mover.cut()
+    mover.run(["UPDATE defects SET region = 2", "SELECT pg_sleep(0.01)"])
+    depot.run(["SELECT siding.dismiss_update(row_id) FROM siding.lost_updates", "UPDATE defects SET region = 3"])
+    mover.heal()
+    f.sync()
+    entries = depot.rows("SELECT has_won FROM siding.history WHERE new_data->>'note' = 'cracked'")
+    f.expect(entries == [(True,)], f"once: {entries}")

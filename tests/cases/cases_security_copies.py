@@ -2,7 +2,7 @@
 
 import psycopg
 
-from rig import answer, case, connect, expected_failure, listed, until
+from rig import answer, case, connect, listed, until
 from steps_schema import take_schema
 from steps_security import APP, attempt, log_in
 
@@ -215,10 +215,9 @@ def audit_trigger_runs_on_a_depot_once_its_table_has_a_rule(f):
     expect_rows(f, tablet, "SELECT note FROM twin ORDER BY 1", [("open!",), ("public!",)])
 
 
-@expected_failure
 @case("hole", "LIMIT-4")
 def audit_trigger_on_a_tablet_keeps_values_in_their_scope(f):
-    """The tablet must not be stopped, and so its own scope's values go to every node."""
+    """The tablet must not be stopped either."""
     depot, tablet = f.pair(*AUDIT)
     stranger = f.add("stranger", [depot], (3,))
     tablet.rows(TOUCH)

@@ -1,7 +1,7 @@
 """Undoing one of several transactions on a row."""
 
 
-from rig import case, connect, expected_failure
+from rig import case, connect
 from steps_merges import two_transactions
 from steps_policies import is_refused, last_id
 
@@ -115,7 +115,6 @@ def undo_knows_of_an_unsent_value_of_another_writer(f):
     undo_over_an_unsent_value(f, "latest", has_restarted=True)
 
 
-@expected_failure
 @case("wrong", "LEDGER-3")
 def undo_gives_a_quiet_column_the_last_value_that_the_depot_had(f):
     undo_over_an_unsent_value(f, "quiet", has_restarted=False)

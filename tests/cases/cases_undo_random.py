@@ -12,15 +12,15 @@ import psycopg
 from rig import case, connect, until
 from steps_merges import pause, resume
 
-SCHEMA = ["CREATE TABLE items (id int PRIMARY KEY, region int, note text, a text, b text, mark text, qty int NOT NULL, stock int NOT NULL)",
+SCHEMA = ["CREATE TABLE items (id int PRIMARY KEY, region int, note text, a text, b text, mark text, hint text, qty int NOT NULL, stock int NOT NULL)",
           "SELECT siding.set_scope_column('items', 'region', nulls => 'everywhere')",
           *[f"SELECT siding.set_merge('items', '{column}', '{policy}')" for column, policy in
-            {"a": "together", "b": "together", "mark": "review", "qty": "sum", "stock": "sum_or_set"}.items()],
+            {"a": "together", "b": "together", "mark": "review", "hint": "quiet", "qty": "sum", "stock": "sum_or_set"}.items()],
           "CREATE TABLE receipts (n int)", "CREATE TABLE contested (note text, seen text)", "INSERT INTO contested DEFAULT VALUES",
           "SELECT siding.set_merge('contested', 'seen', 'quiet')",
           "CREATE TABLE settings (name varchar(5) PRIMARY KEY, value text)", "SELECT siding.set_duplicates('settings_pkey', 'set_aside')",
           *[sql for mode in ("local", "down", "depots") for sql in (f"CREATE TABLE {mode}_notes (n int)", f"SELECT siding.set_replication('{mode}_notes', '{mode}')")]]
-COLUMNS, SUMS = ["region", "note", "a", "b", "mark", "qty", "stock"], ["qty", "stock"]
+COLUMNS, SUMS = ["region", "note", "a", "b", "mark", "hint", "qty", "stock"], ["qty", "stock"]
 MIGRATIONS = ["ALTER TABLE items ADD extra{n} int DEFAULT 1", "ALTER TABLE items ALTER qty TYPE bigint", "ALTER TABLE items ALTER note TYPE varchar",
               "CREATE INDEX ON items (mark)", "ALTER TABLE settings ALTER name TYPE varchar(1{n})", "ALTER TABLE settings ADD CHECK (value <> '')"]
 UNDO = "undo"
@@ -50,14 +50,14 @@ class Model:
                 row[kind] = (row[kind][0] + n, row[kind][1])
             else:
                 region = row["region"][0]
-                new = {"group": {"a": f"a{n}", "b": f"b{n}"}, "count": {"stock": 10_000 * n}, "mark": {"mark": f"m{n}"},
+                new = {"group": {"a": f"a{n}", "b": f"b{n}"}, "count": {"stock": 10_000 * n}, "mark": {"mark" if n % 2 else "hint": f"m{n}"},
                        "move": region and {"region": 3 - region}}.get(kind) or {"note": f"n{n}"}
                 statements.append(f"UPDATE items SET {', '.join(f'{column} = {value!r}' for column, value in new.items())} {where}")
                 row.update({column: (value, n) for column, value in new.items()})
         if len(live) < 2 or rng.random() < 0.2:
             region = rng.choice([1, 2, None])
             statements.append(f"INSERT INTO items (id, region, note, qty, stock) VALUES ({n}, {region or 'NULL'}, 'new', 100, 100)")
-            self.rows[n] = {column: (value, n) for column, value in zip(COLUMNS, [region, "new", None, None, None, 100, 100])}
+            self.rows[n] = {column: (value, n) for column, value in zip(COLUMNS, [region, "new", None, None, None, None, 100, 100])}
             owned.append(n)
         self.effects[n] = (before, copy.deepcopy(self.rows))
         self.receipts.add(n)

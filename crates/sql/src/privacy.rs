@@ -15,7 +15,7 @@ use std::mem::{replace, take};
 
 use siding_query::{Ingredients, Prepared};
 use siding_tables::{Oid, RowId};
-use siding_values::Result;
+use siding_values::{Result, Value};
 
 use crate::runner::Runner;
 
@@ -69,6 +69,10 @@ pub struct Secrets {
     settings: BTreeMap<String, Secrecy>,
     /// All that the client's statement and its calls have had in reach so far.
     reached: Secrecy,
+    /// The rows of private tables whose triggers are running, the innermost last.
+    trigger_rows: Vec<(Oid, Value)>,
+    /// Of the row that a trigger on an unscoped table is just returning.
+    returned_row: Option<Secrecy>,
     /// The innermost call that is running, or else the client's own statement.
     call: Call,
 }

@@ -280,7 +280,7 @@ impl Effects {
 
     /// Inserts a row that the BEFORE triggers have seen.
     pub fn insert(&mut self, host: &dyn Host, writer: &Writer, new: &mut [Value]) -> Result<RowId> {
-        let id = host.transaction().insert(writer.table()?, new, host)?;
+        let id = host.insert(writer.table()?, new)?;
         host.note_stored_row(writer.table()?, new)?;
         self.note(host, writer, &[], new).map(|()| id)
     }

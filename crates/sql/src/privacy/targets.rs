@@ -5,7 +5,7 @@ use std::sync::Arc;
 use siding_query::Prepared;
 use siding_syntax::ast::Statement;
 use siding_tables::catalog::{Mode, ScopeRule};
-use siding_tables::{Catalog, Oid, Table};
+use siding_tables::{Catalog, Oid, RowId, Table};
 use siding_values::{Result, Value, error, quote_identifier, quote_literal};
 
 use super::Secrecy;
@@ -85,6 +85,47 @@ impl Runner {
         }
     }
 
+    /// Inserts a row for the running statement. A tablet keeps one private that a depot would have refused.
+    pub fn insert_traced(&self, table: &Arc<Table>, row: &mut [Value]) -> Result<RowId> {
+        if self.secrecy_stored_in(table.oid) == Secrecy::Public
+            || !self.transaction.can_keep_rows_private(table)
+        {
+            return self.transaction.insert(table, row, self);
+        }
+        let catalog = self.catalog();
+        let source = self.session.secrets.borrow().trigger_rows.last().cloned();
+        let source = source
+            .as_ref()
+            .and_then(|(oid, row)| Some((catalog.table(*oid)?, &row.as_record()?.values[..])));
+        self.transaction.insert_privately(table, row, source, self)
+    }
+
+    /// Has `fire` run a trigger on `relation`, whose NEW and OLD are `rows`.
+    pub fn trace_trigger<T>(&self, relation: Oid, rows: [Value; 2], fire: impl FnOnce() -> T) -> T {
+        let (secrets, catalog) = (&self.session.secrets, self.catalog());
+        let outer = secrets.borrow().trigger_rows.len();
+        let row = rows
+            .into_iter()
+            .find(|it| !it.is_null() && catalog.is_private(relation));
+        secrets
+            .borrow_mut()
+            .trigger_rows
+            .extend(row.map(|row| (relation, row)));
+        let outcome = fire();
+        let mut secrets = secrets.borrow_mut();
+        secrets.trigger_rows.truncate(outer);
+        if let Some(secrecy) = secrets.returned_row.take() {
+            secrets
+                .call
+                .statement
+                .stored
+                .entry(relation)
+                .or_default()
+                .add(secrecy);
+        }
+        outcome
+    }
+
     /// To be called for each row that a statement stores, since a private table may have some rows on every node.
     pub fn trace_stored_row(&self, table: &Arc<Table>, row: &[Value]) -> Result<()> {
         let secrecy = self.secrecy_stored_in(table.oid);
@@ -150,7 +191,11 @@ impl Runner {
         {
             self.allow_on_every_node(table, secrecy)?;
         }
-        self.allow_in_table(relation, secrecy)
+        self.allow_in_table(relation, secrecy)?;
+        if self.transaction.can_keep_rows_private(table) {
+            self.session.secrets.borrow_mut().returned_row = Some(secrecy);
+        }
+        Ok(())
     }
 
     /// To be called before PL/pgSQL runs a statement that it has put together. Fails if the text has private values,
@@ -183,7 +228,7 @@ impl Runner {
     }
 
     /// For values that are stored in `table` so that every node has them. Whoever gave it a mode has allowed that. A
-    /// tablet is never stopped, since nobody there could give it one.
+    /// tablet is never stopped, since nobody there could give it one. See [`Self::insert_traced`].
     pub(super) fn allow_on_every_node(&self, table: &Table, secrecy: Secrecy) -> Result<()> {
         let is_allowed = table.mode().is_some_and(|it| it != Mode::Depots);
         if table.is_temporary() || is_allowed || self.transaction.is_on_tablet()? {

@@ -275,6 +275,7 @@ impl Runner {
         self.check_author_of_trigger(trigger, &function)?;
         let secrecies = self.secrecy_of_trigger_rows(trigger.table, &rows)?;
         let secrecy = self.secrecy_of_table(trigger.table);
+        let traced_rows = rows.clone();
         let run = || {
             let of_tables = tables.iter().map(|(it, _)| (it.oid, secrecy)).collect();
             let secrets = &self.session.secrets;
@@ -319,7 +320,9 @@ impl Runner {
             }
             result
         };
-        self.foreign_if(true, || self.nested(Some(&function), run))
+        self.trace_trigger(trigger.table, traced_rows, || {
+            self.foreign_if(true, || self.nested(Some(&function), run))
+        })
     }
 
     fn condition_holds(

@@ -204,6 +204,14 @@ impl Host for Runner {
         crate::administration::open(relation, snapshot, read).transpose()
     }
 
+    fn insert(
+        &self,
+        table: &Arc<siding_tables::Table>,
+        row: &mut [Value],
+    ) -> Result<siding_tables::RowId> {
+        self.insert_traced(table, row)
+    }
+
     fn note_stored_row(&self, table: &Arc<siding_tables::Table>, row: &[Value]) -> Result<()> {
         self.trace_stored_row(table, row)
     }

@@ -537,11 +537,12 @@ impl<'r> Row<'r> {
         })
     }
 
-    /// A rival may have won until now, or be a copy that a move has made.
+    /// A rival may have won until now, or be a copy that a move has made, even of a write that has been ended here.
     fn is_new_loser(&self, rival: &Cell, writes: &Writes) -> bool {
         let is_same = |it: &Cell| (it.column, it.version) == (rival.column, rival.version);
         self.new.has_fragment(rival.scope)
             && !self.old.all_cells().any(is_same)
+            && !self.stored.has_ended(rival)
             && !writes.iter().filter_map(|write| write.new).any(is_same)
     }
 

@@ -27,6 +27,7 @@ mod numbering;
 mod parents;
 mod policies;
 mod priority;
+mod private_rows;
 mod recheck;
 mod renumber;
 mod repair;

@@ -236,7 +236,8 @@ impl Upkeep<'_> {
                 .map_err(from_store)?
                 .cell(stored::SCOPE)
                 .is_some();
-            return Ok(was_unset.then_some(Location::GLOBAL));
+            let was_private = document.cell(scopes::private_mark()).is_some();
+            return Ok((was_unset || was_private).then_some(Location::GLOBAL));
         }
         if table.scope == ScopeRule::Depots && scopes::is_misplaced(&mut row) {
             return Ok(Some(Location::of(ScopeId::DEPOTS)));

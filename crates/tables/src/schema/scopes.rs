@@ -3,10 +3,11 @@
 use std::cell::RefCell;
 use std::sync::Arc;
 
-use siding_store::{Location, ScopeId};
+use siding_store::{ColumnId, Location, ScopeId};
 use siding_values::{Error, NoSession, Result, Type, Value, bail, error};
 use smallvec::SmallVec;
 
+use super::catalog::identity::{WITNESS_CELLS, hash_within};
 use super::catalog::{Catalog, Constraint, Oid, ScopeRule, Table};
 use super::layout::LazyRow;
 
@@ -161,13 +162,30 @@ pub(crate) fn depots_location(stored: &siding_store::Snapshot, table: &Table) ->
     Ok(Location::of(ScopeId::DEPOTS))
 }
 
+/// Whether nobody has said yet which nodes are to have the table's rows. See `transaction/private_rows.rs`.
+pub(crate) fn may_have_private_rows(table: &Table) -> bool {
+    table.scope == ScopeRule::Global && table.mode().is_none() && !table.is_temporary()
+}
+
+/// The cell that marks a row as kept private.
+pub(crate) fn private_mark() -> ColumnId {
+    ColumnId(hash_within(
+        &"private",
+        WITNESS_CELLS.start,
+        WITNESS_CELLS.end,
+    ))
+}
+
 /// Whether a row is not where its table's rule puts it, because it was written under an earlier rule.
 pub(crate) fn is_misplaced(row: &mut LazyRow) -> bool {
     let (table, Some(location)) = (row.table, row.document.location()) else {
         return false;
     };
     match table.scope {
-        ScopeRule::Global => location != Location::GLOBAL,
+        ScopeRule::Global => {
+            location != Location::GLOBAL
+                && !(may_have_private_rows(table) && row.document.cell(private_mark()).is_some())
+        }
         ScopeRule::Depots => location.scope != ScopeId::DEPOTS,
         ScopeRule::Local => false,
         ScopeRule::Column(position) => {

@@ -915,6 +915,14 @@ impl RowWriter<'_> {
         self.record_own_key(key, version, &seen);
         self.put_blobs(table, write, version, key)?;
         let columns = Columns::new(self.catalog, table.oid);
+        if !seen.is_empty() && !seen.is_local() {
+            let cells = table.layout.cells.iter().map(|(cell, _)| *cell);
+            let written = cells.filter(|it| version.change(*it).is_some() && is_written(*it));
+            by_policy.add_counts(
+                &seen,
+                written.filter(|it| columns.assignment(*it) == Assignment::Overwrite),
+            );
+        }
         let mut repeats = repeats::cells(table, version, &seen);
         repeats.retain(|(cell, _)| {
             columns.assignment(*cell) == Assignment::Change && !by_policy.replaced.contains(cell)

@@ -7,6 +7,7 @@ use siding_values::{Error, Result, bail};
 
 use super::Transaction;
 use crate::schema::catalog::{Definition, MergePolicy, Table, TableDefinition};
+use crate::schema::quiet_counts;
 use crate::schema::row_version::{CellList, RowVersion};
 use crate::schema::sums::SumCells;
 
@@ -88,6 +89,14 @@ impl PolicyWrites {
             }
             self.replaced.push(cell);
             self.cells.push((cell, bytes.into(), Assignment::Together));
+        }
+    }
+
+    /// Counts the writes of these `quiet` cells.
+    pub fn add_counts(&mut self, seen: &Document, quiet: impl Iterator<Item = ColumnId>) {
+        for cell in quiet {
+            let (counter, count) = quiet_counts::next(cell, seen);
+            self.cells.push((counter, count, Assignment::Overwrite));
         }
     }
 

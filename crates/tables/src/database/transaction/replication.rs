@@ -75,6 +75,9 @@ impl Transaction {
                 self.make_local(&table)
             };
         } else if mode != Mode::Depots && table.scope != ScopeRule::Depots {
+            if scopes::may_have_private_rows(&table) && self.latest().has_stored_rows(&table) {
+                self.state.lock().rescoping.published.push(table.oid);
+            }
             return self.place(&table, table.scope, (Some(mode), None), freeze);
         }
         let scope = table.named_scope();

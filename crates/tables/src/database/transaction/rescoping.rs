@@ -51,6 +51,8 @@ pub(super) struct Rescoping {
     awaited: Vec<Oid>,
     /// The tables in which it has given a scope to a row that was on every node.
     to_restate: Vec<Oid>,
+    /// The unscoped tables that it has given their first mode, so that no row is kept private any more.
+    pub published: Vec<Oid>,
     /// Whether it has changed a closed row that could not move.
     has_repaired: bool,
     /// If the transaction is the move of closed rows: their tables.
@@ -450,6 +452,8 @@ impl Transaction {
                 .is_some_and(|it| it.scope != ScopeRule::Global)
         };
         roots.retain(|oid| has_rule(*oid) || state.rescoping.changed.contains(oid));
+        let has_mode = |oid: &&Oid| catalog.table(**oid).is_some_and(|it| it.mode().is_some());
+        roots.extend(state.rescoping.published.iter().filter(has_mode));
         drop(state);
         if roots.is_empty() {
             return Vec::new();

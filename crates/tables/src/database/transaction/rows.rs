@@ -179,6 +179,11 @@ impl Transaction {
             }),
             None => location = self.locate(table, values, &mut changes.cells)?,
         }
+        if table.scope == ScopeRule::Global && location != Some(Location::GLOBAL) {
+            push_change(&mut changes.cells, scopes::private_mark(), |out| {
+                out.push(1)
+            });
+        }
         let mut stand_ins = Vec::new();
         for &(_, position) in &table.layout.cells {
             // Where no cell reads as NULL, a NULL needs none.

@@ -334,24 +334,30 @@ impl Undo<'_> {
         self.awaited += values.iter().filter(|it| large::is_awaited(it)).count();
         let checked = self.by.complete(table, None, &mut values, self.context);
         self.shortfalls.judge(checked)?;
-        let location = self.location_of_stray(table, &values, delete.scopes.1)?;
+        let location = self.location_of_stray(table, &values, delete)?;
         let row = (self.by).insert_completed(table, &mut values, location, self.context)?;
         self.by.record_undone(record, Some(row))?;
         Ok(true)
     }
 
-    /// Where a row goes that was deleted in `scope`, if it has no scope or parent to go by.
+    /// Where a deleted row goes if it has no scope or parent to go by, or was kept private.
     fn location_of_stray(
         &self,
         table: &Arc<Table>,
         values: &[Value],
-        mut scope: ScopeId,
+        delete: &HistoryEntry,
     ) -> Result<Option<Location>> {
+        let mut scope = delete.scopes.1;
         let is_stray = match table.scope {
             _ if scopes::has_null_scope(table, values) => false,
             ScopeRule::Column(position) => values.get(position).is_some_and(Value::is_null),
             ScopeRule::Parent(_) => self.by.likely_scope(table, values)?.is_none(),
-            ScopeRule::Global | ScopeRule::Depots | ScopeRule::Local => false,
+            ScopeRule::Global => {
+                scopes::may_have_private_rows(table)
+                    && scope != ScopeId::GLOBAL
+                    && (delete.values.iter()).any(|it| it.column == scopes::private_mark())
+            }
+            ScopeRule::Depots | ScopeRule::Local => false,
         };
         if !is_stray {
             return Ok(None);

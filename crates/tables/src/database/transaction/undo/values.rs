@@ -13,6 +13,7 @@ use crate::schema::catalog::{Column, Table};
 use crate::schema::large;
 use crate::schema::late_defaults::FILLED_AT;
 use crate::schema::layout::{Decoder, LazyRow, RowBuffers};
+use crate::schema::quiet_counts;
 use crate::schema::row_version::{CellList, RowVersion, push_change};
 use crate::schema::sums::{self, RecordedSum};
 use crate::time::timestamp;
@@ -68,7 +69,7 @@ impl Comparison<'_> {
             |cell| (entry.values.iter()).any(|it| it.column == cell && it.old != it.new);
         // It may have gone to an unknown value and back. Every entry repeats the key, written or not.
         let cell = column.storage.cell;
-        let may_have_returned = entry.is_partial
+        let may_have_returned = self.is_partial(column)
             && entry.values.iter().any(|it| it.column == cell)
             && (!table.key_cells().contains(&cell) || self.writer(cell)? == Writer::Itself);
         if !is_changed(cell) && !may_have_returned {
@@ -86,7 +87,7 @@ impl Comparison<'_> {
         }
         if !self.is_as_left(position)? {
             return Ok(Reversal::Stays);
-        } else if entry.is_partial {
+        } else if self.is_partial(column) {
             return Ok(Reversal::Unknown(Shortfall::NeverHere));
         }
         let old = old_values(table, entry)?.swap_remove(position);
@@ -109,7 +110,7 @@ impl Comparison<'_> {
         let setter = self.writer(column.storage.cell)?;
         match setter {
             Writer::Later => return Ok(Some(Reversal::Stays)),
-            Writer::Itself if entry.is_partial => {
+            Writer::Itself if self.is_partial(column) => {
                 return Ok(Some(Reversal::Unknown(Shortfall::NeverHere)));
             }
             // Whether one of the later changes was a set is no longer known.
@@ -133,6 +134,11 @@ impl Comparison<'_> {
         } else {
             Reversal::Set(total)
         }))
+    }
+
+    /// Whether the update may have replaced another value of `column` than the entry has.
+    fn is_partial(&self, column: &Column) -> bool {
+        self.entry.is_partial || quiet_counts::has_skipped(self.entry, column.storage.cell)
     }
 
     /// Goes by what is stored.

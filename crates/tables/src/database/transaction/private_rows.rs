@@ -1,0 +1,62 @@
+//! Rows that a tablet inserts into an unscoped table with values of its scopes.
+//!
+//! A depot refuses such a copy until the table has a rule or a mode. Nobody on a tablet could give it one, so there the row is
+//! taken, but *kept private*: it is stored in the scope that its values come from, with a mark that stops depots from
+//! sending it to every node. It goes where it belongs once the table has a rule or a mode.
+
+use std::sync::Arc;
+
+use siding_store::{Location, RowId, ScopeId, ScopeSet};
+use siding_values::{Context, Result, Value};
+
+use super::Transaction;
+use crate::schema::catalog::{ScopeRule, Table};
+use crate::schema::scopes;
+
+impl Transaction {
+    /// Whether a new row of `table` can be kept private. Every node must have a row that others may refer to.
+    pub fn can_keep_rows_private(&self, table: &Table) -> bool {
+        scopes::may_have_private_rows(table) && self.catalog().referrers(table.oid).next().is_none()
+    }
+
+    /// Inserts a row that is kept private. `source` is the row whose trigger does that, if any. Without one, the values may be of any
+    /// scope that the tablet holds, and the first must do.
+    pub fn insert_privately(
+        &self,
+        table: &Arc<Table>,
+        values: &mut [Value],
+        source: Option<(&Arc<Table>, &[Value])>,
+        context: &dyn Context,
+    ) -> Result<RowId> {
+        let of_source = match source {
+            Some((table, row)) => match table.scope {
+                ScopeRule::Column(position) => (row.get(position).filter(|it| !it.is_null()))
+                    .map(|it| scopes::scope_of(it, &table.columns[position].data_type)),
+                _ => self.likely_scope(table, row)?,
+            },
+            None => None,
+        };
+        let stored = self.database().store().snapshot();
+        let mut scopes = Vec::from_iter(of_source);
+        if let ScopeSet::Only(held) = stored.holdings() {
+            scopes.extend(held);
+        }
+        let is_private = |it: &ScopeId| {
+            ![ScopeId::GLOBAL, ScopeId::LOCAL].contains(it) && stored.holdings().contains(*it)
+        };
+        let Some(scope) = scopes.into_iter().find(is_private) else {
+            return self.insert(table, values, context);
+        };
+        self.complete(table, None, values, context)?;
+        let row = self.insert_completed(table, values, Some(Location::of(scope)), context)?;
+        let warning = format!(
+            "rows of table \"{}\" that are made from scoped values stay in their scope, until a depot gives the table a scope rule or a mode",
+            table.name
+        );
+        let warnings = &mut self.state.lock().warnings;
+        if !warnings.contains(&warning) {
+            warnings.push(warning);
+        }
+        Ok(row)
+    }
+}

@@ -1,0 +1,70 @@
+"""What a tablet copies into an unscoped table stays in its scope, until the table has a rule or a mode."""
+from rig import case
+from steps_privacy import files_with
+from steps_sync import comes_to
+
+SCHEMA = ["CREATE TABLE defects (id int PRIMARY KEY, region int NOT NULL, note text)", "SELECT siding.set_scope_column('defects', 'region')",
+          "CREATE TABLE notes (defect int NOT NULL REFERENCES defects, region int, note text)", "SELECT siding.set_scope_parent('notes', 'defect')",
+          "INSERT INTO defects VALUES (1, 1, 'first-5c1e'), (2, 2, 'second-9b7d')", "CREATE TABLE audit (region int, note text)",
+          "CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO audit VALUES (NEW.region, NEW.note); RETURN NULL; END'",
+          "CREATE TRIGGER audit AFTER UPDATE ON defects FOR EACH ROW EXECUTE FUNCTION audit()",
+          "CREATE TRIGGER audit AFTER INSERT ON notes FOR EACH ROW EXECUTE FUNCTION audit()"]
+TOUCH = "UPDATE defects SET note = note"
+
+
+def expect_regions(f, **wanted):
+    f.sync()
+    for node in f.nodes:
+        comes_to(f, "audit", node, "SELECT coalesce(string_agg(region::text, '' ORDER BY region), '') FROM audit", [(wanted[node.name],)], 60)
+
+
+def audited_fleet(f):
+    depot, tablet = f.pair(*SCHEMA, scopes=(1, 2))
+    mate = f.add("mate", [depot], (2,))
+    f.settle()
+    tablet.run([TOUCH, "INSERT INTO notes TABLE defects", "INSERT INTO audit VALUES (0, 'of the client')"])
+    expect_regions(f, depot="01122", tablet="01122", mate="022")
+    return depot, tablet, mate
+
+
+@case("hole", "LIMIT-4")
+def tablets_copy_stays_private_through_edits_migrations_and_undo(f):
+    depot, tablet, mate = audited_fleet(f)
+    depot.run(["UPDATE audit SET note = note || '.'", "ALTER TABLE audit ADD n serial, ALTER note TYPE varchar", "CREATE INDEX ON audit (note)", "DELETE FROM audit",
+               "SELECT siding.undo(max(transaction_id)) FROM siding.history WHERE operation = 'delete'"])
+    expect_regions(f, depot="01122", tablet="01122", mate="022")
+    tablet.rows("DELETE FROM audit WHERE region = 2")
+    expect_regions(f, depot="011", tablet="011", mate="0")
+    mate.kill()
+    f.expect(not files_with(mate, "first-5c1e"), "folder: the mate has another scope's value")
+
+
+@case("hole", "LIMIT-4")
+def mode_sends_a_tablets_copies_to_every_node(f):
+    depot, tablet, _ = audited_fleet(f)
+    tablet.cut()
+    tablet.rows(TOUCH)
+    depot.run(["BEGIN", "SAVEPOINT s", "SELECT siding.set_replication('audit', 'both')", "ROLLBACK TO s", "COMMENT ON TABLE audit IS 'x'", "COMMIT"])
+    f.sync(f.nodes[2])
+    f.expect(f.nodes[2].one("SELECT count(*) FROM audit") == 3, "private: a mode that was rolled back has counted")
+    depot.rows("SELECT siding.set_replication('audit', 'both')")
+    tablet.heal()
+    expect_regions(f, depot="0111222", tablet="0111222", mate="0111222")
+
+
+@case("hole", "LIMIT-4")
+def rule_sends_a_tablets_copies_to_their_scopes(f):
+    depot, _, _ = audited_fleet(f)
+    depot.run(["UPDATE audit SET region = 3 - region", "SELECT siding.set_scope_column('audit', 'region', freeze => true)"])
+    expect_regions(f, depot="11223", tablet="1122", mate="22")
+
+
+@case("hole", "LIMIT-4")
+def other_copies_on_a_tablet_stay_in_its_scope(f):
+    depot, tablet = f.pair(*SCHEMA, "CREATE FUNCTION fill() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.note = max(note) FROM defects; RETURN NEW; END'",
+                           "CREATE TRIGGER fill BEFORE INSERT ON audit FOR EACH ROW WHEN (NEW.note IS NULL) EXECUTE FUNCTION fill()")
+    f.add("mate", [depot], (2,))
+    f.settle()
+    tablet.run(["INSERT INTO audit SELECT region, note FROM defects", "INSERT INTO audit VALUES (1)",
+                "CREATE TEMP TABLE stage AS TABLE defects", "INSERT INTO audit SELECT region, note FROM stage", "INSERT INTO audit VALUES (0, '')"])
+    expect_regions(f, depot="0111", tablet="0111", mate="0")
