@@ -3,7 +3,7 @@ import threading
 import time
 
 
-from rig import by_hand, case, connect, expected_failure, until
+from rig import by_hand, case, connect, until
 from steps_merges import DEFECTS, pause, resume, two_transactions
 
 
@@ -21,7 +21,6 @@ def author_of_a_moved_row(f, scopes):
     f.agree([depot, mender], ["SELECT id, note, _written_by FROM defects WHERE region = 2"], 20)
 
 
-@expected_failure
 @case("wrong", "LEDGER-6")
 def nodes_agree_on_who_wrote_a_moved_row(f):
     author_of_a_moved_row(f, (2,))

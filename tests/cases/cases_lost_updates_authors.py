@@ -1,6 +1,6 @@
 """The writer of a lost update after a move."""
 
-from rig import case, expected_failure
+from rig import case
 from steps_sync import DEFECTS, comes_to, founder
 
 
@@ -17,7 +17,6 @@ def late_update_loses(f, region):
         comes_to(f, "names-the-loser", node, "SELECT row_data->>'note', written_by FROM siding.lost_updates", [("rail cracked", "author")], 20)
 
 
-@expected_failure
 @case("wrong", "OPS-9")
 def lost_update_of_a_moved_row_names_the_depot_as_its_writer(f):
     """The depot and a tablet of the row's new scope answer differently."""

@@ -188,6 +188,8 @@ impl ColumnId {
     /// The scopes where the row has lived, but for that of its insert and that of the cell, at 8 bytes each. It is written only where the row
     /// lives, and only if there are any.
     pub const PAST_SCOPES: Self = Self(9);
+    /// The origins of the writers whose cells were copied to the scope where the row lives, if they have no head there.
+    pub const AUTHORS: Self = Self(10);
     pub const FIRST_USER: Self = Self(16);
     /// Left, erased but with a value, by a delete that yields to others.
     pub const YIELDED: Self = Self(Self::FIRST_LINK.0 - 1);

@@ -1,5 +1,6 @@
 //! The write path, which local commits and merges of peers' changes share.
 
+pub(crate) mod authors;
 pub(crate) mod batch;
 pub(crate) mod brake;
 pub(crate) mod changes;

@@ -79,7 +79,8 @@ fn the_short_way_gives_a_plain_row_what_the_long_way_does() {
     proptest!(|(old in prop::option::of(documents()), change in documents())| {
         let change = plain(change, old.is_none());
         let old = old.map(|old| plain(old, true)).unwrap_or_default();
-        let mut joiner = Joiner::new(&plan, &basis, BTreeSet::new());
+        let writers = crate::write::authors::NewWriters::new(store.writers()[0]);
+        let mut joiner = Joiner::new(&plan, &basis, BTreeSet::new(), writers);
         let scope = joiner.sieve.scope_of_plain_news(key, &old, &change).unwrap();
         prop_assert!(scope == Some(SCOPE) || change.rivals().iter().any(Cell::is_stub));
         let joined = joiner.join(key, &old, change.clone()).unwrap();

@@ -15,6 +15,7 @@ use crate::gc::forget::without_hidden;
 use crate::keys;
 use crate::read::lookup::DocumentReader;
 use crate::read::snapshot::Snapshot;
+use crate::write::authors::NewWriters;
 use crate::write::changes::{Chunk, stamp, value_bytes};
 use crate::write::forwarding::{
     Sources, forward, has_wandered, is_dragged_away, rescue, sources_of_delete,
@@ -52,8 +53,9 @@ impl<'a, 'p> ChunkMerger<'a, 'p> {
         out: Rewriter<'p, Spool>,
     ) -> Self {
         let to_redo = placer.lock().scopes_to_redo().clone();
+        let writers = placer.lock().new_writers.clone();
         Self {
-            joiner: Joiner::new(&staged.plan, &staged.basis, to_redo),
+            joiner: Joiner::new(&staged.plan, &staged.basis, to_redo, writers),
             stored: DocumentReader::new(&staged.basis),
             placer,
             version,
@@ -141,10 +143,16 @@ pub(crate) struct Joiner<'a> {
     /// Whether the plan itself can change a row of a scope that is shown.
     alters_rows: bool,
     to_redo: BTreeSet<ScopeId>,
+    writers: NewWriters,
 }
 
 impl<'a> Joiner<'a> {
-    pub(crate) fn new(plan: &'a Plan, basis: &'a Snapshot, to_redo: BTreeSet<ScopeId>) -> Self {
+    pub(crate) fn new(
+        plan: &'a Plan,
+        basis: &'a Snapshot,
+        to_redo: BTreeSet<ScopeId>,
+        writers: NewWriters,
+    ) -> Self {
         let mut sieve = Sieve::new(basis, plan.mends, plan.drafted_at.as_ref());
         sieve.live_sets = &plan.live_sets;
         let shows_again = !basis.hidden_scopes().is_subset(&plan.hidden);
@@ -158,6 +166,7 @@ impl<'a> Joiner<'a> {
             gains_scopes: !basis.holdings().includes(&plan.holdings),
             alters_rows: shows_again || !is_quiet,
             to_redo,
+            writers,
         }
     }
 
@@ -226,7 +235,14 @@ impl<'a> Joiner<'a> {
         keep_dead(basis, shown, key, &mut new)?;
         end_leftovers(basis, (shown, &plan.live_sets), key, &mut new)?;
         rescue(key, &mut new, withdrawn, shown);
-        sources.extend(forward(basis, key, &mut new, shown, &self.to_redo)?);
+        sources.extend(forward(
+            basis,
+            key,
+            &mut new,
+            shown,
+            &self.to_redo,
+            &self.writers,
+        )?);
         Ok(Some((new, sources)))
     }
 }

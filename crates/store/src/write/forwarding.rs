@@ -33,6 +33,7 @@ use smallvec::SmallVec;
 
 use crate::borders::arrivals::past_scopes;
 use crate::read::snapshot::Snapshot;
+use crate::write::authors::NewWriters;
 
 /// Ends the dragging if parents ever form a cycle.
 const RANK_STEPS_MAX: usize = 32;
@@ -55,6 +56,7 @@ pub(crate) fn forward(
     document: &mut Document,
     holdings: &ScopeSet,
     to_redo: &BTreeSet<ScopeId>,
+    writers: &NewWriters,
 ) -> Result<Sources> {
     let mut sources = Sources::new();
     let Some(home) = document.location().map(|location| location.scope) else {
@@ -82,8 +84,10 @@ pub(crate) fn forward(
         for cell in document.winners() {
             // A copy must not stand in for a root that was collected.
             let is_root = cell.column == ColumnId::LOCATION && is_location_in(cell, home);
-            let is_of_fragment =
-                matches!(cell.column, ColumnId::MARKS_DROPPED | ColumnId::PAST_SCOPES);
+            let is_of_fragment = matches!(
+                cell.column,
+                ColumnId::MARKS_DROPPED | ColumnId::PAST_SCOPES | ColumnId::AUTHORS
+            );
             if !is_root && !is_of_fragment {
                 wanted.push((cell, home));
             }
@@ -144,7 +148,8 @@ pub(crate) fn forward(
     for replaced in values_replaced_by_move(document, home) {
         sources.extend(sources_of(now, document, replaced)?);
     }
-    if informed.contains(&home) {
+    let is_home_informed = informed.contains(&home);
+    if is_home_informed {
         // No query shows a rival but a tally, so its copy tears nothing. It needs its source only to count as forwarded at all.
         let needs_sources = sources.is_empty();
         let missing = document.rivals_missing_from(home);
@@ -183,6 +188,9 @@ pub(crate) fn forward(
     }
     document.join(Document::from_cells(copies));
     if let Some(list) = past_scopes(key, document) {
+        document.join_cell(list);
+    }
+    if is_home_informed && let Some(list) = writers.list(now, document, home)? {
         document.join_cell(list);
     }
     Ok(sources)

@@ -30,7 +30,7 @@ use crate::write::placer::Placer;
 use crate::write::round::Round;
 use crate::write::run::{put_entry, read_entry};
 use crate::write::shared::Shared;
-use crate::write::terms::Terms;
+use crate::write::terms::{Source, Terms};
 
 /// About the most that the rows of a merge in a group commit may take in memory, and the most that may be derived from them.
 const BYTES_MAX: usize = 4 << 20;
@@ -81,6 +81,9 @@ impl Rehearsal {
         let now = shared.snapshot();
         // The places that this gives out are thrown away with it.
         let mut placer = Placer::new(shared.writers.read().origin(Size::Small), now.clone());
+        if let Source::Peer { heads } = &terms.source {
+            placer.new_writers.add(heads);
+        }
         let mut round = Round::new(&now, None, &shared.key);
         let mut sieve = Sieve::new(&now, terms.mends, None);
         for (key, change) in changes {

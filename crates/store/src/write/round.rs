@@ -203,6 +203,7 @@ impl<'a> Round<'a> {
             document,
             holdings,
             placer.scopes_to_redo(),
+            &placer.new_writers,
         )?);
         let takes_position = needs_place(document);
         placer.place(key, document, &sources, was_in)?;

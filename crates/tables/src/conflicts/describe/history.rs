@@ -115,6 +115,16 @@ impl HistoryRows {
         if let Entry::Vacant(name) = self.authors.entry(writer) {
             name.insert(describer.name_of_writer(writer, entry.scopes.1)?);
         }
+        // It may have written only in scopes that this node lacks.
+        if let Some(name @ None) = self.authors.get_mut(&writer) {
+            let row = self
+                .snapshot
+                .stored
+                .document(entry.key)
+                .map_err(from_store)?;
+            let author = siding_store::listed_author(&row, entry.transaction);
+            *name = describer.name(author.map(|it| it.node))?;
+        }
         let has_won =
             ![Operation::LostUpdate, Operation::RepeatedDelete].contains(&entry.operation);
         let (mut old_data, mut new_data) = (Value::Null, Value::Null);

@@ -367,7 +367,13 @@ impl Transaction {
             .map(|it| it.version())
             .transpose()?;
         let is_new = own_version.as_ref().is_some_and(|it| it.base.is_none());
-        if is_new || !self.stays_listed(&latest, link, child, parent)? {
+        let is_left = self
+            .state
+            .lock()
+            .renumbered
+            .left_listed
+            .contains(&(child, parent));
+        if (is_new && !is_left) || !self.stays_listed(&latest, link, child, parent)? {
             return match (own_version, latest.former_keys(&link, parent)?) {
                 (Some(version), Some(parent)) => {
                     self.log_acknowledgement(link, (child, &version), parent.alias)
@@ -375,6 +381,13 @@ impl Transaction {
                 _ => self.lock_and_acknowledge(link, child),
             };
         }
+        self.leave_listed(link, child, parent)
+    }
+
+    /// Has a child be listed as being under the wrong row, which is `parent`.
+    pub(super) fn leave_listed(&self, link: Link, child: RowId, parent: RowId) -> Result<()> {
+        let own_write = self.latest().own_write(link.child, child);
+        let own_version = own_write.map(|it| it.version()).transpose()?;
         let mut state = self.state.lock();
         state.keeps_notes = true;
         state.renumbered.left_listed.insert((child, parent));

@@ -5,6 +5,7 @@
 //!
 //! An undo is exact, or it fails. Only the rows of a [mass delete](is_mass_delete) come back whatever is amiss.
 
+mod parents;
 mod shortfalls;
 mod values;
 
@@ -57,7 +58,7 @@ impl Transaction {
         self.note_attempt(Attempt::Rows);
         // The sessions of one depot share its right.
         self.acquire(Subject::Row(undone::lock()), RowLock::Update, Wait::Block)?;
-        let work = self.work_to_undo(transaction)?;
+        let mut work = self.work_to_undo(transaction)?;
         let scopes = BTreeSet::from_iter(work.entries.iter().map(|entry| Some(entry.scopes.0)));
 
         let is_mass_delete = is_mass_delete(&work.entries);
@@ -72,7 +73,9 @@ impl Transaction {
             undo.note_untraced_additions(transaction, position)?;
         }
         let checks = self.start_writing();
-        let (rows, keys) = self.postponing_keys(|| undo.take_back(work.entries))?;
+        let (rows, keys) = self.postponing_keys(|| undo.take_back(&mut work.entries))?;
+        let catalog = self.catalog();
+        let strays = undo.find_strays(&catalog, &work.entries)?;
         let mut shortfalls = undo.shortfalls;
         for (table, index, row) in keys {
             self.reader.interrupt.check()?;
@@ -83,8 +86,11 @@ impl Transaction {
         }
         // As after a merge, the notes have the rows listed.
         self.state.lock().keeps_notes |= shortfalls.has_violation();
-        let warnings = shortfalls.into_warnings(&self.catalog())?;
+        let warnings = shortfalls.into_warnings(&catalog)?;
         self.check_constraints(checks)?;
+        for (link, child, parent) in strays {
+            self.leave_listed(link, child, parent)?;
+        }
 
         self.state.lock().warnings.extend(warnings);
         if rows > 0 {
@@ -193,7 +199,7 @@ impl Undo<'_> {
         Ok(())
     }
 
-    fn take_back(&mut self, mut entries: Vec<HistoryEntry>) -> Result<u64> {
+    fn take_back(&mut self, entries: &mut Vec<HistoryEntry>) -> Result<u64> {
         let mut depths = BTreeMap::new();
         for table in BTreeSet::from_iter(entries.iter().map(|entry| entry.key.table.0)) {
             (self.by).lock_table(table, TableLock::RowExclusive, Wait::Block)?;
@@ -219,9 +225,9 @@ impl Undo<'_> {
                 continue;
             };
             rows += u64::from(match entry.operation {
-                Operation::Insert => self.delete_again(&snapshot, table, &entry)?,
-                Operation::Update => self.revert(&snapshot, table, &entry)?,
-                Operation::Delete => self.insert_again(table, &entry)?,
+                Operation::Insert => self.delete_again(&snapshot, table, entry)?,
+                Operation::Update => self.revert(&snapshot, table, entry)?,
+                Operation::Delete => self.insert_again(table, entry)?,
                 Operation::DeleteOfUnknownRow => {
                     self.shortfalls.note(Shortfall::NeverHere, entry.key);
                     false

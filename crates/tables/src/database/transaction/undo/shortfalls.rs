@@ -18,6 +18,7 @@ pub(super) enum Shortfall {
     ChangedType,
     UntracedAddition,
     RestoredSum,
+    OtherParent,
 }
 
 impl Shortfall {
@@ -34,6 +35,9 @@ impl Shortfall {
             }
             Self::UntracedAddition => {
                 "rows have sums to which the transaction may have added, but its node added to them again before this depot heard of that"
+            }
+            Self::OtherParent => {
+                "of the transaction's rows had a parent whose key has since been given to another row"
             }
             Self::RestoredSum => {
                 "of the transaction's rows have a sum that another undo has put back with later changes in it, which must be undone first"

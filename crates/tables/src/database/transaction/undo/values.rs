@@ -85,7 +85,7 @@ impl Comparison<'_> {
         {
             return Ok(reversal);
         }
-        if !self.is_as_left(position)? {
+        if !self.is_as_left(position)? || self.has_group_changed(position)? {
             return Ok(Reversal::Stays);
         } else if self.is_partial(column) {
             return Ok(Reversal::Unknown(Shortfall::NeverHere));
@@ -178,6 +178,25 @@ impl Comparison<'_> {
             writer if writer == Writer::Restorer || is_undoers => self.has_new_value(position),
             _ => Ok(version.is_none_or(|it| it.time == FILLED_AT)),
         }
+    }
+
+    /// Whether a column that is `together` with this one has been written since.
+    fn has_group_changed(&self, position: usize) -> Result<bool> {
+        let group = self.row.table.together();
+        for &other in group.iter().filter(|_| group.contains(&position)) {
+            let cell = self.row.table.columns[other].storage.cell;
+            let is_own = self.row.version.change(cell).is_some();
+            // The entry lacks it, or has it only as the key, if the group was made later.
+            let has_changed = if self.entry.values.iter().any(|it| it.column == cell) {
+                (is_own || self.writer(cell)? != Writer::Earlier) && !self.is_as_left(other)?
+            } else {
+                is_own
+            };
+            if has_changed {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     fn has_new_value(&self, position: usize) -> Result<bool> {

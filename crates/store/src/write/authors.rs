@@ -1,0 +1,145 @@
+//! Telling a row's new scope who wrote its values.
+//!
+//! A cell names its writer, and only that writer's heads name its node. Those stay in the scopes where it wrote. So whoever
+//! copies a cell to another scope adds its writer's origin to a [list](ColumnId::AUTHORS) beside it:
+//!
+//! ```text
+//! | node: 32 | nonce: 8 | ...
+//! ```
+//!
+//! A writer's id is the hash of its origin, so no entry can name the wrong node.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use siding_crdt::{
+    Cell, CellValue, ColumnId, Document, Dot, HybridTimestamp, NodeId, Origin, ScopeId, Version,
+    VersionVector, WriterId,
+};
+use siding_disk::Result;
+
+use crate::read::snapshot::Snapshot;
+
+/// A list has no more entries than this. Each costs a hash to read, and a thief can list any.
+const AUTHORS_MAX: usize = 256;
+
+/// The writers that one change knows of, besides those with stored heads.
+#[derive(Clone)]
+pub(crate) struct NewWriters {
+    own: WriterId,
+    arriving: Arc<BTreeMap<(ScopeId, WriterId), Origin>>,
+}
+
+impl NewWriters {
+    /// `own` places the change's copies, and so gets a head wherever they go.
+    pub(crate) fn new(own: WriterId) -> Self {
+        let arriving = Arc::default();
+        Self { own, arriving }
+    }
+
+    pub(crate) fn add(&mut self, heads: &VersionVector) {
+        let origins = heads.iter().map(|(lane, head)| (*lane, head.origin));
+        Arc::make_mut(&mut self.arriving).extend(origins);
+    }
+
+    fn origin(&self, now: &Snapshot, scope: ScopeId, writer: WriterId) -> Result<Option<Origin>> {
+        match self.arriving.get(&(scope, writer)) {
+            Some(origin) => Ok(Some(*origin)),
+            None => Ok(now.head(scope, writer)?.map(|head| head.origin)),
+        }
+    }
+
+    /// The origin that a node which has only `home` lacks for a write with this `version`, if there is one and it is known here.
+    fn origin_to_list(
+        &self,
+        now: &Snapshot,
+        (row, home): (&Document, ScopeId),
+        version: Version,
+    ) -> Result<Option<Origin>> {
+        if let Some(origin) = listed_author(row, version) {
+            return Ok(Some(origin));
+        }
+        for writer in version.sources().map(|it| it.author) {
+            if writer == self.own
+                || self.origin(now, home, writer)?.is_some()
+                || self.origin(now, ScopeId::GLOBAL, writer)?.is_some()
+            {
+                break;
+            }
+            for fragment in row.fragments() {
+                if let Some(origin) = self.origin(now, fragment[0].scope, writer)? {
+                    return Ok(Some(origin));
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// A new list for `home`, if `row` has copies there with no place yet whose writers it lacks. Two nodes can each write one
+    /// with different entries, so a list that is there is also mended.
+    pub(crate) fn list(
+        &self,
+        now: &Snapshot,
+        row: &Document,
+        home: ScopeId,
+    ) -> Result<Option<Cell>> {
+        let there = row.cell_in(home, ColumnId::AUTHORS);
+        let values = || {
+            row.all_cells_in(home)
+                .filter(|it| it.column.is_user() && !it.erased && !it.is_mark())
+        };
+        if there.is_none() && values().all(|it| it.place != Dot::PENDING) {
+            return Ok(None);
+        }
+        let (mut asked, mut needed) = (BTreeSet::new(), BTreeMap::new());
+        for cell in values().filter(|it| it.version.author != it.place.writer) {
+            if asked.insert(cell.version.author)
+                && let Some(origin) = self.origin_to_list(now, (row, home), cell.version)?
+            {
+                needed.insert(origin.writer(), origin);
+            }
+        }
+        let needed = || needed.values().take(AUTHORS_MAX);
+        if needed().all(|origin| entries(there).any(|it| it == *origin)) {
+            return Ok(None);
+        }
+        let bytes = |it: &Origin| it.node.0.into_iter().chain(it.nonce.to_be_bytes());
+        // Its time only counts up, so nodes that know the same write the same.
+        let earlier = there.map_or(0, |it| it.version.time.micros);
+        Ok(Some(Cell {
+            scope: home,
+            column: ColumnId::AUTHORS,
+            version: Version {
+                time: HybridTimestamp::at(earlier.saturating_add(1)),
+                author: WriterId::MIN,
+            },
+            place: Dot::PENDING,
+            erased: false,
+            value: CellValue::from_iter(needed().flat_map(bytes)),
+            seal: None,
+            edit: None,
+        }))
+    }
+}
+
+fn entries(list: Option<&Cell>) -> impl Iterator<Item = Origin> {
+    let (entries, _) = list.map_or(&[][..], |cell| &cell.value).as_chunks::<40>();
+    entries.iter().take(AUTHORS_MAX).filter_map(|entry| {
+        Some(Origin {
+            node: NodeId(*entry.first_chunk()?),
+            nonce: u64::from_be_bytes(*entry.last_chunk()?),
+        })
+    })
+}
+
+/// Who made the write with this `version`, or the one that it was converted from, if a list in `row` says so.
+pub fn listed_author(row: &Document, version: Version) -> Option<Origin> {
+    let lists = row
+        .cells()
+        .iter()
+        .filter(|it| it.column == ColumnId::AUTHORS);
+    lists.flat_map(|it| entries(Some(it))).find(|origin| {
+        let writer = origin.writer();
+        version.sources().any(|it| it.author == writer)
+    })
+}
