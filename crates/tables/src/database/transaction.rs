@@ -17,6 +17,7 @@ mod copy_records;
 mod define;
 mod dismiss_updates;
 pub(crate) mod doubts;
+mod dumped_children;
 mod load;
 mod local_tables;
 mod locking;
@@ -312,13 +313,14 @@ impl Transaction {
             .iter()
             .map(|(_, dismissal)| dismissal.key.row)
             .collect();
-        Snapshot {
+        let snapshot = Snapshot {
             is_pinned: state.pinned.is_some(),
-            is_statements: true,
             participant: state.participant.clone(),
             dismissed,
             ..self.overlay_in(state, stored)
-        }
+        };
+        snapshot.note_departed_rows();
+        snapshot
     }
 
     /// The newest committed rows with this transaction's writes, whatever the isolation. Constraints hold for these.
@@ -355,7 +357,6 @@ impl Transaction {
             writes,
             tick: connection.tick,
             follows_merges_after: follows_merges.then_some(first_sequence),
-            is_statements: false,
             reader,
             participant: None,
             dismissed: Vec::new(),

@@ -106,7 +106,8 @@ impl Transaction {
     pub fn commit(&self) -> Result<()> {
         let mut is_committed = false;
         let outcome = self
-            .run_deferred_checks()
+            .require_no_departed_rows()
+            .and_then(|()| self.run_deferred_checks())
             .and_then(|()| self.restate_rules())
             .and_then(|()| self.replace_masked_values_of_rescoped_tables())
             .and_then(|()| self.settle_rules_for_duplicates())
@@ -376,6 +377,7 @@ impl Transaction {
         locator.is_alone = !rescoped.is_empty() && is_alone(self.database().store())?;
         locator.leaving = self.tables_that_need_no_answers(catalog, rescoped)?;
         locator.leaving.extend(&answered);
+        locator.dumped = self.dumped_locations(catalog, &latest, rescoped)?;
         let closed_rows = ClosedRows {
             catalog,
             latest: &latest,
