@@ -18,7 +18,7 @@ The fixes themselves caused 26 of the third wave's 34 bugs, although their own c
 The fixes of CORE-60, CORE-65, FLAKY-3, FLAKY-4 and DRIVER-20 to 30 have had no independent test.
 
 **The record.** The second wave checked 57 fault runs, with 33,351 commits, against the core's promises. 54 passed. In seeds 7019 and 7123 a depot's history had one write twice, as won and as lost, after a move;
-about 30 directed tries did not repeat that. Seed 7021 listed a plain cascade as a `schema` conflict, which may be RESYNC-12. None of the three has been traced.
+that is LEDGER-20. Seed 7021 listed a plain cascade as a `schema` conflict, which may be RESYNC-12, and has not been traced.
 
 **Upgrades.** About 900 cases' end states went through a backup, a restore and new nodes, some after an upgrade from 0.1.0 or 0.4.0. 500 random chains of type changes from each of 0.1.0 and 0.2.0 read the same afterwards.
 

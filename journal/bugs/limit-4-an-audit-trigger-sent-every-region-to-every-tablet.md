@@ -10,7 +10,11 @@
 
 A trigger's row is judged by itself, since a plain `updated_at` trigger would otherwise fail on rows with a NULL scope. The first try missed a setting that the client's own next statement reads, because such a plan looked as if it could copy nothing.
 
-**Still open.** On a tablet the trigger runs, and sends that tablet's values to every node. To refuse it would stop an offline crew.
+**On a tablet** a refusal would stop an offline crew. So the new row is stored in its source's scope, as a row is that was written under an earlier rule, with a mark that keeps depots from moving it (`transaction/private_rows.rs`).
+To refuse `CREATE TRIGGER` instead would take an analysis of every function, and leave the fleets that have one. The first try never released a row that arrived after the table had a mode.
+That costs an unscoped table its sameness on all nodes until it has a rule or a mode, and its first mode now reads all of its rows. `cases_security_tablet_copies.py` has the tests.
+
+**Still open.** A tablet's `UPDATE` of a row that every node has, and an insert into a table that others refer to. Neither value can be withheld without a wrong answer or a broken key elsewhere.
 
 **Tests.** `--case LIMIT-4` and 18 more statements in `no_statement_copies_scoped_values_to_a_newer_unscoped_table`. Assertions that the older table and the audit trigger are allowed were the bug itself, and were changed. A second model, which did not write the change, agreed.
 

@@ -3,6 +3,7 @@
 import random
 
 from rig import case, connect
+from steps_photos import siding
 from steps_privacy import files_with
 from steps_security import attempt
 
@@ -37,7 +38,7 @@ REFUSALS = {"42501", "55000", "23502"}
 
 @case("hole", "LIMIT-4")
 def random_copies_leave_no_foreign_mark_on_a_tablet(f):
-    chance = random.Random(f.opts.seed)
+    chance, on_tablets = random.Random(f.opts.seed), random.Random(f.opts.seed)
     tables = [f"t{number}" for number in range(12)]
     depot, first = f.pair(*[f"CREATE TABLE {it} (region int, note text); INSERT INTO {it} VALUES (1), (2)" for it in tables], *SCHEMA)
     second = f.add("second", [depot], (2,))
@@ -51,8 +52,18 @@ def random_copies_leave_no_foreign_mark_on_a_tablet(f):
             sql = "; ".join(steps).replace("@", chance.choice(tables)).replace("#", chance.choice("12"))
             states.append(attempt(conn, sql))
             f.expect(states[-1] in {None, *REFUSALS}, f"runs: {sql} gave {states[-1]}")
+            if len(states) % 4 == 0:
+                sql = on_tablets.choice([COPIES[0], COPIES[5]]).replace("@", on_tablets.choice(tables))
+                f.expect((state := on_tablets.choice([first, second]).state(sql)) in {None, "40001", "55000"}, f"runs-on-a-tablet: {sql} gave {state}")
     f.expect(min(states.count(None), states.count("42501")) >= 15, f"mixed: {states}")
     f.sync()
+    seeded = f.add("seeded", [depot], (1,), start=False)
+    for words in ("seed", "--data", depot.dir, "--scopes", "1"), ("restore", "--data", seeded.dir):
+        f.require((done := siding(f, *words, f.dir / "seed")).returncode == 0, f"seeds: {done.stderr}")
+    f.expect(files_with(seeded, MARKS[1]) and not files_with(seeded, MARKS[2]), f"seed: {files_with(seeded, MARKS[2])}")
+    seeded.enrol()
+    shown = str([seeded.rows(f"TABLE {it}") for it in tables])
+    f.expect(MARKS[1] in shown and MARKS[2] not in shown, f"answers: the seeded tablet shows {shown}")
     for tablet, own, foreign in (first, MARKS[1], MARKS[2]), (second, MARKS[2], MARKS[1]):
         shown = str([tablet.rows(f"TABLE {it}") for it in tables])
         f.expect(own in shown and foreign not in shown, f"answers: {tablet.name} shows {shown}")

@@ -1,5 +1,5 @@
 """What a tablet copies into an unscoped table stays in its scope, until the table has a rule or a mode."""
-from rig import case
+from rig import case, expected_failure
 from steps_privacy import files_with
 from steps_sync import comes_to
 
@@ -68,3 +68,14 @@ def other_copies_on_a_tablet_stay_in_its_scope(f):
     tablet.run(["INSERT INTO audit SELECT region, note FROM defects", "INSERT INTO audit VALUES (1)",
                 "CREATE TEMP TABLE stage AS TABLE defects", "INSERT INTO audit SELECT region, note FROM stage", "INSERT INTO audit VALUES (0, '')"])
     expect_regions(f, depot="0111", tablet="0111", mate="0")
+
+
+@expected_failure
+@case("hole", "LIMIT-4")
+def tablets_update_of_a_shared_row_keeps_values_in_their_scope(f):
+    depot, tablet = f.pair(*SCHEMA, "INSERT INTO audit VALUES (0, '')")
+    mate = f.add("mate", [depot], (2,))
+    f.settle()
+    tablet.rows("UPDATE audit SET note = (SELECT note FROM defects)")
+    f.sync()
+    f.expect("first" not in (note := mate.one("SELECT note FROM audit")), f"private: the mate has {note}")
