@@ -1,6 +1,6 @@
 """Values that a change of type has hidden."""
 
-from rig import case, expected_failure
+from rig import case
 from steps_privacy import DEFECTS, SECRET, expect_not_in_folder
 
 
@@ -29,7 +29,6 @@ def row_moves_without_the_value_that_a_change_of_type_has_masked(f):
     expect_not_in_folder(f, depot, tablet)
 
 
-@expected_failure
 @case("hole", "ACCESS-3")
 def later_tablet_of_the_same_scope_is_not_sent_the_value_that_a_change_of_type_has_masked(f):
     depot = f.add("depot")
@@ -37,7 +36,6 @@ def later_tablet_of_the_same_scope_is_not_sent_the_value_that_a_change_of_type_h
     expect_not_in_folder(f, depot, f.add("newcomer", [depot], (1,)))
 
 
-@expected_failure
 @case("hole", "ACCESS-3")
 def child_follows_its_parent_without_the_value_that_a_change_of_type_has_masked(f):
     depot, tablet = f.pair(*DEFECTS[:2], "CREATE TABLE pins (id int PRIMARY KEY, defect int NOT NULL REFERENCES defects, pin text)",

@@ -1,5 +1,6 @@
 //! Snapshots, and the look-ups and range reads that go through them.
 
+pub(crate) mod authors;
 pub(crate) mod blob_index;
 pub(crate) mod cached;
 pub(crate) mod departures;

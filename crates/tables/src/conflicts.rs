@@ -13,6 +13,7 @@
 mod counting;
 mod describe;
 pub(crate) mod hearing;
+pub(crate) mod late_deletes;
 pub(crate) mod listed;
 pub(crate) mod lost_updates;
 pub(crate) mod parentless;
@@ -142,6 +143,7 @@ impl Snapshot {
         conflicts.extend(incomplete(&self.stored)?);
         conflicts.extend(dropped_definitions(&self.stored)?);
         conflicts.extend(repeated_undos(&self.stored)?);
+        conflicts.extend(late_deletes::entries(self)?);
         conflicts.extend(overruled_scopes(&self.stored)?);
         conflicts.retain(|it| {
             !matches!(

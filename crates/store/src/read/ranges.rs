@@ -131,7 +131,7 @@ impl Snapshot {
 
     /// The node that wrote `cell`. Where an earlier release has moved the write from a scope that is not held, the node that did that.
     pub fn written_by(&self, document: &Document, cell: &Cell) -> Result<Option<NodeId>> {
-        if let Some(origin) = crate::write::authors::listed_author(document, cell.version) {
+        if let Some(origin) = super::authors::listed_author(document, cell.version) {
             return Ok(Some(origin.node));
         }
         let found = self.head_of_author(document, cell)?;

@@ -1,27 +1,16 @@
-//! Telling a row's new scope who wrote its values.
-//!
-//! A cell names its writer, and only that writer's heads name its node. Those stay in the scopes where it wrote. So whoever
-//! copies a cell to another scope adds its writer's origin to a [list](ColumnId::AUTHORS) beside it:
-//!
-//! ```text
-//! | node: 32 | nonce: 8 | ...
-//! ```
-//!
-//! A writer's id is the hash of its origin, so no entry can name the wrong node.
+//! Writing the lists of `read/authors.rs`, along with the copies that need them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use siding_crdt::{
-    Cell, CellValue, ColumnId, Document, Dot, HybridTimestamp, NodeId, Origin, ScopeId, Version,
+    Cell, CellValue, ColumnId, Document, Dot, HybridTimestamp, Origin, ScopeId, Version,
     VersionVector, WriterId,
 };
 use siding_disk::Result;
 
+use crate::read::authors::{AUTHORS_MAX, entries, listed_author};
 use crate::read::snapshot::Snapshot;
-
-/// A list has no more entries than this. Each costs a hash to read, and a thief can list any.
-const AUTHORS_MAX: usize = 256;
 
 /// The writers that one change knows of, besides those with stored heads.
 #[derive(Clone)]
@@ -120,26 +109,4 @@ impl NewWriters {
             edit: None,
         }))
     }
-}
-
-fn entries(list: Option<&Cell>) -> impl Iterator<Item = Origin> {
-    let (entries, _) = list.map_or(&[][..], |cell| &cell.value).as_chunks::<40>();
-    entries.iter().take(AUTHORS_MAX).filter_map(|entry| {
-        Some(Origin {
-            node: NodeId(*entry.first_chunk()?),
-            nonce: u64::from_be_bytes(*entry.last_chunk()?),
-        })
-    })
-}
-
-/// Who made the write with this `version`, or the one that it was converted from, if a list in `row` says so.
-pub fn listed_author(row: &Document, version: Version) -> Option<Origin> {
-    let lists = row
-        .cells()
-        .iter()
-        .filter(|it| it.column == ColumnId::AUTHORS);
-    lists.flat_map(|it| entries(Some(it))).find(|origin| {
-        let writer = origin.writer();
-        version.sources().any(|it| it.author == writer)
-    })
 }

@@ -62,6 +62,14 @@ pub(crate) struct Upkeep<'a> {
 impl Upkeep<'_> {
     pub fn settle(&self, key: RowKey, draft: &mut WriteSet) -> Result<()> {
         let document = self.snapshot.stored.document(key).map_err(from_store)?;
+        if document.is_deleted() {
+            return crate::conflicts::late_deletes::record(
+                &self.snapshot.stored,
+                key,
+                &document,
+                draft,
+            );
+        }
         let Some(table) = self
             .snapshot
             .catalog()

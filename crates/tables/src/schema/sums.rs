@@ -219,6 +219,16 @@ fn seen_by(base: Option<&Cell>) -> Numeric {
     base.map_or(Numeric::ZERO, |base| seen_in(&base.value))
 }
 
+/// What `tallies` have added that neither saw `set` nor was seen by it, less what has been dismissed.
+fn unseen_by(set: &Cell, tallies: &[&Cell], dismissal: Option<&Cell>) -> Numeric {
+    let mut unseen = add(&total_of(tallies), &seen_by(Some(set)).negated());
+    for known in tallies.iter().copied().chain(dismissal) {
+        let since = Tally::of(known).added_since(set.version);
+        unseen = add(&unseen, &since.negated());
+    }
+    unseen
+}
+
 fn seen_in(base: &[u8]) -> Numeric {
     let parts = split_seen(cell::split_conversion(base).1);
     let seen = parts.and_then(|(seen, _)| decode_number(seen));
@@ -475,12 +485,7 @@ impl Sum<'_> {
     /// It is made to look like a tally that the set has lost. `None` if it is zero.
     pub fn unseen_additions(self, row: &Document) -> Option<Cell> {
         let (set, tallies) = (self.set(row)?, row.tallies(self.cells.tallies));
-        let dismissal = row.cell(self.cells.dismissal);
-        let mut unseen = add(&total_of(&tallies), &seen_by(Some(set)).negated());
-        for known in tallies.iter().copied().chain(dismissal) {
-            let since = Tally::of(known).added_since(set.version);
-            unseen = add(&unseen, &since.negated());
-        }
+        let unseen = unseen_by(set, &tallies, row.cell(self.cells.dismissal));
         let tally = tallies.first().filter(|_| !unseen.is_zero())?;
         Some(Cell {
             column: self.cells.tallies,
@@ -494,6 +499,13 @@ impl Sum<'_> {
                 }),
             ..set.clone()
         })
+    }
+
+    /// Whether there are such additions, dismissed or not.
+    pub fn has_unseen_additions(self, row: &Document) -> bool {
+        let tallies = row.tallies(self.cells.tallies);
+        self.set(row)
+            .is_some_and(|set| !unseen_by(set, &tallies, None).is_zero())
     }
 
     /// The value of [`SumCells::dismissal`] that ends the entry for `unseen`, which [`Self::unseen_additions`] has given.

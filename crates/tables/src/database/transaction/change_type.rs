@@ -136,6 +136,8 @@ impl Transaction {
         let mut decoder = Decoder::new(&new, &[new_position]);
         let mut new_row = new.empty_row();
         let (from, to) = (old_column.storage.cell, new_column.storage.cell);
+        let is_mask = new.is_replicated()
+            && (new_column.storage.history).may_mask(old_column.storage.history.current());
         let mut witnessed = other_inputs(old, position, convert);
         if !self.is_shared(old.oid) {
             witnessed.clear();
@@ -158,7 +160,11 @@ impl Transaction {
                 && (!value.is_null() || has_value(new_column, &owner, version)?);
             // Even so, it must beat what another node makes of an older write of the cell.
             let has_moved = from != to && version.cell_value(from)?.is_some();
-            if !reads_the_same || has_moved {
+            // What a mask hides must not stay in the cell, which goes to whoever gains the row later.
+            let is_masked = is_mask
+                && version.cell_value(from)?.is_some()
+                && !old_column.is_behind_fence_in(version)?;
+            if !reads_the_same || has_moved || is_masked {
                 conversions::push(changes, version, from, (&new, new_column), &value)?;
                 new_row[new_position] = value;
             }

@@ -18,6 +18,7 @@ pub(super) enum Shortfall {
     ChangedType,
     UntracedAddition,
     RestoredSum,
+    ConcurrentSet,
     OtherParent,
 }
 
@@ -35,6 +36,9 @@ impl Shortfall {
             }
             Self::UntracedAddition => {
                 "rows have sums to which the transaction may have added, but its node added to them again before this depot heard of that"
+            }
+            Self::ConcurrentSet => {
+                "of the transaction's rows have a sum that another node has set, perhaps without knowing of the transaction"
             }
             Self::OtherParent => {
                 "of the transaction's rows had a parent whose key has since been given to another row"

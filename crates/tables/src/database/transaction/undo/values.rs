@@ -109,6 +109,9 @@ impl Comparison<'_> {
         };
         let setter = self.writer(column.storage.cell)?;
         match setter {
+            Writer::Later if self.may_outlast_set(column)? => {
+                return Ok(Some(Reversal::Unknown(Shortfall::ConcurrentSet)));
+            }
             Writer::Later => return Ok(Some(Reversal::Stays)),
             Writer::Itself if self.is_partial(column) => {
                 return Ok(Some(Reversal::Unknown(Shortfall::NeverHere)));
@@ -134,6 +137,18 @@ impl Comparison<'_> {
         } else {
             Reversal::Set(total)
         }))
+    }
+
+    /// Whether the entry's addition may count on top of the later set of `column`. A set records only the total that it saw.
+    fn may_outlast_set(&self, column: &Column) -> Result<bool> {
+        let stored = self.row.version.seen()?;
+        let set = stored.cell(column.storage.cell);
+        let is_of_same_writer =
+            set.is_some_and(|it| it.version.author == self.entry.transaction.author);
+        Ok(!is_of_same_writer
+            && column
+                .as_sum()
+                .is_some_and(|it| it.has_unseen_additions(&stored)))
     }
 
     /// Whether the update may have replaced another value of `column` than the entry has.
