@@ -14,4 +14,8 @@ column NULL and listed. For only those that may mask, two seeds of `late_writes_
 
 **Tests.** `cases_security_old_values.py`.
 
-**What is left.** A node that joins the row's own scope later is sent the original, and so is the new scope of a child that only follows its parent. Each has a case that is expected to fail. A cast that rounds or cuts counts as no mask.
+**Second fix.** A node that joined the row's scope later still got the original, and so did the new scope of a child that only followed its parent. A third try at replacing every value that may be masked failed in the same two seeds.
+One of them has `to_jsonb`, which hides nothing. So the migration now writes only what a `USING` hashes, or changes within its kind, such as `round` or `date_trunc`. The fix of FIELD-4 writes texts that lose a part.
+Such a migration sends every row to the peers again.
+
+**What is left.** A cast that rounds counts as no mask, and nor does a function that gives another kind of value. A late write, or a value that an earlier release masked, keeps its original until its row is written or moved.

@@ -53,8 +53,10 @@ def random_copies_leave_no_foreign_mark_on_a_tablet(f):
             states.append(attempt(conn, sql))
             f.expect(states[-1] in {None, *REFUSALS}, f"runs: {sql} gave {states[-1]}")
             if len(states) % 4 == 0:
-                sql = on_tablets.choice([COPIES[0], COPIES[5]]).replace("@", on_tablets.choice(tables))
-                f.expect((state := on_tablets.choice([first, second]).state(sql)) in {None, "40001", "55000"}, f"runs-on-a-tablet: {sql} gave {state}")
+                sql = on_tablets.choice([COPIES[0], COPIES[5]]).replace("@", table := on_tablets.choice(tables))
+                state = on_tablets.choice([first, second]).state(sql)
+                has_rule = depot.rows("SELECT 1 FROM siding.rules WHERE object = %s", [table])
+                f.expect(state is None or has_rule and state in {"40001", *REFUSALS}, f"runs-on-a-tablet: {sql} gave {state}")
     f.expect(min(states.count(None), states.count("42501")) >= 15, f"mixed: {states}")
     f.sync()
     seeded = f.add("seeded", [depot], (1,), start=False)

@@ -70,6 +70,22 @@ def other_copies_on_a_tablet_stay_in_its_scope(f):
     expect_regions(f, depot="0111", tablet="0111", mate="0")
 
 
+@case("hole", "LIMIT-4")
+def depot_does_not_copy_a_tablets_copies_on(f):
+    depot, tablet, mate = audited_fleet(f)
+    depot.stop()
+    depot.start()
+    depot.run(["CREATE TABLE report (note text)", "CREATE TABLE copy AS TABLE audit",
+               "CREATE FUNCTION tidy() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.note = lower(NEW.note); RETURN NEW; END'",
+               "CREATE TRIGGER tidy BEFORE INSERT OR UPDATE ON audit FOR EACH ROW EXECUTE FUNCTION tidy()",
+               "UPDATE audit SET note = note || '.'", "INSERT INTO audit VALUES (3, '')"])
+    f.expect((state := depot.state("INSERT INTO report SELECT note FROM audit")) == "42501", f"guarded: {state}")
+    f.sync()
+    tablet.rows("INSERT INTO audit VALUES (4, '')")
+    expect_regions(f, depot="0112234", tablet="0112234", mate="02234")
+    f.expect(not mate.rows("TABLE copy"), "private: the mate has the copy")
+
+
 @expected_failure
 @case("hole", "LIMIT-4")
 def tablets_update_of_a_shared_row_keeps_values_in_their_scope(f):

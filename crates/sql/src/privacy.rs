@@ -430,7 +430,9 @@ impl Runner {
         let may_be_staged = catalog.table(oid).is_some_and(|it| it.is_local())
             && catalog.has_had_private_table()
             && !self.transaction.is_on_tablet().unwrap_or(false);
-        if may_be_staged || catalog.is_private(oid) {
+        let has_private_rows =
+            || (catalog.table(oid)).is_some_and(|it| self.transaction.has_private_rows(it));
+        if may_be_staged || catalog.is_private(oid) || has_private_rows() {
             Secrecy::Table(oid)
         } else {
             Secrecy::Public

@@ -184,6 +184,10 @@ impl Runner {
         else {
             return Ok(());
         };
+        // A row that is kept private stays so, with its own values.
+        if secrecy == Secrecy::OwnRow(relation) && self.transaction.has_private_rows(table) {
+            return Ok(());
+        }
         // A row that is losing its scope, or whose parent is yet to come, may keep its own values.
         let is_for_every_node = self.transaction.is_for_every_node(table, row)?;
         if secrecy != old

@@ -50,6 +50,7 @@ pub(crate) struct Signs {
     has_releases: AtomicBool,
     /// Whether one of those is sure to have been here before any merge that is running.
     pub has_earlier_releases: AtomicBool,
+    pub private_rows: super::private_rows::PrivateRows,
 }
 
 impl Signs {
@@ -67,7 +68,7 @@ impl Signs {
         if stored.row_count(RELEASES) > 0 {
             Self::of(stored).note_release(false);
         }
-        Ok(())
+        Self::of(stored).private_rows.load(stored)
     }
 
     pub fn note_release(&self, is_merged: bool) {

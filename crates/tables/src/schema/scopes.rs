@@ -7,7 +7,7 @@ use siding_store::{ColumnId, Location, ScopeId};
 use siding_values::{Error, NoSession, Result, Type, Value, bail, error};
 use smallvec::SmallVec;
 
-use super::catalog::identity::{WITNESS_CELLS, hash_within};
+use super::catalog::identity::WITNESS_CELLS;
 use super::catalog::{Catalog, Constraint, Oid, ScopeRule, Table};
 use super::layout::LazyRow;
 
@@ -170,11 +170,7 @@ pub(crate) fn may_have_private_rows(table: &Table) -> bool {
 
 /// The cell that marks a row as kept private.
 pub(crate) fn private_mark() -> ColumnId {
-    ColumnId(hash_within(
-        &"private",
-        WITNESS_CELLS.start,
-        WITNESS_CELLS.end,
-    ))
+    ColumnId(WITNESS_CELLS.start)
 }
 
 /// Whether a row is not where its table's rule puts it, because it was written under an earlier rule.

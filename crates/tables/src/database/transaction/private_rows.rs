@@ -10,6 +10,7 @@ use siding_store::{Location, RowId, ScopeId, ScopeSet};
 use siding_values::{Context, Result, Value};
 
 use super::Transaction;
+use crate::derive::closing::Signs;
 use crate::schema::catalog::{ScopeRule, Table};
 use crate::schema::scopes;
 
@@ -17,6 +18,16 @@ impl Transaction {
     /// Whether a new row of `table` can be kept private. Every node must have a row that others may refer to.
     pub fn can_keep_rows_private(&self, table: &Table) -> bool {
         scopes::may_have_private_rows(table) && self.catalog().referrers(table.oid).next().is_none()
+    }
+
+    /// Whether `table` has a committed row that is kept private, so that a copy of its values needs a guard too. If in doubt, it has.
+    pub fn has_private_rows(&self, table: &Table) -> bool {
+        if !scopes::may_have_private_rows(table) {
+            return false;
+        }
+        let stored = self.database().store().snapshot();
+        let found = Signs::of(&stored).private_rows.are_in(&stored, table.oid);
+        found.unwrap_or(true)
     }
 
     /// Inserts a row that is kept private. `source` is the row whose trigger does that, if any. Without one, the values may be of any
