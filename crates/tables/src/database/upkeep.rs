@@ -65,6 +65,14 @@ pub(crate) struct Upkeep<'a> {
 impl Upkeep<'_> {
     pub fn settle(&self, key: RowKey, draft: &mut WriteSet) -> Result<()> {
         let document = self.snapshot.stored.document(key).map_err(from_store)?;
+        if document.is_deleted() {
+            return crate::conflicts::late_deletes::record(
+                &self.snapshot.stored,
+                key,
+                &document,
+                draft,
+            );
+        }
         let Some(table) = self
             .snapshot
             .catalog()
@@ -275,7 +283,8 @@ impl Upkeep<'_> {
                 .map_err(from_store)?
                 .cell(stored::SCOPE)
                 .is_some();
-            return Ok(was_unset.then_some(Location::GLOBAL));
+            let was_private = document.cell(scopes::private_mark()).is_some();
+            return Ok((was_unset || was_private).then_some(Location::GLOBAL));
         }
         if table.scope == ScopeRule::Depots && scopes::is_misplaced(&mut row) {
             return Ok(Some(Location::of(ScopeId::DEPOTS)));

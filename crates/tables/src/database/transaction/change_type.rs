@@ -136,6 +136,7 @@ impl Transaction {
         let mut decoder = Decoder::new(&new, &[new_position]);
         let mut new_row = new.empty_row();
         let (from, to) = (old_column.storage.cell, new_column.storage.cell);
+        let is_mask = new.is_replicated() && is_mask(&old_column.data_type, convert);
         let mut witnessed = other_inputs(old, position, convert);
         if !self.is_shared(old.oid) {
             witnessed.clear();
@@ -167,7 +168,11 @@ impl Transaction {
                 && (!value.is_null() || has_value(new_column, &owner, version)?);
             // Even so, it must beat what another node makes of an older write of the cell.
             let has_moved = from != to && version.cell_value(from)?.is_some();
-            if !reads_the_same || has_moved {
+            // What a mask hides must not stay in the cell, which goes to whoever gains the row later.
+            let is_masked = is_mask
+                && version.cell_value(from)?.is_some()
+                && !old_column.is_behind_fence_in(version)?;
+            if !reads_the_same || has_moved || is_masked {
                 conversions::push(changes, version, from, (&new, new_column), &value)?;
                 new_row[new_position] = value;
             }
@@ -342,6 +347,17 @@ fn choose_method(table: &Table, position: usize, convert: &Expr, context: &dyn C
         missing = Some(cell::to_vec(&value));
     }
     Method::Rewrite { missing }
+}
+
+/// Whether an expression hashes a value of the type `from`, or makes it a coarser one of its kind. A text that loses a part is told
+/// by its value. Other conversions are better not written, since a later one can then still list the value as it was.
+fn is_mask(from: &Type, convert: &Expr) -> bool {
+    let keeps_kind = [Category::Numeric, Category::DateTime].iter().any(|it| {
+        [from, &convert.ty]
+            .iter()
+            .all(|ty| ty.base().category() == *it)
+    }) || (from.is(&convert.ty) && !is_text(from));
+    convert.any(&mut is_hash) || (keeps_kind && !only_restates(convert))
 }
 
 /// A hash is meant to hide its text, which an entry would show.
