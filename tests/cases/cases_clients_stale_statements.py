@@ -2,16 +2,17 @@
 import socket
 import struct
 
+import psycopg
 from rig import case, connect, expected_failure
+from steps_client import url_of
 
 
 def answer_to_a_bind(f, change):
     node = f.add("alone")
     node.run(["CREATE TABLE jobs (id int)"])
-    with connect(node.port) as conn:
+    with psycopg.connect(url_of(node), sslmode="disable", autocommit=True) as conn:
         conn.pgconn.prepare(b"s", b"SELECT * FROM jobs")
         node.run([change])
-        f.require(not conn.pgconn.ssl_in_use, "set-up: the connection is encrypted")
         with socket.fromfd(conn.pgconn.socket, socket.AF_INET, socket.SOCK_STREAM) as wire:
             wire.settimeout(60)
             bind = b"\0s\0" + bytes(6)
