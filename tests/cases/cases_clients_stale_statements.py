@@ -3,7 +3,7 @@ import socket
 import struct
 
 import psycopg
-from rig import case, connect, expected_failure
+from rig import case, connect
 from steps_client import url_of
 
 
@@ -21,7 +21,6 @@ def answer_to_a_bind(f, change):
         conn.close()
 
 
-@expected_failure
 @case("promise", "DRIVER-104")
 def bind_fails_once_a_statement_has_other_columns(f):
     """Only Execute fails. postgres.js prepares again only if Bind does, so its application gets 0A000 after a migration."""
@@ -36,3 +35,11 @@ def execute_fails_once_a_statement_has_other_columns(f):
         conn.pgconn.prepare(b"s", b"SELECT * FROM jobs")
         node.run(["ALTER TABLE jobs ADD note text"])
         f.expect(conn.pgconn.exec_prepared(b"s", []).error_field(ord("C")) == b"0A000", "as-postgresql: the statement ran")
+
+
+@case("promise", "DRIVER-104")
+def prepared_fetch_reads_another_cursor_of_its_name(f):
+    with connect(f.add("alone").port) as conn:
+        for length in (3, 5):
+            conn.execute(f"CLOSE ALL; DECLARE c CURSOR WITH HOLD FOR SELECT 'a'::varchar({length})")
+            f.expect(conn.execute("FETCH c", prepare=True).fetchall() == [("a",)], "as-postgresql: no row")

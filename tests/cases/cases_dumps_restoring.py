@@ -229,3 +229,38 @@ def dump_restores_the_children_of_twins_in_two_scopes(f):
 @case("wrong", "DRIVER-4")
 def view_keeps_the_relation_that_a_string_names(f):
     restore_a_view(f, "pg_relation_size('spans') >= 0", "ALTER TABLE spans RENAME TO lengths", "TABLE report")
+
+
+@case("loss", "DRIVER-1")
+def dump_restores_a_late_value_that_breaks_its_domain(f):
+    depot, tablet = f.pair("CREATE DOMAIN speed AS int", "CREATE TABLE limits (top speed)", "INSERT INTO limits VALUES (1)")
+    tablet.cut()
+    tablet.rows("INSERT INTO limits VALUES (200), (NULL)")
+    depot.run(["ALTER DOMAIN speed ADD CHECK (VALUE < 100)", "ALTER DOMAIN speed SET NOT NULL"])
+    tablet.heal()
+    f.sync()
+    founder = f.add("founder")
+    errors = restore(f, depot, url_of(founder))
+    for sql in ("TABLE limits ORDER BY 1", "SELECT kind FROM siding.conflicts ORDER BY 1", "INSERT INTO limits VALUES (300)"):
+        f.expect((got := answer(founder, sql)) == (had := answer(depot, sql)), f"equal: {got} for {had}, after {errors}")
+
+
+@case("promise", "DRIVER-4")
+def view_is_restored_after_a_table_that_only_a_string_names(f):
+    restore_a_view(f, "true AS stored", "CREATE TABLE zones ()", "CREATE OR REPLACE VIEW report AS SELECT pg_relation_size('zones') >= 0 AS stored")
+
+
+@case("promise", "DRIVER-30")
+def dump_keeps_few_listed_rows_in_memory(f):
+    """The rows store no remark, so they fill no cache. Their descriptions come to 300 MB."""
+    depot, tablet = f.pair("CREATE TABLE limits (low int)")
+    tablet.cut()
+    tablet.rows("INSERT INTO limits SELECT generate_series(1, 10000)")
+    depot.rows("ALTER TABLE limits ADD CHECK (low < 0), ADD remark text DEFAULT repeat('x', 30000)")
+    tablet.heal()
+    f.sync()
+    depot.reset_peak()
+    before = depot.usage()[1]
+    dump = subprocess.run([POSTGRES / "pg_dump", "--schema-only", url_of(depot)], capture_output=True, text=True, check=True)
+    f.require('"conflicts"' in dump.stdout, "set-up: no row is listed")
+    f.expect((grown := depot.usage()[1] - before) < 150, f"memory: the dump took {grown:.0f} MB")

@@ -1,5 +1,5 @@
 """What a depot holds and PostgreSQL, or a reader of the feed, takes otherwise."""
-from rig import answer, case, expected_failure
+from rig import answer, case
 from steps_client import export_once
 from steps_photos import postgres
 
@@ -15,11 +15,26 @@ def export_a_form(f, remark):
         f.expect(theirs.execute("SELECT id FROM defects").fetchall() == [(1,)], f"exports: the other table's row is missing: {done.stderr[:200]}")
 
 
-@expected_failure
 @case("stuck", "DRIVER-5")
 def export_outlives_a_row_that_fits_no_page(f):
     """PostgreSQL cannot move short values out of a row of 8 kB. That one row stops the export of all tables."""
     export_a_form(f, "satisfactory, no action")
+
+
+@case("stuck", "DRIVER-5")
+def oversized_row_is_kept_aside_until_it_fits(f):
+    depot = f.add("depot")
+    items = [f"item_{n}" for n in range(400)]
+    def fill(text, where):
+        return f"UPDATE forms SET {', '.join(f'{item} = {text}' for item in items)} WHERE {where}"
+    depot.run([f"CREATE TABLE forms (id int, {' text, '.join(items)} text)", "INSERT INTO forms SELECT generate_series(1, 2000)"])
+    with postgres() as (url, theirs):
+        for sql, count, aside in [(fill("repeat('x', 23)", "id IN (5, 6, 1999)"), 1997, [5, 6, 1999]), (fill("'x'", "id = 5"), 1998, [6, 1999]),
+                                  ("DELETE FROM forms WHERE id = 6", 1998, [1999]), (f"ALTER TABLE forms DROP {', DROP '.join(items)}", 1999, [])]:
+            depot.rows(sql)
+            done = export_once(f, depot, url)
+            got = theirs.execute("SELECT count(*), ARRAY(SELECT (row_data ->> 'id')::int FROM siding_export.oversized_rows ORDER BY 1) FROM forms").fetchone()
+            f.expect(got == (count, aside) and done.returncode == bool(aside), f"equal: {got}, and the export said {done.stderr[:200]}")
 
 
 @case("held")

@@ -124,6 +124,17 @@ def dry_run_does_not_change_the_rules(f):
     dry_run_with_rules(f, "SELECT siding.set_priority('defects', 'urgent')")
 
 
+@case("wrong", "CLIENT-6")
+def import_names_a_partitions_identity_and_generated_column(f):
+    depot = f.add("depot")
+    with postgres() as (url, source):
+        source.execute("CREATE TABLE readings (year int, number int NOT NULL, twice int) PARTITION BY LIST (year);"
+                       "CREATE TABLE old (year int, number int GENERATED ALWAYS AS IDENTITY, twice int GENERATED ALWAYS AS (year * 2) STORED);"
+                       "ALTER TABLE readings ATTACH PARTITION old FOR VALUES IN (2020)")
+        report = run_import(f, url, depot, "--dry-run").stdout
+    f.expect("identity of public.old.number" in report and "old.twice" in report, f"reports: {report}")
+
+
 def imported_sequence_counts_on(f, position):
     depot = f.add("depot")
     with postgres() as (url, source):

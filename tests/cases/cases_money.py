@@ -31,6 +31,16 @@ def import_keeps_dollars(f):
     import_keeps_money(f, "en_US")
 
 
+@case("wrong", "DRIVER-29")
+def import_keeps_money_in_the_default_of_a_composite(f):
+    depot = f.add("depot")
+    with postgres_with_money_of(f, "es_AR") as (url, source):
+        source.execute("""CREATE TYPE offer AS (price money); CREATE TABLE parts (best offer DEFAULT '("1234,56")')""")
+        f.require((done := run_import(f, url, depot)).returncode == 0, f"imports: {done.stderr[-300:]}")
+    got = answer(depot, "INSERT INTO parts DEFAULT VALUES RETURNING (best).price::numeric")
+    f.expect(got == [("1234.56",)], f"same-values: 1234.56 has become {got}")
+
+
 def export_keeps_money(f, locale):
     depot = f.add("depot")
     depot.run(["CREATE TABLE parts (price money)", "INSERT INTO parts VALUES (19.99)"])

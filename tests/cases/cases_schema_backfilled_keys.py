@@ -1,5 +1,5 @@
 """A migration that adds a foreign key's column and fills it, in one transaction."""
-from rig import answer, case, expected_failure
+from rig import answer, case
 
 TABLES = ["CREATE TABLE crews (id int PRIMARY KEY)", "CREATE TABLE jobs (id int PRIMARY KEY)", "INSERT INTO crews VALUES (7)", "INSERT INTO jobs VALUES (1)"]
 
@@ -10,7 +10,6 @@ def backfill(f, between):
     f.expect(answer(node, "SELECT crew_id FROM jobs") == [("7",)], f"commits: {got}")
 
 
-@expected_failure
 @case("crash", "DRIVER-100")
 def migration_adds_a_foreign_key_and_fills_it(f):
     """The commit looks for the new column in the table as it was before the transaction, and panics."""

@@ -82,3 +82,14 @@ def padded_texts_with_collations_answer_as_in_postgresql(f):
         "SELECT array_agg(code ORDER BY code), json_agg(code ORDER BY code), 'b' = ANY (array_agg(code)) FROM codes",
         "ALTER TABLE visits ALTER name TYPE char(4) COLLATE caseless", "ALTER TABLE visits ADD CHECK (name <> 'no ')", "INSERT INTO visits VALUES ('NO')",
         "TABLE visits ORDER BY 1", 'ALTER TABLE visits ALTER name TYPE char(4) COLLATE "C"', "TABLE visits ORDER BY 1")
+
+
+@case("wrong", "DRIVER-25")
+def each_row_of_a_list_has_its_own_collation(f):
+    same_as_postgresql(f, *STAFF, *(f"SELECT (name, 1) {test} (('{first}' COLLATE \"C\", 1), ('{second}', 1)) FROM staff"
+                                    for test in ("IN", "NOT IN") for first, second in [("ann", "bo"), ("bo", "ann")]))
+
+
+@case("wrong", "DRIVER-24")
+def schema_of_an_operator_chooses_between_text_and_citext(f):
+    same_as_postgresql(f, "CREATE EXTENSION citext", "SELECT 'a' OPERATOR(public.=) 'A', 'a'::citext OPERATOR(pg_catalog.=) 'A', 'a' OPERATOR(public.~~) 'A'")

@@ -6,6 +6,7 @@
 //! The feed only names the rows. Their values go through COPY, which unlike JSON keeps every type's text as it is.
 
 mod depot;
+mod oversized;
 mod replica;
 mod table;
 
@@ -64,6 +65,11 @@ impl Export {
             depot,
             replica,
         })
+    }
+
+    /// How many rows PostgreSQL has only in `siding_export.oversized_rows`.
+    pub fn oversized_rows(&mut self) -> Result<i64> {
+        oversized::count(&mut self.replica)
     }
 
     pub fn round(&mut self) -> Result<Round> {
@@ -189,7 +195,16 @@ fn copy(
         round.batch_execute(&format!("DELETE FROM {name} WHERE {condition}"))?;
         let query = format!("COPY (SELECT {columns} FROM {name} WHERE {condition}) TO STDOUT");
         let mut reader = depot::copy_out(snapshot, &query)?;
-        let mut writer = round.copy_in(&format!("COPY {name} ({columns}) FROM STDIN"))?;
+        let statement = format!("COPY {name} ({columns}) FROM STDIN");
+        if oversized::are_possible_in(table) {
+            oversized::forget(round, table, condition)?;
+            let (count, ids) = oversized::copy_others(round, &statement, reader)?;
+            for id in ids {
+                oversized::keep(snapshot, round, table, id)?;
+            }
+            return Ok(count);
+        }
+        let mut writer = round.copy_in(&statement)?;
         std::io::copy(&mut reader, &mut writer)?;
         Ok(writer.finish()?)
     };

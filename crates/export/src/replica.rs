@@ -6,6 +6,7 @@ use anyhow::{Context, Result};
 use postgres::{Client, Transaction};
 use postgres_protocol::escape::escape_identifier;
 
+use crate::oversized;
 use crate::table::Table;
 
 const STATE: &str = "
@@ -30,9 +31,13 @@ const WAITING_ROUND: &str = "
 
 /// Makes the schema `siding_export`, or brings it up to date.
 pub(crate) fn prepare(client: &mut Client) -> Result<()> {
+    // Another export may be starting too.
+    let mut client = client.transaction()?;
+    client.batch_execute("SELECT pg_advisory_xact_lock(hashtext('siding_export'))")?;
     for (table, creation) in [
         ("siding_export.progress", STATE),
         ("siding_export.format", FORMAT_2),
+        ("siding_export.oversized_rows", oversized::CREATION),
     ] {
         if client
             .query_one("SELECT to_regclass($1) IS NULL", &[&table])?
@@ -41,7 +46,7 @@ pub(crate) fn prepare(client: &mut Client) -> Result<()> {
             client.batch_execute(creation)?;
         }
     }
-    Ok(())
+    Ok(client.commit()?)
 }
 
 /// Whether the database's own `lc_monetary` has two decimal places.
@@ -96,6 +101,7 @@ pub(crate) fn reshape<'t>(round: &mut Transaction, wanted: &'t [Table]) -> Resul
     for table in present.iter().filter(|it| !wanted.contains(it)) {
         let forget = "DELETE FROM siding_export.tables WHERE (schema_name, table_name) = ($1, $2)";
         round.execute(forget, &[&table.schema, &table.name])?;
+        oversized::forget(round, table, "true")?;
         if !wanted.iter().any(|it| has_name_of(it, table)) {
             round.batch_execute(&format!("DROP TABLE IF EXISTS {}", table.sql_name()))?;
         }

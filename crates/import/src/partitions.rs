@@ -53,6 +53,7 @@ pub(crate) fn add_steps(
                   LEFT JOIN pg_attrdef own ON (own.adrelid, own.adnum) = (a.attrelid, a.attnum)
                   LEFT JOIN pg_attrdef shared ON (shared.adrelid, shared.adnum) = (p.attrelid, p.attnum),
                   LATERAL (VALUES ('NOT NULL', a.attnotnull AND NOT p.attnotnull),
+                      ('the identity', a.attidentity NOT IN ('', p.attidentity)),
                       ('the default', a.atthasdef AND pg_get_expr(own.adbin, own.adrelid)
                                       IS DISTINCT FROM pg_get_expr(shared.adbin, shared.adrelid))) rules (rule, differs)
                   WHERE a.attrelid = relid AND p.attrelid = parentrelid AND differs

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use siding_export::{Export, Round, is_lasting};
 
 use crate::import::login;
@@ -56,7 +56,7 @@ pub fn run(options: &Options) -> Result<()> {
 }
 
 fn follow(mut export: Export, options: &Options, last_failure: &mut Option<String>) -> Result<()> {
-    let mut is_first = true;
+    let (mut is_first, mut oversized) = (true, 0);
     loop {
         let Round::Done {
             tables,
@@ -71,7 +71,15 @@ fn follow(mut export: Export, options: &Options, last_failure: &mut Option<Strin
                 "The depot could not go on from where PostgreSQL was, so all was copied again."
             );
         }
-        if std::mem::take(&mut is_first) || tables > 0 {
+        if std::mem::replace(&mut oversized, export.oversized_rows()?) != oversized && oversized > 0
+        {
+            let problem = format!(
+                "{oversized} rows are too wide for their tables in PostgreSQL, and are in siding_export.oversized_rows instead"
+            );
+            ensure!(!options.once, "all else was copied, but {problem}");
+            eprintln!("{problem}.");
+        }
+        if oversized == 0 && (std::mem::take(&mut is_first) || tables > 0) {
             eprintln!(
                 "PostgreSQL is up to date, after copying {rows} rows and {tables} whole tables."
             );

@@ -274,7 +274,7 @@ impl Runner {
                 &self.arguments(name, arguments, inputs)?,
             ),
         )?;
-        statement.check_columns(&results)?;
+        crate::statement::check_columns(statement.columns.as_deref(), results.columns())?;
         Ok(results)
     }
 

@@ -24,6 +24,15 @@ use crate::runner::Runner;
 use crate::statement::{Inputs, PlanCache};
 use crate::{Client, Format, Reply};
 
+/// For a domain or an array of one: the type that reads its values unchecked.
+fn without_domain(ty: &Type) -> Option<Type> {
+    let element = ty.base().element().and_then(|it| without_domain(&it));
+    match element {
+        Some(element) => element.array().ok(),
+        None => ty.as_domain().map(|_| ty.base().clone()),
+    }
+}
+
 /// Reads a value as a client sends it, in a parameter or a field of COPY.
 pub fn read_value(
     runner: &dyn Context,
@@ -197,7 +206,7 @@ impl<'a> Import<'a> {
     ) -> Result<Self> {
         let positions = copied_columns(&table, names)?;
         let columns = positions.iter().map(|&position| &table.columns[position]);
-        let fields: Vec<Field> = columns
+        let mut fields: Vec<Field> = columns
             .map(|column| Field::new(&column.name, column.data_type.clone()))
             .collect();
         let names: Vec<String> = fields.iter().map(|field| field.name.clone()).collect();
@@ -215,6 +224,13 @@ impl<'a> Import<'a> {
             filter.map(bind).transpose()?,
             Options::new(options, &names, true)?,
         );
+        for field in &mut fields {
+            if let Some(plain) = without_domain(&field.ty)
+                && runner.transaction.take_listed_rows(table.oid)?
+            {
+                field.ty = plain;
+            }
+        }
         Ok(Self {
             runner,
             table,

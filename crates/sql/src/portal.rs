@@ -18,7 +18,7 @@ use crate::Format;
 use crate::memory::{Budget, statement_bytes};
 use crate::privacy::Secrecy;
 use crate::runner::Runner;
-use crate::statement::{Inputs, Results, Statement};
+use crate::statement::{Inputs, Results, Statement, check_columns};
 
 /// About what an open query takes, besides its plan and the rows that it keeps.
 const CURSOR_BYTES: usize = 16 << 10;
@@ -119,7 +119,12 @@ impl Portal {
                 tree,
                 statement.inputs(&statement.current_types(runner), arguments),
             )?;
-            statement.check_columns(&results)?;
+            // As in PostgreSQL, a prepared FETCH has the columns of whichever cursor it is bound to.
+            let told = match tree {
+                siding_syntax::ast::Statement::Fetch { .. } => &self.columns,
+                _ => &statement.columns,
+            };
+            check_columns(told.as_deref(), results.columns())?;
             *cursor = Some(Cursor::new(results));
         }
         RefMut::filter_map(cursor, |cursor| {

@@ -119,22 +119,45 @@ impl Statement {
         Inputs::new(&self.plan, types, values)
     }
 
-    /// Fails if a change of schema has given the result other columns than the client was told of.
-    pub fn check_columns(&self, results: &Results) -> Result<()> {
-        let same = |(old, new): (&OutputColumn, &OutputColumn)| {
-            old.ty.is(&new.ty) && old.ty.typmod() == new.ty.typmod() && old.name == new.name
+    /// At a Bind: fails if the result has other columns now. Some drivers prepare again only if it is the Bind that fails.
+    pub fn revalidate(&self, runner: &Runner) -> Result<()> {
+        let (Some(ast::Statement::Data(tree)), Some(told)) = (&self.tree, &self.columns) else {
+            return Ok(());
         };
-        match (&self.columns, results.columns()) {
-            (Some(old), Some(new)) if old.len() != new.len() || !old.iter().zip(new).all(same) => {
-                // By the routine, drivers know to prepare the statement again.
-                Err(error!(
-                    FEATURE_NOT_SUPPORTED,
-                    "cached plan must not change result type"
-                )
-                .with_routine("RevalidateCachedQuery"))
-            }
-            _ => Ok(()),
+        let is_current = |it: &&CachedPlan| {
+            it.catalog_version == runner.catalog().version()
+                && it.search_path == runner.written_search_path()
+        };
+        let current = self
+            .plan
+            .0
+            .borrow()
+            .as_ref()
+            .filter(is_current)
+            .map(|it| Rc::clone(&it.plan));
+        let plan = match current {
+            Some(plan) => plan,
+            None => runner.plan(tree, self.inputs(&self.current_types(runner), &[]))?,
+        };
+        check_columns(Some(told), plan.columns())
+    }
+}
+
+/// Fails if a change of schema has given the result other columns than the client was told of.
+pub fn check_columns(told: Option<&[OutputColumn]>, now: Option<&[OutputColumn]>) -> Result<()> {
+    let same = |(old, new): (&OutputColumn, &OutputColumn)| {
+        old.ty.is(&new.ty) && old.ty.typmod() == new.ty.typmod() && old.name == new.name
+    };
+    match (told, now) {
+        (Some(old), Some(new)) if old.len() != new.len() || !old.iter().zip(new).all(same) => {
+            // By the routine, drivers know to prepare the statement again.
+            Err(error!(
+                FEATURE_NOT_SUPPORTED,
+                "cached plan must not change result type"
+            )
+            .with_routine("RevalidateCachedQuery"))
         }
+        _ => Ok(()),
     }
 }
 

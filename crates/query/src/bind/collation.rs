@@ -82,6 +82,36 @@ pub fn overruled_operands(expr: &Expr) -> Result<Vec<*const Expr>> {
     Ok(overruled)
 }
 
+/// A comparison for each row of an IN, if its rows ask for one field to be compared under several collations.
+pub fn row_by_row(expr: &Expr) -> Option<Expr> {
+    let Expr::InList {
+        operand,
+        list,
+        negated,
+        ..
+    } = expr
+    else {
+        return None;
+    };
+    let differ = |pair: &[Expr]| match pair {
+        [Expr::Row(one), Expr::Row(other)] => one
+            .iter()
+            .zip(other)
+            .any(|(one, other)| explicit(one) != explicit(other)),
+        _ => false,
+    };
+    if !list.windows(2).any(differ) {
+        return None;
+    }
+    let compare = |row: &Expr| Expr::binary(Expr::clone(operand), "=", row.clone());
+    let is_in = Expr::Or(list.iter().map(compare).collect());
+    Some(if *negated {
+        Expr::Not(Box::new(is_in))
+    } else {
+        is_in
+    })
+}
+
 /// Whether `CASE operand WHEN ...` asks for its operand to be compared under several collations.
 pub fn has_mixed_clauses(operand: &Expr, branches: &[(Expr, Expr)]) -> bool {
     explicit(operand).is_none()

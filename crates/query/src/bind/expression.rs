@@ -81,6 +81,9 @@ impl Binder<'_> {
     pub(super) fn expression(&mut self, expr: &ast::Expr) -> Result<Expr> {
         crate::check_stack()?;
         self.count_parts(1)?;
+        if let Some(comparisons) = super::collation::row_by_row(expr) {
+            return self.expression(&comparisons);
+        }
         let overruled = match expr {
             // Its fields are the operands of what compares it.
             ast::Expr::Row(_) => return self.expression_of_any_collation(expr),
@@ -243,7 +246,8 @@ impl Binder<'_> {
             (Some(ast::Expr::Row(_)), ast::Expr::Subquery(_)) => self.subquery_expression(whole),
             (Some(left), _) => {
                 let symbol = self.symbol(name)?;
-                let (left, right) = (self.operand(left)?, self.operand(right)?);
+                let operands = [self.operand(left)?, self.operand(right)?];
+                let [left, right] = self.for_schema_of(name, operands)?;
                 self.note_operands(name.position, || vec![&left, &right]);
                 Expr::binary(symbol, left, right, self)
             }
@@ -251,6 +255,32 @@ impl Binder<'_> {
                 .map(|bound| self.noted_as_operator(bound, name.position)),
         };
         bound.map_err(at(name.position))
+    }
+
+    /// `citext` and `text` have the same operators in two schemas, so one that is written chooses between them.
+    fn for_schema_of(&self, operator: &ast::Name, mut operands: [Expr; 2]) -> Result<[Expr; 2]> {
+        const OF_CITEXT: &str = "= <> < <= > >= ~ ~* !~ !~* ~~ ~~* !~~ !~~*";
+        let Some(schema) = &operator.schema else {
+            return Ok(operands);
+        };
+        if schema == "pg_catalog" {
+            for operand in operands
+                .iter_mut()
+                .filter(|it| it.ty.base().is(&Type::CITEXT))
+            {
+                *operand = operand
+                    .clone()
+                    .coerce(&Type::TEXT, Coercion::Implicit, self)?;
+            }
+        } else if operands.iter().all(|it| it.ty.is_unknown())
+            && OF_CITEXT.split(' ').any(|it| it == operator.name)
+            && self.catalog.extensions().any(|it| it.name == "citext")
+        {
+            operands[0] = operands[0]
+                .clone()
+                .coerce(&Type::CITEXT, Coercion::Implicit, self)?;
+        }
+        Ok(operands)
     }
 
     fn noted_as_operator(&mut self, bound: Expr, position: ast::Position) -> Expr {

@@ -3,6 +3,9 @@
 //! BEFORE triggers fire as each row is written. The rest waits for the end of the statement, and then comes in this
 //! order: referential actions (which are writes too, and may set off more), checks, AFTER triggers for each row, and
 //! AFTER triggers for the statement.
+//!
+//! In PostgreSQL the actions and checks are themselves triggers, which fire in the order of their names. So a row trigger
+//! with an *early* name comes before those of its row, and brings along all the firings that precede it.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::rc::Rc;
@@ -22,6 +25,9 @@ use crate::bind::{Binder, row_type};
 use crate::plan::WriteTarget;
 use crate::{Event, Firing, Host, Parameters, fires};
 
+/// What the names of PostgreSQL's triggers for foreign keys start with.
+const FOREIGN_KEY_TRIGGERS: &str = "RI_ConstraintTrigger";
+
 /// All that one statement has set off.
 pub struct Effects {
     catalog: Arc<Catalog>,
@@ -33,12 +39,26 @@ pub struct Effects {
     sequence: Vec<usize>,
     /// For each of those rows and each of its AFTER triggers, whether the WHEN condition held as the row was written.
     conditions_held: Vec<bool>,
+    /// How many of those firings there are up to the last early one.
+    early: usize,
+    fired: Fired,
     actions: VecDeque<Orphans>,
     /// The tables that the statement itself inserts into or updates.
     filled_tables: Vec<Oid>,
     /// The rows that the statement itself updated or deleted. They move to the set only when one is looked for.
     changed: (Vec<RowId>, BTreeSet<RowId>),
     reservation: Reservation,
+}
+
+/// How far the AFTER triggers for each row have come.
+#[derive(Default)]
+struct Fired {
+    firings: usize,
+    /// The rows that are done: of all writers, and of each.
+    rows: usize,
+    rows_by_writer: Vec<usize>,
+    /// The firings of the next row that are done.
+    of_row: usize,
 }
 
 /// One kind of write to one relation. It is cheap to clone.
@@ -59,6 +79,8 @@ struct Orphans {
     new_key: Option<Vec<Value>>,
     /// Set if the rest of the statement may write further children of the old key.
     former_parent: Option<FormerParent>,
+    /// How many firings of AFTER triggers come before the action.
+    after_firings: usize,
 }
 
 /// A row that has given up a key.
@@ -170,6 +192,8 @@ impl Effects {
             written: Vec::new(),
             sequence: Vec::new(),
             conditions_held: Vec::new(),
+            early: 0,
+            fired: Fired::default(),
             actions: VecDeque::new(),
             filled_tables,
             changed: Default::default(),
@@ -310,8 +334,9 @@ impl Effects {
             .update_columns(writer.table()?, old, new, set, host)?;
         host.note_stored_row(writer.table()?, &old.values)?;
         host.note_stored_row(writer.table()?, new)?;
-        self.find_orphans(host, writer, old, Some(new))?;
-        self.note(host, writer, &old.values, new).map(|()| true)
+        self.note(host, writer, &old.values, new)?;
+        self.find_orphans(host, writer, old, Some(new))
+            .map(|()| true)
     }
 
     /// False if a trigger skipped the row.
@@ -322,8 +347,8 @@ impl Effects {
             return Ok(false);
         }
         host.transaction().delete(writer.table()?, old)?;
-        self.find_orphans(host, writer, old, None)?;
-        self.note(host, writer, &old.values, &[]).map(|()| true)
+        self.note(host, writer, &old.values, &[])?;
+        self.find_orphans(host, writer, old, None).map(|()| true)
     }
 
     /// Fires the BEFORE triggers of an update or a delete. They may not write the row themselves.
@@ -376,8 +401,11 @@ impl Effects {
             for firing in writer.firings(Timing::After, true) {
                 let old = (writer.event != Event::Insert).then_some(old);
                 let new = (writer.event != Event::Delete).then_some(new);
-                self.conditions_held
-                    .push(host.trigger_condition_holds(Firing { old, new, ..firing })?);
+                let holds = host.trigger_condition_holds(Firing { old, new, ..firing })?;
+                self.conditions_held.push(holds);
+                if holds && firing.trigger.name.as_str() < FOREIGN_KEY_TRIGGERS {
+                    self.early = self.conditions_held.len();
+                }
             }
             let [olds, news] = &mut self.written[writer.number];
             olds.extend((writer.event != Event::Insert).then(|| old.to_vec()));
@@ -478,6 +506,7 @@ impl Effects {
                     children,
                     new_key,
                     former_parent,
+                    after_firings: self.early,
                 });
             }
         }
@@ -613,22 +642,26 @@ impl Effects {
         columns.iter().enumerate().filter_map(value).collect()
     }
 
-    /// Ends the statement.
-    pub fn finish(mut self, host: &dyn Host) -> Result<()> {
-        while let Some(orphans) = self.actions.pop_front() {
-            self.act_on(host, orphans)?;
-        }
-        host.transaction().check_constraints(self.checks)?;
-        let mut fired = vec![0; self.writers.len()];
-        let mut conditions_held = self.conditions_held.into_iter();
-        for number in self.sequence {
-            let [old_table, new_table] = &self.written[number];
-            let [old, new] =
-                [old_table, new_table].map(|rows| rows.get(fired[number]).map(Vec::as_slice));
-            for firing in self.writers[number].firings(Timing::After, true) {
-                if conditions_held.next() != Some(true) {
-                    continue;
-                }
+    /// Goes on with the AFTER triggers for each row, until so many firings are done.
+    fn fire_until(&mut self, host: &dyn Host, end: usize) -> Result<()> {
+        let fired = &mut self.fired;
+        while fired.firings < end {
+            fired.rows_by_writer.resize(self.writers.len(), 0);
+            let number = self.sequence[fired.rows];
+            let Some(firing) = self.writers[number]
+                .firings(Timing::After, true)
+                .nth(fired.of_row)
+            else {
+                fired.rows += 1;
+                fired.rows_by_writer[number] += 1;
+                fired.of_row = 0;
+                continue;
+            };
+            if self.conditions_held[fired.firings] {
+                let [old_table, new_table] = &self.written[number];
+                let row = fired.rows_by_writer[number];
+                let [old, new] =
+                    [old_table, new_table].map(|rows| rows.get(row).map(Vec::as_slice));
                 host.fire_trigger(Firing {
                     old,
                     new,
@@ -637,8 +670,21 @@ impl Effects {
                     ..firing
                 })?;
             }
-            fired[number] += 1;
+            fired.firings += 1;
+            fired.of_row += 1;
         }
+        Ok(())
+    }
+
+    /// Ends the statement.
+    pub fn finish(mut self, host: &dyn Host) -> Result<()> {
+        while let Some(orphans) = self.actions.pop_front() {
+            self.fire_until(host, orphans.after_firings)?;
+            host.within_action(Box::new(|| self.act_on(host, orphans)))?;
+        }
+        self.fire_until(host, self.early)?;
+        host.transaction().check_constraints(self.checks)?;
+        self.fire_until(host, self.conditions_held.len())?;
         for (writer, [old_table, new_table]) in self.writers.iter().zip(&self.written).rev() {
             for firing in writer.firings(Timing::After, false) {
                 host.fire_trigger(Firing {

@@ -95,12 +95,21 @@ pub struct TriggerState {
     /// Their tables, the innermost last.
     tables: RefCell<Vec<Oid>>,
     transition_tables: RefCell<Vec<TransitionTable>>,
+    /// How many referential actions are under way.
+    actions: Cell<i32>,
 }
 
 impl TriggerState {
     /// `pg_trigger_depth()`.
     pub fn depth(&self) -> i32 {
-        self.tables.borrow().len() as i32
+        self.tables.borrow().len() as i32 + self.actions.get()
+    }
+
+    pub fn within_action<T>(&self, act: impl FnOnce() -> T) -> T {
+        self.actions.update(|count| count + 1);
+        let outcome = act();
+        self.actions.update(|count| count - 1);
+        outcome
     }
 
     pub fn is_firing_on(&self, table: Oid) -> bool {
@@ -305,6 +314,7 @@ impl Runner {
             let TriggerState {
                 tables: firing_on,
                 transition_tables,
+                ..
             } = &self.triggers;
             transition_tables.replace(tables);
             firing_on.borrow_mut().push(trigger.table);

@@ -220,6 +220,10 @@ impl Host for Runner {
         self.applies(firing)
     }
 
+    fn within_action(&self, act: Box<dyn FnOnce() -> Result<()> + '_>) -> Result<()> {
+        self.triggers.within_action(act)
+    }
+
     fn fire_trigger(&self, firing: Firing) -> Result<Option<Vec<Value>>> {
         self.fire(firing)
     }

@@ -117,6 +117,7 @@ impl Session {
             check_formats(parameter_formats, given, "parameter")?;
             let bound = session.with_any_runner(|runner| {
                 prepared.pin_snapshot(runner)?;
+                prepared.revalidate(runner).map_err(|error| locate(error, &prepared.text))?;
                 let columns = match &prepared.tree {
                     Some(tree) => runner.columns_of(tree, prepared.columns.clone())?,
                     None => None,

@@ -440,7 +440,7 @@ impl Catalog {
         self.triggers.get(&relation).map_or(&[], Vec::as_slice)
     }
 
-    /// The foreign keys that point to a table.
+    /// The foreign keys that point to a table, oldest first.
     pub fn references_to(&self, parent: Oid) -> &[Arc<Constraint>] {
         self.references.get(&parent).map_or(&[], Vec::as_slice)
     }

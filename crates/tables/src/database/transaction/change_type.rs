@@ -17,7 +17,7 @@ use super::{Copying, Flow, Transaction};
 use crate::read::set_aside::HiddenRows;
 use crate::read::snapshot::Snapshot;
 use crate::schema::catalog::identity::stable_hash;
-use crate::schema::catalog::{Column, Definition, Table};
+use crate::schema::catalog::{Catalog, Column, Definition, Table};
 use crate::schema::keys::Reference;
 use crate::schema::large::{ByteUse, Owner};
 use crate::schema::layout::{CellSource, Decoder};
@@ -64,7 +64,7 @@ impl Transaction {
         if old.has_been_sum() && !only_widens(&using.expression, position, &column.data_type) {
             return Err(policies::only_widening(old));
         }
-        let before = self.latest();
+        let (old_catalog, before) = (self.catalog(), self.latest());
         let assign = |to: &Type| using.expression.clone().assign_to(&old.name, to, context);
         // A late value that breaks a domain's constraint is kept and listed, like any other that does.
         let unchecked = assign(column.data_type.base())?;
@@ -97,7 +97,7 @@ impl Transaction {
 
         // A wider type reads a sum as it is. To write the total would count its additions twice.
         if is_stored && !old.has_been_sum() {
-            self.convert_rows(&before, &table, position, &checked, context)?;
+            self.convert_rows((&old_catalog, &before), &table, position, &checked, context)?;
         }
         self.convert_first_keys(&before, &table, old)?;
         if is_rewrite {
@@ -123,7 +123,7 @@ impl Transaction {
     /// Writes what `convert` makes of each row of `before`, where the column would not read that anyway.
     fn convert_rows(
         &self,
-        before: &Snapshot,
+        (old_catalog, before): (&Catalog, &Snapshot),
         old: &Arc<Table>,
         position: usize,
         convert: &Expr,
@@ -141,6 +141,7 @@ impl Transaction {
             witnessed.clear();
         }
         let all = Vec::from_iter(0..old.columns.len());
+        let catalog = self.catalog();
         let (mut hidden, now) = (HiddenRows::new(before, old), self.latest());
         self.rewrite_rows(before, old, &all, |id, version, old_row, changes| {
             let owner = version.owner(old, id);
@@ -170,7 +171,8 @@ impl Transaction {
                 }
             }
             if decides_scope
-                && (has_scope(before, old, old_row)? || has_scope(&now, &new, &new_row)?)
+                && (has_scope(old_catalog, before, old, old_row)?
+                    || has_scope(&catalog, &now, &new, &new_row)?)
             {
                 self.locate(&new, &new_row, &mut changes.cells)?;
             }
@@ -265,14 +267,14 @@ impl Transaction {
 }
 
 /// False for a row that only stays where it is, since it has lost its scope parent or a merge has left it with a NULL.
-fn has_scope(snapshot: &Snapshot, table: &Table, row: &[Value]) -> Result<bool> {
+fn has_scope(catalog: &Catalog, snapshot: &Snapshot, table: &Table, row: &[Value]) -> Result<bool> {
     if scopes::deciding_columns(table)
         .iter()
         .any(|it| row[*it].is_null())
     {
         return Ok(table.scope_options.nulls_everywhere);
     }
-    let Some(link) = scopes::key_for(table, row).and_then(|it| snapshot.catalog().link(it)) else {
+    let Some(link) = scopes::key_for(table, row).and_then(|it| catalog.link(it)) else {
         return Ok(true);
     };
     let mut key = Vec::new();

@@ -773,7 +773,13 @@ impl RowWriter<'_> {
                 .collect();
             for write in &chunk {
                 let mut version = write.version()?;
-                twins::complete_notes(latest, &mut self.locator, table, write, &mut version)?;
+                twins::complete_notes(
+                    (self.catalog, latest),
+                    &mut self.locator,
+                    table,
+                    write,
+                    &mut version,
+                )?;
                 self.write_row(table, write, &version, &keep, &erased)?;
             }
             if chunk.len() < CHUNK_ROWS {

@@ -48,12 +48,16 @@ impl Transaction {
         self.local(&key(prefix, table))
     }
 
+    /// Whether rows that break a constraint are being restored to `table`. If so, the commit has them listed.
+    pub fn take_listed_rows(&self, table: Oid) -> Result<bool> {
+        let is_expected = self.noted_for_restore(WITH_CONFLICTS, table)?.is_some();
+        self.state.lock().keeps_notes |= is_expected;
+        Ok(is_expected)
+    }
+
     /// Passes on the outcome of checking rows of `table`, unless they are to be listed instead.
     pub(super) fn unless_restored(&self, table: Oid, outcome: Result<()>) -> Result<()> {
-        if outcome.as_ref().is_err_and(crate::errors::is_of_row)
-            && self.noted_for_restore(WITH_CONFLICTS, table)?.is_some()
-        {
-            self.state.lock().keeps_notes = true;
+        if outcome.as_ref().is_err_and(crate::errors::is_of_row) && self.take_listed_rows(table)? {
             return Ok(());
         }
         outcome

@@ -349,7 +349,7 @@ impl Snapshot {
 
 /// Adds to each note of an update the row that a scope rule through its key would put the child under, unless it names that already.
 pub(super) fn complete_notes(
-    latest: &Snapshot,
+    (catalog, latest): (&Catalog, &Snapshot),
     locator: &mut Locator,
     table: &Table,
     write: &Write,
@@ -359,7 +359,7 @@ pub(super) fn complete_notes(
     if write.deleted || version.base.is_none() || !version.changes().any(is_note) {
         return Ok(());
     }
-    let (catalog, mut changes) = (latest.catalog(), Vec::new());
+    let mut changes = Vec::new();
     for link in table.constraints.iter().filter_map(|it| catalog.link(it)) {
         let note = version.change(link.parent_cell());
         let Some((note, noted)) = note.zip(link.note_in(version)?) else {

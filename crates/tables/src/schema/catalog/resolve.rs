@@ -524,10 +524,13 @@ impl Catalog {
                 .map(|index| (index.oid, Relation::Index(Arc::clone(index)))),
         );
         for (constraint, key) in table.foreign_keys() {
-            self.references
-                .entry(key.parent)
-                .or_default()
-                .push(Arc::clone(constraint));
+            let age = |it: &Constraint| {
+                let object = self.objects.get(it.oid);
+                object.map(|object| (object.created_at(), it.table, object.rank()))
+            };
+            let keys = self.references.entry(key.parent).or_default();
+            let place = keys.partition_point(|it| age(it) <= age(constraint));
+            keys.insert(place, Arc::clone(constraint));
         }
     }
 
