@@ -20,3 +20,11 @@ def migration_adds_a_foreign_key_and_fills_it(f):
 @case("held", "DRIVER-100")
 def migration_fills_a_foreign_key_in_a_second_transaction(f):
     backfill(f, "COMMIT; BEGIN;")
+
+
+@expected_failure
+@case("crash", "DRIVER-100")
+def migration_updates_one_foreign_key_and_then_adds_another(f):
+    depot, _ = f.pair(*TABLES, "ALTER TABLE jobs ADD crew_id int REFERENCES crews")
+    got = answer(depot, "UPDATE jobs SET crew_id = 7; ALTER TABLE jobs ADD relief_id int REFERENCES crews")
+    f.expect(answer(depot, "SELECT crew_id FROM jobs") == [("7",)], f"commits: {got}")
