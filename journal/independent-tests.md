@@ -27,8 +27,8 @@ about 30 directed tries did not repeat that. Seed 7021 listed a plain cascade as
 - Set up on an old release and then upgraded, these fail, and were not traced: `drop_breaks_the_default_of_a_kept_functions_parameter` (0.2.0) and `values_that_are_put_off_are_handed_out_last` (0.1.0).
   Two more are no bugs of the upgrade, since their definitions answer as they did on 0.1.0 and 0.2.0: `later_namesake_takes_a_stored_call_of_a_built_in` and `stored_calls_of_one_name_keep_their_own_functions`.
 - A folder of 0.4.0 with a spoilt `FORMAT` and no `node.key` opens without an upgrade. An interrupted backup leaves files that the next does not remove.
-- The import does not report a partition's identity or generated column. `pg_restore -a` fails on a scope child that comes before its parent.
-- An upsert through a view, onto a row that it hides, gives `55000`. A prepared `FETCH` fails once its cursor has another `varchar` length. Of two exports that start together on an empty database, one exits.
+- `pg_restore -a` fails on a scope child that comes before its parent.
+- An upsert through a view, onto a row that it hides, gives `55000`.
 - With an `updated_at` trigger, the transaction that sets a scope rule cannot change a scope column.
 - Gaining a scope takes 4 to 5 s of CPU for each million stored rows since LEDGER-12's fix, against 0.1 s.
 
@@ -43,7 +43,7 @@ They were in one run, with a load average of about 170 on 32 cores.
 
 ## What has not been checked
 
-- Some remainders have neither an expected failure nor a line in the README. Their pages name them: DRIVER-1, 22, 24 and 25, CORE-25 and 40, DISK-4, OPS-3 and OPS-11.
-- These fixes have no test that fails without them: FLAKY-2, DRIVER-29 and 30, the flush of held batches, and SYNC-910's change to `siding.distrust`.
+- Some remainders have neither an expected failure nor a line in the README. Their pages name them: CORE-25 and 40, DISK-4, OPS-3 and OPS-11.
+- These fixes have no test that fails without them: FLAKY-2, the flush of held batches, and SYNC-910's change to `siding.distrust`.
 - No second reader has judged the refused work's changes to `record.py` and to the simulation's ledger. One has judged the later changes to the checkers.
 - `return` and `writes` were timed before the last fixes.

@@ -8,6 +8,6 @@
 
 **Fix.** Both pin it, with `array_nulls` and `xmloption`. The first draft forgot `pg_dump`, which writes defaults and checks in the local form too. A currency that does not have two decimals is refused, since pinning would shift its point.
 
-**Tests.** `--case CLIENT-3`. A second test found that a default inside a composite was missed (DRIVER-29), so any mention of `money` in the dump now counts. That has no case.
+**Tests.** `--case CLIENT-3`. A second test found that a default inside a composite was missed (DRIVER-29), so any mention of `money` in the dump now counts. `--case DRIVER-29` shows that.
 
 **Cost.** Exports copy everything once more. What an earlier import changed cannot be told from the node, so the changelog asks for a comparison.

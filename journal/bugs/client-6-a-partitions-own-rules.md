@@ -6,7 +6,7 @@
 
 **Cause.** Only constraints and triggers were compared with the parent's.
 
-**Fix.** The report also names defaults, NOT NULL, and triggers that are enabled differently, as the manual promises.
+**Fix.** The report also names defaults, identities, NOT NULL, and triggers that are enabled differently, as the manual promises.
 
 **Tests.** `--case CLIENT-6`.
 

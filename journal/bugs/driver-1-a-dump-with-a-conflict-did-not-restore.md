@@ -10,8 +10,10 @@
 
 **Tests.** `--case DRIVER-1`.
 
-**Cost.** A dump goes through the listed rows once: 1.8 s for 50,000. The first fix kept them all in memory, 380 MB (DRIVER-30). It now keeps one at a time, which has no test.
+**Cost.** A dump goes through the listed rows once: 1.8 s for 50,000. The first fix kept them all in memory, 380 MB (DRIVER-30). It now keeps one at a time, as `--case DRIVER-30` shows.
 
 **Second fix.** The label counted only for the session that had applied it, so `pg_restore --jobs` still reported errors. The node now keeps it. The test is `restore_in_several_sessions_takes_listed_rows`.
 
-**What is left.** A value that breaks its domain is refused. So are listed rows that are restored without their label, or into PostgreSQL.
+**Third fix.** A value that broke its domain still cost its table. COPY now reads the domains of such a table as their base types. The test is `dump_restores_a_late_value_that_breaks_its_domain`.
+
+Listed rows are still refused without their label, and by PostgreSQL, as the manual says.

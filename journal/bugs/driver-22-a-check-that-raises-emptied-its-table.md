@@ -12,4 +12,4 @@
 
 **Cost.** None that was noticed.
 
-**What is left.** A materialized view with a unique index over duplicates stays unpopulated, with an error.
+A materialized view with a unique index over duplicates stays unpopulated, with an error. A restore fills it by `REFRESH`, and no stored row is lost.

@@ -12,4 +12,4 @@
 
 **Cost.** None that was noticed.
 
-**What is left.** The schema does not choose the operator, so two untyped operands are compared as text.
+**Second fix.** The schema did not choose the operator. It now does between those of `text` and `citext`, as `schema_of_an_operator_chooses_between_text_and_citext` shows.

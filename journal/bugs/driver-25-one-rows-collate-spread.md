@@ -12,4 +12,4 @@
 
 **Cost.** None that was noticed.
 
-**What is left.** A clause on only some of the rows is ignored, as in 0.4.0.
+**Second fix.** A clause on only some of the rows was ignored. Such a list is now bound as one comparison for each row, as in PostgreSQL. The test is `each_row_of_a_list_has_its_own_collation`.

@@ -8,6 +8,6 @@
 
 **Fix.** A step of the history records the names that its schema takes away, and the feed gives each as a table to copy again.
 
-**Tests.** `--case DRIVER-7`.
+**Tests.** `--case DRIVER-7`. `feed_says_when_a_table_is_to_be_copied_again` had asserted that a renamed schema's old name is missing, which is this bug. It now expects both names.
 
 **Cost.** One byte for each step. Steps of 0.4.0 are read as having no such names.

@@ -1,5 +1,6 @@
 """`siding export` beside DDL, faults and awkward values."""
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 from rig import case, connect, until
@@ -65,6 +66,15 @@ def export_resumes_after_its_machine_has_lost_power(f):
 @case("held")
 def export_resumes_after_it_was_killed_in_a_round(f):
     export_dies_in_a_round(f, is_silent=False)
+
+
+@case("stuck", "CLIENT-4")
+def exports_that_start_together_all_succeed(f):
+    depot = f.add("depot")
+    depot.run(["CREATE TABLE defects AS SELECT 1 AS id"])
+    with postgres() as (url, _), ThreadPoolExecutor(6) as pool:
+        for done in pool.map(lambda _: export_once(f, depot, url), range(6)):
+            f.expect(done.returncode == 0, f"exports: {done.stderr[:200]}")
 
 
 def export_takes_xml(f, text):

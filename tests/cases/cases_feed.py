@@ -70,7 +70,7 @@ def feed_says_when_a_table_is_to_be_copied_again(f):
     depot.run(["CREATE TYPE grade AS ENUM ('good')", "CREATE SCHEMA yard", "CREATE TABLE t (id int, grade grade)", "CREATE TABLE yard.u (id int)", "INSERT INTO t VALUES (1, 'good')"])
     second = f.add("second", [depot])
     for sql, tables in {"ALTER TABLE t ADD mm int DEFAULT 5": ["t"], "ALTER TABLE t ALTER mm TYPE text": ["t"], "ALTER TABLE t RENAME mm TO cm": ["t"],
-                        "ALTER TYPE grade RENAME VALUE 'good' TO 'fine'": ["t"], "ALTER SCHEMA yard RENAME TO shed": ["shed.u"], "CREATE INDEX ON t (id)": [],
+                        "ALTER TYPE grade RENAME VALUE 'good' TO 'fine'": ["t"], "ALTER SCHEMA yard RENAME TO shed": ["shed.u", "yard.u"], "CREATE INDEX ON t (id)": [],
                         "COMMENT ON TABLE t IS 'c'": [], "CREATE TABLE v AS TABLE t": ["v"], "DROP TABLE v": ["v"]}.items():
         f.sync()
         positions = {node: node.one(POSITION) for node in (depot, second)}
