@@ -49,3 +49,22 @@ def steps_that_shift_a_keys_column_commit_together_in_any_order(f):
         for node in (depot, tablet):
             apart, together = (node.rows(f"TABLE {way}{number}.jobs ORDER BY crew") for way in ("apart", "together"))
             f.expect(apart == together and apart, f"equal: {node.name} has {together} for {apart}")
+
+
+def convert_a_new_scope_key(f, between):
+    depot, _ = f.pair("CREATE TABLE sites (id int PRIMARY KEY, region int NOT NULL)", "SELECT siding.set_scope_column('sites', 'region')",
+                      "CREATE TABLE jobs (site int NOT NULL REFERENCES sites)", "SELECT siding.set_scope_parent('jobs', 'site')",
+                      "INSERT INTO sites VALUES (1, 1), (2, 1)", "INSERT INTO jobs VALUES (2)")
+    got = answer(depot, "BEGIN; ALTER TABLE jobs ADD base int NOT NULL DEFAULT 1 REFERENCES sites; SELECT siding.set_scope_parent('jobs', 'base');"
+                        f"{between} ALTER TABLE jobs ALTER base TYPE int USING site; COMMIT")
+    f.expect(answer(depot, "SELECT base FROM jobs") == [("2",)], f"commits: {got}")
+
+
+@case("crash", "DRIVER-105")
+def migration_adds_a_scope_key_and_converts_it(f):
+    convert_a_new_scope_key(f, "")
+
+
+@case("held", "DRIVER-105")
+def migration_converts_a_scope_key_in_a_second_transaction(f):
+    convert_a_new_scope_key(f, "COMMIT; BEGIN;")
