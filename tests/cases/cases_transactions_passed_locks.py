@@ -7,6 +7,7 @@ STOCK = ["CREATE TABLE stock (id int PRIMARY KEY, region int NOT NULL, qty int N
          "INSERT INTO stock VALUES (1, 1, 100, 'old', '{0}'), (2, 1, 100, 'old', '{0}')", "CREATE TABLE visits (n int)"]
 ROW_LOCK = "SELECT * FROM stock FOR UPDATE"
 TABLE_LOCK = "LOCK stock; SELECT * FROM stock"
+UPSERT_LOCK = "INSERT INTO stock VALUES (1, 1, 0) ON CONFLICT (id) DO UPDATE SET id = 1 WHERE "
 VISIT = "INSERT INTO visits VALUES (1)"
 
 
@@ -98,3 +99,14 @@ def element_that_passes_a_row_lock_is_listed(f):
 @case("held", "CORE-103")
 def array_that_passes_a_row_lock_is_listed(f):
     overwrite(f, ROW_LOCK, "marks = '{%d}'")
+
+
+@expected_failure
+@case("loss", "CORE-112")
+def value_that_passes_the_lock_of_an_upsert_that_skipped_its_row_is_listed(f):
+    overwrite(f, UPSERT_LOCK + "false", "note = '%d'")
+
+
+@case("held", "CORE-112")
+def value_that_passes_the_lock_of_an_upsert_that_saved_its_row_is_listed(f):
+    overwrite(f, UPSERT_LOCK + "true", "note = '%d'")

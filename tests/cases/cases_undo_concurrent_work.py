@@ -1,4 +1,4 @@
-"""An undo meets work that an offline tablet did at the same time."""
+"""An undo meets work that an offline tablet, or its own transaction, has done meanwhile."""
 from rig import case, expected_failure, listed
 from steps_merges import pause, resume
 
@@ -56,3 +56,22 @@ def offline_delete_that_arrives_after_an_undo_is_applied_or_listed(f):
 @case("held", "CORE-108")
 def offline_delete_that_arrives_before_an_undo_is_applied_or_listed(f):
     undo_beside_a_delete(f, has_arrived=True)
+
+
+def undo_an_addition_after_a_set(f, between):
+    depot, _ = f.pair(*STOCK, "UPDATE stock SET qty = qty - 30")
+    addition = depot.one("SELECT max(transaction_id) FROM siding.history")
+    depot.run([f"BEGIN; UPDATE stock SET qty = 5; {between} SELECT siding.undo('{addition}'); COMMIT"])
+    stock = depot.rows("SELECT DISTINCT qty FROM stock")
+    f.expect(stock == [(5,)], f"exact: the stock was set to 5, and undoing an earlier addition made it {stock}")
+
+
+@expected_failure
+@case("wrong", "CORE-113")
+def undo_spares_a_sum_that_its_own_transaction_has_set(f):
+    undo_an_addition_after_a_set(f, "")
+
+
+@case("held", "CORE-113")
+def undo_spares_a_sum_that_a_later_commit_has_set(f):
+    undo_an_addition_after_a_set(f, "COMMIT; BEGIN;")
