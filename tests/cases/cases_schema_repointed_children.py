@@ -1,0 +1,30 @@
+"""Children that a migration gives other parents, on one node and with no concurrent write."""
+from rig import answer, case, expected_failure, listed
+
+CONVERSION = "ALTER TABLE jobs ALTER crew TYPE bigint USING coalesce(relief, crew)"
+UPDATE = "UPDATE jobs SET crew = coalesce(relief, crew)"
+
+
+def cascade_after(f, migration, statement, wanted):
+    depot, tablet = f.pair("CREATE TABLE crews (id int PRIMARY KEY)", "CREATE TABLE jobs (crew int REFERENCES crews ON DELETE CASCADE ON UPDATE CASCADE, relief int)")
+    depot.run(["INSERT INTO crews VALUES (1), (2)", "INSERT INTO jobs VALUES (1, 2)", migration, statement])
+    f.sync()
+    for node in depot, tablet:
+        f.expect((got := answer(node, "SELECT crew FROM jobs")) == wanted, f"cascades: {node.name} has {got}, and lists {listed(node)}")
+
+
+@case("held", "DRIVER-106")
+def delete_cascades_to_a_child_that_another_column_repointed(f):
+    cascade_after(f, CONVERSION, "DELETE FROM crews WHERE id = 2", [])
+
+
+@expected_failure
+@case("wrong", "DRIVER-106")
+def delete_cascades_to_a_child_that_a_formula_repointed(f):
+    """The child still names its first parent's row, so the cascade takes it for another's."""
+    cascade_after(f, "ALTER TABLE jobs ALTER crew TYPE bigint USING crew + 1", "DELETE FROM crews WHERE id = 2", [])
+
+
+@case("held", "DRIVER-106")
+def delete_cascades_to_a_child_that_an_update_repointed(f):
+    cascade_after(f, UPDATE, "DELETE FROM crews WHERE id = 2", [])
