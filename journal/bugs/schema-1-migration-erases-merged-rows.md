@@ -52,3 +52,8 @@ Nor does a depot know of one that was made before it joined, or whose record has
 
 **How it ended.** As a limit, not a fix: the write is still not listed. But the node that destroys it now keeps it in `siding.history` for 30 days ([history.md](../history.md)).
 The case used to ask for an entry. It now puts the value back from the history with SQL, and checks that the tablet gets it.
+
+**Later.** A `DROP TABLE` also goes by its session's first query that went through the table, if that session has written another since (`client_copies.rs`). That lists the write of the case above:
+`drop_lists_what_came_after_its_session_read_the_table`. Without the second condition, the control in `drop_lists_what_a_copy_through_the_client_missed` failed.
+On a full depot with peers, that query now reads all heads, unless nothing has merged into the table since the last such read. That was not measured, and is why look-ups by key do not count.
+Those, a drop in another session, and a `DELETE` after an export (SCHEMA-28) still list nothing. The first and the last have expected failures in `cases_schema_earlier_copies.py`.

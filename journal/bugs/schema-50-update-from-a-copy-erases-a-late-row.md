@@ -28,3 +28,7 @@ So this breaks no rule of merging, but it can still surprise a migration's autho
 
 **How it ended.** As a limit, not a fix: the write is still not listed. But the node that destroys it now keeps it in `siding.history` for 30 days ([history.md](../history.md)).
 The case used to ask for an entry. It now puts the value back from the history with SQL, and checks that the tablet gets it.
+
+**Later.** The second history needs only that the value is overwritten, and an entry does it no harm. So an UPDATE from the target of a remembered copy now lists what that copy missed:
+`update_from_an_earlier_copy_lists_what_that_missed`. It costs entries after a deliberate restore, and a look-up of the table's copies that was not measured. A large value, or a second one in
+the same cell, has nowhere to be kept. To fail with `40001`, as within one transaction, would fail for 30 days, so those stay in the history alone. That has an expected failure.

@@ -9,6 +9,7 @@
 mod attachments;
 pub(crate) mod authorship;
 mod change_type;
+mod client_copies;
 mod columns;
 mod commit;
 mod constraints;
@@ -52,6 +53,7 @@ use siding_values::{Result, bail};
 
 pub use attachments::Attachment;
 pub use change_type::Using;
+pub(crate) use client_copies::WholeReads;
 pub use constraints::PendingChecks;
 pub(crate) use copies::{CopiedVectors, SessionCopies};
 pub use copies::{Copying, Flow, Showing};
@@ -433,6 +435,7 @@ impl Transaction {
         if !is_committed {
             self.connection.0.roll_back(self.start());
         }
+        self.remember_whole_reads();
         self.connection.0.end_transaction();
         self.reader.first_uses.lock().clear();
         self.show_hidden_rows(false);

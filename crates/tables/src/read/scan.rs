@@ -122,6 +122,13 @@ impl Scan {
 
     /// Starts on all rows, in the order of their ids.
     pub fn start_whole(&mut self) {
+        if !matches!(self.source, Source::Table(_)) {
+            self.snapshot
+                .reader
+                .scanned_whole
+                .lock()
+                .insert(self.table.oid);
+        }
         self.postponed.clear();
         self.snapshot.remember(&self.table, None);
         let own = self

@@ -1,6 +1,6 @@
 //! What one statement reads: a snapshot of the store, with its own transaction's earlier writes laid over it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -60,6 +60,8 @@ pub(crate) struct Reader {
     pub spare_readers: Mutex<VecDeque<Box<siding_store::Reader>>>,
     /// For each table, the oldest snapshot in which the transaction has read or written it.
     pub first_uses: Mutex<BTreeMap<Oid, siding_store::Snapshot>>,
+    /// The tables of which it has begun to read all rows.
+    pub scanned_whole: Mutex<BTreeSet<Oid>>,
     /// The tables that the transaction has locked other writers out of.
     pub lockouts: Mutex<Vec<Lockout>>,
     pub dismissed_updates: Mutex<DismissedUpdates>,

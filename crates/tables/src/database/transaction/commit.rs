@@ -427,10 +427,10 @@ impl Transaction {
             let copy = self.copy_before_delete(table.oid);
             writer.late = self.writes_unseen_by_delete(table.oid, copy, &latest.stored);
             writer.is_refilled = self.is_refilled(&latest, &table)?;
-            let cells = self.cells_written_back(&table);
+            let (cells, copies) = self.cells_written_back(&table)?;
             writer.written_back = None;
             if !cells.is_empty() {
-                let late = self.late_writes(table.oid, &latest.stored);
+                let late = self.writes_after_copy(table.oid, copies, &latest.stored);
                 writer.written_back = late.map(|late| (cells, late));
             }
             writer.write_table(&latest, &table)?;

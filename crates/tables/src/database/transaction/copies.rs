@@ -12,6 +12,7 @@
 //!
 //! A client or a function may make the copy itself, as Django's `RunPython` does. That shows only in a transaction that
 //! queries the table, and then fills what its session has just created, or writes as many rows as the table has.
+//! For a DROP TABLE in the same session, less is enough (`client_copies.rs`).
 //!
 //! A new trigger counts as a copy of its whole table, since it does not fire for the writes of nodes that have not heard of it.
 //! So does one that is replaced or enabled, or that may call a function which is replaced.
@@ -109,6 +110,8 @@ pub(super) struct Copies {
     pub thinned: HashSet<Oid>,
     /// The columns that it has copied, and then set from other values.
     written_back: HashSet<Oid>,
+    /// The values to which it has set columns without reading those.
+    overwriting: BTreeSet<Flow>,
 }
 
 impl Copies {
@@ -168,7 +171,7 @@ pub(super) fn forget(
     Ok(())
 }
 
-fn is_written_by_peers(catalog: &Catalog, table: Oid) -> bool {
+pub(super) fn is_written_by_peers(catalog: &Catalog, table: Oid) -> bool {
     let table = catalog.table(table);
     table.is_some_and(|it| !it.is_temporary() && it.materialized.is_none())
 }
@@ -232,6 +235,10 @@ impl Transaction {
                 copies.written_back.insert(*column);
             }
         }
+        let flows = copying.copied.iter();
+        copies
+            .overwriting
+            .extend(flows.filter(|it| copying.overwritten.contains(&it.target)));
         copies.sources.extend(copying.sources.iter().copied());
         copies.copied.extend(copying.copied.iter().copied());
         copies.has_unknown_sources |= copying.has_unknown_sources;
@@ -368,12 +375,33 @@ impl Transaction {
         self.state.lock().copies.queried.contains(&table)
     }
 
-    /// The cells of the table's columns that the transaction has copied, and then set from other values.
-    pub(super) fn cells_written_back(&self, table: &Table) -> Vec<ColumnId> {
-        let written_back = &self.state.lock().copies.written_back;
+    /// The cells of the table's columns that the transaction has copied, and then set from other values. Also those that it
+    /// has set from an earlier transaction's copy of them, and those copies.
+    pub(super) fn cells_written_back(
+        &self,
+        table: &Table,
+    ) -> Result<(Vec<ColumnId>, Option<EarlierCopies>)> {
+        let state = self.state.lock();
+        let mut written_back = state.copies.written_back.clone();
+        let mut flows = state.copies.overwriting.clone();
+        drop(state);
+        flows.retain(|it| it.table != table.oid && table.position_of(it.target).is_some());
+        let mut copies = Vec::new();
+        if !flows.is_empty() {
+            for copy in self.earlier_copies(table.oid)? {
+                let is_from_copy =
+                    |it: &&Flow| it.table == copy.target && copy.objects.contains(&it.target);
+                let columns = Vec::from_iter(flows.iter().filter(is_from_copy).map(|it| it.target));
+                if !columns.is_empty() {
+                    written_back.extend(columns);
+                    copies.push(copy);
+                }
+            }
+        }
         let columns = table.columns.iter();
         let columns = columns.filter(|column| written_back.contains(&column.oid));
-        columns.map(|column| column.storage.cell).collect()
+        let cells = columns.map(|column| column.storage.cell).collect();
+        Ok((cells, (!copies.is_empty()).then(|| copies.into())))
     }
 
     /// How many rows the transaction has inserted or updated in each table.
@@ -470,6 +498,7 @@ impl Transaction {
         table: &Table,
     ) -> Result<Option<EarlierCopies>> {
         let (mut copies, catalog) = (self.earlier_copies(table.oid)?, self.catalog());
+        copies.extend(self.copy_by_client(table.oid));
         copies.retain(|it| it.concerns(object, table, &catalog));
         Ok((!copies.is_empty()).then(|| copies.into()))
     }
@@ -502,7 +531,11 @@ impl Transaction {
     }
 
     /// The writes to a table that the snapshot `first` has.
-    fn seen_in(&self, first: &siding_store::Snapshot, table: Oid) -> Result<Arc<SeenWrites>> {
+    pub(super) fn seen_in(
+        &self,
+        first: &siding_store::Snapshot,
+        table: Oid,
+    ) -> Result<Arc<SeenWrites>> {
         let vectors = &self.database().copied_vectors.0;
         if let Some((sequence, seen)) = vectors.lock().get(&table)
             && *sequence <= first.sequence()

@@ -586,6 +586,11 @@ impl LateWrites {
             let keeper = cell_for_overwritten(cell);
             if BlobRef::decode(old).is_some() || document.cell(keeper).is_some_and(|it| !it.erased)
             {
+                // After an earlier transaction's copy a retry would fail again, so the value is left to the history.
+                let as_began = self.first.document(key).map_err(from_store)?;
+                if self.follows_earlier_copy() && as_began == document {
+                    continue;
+                }
                 return Err(concurrent("update"));
             }
             kept.push((keeper, old.to_vec()));
