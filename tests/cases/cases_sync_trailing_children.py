@@ -1,5 +1,5 @@
 """Children change scope in the same transaction as their parent, and not in a later one."""
-from rig import case, connect, expected_failure, until
+from rig import case, connect, until
 from steps_merges import pause, resume
 from steps_sync import behind, founder, regional_depot
 
@@ -36,7 +36,6 @@ def assign_a_job(f, are_readings_late):
     f.expect(until(lambda: tablet.rows(COUNTS) == [(0, 0)], 60), "moves: the rows stay on the tablet")
 
 
-@expected_failure
 @case("wrong", "CORE-109")
 def late_children_move_together_with_their_closed_parent(f):
     assign_a_job(f, are_readings_late=True)
