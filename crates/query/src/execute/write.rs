@@ -326,6 +326,9 @@ impl<'p> WriteRows<'p> {
                 .condition
                 .as_ref()
                 .map_or(Ok(true), |condition| condition.test(frame, run))?;
+            if !is_wanted {
+                transaction.note_locked_row(&run.shared.snapshot, &existing);
+            }
             return Ok(Some(
                 is_wanted && self.act(&update.action, Some(Old::Stored(existing)), run, frame)?,
             ));

@@ -498,7 +498,10 @@ impl Transaction {
         table: &Table,
     ) -> Result<Option<EarlierCopies>> {
         let (mut copies, catalog) = (self.earlier_copies(table.oid)?, self.catalog());
-        copies.extend(self.copy_by_client(table.oid));
+        copies.extend(
+            self.copy_by_client(table.oid)
+                .filter(|_| table.is_replicated()),
+        );
         copies.retain(|it| it.concerns(object, table, &catalog));
         Ok((!copies.is_empty()).then(|| copies.into()))
     }

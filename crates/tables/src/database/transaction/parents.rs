@@ -295,6 +295,7 @@ impl Transaction {
         {
             return Ok(false);
         }
+        self.allow_change_of_null_scope(link.child, &row.version, &row.values, None)?;
         let mut changes = Vec::new();
         push_change(&mut changes, ColumnId::LOCATION, |_| {});
         if row.version.cell_value(link.parent_cell())?.is_some() {
