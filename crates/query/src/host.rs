@@ -46,6 +46,13 @@ pub trait Host: Context {
     /// values as `jsonb`, and the table's OID after its last column.
     fn note_listed_row(&self, table: Oid) -> Result<()>;
 
+    /// Inserts a row that a statement has made.
+    fn insert(
+        &self,
+        table: &Arc<siding_tables::Table>,
+        row: &mut [Value],
+    ) -> Result<siding_tables::RowId>;
+
     /// Told of each row that a statement has inserted, and of both versions of each that it has updated.
     fn note_stored_row(&self, _table: &Arc<siding_tables::Table>, _row: &[Value]) -> Result<()> {
         Ok(())
@@ -60,6 +67,9 @@ pub trait Host: Context {
     /// Only for a row trigger that is BEFORE or INSTEAD OF does the result matter: it is the row to go on with (the
     /// new one, or for a DELETE the old one, if the trigger did not fire), or `None` to skip the row.
     fn fire_trigger(&self, firing: Firing) -> Result<Option<Vec<Value>>>;
+
+    /// Carries out a referential action, which `pg_trigger_depth()` counts as a trigger.
+    fn within_action(&self, act: Box<dyn FnOnce() -> Result<()> + '_>) -> Result<()>;
 
     /// The session's budget, which sorts, hash tables and buffers draw on.
     fn memory(&self) -> &Memory;

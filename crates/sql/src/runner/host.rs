@@ -204,6 +204,14 @@ impl Host for Runner {
         crate::administration::open(relation, snapshot, read).transpose()
     }
 
+    fn insert(
+        &self,
+        table: &Arc<siding_tables::Table>,
+        row: &mut [Value],
+    ) -> Result<siding_tables::RowId> {
+        self.insert_traced(table, row)
+    }
+
     fn note_stored_row(&self, table: &Arc<siding_tables::Table>, row: &[Value]) -> Result<()> {
         self.trace_stored_row(table, row)
     }
@@ -218,6 +226,10 @@ impl Host for Runner {
 
     fn trigger_condition_holds(&self, firing: Firing) -> Result<bool> {
         self.applies(firing)
+    }
+
+    fn within_action(&self, act: Box<dyn FnOnce() -> Result<()> + '_>) -> Result<()> {
+        self.triggers.within_action(act)
     }
 
     fn fire_trigger(&self, firing: Firing) -> Result<Option<Vec<Value>>> {

@@ -17,7 +17,7 @@ use super::{Copying, Flow, Transaction};
 use crate::read::set_aside::HiddenRows;
 use crate::read::snapshot::Snapshot;
 use crate::schema::catalog::identity::stable_hash;
-use crate::schema::catalog::{Column, Definition, Table};
+use crate::schema::catalog::{Catalog, Column, Definition, Table};
 use crate::schema::keys::Reference;
 use crate::schema::large::{ByteUse, Owner};
 use crate::schema::layout::{CellSource, Decoder};
@@ -64,7 +64,7 @@ impl Transaction {
         if old.has_been_sum() && !only_widens(&using.expression, position, &column.data_type) {
             return Err(policies::only_widening(old));
         }
-        let before = self.latest();
+        let (old_catalog, before) = (self.catalog(), self.latest());
         let assign = |to: &Type| using.expression.clone().assign_to(&old.name, to, context);
         // A late value that breaks a domain's constraint is kept and listed, like any other that does.
         let unchecked = assign(column.data_type.base())?;
@@ -97,7 +97,7 @@ impl Transaction {
 
         // A wider type reads a sum as it is. To write the total would count its additions twice.
         if is_stored && !old.has_been_sum() {
-            self.convert_rows(&before, &table, position, &checked, context)?;
+            self.convert_rows((&old_catalog, &before), &table, position, &checked, context)?;
         }
         self.convert_first_keys(&before, &table, old)?;
         if is_rewrite {
@@ -123,7 +123,7 @@ impl Transaction {
     /// Writes what `convert` makes of each row of `before`, where the column would not read that anyway.
     fn convert_rows(
         &self,
-        before: &Snapshot,
+        (old_catalog, before): (&Catalog, &Snapshot),
         old: &Arc<Table>,
         position: usize,
         convert: &Expr,
@@ -136,11 +136,13 @@ impl Transaction {
         let mut decoder = Decoder::new(&new, &[new_position]);
         let mut new_row = new.empty_row();
         let (from, to) = (old_column.storage.cell, new_column.storage.cell);
+        let is_mask = new.is_replicated() && is_mask(&old_column.data_type, convert);
         let mut witnessed = other_inputs(old, position, convert);
         if !self.is_shared(old.oid) {
             witnessed.clear();
         }
         let all = Vec::from_iter(0..old.columns.len());
+        let catalog = self.catalog();
         let (mut hidden, now) = (HiddenRows::new(before, old), self.latest());
         self.rewrite_rows(before, old, &all, |id, version, old_row, changes| {
             let owner = version.owner(old, id);
@@ -167,7 +169,11 @@ impl Transaction {
                 && (!value.is_null() || has_value(new_column, &owner, version)?);
             // Even so, it must beat what another node makes of an older write of the cell.
             let has_moved = from != to && version.cell_value(from)?.is_some();
-            if !reads_the_same || has_moved {
+            // What a mask hides must not stay in the cell, which goes to whoever gains the row later.
+            let is_masked = is_mask
+                && version.cell_value(from)?.is_some()
+                && !old_column.is_behind_fence_in(version)?;
+            if !reads_the_same || has_moved || is_masked {
                 conversions::push(changes, version, from, (&new, new_column), &value)?;
                 new_row[new_position] = value;
             }
@@ -179,7 +185,8 @@ impl Transaction {
                 }
             }
             if decides_scope
-                && (has_scope(before, old, old_row)? || has_scope(&now, &new, &new_row)?)
+                && (has_scope(old_catalog, before, old, old_row)?
+                    || has_scope(&catalog, &now, &new, &new_row)?)
             {
                 self.locate(&new, &new_row, &mut changes.cells)?;
             }
@@ -274,14 +281,14 @@ impl Transaction {
 }
 
 /// False for a row that only stays where it is, since it has lost its scope parent or a merge has left it with a NULL.
-fn has_scope(snapshot: &Snapshot, table: &Table, row: &[Value]) -> Result<bool> {
+fn has_scope(catalog: &Catalog, snapshot: &Snapshot, table: &Table, row: &[Value]) -> Result<bool> {
     if scopes::deciding_columns(table)
         .iter()
         .any(|it| row[*it].is_null())
     {
         return Ok(table.scope_options.nulls_everywhere);
     }
-    let Some(link) = scopes::key_for(table, row).and_then(|it| snapshot.catalog().link(it)) else {
+    let Some(link) = scopes::key_for(table, row).and_then(|it| catalog.link(it)) else {
         return Ok(true);
     };
     let mut key = Vec::new();
@@ -342,6 +349,17 @@ fn choose_method(table: &Table, position: usize, convert: &Expr, context: &dyn C
         missing = Some(cell::to_vec(&value));
     }
     Method::Rewrite { missing }
+}
+
+/// Whether an expression hashes a value of the type `from`, or makes it a coarser one of its kind. A text that loses a part is told
+/// by its value. Other conversions are better not written, since a later one can then still list the value as it was.
+fn is_mask(from: &Type, convert: &Expr) -> bool {
+    let keeps_kind = [Category::Numeric, Category::DateTime].iter().any(|it| {
+        [from, &convert.ty]
+            .iter()
+            .all(|ty| ty.base().category() == *it)
+    }) || (from.is(&convert.ty) && !is_text(from));
+    convert.any(&mut is_hash) || (keeps_kind && !only_restates(convert))
 }
 
 /// A hash is meant to hide its text, which an entry would show.
