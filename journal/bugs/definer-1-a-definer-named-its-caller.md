@@ -14,3 +14,5 @@ with such an audit trigger could write nothing and cannot change the schema. Ref
 **Tests.** `--case DEFINER-1`.
 
 **Cost.** A migration that creates such a function must write `session_user`. The time was not measured.
+
+**What is left.** `current_user` is still the caller in a default or another function that a definer runs. One case is expected to fail.

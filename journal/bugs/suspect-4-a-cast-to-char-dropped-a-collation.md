@@ -12,3 +12,5 @@ Refusing the cast would have broken queries that only pad a name for output.
 **Tests.** `--case SUSPECT-4`, which compares about 35 statements with PostgreSQL.
 
 **Cost.** Not measured. Checks and indexes that were made earlier keep the order of bytes.
+
+**What is left.** A cast to `citext` or `name` still sorts by bytes. Letting `name` carry a collation was tried and undone: its own is `C` in PostgreSQL, so a join then found rows that PostgreSQL does not. One case is expected to fail.

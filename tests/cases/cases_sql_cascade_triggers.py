@@ -1,5 +1,5 @@
 """In PostgreSQL a foreign key's action is itself a trigger, called RI_ConstraintTrigger_a_N."""
-from rig import answer, case
+from rig import answer, case, expected_failure
 from steps_queries import same_as_postgresql
 from steps_schema import differs_from_postgresql
 
@@ -67,3 +67,10 @@ def early_triggers_of_several_rows_and_levels_see_what_they_do_in_postgresql(f):
           for table in ("jobs", "parts") for name, body in [('"Look"', "look"), ("sign", "sign")]),
         "INSERT INTO parts VALUES (1, 1), (2, 2), (3, 3), (4, 1)", "INSERT INTO parts VALUES (5, 5), (9, 9)", "INSERT INTO bolts VALUES (1), (2), (3), (4)",
         "UPDATE jobs SET id = id + 10", "INSERT INTO notes VALUES (12)", "DELETE FROM jobs", *(f"SELECT seen FROM log WHERE n = {n}" for n in range(30)))
+
+
+@expected_failure
+@case("wrong", "DRIVER-102")
+def trigger_sees_the_children_of_the_statements_later_rows(f):
+    """PostgreSQL fires the first job's trigger before the second job's cascade."""
+    logs(f, "note AFTER DELETE ON jobs", "SELECT job FROM parts", "INSERT INTO jobs VALUES (2); INSERT INTO parts VALUES (2); DELETE FROM jobs", "2")

@@ -1,6 +1,6 @@
 """Sequences, casts and triggers that fill a column."""
 
-from rig import case, listed
+from rig import case, expected_failure, listed
 from steps_queries import same_as_postgresql
 from steps_schema import differs_from_postgresql
 
@@ -93,3 +93,9 @@ def each_row_of_a_list_has_its_own_collation(f):
 @case("wrong", "DRIVER-24")
 def schema_of_an_operator_chooses_between_text_and_citext(f):
     same_as_postgresql(f, "CREATE EXTENSION citext", "SELECT 'a' OPERATOR(public.=) 'A', 'a'::citext OPERATOR(pg_catalog.=) 'A', 'a' OPERATOR(public.~~) 'A'")
+
+
+@expected_failure
+@case("wrong", "SUSPECT-4")
+def cast_to_citext_keeps_a_columns_order(f):
+    differs_from_postgresql(f, [*STAFF, "CREATE EXTENSION citext", "INSERT INTO staff VALUES ('Ábel')"], "SELECT min(name::citext) FROM staff", [("Ábel",)])

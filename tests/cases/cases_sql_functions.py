@@ -1,7 +1,7 @@
 """Replaced functions, and time-outs in built-in ones."""
 import select
 
-from rig import case, connect
+from rig import case, connect, expected_failure
 from steps_queries import same_as_postgresql, script, session
 
 
@@ -128,3 +128,11 @@ def a_search_trigger_fails_once_its_column_is_renamed(f):
 def a_view_outlives_the_name_of_its_operators_schema(f):
     session(f, "CREATE SCHEMA extras", "CREATE EXTENSION citext SCHEMA extras", "CREATE TABLE staff (name extras.citext)", "INSERT INTO staff VALUES ('Ann')",
             "CREATE VIEW chiefs AS SELECT name FROM staff WHERE name OPERATOR(extras.=) 'ann'", "ALTER SCHEMA extras RENAME TO more", ("TABLE chiefs", "Ann"))
+
+
+@expected_failure
+@case("wrong", "DEFINER-1")
+def default_within_a_definer_does_not_name_the_caller(f):
+    session(f, "CREATE TABLE log (who name DEFAULT current_user)", "CREATE USER app", "GRANT pg_write_all_data TO app",
+            "CREATE FUNCTION sign() RETURNS name LANGUAGE sql SECURITY DEFINER AS 'INSERT INTO log DEFAULT VALUES RETURNING who'",
+            "SET ROLE app", ("SELECT sign()", "siding"))

@@ -148,7 +148,9 @@ impl Runner {
         let text = self.pinned_text(place, ty);
         if (holds_labels(ty) || ty.is(&Type::REGCLASS)) && !place.is_cast {
             let text = text.as_deref().unwrap_or(place.text);
-            return Some(string(text).cast(type_name(ty)));
+            let mut target = type_name(ty);
+            target.name.schema.take_if(|_| ty.is(&Type::REGCLASS));
+            return Some(string(text).cast(target));
         }
         text.map(string)
     }
