@@ -1,5 +1,5 @@
 """Children change scope in the same transaction as their parent, and not in a later one."""
-from rig import case, connect, expected_failure, until
+from rig import case, connect, until
 from steps_merges import pause, resume
 from steps_sync import behind, founder, regional_depot
 
@@ -58,7 +58,6 @@ def send_a_job_away(f, statements):
     f.expect(shown <= {(1, 1), (0, 0)}, f"whole: the tablet showed {sorted(shown)} as (jobs, readings)")
 
 
-@expected_failure
 @case("wrong", "CORE-111")
 def children_move_together_with_a_parent_that_a_depot_replaces(f):
     send_a_job_away(f, "BEGIN; SET CONSTRAINTS ALL DEFERRED; DELETE FROM jobs; INSERT INTO jobs VALUES (1, 2); COMMIT")

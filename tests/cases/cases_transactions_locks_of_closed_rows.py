@@ -1,6 +1,6 @@
 """A row lock holds, or its transaction fails, when the row moves to its first scope and gets a new id."""
 import psycopg
-from rig import case, connect, expected_failure, until
+from rig import case, connect, until
 
 RULE = "SELECT siding.set_scope_column('jobs', 'region', nulls => 'everywhere')"
 
@@ -23,13 +23,11 @@ def count_under_a_lock(f, setup, assignment):
     f.expect(visits == commits, f"lock-holds: {commits} commits on one node counted {visits} visits")
 
 
-@expected_failure
 @case("loss", "CORE-106")
 def lock_holds_when_its_table_gets_a_rule(f):
     count_under_a_lock(f, ["INSERT INTO jobs VALUES (1, 1, 0)"], "SELECT siding.set_scope_column('jobs', 'region', freeze => true)")
 
 
-@expected_failure
 @case("loss", "CORE-106")
 def lock_holds_when_its_row_gets_a_scope(f):
     count_under_a_lock(f, [RULE, "INSERT INTO jobs VALUES (1, NULL, 0)"], "UPDATE jobs SET region = 1")
