@@ -256,7 +256,7 @@ def dump_keeps_few_listed_rows_in_memory(f):
     depot, tablet = f.pair("CREATE TABLE limits (low int)")
     tablet.cut()
     tablet.rows("INSERT INTO limits SELECT generate_series(1, 10000)")
-    depot.rows("ALTER TABLE limits ADD CHECK (low < 0), ADD remark text DEFAULT repeat('x', 30000)")
+    depot.rows("ALTER TABLE limits ADD CHECK (low < 0), ADD remark bytea DEFAULT repeat('x', 15000)::bytea")
     tablet.heal()
     f.sync()
     depot.reset_peak()
