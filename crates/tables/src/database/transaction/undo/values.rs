@@ -13,6 +13,7 @@ use crate::schema::catalog::{Column, Table};
 use crate::schema::large;
 use crate::schema::late_defaults::FILLED_AT;
 use crate::schema::layout::{Decoder, LazyRow, RowBuffers};
+use crate::schema::quiet_counts;
 use crate::schema::row_version::{CellList, RowVersion, push_change};
 use crate::schema::sums::{self, RecordedSum};
 use crate::time::timestamp;
@@ -68,7 +69,7 @@ impl Comparison<'_> {
             |cell| (entry.values.iter()).any(|it| it.column == cell && it.old != it.new);
         // It may have gone to an unknown value and back. Every entry repeats the key, written or not.
         let cell = column.storage.cell;
-        let may_have_returned = entry.is_partial
+        let may_have_returned = self.is_partial(column)
             && entry.values.iter().any(|it| it.column == cell)
             && (!table.key_cells().contains(&cell) || self.writer(cell)? == Writer::Itself);
         if !is_changed(cell) && !may_have_returned {
@@ -84,9 +85,9 @@ impl Comparison<'_> {
         {
             return Ok(reversal);
         }
-        if !self.is_as_left(position)? {
+        if !self.is_as_left(position)? || self.has_group_changed(position)? {
             return Ok(Reversal::Stays);
-        } else if entry.is_partial {
+        } else if self.is_partial(column) {
             return Ok(Reversal::Unknown(Shortfall::NeverHere));
         }
         let old = old_values(table, entry)?.swap_remove(position);
@@ -108,8 +109,11 @@ impl Comparison<'_> {
         };
         let setter = self.writer(column.storage.cell)?;
         match setter {
+            Writer::Later if self.may_outlast_set(column)? => {
+                return Ok(Some(Reversal::Unknown(Shortfall::ConcurrentSet)));
+            }
             Writer::Later => return Ok(Some(Reversal::Stays)),
-            Writer::Itself if entry.is_partial => {
+            Writer::Itself if self.is_partial(column) => {
                 return Ok(Some(Reversal::Unknown(Shortfall::NeverHere)));
             }
             // Whether one of the later changes was a set is no longer known.
@@ -133,6 +137,23 @@ impl Comparison<'_> {
         } else {
             Reversal::Set(total)
         }))
+    }
+
+    /// Whether the entry's addition may count on top of the later set of `column`. A set records only the total that it saw.
+    fn may_outlast_set(&self, column: &Column) -> Result<bool> {
+        let stored = self.row.version.seen()?;
+        let set = stored.cell(column.storage.cell);
+        let is_of_same_writer =
+            set.is_some_and(|it| it.version.author == self.entry.transaction.author);
+        Ok(!is_of_same_writer
+            && column
+                .as_sum()
+                .is_some_and(|it| it.has_unseen_additions(&stored)))
+    }
+
+    /// Whether the update may have replaced another value of `column` than the entry has.
+    fn is_partial(&self, column: &Column) -> bool {
+        self.entry.is_partial || quiet_counts::has_skipped(self.entry, column.storage.cell)
     }
 
     /// Goes by what is stored.
@@ -172,6 +193,25 @@ impl Comparison<'_> {
             writer if writer == Writer::Restorer || is_undoers => self.has_new_value(position),
             _ => Ok(version.is_none_or(|it| it.time == FILLED_AT)),
         }
+    }
+
+    /// Whether a column that is `together` with this one has been written since.
+    fn has_group_changed(&self, position: usize) -> Result<bool> {
+        let group = self.row.table.together();
+        for &other in group.iter().filter(|_| group.contains(&position)) {
+            let cell = self.row.table.columns[other].storage.cell;
+            let is_own = self.row.version.change(cell).is_some();
+            // The entry lacks it, or has it only as the key, if the group was made later.
+            let has_changed = if self.entry.values.iter().any(|it| it.column == cell) {
+                (is_own || self.writer(cell)? != Writer::Earlier) && !self.is_as_left(other)?
+            } else {
+                is_own
+            };
+            if has_changed {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     fn has_new_value(&self, position: usize) -> Result<bool> {

@@ -1,0 +1,97 @@
+"""What a tablet copies into an unscoped table stays in its scope, until the table has a rule or a mode."""
+from rig import case, expected_failure
+from steps_privacy import files_with
+from steps_sync import comes_to
+
+SCHEMA = ["CREATE TABLE defects (id int PRIMARY KEY, region int NOT NULL, note text)", "SELECT siding.set_scope_column('defects', 'region')",
+          "CREATE TABLE notes (defect int NOT NULL REFERENCES defects, region int, note text)", "SELECT siding.set_scope_parent('notes', 'defect')",
+          "INSERT INTO defects VALUES (1, 1, 'first-5c1e'), (2, 2, 'second-9b7d')", "CREATE TABLE audit (region int, note text)",
+          "CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO audit VALUES (NEW.region, NEW.note); RETURN NULL; END'",
+          "CREATE TRIGGER audit AFTER UPDATE ON defects FOR EACH ROW EXECUTE FUNCTION audit()",
+          "CREATE TRIGGER audit AFTER INSERT ON notes FOR EACH ROW EXECUTE FUNCTION audit()"]
+TOUCH = "UPDATE defects SET note = note"
+
+
+def expect_regions(f, **wanted):
+    f.sync()
+    for node in f.nodes:
+        comes_to(f, "audit", node, "SELECT coalesce(string_agg(region::text, '' ORDER BY region), '') FROM audit", [(wanted[node.name],)], 60)
+
+
+def audited_fleet(f):
+    depot, tablet = f.pair(*SCHEMA, scopes=(1, 2))
+    mate = f.add("mate", [depot], (2,))
+    f.settle()
+    tablet.run([TOUCH, "INSERT INTO notes TABLE defects", "INSERT INTO audit VALUES (0, 'of the client')"])
+    expect_regions(f, depot="01122", tablet="01122", mate="022")
+    return depot, tablet, mate
+
+
+@case("hole", "LIMIT-4")
+def tablets_copy_stays_private_through_edits_migrations_and_undo(f):
+    depot, tablet, mate = audited_fleet(f)
+    depot.run(["UPDATE audit SET note = note || '.'", "ALTER TABLE audit ADD n serial, ALTER note TYPE varchar", "CREATE INDEX ON audit (note)", "DELETE FROM audit",
+               "SELECT siding.undo(max(transaction_id)) FROM siding.history WHERE operation = 'delete'"])
+    expect_regions(f, depot="01122", tablet="01122", mate="022")
+    tablet.rows("DELETE FROM audit WHERE region = 2")
+    expect_regions(f, depot="011", tablet="011", mate="0")
+    mate.kill()
+    f.expect(not files_with(mate, "first-5c1e"), "folder: the mate has another scope's value")
+
+
+@case("hole", "LIMIT-4")
+def mode_sends_a_tablets_copies_to_every_node(f):
+    depot, tablet, _ = audited_fleet(f)
+    tablet.cut()
+    tablet.rows(TOUCH)
+    depot.run(["BEGIN", "SAVEPOINT s", "SELECT siding.set_replication('audit', 'both')", "ROLLBACK TO s", "COMMENT ON TABLE audit IS 'x'", "COMMIT"])
+    f.sync(f.nodes[2])
+    f.expect(f.nodes[2].one("SELECT count(*) FROM audit") == 3, "private: a mode that was rolled back has counted")
+    depot.rows("SELECT siding.set_replication('audit', 'both')")
+    tablet.heal()
+    expect_regions(f, depot="0111222", tablet="0111222", mate="0111222")
+
+
+@case("hole", "LIMIT-4")
+def rule_sends_a_tablets_copies_to_their_scopes(f):
+    depot, _, _ = audited_fleet(f)
+    depot.run(["UPDATE audit SET region = 3 - region", "SELECT siding.set_scope_column('audit', 'region', freeze => true)"])
+    expect_regions(f, depot="11223", tablet="1122", mate="22")
+
+
+@case("hole", "LIMIT-4")
+def other_copies_on_a_tablet_stay_in_its_scope(f):
+    depot, tablet = f.pair(*SCHEMA, "CREATE FUNCTION fill() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.note = max(note) FROM defects; RETURN NEW; END'",
+                           "CREATE TRIGGER fill BEFORE INSERT ON audit FOR EACH ROW WHEN (NEW.note IS NULL) EXECUTE FUNCTION fill()")
+    f.add("mate", [depot], (2,))
+    f.settle()
+    tablet.run(["INSERT INTO audit SELECT region, note FROM defects", "INSERT INTO audit VALUES (1)",
+                "CREATE TEMP TABLE stage AS TABLE defects", "INSERT INTO audit SELECT region, note FROM stage", "INSERT INTO audit VALUES (0, '')"])
+    expect_regions(f, depot="0111", tablet="0111", mate="0")
+
+
+@case("hole", "LIMIT-4")
+def depot_does_not_copy_a_tablets_copies_on(f):
+    depot, tablet, mate = audited_fleet(f)
+    depot.stop()
+    depot.start()
+    depot.run(["CREATE TABLE report (note text)", "CREATE TABLE copy AS TABLE audit",
+               "CREATE FUNCTION tidy() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.note = lower(NEW.note); RETURN NEW; END'",
+               "CREATE TRIGGER tidy BEFORE INSERT OR UPDATE ON audit FOR EACH ROW EXECUTE FUNCTION tidy()",
+               "UPDATE audit SET note = note || '.'", "INSERT INTO audit VALUES (3, '')"])
+    f.expect((state := depot.state("INSERT INTO report SELECT note FROM audit")) == "42501", f"guarded: {state}")
+    f.sync()
+    tablet.rows("INSERT INTO audit VALUES (4, '')")
+    expect_regions(f, depot="0112234", tablet="0112234", mate="02234")
+    f.expect(not mate.rows("TABLE copy"), "private: the mate has the copy")
+
+
+@expected_failure
+@case("hole", "LIMIT-4")
+def tablets_update_of_a_shared_row_keeps_values_in_their_scope(f):
+    depot, tablet = f.pair(*SCHEMA, "INSERT INTO audit VALUES (0, '')")
+    mate = f.add("mate", [depot], (2,))
+    f.settle()
+    tablet.rows("UPDATE audit SET note = (SELECT note FROM defects)")
+    f.sync()
+    f.expect("first" not in (note := mate.one("SELECT note FROM audit")), f"private: the mate has {note}")
