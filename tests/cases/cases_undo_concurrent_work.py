@@ -1,5 +1,5 @@
-"""An undo meets work that an offline tablet did at the same time."""
-from rig import case, listed
+"""An undo meets work that an offline tablet, or its own transaction, has done meanwhile."""
+from rig import case, expected_failure, listed
 from steps_merges import pause, resume
 
 STOCK = ["CREATE TABLE stock (id int PRIMARY KEY, qty int NOT NULL)", "SELECT siding.set_merge('stock', 'qty', 'sum_or_set')",
@@ -68,3 +68,22 @@ def entry_of_a_late_delete_ends_with_its_row_or_a_dismissal(f):
     f.expect(entries == [(1, "update_delete", "tablet"), (2, "update_delete", "tablet")], f"listed: {entries}")
     depot.run(["DELETE FROM stock WHERE id = 1", "SELECT siding.dismiss(_row_id) FROM stock"])
     f.expect(not listed(depot) and depot.rows("TABLE stock") == [(2, 100)], f"ended: {listed(depot)}")
+
+
+def undo_an_addition_after_a_set(f, between):
+    depot, _ = f.pair(*STOCK, "UPDATE stock SET qty = qty - 30")
+    addition = depot.one("SELECT max(transaction_id) FROM siding.history")
+    depot.run([f"BEGIN; UPDATE stock SET qty = 5; {between} SELECT siding.undo('{addition}'); COMMIT"])
+    stock = depot.rows("SELECT DISTINCT qty FROM stock")
+    f.expect(stock == [(5,)], f"exact: the stock was set to 5, and undoing an earlier addition made it {stock}")
+
+
+@expected_failure
+@case("wrong", "CORE-113")
+def undo_spares_a_sum_that_its_own_transaction_has_set(f):
+    undo_an_addition_after_a_set(f, "")
+
+
+@case("held", "CORE-113")
+def undo_spares_a_sum_that_a_later_commit_has_set(f):
+    undo_an_addition_after_a_set(f, "COMMIT; BEGIN;")
