@@ -1,5 +1,5 @@
 """Restored nodes that take logins before they have caught up, though nobody has told them to go on."""
-from rig import LAN, Profile, answer, case, expected_failure, until
+from rig import LAN, Profile, answer, case, until
 from steps_sync import DEFECTS, TWO_DEFECTS, back_up, bulk, restore
 
 
@@ -20,7 +20,6 @@ def restore_with_a_new_invite(f, is_revoked):
         f.require(found == [("11",)], f"first-answer: {found}")
 
 
-@expected_failure
 @case("wrong", "TOOLS-100")
 def restored_tablet_that_joins_again_answers_from_its_backup(f):
     """The refusal of its old key ends its wait, though its new invite lets it in a moment later."""
@@ -46,7 +45,6 @@ def restore_to_before_a_tablet_joined(f, updates):
     f.expect(found == [("b",), ("b",)], f"first-answer: {found}")
 
 
-@expected_failure
 @case("wrong", "TOOLS-101")
 def held_batch_hides_a_new_member_from_a_restored_depot(f):
     """The batch that names the holder of scope 2 is held back, and yet counts as having caught up."""

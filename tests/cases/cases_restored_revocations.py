@@ -1,5 +1,5 @@
 """A revocation that is later than the backup from which the only depot is restored."""
-from rig import answer, case, expected_failure, until
+from rig import answer, case, until
 from steps_sync import DEFECTS, NOTES, TWO_DEFECTS, back_up, restore
 
 WRITES = ["UPDATE defects SET note = 'b'", "INSERT INTO notes VALUES (1, 'b')"]
@@ -24,7 +24,6 @@ def restore_to_before_a_revocation(f, writes):
     f.expect(not (found := answer(depot, "SELECT note FROM notes WHERE id = 2")), f"writes-nothing: the depot has {found}")
 
 
-@expected_failure
 @case("hole", "TOOLS-102")
 def restored_depot_serves_a_tablet_whose_revocation_is_in_a_held_batch(f):
     """The mate brings the revocation back in one batch with half of a later transaction, and all of that batch waits."""

@@ -57,7 +57,7 @@ pub use placement::{
     Census, CopyState, Coverage, Disk, Placer, ScopeCopies, Sight, Statements, listed,
 };
 pub use review::Review;
-pub use roster::{Member, Release, Roster, lower};
+pub use roster::{Member, Release, Revocations, Roster, lower};
 pub use slot::SLOTS;
 pub use slots::{ROOMY_SLOTS, TERRITORY};
 pub use succession::Heirs;

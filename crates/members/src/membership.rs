@@ -223,6 +223,17 @@ impl Membership {
                 .is_none())
     }
 
+    /// Whether `invite` is not the one that this node has used, and nothing is known against it.
+    pub fn is_unused(&self, invite: &Invite) -> Result<bool> {
+        let (roster, claim) = (
+            self.roster(),
+            invite.certify(self.store.key(), "spare")?.claim,
+        );
+        let is_own = |own: Enrolment| own.certificate.claim.invite == claim.invite;
+        Ok(!roster.enrolment()?.is_some_and(is_own)
+            && roster.objection(claim.invite, claim.node)?.is_none())
+    }
+
     /// Tries again to save an invite that is shown from memory, if there is one.
     pub fn save_enrolment(&self) -> Result<()> {
         let unsaved = self.unsaved_invite.lock().clone();

@@ -84,6 +84,17 @@ impl Member {
     }
 }
 
+/// The rows of some invites that are revoked.
+#[derive(Default, PartialEq)]
+pub struct Revocations(BTreeSet<RowKey>);
+
+impl Revocations {
+    pub fn shut_out(&self, bearer: &crate::Credential) -> bool {
+        self.0
+            .contains(&invite_row(bearer.certificate().claim.invite))
+    }
+}
+
 /// A decision to stop waiting for the rest of a transaction.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Release {
@@ -153,16 +164,25 @@ impl Roster {
             .collect()
     }
 
-    /// The depots of which the batch under [review](crate::Review) says anything, as they will be with it.
-    pub fn arriving_depots(&self) -> Result<Vec<Member>> {
-        let mut depots = Vec::new();
+    /// The members of which the batch under [review](crate::Review) says anything, as they will be with it.
+    pub fn arriving_members(&self) -> Result<Vec<Member>> {
+        let mut members = Vec::new();
         for (key, row) in &self.arriving {
             if key.table == layout::NODES {
-                let member = self.resolve(History::read(row))?;
-                depots.extend(member.filter(|it| it.role().is_depot()));
+                members.extend(self.resolve(History::read(row))?);
             }
         }
-        Ok(depots)
+        Ok(members)
+    }
+
+    /// The invites that the same batch revokes.
+    pub fn arriving_revocations(&self) -> Revocations {
+        let invites = self
+            .arriving
+            .iter()
+            .filter(|(key, _)| key.table == layout::INVITES);
+        let revoked = invites.filter(|(_, row)| row.cell(layout::REVOKED).is_some());
+        Revocations(revoked.map(|(key, _)| *key).collect())
     }
 
     /// Whether an earlier release has invited some node with scopes, and with the right to change the schema.

@@ -136,6 +136,8 @@ pub(crate) struct Node {
     pub full_peer_left_at: Mutex<Option<Instant>>,
     /// The invite and name of the options, to fall back on if this node turns out to be revoked.
     spare: Option<(Invite, String)>,
+    /// Whether that invite was unused at the start.
+    pub has_new_invite: bool,
 }
 
 impl Node {
@@ -150,6 +152,12 @@ impl Node {
         }
         let own = membership.roster().member(store.node())?;
         let catch_up = CatchUp::start(&store, own.as_ref(), config.skips_absent_peers)?;
+        let spare = config
+            .join
+            .and_then(|text| Some((text.parse().ok()?, config.name)));
+        let has_new_invite = spare
+            .as_ref()
+            .is_some_and(|(it, _)| membership.is_unused(it).unwrap_or(false));
         let mut peers = Peers::new(store.node(), last_seen::load(&store));
         for address in &config.peers {
             if peers.dials.iter().all(|dial| dial.address != *address) {
@@ -230,9 +238,8 @@ impl Node {
             is_stopping: AtomicBool::new(false),
             full_peer_left_at: Mutex::default(),
             mutual_mending: MutualMending::default(),
-            spare: config
-                .join
-                .and_then(|text| Some((text.parse().ok()?, config.name))),
+            spare,
+            has_new_invite,
             store,
         })
     }

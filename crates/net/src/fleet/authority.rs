@@ -191,8 +191,15 @@ impl Authority {
 
     /// A node as it will be with that news. It serves to choose whom to call, and gives no right.
     pub fn foreseen_member(&self, node: NodeId) -> Option<Arc<Member>> {
-        let foreseen = self.depot_news().depots.get(&node).cloned();
-        foreseen.or_else(|| self.member(node))
+        let news = self.depot_news();
+        let foreseen = news.depots.get(&node).or(news.tablets.get(&node));
+        foreseen.cloned().or_else(|| self.member(node))
+    }
+
+    /// Whether that news revokes the invite which `peer` has shown.
+    pub fn is_foreseen_revoked(&self, peer: NodeId) -> bool {
+        let news = self.depot_news();
+        (self.credentials.lock().get(&peer)).is_some_and(|it| news.revocations.shut_out(it))
     }
 
     pub fn census(&self) -> siding_members::Result<Arc<Census>> {

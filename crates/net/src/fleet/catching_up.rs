@@ -416,8 +416,9 @@ impl Node {
                 )),
                 None => self.unanswered(state.was_old).or_else(|| {
                     let wait = || self.wait_for_absentees(&state.refreshed);
-                    // No peer would supply a node that is shut out.
-                    let can_catch_up = state.is_from_backup && self.shut_out().is_none();
+                    // No peer would supply a node that is shut out, unless it joins again.
+                    let can_catch_up =
+                        state.is_from_backup && (self.has_new_invite || self.shut_out().is_none());
                     let wait = can_catch_up.then(wait)??;
                     Some(format!("it was restored from a backup, or copied: {wait}"))
                 }),

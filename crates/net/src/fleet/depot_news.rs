@@ -1,18 +1,21 @@
 //! What batches that are held back say of who holds which scopes, and where.
 //!
 //! Such a batch may wait for rows that only a depot which it names can bring. So the choice of whom to call goes by it
-//! at once. Its statements are signed and reviewed like any others.
+//! at once. So does a restored node's wait, and the refusal of a revoked node. Its statements are signed and reviewed like any others.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use siding_members::{Member, Result, Roster};
+use siding_members::{Member, Result, Revocations, Roster};
 use siding_store::NodeId;
 
 #[derive(Default, PartialEq)]
 pub(crate) struct DepotNews {
     /// The depots that are new or have changed.
     pub depots: BTreeMap<NodeId, Arc<Member>>,
+    /// The same for the tablets.
+    pub tablets: BTreeMap<NodeId, Arc<Member>>,
+    pub revocations: Revocations,
     /// All addresses, new or not. `None` if no held batch has anything of the membership.
     pub addresses: Option<BTreeMap<NodeId, String>>,
 }
@@ -20,9 +23,15 @@ pub(crate) struct DepotNews {
 impl DepotNews {
     /// `roster` is the membership as it will be with those batches.
     pub fn read(roster: &Roster) -> Result<Self> {
-        let depots = roster.arriving_depots()?.into_iter();
+        let members = roster
+            .arriving_members()?
+            .into_iter()
+            .map(|it| (it.node, Arc::new(it)));
+        let (depots, tablets) = members.partition(|(_, it)| it.role().is_depot());
         Ok(Self {
-            depots: depots.map(|it| (it.node, Arc::new(it))).collect(),
+            depots,
+            tablets,
+            revocations: roster.arriving_revocations(),
             addresses: Some(roster.addresses()?),
         })
     }

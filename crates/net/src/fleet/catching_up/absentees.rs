@@ -65,7 +65,7 @@ impl Node {
     /// A folder that has whole rows of its own `accepts_held` batches, since only a login can release those.
     pub(super) fn scopes_of(&self, connection: &Connection, accepts_held: bool) -> ScopeSet {
         let served = connection.session.served_scopes();
-        match self.authority.member(connection.peer) {
+        match self.authority.foreseen_member(connection.peer) {
             Some(peer) if accepts_held && connection.status().holding_back => {
                 served.union(&peer.holdings)
             }
@@ -92,12 +92,20 @@ impl Node {
             return None;
         }
         let own = self.authority.member(self.id)?;
-        let mut holders = self.authority.members();
-        holders.retain(|(node, scopes)| {
-            let shared = scopes.intersection(&own.holdings);
-            *node != self.id && !supplied.stands_for(*node, &shared)
+        // A batch that is held back may be the one that names them.
+        let news = self.authority.depot_news();
+        let mut members = BTreeMap::from_iter(self.authority.members());
+        for member in news.depots.values().chain(news.tablets.values()) {
+            if member.shut_out.is_none() {
+                members.insert(member.node, member.holdings.clone());
+            }
+        }
+        members.retain(|node, scopes| {
+            *node != self.id && !supplied.stands_for(*node, &scopes.intersection(&own.holdings))
         });
-        let holders = holders.iter().filter_map(|it| self.authority.member(it.0));
+        let holders = members
+            .into_keys()
+            .filter_map(|it| self.authority.foreseen_member(it));
         let mut holders = Vec::from_iter(holders);
         holders.sort_by_key(|it| !it.role().is_depot());
         let names = listed(holders.iter().map(|it| &it.name))?;
