@@ -6,7 +6,7 @@
 
 **Cause.** It chose whom to wait for by the backup's list of members. The newer list was in a batch that was held back for that very tablet's rows.
 
-**Fix.** It goes by the members as they will be with the held batches.
+**Fix.** It goes by the members as they will be with the held batches. The first attempt still failed: a session says that it holds a batch a moment before the membership is shown its contents, so the review now waits for that.
 
 **Tests.** `held_batch_hides_a_new_member_from_a_restored_depot`.
 

@@ -476,6 +476,11 @@ impl Replica {
             && self.authority.has_left(&transfer.peer)
     }
 
+    /// Returns once the membership has been shown what is in the batches that were held back at the call.
+    pub fn wait_for_preview(&self) {
+        drop(self.schedule.lock());
+    }
+
     /// Shows the membership the changes to it that wait while a batch is held back. Says whether
     /// this node's rights, or a sender's, have changed.
     fn preview_pending_rights(&self) -> bool {

@@ -443,6 +443,9 @@ impl Node {
     ) -> Suppliers<'a> {
         // In this order, so that the scopes are no older than what the sessions say.
         let statuses = Vec::from_iter(connections.iter().map(|it| it.status()));
+        if statuses.iter().any(|it| it.holding_back) {
+            self.replica.wait_for_preview();
+        }
         let held = self.store.snapshot().shown_scopes();
         let own = self.authority.member(self.id);
         let due = own.map_or_else(|| held.clone(), |own| own.holdings.clone());
