@@ -18,7 +18,6 @@ def delete_cascades_to_a_child_that_another_column_repointed(f):
     cascade_after(f, CONVERSION, "DELETE FROM crews WHERE id = 2", [])
 
 
-@expected_failure
 @case("wrong", "DRIVER-106")
 def delete_cascades_to_a_child_that_a_formula_repointed(f):
     """The child still names its first parent's row, so the cascade takes it for another's."""
@@ -28,3 +27,33 @@ def delete_cascades_to_a_child_that_a_formula_repointed(f):
 @case("held", "DRIVER-106")
 def delete_cascades_to_a_child_that_an_update_repointed(f):
     cascade_after(f, UPDATE, "DELETE FROM crews WHERE id = 2", [])
+
+
+@case("wrong", "DRIVER-106")
+def update_cascades_to_a_child_whose_parents_a_formula_swapped(f):
+    cascade_after(f, "ALTER TABLE crews ALTER id TYPE int USING 3 - id", "UPDATE crews SET id = 5 WHERE id = 1", [("5",)])
+
+
+@case("held", "DRIVER-106")
+def delete_spares_a_late_child_whose_parents_a_formula_swapped(f):
+    depot, tablet = f.pair("CREATE TABLE crews (id int PRIMARY KEY)", "CREATE TABLE jobs (crew int REFERENCES crews ON DELETE CASCADE)",
+                           "INSERT INTO crews VALUES (1), (2)")
+    tablet.cut()
+    tablet.rows("INSERT INTO jobs VALUES (1)")
+    depot.rows("ALTER TABLE crews ALTER id TYPE int USING 3 - id")
+    tablet.heal()
+    f.sync()
+    depot.state("DELETE FROM crews WHERE id = 1")
+    f.expect(depot.one("SELECT count(*) FROM jobs") == 1, "kept: the other crew's job is gone")
+
+
+@expected_failure
+@case("wrong", "DRIVER-106")
+def tablet_cascades_to_a_child_that_a_formula_took_from_another_scope(f):
+    """The tablet lacks the row that the child names, so it spares the child."""
+    depot, tablet = f.pair("CREATE TABLE crews (id int PRIMARY KEY, region int NOT NULL)", "SELECT siding.set_scope_column('crews', 'region')",
+                           "CREATE TABLE jobs (crew int REFERENCES crews ON DELETE CASCADE)", "INSERT INTO crews VALUES (1, 2), (2, 1)")
+    depot.run(["INSERT INTO jobs VALUES (1)", "ALTER TABLE jobs ALTER crew TYPE bigint USING crew + 1"])
+    f.sync()
+    tablet.rows("DELETE FROM crews")
+    f.expect(not tablet.rows("TABLE jobs"), "cascades: the job is still there")

@@ -198,6 +198,38 @@ impl Snapshot {
         Ok(false)
     }
 
+    /// Whether a change of type has given a child another `key` than its `noted` parent, which writes neither of them.
+    /// That is certain only if no update has changed the parent's key, and if the child did not come too late for the migration.
+    fn is_parted_by_conversion(
+        &self,
+        link: &Link,
+        child: RowId,
+        noted: RowId,
+        key: &[u8],
+    ) -> Result<bool> {
+        let is_retyped =
+            |table: &Table, key: &[usize]| key.iter().any(|it| table.columns[*it].storage.retyped);
+        if !is_retyped(link.child, &link.key.columns)
+            && !is_retyped(link.parent, &link.key.parent_columns)
+        {
+            return Ok(false);
+        }
+        let Some(parent) = self.row(link.parent, noted, &link.key.parent_columns)? else {
+            return Ok(false);
+        };
+        // A key that could not be converted reads as NULL.
+        let has_key = link
+            .key
+            .parent_columns
+            .iter()
+            .all(|it| !parent[*it].is_null());
+        let version = self.version(link.child, child)?.unwrap_or_default();
+        Ok(has_key
+            && link.key_of(&link.referenced(&parent)) != key
+            && self.former_keys(link, noted)?.is_none()
+            && !link.child_key().is_behind_fence(&version)?)
+    }
+
     /// Whether a child says that it means this renumbered row, whichever others have had its key before.
     fn acknowledges(&self, link: &Link, child: &RowVersion, parent: RowId) -> Result<bool> {
         Ok(match link.child_key().acknowledged_parent(child)? {
@@ -650,6 +682,7 @@ impl Transaction {
         };
         if (is_deleted(&meant) || latest.has_written_key(&link, meant)?)
             || holders.iter().any(|it| it.is_same_row(meant))
+            || latest.is_parted_by_conversion(&link, child, meant, key)?
         {
             return Ok(false);
         }
