@@ -24,10 +24,11 @@ that is LEDGER-20. Seed 7021 listed a plain cascade as a `schema` conflict, whic
 
 ## Leads
 
-- Set up on an old release and then upgraded, these fail, and were not traced: `drop_breaks_the_default_of_a_kept_functions_parameter` (0.2.0) and `values_that_are_put_off_are_handed_out_last` (0.1.0).
+- Set up on an old release and then upgraded, `values_that_are_put_off_are_handed_out_last` (0.1.0) fails, and was not traced. So does `drop_breaks_the_default_of_a_kept_functions_parameter` (0.2.0):
+  after the fork, the old function's type is not kept, so the function and the default are dropped and listed.
   Two more are no bugs of the upgrade, since their definitions answer as they did on 0.1.0 and 0.2.0: `later_namesake_takes_a_stored_call_of_a_built_in` and `stored_calls_of_one_name_keep_their_own_functions`.
 - A folder of 0.4.0 with a spoilt `FORMAT` and no `node.key` opens without an upgrade. An interrupted backup leaves files that the next does not remove.
-- `pg_restore -a` fails on a scope child that comes before its parent.
+- `pg_restore -a` fails on a scope child that comes before its parent, even with `--disable-triggers`, with which PostgreSQL takes it.
 - An upsert through a view, onto a row that it hides, gives `55000`.
 - With an `updated_at` trigger, the transaction that sets a scope rule cannot change a scope column.
 - Gaining a scope takes 4 to 5 s of CPU for each million stored rows since LEDGER-12's fix, against 0.1 s.
