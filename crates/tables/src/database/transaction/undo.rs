@@ -37,6 +37,7 @@ struct Undo<'a> {
     by: &'a Transaction,
     context: &'a dyn Context,
     undoers: BTreeSet<Version>,
+    follows_own_undo: bool,
     shortfalls: Shortfalls,
     /// How many attachments have come back without their bytes.
     awaited: usize,
@@ -62,7 +63,9 @@ impl Transaction {
         let scopes = BTreeSet::from_iter(work.entries.iter().map(|entry| Some(entry.scopes.0)));
 
         let is_mass_delete = is_mass_delete(&work.entries);
+        let follows_own_undo = !self.state.lock().undone.is_empty();
         let mut undo = Undo {
+follows_own_undo,
             by: self,
             context,
             undoers: undone::undoers(&self.latest().stored)?,
@@ -254,6 +257,7 @@ impl Undo<'_> {
             row,
             entry,
             is_restored: !row.id.is_same_row(entry.key.row),
+            follows_own_undo: self.follows_own_undo,
             undoers: &self.undoers,
         }
     }

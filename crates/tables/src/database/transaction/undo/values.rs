@@ -44,6 +44,8 @@ pub(super) struct Comparison<'a> {
     pub entry: &'a HistoryEntry,
     /// Whether the row has been deleted since, and put back.
     pub is_restored: bool,
+    /// Whether the open transaction has undone another before.
+    pub follows_own_undo: bool,
     pub undoers: &'a BTreeSet<Version>,
 }
 
@@ -107,7 +109,13 @@ impl Comparison<'_> {
         else {
             return Ok(None);
         };
-        let setter = self.writer(column.storage.cell)?;
+        let is_set_here = CellList::SET.has(&row.version, column.storage.cell)
+            && column.as_sum().is_some_and(|it| !it.may_add(false));
+        let setter = match is_set_here {
+            true if self.follows_own_undo => Writer::Restorer,
+            true => return Ok(Some(Reversal::Stays)),
+            false => self.writer(column.storage.cell)?,
+        };
         match setter {
             Writer::Later if self.may_outlast_set(column)? => {
                 return Ok(Some(Reversal::Unknown(Shortfall::ConcurrentSet)));
