@@ -79,7 +79,9 @@ def depot_does_not_copy_a_tablets_copies_on(f):
                "CREATE FUNCTION tidy() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.note = lower(NEW.note); RETURN NEW; END'",
                "CREATE TRIGGER tidy BEFORE INSERT OR UPDATE ON audit FOR EACH ROW EXECUTE FUNCTION tidy()",
                "UPDATE audit SET note = note || '.'", "INSERT INTO audit VALUES (3, '')"])
-    f.expect((state := depot.state("INSERT INTO report SELECT note FROM audit")) == "42501", f"guarded: {state}")
+    for sql in ("INSERT INTO report SELECT note FROM audit", "CREATE MATERIALIZED VIEW shown AS TABLE audit",
+                "ALTER TABLE audit ADD id int UNIQUE; CREATE TABLE child (id int REFERENCES audit (id))"):
+        f.expect((state := depot.state(sql)) == "42501", f"guarded: {sql} gave {state}")
     f.sync()
     tablet.rows("INSERT INTO audit VALUES (4, '')")
     expect_regions(f, depot="0112234", tablet="0112234", mate="02234")

@@ -58,3 +58,12 @@ def rows_of_a_mass_delete_come_back_listed_whatever_they_break(f):
     for node in f.nodes:
         comes_to(f, "back", node, "SELECT count(*) FROM notes", [("6",)], 10)
         comes_to(f, "listed", node, "SELECT string_agg(kind, ' ' ORDER BY kind) FROM siding.conflicts", [("check foreign_key not_null unique unique",)], 10)
+
+
+@case("wrong", "MERGE-27")
+def restored_row_gets_the_volatile_defaults_of_later_columns(f):
+    depot, _ = f.pair("CREATE TABLE parts (id int PRIMARY KEY)", "INSERT INTO parts VALUES (1), (2)", "DELETE FROM parts WHERE id = 1",
+                      "ALTER TABLE parts ADD code uuid DEFAULT gen_random_uuid(), ADD n serial", "ALTER TABLE parts ALTER n TYPE numeric USING -n")
+    succeeds(f, depot, UNDO)
+    counts = depot.rows("SELECT count(DISTINCT code), count(DISTINCT n) FROM parts WHERE n < 0")
+    f.expect(counts == [(2, 2)], f"filled: {depot.rows('TABLE parts')}")

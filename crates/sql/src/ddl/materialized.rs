@@ -145,6 +145,7 @@ impl Runner {
             ..Inputs::new(&cache, &[], &[])
         };
         let mut results = self.start(&self.statement_of(view)?, inputs)?;
+        self.trace_refresh(view)?;
         let types = results
             .columns()
             .unwrap_or_default()

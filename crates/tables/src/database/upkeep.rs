@@ -19,10 +19,11 @@ use super::transaction::authorship::check_author_of_default;
 use crate::derive::closing;
 use crate::derive::flaws::{self, Flaw};
 use crate::errors::from_store;
+use crate::interpreter::Interpreter;
 use crate::read::heirs::Succession;
 use crate::read::locator::{Locator, key_in};
 use crate::read::snapshot::Snapshot;
-use crate::schema::catalog::{ScopeRule, Table, stored};
+use crate::schema::catalog::{Column, Fill, ScopeRule, Table, stored};
 use crate::schema::keys::{Link, Reference};
 use crate::schema::late_defaults::{FILLED_AT, unfilled};
 use crate::schema::layout::{LazyRow, RowBuffers};
@@ -199,23 +200,7 @@ impl Upkeep<'_> {
         let version = version_of_default();
         let mut cells = Vec::new();
         for (column, fill) in unfilled(table, document) {
-            let functions = self
-                .snapshot
-                .catalog()
-                .digest_of_functions(&fill.expression);
-            let outcome = if functions == fill.functions {
-                let interrupt = &self.snapshot.reader.interrupt;
-                check_author_of_default(&self.snapshot.stored, column.oid, &fill.expression)
-                    .and_then(|()| {
-                        interpreter.default_value(&fill.expression, &fill.settings, interrupt)
-                    })
-            } else {
-                Err(error!(
-                    INVALID_FUNCTION_DEFINITION,
-                    "a function that it calls has changed since"
-                ))
-            };
-            let value = match outcome {
+            let value = match late_default(self.snapshot, &**interpreter, column, fill) {
                 // It is of the column's first type, and is converted as any late write is.
                 Ok(value) => cell::to_vec(&value),
                 Err(error)
@@ -334,4 +319,21 @@ impl Upkeep<'_> {
             wanted
         }))
     }
+}
+
+/// What `column` was to be filled with, for a row that it did not have when it was added.
+pub(super) fn late_default(
+    snapshot: &Snapshot,
+    interpreter: &dyn Interpreter,
+    column: &Column,
+    fill: &Fill,
+) -> Result<Value> {
+    if snapshot.catalog().digest_of_functions(&fill.expression) != fill.functions {
+        return Err(error!(
+            INVALID_FUNCTION_DEFINITION,
+            "a function that it calls has changed since"
+        ));
+    }
+    check_author_of_default(&snapshot.stored, column.oid, &fill.expression)?;
+    interpreter.default_value(&fill.expression, &fill.settings, &snapshot.reader.interrupt)
 }

@@ -7,11 +7,11 @@
 use std::sync::Arc;
 
 use siding_store::{Location, RowId, ScopeId, ScopeSet};
-use siding_values::{Context, Result, Value};
+use siding_values::{Context, Result, Value, error};
 
 use super::Transaction;
 use crate::derive::closing::Signs;
-use crate::schema::catalog::{ScopeRule, Table};
+use crate::schema::catalog::{Oid, ScopeRule, Table};
 use crate::schema::scopes;
 
 impl Transaction {
@@ -28,6 +28,20 @@ impl Transaction {
         let stored = self.database().store().snapshot();
         let found = Signs::of(&stored).private_rows.are_in(&stored, table.oid);
         found.unwrap_or(true)
+    }
+
+    /// For a `user` of a table that needs every node to have all of its rows.
+    pub fn require_no_private_rows(&self, table: Oid, user: &str) -> Result<()> {
+        let catalog = self.catalog();
+        let Some(table) = catalog.table(table).filter(|it| self.has_private_rows(it)) else {
+            return Ok(());
+        };
+        let error = error!(
+            INSUFFICIENT_PRIVILEGE,
+            "table \"{}\" cannot be used by {user}, since tablets have copied scoped values to it",
+            table.name
+        );
+        Err(error.with_hint("Give it a scope rule first, or a mode with siding.set_replication."))
     }
 
     /// Inserts a row that is kept private. `source` is the row whose trigger does that, if any. Without one, the values may be of any

@@ -135,6 +135,9 @@ impl Transaction {
         }
         self.follow_new_scope_key(table, key)?;
         let (catalog, child) = (self.catalog(), self.table_to_place(table)?);
+        if let Some(key) = child.constraint(key).and_then(|it| it.foreign_key()) {
+            self.require_no_private_rows(key.parent, "a foreign key")?;
+        }
         match child.constraint(key) {
             Some(key) if lacks_parents(&catalog, key) => Err(parents_out_of_reach(&catalog, key)),
             _ => Ok(()),

@@ -17,7 +17,7 @@ use siding_store::{
     Attempt, HistoryEntry, HistorySearch, Location, MassDelete, Operation, RowId, RowKey, ScopeId,
     Store, Version, WriteSet,
 };
-use siding_values::{Context, Error, Result, Value, error};
+use siding_values::{Context, Error, Result, Value, cell, error};
 
 use self::shortfalls::{Shortfall, Shortfalls};
 use self::values::{Comparison, Reversal};
@@ -26,6 +26,7 @@ use super::shared_copies::has_other_depot;
 use super::{Locked, LockedRow, Transaction};
 use crate::conflicts::transaction_id;
 use crate::database::locks::{RowLock, Subject, TableLock, Wait};
+use crate::database::upkeep::late_default;
 use crate::derive::undone;
 use crate::errors::from_store;
 use crate::read::snapshot::Snapshot;
@@ -65,7 +66,7 @@ impl Transaction {
         let is_mass_delete = is_mass_delete(&work.entries);
         let follows_own_undo = !self.state.lock().undone.is_empty();
         let mut undo = Undo {
-follows_own_undo,
+            follows_own_undo,
             by: self,
             context,
             undoers: undone::undoers(&self.latest().stored)?,
@@ -341,6 +342,7 @@ impl Undo<'_> {
                 }
             }
         }
+        self.fill_later_columns(table, delete, &mut values)?;
         self.awaited += values.iter().filter(|it| large::is_awaited(it)).count();
         let checked = self.by.complete(table, None, &mut values, self.context);
         self.shortfalls.judge(checked)?;
@@ -348,6 +350,31 @@ impl Undo<'_> {
         let row = (self.by).insert_completed(table, &mut values, location, self.context)?;
         self.by.record_undone(record, Some(row))?;
         Ok(true)
+    }
+
+    /// Gives a deleted row the volatile defaults of the columns that have been added since, as a late row gets them.
+    fn fill_later_columns(
+        &mut self,
+        table: &Table,
+        delete: &HistoryEntry,
+        values: &mut [Value],
+    ) -> Result<()> {
+        for (value, column) in values.iter_mut().zip(&table.columns) {
+            let has_value =
+                |cell| (delete.values.iter()).any(|it| it.column == cell && it.old.is_some());
+            if let Some(fill) = column.storage.fill()
+                && !has_value(column.storage.cell)
+                && let Some(interpreter) = &self.by.reader.interpreter
+            {
+                // It is of the column's first type.
+                let default = late_default(&self.by.latest(), &**interpreter, column, fill);
+                match default.and_then(|it| column.try_read(&cell::to_vec(&it))) {
+                    Ok(default) => *value = default,
+                    Err(_) => self.shortfalls.note(Shortfall::FailedDefault, delete.key),
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Where a deleted row goes if it has no scope or parent to go by, or was kept private.

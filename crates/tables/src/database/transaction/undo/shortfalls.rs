@@ -18,6 +18,7 @@ pub(super) enum Shortfall {
     ChangedType,
     UntracedAddition,
     RestoredSum,
+    FailedDefault,
     ConcurrentSet,
     OtherParent,
 }
@@ -36,6 +37,9 @@ impl Shortfall {
             }
             Self::UntracedAddition => {
                 "rows have sums to which the transaction may have added, but its node added to them again before this depot heard of that"
+            }
+            Self::FailedDefault => {
+                "of the transaction's rows lack a later column, whose default has failed"
             }
             Self::ConcurrentSet => {
                 "of the transaction's rows have a sum that another node has set, perhaps without knowing of the transaction"
