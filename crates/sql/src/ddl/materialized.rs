@@ -145,7 +145,6 @@ impl Runner {
             ..Inputs::new(&cache, &[], &[])
         };
         let mut results = self.start(&self.statement_of(view)?, inputs)?;
-        self.trace_refresh(view)?;
         let types = results
             .columns()
             .unwrap_or_default()
@@ -162,6 +161,7 @@ impl Runner {
         while let Some(row) = results.next(self)? {
             loader.insert(self, &mut row.to_vec())?;
         }
+        self.trace_refresh(view)?;
         loader.finish(self).map(drop)
     }
 }

@@ -50,7 +50,7 @@ impl Runner {
         Ok(())
     }
 
-    /// To be called when a materialized view's query has started. Its sources' rules decide which nodes have its rows.
+    /// To be called when a materialized view's query has run. Its sources' rules decide which nodes have its rows.
     pub fn trace_refresh(&self, view: Oid) -> Result<()> {
         let source = self.session.secrets.borrow().call.statement.reached.table();
         match source.filter(|_| !self.catalog().is_private(view)) {
