@@ -67,3 +67,12 @@ def restored_row_gets_the_volatile_defaults_of_later_columns(f):
     succeeds(f, depot, UNDO)
     counts = depot.rows("SELECT count(DISTINCT code), count(DISTINCT n) FROM parts WHERE n < 0")
     f.expect(counts == [(2, 2)], f"filled: {depot.rows('TABLE parts')}")
+
+
+@case("wrong", "MERGE-28")
+def undo_spares_an_equal_value_that_was_written_later_in_a_restored_row(f):
+    depot, _ = f.pair("CREATE TABLE rails (id int PRIMARY KEY, state text)", "INSERT INTO rails VALUES (1, 'sound'), (2, 'sound')",
+                      "UPDATE rails SET state = 'cracked'", *[f"UPDATE rails SET state = '{it}' WHERE id = 1" for it in ("mended", "cracked")],
+                      "DELETE FROM rails", UNDO)
+    succeeds(f, depot, "SELECT siding.undo(min(transaction_id)) FROM siding.history WHERE operation = 'update'")
+    f.expect((rows := depot.rows("TABLE rails ORDER BY id")) == [(1, "cracked"), (2, "sound")], f"exact: {rows}")

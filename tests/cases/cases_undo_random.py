@@ -68,6 +68,9 @@ class Model:
         (before, after), rows = self.effects[n], copy.deepcopy(self.rows)
 
         def is_as_left(key, column):
+            later = [self.effects[m] for m in self.receipts if m > n and column not in SUMS]
+            if any(key in old and key in new and old[key][column][0] != new[key][column][0] for old, new in later):
+                return False
             return rows[key][column][1] in (n, UNDO) and rows[key][column][0] == after[key][column][0]
         for key in before.keys() - after.keys():
             rows[key] = {column: (value, UNDO) for column, (value, _) in before[key].items()}

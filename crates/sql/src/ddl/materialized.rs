@@ -51,7 +51,13 @@ impl Runner {
         if let Some(materialized) = &mut definition.materialized {
             materialized.sources.add(&query.sources());
         }
-        self.store(Definition::Table(definition))
+        self.store(Definition::Table(definition))?;
+        if !self.catalog().is_private(view) {
+            for table in query.sources().tables {
+                (self.transaction).require_no_private_rows(table, "a materialized view")?;
+            }
+        }
+        Ok(())
     }
 
     /// What the view's query depended on when it was stored. It must not see the columns that were added later.
@@ -161,7 +167,6 @@ impl Runner {
         while let Some(row) = results.next(self)? {
             loader.insert(self, &mut row.to_vec())?;
         }
-        self.trace_refresh(view)?;
         loader.finish(self).map(drop)
     }
 }

@@ -50,17 +50,6 @@ impl Runner {
         Ok(())
     }
 
-    /// To be called when a materialized view's query has run. Its sources' rules decide which nodes have its rows.
-    pub fn trace_refresh(&self, view: Oid) -> Result<()> {
-        let source = self.session.secrets.borrow().call.statement.reached.table();
-        match source.filter(|_| !self.catalog().is_private(view)) {
-            Some(source) => {
-                (self.transaction).require_no_private_rows(source, "a materialized view")
-            }
-            None => Ok(()),
-        }
-    }
-
     /// Takes in that the running statement stores such values in a relation.
     pub(super) fn trace_store(&self, target: Oid, secrecy: Secrecy) -> Result<()> {
         if secrecy == Secrecy::Public {

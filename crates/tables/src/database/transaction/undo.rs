@@ -6,6 +6,7 @@
 //! An undo is exact, or it fails. Only the rows of a [mass delete](is_mass_delete) come back whatever is amiss.
 
 mod parents;
+mod rewrites;
 mod shortfalls;
 mod values;
 
@@ -253,8 +254,14 @@ impl Undo<'_> {
         Ok(rows)
     }
 
-    fn compare<'r>(&'r self, row: &'r LockedRow, entry: &'r HistoryEntry) -> Comparison<'r> {
+    fn compare<'r>(
+        &'r self,
+        row: &'r LockedRow,
+        entry: &'r HistoryEntry,
+        rewritten: &'r [usize],
+    ) -> Comparison<'r> {
         Comparison {
+            rewritten,
             row,
             entry,
             is_restored: !row.id.is_same_row(entry.key.row),
@@ -272,7 +279,8 @@ impl Undo<'_> {
         let Some(row) = self.lock(snapshot, table, insert, RowLock::Update)? else {
             return Ok(false);
         };
-        let is_unchanged = self.compare(&row, insert).is_as_inserted()?;
+        let rewritten = self.rewritten_columns(&row, insert)?;
+        let is_unchanged = self.compare(&row, insert, &rewritten).is_as_inserted()?;
         if is_unchanged {
             self.by.delete(table, &row)?;
         }
@@ -293,10 +301,11 @@ impl Undo<'_> {
             return Ok(false);
         }
         let (mut values, mut replaced_sums) = (row.values.clone(), Vec::new());
+        let rewritten = self.rewritten_columns(&row, update)?;
         let (mut is_changed, mut has_changed_sum) = (false, false);
         for &(_, position) in &table.layout.cells {
             let is_sum = table.columns[position].has_been_sum();
-            values[position] = match self.compare(&row, update).reversal(position)? {
+            values[position] = match self.compare(&row, update, &rewritten).reversal(position)? {
                 Reversal::Stays => continue,
                 Reversal::Unknown(shortfall) => {
                     self.shortfalls.note(shortfall, update.key);

@@ -44,6 +44,8 @@ pub(super) struct Comparison<'a> {
     pub entry: &'a HistoryEntry,
     /// Whether the row has been deleted since, and put back.
     pub is_restored: bool,
+    /// The columns that a later transaction has changed and that are still its, if an undo has hidden that.
+    pub rewritten: &'a [usize],
     /// Whether the open transaction has undone another before.
     pub follows_own_undo: bool,
     pub undoers: &'a BTreeSet<Version>,
@@ -196,6 +198,7 @@ impl Comparison<'_> {
         // An undo's time may be the earlier one, if a clock was wrong.
         let is_undoers = version.is_some_and(|it| self.undoers.contains(&it.transaction()));
         match self.writer(cell)? {
+            _ if self.rewritten.contains(&position) => Ok(false),
             _ if self.row.version.change(cell).is_some() => self.has_new_value(position),
             Writer::Itself => Ok(true),
             writer if writer == Writer::Restorer || is_undoers => self.has_new_value(position),
@@ -265,6 +268,14 @@ pub(super) fn old_values(table: &Arc<Table>, entry: &HistoryEntry) -> Result<Vec
 
 fn new_values(table: &Arc<Table>, entry: &HistoryEntry) -> Result<Vec<Value>> {
     decode(table, entry, |value| value.new.as_ref())
+}
+
+/// The positions of the columns to which an update has given other values. A conversion gives none, and sums have their own rule.
+pub(super) fn changed_by(table: &Arc<Table>, update: &HistoryEntry) -> Result<Vec<usize>> {
+    let (old, new) = (old_values(table, update)?, new_values(table, update)?);
+    let is_changed =
+        |it: &usize| !table.columns[*it].has_been_sum() && !old[*it].is_identical(&new[*it]);
+    Ok((0..old.len()).filter(is_changed).collect())
 }
 
 /// Whether the row has a late write that no column shows, and that its delete would erase.
