@@ -94,6 +94,28 @@ impl Snapshot {
         Ok(deletes.into_values().collect())
     }
 
+    /// The updates that have won in any of `rows`, and are later than `transaction`.
+    pub fn updates_after(
+        &self,
+        transaction: Version,
+        rows: impl Iterator<Item = RowKey>,
+    ) -> Result<Vec<HistoryEntry>> {
+        let (rows, mut updates) = (HashSet::from_iter(rows), Vec::new());
+        let mut pages = self.pages_with_rows(&rows, 0)?;
+        while let Some(page) = pages.advance()? {
+            for entry in page.entries() {
+                let entry = entry?;
+                if entry.operation == Operation::Update
+                    && entry.transaction > transaction
+                    && rows.contains(&entry.key)
+                {
+                    updates.push(entry.decode()?);
+                }
+            }
+        }
+        Ok(updates)
+    }
+
     /// The rows to whose sums `transaction`, which was applied at `position`, may have added without an entry of its own.
     ///
     /// A tally names only its last addition. The earlier ones that came with it share one entry with no id.

@@ -40,6 +40,8 @@ struct Undo<'a> {
     context: &'a dyn Context,
     undoers: BTreeSet<Version>,
     follows_own_undo: bool,
+    /// See [`Comparison::rewritten`].
+    rewritten: BTreeMap<RowKey, Vec<usize>>,
     shortfalls: Shortfalls,
     /// How many attachments have come back without their bytes.
     awaited: usize,
@@ -73,7 +75,9 @@ impl Transaction {
             undoers: undone::undoers(&self.latest().stored)?,
             shortfalls: Shortfalls::new(is_mass_delete, work.has_gap),
             awaited: 0,
+            rewritten: BTreeMap::new(),
         };
+        undo.find_rewrites(transaction, &work.entries)?;
         for position in work.positions {
             undo.note_untraced_additions(transaction, position)?;
         }
@@ -254,14 +258,9 @@ impl Undo<'_> {
         Ok(rows)
     }
 
-    fn compare<'r>(
-        &'r self,
-        row: &'r LockedRow,
-        entry: &'r HistoryEntry,
-        rewritten: &'r [usize],
-    ) -> Comparison<'r> {
+    fn compare<'r>(&'r self, row: &'r LockedRow, entry: &'r HistoryEntry) -> Comparison<'r> {
         Comparison {
-            rewritten,
+            rewritten: self.rewritten.get(&entry.key).map_or(&[], Vec::as_slice),
             row,
             entry,
             is_restored: !row.id.is_same_row(entry.key.row),
@@ -279,8 +278,7 @@ impl Undo<'_> {
         let Some(row) = self.lock(snapshot, table, insert, RowLock::Update)? else {
             return Ok(false);
         };
-        let rewritten = self.rewritten_columns(&row, insert)?;
-        let is_unchanged = self.compare(&row, insert, &rewritten).is_as_inserted()?;
+        let is_unchanged = self.compare(&row, insert).is_as_inserted()?;
         if is_unchanged {
             self.by.delete(table, &row)?;
         }
@@ -301,11 +299,10 @@ impl Undo<'_> {
             return Ok(false);
         }
         let (mut values, mut replaced_sums) = (row.values.clone(), Vec::new());
-        let rewritten = self.rewritten_columns(&row, update)?;
         let (mut is_changed, mut has_changed_sum) = (false, false);
         for &(_, position) in &table.layout.cells {
             let is_sum = table.columns[position].has_been_sum();
-            values[position] = match self.compare(&row, update, &rewritten).reversal(position)? {
+            values[position] = match self.compare(&row, update).reversal(position)? {
                 Reversal::Stays => continue,
                 Reversal::Unknown(shortfall) => {
                     self.shortfalls.note(shortfall, update.key);

@@ -1,49 +1,59 @@
 //! Telling a transaction's own value from an equal one that somebody wrote later, in a row whose cells an undo has written.
 
-use siding_store::{HistoryEntry, HistorySearch, Operation};
+use std::collections::BTreeMap;
+
+use siding_store::{Cell, HistoryEntry, Operation, RowKey, Version};
 use siding_values::Result;
 
 use super::{Undo, values};
-use crate::database::transaction::LockedRow;
 use crate::derive::undone;
 use crate::errors::from_store;
 
 impl Undo<'_> {
-    /// The columns that were changed after `entry` by transactions which have not been undone. It asks the history only
-    /// if the row's own cells cannot tell.
-    pub(super) fn rewritten_columns(
-        &self,
-        row: &LockedRow,
-        entry: &HistoryEntry,
-    ) -> Result<Vec<usize>> {
-        let (seen, mut rewritten) = (row.version.seen()?, Vec::new());
-        let is_undoers = |it: &siding_store::Cell| self.undoers.contains(&it.version.transaction());
-        let is_own = self.follows_own_undo && row.version.changes.is_some();
-        let mut next = (is_own || seen.columns().any(is_undoers)).then_some(entry.key.row);
-        while let Some(id) = next {
-            let search = HistorySearch {
-                row: Some(id),
-                transaction: None,
-                wants_inserted_values: false,
-            };
-            let mut history = self
-                .by
-                .latest()
-                .stored
-                .history(search)
-                .map_err(from_store)?;
-            while let Some((later, _)) = history.advance().map_err(from_store)? {
-                if later.operation == Operation::Update
-                    && later.key.table == entry.key.table
-                    && later.transaction > entry.transaction
-                    && !self.undoers.contains(&later.transaction)
-                    && !self.by.has_undone(undone::key(later.transaction, None))?
-                {
-                    rewritten.extend(values::changed_by(&row.table, &later)?);
+    /// Finds the columns of such rows that were changed after `transaction`, by others which have not been undone.
+    pub(super) fn find_rewrites(
+        &mut self,
+        transaction: Version,
+        entries: &[HistoryEntry],
+    ) -> Result<()> {
+        if self.undoers.is_empty() && !self.follows_own_undo {
+            return Ok(());
+        }
+        let (catalog, latest) = (self.by.catalog(), self.by.latest());
+        let is_undoers = |it: &Cell| self.undoers.contains(&it.version.transaction());
+        // Each id that such a row has had, with the one in its entry.
+        let mut ids = BTreeMap::<RowKey, RowKey>::new();
+        for entry in entries {
+            self.by.reader.interrupt.check()?;
+            if matches!(entry.operation, Operation::Insert | Operation::Update)
+                && let Some(table) = catalog.table(entry.key.table.0)
+                && let Some(row) = self.present_id(&latest, table, entry.key.row)?
+                && let Some(version) = latest.version(table, row)?
+                && (version.changes.is_some() || version.seen()?.columns().any(is_undoers))
+            {
+                let mut next = Some(entry.key.row);
+                while let Some(key) = next.map(|id| table.key(id)) {
+                    ids.insert(key, entry.key);
+                    next = self.by.restored_as(key)?;
                 }
             }
-            next = self.by.restored_as(row.table.key(id))?;
         }
-        Ok(rewritten)
+        if ids.is_empty() {
+            return Ok(());
+        }
+        let updates = latest
+            .stored
+            .updates_after(transaction, ids.keys().copied());
+        for later in updates.map_err(from_store)? {
+            self.by.reader.interrupt.check()?;
+            if let Some(table) = catalog.table(later.key.table.0)
+                && !self.undoers.contains(&later.transaction)
+                && !self.by.has_undone(undone::key(later.transaction, None))?
+            {
+                let rewritten = self.rewritten.entry(ids[&later.key]).or_default();
+                rewritten.extend(values::changed_by(table, &later)?);
+            }
+        }
+        Ok(())
     }
 }
