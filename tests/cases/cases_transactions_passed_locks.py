@@ -96,7 +96,6 @@ def array_that_passes_a_row_lock_is_listed(f):
     overwrite(f, ROW_LOCK, "marks = '{%d}'")
 
 
-@expected_failure
 @case("loss", "CORE-112")
 def value_that_passes_the_lock_of_an_upsert_that_skipped_its_row_is_listed(f):
     overwrite(f, UPSERT_LOCK + "false", "note = '%d'")

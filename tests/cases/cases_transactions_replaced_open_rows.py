@@ -1,5 +1,5 @@
 """A tablet that may not take a row from every node is told so, and not told to retry."""
-from rig import case, expected_failure
+from rig import case
 
 
 def claim_a_job(f, statements):
@@ -10,7 +10,6 @@ def claim_a_job(f, statements):
     f.expect(states != {"40001"}, "retry-helps: every attempt in an idle fleet fails with 40001")
 
 
-@expected_failure
 @case("stuck", "CORE-114")
 def replacing_a_parent_that_has_no_scope_asks_for_no_endless_retries(f):
     claim_a_job(f, "DELETE FROM jobs; INSERT INTO jobs VALUES (1, 1)")
