@@ -16,3 +16,11 @@
 - **Not chosen:** The migration could set the sum. That would beat an offline count, and end the undo of earlier additions.
 - **Test:** `only_additions_that_a_conversion_missed_are_listed`.
 - **Cost:** Two cells in each row, and about 12 bytes in each later tally. A migration of 0.4.0 left no marks, so what it missed stays unlisted.
+- **CORE-125:** An independent model-run test found that the entry named the depot, and outlived a set. It now names the last node that added, and ends with a set that has seen all additions.
+
+## Additions to a row that is set aside
+
+This is open, and no fix was built. They are listed, and not counted.
+
+Two tablets that each insert an opening stock of 10 store the same cells as two that each count their first 10 bolts. The first must read 10 and the second 20, so no rule is right for the inserted values.
+Later additions could count. To add them on reading would set the row against its indexes and checks. A depot could instead move them to the visible row by two additions, which keep the total even if it is done twice.

@@ -1,5 +1,5 @@
 """The entry of a late write that a USING has missed names its writer, and ends when the value is overwritten."""
-from rig import case, expected_failure, listed
+from rig import case, listed
 from steps_merges import pause, resume
 
 
@@ -16,7 +16,6 @@ def miss_a_write(f, policy):
     f.expect(not listed(depot), f"ended: {listed(depot)}")
 
 
-@expected_failure
 @case("wrong", "CORE-125")
 def entry_of_a_missed_addition_names_its_writer_and_ends_with_a_set(f):
     miss_a_write(f, "sum_or_set")

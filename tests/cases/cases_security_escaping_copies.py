@@ -1,5 +1,5 @@
 """A tablet's copy stays in the scope of its values, whichever way they take, and breaks no later foreign key."""
-from rig import case, expected_failure, listed
+from rig import case, listed, until
 
 SCHEMA = ["CREATE TABLE defects (id int PRIMARY KEY, region int NOT NULL)", "SELECT siding.set_scope_column('defects', 'region')",
           "CREATE TABLE notes (defect int NOT NULL REFERENCES defects ON DELETE CASCADE, region int)", "SELECT siding.set_scope_parent('notes', 'defect')",
@@ -24,7 +24,6 @@ def audit_a_delete(f, table):
     f.expect((rows := mate.rows("TABLE audit")) == [(2,)], f"own-scope: the tablet of region 2 has the audit rows {rows}")
 
 
-@expected_failure
 @case("hole", "CORE-120")
 def audit_row_of_a_cascaded_delete_is_in_the_deleted_rows_scope(f):
     audit_a_delete(f, "defects")
@@ -41,13 +40,11 @@ def report(f, *statements):
     f.expect(not (rows := mate.rows("TABLE report")), f"private: the tablet of region 2 has {rows}")
 
 
-@expected_failure
 @case("hole", "CORE-121")
 def copy_of_an_uncommitted_private_copy_stays_in_its_scope(f):
     report(f, "BEGIN", "DELETE FROM notes", "INSERT INTO report TABLE audit", "COMMIT")
 
 
-@expected_failure
 @case("hole", "CORE-121")
 def copy_through_a_tablets_local_table_stays_in_its_scope(f):
     report(f, "INSERT INTO queue SELECT region FROM notes", "INSERT INTO report TABLE queue")
@@ -66,7 +63,6 @@ def refer_to_an_audit_row(f, insert):
     f.expect(not mate.rows("TABLE report EXCEPT TABLE audit"), f"has-parent: the mate lists {listed(mate)}, and the depot {listed(depot)}")
 
 
-@expected_failure
 @case("wrong", "CORE-122")
 def later_foreign_key_to_a_private_copy_leaves_no_orphan(f):
     refer_to_an_audit_row(f, "DELETE FROM notes")
@@ -75,3 +71,14 @@ def later_foreign_key_to_a_private_copy_leaves_no_orphan(f):
 @case("held", "CORE-122")
 def later_foreign_key_to_a_tablets_own_row_leaves_no_orphan(f):
     refer_to_an_audit_row(f, "INSERT INTO audit VALUES (1)")
+
+
+@case("wrong", "CORE-122")
+def private_copy_that_arrives_after_a_foreign_key_goes_to_every_node(f):
+    depot, mate = copy_on_a_tablet(f, (1,))
+    tablet = f.nodes[1]
+    tablet.cut()
+    tablet.rows("DELETE FROM notes")
+    depot.rows("ALTER TABLE report ADD FOREIGN KEY (region) REFERENCES audit")
+    tablet.heal()
+    f.expect(until(lambda: mate.rows("TABLE audit"), 120), "has-parent: the mate lacks the row")

@@ -22,7 +22,6 @@ def offline_delete_from_before_an_undone_delete_is_applied_or_listed(f):
     delete_between(f, [], MISTAKE)
 
 
-@expected_failure
 @case("loss", "CORE-124")
 def offline_delete_of_a_row_that_came_back_twice_is_applied_or_listed(f):
     delete_between(f, MISTAKE * 2, [])

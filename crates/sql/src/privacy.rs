@@ -426,10 +426,9 @@ impl Runner {
             return *secrecy;
         }
         let catalog = self.catalog();
-        // Any session may have left private values in a depot's local table, at any time.
-        let may_be_staged = catalog.table(oid).is_some_and(|it| it.is_local())
-            && catalog.has_had_private_table()
-            && !self.transaction.is_on_tablet().unwrap_or(false);
+        // Any session may have left private values in a local table, at any time.
+        let may_be_staged =
+            catalog.table(oid).is_some_and(|it| it.is_local()) && catalog.has_had_private_table();
         let has_private_rows =
             || (catalog.table(oid)).is_some_and(|it| self.transaction.has_private_rows(it));
         if may_be_staged || catalog.is_private(oid) || has_private_rows() {

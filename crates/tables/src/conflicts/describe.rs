@@ -231,7 +231,7 @@ impl<'a> Describer<'a> {
         // Each late cell, with the bytes that stand in for it if the row lacks it.
         let mut late = Vec::new();
         let mut converted = Vec::new();
-        let mut is_disputed = false;
+        let (mut is_disputed, mut tallies) = (false, Vec::new());
         for flaw in flaws {
             match flaw {
                 Flaw::Unfit(position) | Flaw::BehindFence(position) => {
@@ -243,9 +243,11 @@ impl<'a> Describer<'a> {
                     late.push((Choice::of(&table.columns, position).chosen, None))
                 }
                 Flaw::Retired(cell) => late.push((cell, None)),
-                Flaw::Disputed(_) | Flaw::OutdatedMark(_) | Flaw::UnreadAdditions(_) => {
-                    is_disputed = true
+                Flaw::UnreadAdditions(position) => {
+                    is_disputed = true;
+                    tallies.extend(table.columns[position].storage.sum.map(|it| it.tallies));
                 }
+                Flaw::Disputed(_) | Flaw::OutdatedMark(_) => is_disputed = true,
                 Flaw::Null(_)
                 | Flaw::Check(_)
                 | Flaw::Generation(_)
@@ -264,7 +266,7 @@ impl<'a> Describer<'a> {
         let converted = converted.iter().map(|cell| (cell.column, None));
         let shown = converted.chain(late.iter().map(owned)).collect();
         subject.shown = Shown::LateCells(shown);
-        let late = Vec::from_iter(late.iter().map(|(cell, _)| *cell));
+        let late = Vec::from_iter(late.iter().map(|(cell, _)| *cell).chain(tallies));
         self.add("schema", &subject, None, &late)
     }
 

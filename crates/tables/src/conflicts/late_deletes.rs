@@ -29,9 +29,13 @@ pub(crate) fn record(
     let restored = stored
         .document(undone::key_of_restored(key))
         .map_err(from_store)?;
-    let (Some(delete), Some(new_id)) = (undone::deleter(old), undone::new_id(&restored)) else {
+    let (Some(delete), Some(mut new_id)) = (undone::deleter(old), undone::new_id(&restored)) else {
         return Ok(());
     };
+    let restored = |id| stored.document(undone::key_of_restored(RowKey::new(key.table, id)));
+    while let Some(newer) = undone::new_id(&restored(new_id).map_err(from_store)?) {
+        new_id = newer;
+    }
     let record = RowKey::new(TABLE, new_id);
     if undone::has(stored, undone::key(delete, None))? || undone::has(stored, record)? {
         return Ok(());

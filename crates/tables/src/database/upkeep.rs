@@ -261,6 +261,9 @@ impl Upkeep<'_> {
     ) -> Result<Option<Location>> {
         let mut buffers = RowBuffers::default();
         let mut row = LazyRow::new(table, id, document, &mut buffers);
+        if scopes::is_private_parent(self.snapshot.catalog(), &row) {
+            return Ok(Some(Location::GLOBAL));
+        }
         if table.scope == ScopeRule::Global && scopes::is_misplaced(&mut row) {
             // A rule that was only lost, as in a salvage, must not give every node the rows.
             let definition = self.snapshot.stored.document(stored::key(table.oid));

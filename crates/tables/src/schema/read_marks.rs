@@ -126,11 +126,20 @@ impl Column {
 
     /// The marks of this sum that lack late additions, each with the value that would have them.
     pub(crate) fn outdated_totals(&self, document: &Document) -> Vec<(ColumnId, Vec<u8>)> {
-        let outdated = |fence| {
+        let outdated = |fence: &Conversion| {
             let (sum, cell) = (self.as_sum()?, self.total_mark_cell(fence));
             let read = document.value(cell).filter(|it| !it.is_empty())?;
             let total = sum.added_before(document, fence);
-            (read != total).then_some((cell, total))
+            // Whoever has set the sum in the knowledge of the fence and of all additions has overwritten those.
+            let is_overwritten = || {
+                let set = document.cell(self.storage.cell).filter(|it| it.is_change());
+                set.is_some_and(|it| {
+                    self.missed_fences(&it.value)
+                        .iter()
+                        .all(|missed| missed.id != fence.id)
+                }) && !sum.has_unseen_additions(document)
+            };
+            (read != total && !is_overwritten()).then_some((cell, total))
         };
         self.input_fences().filter_map(outdated).collect()
     }

@@ -173,6 +173,14 @@ pub(crate) fn private_mark() -> ColumnId {
     ColumnId(WITNESS_CELLS.start)
 }
 
+/// Whether a tablet has kept the row private without knowing that other tables refer to its own.
+pub(crate) fn is_private_parent(catalog: &Catalog, row: &LazyRow) -> bool {
+    row.table.scope == ScopeRule::Global
+        && row.document.scope() != Some(ScopeId::GLOBAL)
+        && row.document.cell(private_mark()).is_some()
+        && catalog.referrers(row.table.oid).next().is_some()
+}
+
 /// Whether a row is not where its table's rule puts it, because it was written under an earlier rule.
 pub(crate) fn is_misplaced(row: &mut LazyRow) -> bool {
     let (table, Some(location)) = (row.table, row.document.location()) else {

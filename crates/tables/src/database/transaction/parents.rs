@@ -146,16 +146,26 @@ impl Transaction {
         {
             return Ok(None);
         }
+        self.under_parent_at_start(&catalog, &link, &key)
+    }
+
+    /// Where the children of `key` were when the transaction began.
+    pub(super) fn under_parent_at_start(
+        &self,
+        catalog: &crate::Catalog,
+        link: &Link,
+        key: &[u8],
+    ) -> Result<Option<siding_store::Location>> {
         let before = crate::Snapshot {
             tick: self.start(),
             ..self.latest()
         };
-        let parents = before.parents(&link, &key)?;
+        let parents = before.parents(link, key)?;
         if parents.is_empty() {
             return Ok(None);
         }
-        let mut locator = Locator::new(&catalog, &before, KnownParents::default());
-        locator.under_any(&link, &parents).map(Some)
+        let mut locator = Locator::new(catalog, &before, KnownParents::default());
+        locator.under_any(link, &parents).map(Some)
     }
 
     /// After this transaction has taken these values from a parent, in sight of another row that has

@@ -12,6 +12,7 @@ use siding_values::{Context, Result, Value, error};
 use super::Transaction;
 use crate::derive::closing::Signs;
 use crate::schema::catalog::{Oid, ScopeRule, Table};
+use crate::schema::keys::Reference;
 use crate::schema::scopes;
 
 impl Transaction {
@@ -20,10 +21,18 @@ impl Transaction {
         scopes::may_have_private_rows(table) && self.catalog().referrers(table.oid).next().is_none()
     }
 
-    /// Whether `table` has a committed row that is kept private, so that a copy of its values needs a guard too. If in doubt, it has.
+    /// Whether `table` has a row that is kept private, so that a copy of its values needs a guard too. If in doubt, it has.
     pub fn has_private_rows(&self, table: &Table) -> bool {
         if !scopes::may_have_private_rows(table) {
             return false;
+        } else if self
+            .state
+            .lock()
+            .rescoping
+            .with_private_rows
+            .contains(&table.oid)
+        {
+            return true;
         }
         let stored = self.database().store().snapshot();
         let found = Signs::of(&stored).private_rows.are_in(&stored, table.oid);
@@ -44,6 +53,21 @@ impl Transaction {
         Err(error.with_hint("Give it a scope rule first, or a mode with siding.set_replication."))
     }
 
+    /// A cascade has deleted the parent by the time that its child's trigger runs.
+    fn scope_of_child(&self, table: &Arc<Table>, row: &[Value]) -> Result<Option<ScopeId>> {
+        let (catalog, mut key) = (self.catalog(), Vec::new());
+        let scope = self.likely_scope(table, row)?;
+        if scope.is_none()
+            && let Some(link) = scopes::key_for(table, row).and_then(|it| catalog.link(it))
+            && link.parent_key(row, &mut key) == Reference::Key
+        {
+            return Ok(self
+                .under_parent_at_start(&catalog, &link, &key)?
+                .map(|it| it.scope));
+        }
+        Ok(scope)
+    }
+
     /// Inserts a row that is kept private. `source` is the row whose trigger does that, if any. Without one, the values may be of any
     /// scope that the tablet holds, and the first must do.
     pub fn insert_privately(
@@ -57,7 +81,7 @@ impl Transaction {
             Some((table, row)) => match table.scope {
                 ScopeRule::Column(position) => (row.get(position).filter(|it| !it.is_null()))
                     .map(|it| scopes::scope_of(it, &table.columns[position].data_type)),
-                _ => self.likely_scope(table, row)?,
+                _ => self.scope_of_child(table, row)?,
             },
             None => None,
         };
@@ -78,9 +102,9 @@ impl Transaction {
             "rows of table \"{}\" that are made from scoped values stay in their scope, until a depot gives the table a scope rule or a mode",
             table.name
         );
-        let warnings = &mut self.state.lock().warnings;
-        if !warnings.contains(&warning) {
-            warnings.push(warning);
+        let mut state = self.state.lock();
+        if state.rescoping.with_private_rows.insert(table.oid) {
+            state.warnings.push(warning);
         }
         Ok(row)
     }

@@ -53,6 +53,8 @@ pub(super) struct Rescoping {
     to_restate: Vec<Oid>,
     /// The unscoped tables that it has given their first mode, so that no row is kept private any more.
     pub published: Vec<Oid>,
+    /// Those in which it has kept a new row private.
+    pub with_private_rows: std::collections::BTreeSet<Oid>,
     /// Whether it has changed a closed row that could not move.
     has_repaired: bool,
     /// If the transaction is the move of closed rows: their tables.
