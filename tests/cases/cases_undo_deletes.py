@@ -58,3 +58,21 @@ def rows_of_a_mass_delete_come_back_listed_whatever_they_break(f):
     for node in f.nodes:
         comes_to(f, "back", node, "SELECT count(*) FROM notes", [("6",)], 10)
         comes_to(f, "listed", node, "SELECT string_agg(kind, ' ' ORDER BY kind) FROM siding.conflicts", [("check foreign_key not_null unique unique",)], 10)
+
+
+@case("wrong", "MERGE-27")
+def restored_row_gets_the_volatile_defaults_of_later_columns(f):
+    depot, _ = f.pair("CREATE TABLE parts (id int PRIMARY KEY)", "INSERT INTO parts VALUES (1), (2)", "DELETE FROM parts WHERE id = 1",
+                      "ALTER TABLE parts ADD code uuid DEFAULT gen_random_uuid(), ADD n serial", "ALTER TABLE parts ALTER n TYPE numeric USING -n")
+    succeeds(f, depot, UNDO)
+    counts = depot.rows("SELECT count(DISTINCT code), count(DISTINCT n) FROM parts WHERE n < 0")
+    f.expect(counts == [(2, 2)], f"filled: {depot.rows('TABLE parts')}")
+
+
+@case("wrong", "MERGE-28")
+def undo_spares_an_equal_value_that_was_written_later_in_a_restored_row(f):
+    depot, _ = f.pair("CREATE TABLE rails (id int PRIMARY KEY, state text)", "INSERT INTO rails VALUES (1, 'sound'), (2, 'sound')",
+                      "UPDATE rails SET state = 'cracked'", *[f"UPDATE rails SET state = '{it}' WHERE id = 1" for it in ("mended", "cracked")],
+                      "DELETE FROM rails", UNDO)
+    succeeds(f, depot, "SELECT siding.undo(min(transaction_id)) FROM siding.history WHERE operation = 'update'")
+    f.expect((rows := depot.rows("TABLE rails ORDER BY id")) == [(1, "cracked"), (2, "sound")], f"exact: {rows}")
