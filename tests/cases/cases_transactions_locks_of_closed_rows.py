@@ -1,6 +1,6 @@
 """A row lock holds, or its transaction fails, when the row moves to its first scope and gets a new id."""
 import psycopg
-from rig import case, connect, until
+from rig import case, connect, expected_failure, until
 
 RULE = "SELECT siding.set_scope_column('jobs', 'region', nulls => 'everywhere')"
 
@@ -36,3 +36,21 @@ def lock_holds_when_its_row_gets_a_scope(f):
 @case("held", "CORE-106")
 def lock_holds_when_its_row_gets_another_scope(f):
     count_under_a_lock(f, [RULE, "INSERT INTO jobs VALUES (1, 2, 0)"], "UPDATE jobs SET region = 1")
+
+
+@expected_failure
+@case("wrong", "CORE-106")
+def foreign_keys_lock_holds_when_the_parent_gets_a_scope(f):
+    depot, tablet = f.pair("CREATE TABLE jobs (id int PRIMARY KEY, region int)", RULE, "INSERT INTO jobs VALUES (1, NULL)",
+                           "CREATE TABLE notes (job int REFERENCES jobs, region int)", "SELECT siding.set_scope_column('notes', 'region')")
+    with connect(tablet.port) as conn:
+        conn.execute("BEGIN; INSERT INTO notes VALUES (1, 1)")
+        depot.run(["UPDATE jobs SET region = 1"])
+        f.require(until(lambda: not depot.rows("SELECT 1 FROM siding.rules WHERE rule = 'closed_rows'"), 60), "set-up: the row is still closed")
+        f.settle()
+        tablet.state("SET lock_timeout = 100; DELETE FROM jobs")
+        try:
+            conn.execute("COMMIT")
+        except psycopg.errors.SerializationFailure:
+            return
+    f.expect(tablet.rows("TABLE jobs"), f"lock-holds: two sessions of one node left an orphan, and {tablet.rows('SELECT kind FROM siding.conflicts')} is listed")
