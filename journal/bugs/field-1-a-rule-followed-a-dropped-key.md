@@ -10,6 +10,8 @@
 
 **Still open.** A fleet that made this migration under 0.4.0 must call `set_scope_parent` again. So must one that adds the new key before it drops the old (CORE-42).
 
+To follow the remaining key at the drop's commit should pass both cases, and was not built: a key that is dropped and added again in two transactions would then send its rows to another parent's tablets.
+
 **Tests.** `--case FIELD-1`.
 
 **Cost.** The migration moves the table's rows.

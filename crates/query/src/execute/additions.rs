@@ -41,6 +41,28 @@ pub fn adds_to(value: &Expr, total: Slot, (shared, plan): (&[(Slot, Expr)], &Pla
     }
 }
 
+/// Whether `value` is an output of a shared row that is known not to come from `total`, although another output may.
+pub fn is_output_without(
+    value: &Expr,
+    total: Slot,
+    (shared, plan): (&[(Slot, Expr)], &Plan),
+) -> bool {
+    match &value.kind {
+        ExprKind::Relabel(operand) | ExprKind::Cast { operand, .. } => {
+            is_output_without(operand, total, (shared, plan))
+        }
+        ExprKind::Field { record, index } => {
+            let row = shared
+                .iter()
+                .find(|it| record.kind == ExprKind::Column(it.0));
+            // A slot that is left may have been filled from the total, as by an aggregate.
+            row.and_then(|(_, row)| output_of(row, *index, total, plan))
+                .is_some_and(|(output, _)| !reads_any(&output, |_| true))
+        }
+        _ => false,
+    }
+}
+
 /// One output of a subquery that gives a row, and the slot in which that subquery has the `total`.
 fn output_of(row: &Expr, index: usize, total: Slot, plan: &Plan) -> Option<(Expr, Slot)> {
     let ExprKind::Subquery { id, arguments } = &row.kind else {

@@ -6,13 +6,13 @@ use std::sync::Arc;
 use siding_tables::{Locked, LockedRow, RowId, RowLock, SetColumns, Table, Wait};
 use siding_values::{Body, Expr, ExprKind, Result, Value, bail, error, require_computed};
 
-use super::additions::adds_to;
+use super::additions::{adds_to, is_output_without};
 use super::buffer::Overwritten;
 use super::effects::{Effects, Writer};
 use super::lock::still_qualifies;
 use super::scan::{as_row_id, row_id_value};
 use super::{Input, Operator, Run, evaluate_lazily_into};
-use crate::plan::{Action, Clause, OnConflict, Slot, Write, WriteTarget, reads_any};
+use crate::plan::{Action, Clause, OnConflict, Plan, Slot, Write, WriteTarget, reads_any};
 use crate::{Command, Event};
 
 pub struct WriteRows<'p> {
@@ -192,8 +192,9 @@ impl<'p> WriteRows<'p> {
                         let is_same = |at: usize| self.row[at].is_identical(&old.values[at]);
                         let set = SetColumns {
                             by_action: &[],
-                            repeated: &self.set_unread(shared, columns, is_same),
-                            replaced: &self.set_unread(shared, columns, |at| !is_same(at)),
+                            repeated: &self.set_unread((shared, run.shared.plan), columns, is_same),
+                            replaced: &self
+                                .set_unread((shared, run.shared.plan), columns, |at| !is_same(at)),
                             assigned: &self.set_sums(old, columns, |_, _| true),
                             added: &self.set_sums(old, columns, |value, total| {
                                 adds_to(value, total, (shared, run.shared.plan))
@@ -220,14 +221,15 @@ impl<'p> WriteRows<'p> {
     /// Those of an update's `columns` that `is_wanted` picks, and whose expressions do not read them.
     fn set_unread(
         &self,
-        shared: &[(Slot, Expr)],
+        (shared, plan): (&[(Slot, Expr)], &Plan),
         columns: &[(usize, Expr)],
         is_wanted: impl Fn(usize) -> bool,
     ) -> Vec<usize> {
         let mut unread = Vec::new();
         for &(position, ref value) in columns {
             let leads_to_own = |slot| self.leads_to(slot, position, shared);
-            if is_wanted(position) && !reads_any(value, leads_to_own) {
+            let is_apart = || is_output_without(value, self.write.first + position, (shared, plan));
+            if is_wanted(position) && (!reads_any(value, leads_to_own) || is_apart()) {
                 unread.push(position);
             }
         }
