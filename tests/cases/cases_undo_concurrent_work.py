@@ -1,5 +1,5 @@
-"""An undo meets work that an offline tablet, or its own transaction, has done meanwhile."""
-from rig import case, expected_failure, listed
+"""An undo meets work that an offline tablet did at the same time."""
+from rig import case, listed
 from steps_merges import pause, resume
 
 STOCK = ["CREATE TABLE stock (id int PRIMARY KEY, qty int NOT NULL)", "SELECT siding.set_merge('stock', 'qty', 'sum_or_set')",
@@ -78,7 +78,6 @@ def undo_an_addition_after_a_set(f, between):
     f.expect(stock == [(5,)], f"exact: the stock was set to 5, and undoing an earlier addition made it {stock}")
 
 
-@expected_failure
 @case("wrong", "CORE-113")
 def undo_spares_a_sum_that_its_own_transaction_has_set(f):
     undo_an_addition_after_a_set(f, "")

@@ -6,6 +6,7 @@
 //! An undo is exact, or it fails. Only the rows of a [mass delete](is_mass_delete) come back whatever is amiss.
 
 mod parents;
+mod rewrites;
 mod shortfalls;
 mod values;
 
@@ -17,7 +18,7 @@ use siding_store::{
     Attempt, HistoryEntry, HistorySearch, Location, MassDelete, Operation, RowId, RowKey, ScopeId,
     Store, Version, WriteSet,
 };
-use siding_values::{Context, Error, Result, Value, error};
+use siding_values::{Context, Error, Result, Value, cell, error};
 
 use self::shortfalls::{Shortfall, Shortfalls};
 use self::values::{Comparison, Reversal};
@@ -26,6 +27,7 @@ use super::shared_copies::has_other_depot;
 use super::{Locked, LockedRow, Transaction};
 use crate::conflicts::transaction_id;
 use crate::database::locks::{RowLock, Subject, TableLock, Wait};
+use crate::database::upkeep::late_default;
 use crate::derive::undone;
 use crate::errors::from_store;
 use crate::read::snapshot::Snapshot;
@@ -37,6 +39,9 @@ struct Undo<'a> {
     by: &'a Transaction,
     context: &'a dyn Context,
     undoers: BTreeSet<Version>,
+    follows_own_undo: bool,
+    /// See [`Comparison::rewritten`].
+    rewritten: BTreeMap<RowKey, Vec<usize>>,
     shortfalls: Shortfalls,
     /// How many attachments have come back without their bytes.
     awaited: usize,
@@ -62,13 +67,17 @@ impl Transaction {
         let scopes = BTreeSet::from_iter(work.entries.iter().map(|entry| Some(entry.scopes.0)));
 
         let is_mass_delete = is_mass_delete(&work.entries);
+        let follows_own_undo = !self.state.lock().undone.is_empty();
         let mut undo = Undo {
+            follows_own_undo,
             by: self,
             context,
             undoers: undone::undoers(&self.latest().stored)?,
             shortfalls: Shortfalls::new(is_mass_delete, work.has_gap),
             awaited: 0,
+            rewritten: BTreeMap::new(),
         };
+        undo.find_rewrites(transaction, &work.entries)?;
         for position in work.positions {
             undo.note_untraced_additions(transaction, position)?;
         }
@@ -251,9 +260,11 @@ impl Undo<'_> {
 
     fn compare<'r>(&'r self, row: &'r LockedRow, entry: &'r HistoryEntry) -> Comparison<'r> {
         Comparison {
+            rewritten: self.rewritten.get(&entry.key).map_or(&[], Vec::as_slice),
             row,
             entry,
             is_restored: !row.id.is_same_row(entry.key.row),
+            follows_own_undo: self.follows_own_undo,
             undoers: &self.undoers,
         }
     }
@@ -337,6 +348,7 @@ impl Undo<'_> {
                 }
             }
         }
+        self.fill_later_columns(table, delete, &mut values)?;
         self.awaited += values.iter().filter(|it| large::is_awaited(it)).count();
         let checked = self.by.complete(table, None, &mut values, self.context);
         self.shortfalls.judge(checked)?;
@@ -344,6 +356,31 @@ impl Undo<'_> {
         let row = (self.by).insert_completed(table, &mut values, location, self.context)?;
         self.by.record_undone(record, Some(row))?;
         Ok(true)
+    }
+
+    /// Gives a deleted row the volatile defaults of the columns that have been added since, as a late row gets them.
+    fn fill_later_columns(
+        &mut self,
+        table: &Table,
+        delete: &HistoryEntry,
+        values: &mut [Value],
+    ) -> Result<()> {
+        for (value, column) in values.iter_mut().zip(&table.columns) {
+            let has_value =
+                |cell| (delete.values.iter()).any(|it| it.column == cell && it.old.is_some());
+            if let Some(fill) = column.storage.fill()
+                && !has_value(column.storage.cell)
+                && let Some(interpreter) = &self.by.reader.interpreter
+            {
+                // It is of the column's first type.
+                let default = late_default(&self.by.latest(), &**interpreter, column, fill);
+                match default.and_then(|it| column.try_read(&cell::to_vec(&it))) {
+                    Ok(default) => *value = default,
+                    Err(_) => self.shortfalls.note(Shortfall::FailedDefault, delete.key),
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Where a deleted row goes if it has no scope or parent to go by, or was kept private.
