@@ -7,3 +7,5 @@
 - **Not chosen:** Refusing any parent that is newer than the delete would stop whoever inserts a deleted parent again by hand.
 - **Test:** `--case CORE-105`.
 - **Cost:** A look-up for each restored child of a table that has renumbered rows. A child of a mass delete is in the wrong parent's scope until it is repaired.
+- **CORE-126:** The first fix trusted marks that earlier undos had changed, and refused some renumberings that were undone latest first. An independent model-run test found that. A parent that has got its key from an undo is no longer judged.
+- **Still open, as CORE-128:** Such a parent can therefore take another's child.

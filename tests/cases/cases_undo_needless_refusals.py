@@ -1,5 +1,5 @@
 """An undo that can be exact is, although keys were renumbered or a quiet column was written concurrently."""
-from rig import case, expected_failure, listed
+from rig import case, listed
 from steps_merges import pause, resume
 from steps_sync import founder
 
@@ -25,19 +25,16 @@ def undo_latest_first(f, *steps):
 SHIFT = ["UPDATE sites SET id = 3 WHERE id = 2", "UPDATE sites SET id = 2 WHERE id = 1"]
 
 
-@expected_failure
 @case("stuck", "CORE-126")
 def shift_of_keys_is_undone_after_its_row_came_back(f):
     undo_latest_first(f, *SHIFT, "DELETE FROM sites WHERE id = 2")
 
 
-@expected_failure
 @case("stuck", "CORE-126")
 def shift_of_keys_that_moved_a_child_is_undone(f):
     undo_latest_first(f, f"UPDATE visits SET site = 1 WHERE site = 2; {SHIFT[0]}", SHIFT[1])
 
 
-@expected_failure
 @case("stuck", "CORE-126")
 def child_comes_back_once_its_parent_has_its_key_again(f):
     undo_latest_first(f, "DELETE FROM visits WHERE site = 2", "INSERT INTO sites VALUES (3, 1)", "DELETE FROM sites WHERE id = 2",
@@ -72,7 +69,6 @@ def undo_after_values_that_all_arrived(f, on_depot):
     f.expect((state := depot.state(UNDO)) is None, f"undone: the depot has had every value, and gives {state}")
 
 
-@expected_failure
 @case("stuck", "CORE-127")
 def quiet_write_is_undone_after_one_that_beat_two(f):
     undo_after_values_that_all_arrived(f, [1, 2])
@@ -89,7 +85,6 @@ def undo_over_an_unsent_value(f, policy):
     f.expect(state == "55000" or mm == 2, f"exact: the update replaced 2, and its undo gives {mm}")
 
 
-@expected_failure
 @case("wrong", "CORE-127")
 def undo_skips_no_unsent_quiet_value_beside_a_concurrent_write(f):
     undo_over_an_unsent_value(f, "quiet")

@@ -39,7 +39,6 @@ def migrate_beside_a_late_delete(f, migration):
     f.expect(listed(depot), "listed: the entry has gone, and nobody has dismissed it")
 
 
-@expected_failure
 @case("loss", "CORE-129")
 def entry_of_a_late_delete_outlives_a_first_scope_rule(f):
     migrate_beside_a_late_delete(f, "SELECT siding.set_scope_column('stock', 'region', freeze => true)")

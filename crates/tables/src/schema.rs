@@ -13,7 +13,7 @@ pub(crate) mod late_defaults;
 pub(crate) mod layout;
 pub(crate) mod parent_notes;
 pub(crate) mod policies;
-pub(crate) mod quiet_counts;
+pub(crate) mod quiet_traces;
 pub(crate) mod read_marks;
 pub(crate) mod renumbering;
 pub(crate) mod row_version;

@@ -62,6 +62,10 @@ pub(crate) fn entries(snapshot: &Snapshot) -> Result<Vec<Conflict>> {
         if let (&[table, time, writer], []) = value.as_chunks()
             && let [table, time, writer] = [table, time, writer].map(u64::from_be_bytes)
             && let Some(table) = snapshot.catalog().table(table as u32)
+            && !undone::has(stored, RowKey::new(DISMISSED_RELEASES, row))?
+            // A scope rule may have given it yet another id.
+            && let successor = stored.visible_successor(table.key(row)).map_err(from_store)?
+            && let row = successor.map_or(row, |it| it.row)
             && snapshot.version(table, row)?.is_some()
             && !undone::has(stored, RowKey::new(DISMISSED_RELEASES, row))?
         {

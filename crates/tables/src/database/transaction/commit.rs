@@ -926,7 +926,7 @@ impl RowWriter<'_> {
         if !seen.is_empty() && !seen.is_local() {
             let cells = table.layout.cells.iter().map(|(cell, _)| *cell);
             let written = cells.filter(|it| version.change(*it).is_some() && is_written(*it));
-            by_policy.add_counts(
+            by_policy.add_traces(
                 &seen,
                 written.filter(|it| columns.assignment(*it) == Assignment::Overwrite),
             );

@@ -7,7 +7,7 @@ use siding_values::{Error, Result, bail};
 
 use super::Transaction;
 use crate::schema::catalog::{Definition, MergePolicy, Table, TableDefinition};
-use crate::schema::quiet_counts;
+use crate::schema::quiet_traces;
 use crate::schema::row_version::{CellList, RowVersion};
 use crate::schema::sums::SumCells;
 
@@ -92,11 +92,12 @@ impl PolicyWrites {
         }
     }
 
-    /// Counts the writes of these `quiet` cells.
-    pub fn add_counts(&mut self, seen: &Document, quiet: impl Iterator<Item = ColumnId>) {
+    /// Adds the traces of these `quiet` cells.
+    pub fn add_traces(&mut self, seen: &Document, quiet: impl Iterator<Item = ColumnId>) {
         for cell in quiet {
-            let (counter, count) = quiet_counts::next(cell, seen);
-            self.cells.push((counter, count, Assignment::Overwrite));
+            let trace = CellValue::from_slice(&quiet_traces::of(seen.value(cell)));
+            self.cells
+                .push((quiet_traces::cell_for(cell), trace, Assignment::Overwrite));
         }
     }
 

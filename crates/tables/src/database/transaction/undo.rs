@@ -6,6 +6,7 @@
 //! An undo is exact, or it fails. Only the rows of a [mass delete](is_mass_delete) come back whatever is amiss.
 
 mod parents;
+mod quiet;
 mod rewrites;
 mod shortfalls;
 mod values;
@@ -64,6 +65,7 @@ impl Transaction {
         // The sessions of one depot share its right.
         self.acquire(Subject::Row(undone::lock()), RowLock::Update, Wait::Block)?;
         let mut work = self.work_to_undo(transaction)?;
+        quiet::mark_partial(&self.latest(), &mut work.entries)?;
         let scopes = BTreeSet::from_iter(work.entries.iter().map(|entry| Some(entry.scopes.0)));
 
         let is_mass_delete = is_mass_delete(&work.entries);

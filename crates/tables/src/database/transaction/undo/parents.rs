@@ -1,6 +1,6 @@
 //! Finding the rows to which an undo has given back a key that renumbering has since made another parent's.
 
-use siding_store::{ColumnId, HistoryEntry, RowId};
+use siding_store::{HistoryEntry, RowId, Version};
 use siding_values::Result;
 
 use super::Undo;
@@ -9,7 +9,6 @@ use crate::read::locator::key_in;
 use crate::read::snapshot::Snapshot;
 use crate::schema::catalog::Catalog;
 use crate::schema::keys::Link;
-use crate::schema::renumbering::NO_KEY;
 use crate::schema::scopes;
 
 /// A child, and the row that has its key.
@@ -71,17 +70,23 @@ impl Undo<'_> {
             let Some(former) = latest.former_keys(link, parent)? else {
                 return Ok(None);
             };
-            // A row that an undo has put back has lost the marks that it had.
-            let stored = latest
-                .version(link.parent, parent)?
-                .unwrap_or_default()
-                .seen()?;
-            let insert = stored.cell(ColumnId::LOCATION);
-            let is_restored =
-                insert.is_none_or(|it| self.undoers.contains(&it.version.transaction()));
+            // An undo changes the marks too, so they say nothing of a row that has got its key from one.
+            let row = latest.version(link.parent, parent)?.unwrap_or_default();
+            let stored = row.seen()?;
+            let is_undone = referenced.positions.iter().any(|position| {
+                let cell = link.parent.columns[*position].storage.cell;
+                let writer = stored
+                    .cell(cell)
+                    .into_iter()
+                    .flat_map(|it| it.version.sources());
+                row.change(cell).is_some()
+                    || writer
+                        .map(Version::transaction)
+                        .any(|it| self.undoers.contains(&it))
+            });
             let is_meant = match meant {
-                Some(meant) => is_restored || meant.starts_with(&former.alias),
-                None if is_restored => insert.is_none() || former.first() != Some(NO_KEY),
+                _ if is_undone => true,
+                Some(meant) => meant.starts_with(&former.alias),
                 None => {
                     let values = latest.row(link.parent, parent, &referenced.positions)?;
                     former.first() == values.and_then(|it| referenced.hash(&it))

@@ -13,7 +13,6 @@ use crate::schema::catalog::{Column, Table};
 use crate::schema::large;
 use crate::schema::late_defaults::FILLED_AT;
 use crate::schema::layout::{Decoder, LazyRow, RowBuffers};
-use crate::schema::quiet_counts;
 use crate::schema::row_version::{CellList, RowVersion, push_change};
 use crate::schema::sums::{self, RecordedSum};
 use crate::time::timestamp;
@@ -73,7 +72,7 @@ impl Comparison<'_> {
             |cell| (entry.values.iter()).any(|it| it.column == cell && it.old != it.new);
         // It may have gone to an unknown value and back. Every entry repeats the key, written or not.
         let cell = column.storage.cell;
-        let may_have_returned = self.is_partial(column)
+        let may_have_returned = entry.is_partial
             && entry.values.iter().any(|it| it.column == cell)
             && (!table.key_cells().contains(&cell) || self.writer(cell)? == Writer::Itself);
         if !is_changed(cell) && !may_have_returned {
@@ -91,7 +90,7 @@ impl Comparison<'_> {
         }
         if !self.is_as_left(position)? || self.has_group_changed(position)? {
             return Ok(Reversal::Stays);
-        } else if self.is_partial(column) {
+        } else if entry.is_partial {
             return Ok(Reversal::Unknown(Shortfall::NeverHere));
         }
         let old = old_values(table, entry)?.swap_remove(position);
@@ -123,7 +122,7 @@ impl Comparison<'_> {
                 return Ok(Some(Reversal::Unknown(Shortfall::ConcurrentSet)));
             }
             Writer::Later => return Ok(Some(Reversal::Stays)),
-            Writer::Itself if self.is_partial(column) => {
+            Writer::Itself if entry.is_partial => {
                 return Ok(Some(Reversal::Unknown(Shortfall::NeverHere)));
             }
             // Whether one of the later changes was a set is no longer known.
@@ -159,11 +158,6 @@ impl Comparison<'_> {
             && column
                 .as_sum()
                 .is_some_and(|it| it.has_unseen_additions(&stored)))
-    }
-
-    /// Whether the update may have replaced another value of `column` than the entry has.
-    fn is_partial(&self, column: &Column) -> bool {
-        self.entry.is_partial || quiet_counts::has_skipped(self.entry, column.storage.cell)
     }
 
     /// Goes by what is stored.
