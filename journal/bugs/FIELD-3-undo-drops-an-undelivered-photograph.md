@@ -9,4 +9,4 @@
 - **What failed:** The depot's backup took the attachment for one that it had written and lost.
 - **Test:** `--case FIELD-3`.
 - **Cost:** A tablet keeps such a file for 30 days. After each merge with large values it looks up what it owes. A keeper reads its history's list of large values when nobody can supply a depot's write. None of that was timed.
-- **What is left:** If the tablet is wiped or loses the scope before it hears of the undo, the row stays listed as `incomplete`. A strict depot refuses such an undo with `58000`, since its peers ask for the bytes.
+- **What is left:** If the tablet is wiped or loses the scope before it hears of the undo, the row may stay listed as `incomplete`. CORE-130 shows that for its own delete, which only its history keeps. A strict depot refuses such an undo with `58000`, since its peers ask for the bytes.

@@ -15,7 +15,7 @@ column NULL and listed. For only those that may mask, two seeds of `late_writes_
 **Tests.** `cases_security_old_values.py`.
 
 **Second fix.** A node that joined the row's scope later still got the original, and so did the new scope of a child that only followed its parent. A third try at replacing every value that may be masked failed in the same two seeds.
-One of them has `to_jsonb`, which hides nothing. So the migration now writes only what a `USING` hashes, or changes within its kind, such as `round` or `date_trunc`. The fix of FIELD-4 writes texts that lose a part.
+One of them has `to_jsonb`, which hides nothing. So the migration now writes only what a `USING` hashes. To write every change of a number or a time as well made `AT TIME ZONE` rewrite whole tables, and fail for want of history (CORE-133, from an independent model-run test). The fix of FIELD-4 writes texts that lose a part.
 Such a migration sends every row to the peers again.
 
-**What is left.** A cast that rounds counts as no mask, and nor does a function that gives another kind of value. A late write, or a value that an earlier release masked, keeps its original until its row is written or moved.
+**What is left.** Rounding, and any other function, still leaves the original for a node that joins the scope. A late write, or a value that an earlier release masked, keeps its original until its row is written or moved.

@@ -1,5 +1,5 @@
 """A change of type that hides nothing writes no rows, and so needs no room in the history."""
-from rig import case, expected_failure
+from rig import case
 
 
 def add_a_time_zone(f, using):
@@ -9,7 +9,6 @@ def add_a_time_zone(f, using):
     f.expect(not updates, f"writes-no-rows: the history has {updates}")
 
 
-@expected_failure
 @case("stuck", "CORE-133")
 def conversion_at_a_time_zone_writes_no_rows(f):
     add_a_time_zone(f, "at AT TIME ZONE 'UTC'")

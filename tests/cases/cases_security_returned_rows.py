@@ -1,5 +1,5 @@
 """Private values that RETURNING gives reach no other scope through a new row of their own table."""
-from rig import case, expected_failure
+from rig import case
 
 RETURNED = "(UPDATE {} SET note = note RETURNING *)"
 
@@ -16,13 +16,11 @@ def copy_within(f, table, source):
     f.expect(not (rows := mate.rows(f"TABLE {table}")), f"private: the tablet of region 2 has {rows}")
 
 
-@expected_failure
 @case("hole", "CORE-131")
 def returned_value_reaches_no_open_row_of_its_table(f):
     copy_within(f, "defects", RETURNED)
 
 
-@expected_failure
 @case("hole", "CORE-131")
 def returned_value_of_a_tablets_copy_reaches_no_shared_row(f):
     copy_within(f, "audit", RETURNED)

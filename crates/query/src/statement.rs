@@ -242,7 +242,15 @@ impl Prepared {
     /// False if, as a client's own statement, it can take no value from one table to another.
     pub fn may_copy(&self) -> bool {
         let uses = &self.bound.uses;
-        uses.reads_indirectly || (self.copying.is_some() && uses.locks.len() > 1)
+        // Two writes of one table share a lock, and RETURNING can take values from one to the other.
+        let has_two_writes = || {
+            let mut writes = 0;
+            (self.bound.plan)
+                .walk(&mut |node| writes += u32::from(matches!(node.step, Step::Write(_))));
+            writes > 1
+        };
+        uses.reads_indirectly
+            || (self.copying.is_some() && (uses.locks.len() > 1 || has_two_writes()))
     }
 
     pub fn flows(&self) -> &Flows {

@@ -136,7 +136,7 @@ impl Transaction {
         let mut decoder = Decoder::new(&new, &[new_position]);
         let mut new_row = new.empty_row();
         let (from, to) = (old_column.storage.cell, new_column.storage.cell);
-        let is_mask = new.is_replicated() && is_mask(&old_column.data_type, convert);
+        let is_mask = new.is_replicated() && convert.any(&mut is_hash);
         let mut witnessed = other_inputs(old, position, convert);
         if !self.is_shared(old.oid) {
             witnessed.clear();
@@ -349,17 +349,6 @@ fn choose_method(table: &Table, position: usize, convert: &Expr, context: &dyn C
         missing = Some(cell::to_vec(&value));
     }
     Method::Rewrite { missing }
-}
-
-/// Whether an expression hashes a value of the type `from`, or makes it a coarser one of its kind. A text that loses a part is told
-/// by its value. Other conversions are better not written, since a later one can then still list the value as it was.
-fn is_mask(from: &Type, convert: &Expr) -> bool {
-    let keeps_kind = [Category::Numeric, Category::DateTime].iter().any(|it| {
-        [from, &convert.ty]
-            .iter()
-            .all(|ty| ty.base().category() == *it)
-    }) || (from.is(&convert.ty) && !is_text(from));
-    convert.any(&mut is_hash) || (keeps_kind && !only_restates(convert))
 }
 
 /// A hash is meant to hide its text, which an entry would show.
