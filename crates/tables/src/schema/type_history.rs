@@ -483,7 +483,7 @@ impl TypeHistory {
         written: &[u8],
         data_type: &Type,
     ) -> Result<Value> {
-        self.replay_and_compare(time, named, written, data_type, |_, _| ())
+        self.replay_and_compare(time, named, written, data_type, &mut false)
     }
 
     /// Whether a cell that names `named` has yet to take a step that may drop a part of its text.
@@ -499,21 +499,20 @@ impl TypeHistory {
         written: &[u8],
         data_type: &Type,
     ) -> bool {
-        let mut is_kept = true;
-        let compare = |old: &Value, new: &Value| is_kept &= keeps_text(old, new);
-        self.replay_and_compare(i64::MAX, named, written, data_type, compare)
+        let mut has_dropped = false;
+        self.replay_and_compare(i64::MAX, named, written, data_type, &mut has_dropped)
             .is_ok()
-            && !is_kept
+            && has_dropped
     }
 
-    /// `compare` gets the values before and after each such step.
+    /// Once such a step `has_dropped` a part, the text is listed whole, so later casts may cut it as they were asked to.
     fn replay_and_compare(
         &self,
         time: i64,
         named: Option<ConversionId>,
         written: &[u8],
         data_type: &Type,
-        mut compare: impl FnMut(&Value, &Value),
+        has_dropped: &mut bool,
     ) -> Result<Value> {
         let Origin {
             mut next, detour, ..
@@ -525,12 +524,12 @@ impl TypeHistory {
             next += 1;
         }
         for (place, step) in self.steps.iter().enumerate().skip(next) {
-            if let Some((expression, environment)) = step.method.replayed(step.rank <= time) {
+            if let Some((expression, environment)) =
+                step.method.replayed(step.rank <= time && !*has_dropped)
+            {
                 let old = cell::decode(converted.as_deref().unwrap_or(written), &step.from)?;
                 let new = evaluate(expression, std::slice::from_ref(&old), environment)?;
-                if step.method.is_compared() {
-                    compare(&old, &new);
-                }
+                *has_dropped |= step.method.is_compared() && !keeps_text(&old, &new);
                 if place + 1 == self.steps.len() && data_type.definition().is_none() {
                     return Ok(new);
                 }
