@@ -1,5 +1,5 @@
 """A migration cuts a text that it can see, although that was late for an earlier migration."""
-from rig import case, expected_failure
+from rig import case
 from steps_merges import pause, resume
 
 
@@ -14,7 +14,6 @@ def cut_a_late_text(f, earlier):
     f.expect((code := depot.one("TABLE parts")) == "AB", f"converted: the code reads {code}")
 
 
-@expected_failure
 @case("wrong", "CORE-132")
 def cast_cuts_a_late_text_that_has_lost_a_part(f):
     cut_a_late_text(f, "replace(code, '-', '')")
