@@ -48,7 +48,6 @@ def revoke_the_only_holder(f, writes):
         depot.kill()
 
 
-@expected_failure
 @case("stuck", "TOOLS-122")
 def restored_depot_waits_for_a_tablet_that_it_refuses_as_revoked(f):
     revoke_the_only_holder(f, TOGETHER)

@@ -1,7 +1,7 @@
 """Nodes that wait for each other to catch up, though every member is running and connected."""
 import shutil
 
-from rig import case, expected_failure, until
+from rig import case, until
 from steps_sync import DEFECTS, TWO_DEFECTS, back_up, restore
 
 
@@ -26,7 +26,6 @@ def move_to_new_disks(f, count):
     all_answer(f)
 
 
-@expected_failure
 @case("stuck", "TOOLS-120")
 def two_moved_depots_wait_for_each_others_tablets(f):
     """Neither stands for its own tablet while it waits for the other's."""
@@ -52,7 +51,6 @@ def join_beside_a_restored_depot(f, is_waiting):
     all_answer(f)
 
 
-@expected_failure
 @case("stuck", "TOOLS-120")
 def restored_depot_and_the_first_tablet_of_a_scope_wait_for_each_other(f):
     """The depot waits for the newcomer as a holder of scope 2, and the newcomer for the depot to stand for the crew."""

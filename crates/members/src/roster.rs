@@ -170,6 +170,11 @@ impl Roster {
         for (key, row) in &self.arriving {
             if key.table == layout::NODES {
                 members.extend(self.resolve(History::read(row))?);
+            } else if key.table == layout::INVITES
+                && row.cell(layout::REVOKED).is_some()
+                && let Some(holder) = first_claimant(row)
+            {
+                members.extend(self.member(holder)?);
             }
         }
         Ok(members)

@@ -103,8 +103,8 @@ pub enum Notice {
     ClockStep(i64),
     /// The sender, which may have greeted as one that is joining, has its first copy.
     Joined,
-    /// The sender, which may have greeted as one that is stale, has caught up.
-    Refreshed,
+    /// The sender, which may have greeted as one that is stale, has caught up in these scopes.
+    Refreshed(siding_store::ScopeSet),
     /// Between nodes that hold everything: when other nodes were last heard from.
     LastSeenTable(Vec<(NodeId, LastSeen)>),
     /// How much has arrived of the large batch that the receiver is sending, if there is one.

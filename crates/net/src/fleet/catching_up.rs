@@ -78,8 +78,9 @@ pub(crate) struct CatchUp {
     pub run: Run,
     /// Whether the first copy has come in during this run.
     pub joined: watch::Sender<bool>,
-    /// If the folder was a backup's at the start, whether it has yet to catch up.
-    pub is_stale: watch::Sender<Option<bool>>,
+    began_from_backup: bool,
+    /// If so, the scopes in which it has caught up. Once it answers, that is all of them.
+    pub fresh_scopes: watch::Sender<Option<ScopeSet>>,
     /// Whether a peer has met a later run than this one.
     is_restored: AtomicBool,
     /// Whether the operator has said to go on without the peers that are out of reach.
@@ -164,7 +165,8 @@ impl CatchUp {
         Ok(Self {
             run,
             joined: watch::Sender::new(false),
-            is_stale: watch::Sender::new(is_from_backup.then_some(true)),
+            began_from_backup: is_from_backup,
+            fresh_scopes: watch::Sender::new(None),
             is_restored: AtomicBool::new(false),
             skips_absent_peers: skips_absent_peers.into(),
             started: Instant::now(),
@@ -174,6 +176,10 @@ impl CatchUp {
 
     pub fn is_joining(&self) -> bool {
         !self.state.lock().has_first_copy
+    }
+
+    pub fn is_stale(&self) -> bool {
+        self.began_from_backup && *self.fresh_scopes.borrow() != Some(ScopeSet::Everything)
     }
 
     /// Whether it takes no login until it has synced.
@@ -400,6 +406,9 @@ impl Node {
                     .refreshed
                     .add(connection, self.scopes_of(connection, true));
             }
+            let fresh = &state.refreshed.by_fresh_peers;
+            (self.catch_up.fresh_scopes)
+                .send_if_modified(|told| std::mem::replace(told, fresh.clone()) != *fresh);
         }
         if state.waiting.is_some() {
             state.waiting = match progress {
@@ -425,7 +434,9 @@ impl Node {
             };
             if state.waiting.is_none() {
                 if std::mem::take(&mut state.is_from_backup) {
-                    self.catch_up.is_stale.send_replace(Some(false));
+                    self.catch_up
+                        .fresh_scopes
+                        .send_replace(Some(ScopeSet::Everything));
                     local::write_if_possible(&self.store, local::FROM_BACKUP, &false)?;
                 }
                 tracing::info!("ready for queries");

@@ -286,7 +286,7 @@ impl Node {
             release: Release::own(),
             is_read_only: self.store.is_read_only(),
             joining: self.has_no_copy_to_give(),
-            is_stale: *self.catch_up.is_stale.borrow() == Some(true),
+            is_stale: self.catch_up.is_stale(),
             may_go_back: self.store.may_go_back(),
             expulsions: self.shown_expulsions(),
             strict: self.strict.is_some(),

@@ -1,7 +1,7 @@
 //! Whom a new or restored node still waits for, once it has all that the peers in its reach can give.
 //!
 //! A peer that answers queries stands for all holders of the scopes that it has supplied. One that is itself restored, and
-//! still waits, stands only for itself.
+//! still waits, does so only for the scopes in which it has caught up with such a peer. In the others it stands for itself.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
@@ -15,37 +15,40 @@ use crate::node::Node;
 use crate::peer::connection::Connection;
 
 /// Whether a peer's rows are more than a backup's.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(crate) enum Freshness {
     Fresh,
     Stale,
-    /// It has caught up during this connection. What that brought it is here once this is answered.
-    Refreshed(Ticket),
+    /// It has caught up in these scopes. What that brought it is here once the ticket is answered.
+    Refreshed(ScopeSet, Ticket),
 }
 
 /// The scopes in which a node has caught up.
 #[derive(Default)]
 pub(super) struct Supplied {
     /// With `None`, not even the global one.
-    by_fresh_peers: Option<ScopeSet>,
+    pub by_fresh_peers: Option<ScopeSet>,
     by_stale_peers: BTreeMap<NodeId, ScopeSet>,
 }
 
 impl Supplied {
     pub fn add(&mut self, connection: &Connection, scopes: ScopeSet) {
-        let freshness = *connection.peer_freshness.lock();
-        let is_fresh = match freshness {
-            Freshness::Fresh => true,
-            Freshness::Stale => false,
-            Freshness::Refreshed(ticket) => {
-                connection.session.is_answered(ticket) || connection.status().holding_back
+        let freshness = connection.peer_freshness.lock().clone();
+        let has_come =
+            |ticket| connection.session.is_answered(ticket) || connection.status().holding_back;
+        let fresh = match freshness {
+            Freshness::Fresh => Some(scopes.clone()),
+            Freshness::Refreshed(fresh, ticket) if has_come(ticket) => {
+                Some(scopes.intersection(&fresh))
             }
+            Freshness::Refreshed(..) | Freshness::Stale => None,
         };
-        if is_fresh {
-            let known = self.by_fresh_peers.get_or_insert(ScopeSet::only([]));
-            *known = known.union(&scopes);
-        } else {
+        if fresh.as_ref() != Some(&scopes) {
             self.by_stale_peers.insert(connection.peer, scopes);
+        }
+        if let Some(fresh) = fresh {
+            let known = self.by_fresh_peers.get_or_insert(ScopeSet::only([]));
+            *known = known.union(&fresh);
         }
     }
 
@@ -98,6 +101,8 @@ impl Node {
         for member in news.depots.values().chain(news.tablets.values()) {
             if member.shut_out.is_none() {
                 members.insert(member.node, member.holdings.clone());
+            } else {
+                members.remove(&member.node);
             }
         }
         members.retain(|node, scopes| {
