@@ -160,9 +160,7 @@ impl Transaction {
                 .filter(|_| from == to)
                 .unwrap_or_default();
             // It was late for an earlier migration, and is listed only for as long as its cell stays as it is.
-            if old_column.loses_text(&stored) {
-                return Ok(());
-            }
+            let is_listed = old_column.loses_text(&stored);
             decoder.decode(id, version, &mut new_row)?;
             let reads_the_same = value.is_identical(&new_row[new_position])
                 && !new_column.loses_text(&stored)
@@ -173,7 +171,7 @@ impl Transaction {
             let is_masked = is_mask
                 && version.cell_value(from)?.is_some()
                 && !old_column.is_behind_fence_in(version)?;
-            if !reads_the_same || has_moved || is_masked {
+            if !is_listed && (!reads_the_same || has_moved || is_masked) {
                 conversions::push(changes, version, from, (&new, new_column), &value)?;
                 new_row[new_position] = value;
             }
