@@ -40,7 +40,9 @@ They were in one run, with a load average of about 170 on 32 cores.
 | Test | What happened | Since then |
 | --- | --- | --- |
 | `a_download_outlives_a_mate_that_is_killed_with_its_pieces` | The tablet was not in sync after 120 s. | It passed 42 times of 42. FLAKY-7 may have been the cause. |
-| `the_links_of_a_crew_with_a_hotspot_carry_each_byte_about_once` | 2.4 times the bytes went up, against a bound of 2. | It passed twice. |
+| `the_links_of_a_crew_with_a_hotspot_carry_each_byte_about_once` | 2.4 times the bytes went up, against a bound of 2, and the upload took 62 s. | It passed four times. At a load of 90 the ratio was 1.0, and the upload took 6 s. |
+
+`every_promise_holds_while_nodes_fail`, unchanged, passed 84 times of 84, on two builds, at loads of up to 280. The count was stopped short of 100 to free the machine.
 
 ## What has not been checked
 
