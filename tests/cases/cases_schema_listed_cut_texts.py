@@ -1,0 +1,55 @@
+"""A late text that a USING function has cut reads as converted, and is listed whole. Later work must keep both true."""
+from rig import answer, case, expected_failure, listed
+from steps_policies import comes_back, last_id
+
+NOTES = ["CREATE TABLE notes (region text NOT NULL, body text)", "SELECT siding.set_scope_column('notes', 'region')"]
+
+
+def cut_a_late_text(f, region, column, using):
+    depot, tablet = f.pair(*NOTES, scopes=(1, 2, 12))
+    tablet.cut()
+    tablet.run([f"INSERT INTO notes VALUES ('{region}', 'crack at km 12')"])
+    depot.run([f"ALTER TABLE notes ALTER {column} TYPE text USING {using}"])
+    comes_back(f, tablet)
+    f.settle()
+    return depot
+
+
+def renumber_regions(f, region):
+    depot = cut_a_late_text(f, region, "region", "left(region, 1)")
+    depot.run(["ALTER TABLE notes ALTER region TYPE int USING region::int + 100"])
+    crew = f.add("crew", [depot], (101,))
+    f.settle()
+    found = [node.rows("SELECT region FROM notes") for node in (depot, crew)]
+    f.expect(found == [[(101,)]] * 2, f"row-is-in-its-scope: the depot and the tablet of scope 101 have {found}")
+
+
+@expected_failure
+@case("wrong", "CORE-140")
+def row_with_a_cut_scope_key_moves_when_the_key_is_converted_again(f):
+    renumber_regions(f, "12")
+
+
+@case("held", "CORE-140")
+def row_with_a_whole_scope_key_moves_when_the_key_is_converted_again(f):
+    renumber_regions(f, "1")
+
+
+def undo_a_delete(f, using):
+    depot = cut_a_late_text(f, "1", "body", using)
+    f.require("km 12" in str(listed(depot)), "set-up: the text is not listed")
+    depot.run(["DELETE FROM notes"])
+    f.note(answer(depot, f"SELECT siding.undo('{last_id(depot)}')"))
+    body = depot.one("SELECT min(body) FROM notes")
+    f.expect(body != "crack" or listed(depot), "never-cut-unseen: the text is back as its beginning, and is not listed")
+
+
+@expected_failure
+@case("loss", "CORE-141")
+def undo_does_not_pass_off_a_text_that_a_function_cut(f):
+    undo_a_delete(f, "left(body, 5)")
+
+
+@case("held", "CORE-141")
+def undo_does_not_pass_off_a_text_that_a_cast_cut(f):
+    undo_a_delete(f, "body::varchar(5)")
