@@ -13,9 +13,16 @@ Each was run by a model that had not written the code, on real nodes. The kinds 
 | 3 | Those of receipts, readiness, disks and upgrades | TOOLS-20 to 28 | 2 | 4 | 3 |
 | 3 | Those of held and urgent work, and privacy | CORE-40 to 45 | 1 | 2 | 3 |
 | 4 | The fixes of the third wave's bugs | CORE-60 to 66 | 2 | 4 | 1 |
+| 5 | The core | CORE-100 to 114 | 7 | 7 | 1 |
+| 5 | Clients and connectors | DRIVER-100 to 106 | 0 | 4 | 3 |
+| 5 | The operator's tools | TOOLS-100 to 103 | 0 | 4 | 0 |
+| 6 | The fixes of undo and privacy | CORE-120 to 134 | 4 | 8 | 3 |
+| 6 | Those of transactions, migrations and SQL | CORE-140 to 144 | 1 | 2 | 2 |
+| 6 | Those of readiness, receipts and links | TOOLS-120 to 122 | 0 | 1 | 2 |
 
-The fixes themselves caused 26 of the third wave's 34 bugs, although their own cases passed. Five of the fourth wave's seven are again in rows that merge under an open transaction, so that needs a simpler rule, and no more patches.
-The fixes of CORE-60, CORE-65, FLAKY-3, FLAKY-4 and DRIVER-20 to 30 have had no independent test.
+The fixes themselves caused 26 of the third wave's 34 bugs, although their own cases passed. Five of the fourth wave's seven are again in rows that merge under an open transaction, so that was [redesigned](open-transactions.md).
+The sixth wave found nothing in the redesign. About half of its bugs came from other fixes, and four lie in the rows that a tablet keeps private.
+The fixes of the sixth wave's own bugs have had no independent test. Nor have those of CORE-112 to 115, MERGE-27 and 28, DRIVER-106, and SCHEMA-1 and 50.
 
 **The record.** The second wave checked 57 fault runs, with 33,351 commits, against the core's promises. 54 passed. In seeds 7019 and 7123 a depot's history had one write twice, as won and as lost, after a move;
 that is LEDGER-20. Seed 7021 listed a plain cascade as a `schema` conflict, which may be RESYNC-12, and has not been traced.

@@ -1,6 +1,6 @@
 """A merge passes locks. A client that relies on its lock loses no peer's write unlisted, and commits no half of its own work."""
 import psycopg
-from rig import case, connect, expected_failure
+from rig import case, connect
 
 STOCK = ["CREATE TABLE stock (id int PRIMARY KEY, region int NOT NULL, qty int NOT NULL, note text, marks int[])",
          "SELECT siding.set_scope_column('stock', 'region')", "SELECT siding.set_merge('stock', 'qty', 'sum')",
