@@ -2,8 +2,8 @@
 from rig import answer, case, expected_failure, until
 from steps_sync import DEFECTS, NOTES, TWO_DEFECTS, back_up, restore
 
-APART = ["UPDATE defects SET note = 'b'", "INSERT INTO notes VALUES (1, 'b')"]
-TOGETHER = ["BEGIN", *APART, "COMMIT"]
+WHOLE = ["INSERT INTO notes VALUES (1, 'b')"]
+HELD = ["BEGIN", "UPDATE defects SET note = 'b'", *WHOLE, "COMMIT"]
 
 
 def restore_to_before(f, scopes, change, writes):
@@ -31,12 +31,12 @@ def take_a_scope_away(f, writes):
 @expected_failure
 @case("hole", "TOOLS-121")
 def restored_depot_serves_a_scope_that_a_held_batch_takes_away(f):
-    take_a_scope_away(f, TOGETHER)
+    take_a_scope_away(f, HELD)
 
 
 @case("held", "TOOLS-121")
 def restored_depot_learns_from_a_tablet_that_a_scope_was_taken_away(f):
-    take_a_scope_away(f, APART)
+    take_a_scope_away(f, WHOLE)
 
 
 def revoke_the_only_holder(f, writes):
@@ -51,9 +51,9 @@ def revoke_the_only_holder(f, writes):
 @expected_failure
 @case("stuck", "TOOLS-122")
 def restored_depot_waits_for_a_tablet_that_it_refuses_as_revoked(f):
-    revoke_the_only_holder(f, TOGETHER)
+    revoke_the_only_holder(f, HELD)
 
 
 @case("held", "TOOLS-122")
 def restored_depot_does_not_wait_for_a_revoked_tablet(f):
-    revoke_the_only_holder(f, APART)
+    revoke_the_only_holder(f, WHOLE)
