@@ -1,5 +1,5 @@
 """A restored depot meets a tablet that has been given a scope, and has none of its rows yet."""
-from rig import answer, case, expected_failure, until
+from rig import answer, case, until
 from steps_sync import DEFECTS, NOTES, TWO_DEFECTS, back_up, comes_to, founder, leave, listening, restore
 
 
@@ -24,7 +24,6 @@ def restore_beside_a_tablet(f, scopes):
     f.expect(found == [("b",), ("b",)], f"first-answer: {found}")
 
 
-@expected_failure
 @case("wrong", "TOOLS-124")
 def held_batch_counts_for_a_scope_that_its_sender_has_not_fetched(f):
     restore_beside_a_tablet(f, ["1", "2"])

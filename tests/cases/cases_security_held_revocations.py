@@ -1,5 +1,5 @@
 """A revocation that reaches a node from a tablet with fewer scopes, together with half of a later transaction."""
-from rig import answer, case, errors, expected_failure, until
+from rig import answer, case, errors, until
 from steps_sync import DEFECTS, NOTES, TWO_DEFECTS, behind, comes_to, founder, listening
 
 WRITES = ["UPDATE defects SET note = 'b'", "INSERT INTO notes VALUES (1, 'b')"]
@@ -24,7 +24,6 @@ def carry_a_revocation_to_a_mate(f, writes):
     f.expect(not (found := answer(mate, "SELECT note FROM notes WHERE id = 2")), f"writes-nothing: the mate has {found}")
 
 
-@expected_failure
 @case("hole", "TOOLS-123")
 def tablet_serves_a_mate_whose_revocation_is_in_a_held_batch(f):
     carry_a_revocation_to_a_mate(f, ["BEGIN", *WRITES, "COMMIT"])

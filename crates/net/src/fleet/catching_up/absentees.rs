@@ -68,9 +68,11 @@ impl Node {
     /// A folder that has whole rows of its own `accepts_held` batches, since only a login can release those.
     pub(super) fn scopes_of(&self, connection: &Connection, accepts_held: bool) -> ScopeSet {
         let served = connection.session.served_scopes();
-        match self.authority.foreseen_member(connection.peer) {
-            Some(peer) if accepts_held && connection.status().holding_back => {
-                served.union(&peer.holdings)
+        // The batch may take a scope from its sender, or grant one that is yet to be fetched.
+        let peer = self.authority.member(connection.peer);
+        match peer.zip(self.authority.foreseen_member(connection.peer)) {
+            Some((peer, foreseen)) if accepts_held && connection.status().holding_back => {
+                served.union(&peer.holdings.intersection(&foreseen.holdings))
             }
             _ => served,
         }
