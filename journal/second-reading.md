@@ -280,3 +280,34 @@ Another model read these, and had written none of them. It also ran throwaway ca
 | The fix of that (d5892618) | Does it drop or settle anything that it did not before? | Sound, by reading. A copy is now also kept if a held scope lacks one of its values and no head there covers it. That can only keep more copies, and settling decides as before. Its test has that history. |
 
 The 13 expected failures and the 13 lines in the first three tables of docs/known-issues.md match one to one. What is left of SEC-41 shares the line of SEC-19, and has no test of its own.
+
+## The record and the simulation's ledger, from c5757dc3 to f76e016a
+
+These verdicts are a model's readings of diffs. It wrote none of the changes, and ran none of these tests. It read the whole difference of `tests/cases/record.py`, and of `ledger.rs`, `ledger/` and `simulation.rs`
+in `crates/sync/tests/sync`, with the helpers that the changed lines call. Each check is compared with its state at c5757dc3. That covers three of the four repairs that [had no second reading](#from-c5757dc3-to-the-release), but not that of the benchmarks' watchers.
+
+Four changes are weaker. Three follow a documented rule, and the fourth excuses a cell of a row that is deleted anyway. None needs undoing.
+
+**Weaker.**
+
+| change | verdict | what it leaves unchecked |
+| --- | --- | --- |
+| `keep_apart_from_moves` in `record.py` | It narrows the workload, and leaves the checker alone. It follows a rule: a lost half [waits for `siding.release`](../docs/troubleshooting.md#when-half-a-transaction-is-missing). The earlier reading compared it with `--without lost_deletes`, but that was off by default and spared only deletes. This is always on and covers every kind of write, so the default run is narrower than it was. | Any fault, and not only the wait, that follows when a folder of several scopes is lost with its own write of a moved row. No option brings those writes back. It is wider than its reason, since a move that rolled back counts too. A passing run is therefore no evidence about PROM-78 or PROM-101. |
+| `kept_for_lost_backlogs` | It follows the first of [collection's limits](../docs/collection.md#limits). It applies only to runs with losses, and the count must be exact. | The count is one sum over all nodes, so one too many here could hide one too few there. This check never sees those tombstones go. |
+| `passed_cells` | It follows the [guarantee's limit](../docs/guarantees.md#whole-transactions) for a transaction that passes a held-back batch. It excuses only what could be read, and never what was overwritten or locked. | The excuse holds on every node, and not only behind the depot that held the batch. |
+| `is_collected_move` | The guarantee's limits do not name it. It is accepted because the row is deleted on this node with or without that cell, by the very delete that some node has collected. The move's other writes are still demanded. | That the node which collected the row was this node's source. |
+
+**As strict, or stricter.**
+
+| change | verdict |
+| --- | --- |
+| `55000` for writes of `later` | Stricter. The error must name that table, and follow the start of a transaction that sets its rule and has not failed. |
+| `55000` for `dismiss`, with `had_rule` and `of_row` | Stricter. The row must also have been inserted with no rule in sight. A row that is refused after it should have reopened still passes, as before. |
+| `--without lost_deletes` is gone | No check changes. Names are not validated, so that one is now ignored. |
+| `excused` and `has_listed_loss` | Stricter. Any release used to switch off `find_torn` and `find_half`. Now only a salvage's listed loss does, as it did before. A release still excuses every transaction that its depot has not wholly received, and not only those given up. It still switches off the checks of causes, policies and replaced values. |
+| `release_on` and `release_lost` | As strict. The release now spares what has survived, by the same call as the node's. It trusts `surviving_position`, which the `chained` runs check against every node's heads. |
+| `is_urgent` | Stricter. Only an urgent transaction may pass what it replaced, where any could in a run that had urgent ones. The random draws are the same. An abandoned draft leaves the flag set, and `propose_deletes` would inherit it, but that excuses no more than before. |
+| Pairs in `passed_between_depots`, and `regional_depots_held_back` | Stricter. Each missing write needs a held-back regional depot that has it, or an earlier excuse of that pair of transactions. One excuse used to cover everything that the transaction could read. |
+| `chained`, and the seeds 5375091 and 5495028 | They only add runs. `chained` is off in the others, and no seed was removed. |
+
+The manual disagrees with itself on one of these rules. docs/collection.md says that revoking the node frees the kept tombstones, and docs/corner-cases.md that they stay if it "is revoked or loses a scope". Which is right was not traced.
