@@ -18,7 +18,7 @@ Each was run by a model that had not written the code, on real nodes. The kinds 
 | 5 | The operator's tools | TOOLS-100 to 103 | 0 | 4 | 0 |
 | 6 | The fixes of undo and privacy | CORE-120 to 134 | 4 | 8 | 3 |
 | 6 | Those of transactions, migrations and SQL | CORE-140 to 144 | 1 | 2 | 2 |
-| 6 | Those of readiness, receipts and links | TOOLS-120 to 122 | 0 | 1 | 2 |
+| 6 | Those of readiness, receipts and links | TOOLS-120 to 126 | 0 | 4 | 3 |
 
 The fixes themselves caused 26 of the third wave's 34 bugs, although their own cases passed. Five of the fourth wave's seven are again in rows that merge under an open transaction, so that was [redesigned](open-transactions.md).
 The sixth wave found nothing in the redesign. About half of its bugs came from other fixes, and four lie in the rows that a tablet keeps private.
@@ -26,11 +26,18 @@ The fixes of the sixth wave's own bugs have had no independent test. Nor have th
 
 **The record.** The second wave checked 57 fault runs, with 33,351 commits, against the core's promises. 54 passed. In seeds 7019 and 7123 a depot's history had one write twice, as won and as lost, after a move;
 that is LEDGER-20. Seed 7021 listed a plain cascade as a `schema` conflict, which may be RESYNC-12, and has not been traced.
+The fifth wave checked 17 runs. Seeds 7710102, 7710105, 7710106 and 7710111 listed children that had their parents, each just after a row got its first scope, which is CORE-109. They have not been run again.
+Of its 9 runs of the ledger load, 2 failed by rules that 0.5.0 has changed.
 
 **Upgrades.** About 900 cases' end states went through a backup, a restore and new nodes, some after an upgrade from 0.1.0 or 0.4.0. 500 random chains of type changes from each of 0.1.0 and 0.2.0 read the same afterwards.
 
 ## Leads
 
+- In four probes, none of a depot's urgent transactions passed its backlog, although all of a tablet's did.
+- A paused tablet that mends itself syncs, and is left in the mode `rows`. `DROP USER` fails on a full disk. A depot that was backed up before anybody joined answers at once when it is restored.
+- A restored depot does not pass a held revocation on to its regional depots. A moved depot on a full disk refuses logins, and names a tablet that is connected.
+- A private copy stays behind when its parent moves. Dropping a sum that a `USING` has read lists a needless `update_update`. A large late text is listed even if its `USING` leaves it as it is.
+- Dumped comparisons of `citext` rows by `<` or `IN (SELECT ...)` do not restore in PostgreSQL. The export leaves a `regclass` value stale after a rename. `ON CONFLICT DO NOTHING` beside a deferrable key gives `55000`.
 - Set up on an old release and then upgraded, `values_that_are_put_off_are_handed_out_last` (0.1.0) fails, and was not traced. So does `drop_breaks_the_default_of_a_kept_functions_parameter` (0.2.0):
   after the fork, the old function's type is not kept, so the function and the default are dropped and listed.
   Two more are no bugs of the upgrade, since their definitions answer as they did on 0.1.0 and 0.2.0: `later_namesake_takes_a_stored_call_of_a_built_in` and `stored_calls_of_one_name_keep_their_own_functions`.
@@ -55,5 +62,4 @@ They were in one run, with a load average of about 170 on 32 cores.
 
 - Some remainders have neither an expected failure nor a line in the README. Their pages name them: CORE-25 and 40, DISK-4, OPS-3 and OPS-11.
 - These fixes have no test that fails without them: FLAKY-2, the flush of held batches, and SYNC-910's change to `siding.distrust`.
-- No second reader has judged the refused work's changes to `record.py` and to the simulation's ledger. One has judged the later changes to the checkers.
-- `return` and `writes` were timed before the last fixes.
+- `return` and `writes` were timed at f76e016a, before the last fixes.

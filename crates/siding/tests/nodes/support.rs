@@ -137,11 +137,14 @@ pub fn comparable_dump(dump: &str) -> String {
 /// that each one's indexes and fingerprints agree with its rows.
 #[track_caller]
 pub fn assert_identical(nodes: &[&Node], queries: &[&str]) {
+    assert_answer_alike(nodes, &[queries, &["SELECT siding.fingerprint()"]].concat());
+}
+
+/// The same without comparing their fingerprints.
+#[track_caller]
+pub fn assert_answer_alike(nodes: &[&Node], queries: &[&str]) {
     let (first, others) = (nodes[0], &nodes[1..]);
-    for query in queries.iter().chain(&[
-        "SELECT siding.fingerprint()",
-        "SELECT * FROM siding.conflicts",
-    ]) {
+    for query in queries.iter().chain(&["SELECT * FROM siding.conflicts"]) {
         for other in others {
             assert_eq!(
                 first.rows(query),

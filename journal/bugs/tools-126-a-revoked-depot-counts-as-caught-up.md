@@ -1,0 +1,9 @@
+# TOOLS-126: a revoked depot counts as caught up
+
+**Found by** an independent model-run test of the fixes for restored nodes.
+
+**How it shows.** A restored tablet behind a restored and revoked depot answers from its backup.
+
+**Cause,** by reading. A node that stops waiting because it is shut out tells its peers that it has caught up.
+
+**Open.** No fix has been tried. `restored_depot_that_is_revoked_ends_a_tablets_wait` is expected to fail.
