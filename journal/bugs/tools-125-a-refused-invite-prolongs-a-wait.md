@@ -6,4 +6,8 @@
 
 **Cause,** by reading. TOOLS-100's fix judges the invite only at the start.
 
-**Open.** No fix has been tried. `restored_tablet_waits_on_after_its_second_invite_is_refused` is expected to fail.
+**Fix.** The wait ends once a depot has signed a refusal of the new invite too.
+
+**Test.** `restored_tablet_waits_on_after_its_second_invite_is_refused`.
+
+**Cost.** None known.

@@ -6,4 +6,10 @@
 
 **Cause,** by reading. A node that stops waiting because it is shut out tells its peers that it has caught up.
 
-**Open.** No fix has been tried. `restored_depot_that_is_revoked_ends_a_tablets_wait` is expected to fail.
+**Fix.** A node that is shut out does not say so.
+
+**Test.** `restored_depot_that_is_revoked_ends_a_tablets_wait`.
+
+**Cost.** None known.
+
+**Open,** by reading. After a restart it counts as caught up, as any node does that has answered.

@@ -4,4 +4,8 @@
 
 **Cause,** by reading. A `--peer` that has not answered is not known to be a depot, so the mate counts as a way out.
 
-**Open.** No fix has been tried. `mates_that_start_after_their_depot_is_lost_call_no_stand_in` is expected to fail.
+**Fix.** While any `--peer` is unknown, only depots count as ways out.
+
+**Test.** `mates_that_start_after_their_depot_is_lost_call_no_stand_in`.
+
+**Cost.** A tablet that names only mates calls a stand-in until each of them has answered once.

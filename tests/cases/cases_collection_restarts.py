@@ -2,7 +2,7 @@
 import time
 
 from cases_collection import BACKLOG, CRAWLING, SCHEMA
-from rig import answer, by_hand, case, expected_failure, until
+from rig import answer, by_hand, case, until
 
 VISITS = 16
 
@@ -33,7 +33,6 @@ def collect_after_a_revocation(f, restarts, priority="urgent"):
     f.expect(not kept, f"collected: {kept} after {VISITS} visits")
 
 
-@expected_failure
 @by_hand("it takes up to a minute")
 @case("promise", "CORE-10")
 def restarted_depot_collects_once_a_tablet_with_urgent_work_is_revoked(f):

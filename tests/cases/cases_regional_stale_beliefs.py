@@ -20,7 +20,6 @@ def restart_after_the_depot_is_lost(f, names_mate):
     f.expect(until(lambda: jobs(office, 1), 40), f"fails-over: the job is on no depot after 40 s; {waits(tablet)}")
 
 
-@expected_failure
 @case("stuck", "TOOLS-24")
 def mates_that_start_after_their_depot_is_lost_call_no_stand_in(f):
     restart_after_the_depot_is_lost(f, True)

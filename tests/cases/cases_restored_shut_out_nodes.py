@@ -1,5 +1,5 @@
 """Restored nodes that turn out to be revoked."""
-from rig import answer, case, expected_failure, until
+from rig import answer, case, until
 from steps_sync import DEFECTS, TWO_DEFECTS, back_up, behind, founder, regional_depot, restore
 
 
@@ -17,7 +17,6 @@ def restore_to_before_a_second_invite(f, is_revoked_again):
         tablet.kill()
 
 
-@expected_failure
 @case("stuck", "TOOLS-125")
 def restored_tablet_waits_on_after_its_second_invite_is_refused(f):
     restore_to_before_a_second_invite(f, True)
@@ -47,7 +46,6 @@ def restore_behind_a_restored_depot(f, is_revoked):
     tablet.kill()
 
 
-@expected_failure
 @case("wrong", "TOOLS-126")
 def restored_depot_that_is_revoked_ends_a_tablets_wait(f):
     """Its refusal ends its own wait, and it then tells its peers that it has caught up."""

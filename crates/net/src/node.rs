@@ -137,7 +137,7 @@ pub(crate) struct Node {
     /// The invite and name of the options, to fall back on if this node turns out to be revoked.
     spare: Option<(Invite, String)>,
     /// Whether that invite was unused at the start.
-    pub has_new_invite: bool,
+    has_new_invite: bool,
 }
 
 impl Node {
@@ -256,6 +256,14 @@ impl Node {
         self.take_up_invite(*refusal)
             .inspect_err(|error| tracing::debug!(%error, "cannot use the invite in --join"))
             .unwrap_or(false)
+    }
+
+    /// Whether this node was started with a new invite, and no depot has signed a refusal of that.
+    pub fn may_join_again(&self) -> bool {
+        let Some((invite, _)) = self.spare.as_ref().filter(|_| self.has_new_invite) else {
+            return false;
+        };
+        self.membership.is_unused(invite).unwrap_or(true) || !self.authority.is_expelled(&self.id)
     }
 
     fn take_up_invite(&self, refusal: Refusal) -> Result<bool> {

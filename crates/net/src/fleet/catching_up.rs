@@ -426,17 +426,19 @@ impl Node {
                 None => self.unanswered(state.was_old).or_else(|| {
                     let wait = || self.wait_for_absentees(&state.refreshed);
                     // No peer would supply a node that is shut out, unless it joins again.
-                    let can_catch_up =
-                        state.is_from_backup && (self.has_new_invite || self.shut_out().is_none());
+                    let can_catch_up = state.is_from_backup
+                        && (self.shut_out().is_none() || self.may_join_again());
                     let wait = can_catch_up.then(wait)??;
                     Some(format!("it was restored from a backup, or copied: {wait}"))
                 }),
             };
             if state.waiting.is_none() {
                 if std::mem::take(&mut state.is_from_backup) {
-                    self.catch_up
-                        .fresh_scopes
-                        .send_replace(Some(ScopeSet::Everything));
+                    if self.shut_out().is_none() {
+                        self.catch_up
+                            .fresh_scopes
+                            .send_replace(Some(ScopeSet::Everything));
+                    }
                     local::write_if_possible(&self.store, local::FROM_BACKUP, &false)?;
                 }
                 tracing::info!("ready for queries");

@@ -73,15 +73,17 @@ pub(crate) async fn keep_calling(
 }
 
 /// The connections to those of a tablet's `--peer`s that can take its work: the depots that are in good standing and have
-/// room. A mate counts only for a tablet that was given no depot, since it may have lost the same one.
+/// room. A mate counts only for a tablet that was given no depot, since it may have lost the same one. A `--peer` that has not
+/// answered in this run may be a depot.
 fn outlets(node: &Node, full: &BTreeSet<NodeId>) -> Vec<Arc<Connection>> {
     let peers = node.peers.lock();
     let named = Vec::from_iter(peers.dials.iter().filter_map(|it| it.node));
+    let has_unknown = named.len() < peers.dials.len();
     let met = named.iter().filter_map(|it| peers.met.get(it));
     let mut connections = Vec::from_iter(met.flat_map(|it| &it.connections).cloned());
     drop(peers);
     let mut members = named.iter().filter_map(|it| node.authority.member(*it));
-    if members.any(|it| it.role().is_depot()) {
+    if has_unknown || members.any(|it| it.role().is_depot()) {
         connections.retain(|it| node.is_depot(it.peer) && !is_known_useless(node, full, it.peer));
     }
     connections

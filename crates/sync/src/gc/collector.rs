@@ -3,6 +3,7 @@
 //!
 //! ```text
 //! l | "gc-epoch/" | scope        how the scope stands
+//! l | "gc-barred"                 the authors whose backlogs the next sweeps give up
 //! ```
 
 use std::cell::RefCell;
@@ -20,6 +21,7 @@ use crate::proto::message::{Body, EpochNews};
 use crate::reconcile::sets::ALL_WRITERS;
 
 const PREFIX: &[u8] = b"gc-epoch/";
+const BARRED: &[u8] = b"gc-barred";
 /// A larger fleet starts epochs less often, so that a depot hears about as many answers a second
 /// whatever the size.
 const MEMBERS_AT_FULL_PACE: u32 = 5;
@@ -77,8 +79,12 @@ impl Epochs {
             .map(|epoch| epoch.changed_in)
             .max()
             .unwrap_or(0);
+        let barred = snapshot
+            .local(BARRED)?
+            .and_then(|it| postcard::from_bytes(&it).ok());
         Ok(Self {
             scopes,
+            barred: barred.unwrap_or_default(),
             edition,
             saved: edition,
             ..Self::default()
@@ -300,6 +306,13 @@ impl Collector {
         {
             let key = postcard::to_extend(scope, PREFIX.to_vec()).expect("scopes serialise");
             write_set.put_local(&key, &epoch.encode());
+        }
+        // It changes only in a sweep, which also ends a scope's wait.
+        if epochs.edition > epochs.saved {
+            write_set.put_local(
+                BARRED,
+                &postcard::to_stdvec(&epochs.barred).expect("ids serialise"),
+            );
         }
         let edition = epochs.edition;
         drop(epochs);
