@@ -19,10 +19,11 @@ Each was run by a model that had not written the code, on real nodes. The kinds 
 | 6 | The fixes of undo and privacy | CORE-120 to 134 | 4 | 8 | 3 |
 | 6 | Those of transactions, migrations and SQL | CORE-140 to 144 | 1 | 2 | 2 |
 | 6 | Those of readiness, receipts and links | TOOLS-120 to 126 | 0 | 4 | 3 |
+| 7 | The fixes of the sixth wave's bugs | TOOLS-140 to 143 | 0 | 1 | 3 |
 
 The fixes themselves caused 26 of the third wave's 34 bugs, although their own cases passed. Five of the fourth wave's seven are again in rows that merge under an open transaction, so that was [redesigned](open-transactions.md).
 The sixth wave found nothing in the redesign. About half of its bugs came from other fixes, and four lie in the rows that a tablet keeps private.
-The fixes of the sixth wave's own bugs have had no independent test. Nor have those of CORE-112 to 115, MERGE-27 and 28, DRIVER-106, and SCHEMA-1 and 50.
+The seventh wave lasted 20 minutes. These fixes have had no independent test: TOOLS-142, CORE-112 to 115 and 120 to 125, MERGE-27 and 28, DRIVER-106, and SCHEMA-1 and 50.
 
 **The record.** The second wave checked 57 fault runs, with 33,351 commits, against the core's promises. 54 passed. In seeds 7019 and 7123 a depot's history had one write twice, as won and as lost, after a move;
 that is LEDGER-20. Seed 7021 listed a plain cascade as a `schema` conflict, which may be RESYNC-12, and has not been traced.

@@ -1,6 +1,6 @@
 """A crew's tablets are given each other's addresses, and no depot's."""
 from fleet import free_port
-from rig import case, expected_failure, until
+from rig import case, until
 from steps_sync import DEFECTS, TWO_DEFECTS, behind, listening
 
 
@@ -19,7 +19,6 @@ def sync_through_a_mate(f, names_itself):
     f.expect(not has_called, "calls-only-its-peers: the tablet has called the depot, although its mate answers")
 
 
-@expected_failure
 @case("promise", "TOOLS-142")
 def tablet_that_is_in_its_own_list_calls_a_depot_beside_its_mate(f):
     sync_through_a_mate(f, True)

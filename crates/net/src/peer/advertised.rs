@@ -78,7 +78,10 @@ pub(crate) async fn keep_calling(
 fn outlets(node: &Node, full: &BTreeSet<NodeId>) -> Vec<Arc<Connection>> {
     let peers = node.peers.lock();
     let named = Vec::from_iter(peers.dials.iter().filter_map(|it| it.node));
-    let has_unknown = named.len() < peers.dials.len();
+    let has_unknown = peers
+        .dials
+        .iter()
+        .any(|it| it.node.is_none() && !it.is_itself());
     let met = named.iter().filter_map(|it| peers.met.get(it));
     let mut connections = Vec::from_iter(met.flat_map(|it| &it.connections).cloned());
     drop(peers);
