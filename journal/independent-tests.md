@@ -27,7 +27,7 @@ The seventh wave lasted 20 minutes. These fixes have had no independent test: TO
 
 **The record.** The second wave checked 57 fault runs, with 33,351 commits, against the core's promises. 54 passed. In seeds 7019 and 7123 a depot's history had one write twice, as won and as lost, after a move;
 that is LEDGER-20. Seed 7021 listed a plain cascade as a `schema` conflict, which may be RESYNC-12, and has not been traced.
-The fifth wave checked 17 runs. Seeds 7710102, 7710105, 7710106 and 7710111 listed children that had their parents, each just after a row got its first scope, which is CORE-109. They have not been run again.
+The fifth wave checked 17 runs. Seeds 7710102, 7710105, 7710106 and 7710111 listed children that had their parents, each just after a row got its first scope, which is CORE-109. After its fix the first three passed, and so did five new seeds.
 Of its 9 runs of the ledger load, 2 failed by rules that 0.5.0 has changed.
 
 **Upgrades.** About 900 cases' end states went through a backup, a restore and new nodes, some after an upgrade from 0.1.0 or 0.4.0. 500 random chains of type changes from each of 0.1.0 and 0.2.0 read the same afterwards.

@@ -1,6 +1,6 @@
 """What a node believes of depots that it has not heard from since they changed."""
 from fleet import free_port
-from rig import answer, case, expected_failure, until
+from rig import answer, case, until
 from steps_region import JOBS, calls, head_office, is_safe, jobs, regional, tablet_of, waits
 from steps_sync import back_up, comes_to, founder, restore
 
