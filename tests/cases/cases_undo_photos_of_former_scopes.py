@@ -10,12 +10,12 @@ def undo_a_tablets_delete(f, scopes):
     f.sync()
     tablet.run(["DELETE FROM photos"])
     f.sync()
-    set_mode(tablet, "all")
     depot.run([f"SELECT siding.set_scopes('tablet', ARRAY{scopes})"])
     f.require(until(lambda: tablet.rows("SELECT id FROM photos"), 60), "set-up: the tablet lacks its new scope")
     f.sync()
     if "1" not in scopes:
-        until(lambda: not files(tablet), 60)  # Or the undo could arrive before the tablet has come to freeing the file.
+        until(lambda: not files(tablet), 60)
+    set_mode(tablet, "all")  # Any sooner, the depot may happen to fetch the bytes before the tablet frees them.
     depot.run(["SELECT siding.undo(max(transaction_id)) FROM siding.history"])
     has_come = until(lambda: read(depot, 1) == digest(1), 60)
     f.expect(has_come, f"supplied: the tablet has {len(files(tablet))} files, and reached_depot() is {delivered(tablet)}")
