@@ -8,4 +8,4 @@
 - **Test:** `--case CORE-105`.
 - **Cost:** A look-up for each restored child of a table that has renumbered rows. A child of a mass delete is in the wrong parent's scope until it is repaired.
 - **CORE-126:** The first fix trusted marks that earlier undos had changed, and refused some renumberings that were undone latest first. An independent model-run test found that. A parent that has got its key from an undo is no longer judged.
-- **Still open, as CORE-128:** Such a parent can therefore take another's child.
+- **See also:** [CORE-128](CORE-128-undo-trusts-a-restored-parent.md), which ended that exception.

@@ -3,6 +3,7 @@
 - **Found by:** an independent model-run test of the core.
 - **How it showed:** An offline tablet set one of two sums after the depot's transfer. The undo left that sum alone, although the transfer still counted on top of the set.
 - **Cause:** The fix of MERGE-16 took any later set to have seen the addition.
-- **Fix:** A set records only the total that it saw, and not whose additions. So the undo fails with `55000` if another writer's later set has missed any.
+- **Fix:** The undo fails with `55000` if another writer's later set has missed the addition. A set writes a receipt of the tallies that it saw.
+- **What failed:** The first fix went by the total that the set saw. It refused when the missed addition was somebody else's, and took missed additions that came to zero for seen. A set of 0.4.0 has no receipt, and is still judged so.
 - **Test:** `--case CORE-107`.
-- **Cost:** It also refuses if what the set missed was somebody else's. Missed additions that come to zero still look seen.
+- **Cost:** Each set of a sum writes one more cell, with 16 bytes for each tally of the row.

@@ -8,4 +8,4 @@
 - **Test:** `--case CORE-108`.
 - **Cost:** A note and a look-up for each row that two nodes delete. That was not timed. Only full depots have the entry.
 - **CORE-124 and 129:** The first fix followed the row through only one undo, and through no scope rule. An independent model-run test found that.
-- **Still open, as CORE-123:** A delete with an earlier time than the undone one. A row has one cell for its delete, so the merge drops the earlier and changes nothing that could be noticed. To keep it would take a cell for each deleter in every tombstone.
+- **See also:** [CORE-123](CORE-123-undo-reverses-an-earlier-delete.md).

@@ -4,6 +4,10 @@
 
 **How it shows.** An offline tablet sets a `quiet` column to a value that the row once had, and then to another. Undoing the second gives the depot's value, and not the first.
 
-**Cause,** by reading. `mark_partial` accepts any old value in the row's history, and not only one that a concurrent write has replaced.
+**Cause.** Any old value in the row's history was accepted, and not only one that a concurrent write had replaced.
 
-**Open.** No fix has been tried. `undo_skips_no_unsent_quiet_value_that_the_row_once_had` is expected to fail.
+**Fix.** The trace has the time of the replaced write too. Only a later update can have replaced that.
+
+**Test.** `--case TOOLS-140`.
+
+**Cost.** 8 more bytes in each update of a `quiet` column. A concurrent writer's slow clock can cause a refusal.

@@ -32,6 +32,32 @@ def undo_takes_back_an_addition_that_counts_on_top_of_an_earlier_set(f):
     undo_a_transfer(f, is_counted_first=True)
 
 
+def undo_one_of_two_that_cancel(f, has_seen):
+    depot, tablet = f.pair(*STOCK)
+    if not has_seen:
+        pause(tablet)
+    depot.run(["UPDATE stock SET qty = qty + 30 WHERE id = 1", "UPDATE stock SET qty = qty - 30 WHERE id = 1; UPDATE stock SET qty = qty + 30 WHERE id = 2"])
+    if has_seen:
+        f.sync()
+    tablet.run(["SELECT pg_sleep(0.01)", "UPDATE stock SET qty = 90 WHERE id = 1"])
+    resume(tablet)
+    f.settle()
+    state = depot.state(UNDO)
+    return state, [qty for (qty,) in depot.rows("SELECT qty FROM stock ORDER BY id")]
+
+
+@case("wrong", "CORE-107")
+def undo_misses_no_addition_among_unseen_ones_that_cancel(f):
+    outcome = undo_one_of_two_that_cancel(f, has_seen=False)
+    f.expect(outcome in [("55000", [90, 130]), (None, [120, 100])], f"exact: the undo gave {outcome}")
+
+
+@case("held", "CORE-107")
+def undo_leaves_a_set_that_saw_additions_which_cancel(f):
+    outcome = undo_one_of_two_that_cancel(f, has_seen=True)
+    f.expect(outcome == (None, [90, 100]), f"exact: the undo gave {outcome}")
+
+
 def undo_beside_a_delete(f, has_arrived):
     depot, tablet = f.pair(*STOCK)
     pause(tablet)

@@ -1,5 +1,5 @@
 """What is known of a row's past outlives its new id."""
-from rig import case, expected_failure, listed, until
+from rig import case, listed, until
 from steps_merges import pause, resume
 from steps_sync import founder
 
@@ -15,10 +15,14 @@ def restore_a_visit(f, *between):
     f.expect(names != [("tunnel",)] or listed(depot), "right-parent: the bridge's visit is under the tunnel, and is not listed")
 
 
-@expected_failure
 @case("wrong", "CORE-128")
 def undo_gives_no_child_to_a_restored_row_that_took_its_parents_key(f):
     restore_a_visit(f, "DELETE FROM sites", UNDO_LATEST)
+
+
+@case("wrong", "CORE-128")
+def undo_gives_no_child_to_a_row_that_got_its_parents_key_back_by_an_undo(f):
+    restore_a_visit(f, "UPDATE sites SET id = 9 WHERE id = 1", UNDO_LATEST)
 
 
 @case("held", "CORE-128")

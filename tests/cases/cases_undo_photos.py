@@ -1,5 +1,5 @@
 """An undo brings back an attachment whose bytes its depot lacks."""
-from rig import answer, case, expected_failure, listed, until
+from rig import answer, case, listed, until
 from steps_photos import (
     ATTACH,
     PROMPT,
@@ -78,7 +78,6 @@ def keeper_supplies_the_photographs_of_another_depots_undo(f):
         f.expect(until(lambda row=row: read(office, row) == digest(row), 120), f"undone: {answer(office, 'TABLE siding.attachments')}")
 
 
-@expected_failure
 @case("promise", "FIELD-3")
 def strict_depot_undoes_a_mass_delete_without_some_bytes(f):
     depot, tablet = f.pair(TABLE, SCOPE, ATTACH)

@@ -1,5 +1,5 @@
 """An undo of a tablet's update, which replaced a value of a quiet column that the tablet never sent."""
-from rig import answer, case, expected_failure
+from rig import answer, case
 from steps_merges import pause, resume
 
 LATEST = "SELECT max(transaction_id) FROM siding.history"
@@ -21,7 +21,6 @@ def undo_over_an_unsent_value(f, first):
     f.expect(state == "55000" or editor == "ann", f"exact: the update replaced ann, and its undo gives {editor}")
 
 
-@expected_failure
 @case("wrong", "TOOLS-140")
 def undo_skips_no_unsent_quiet_value_that_the_row_once_had(f):
     undo_over_an_unsent_value(f, "ann")
@@ -39,7 +38,6 @@ def undo_after_a_later_editor(f, unsent):
     f.expect(found == [("good", "cat")], f"undone: the row is {found} after {said}")
 
 
-@expected_failure
 @case("stuck", "TOOLS-141")
 def note_is_undone_beside_an_unsent_quiet_value_that_is_not_needed(f):
     undo_after_a_later_editor(f, ["editor = 'ann'"])

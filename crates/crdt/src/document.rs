@@ -127,6 +127,22 @@ impl Cell {
             .is_gt()
     }
 
+    /// What is left of a client's delete that has lost to another, so that undoing that one does not silently reverse both.
+    #[inline]
+    fn as_delete_beaten_by(&self, winner: &Self) -> Option<Self> {
+        let is_other_delete = self.column == ColumnId::DELETED
+            && self.version > Version::YIELDING
+            && self.version.transaction() != winner.version.transaction()
+            && self.seal.is_none();
+        is_other_delete.then(|| Self {
+            column: ColumnId::BEATEN_DELETE,
+            value: CellValue::new(),
+            seal: None,
+            edit: None,
+            ..*self
+        })
+    }
+
     #[inline]
     fn is_placed_by_author(&self) -> bool {
         self.place != Dot::PENDING && self.place.writer == self.version.author
@@ -630,6 +646,17 @@ impl Document {
         self.cell(ColumnId::DELETED).is_some() || !(self.is_empty() || self.has_root())
     }
 
+    /// The clients' transactions that have deleted the row: the latest, and the one before it.
+    #[inline]
+    pub fn deleters(&self) -> impl Iterator<Item = Version> {
+        let columns = [ColumnId::DELETED, ColumnId::BEATEN_DELETE];
+        let deletes = columns.into_iter().map_while(|it| self.cell(it));
+        let versions = deletes
+            .map(|it| it.version)
+            .filter(|it| *it > Version::YIELDING);
+        versions.map(Version::transaction)
+    }
+
     /// What a delete remembers of the writes that it saw.
     pub fn digests(&self) -> CellValue {
         let beaten = self
@@ -843,6 +870,7 @@ fn into_winners(mut cells: Vec<Cell>, beaten: &mut Vec<Cell>) -> Vec<Cell> {
         beaten.extend(cells.extract_if(.., |cell| !cell.may_win()));
     }
     if !cells.is_sorted_by(|left, right| left.slot() < right.slot()) {
+        let mut deletes = Vec::new();
         cells.sort_by_key(Cell::slot);
         cells.dedup_by(|later, kept| {
             let same = later.slot() == kept.slot();
@@ -852,8 +880,14 @@ fn into_winners(mut cells: Vec<Cell>, beaten: &mut Vec<Cell>) -> Vec<Cell> {
             if same && later.edit.is_some() {
                 beaten.push(later.clone());
             }
+            if same {
+                deletes.extend(later.as_delete_beaten_by(kept));
+            }
             same
         });
+        for delete in deletes {
+            join_cell(&mut cells, &mut Vec::new(), delete);
+        }
     }
     cells
 }
@@ -867,7 +901,10 @@ fn join_cell(winners: &mut Vec<Cell>, rivals: &mut Vec<Cell>, mut cell: Cell) ->
                 rivals::remove_ended(rivals, &cell);
                 std::mem::swap(winner, &mut cell);
             }
-            has_won | (!winner.ends(&cell) && rivals::join(rivals, cell))
+            let delete = cell.as_delete_beaten_by(winner);
+            has_won
+                | (!winner.ends(&cell) && rivals::join(rivals, cell))
+                | delete.is_some_and(|it| join_cell(winners, rivals, it))
         }
         Err(_) if !cell.may_win() => rivals::join(rivals, cell),
         Err(index) => {

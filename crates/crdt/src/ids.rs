@@ -190,6 +190,8 @@ impl ColumnId {
     pub const PAST_SCOPES: Self = Self(9);
     /// The origins of the writers whose cells were copied to the scope where the row lives, if they have no head there.
     pub const AUTHORS: Self = Self(10);
+    /// What is left of the latest delete that [`ColumnId::DELETED`] has beaten. Only merging makes it, and it has no value.
+    pub const BEATEN_DELETE: Self = Self(11);
     pub const FIRST_USER: Self = Self(16);
     /// Left, erased but with a value, by a delete that yields to others.
     pub const YIELDED: Self = Self(Self::FIRST_LINK.0 - 1);

@@ -91,6 +91,7 @@ pub const STRICT: Target = Target {
                 id,
                 number: 0,
                 rows,
+                awaited: Vec::new(),
             },
             Message::Prepare { id, rows: 1, after },
         ];

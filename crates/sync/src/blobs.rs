@@ -63,7 +63,7 @@ pub use message::MAX_BLOB_FRAME_BYTES;
 pub(crate) use message::check_frame;
 pub(crate) use outdated::StagedWrite;
 pub use records::{forget_backups, note_backed_up};
-pub(crate) use records::{hold, release_holds};
+pub(crate) use records::{hold, is_held, release_holds};
 pub(crate) use reference::{may_read, may_withdraw};
 
 use crate::authority::Authority;

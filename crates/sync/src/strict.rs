@@ -64,6 +64,8 @@ pub enum Message {
         number: u32,
         /// Some of its rows.
         rows: Rows,
+        /// Their attachments whose bytes the writer lacks too, as when an undo puts one back.
+        awaited: Vec<BlobId>,
     },
     /// The parts are all sent. Answer when they are on disk and your heads meet `after`.
     Prepare {
@@ -293,11 +295,10 @@ impl Coordinator {
     }
 }
 
-/// The large values that a change to a row refers to. Attachments are among them, since a strict
-/// commit must outlive its writer.
-fn blobs_in(key: RowKey, change: &Document) -> impl Iterator<Item = BlobId> {
-    let blobs = change.all_cells().filter_map(move |cell| cell.blob(key));
-    blobs.map(|(id, _)| id)
+/// The large values that a change to a row refers to, and whether each is an attachment. Those are
+/// among them, since a strict commit must outlive its writer.
+fn blobs_in(key: RowKey, change: &Document) -> impl Iterator<Item = (BlobId, bool)> {
+    change.all_cells().filter_map(move |cell| cell.blob(key))
 }
 
 fn author_key(author: WriterId) -> Vec<u8> {

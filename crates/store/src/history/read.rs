@@ -71,21 +71,34 @@ impl Snapshot {
     }
 }
 
+/// How a row was deleted.
+pub struct LastDelete {
+    /// It has the row's values, and the latest transaction that deleted it.
+    pub entry: HistoryEntry,
+    /// The other transactions that did.
+    pub earlier: Vec<Version>,
+}
+
 impl Snapshot {
-    /// For each of `rows` whose delete is in the history: the entry with its values, under the latest transaction that deleted it.
-    pub fn last_deletes(&self, rows: impl Iterator<Item = RowKey>) -> Result<Vec<HistoryEntry>> {
+    /// For each of `rows` whose delete is in the history.
+    pub fn last_deletes(&self, rows: impl Iterator<Item = RowKey>) -> Result<Vec<LastDelete>> {
         let rows = HashSet::from_iter(rows);
-        let mut deletes = HashMap::<RowKey, HistoryEntry>::default();
+        let mut deletes = HashMap::<RowKey, LastDelete>::default();
         let mut pages = self.pages_with_rows(&rows, 0)?;
         while let Some(page) = pages.advance()? {
             for entry in page.entries() {
                 let entry = entry?;
                 match (entry.operation, deletes.get_mut(&entry.key)) {
                     (Operation::Delete, None) if rows.contains(&entry.key) => {
-                        deletes.insert(entry.key, entry.decode()?);
+                        let (entry, earlier) = (entry.decode()?, Vec::new());
+                        deletes.insert(entry.key, LastDelete { entry, earlier });
                     }
-                    (Operation::Delete | Operation::RepeatedDelete, Some(first)) => {
-                        first.transaction = first.transaction.max(entry.transaction);
+                    (Operation::Delete | Operation::RepeatedDelete, Some(known))
+                        if known.entry.transaction != entry.transaction =>
+                    {
+                        let latest = &mut known.entry.transaction;
+                        known.earlier.push(entry.transaction.min(*latest));
+                        *latest = entry.transaction.max(*latest);
                     }
                     _ => {}
                 }

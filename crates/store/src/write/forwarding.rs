@@ -86,7 +86,10 @@ pub(crate) fn forward(
             let is_root = cell.column == ColumnId::LOCATION && is_location_in(cell, home);
             let is_of_fragment = matches!(
                 cell.column,
-                ColumnId::MARKS_DROPPED | ColumnId::PAST_SCOPES | ColumnId::AUTHORS
+                ColumnId::MARKS_DROPPED
+                    | ColumnId::PAST_SCOPES
+                    | ColumnId::AUTHORS
+                    | ColumnId::BEATEN_DELETE
             );
             if !is_root && !is_of_fragment {
                 wanted.push((cell, home));

@@ -247,7 +247,7 @@ impl<'a> Recorder<'a> {
             if new.has_root() && new.successor(row.key).is_none() {
                 self.push(row, Operation::DeleteOfUnknownRow, row.deleter(), true);
             } else {
-                self.repeated_delete(row);
+                self.repeated_deletes(row, None);
             }
             return self.push_writes(row, row.writes(true));
         }
@@ -285,10 +285,11 @@ impl<'a> Recorder<'a> {
         let is_delete = is_deleted && !was_deleted && (was_visible || row.client.is_some());
         if is_delete && !has_successor {
             self.delete(row);
+            self.repeated_deletes(row, Some(row.deleter()));
         } else if was_visible != is_visible {
             self.push(row, Operation::Passage, Version::PENDING, false);
         } else if was_deleted {
-            self.repeated_delete(row);
+            self.repeated_deletes(row, None);
         }
 
         let mut writes = row.writes(is_deleted);
@@ -338,20 +339,19 @@ impl<'a> Recorder<'a> {
     }
 
     /// Of two deletes of a row the later stands, so that all depots agree on which can be undone.
-    fn repeated_delete(&mut self, row: Row) {
-        let deleter = row.deleter();
-        let earlier = row.old.cell(ColumnId::DELETED);
-        let is_new = earlier.is_none_or(|it| it.version.transaction() != deleter);
-        let is_real =
-            (row.new.cell(ColumnId::DELETED)).is_some_and(|it| it.version > Version::YIELDING);
-        if !is_new || !is_real || !self.recording.is_of_everything {
-            return;
+    fn repeated_deletes(&mut self, row: Row, mut recorded: Option<Version>) {
+        for deleter in row.new.deleters() {
+            let is_new = Some(deleter) != recorded && row.old.deleters().all(|it| it != deleter);
+            if !is_new || !self.recording.is_of_everything {
+                continue;
+            }
+            let key = self.columns.as_ref().expect(LOOKED_AT).key.clone();
+            for cell in key.into_iter().filter_map(|column| row.new.cell(column)) {
+                self.add_value(row.key, cell.column, (Some(cell), None), None);
+            }
+            self.push(row, Operation::RepeatedDelete, deleter, false);
+            recorded = Some(deleter);
         }
-        let key = self.columns.as_ref().expect(LOOKED_AT).key.clone();
-        for cell in key.into_iter().filter_map(|column| row.new.cell(column)) {
-            self.add_value(row.key, cell.column, (Some(cell), None), None);
-        }
-        self.push(row, Operation::RepeatedDelete, deleter, false);
     }
 
     /// Adds an entry for each transaction among `writes`.

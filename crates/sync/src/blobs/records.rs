@@ -125,7 +125,7 @@ pub(crate) fn release_holds(
     Ok(released)
 }
 
-pub(super) fn is_held(snapshot: &Snapshot, id: BlobId) -> Result<bool> {
+pub(crate) fn is_held(snapshot: &Snapshot, id: BlobId) -> Result<bool> {
     Ok(snapshot.locals(&key(HELD, id)).advance()?.is_some())
 }
 

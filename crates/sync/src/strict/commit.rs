@@ -13,6 +13,7 @@ use siding_store::{
 use super::channel::Channels;
 use super::{Channel, Coordinator, Message, Rows, Votes, blobs_in};
 use crate::blobs::Loan;
+use crate::replica::Replica;
 
 /// The shares of the time-out by which the peers must have stored a transaction, and confirmed it.
 /// The gap between them is what makes "committed but unconfirmed" rare.
@@ -111,8 +112,7 @@ impl Commit {
     ) -> Result<Self> {
         let id = proposal.version;
         coordinator.record_beginning(id)?;
-        let (parts, rows, blobs) =
-            encode_parts(proposal, coordinator.replica.config().part_bytes())?;
+        let (parts, rows, blobs) = encode_parts(proposal, &coordinator.replica)?;
         let (stored, applied, without_room, enquirers, asked) = Default::default();
         coordinator.undecided.lock().insert(
             id,
@@ -324,27 +324,35 @@ impl Drop for Commit {
 /// The transaction's rows as frames, how many rows there are, and the large values in them.
 fn encode_parts(
     proposal: &Proposal,
-    part_bytes: usize,
+    replica: &Replica,
 ) -> Result<(Arc<[Bytes]>, u64, Vec<BlobId>)> {
+    let part_bytes = replica.config().part_bytes();
     let (mut parts, mut open, mut count) = (Vec::new(), Rows::new(), 0);
     let (mut bytes, mut closed_bytes) = (0, 0);
-    let mut blobs = Vec::new();
-    let mut close = |rows| {
+    let (mut blobs, mut awaited) = (Vec::new(), Vec::new());
+    let mut close = |rows, awaited| {
         parts.push(
             Message::Part {
                 id: proposal.version,
                 number: parts.len() as u32,
                 rows,
+                awaited,
             }
             .encode(),
         )
     };
     proposal.rows(|key, change| {
         if bytes - closed_bytes >= part_bytes {
-            close(std::mem::take(&mut open));
+            close(std::mem::take(&mut open), std::mem::take(&mut awaited));
             closed_bytes = bytes;
         }
-        blobs.extend(blobs_in(key, change));
+        for (id, is_attachment) in blobs_in(key, change) {
+            if is_attachment && !replica.store.blobs().has(&id) {
+                awaited.push(id);
+            } else {
+                blobs.push(id);
+            }
+        }
         let mut encoded = Vec::new();
         change.encode(&mut encoded);
         (bytes, count) = (bytes + encoded.len(), count + 1);
@@ -356,6 +364,6 @@ fn encode_parts(
             false => Ok(()),
         }
     })?;
-    close(open);
+    close(open, awaited);
     Ok((parts.into(), count, blobs))
 }

@@ -255,8 +255,14 @@ impl Participant {
     ) -> Result<()> {
         let writer = self.channel.peer;
         let (id, bytes, wait) = match request {
-            Message::Part { id, number, rows } => {
-                let blobs = prepared::check_rows(self.replica(), writer, &rows)?;
+            Message::Part {
+                id,
+                number,
+                rows,
+                awaited,
+            } => {
+                let awaited = BTreeSet::from_iter(awaited);
+                let blobs = prepared::check_rows(self.replica(), writer, &rows, &awaited)?;
                 // Or a thief could add to a copy that no limit counts.
                 let snapshot = self.replica().store.snapshot();
                 interrupted::unmark(&snapshot, write_set, PreparedKey { writer, id })?;

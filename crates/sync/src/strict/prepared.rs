@@ -19,7 +19,7 @@ use siding_store::{HybridTimestamp, Version, WriterId};
 
 use super::{Coordinator, Rows, blobs_in, interrupted, malformed};
 use crate::authority::{IMPOSSIBLE_TIME, ceiling_for, may_write_everywhere};
-use crate::blobs::release_holds;
+use crate::blobs::{is_held, release_holds};
 use crate::error::{Error, Result};
 use crate::replica::Replica;
 use crate::staging::moves::{self, Signers};
@@ -271,8 +271,13 @@ pub(super) fn remove(replica: &Replica, writer: NodeId, ids: &[Version]) -> Resu
 }
 
 /// Refuses rows that `writer` could not have sent by sync. Settling commits them in this node's
-/// name. Returns the large values that they refer to.
-pub(super) fn check_rows(replica: &Replica, writer: NodeId, rows: &Rows) -> Result<Vec<BlobId>> {
+/// name. Returns the large values that they refer to, but for the `awaited` attachments.
+pub(super) fn check_rows(
+    replica: &Replica,
+    writer: NodeId,
+    rows: &Rows,
+    awaited: &BTreeSet<BlobId>,
+) -> Result<Vec<BlobId>> {
     let mut blobs = Vec::new();
     let mut signers = Signers::default();
     let (authority, fleet) = (&replica.authority, replica.store.fleet());
@@ -282,7 +287,11 @@ pub(super) fn check_rows(replica: &Replica, writer: NodeId, rows: &Rows) -> Resu
     let ceiling = ceiling_for(may_write_everywhere(&**authority, &writer));
     for (key, encoded) in rows {
         let change = Document::decode(encoded).map_err(|_| malformed("a row cannot be read"))?;
-        blobs.extend(blobs_in(*key, &change));
+        for (id, is_attachment) in blobs_in(*key, &change) {
+            if !is_attachment || !awaited.contains(&id) {
+                blobs.push(id);
+            }
+        }
         let cells = change.into_all_cells();
         for cell in &cells {
             if !rights.write.contains(cell.scope) {
@@ -444,10 +453,13 @@ impl Coordinator {
                         "it reaches a row outside its writer's scopes, so it is forged",
                     ));
                 }
-                if !blobs_in(key, &change).all(|id| store.blobs().has(&id)) {
-                    return Ok(Err(
-                        "this node lacks a large value of it, so it never acknowledged it",
-                    ));
+                for (id, is_attachment) in blobs_in(key, &change) {
+                    // An attachment that its writer lacked too has not been held.
+                    if !store.blobs().has(&id) && (!is_attachment || is_held(&snapshot, id)?) {
+                        return Ok(Err(
+                            "this node lacks a large value of it, so it never acknowledged it",
+                        ));
+                    }
                 }
                 write_set.adopt(key, change)?;
             }

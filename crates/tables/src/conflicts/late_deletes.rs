@@ -1,4 +1,4 @@
-//! Deletes that arrive after an undo has put their rows back under new ids.
+//! Deletes of rows that the undo of another delete has put back under new ids.
 //!
 //! Such a delete may be as mistaken as the one that was undone, so the row stays, and is listed. The old row's tombstone will be
 //! collected, so a full depot records the delete in the depots' scope:
@@ -8,7 +8,9 @@
 //! ```
 
 use siding_members::Roster;
-use siding_store::{ColumnId, Document, Location, RowKey, ScopeId, TableId, WriteSet, WriterId};
+use siding_store::{
+    ColumnId, Document, Location, RowId, RowKey, ScopeId, TableId, Version, WriteSet, WriterId,
+};
 use siding_values::{Json, Result, Value};
 
 use super::{Conflict, DISMISSED_RELEASES};
@@ -29,27 +31,44 @@ pub(crate) fn record(
     let restored = stored
         .document(undone::key_of_restored(key))
         .map_err(from_store)?;
-    let (Some(delete), Some(mut new_id)) = (undone::deleter(old), undone::new_id(&restored)) else {
+    let Some(mut new_id) = undone::new_id(&restored) else {
         return Ok(());
     };
     let restored = |id| stored.document(undone::key_of_restored(RowKey::new(key.table, id)));
     while let Some(newer) = undone::new_id(&restored(new_id).map_err(from_store)?) {
         new_id = newer;
     }
-    let record = RowKey::new(TABLE, new_id);
-    if undone::has(stored, undone::key(delete, None))? || undone::has(stored, record)? {
-        return Ok(());
+    let record = key_of(new_id);
+    for delete in old.deleters() {
+        if !undone::has(stored, undone::key(delete, None))? && !undone::has(stored, record)? {
+            return draft.write_aside(ScopeId::DEPOTS, |draft| {
+                write(record, key.table, delete, draft)
+            });
+        }
     }
-    let value = [key.table.0.into(), delete.time.micros, delete.author.0]
+    Ok(())
+}
+
+/// The record for the row that has come back as `new_id`.
+pub(crate) fn key_of(new_id: RowId) -> RowKey {
+    RowKey::new(TABLE, new_id)
+}
+
+pub(crate) fn write(
+    record: RowKey,
+    table: TableId,
+    delete: Version,
+    draft: &mut WriteSet,
+) -> Result<()> {
+    let value = [table.0.into(), delete.time.micros, delete.author.0]
         .map(u64::to_be_bytes)
         .concat();
     let (location, values) = (
         Location::of(ScopeId::DEPOTS),
         [(ColumnId::FIRST_USER, value)],
     );
-    let write = |draft: &mut WriteSet| draft.update(record, Document::EMPTY, location, values);
     draft
-        .write_aside(ScopeId::DEPOTS, write)
+        .update(record, Document::EMPTY, location, values)
         .map_err(from_store)
 }
 

@@ -152,8 +152,8 @@ struct State {
     dismissed: Vec<(Tick, Dismissal)>,
     /// The rows that it has deleted along with the one for which they were set aside.
     hidden_deletes: BTreeMap<siding_store::RowId, (Tick, set_aside::Cause)>,
-    /// The records of what it has [undone](crate::derive::undone). That of a restored row has its new id.
-    undone: BTreeMap<siding_store::RowKey, (Tick, Option<siding_store::RowId>)>,
+    /// The records of what it has [undone](crate::derive::undone).
+    undone: BTreeMap<siding_store::RowKey, (Tick, undo::Record)>,
     /// Those whose state the commit must take to other nodes.
     sequences: BTreeSet<Oid>,
     restarts: Vec<(Tick, Oid, Restart)>,

@@ -58,12 +58,6 @@ pub(crate) fn new_id(record: &Document) -> Option<RowId> {
     }
 }
 
-/// The client's transaction that has deleted `row`, or the latest of several.
-pub(crate) fn deleter(row: &Document) -> Option<Version> {
-    let delete = row.cell(ColumnId::DELETED)?.version;
-    (delete > Version::YIELDING).then(|| delete.transaction())
-}
-
 /// What a session locks before it reads or writes any record.
 pub(crate) fn lock() -> RowId {
     RowId::named(&[b"undo"])

@@ -398,11 +398,16 @@ impl Column {
     /// Whether a cell is late for a `USING` that drops a part of its text. A large text is taken to, without being read.
     /// A migration writes all such values that it sees.
     pub(crate) fn loses_text(&self, bytes: &[u8]) -> bool {
+        self.had_lost_text(bytes, i64::MAX)
+    }
+
+    /// The same for a cell that left its row at `time`, and so is late for no migration since.
+    pub(crate) fn had_lost_text(&self, bytes: &[u8], time: i64) -> bool {
         let (history, (named, written)) = (&self.storage.history, cell::split_conversion(bytes));
         !bytes.is_empty()
-            && history.may_drop_text(named)
+            && history.may_drop_text(time, named)
             && (BlobRef::decode(bytes).is_some()
-                || history.drops_text(named, written, &self.data_type))
+                || history.drops_text(time, named, written, &self.data_type))
     }
 
     /// Whether a cell was written under a rival type of the column, and has lost something by the cast to the one that won.

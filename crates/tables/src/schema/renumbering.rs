@@ -118,6 +118,14 @@ impl FormerKeys {
         }
     }
 
+    /// For a row that was never renumbered, and that comes back after another has had its key. A late child may be either's.
+    pub fn of_restored_row(first_key: KeyHash) -> Self {
+        Self {
+            alias: alias_by_first_key(first_key),
+            hashes: vec![NO_KEY],
+        }
+    }
+
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         let (alias, rest) = bytes.split_first_chunk()?;
         let hashes = rest.as_chunks().0.iter().take(Self::MAX);

@@ -23,6 +23,9 @@
 //! read the sum. That is what it had added until it knew. See `read_marks.rs`.
 //!
 //! A dismissal is stored as a tally is, in a cell of its own. It has what was listed as added since the set.
+//!
+//! A set also writes a *receipt*, which tells an undo whose additions it has seen: `TAG`, and `| writer: 8 | time: 8 |` for
+//! each tally.
 
 use siding_store::bytes::{Reader, put_sized};
 use siding_store::{Cell, CellValue, ColumnId, Document, Version};
@@ -43,6 +46,7 @@ const FENCE_TAG: [u8; 4] = [TAG, 0, u8::MAX, u8::MAX];
 pub(crate) struct SumCells {
     pub tallies: ColumnId,
     pub dismissal: ColumnId,
+    pub receipt: ColumnId,
 }
 
 /// What a sum reads.
@@ -272,6 +276,7 @@ impl SumCells {
         Self {
             tallies: within("tallies", COLUMN_CELLS),
             dismissal: within("dismissed additions", WITNESS_CELLS),
+            receipt: within("seen additions", WITNESS_CELLS),
         }
     }
 }
@@ -506,6 +511,44 @@ impl Sum<'_> {
         let tallies = row.tallies(self.cells.tallies);
         self.set(row)
             .is_some_and(|set| !unseen_by(set, &tallies, None).is_zero())
+    }
+
+    /// The receipt of a set of `row`.
+    pub fn receipt(self, row: &Document) -> CellValue {
+        let tallies = row.tallies(self.cells.tallies);
+        let numbers = (tallies.iter()).flat_map(|it| [it.version.author.0, it.version.time.micros]);
+        [TAG]
+            .into_iter()
+            .chain(numbers.flat_map(u64::to_be_bytes))
+            .collect()
+    }
+
+    /// Whether the latest set may have been made without knowing of the transaction `addition`.
+    pub fn may_have_missed(self, row: &Document, addition: Version) -> bool {
+        let Some(set) = self.set(row) else {
+            return false;
+        };
+        let is_its_own = |receipt: &&Cell| {
+            let mut sources = set.version.sources().map(Version::transaction);
+            sources.any(|it| it == receipt.version.transaction())
+        };
+        let tallies = row.tallies(self.cells.tallies);
+        let includes_it =
+            |writer: u64, time: u64| writer == addition.author.0 && time >= addition.time.micros;
+        let has_tally =
+            (tallies.iter()).any(|it| includes_it(it.version.author.0, it.version.time.micros));
+        let receipt = row.cell(self.cells.receipt).filter(is_its_own);
+        let Some(receipt) = receipt.filter(|_| has_tally) else {
+            // A set of 0.4.0 has only the total that it saw, and a tally may name another writer of its run by now.
+            return self.has_unseen_additions(row);
+        };
+        let (numbers, _) = receipt.value.get(1..).unwrap_or_default().as_chunks();
+        let mut seen = numbers
+            .as_chunks()
+            .0
+            .iter()
+            .map(|it| it.map(u64::from_be_bytes));
+        !seen.any(|[writer, time]| includes_it(writer, time))
     }
 
     /// The value of [`SumCells::dismissal`] that ends the entry for `unseen`, which [`Self::unseen_additions`] has given.

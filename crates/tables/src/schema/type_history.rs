@@ -486,21 +486,23 @@ impl TypeHistory {
         self.replay_and_compare(time, named, written, data_type, &mut false)
     }
 
-    /// Whether a cell that names `named` has yet to take a step that may drop a part of its text.
-    pub fn may_drop_text(&self, named: Option<ConversionId>) -> bool {
-        let last = self.steps.iter().rposition(|it| it.method.is_compared());
+    /// Whether a cell that names `named` has yet to take a step, made by `time`, that may drop a part of its text.
+    pub fn may_drop_text(&self, time: i64, named: Option<ConversionId>) -> bool {
+        let mut steps = self.steps.iter();
+        let last = steps.rposition(|it| it.method.is_compared() && it.rank <= time);
         last.is_some_and(|last| self.origin(named).is_some_and(|it| it.next <= last))
     }
 
     /// Whether such a step does.
     pub fn drops_text(
         &self,
+        time: i64,
         named: Option<ConversionId>,
         written: &[u8],
         data_type: &Type,
     ) -> bool {
         let mut has_dropped = false;
-        self.replay_and_compare(i64::MAX, named, written, data_type, &mut has_dropped)
+        self.replay_and_compare(time, named, written, data_type, &mut has_dropped)
             .is_ok()
             && has_dropped
     }
@@ -529,7 +531,8 @@ impl TypeHistory {
             {
                 let old = cell::decode(converted.as_deref().unwrap_or(written), &step.from)?;
                 let new = evaluate(expression, std::slice::from_ref(&old), environment)?;
-                *has_dropped |= step.method.is_compared() && !keeps_text(&old, &new);
+                *has_dropped |=
+                    step.rank <= time && step.method.is_compared() && !keeps_text(&old, &new);
                 if place + 1 == self.steps.len() && data_type.definition().is_none() {
                     return Ok(new);
                 }

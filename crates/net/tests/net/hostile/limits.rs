@@ -151,6 +151,7 @@ fn a_member_cannot_fill_the_disk_with_strict_copies() {
                     id,
                     number: 0,
                     rows: vec![(key, encoded.clone()); 1000],
+                    awaited: Vec::new(),
                 })
                 .await;
                 call.send_strict(Message::Prepare {

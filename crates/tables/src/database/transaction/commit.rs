@@ -342,7 +342,7 @@ impl Transaction {
             let records = state
                 .undone
                 .iter()
-                .map(|(key, (_, new_id))| (*key, *new_id));
+                .map(|(key, (_, record))| (*key, *record));
             super::undo::write_records(self.database().store(), records, &mut draft)?;
         }
         let hidden_deletes = state.hidden_deletes.clone();

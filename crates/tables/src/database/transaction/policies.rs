@@ -95,7 +95,7 @@ impl PolicyWrites {
     /// Adds the traces of these `quiet` cells.
     pub fn add_traces(&mut self, seen: &Document, quiet: impl Iterator<Item = ColumnId>) {
         for cell in quiet {
-            let trace = CellValue::from_slice(&quiet_traces::of(seen.value(cell)));
+            let trace = quiet_traces::Trace::of(seen.cell(cell)).encode();
             self.cells
                 .push((quiet_traces::cell_for(cell), trace, Assignment::Overwrite));
         }
@@ -130,6 +130,11 @@ impl PolicyWrites {
                         _ => Assignment::Change,
                     };
                     self.cells.push((base, sum.set_to(seen, &new), assignment));
+                    if sum.column.merge.is_some_and(MergePolicy::is_sum) && !gets_new_id {
+                        let receipt = sum.receipt(seen);
+                        self.cells
+                            .push((sum.cells.receipt, receipt, Assignment::Overwrite));
+                    }
                 }
             }
         }

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
-use siding_store::{ColumnId, NodeId, RowId};
+use siding_store::{ColumnId, HistoryEntry, NodeId, RowId};
 use siding_values::{Result, Value, cell};
 
 use super::rows::Change;
@@ -103,6 +103,44 @@ impl Transaction {
             return Ok(version);
         }
         Ok(version.changed(&mut changes))
+    }
+
+    /// Gives `row`, which an undo has just put back, the marks that it had before its `delete`.
+    pub(super) fn restore_marks(
+        &self,
+        table: &Arc<Table>,
+        (row, values): (RowId, &[Value]),
+        delete: &HistoryEntry,
+    ) -> Result<()> {
+        let (catalog, mut changes) = (self.catalog(), Vec::new());
+        for columns in catalog.objects.keys_ever_referenced(table.oid) {
+            let Some(key) = ReferencedKey::of(table, columns) else {
+                continue;
+            };
+            let cell = key.cell();
+            let recorded = delete.values.iter().find(|it| it.column == cell);
+            let former_keys = match recorded.and_then(|it| FormerKeys::decode(it.old.as_deref()?)) {
+                Some(former_keys) => former_keys,
+                None if self.has_renumbered_rows(table.oid)?
+                    && self.may_be_given_up(table, &key, values)?
+                    && let Some(first) = key.hash(values) =>
+                {
+                    FormerKeys::of_restored_row(first)
+                }
+                None => continue,
+            };
+            push_change(&mut changes, cell, |out| former_keys.encode(out));
+            let known = &mut self.state.lock().renumbered;
+            known.tables.insert(table.oid);
+            known
+                .former_keys
+                .extend(former_keys.all().map(|it| (table.oid, it)));
+        }
+        if !changes.is_empty() {
+            let version = self.latest().version(table, row)?.unwrap_or_default();
+            self.log(table, row, version.changed(&mut changes), false)?;
+        }
+        Ok(())
     }
 
     /// The version of an inserted or updated row, with the parent that it means by each foreign key

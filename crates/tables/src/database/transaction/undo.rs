@@ -16,8 +16,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use siding_store::{
-    Attempt, HistoryEntry, HistorySearch, Location, MassDelete, Operation, RowId, RowKey, ScopeId,
-    Store, Version, WriteSet,
+    Attempt, ColumnId, HistoryEntry, HistorySearch, Location, MassDelete, Operation, RowId, RowKey,
+    ScopeId, Store, TableId, Version, WriteSet,
 };
 use siding_values::{Context, Error, Result, Value, cell, error};
 
@@ -26,7 +26,7 @@ use self::values::{Comparison, Reversal};
 use super::rows::SetColumns;
 use super::shared_copies::has_other_depot;
 use super::{Locked, LockedRow, Transaction};
-use crate::conflicts::transaction_id;
+use crate::conflicts::{late_deletes, transaction_id};
 use crate::database::locks::{RowLock, Subject, TableLock, Wait};
 use crate::database::upkeep::late_default;
 use crate::derive::undone;
@@ -43,9 +43,22 @@ struct Undo<'a> {
     follows_own_undo: bool,
     /// See [`Comparison::rewritten`].
     rewritten: BTreeMap<RowKey, Vec<usize>>,
+    /// See [`Comparison::unknown`].
+    unknown: BTreeSet<(RowKey, ColumnId)>,
+    /// The rows that it has deleted, and so has a transaction that is not undone.
+    other_deletes: BTreeMap<RowKey, Version>,
     shortfalls: Shortfalls,
     /// How many attachments have come back without their bytes.
     awaited: usize,
+}
+
+/// What an undo leaves in the depots' scope.
+#[derive(Clone, Copy)]
+pub(super) enum Record {
+    Done,
+    RestoredAs(RowId),
+    /// This other transaction has deleted a restored row of the table too.
+    OtherDelete(TableId, Version),
 }
 
 /// What the history has of a transaction, in the scopes where it has not been undone.
@@ -55,6 +68,7 @@ struct Work {
     /// Those of the changes that brought it.
     positions: BTreeSet<u64>,
     has_gap: bool,
+    other_deletes: BTreeMap<RowKey, Version>,
 }
 
 impl Transaction {
@@ -65,7 +79,6 @@ impl Transaction {
         // The sessions of one depot share its right.
         self.acquire(Subject::Row(undone::lock()), RowLock::Update, Wait::Block)?;
         let mut work = self.work_to_undo(transaction)?;
-        quiet::mark_partial(&self.latest(), &mut work.entries)?;
         let scopes = BTreeSet::from_iter(work.entries.iter().map(|entry| Some(entry.scopes.0)));
 
         let is_mass_delete = is_mass_delete(&work.entries);
@@ -77,7 +90,9 @@ impl Transaction {
             undoers: undone::undoers(&self.latest().stored)?,
             shortfalls: Shortfalls::new(is_mass_delete, work.has_gap),
             awaited: 0,
+            other_deletes: work.other_deletes,
             rewritten: BTreeMap::new(),
+            unknown: quiet::unknown_values(&self.latest(), &work.entries)?,
         };
         undo.find_rewrites(transaction, &work.entries)?;
         for position in work.positions {
@@ -106,16 +121,16 @@ impl Transaction {
         self.state.lock().warnings.extend(warnings);
         if rows > 0 {
             for scope in scopes.into_iter().chain([None]) {
-                self.record_undone(undone::key(transaction, scope), None)?;
+                self.record_undone(undone::key(transaction, scope), Record::Done)?;
             }
         }
         Ok(rows)
     }
 
-    fn record_undone(&self, record: RowKey, new_id: Option<RowId>) -> Result<()> {
-        if !self.has_undone(record)? {
+    fn record_undone(&self, key: RowKey, record: Record) -> Result<()> {
+        if !self.has_undone(key)? {
             let tick = self.connection.0.take_tick(0);
-            self.state.lock().undone.insert(record, (tick, new_id));
+            self.state.lock().undone.insert(key, (tick, record));
         }
         Ok(())
     }
@@ -128,8 +143,8 @@ impl Transaction {
     /// The id under which an undo has put the deleted `row` back.
     fn restored_as(&self, row: RowKey) -> Result<Option<RowId>> {
         let record = undone::key_of_restored(row);
-        if let Some((_, new_id)) = self.state.lock().undone.get(&record) {
-            return Ok(*new_id);
+        if let Some((_, Record::RestoredAs(new_id))) = self.state.lock().undone.get(&record) {
+            return Ok(Some(*new_id));
         }
         let record = self.latest().stored.document(record).map_err(from_store)?;
         Ok(undone::new_id(&record))
@@ -165,11 +180,17 @@ impl Transaction {
         };
         let deleted = work.entries.extract_if(.., is_delete).map(|it| it.key);
         let deletes = (self.latest().stored.last_deletes(deleted)).map_err(from_store)?;
-        work.entries.extend(
-            deletes
-                .into_iter()
-                .filter(|it| it.transaction == transaction),
-        );
+        for delete in deletes {
+            if delete.entry.transaction != transaction {
+                continue;
+            }
+            for other in delete.earlier {
+                if !self.has_undone(undone::key(other, None))? {
+                    work.other_deletes.insert(delete.entry.key, other);
+                }
+            }
+            work.entries.push(delete.entry);
+        }
         Ok(work)
     }
 }
@@ -268,6 +289,7 @@ impl Undo<'_> {
             is_restored: !row.id.is_same_row(entry.key.row),
             follows_own_undo: self.follows_own_undo,
             undoers: &self.undoers,
+            unknown: &self.unknown,
         }
     }
 
@@ -320,7 +342,7 @@ impl Undo<'_> {
             has_changed_sum |= is_sum;
         }
         if has_changed_sum {
-            self.by.record_undone(record, None)?;
+            self.by.record_undone(record, Record::Done)?;
         }
         if is_changed {
             self.awaited += values.iter().filter(|it| large::is_awaited(it)).count();
@@ -356,7 +378,12 @@ impl Undo<'_> {
         self.shortfalls.judge(checked)?;
         let location = self.location_of_stray(table, &values, delete)?;
         let row = (self.by).insert_completed(table, &mut values, location, self.context)?;
-        self.by.record_undone(record, Some(row))?;
+        self.by.restore_marks(table, (row, &values), delete)?;
+        self.by.record_undone(record, Record::RestoredAs(row))?;
+        if let Some(other) = self.other_deletes.get(&delete.key) {
+            let record = Record::OtherDelete(delete.key.table, *other);
+            self.by.record_undone(late_deletes::key_of(row), record)?;
+        }
         Ok(true)
     }
 
@@ -478,12 +505,17 @@ fn depth_of(catalog: &Catalog, oid: Oid, depths: &mut BTreeMap<Oid, usize>) -> u
 /// its restore would be to wait for ever.
 pub(super) fn write_records(
     store: &Store,
-    mut records: impl Iterator<Item = (RowKey, Option<RowId>)>,
+    mut records: impl Iterator<Item = (RowKey, Record)>,
     draft: &mut WriteSet,
 ) -> Result<()> {
     let writer = store.writers()[0];
-    let mut write =
-        |draft: &mut WriteSet| records.try_for_each(|it| undone::write(it, writer, draft));
+    let mut write = |draft: &mut WriteSet| {
+        records.try_for_each(|(key, record)| match record {
+            Record::Done => undone::write((key, None), writer, draft),
+            Record::RestoredAs(row) => undone::write((key, Some(row)), writer, draft),
+            Record::OtherDelete(table, delete) => late_deletes::write(key, table, delete, draft),
+        })
+    };
     if has_other_depot(&store.snapshot(), store.node())? {
         write(draft)
     } else {

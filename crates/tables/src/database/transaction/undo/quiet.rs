@@ -1,17 +1,20 @@
 //! Finding the updates of `quiet` columns that replaced a value which this depot has never had.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use siding_store::{ColumnId, HistoryEntry, Operation, RowKey, Version};
 use siding_values::Result;
 
 use crate::errors::from_store;
 use crate::read::snapshot::Snapshot;
-use crate::schema::quiet_traces;
+use crate::schema::quiet_traces::{self, Trace};
 
-/// Marks those of `entries` as partial.
-pub(super) fn mark_partial(latest: &Snapshot, entries: &mut [HistoryEntry]) -> Result<()> {
-    let mut unknown = BTreeSet::<(RowKey, ColumnId, Vec<u8>)>::new();
+/// The cells of which that is so among `entries`.
+pub(super) fn unknown_values(
+    latest: &Snapshot,
+    entries: &[HistoryEntry],
+) -> Result<BTreeSet<(RowKey, ColumnId)>> {
+    let mut unknown = BTreeMap::<(RowKey, ColumnId), Trace>::new();
     for entry in entries
         .iter()
         .filter(|it| it.operation == Operation::Update)
@@ -24,29 +27,30 @@ pub(super) fn mark_partial(latest: &Snapshot, entries: &mut [HistoryEntry]) -> R
         for value in entry.values.iter().filter(|it| !is_sum(it.column)) {
             let cell = quiet_traces::cell_for(value.column);
             if let Some(trace) = entry.values.iter().find(|it| it.column == cell)
-                && let Some(trace) = trace.new.as_deref()
-                && trace != quiet_traces::of(value.old.as_deref())
+                && let Some(trace) = trace.new.as_deref().and_then(Trace::decode)
+                && !trace.has_value(value.old.as_deref())
             {
-                unknown.insert((entry.key, value.column, trace.to_vec()));
+                unknown.insert((entry.key, value.column), trace);
             }
         }
     }
     if unknown.is_empty() {
-        return Ok(());
+        return Ok(BTreeSet::new());
     }
-    // It may have been here, until a concurrent write replaced it.
+    // It may have been here, until a concurrent write replaced it. One that is older than it has replaced only an equal value.
     let updates = latest
         .stored
-        .updates_after(Version::PENDING, unknown.iter().map(|it| it.0));
+        .updates_after(Version::PENDING, unknown.keys().map(|it| it.0));
     for update in updates.map_err(from_store)? {
         for value in &update.values {
-            let trace = quiet_traces::of(value.old.as_deref());
-            unknown.remove(&(update.key, value.column, trace.into()));
+            let cell = (update.key, value.column);
+            if let Some(trace) = unknown.get(&cell)
+                && trace.has_value(value.old.as_deref())
+                && trace.written_at < update.transaction.time.micros
+            {
+                unknown.remove(&cell);
+            }
         }
     }
-    let rows = BTreeSet::from_iter(unknown.into_iter().map(|it| it.0));
-    for entry in entries {
-        entry.is_partial |= entry.operation == Operation::Update && rows.contains(&entry.key);
-    }
-    Ok(())
+    Ok(unknown.into_keys().collect())
 }

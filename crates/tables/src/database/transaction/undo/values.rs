@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use siding_store::{BlobRef, CellValue, ColumnId, HistoryEntry, HistoryValue, Version};
+use siding_store::{BlobRef, CellValue, ColumnId, HistoryEntry, HistoryValue, RowKey, Version};
 use siding_values::{Numeric, Result, Value};
 
 use super::shortfalls::Shortfall;
@@ -14,7 +14,7 @@ use crate::schema::large;
 use crate::schema::late_defaults::FILLED_AT;
 use crate::schema::layout::{Decoder, LazyRow, RowBuffers};
 use crate::schema::row_version::{CellList, RowVersion, push_change};
-use crate::schema::sums::{self, RecordedSum};
+use crate::schema::sums::{self, RecordedSum, Sum};
 use crate::time::timestamp;
 
 /// What becomes of one column.
@@ -48,6 +48,8 @@ pub(super) struct Comparison<'a> {
     /// Whether the open transaction has undone another before.
     pub follows_own_undo: bool,
     pub undoers: &'a BTreeSet<Version>,
+    /// The `quiet` cells in which the transaction replaced a value that this depot has never had.
+    pub unknown: &'a BTreeSet<(RowKey, ColumnId)>,
 }
 
 impl Comparison<'_> {
@@ -70,9 +72,10 @@ impl Comparison<'_> {
         let column = &table.columns[position];
         let is_changed =
             |cell| (entry.values.iter()).any(|it| it.column == cell && it.old != it.new);
-        // It may have gone to an unknown value and back. Every entry repeats the key, written or not.
         let cell = column.storage.cell;
-        let may_have_returned = entry.is_partial
+        let is_old_unknown = entry.is_partial || self.unknown.contains(&(entry.key, cell));
+        // It may have gone to an unknown value and back. Every entry repeats the key, written or not.
+        let may_have_returned = is_old_unknown
             && entry.values.iter().any(|it| it.column == cell)
             && (!table.key_cells().contains(&cell) || self.writer(cell)? == Writer::Itself);
         if !is_changed(cell) && !may_have_returned {
@@ -90,7 +93,7 @@ impl Comparison<'_> {
         }
         if !self.is_as_left(position)? || self.has_group_changed(position)? {
             return Ok(Reversal::Stays);
-        } else if entry.is_partial {
+        } else if is_old_unknown {
             return Ok(Reversal::Unknown(Shortfall::NeverHere));
         }
         let old = old_values(table, entry)?.swap_remove(position);
@@ -148,16 +151,21 @@ impl Comparison<'_> {
         }))
     }
 
-    /// Whether the entry's addition may count on top of the later set of `column`. A set records only the total that it saw.
+    /// Whether the entry's addition may count on top of the later set of `column`.
     fn may_outlast_set(&self, column: &Column) -> Result<bool> {
         let stored = self.row.version.seen()?;
         let set = stored.cell(column.storage.cell);
         let is_of_same_writer =
             set.is_some_and(|it| it.version.author == self.entry.transaction.author);
+        let is_addition = |sum: &Sum| {
+            self.entry
+                .values
+                .iter()
+                .all(|it| it.column != sum.cells.receipt)
+        };
+        let sum = column.as_sum().filter(is_addition);
         Ok(!is_of_same_writer
-            && column
-                .as_sum()
-                .is_some_and(|it| it.has_unseen_additions(&stored)))
+            && sum.is_some_and(|it| it.may_have_missed(&stored, self.entry.transaction)))
     }
 
     /// Goes by what is stored.
@@ -237,6 +245,10 @@ pub(super) fn to_write(
     };
     let mut cells = column.storage.history.cells(column.oid);
     let fits = match bytes_of(column.storage.cell) {
+        // The text was listed whole. What is left of it must not pass for what its author wrote.
+        Some(bytes) if column.had_lost_text(bytes, timestamp(entry.transaction.time.micros)) => {
+            false
+        }
         Some(bytes) => {
             BlobRef::decode(bytes).is_some()
                 || column.try_read(bytes).is_ok()
