@@ -1,5 +1,5 @@
 """A depot's history of an offline write to a row that it has deleted."""
-from rig import case, expected_failure
+from rig import case
 from steps_merges import pause, resume
 from steps_policies import STOCK, SUM
 
@@ -15,7 +15,6 @@ def take_from_a_deleted_row(f, *policy):
     f.expect(found == [("update", False)], f"recorded: the depot's history has {found} of the tablet's update")
 
 
-@expected_failure
 @case("wrong", "CORE-208")
 def history_has_a_late_addition_to_a_deleted_row(f):
     take_from_a_deleted_row(f, SUM)

@@ -1,5 +1,5 @@
 """A column that becomes a sum between a statement that sets it and that statement's commit."""
-from rig import case, connect, expected_failure
+from rig import case, connect
 from steps_policies import STOCK, SUM_OR_SET, entries
 
 COUNT = "UPDATE stock SET qty = 60 WHERE id = 1"
@@ -21,7 +21,6 @@ def two_crews_count_one_shelf(f, is_policy_first):
     f.expect(found == 60, f"sets: both tablets set 60, the row has {found}, and the lists have {entries(depot)}")
 
 
-@expected_failure
 @case("wrong", "CORE-203")
 def constant_sets_a_column_that_becomes_a_sum_before_the_commit(f):
     two_crews_count_one_shelf(f, False)

@@ -1,5 +1,5 @@
 """Assignments to a `sum_or_set` that give a constant, and name the column only for the case that they leave it alone."""
-from rig import case, expected_failure
+from rig import case
 from steps_merges import pause, resume
 from steps_policies import STOCK, SUM_OR_SET, entries
 
@@ -15,7 +15,6 @@ def both_count_one_shelf(f, value):
     f.expect(found == 60, f"sets: both nodes counted 60, the row has {found}, and the lists have {entries(depot)}")
 
 
-@expected_failure
 @case("wrong", "CORE-207")
 def optional_parameter_sets_a_sum(f):
     both_count_one_shelf(f, "coalesce(%s, qty)")

@@ -1,6 +1,6 @@
 """An undo of a transaction whose tables have been altered since."""
-from rig import answer, case, expected_failure
-from steps_merges import pause
+from rig import answer, case, until
+from steps_merges import pause, resume
 from steps_policies import STOCK, is_refused, last_id, undo
 
 
@@ -13,7 +13,6 @@ def undo_after_a_new_type(f, migration):
         f.expect(warnings or found == [(100, "old")] * 2, f"exact: the undo leaves {found}, with no error or warning")
 
 
-@expected_failure
 @case("wrong", "CORE-204")
 def undo_is_exact_or_says_so_after_a_column_was_replaced_by_its_copy(f):
     undo_after_a_new_type(f, "ALTER TABLE stock ADD copy varchar(80); UPDATE stock SET copy = note; "
@@ -35,9 +34,14 @@ def undo_a_mass_delete_after_a_first_rule(f, is_tablet_away):
     depot.rows("SELECT siding.set_scope_parent('jobs', 'site')")
     said = answer(depot, f"SELECT siding.undo('{mistake}')")
     f.expect(said == [("200",)], f"undone: {said}")
+    resume(tablet)
+    f.require(until(lambda: not depot.rows("SELECT 1 FROM siding.rules WHERE rule = 'closed_rows'"), 60), "moved: rows stay closed")
+    other = f.add("other", [depot], (2,))
+    f.settle()
+    counts = [node.one("SELECT count(*) FROM jobs") for node in (depot, tablet, other)]
+    f.expect(counts == [200, 200, 0], f"in-its-scope: the depot and the tablets of the two scopes have {counts} jobs")
 
 
-@expected_failure
 @case("stuck", "CORE-205")
 def mass_delete_is_undone_under_a_closed_parent(f):
     undo_a_mass_delete_after_a_first_rule(f, True)
@@ -57,7 +61,6 @@ def undo_against_a_new_check(f, migration):
     f.expect(state in ("23514", "55000"), f"checks: the undo gave {state}, and left {depot.rows('SELECT mm FROM readings')}")
 
 
-@expected_failure
 @case("wrong", "CORE-206")
 def undo_heeds_the_check_of_a_domain(f):
     undo_against_a_new_check(f, "ALTER DOMAIN depth ADD CHECK (VALUE > 0)")

@@ -1,5 +1,5 @@
 """An undo beside a crew's offline write of the same row."""
-from rig import case, expected_failure
+from rig import case
 from steps_merges import pause, resume
 from steps_policies import STOCK, SUM, entries, last_id, undo
 
@@ -17,7 +17,6 @@ def undo_over_a_crews_write(f, note):
     f.expect(shown == note or note in entries(depot), f"kept: the tablet wrote {note}, the row has {shown}, and the lists have {entries(depot)}")
 
 
-@expected_failure
 @case("loss", "CORE-200")
 def undo_keeps_or_lists_a_concurrent_write_of_the_same_value(f):
     undo_over_a_crews_write(f, "counted")
@@ -46,7 +45,6 @@ def undo_a_delete_beside_an_addition(f, is_addition_first):
     f.expect(shown + lost == 95, f"counts-once: 5 of 100 were taken, the row has {shown}, and {lost} is listed as not applied")
 
 
-@expected_failure
 @case("wrong", "CORE-202")
 def addition_that_arrived_before_an_undone_delete_is_not_both_applied_and_listed(f):
     undo_a_delete_beside_an_addition(f, True)

@@ -1,5 +1,5 @@
 """An undo of a change of key, where the row had a duplicate."""
-from rig import answer, case, expected_failure
+from rig import answer, case
 from steps_merges import pause, resume
 from steps_policies import last_id
 
@@ -16,7 +16,6 @@ def undo_a_new_key(f, tablets_name):
     f.expect(depot.rows("SELECT value FROM settings WHERE name = 'units'") == [("metric",)], f"undone: {said}")
 
 
-@expected_failure
 @case("stuck", "CORE-209")
 def change_of_key_that_deleted_a_hidden_row_is_undone(f):
     undo_a_new_key(f, "units")

@@ -1,5 +1,5 @@
 """An undo of an addition to a sum that was also set, by a node whose clock differs. Each write has seen the one before it."""
-from rig import case, expected_failure, skewed
+from rig import case, skewed
 from steps_policies import STOCK, SUM_OR_SET, is_refused, last_id, undo
 
 COUNT = "UPDATE stock SET qty = 50 WHERE id = 1"
@@ -20,7 +20,6 @@ def undo_a_transfer(f, skew, statements, wanted):
         f.expect(found == wanted, f"exact: the undo leaves {found} and not {wanted}, with the warnings {warnings}")
 
 
-@expected_failure
 @case("wrong", "CORE-201")
 def undo_takes_back_a_slow_tablets_addition_that_followed_a_set(f):
     undo_a_transfer(f, -120, [COUNT, TRANSFER], [50, 100])
@@ -31,7 +30,6 @@ def undo_takes_back_a_punctual_tablets_addition_that_followed_a_set(f):
     undo_a_transfer(f, 0, [COUNT, TRANSFER], [50, 100])
 
 
-@expected_failure
 @case("wrong", "CORE-201")
 def undo_spares_a_set_that_followed_a_fast_tablets_addition(f):
     undo_a_transfer(f, 120, [TRANSFER, COUNT], [50, 100])

@@ -1,6 +1,6 @@
 //! Telling an assignment that only adds to a column, whatever that holds. Any form that is not known here does not.
 
-use siding_values::{Expr, ExprKind};
+use siding_values::{Context, Expr, ExprKind, Value, Volatility};
 
 use crate::plan::{Plan, Slot, Step, reads_any, substitute};
 
@@ -82,4 +82,58 @@ fn output_of(row: &Expr, index: usize, total: Slot, plan: &Plan) -> Option<(Expr
         .iter()
         .position(|it| it.kind == ExprKind::Column(total))?;
     Some((output, *subquery.outer.get(place)?))
+}
+
+/// Whether `value` is a `coalesce` or a `CASE` that, for this row, comes to its result without reading the `total`.
+pub fn chooses_other_value(
+    value: &Expr,
+    total: Slot,
+    frame: &[Value],
+    context: &dyn Context,
+) -> bool {
+    let is_unread = |part: &Expr| !reads_any(part, |slot| slot == total);
+    let evaluate = |part: &Expr| {
+        let has_subquery = part.any(&mut |it| matches!(it.kind, ExprKind::Subquery { .. }));
+        let can_be_repeated = part.volatility() != Volatility::Volatile && !has_subquery;
+        (is_unread(part) && can_be_repeated).then(|| part.eval(frame, context).ok())?
+    };
+    let chosen = || match &value.kind {
+        ExprKind::Relabel(operand) | ExprKind::Cast { operand, .. } => Some(&**operand),
+        ExprKind::Coalesce(choices) => {
+            for choice in choices {
+                if !evaluate(choice)?.is_null() {
+                    return Some(choice);
+                }
+            }
+            None
+        }
+        ExprKind::Case {
+            branches,
+            otherwise,
+        } => {
+            for (condition, result) in branches {
+                if evaluate(condition)?.as_bool() == Some(true) {
+                    return Some(result);
+                }
+            }
+            Some(&**otherwise)
+        }
+        ExprKind::Switch {
+            operand,
+            branches,
+            otherwise,
+        } => {
+            for (other, test, result) in branches {
+                let pair = [evaluate(operand)?, evaluate(other)?];
+                if test.eval(&pair, context).ok()?.as_bool() == Some(true) {
+                    return Some(result);
+                }
+            }
+            Some(&**otherwise)
+        }
+        _ => None,
+    };
+    !is_unread(value)
+        && chosen()
+            .is_some_and(|it| is_unread(it) || chooses_other_value(it, total, frame, context))
 }

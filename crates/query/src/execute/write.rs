@@ -6,7 +6,7 @@ use std::sync::Arc;
 use siding_tables::{Locked, LockedRow, RowId, RowLock, SetColumns, Table, Wait};
 use siding_values::{Body, Expr, ExprKind, Result, Value, bail, error, require_computed};
 
-use super::additions::{adds_to, is_output_without};
+use super::additions::{adds_to, chooses_other_value, is_output_without};
 use super::buffer::Overwritten;
 use super::effects::{Effects, Writer};
 use super::lock::still_qualifies;
@@ -190,11 +190,16 @@ impl<'p> WriteRows<'p> {
                 let is_done = match &old {
                     Old::Stored(old) => {
                         let is_same = |at: usize| self.row[at].is_identical(&old.values[at]);
+                        let mut replaced =
+                            self.set_unread((shared, run.shared.plan), columns, |at| !is_same(at));
+                        replaced.extend(self.set_sums(old, columns, |value, total| {
+                            !is_same(total - self.write.first)
+                                && chooses_other_value(value, total, frame, run)
+                        }));
                         let set = SetColumns {
                             by_action: &[],
                             repeated: &self.set_unread((shared, run.shared.plan), columns, is_same),
-                            replaced: &self
-                                .set_unread((shared, run.shared.plan), columns, |at| !is_same(at)),
+                            replaced: &replaced,
                             assigned: &self.set_sums(old, columns, |_, _| true),
                             added: &self.set_sums(old, columns, |value, total| {
                                 adds_to(value, total, (shared, run.shared.plan))

@@ -504,6 +504,39 @@ impl<'r> Row<'r> {
             let is_summed = it.operation == Operation::Update && sums.summed.contains(&it.column);
             !is_summed && !sums.tally_columns.contains(&it.column)
         });
+        // A deleted row has no totals, so its late additions are recorded as they are listed.
+        for &column in sums.tally_columns.iter().filter(|_| self.new.is_deleted()) {
+            let (before, after) = (self.stored.tallies(column), self.new.tallies(column));
+            let write = |operation, transaction, (old, new)| Write {
+                operation,
+                transaction,
+                column,
+                old,
+                new,
+                is_partial: false,
+            };
+            for &tally in &after {
+                if before.iter().all(|it| it.version != tally.version) {
+                    writes.push(write(
+                        Operation::LostUpdate,
+                        self.author_of(tally),
+                        (None, Some(tally)),
+                    ));
+                }
+            }
+            for &tally in before.iter().filter(|_| self.stored.is_deleted()) {
+                let ends_it = |it: &&Cell| {
+                    it.column == column && (it.erased || it.is_mark()) && it.ends(tally)
+                };
+                if let Some(end) = self.new.all_cells().find(ends_it) {
+                    writes.push(write(
+                        Operation::Dismissal,
+                        self.author_of(end),
+                        (Some(tally), None),
+                    ));
+                }
+            }
+        }
         for step in &sums.steps {
             let (author, base) = (self.author_of(&step.new), self.new.cell(step.new.column));
             let (transaction, is_partial) = match step.kind {

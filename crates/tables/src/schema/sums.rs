@@ -523,32 +523,22 @@ impl Sum<'_> {
             .collect()
     }
 
-    /// Whether the latest set may have been made without knowing of the transaction `addition`.
-    pub fn may_have_missed(self, row: &Document, addition: Version) -> bool {
-        let Some(set) = self.set(row) else {
-            return false;
-        };
-        let is_its_own = |receipt: &&Cell| {
-            let mut sources = set.version.sources().map(Version::transaction);
-            sources.any(|it| it == receipt.version.transaction())
-        };
-        let tallies = row.tallies(self.cells.tallies);
+    /// Whether the latest set was made in the knowledge of the transaction `addition`, whatever the clocks say. `None` for
+    /// a set of 0.4.0, and if that addition's tally names another writer of its run by now.
+    pub fn set_has_seen(self, row: &Document, addition: Version) -> Option<bool> {
+        let (set, receipt) = (self.set(row)?, row.cell(self.cells.receipt)?);
+        let mut sources = set.version.sources().map(Version::transaction);
         let includes_it =
-            |writer: u64, time: u64| writer == addition.author.0 && time >= addition.time.micros;
-        let has_tally =
-            (tallies.iter()).any(|it| includes_it(it.version.author.0, it.version.time.micros));
-        let receipt = row.cell(self.cells.receipt).filter(is_its_own);
-        let Some(receipt) = receipt.filter(|_| has_tally) else {
-            // A set of 0.4.0 has only the total that it saw, and a tally may name another writer of its run by now.
-            return self.has_unseen_additions(row);
-        };
-        let (numbers, _) = receipt.value.get(1..).unwrap_or_default().as_chunks();
-        let mut seen = numbers
-            .as_chunks()
-            .0
-            .iter()
-            .map(|it| it.map(u64::from_be_bytes));
-        !seen.any(|[writer, time]| includes_it(writer, time))
+            |[writer, time]: [u64; 2]| writer == addition.author.0 && time >= addition.time.micros;
+        let mut tallies = row.tallies(self.cells.tallies).into_iter();
+        if !sources.any(|it| it == receipt.version.transaction())
+            || !tallies.any(|it| includes_it([it.version.author.0, it.version.time.micros]))
+        {
+            return None;
+        }
+        let (numbers, _) = receipt.value.get(1..)?.as_chunks();
+        let mut seen = numbers.as_chunks().0.iter();
+        Some(seen.any(|it| includes_it(it.map(u64::from_be_bytes))))
     }
 
     /// The value of [`SumCells::dismissal`] that ends the entry for `unseen`, which [`Self::unseen_additions`] has given.

@@ -192,6 +192,7 @@ impl HistoryRows {
                 }
             }
         }
+        fields.extend(describer.added(key.table.0, stored.iter().map(|it| it.0)));
         fields.extend(describer.with_distinct_names(key.table.0, stored));
         let (names, values): (Vec<_>, Vec<_>) = fields.into_iter().unzip();
         Json::object(names.iter().map(String::as_str).zip(values)).into()
@@ -201,7 +202,8 @@ impl HistoryRows {
 impl Describer<'_> {
     /// The column whose values `cell` has, as queries read it or last did.
     fn column_today(&self, table: TableId, cell: ColumnId) -> Option<Column> {
-        let stored = self.column_ever(table.0, cell)?;
+        let stored =
+            (self.column_ever(table.0, cell)).or_else(|| self.sum_with_tallies(table.0, cell))?;
         let table = self.catalog.table(table.0);
         let live = table.and_then(|it| it.columns.iter().find(|it| it.oid == stored.oid));
         Some(live.cloned().unwrap_or_else(|| Column {

@@ -338,7 +338,8 @@ impl Transaction {
             definitions.entry(*oid).or_default().push(change);
         }
         let (mut sweeps, dismissed) = (state.sweeps.clone(), state.dismissed.clone());
-        if !state.undone.is_empty() {
+        let is_undo = !state.undone.is_empty();
+        if is_undo {
             let records = state
                 .undone
                 .iter()
@@ -398,6 +399,7 @@ impl Transaction {
             merged: None,
             is_refilled: false,
             hidden_deletes,
+            is_undo,
             written_back: None,
             touched: Vec::new(),
             parent_key_cells: Vec::new(),
@@ -736,6 +738,7 @@ struct RowWriter<'a> {
     /// Whether the rows that are deleted from that table may have been inserted again from a copy.
     is_refilled: bool,
     hidden_deletes: BTreeMap<RowId, (Tick, Cause)>,
+    is_undo: bool,
     itinerary: Itinerary<'a>,
     /// The cells of that table that are written back from a copy, and what has arrived too late for it.
     written_back: Option<(Vec<ColumnId>, LateWrites)>,
@@ -949,7 +952,11 @@ impl RowWriter<'_> {
             self.draft.insert(key, location, changes.chain(by_policy))
         } else {
             let changes = changes.map(|(cell, value)| (cell, value, columns.assignment(cell)));
-            let is_same = |edit: &Cell, other: Option<&Cell>| columns.is_same(edit, other);
+            let is_same = |edit: &Cell, other: Option<&Cell>| {
+                // An undo takes back one write, and not another node's change to the same value.
+                let is_spared = self.is_undo && edit.is_change() && other == seen.cell(edit.column);
+                !is_spared && columns.is_same(edit, other)
+            };
             let received = self.merged.map(|it| it.document(key)).transpose();
             self.draft.assign_over(
                 key,

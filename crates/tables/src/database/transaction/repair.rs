@@ -93,6 +93,18 @@ impl Transaction {
             .push((tick, Dismissal { key, seen, remedy }));
         Ok(true)
     }
+
+    /// Dismisses those late updates of a deleted row that are in `seen`.
+    pub(super) fn dismiss_part(&self, table: &Table, key: RowKey, seen: Document) {
+        let (tick, remedy) = (
+            self.connection.0.take_tick(0),
+            Remedy::Delete(table.key_cells()),
+        );
+        self.state
+            .lock()
+            .dismissed
+            .push((tick, Dismissal { key, seen, remedy }));
+    }
 }
 
 /// `None` if the row has no `schema` entry.

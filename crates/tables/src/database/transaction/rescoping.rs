@@ -55,6 +55,8 @@ pub(super) struct Rescoping {
     pub published: Vec<Oid>,
     /// Those in which it has kept a new row private.
     pub with_private_rows: std::collections::BTreeSet<Oid>,
+    /// Whether an undo is just putting back a row that every node has had. It may go under a closed parent, as a late row does.
+    pub restores_global_row: bool,
     /// Whether it has changed a closed row that could not move.
     has_repaired: bool,
     /// If the transaction is the move of closed rows: their tables.
@@ -225,6 +227,7 @@ impl Transaction {
         if let Some(new) = change.new
             && let Some(link) = scopes::key_for(table, new).and_then(|key| catalog.link(key))
             && change.touches(scopes::deciding_columns(table))
+            && !self.state.lock().rescoping.restores_global_row
             && closing::has_closed_rows(&self.stored(), link.parent.oid)?
             && self.likely_scope(table, new)? == Some(ScopeId::GLOBAL)
             && let Some(location) = Locator::new(&catalog, &self.latest(), Default::default())

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use siding_store::{ColumnId, Location, RowId, ScopeId, TableId};
-use siding_values::{Context, NoSession, Result, Value, Volatility, bail};
+use siding_values::{Category, Context, NoSession, Result, Value, Volatility, bail};
 
 use super::commit::SweepKind;
 use super::copy_records::EarlierCopies;
@@ -304,7 +304,10 @@ impl Transaction {
             self.note_saved_unchanged(row.id);
         } else if row.version.base.is_some() {
             let cell = |position: &usize| table.columns[*position].storage.cell;
-            let sums = set.replaced.iter().filter(|it| row.is_sum(**it));
+            // Any number may be a sum by the time of the commit.
+            let is_number =
+                |it: &&usize| table.columns[**it].data_type.base().category() == Category::Numeric;
+            let sums = set.replaced.iter().filter(is_number);
             CellList::REPEATED.extend(
                 &row.version,
                 set.repeated.iter().map(cell),

@@ -5,6 +5,8 @@
 //!
 //! An undo is exact, or it fails. Only the rows of a [mass delete](is_mass_delete) come back whatever is amiss.
 
+mod late_updates;
+mod migrations;
 mod parents;
 mod quiet;
 mod rewrites;
@@ -31,6 +33,7 @@ use crate::database::locks::{RowLock, Subject, TableLock, Wait};
 use crate::database::upkeep::late_default;
 use crate::derive::undone;
 use crate::errors::from_store;
+use crate::read::set_aside::Duplicates;
 use crate::read::snapshot::Snapshot;
 use crate::schema::catalog::{Catalog, Oid, ScopeRule, Table};
 use crate::schema::{large, scopes};
@@ -95,6 +98,7 @@ impl Transaction {
             unknown: quiet::unknown_values(&self.latest(), &work.entries)?,
         };
         undo.find_rewrites(transaction, &work.entries)?;
+        undo.note_replaced_columns(transaction, &work.entries)?;
         for position in work.positions {
             undo.note_untraced_additions(transaction, position)?;
         }
@@ -105,7 +109,11 @@ impl Transaction {
         let mut shortfalls = undo.shortfalls;
         for (table, index, row) in keys {
             self.reader.interrupt.check()?;
-            shortfalls.judge(self.check_key(&table, Some(index), row))?;
+            if self.is_back_with_its_twins(&table, index, row)? {
+                self.state.lock().keeps_notes = true;
+            } else {
+                shortfalls.judge(self.check_key(&table, Some(index), row))?;
+            }
         }
         if is_mass_delete {
             self.judge_checks(checks, |check| shortfalls.judge(check))?;
@@ -125,6 +133,23 @@ impl Transaction {
             }
         }
         Ok(rows)
+    }
+
+    /// Whether `row` has duplicates in a key that sets those aside, and this transaction has written them all.
+    fn is_back_with_its_twins(&self, table: &Arc<Table>, index: Oid, row: RowId) -> Result<bool> {
+        let is_its_key = table
+            .set_aside_key()
+            .is_some_and(|it| table.indexes[it].oid == index);
+        let Some(mut duplicates) = is_its_key
+            .then(|| Duplicates::new(&self.latest(), table))
+            .flatten()
+        else {
+            return Ok(false);
+        };
+        let shown = duplicates.hider_of(row)?.unwrap_or(row);
+        let hidden = duplicates.hidden_by(shown)?;
+        let is_written = |it: &RowId| self.own_write(table, *it).is_some();
+        Ok(!hidden.is_empty() && is_written(&shown) && hidden.iter().all(is_written))
     }
 
     fn record_undone(&self, key: RowKey, record: Record) -> Result<()> {
@@ -338,6 +363,7 @@ impl Undo<'_> {
                     value
                 }
             };
+            self.check_domain(&table.columns[position], &values[position])?;
             is_changed = true;
             has_changed_sum |= is_sum;
         }
@@ -373,11 +399,18 @@ impl Undo<'_> {
             }
         }
         self.fill_later_columns(table, delete, &mut values)?;
+        for (column, value) in table.columns.iter().zip(&values) {
+            self.check_domain(column, value)?;
+        }
         self.awaited += values.iter().filter(|it| large::is_awaited(it)).count();
         let checked = self.by.complete(table, None, &mut values, self.context);
         self.shortfalls.judge(checked)?;
         let location = self.location_of_stray(table, &values, delete)?;
-        let row = (self.by).insert_completed(table, &mut values, location, self.context)?;
+        self.by.state.lock().rescoping.restores_global_row = delete.scopes.1 == ScopeId::GLOBAL;
+        let row = (self.by).insert_completed(table, &mut values, location, self.context);
+        self.by.state.lock().rescoping.restores_global_row = false;
+        let row = row?;
+        self.dismiss_applied_updates(table, delete)?;
         self.by.restore_marks(table, (row, &values), delete)?;
         self.by.record_undone(record, Record::RestoredAs(row))?;
         if let Some(other) = self.other_deletes.get(&delete.key) {

@@ -21,6 +21,7 @@ pub(super) enum Shortfall {
     FailedDefault,
     ConcurrentSet,
     OtherParent,
+    ReplacedColumn,
 }
 
 impl Shortfall {
@@ -46,6 +47,9 @@ impl Shortfall {
             }
             Self::OtherParent => {
                 "of the transaction's rows had a parent whose key has since been given to another row"
+            }
+            Self::ReplacedColumn => {
+                "of the transaction's rows had a value in a column that has been dropped, and whose place a newer one may have taken"
             }
             Self::RestoredSum => {
                 "of the transaction's rows have a sum that another undo has put back with later changes in it, which must be undone first"

@@ -14,7 +14,7 @@ use crate::schema::large;
 use crate::schema::late_defaults::FILLED_AT;
 use crate::schema::layout::{Decoder, LazyRow, RowBuffers};
 use crate::schema::row_version::{CellList, RowVersion, push_change};
-use crate::schema::sums::{self, RecordedSum, Sum};
+use crate::schema::sums::{self, RecordedSum};
 use crate::time::timestamp;
 
 /// What becomes of one column.
@@ -35,6 +35,8 @@ enum Writer {
     /// An undo, or the open transaction. Only the value can tell whether it has put the transaction's own back.
     Restorer,
     Later,
+    /// One that has set a sum, perhaps without knowing of the transaction's addition.
+    Concurrent,
 }
 
 /// A living row, and one transaction's entry for it.
@@ -118,10 +120,10 @@ impl Comparison<'_> {
         let setter = match is_set_here {
             true if self.follows_own_undo => Writer::Restorer,
             true => return Ok(Some(Reversal::Stays)),
-            false => self.writer(column.storage.cell)?,
+            false => self.setter(column)?,
         };
         match setter {
-            Writer::Later if self.may_outlast_set(column)? => {
+            Writer::Concurrent => {
                 return Ok(Some(Reversal::Unknown(Shortfall::ConcurrentSet)));
             }
             Writer::Later => return Ok(Some(Reversal::Stays)),
@@ -151,21 +153,48 @@ impl Comparison<'_> {
         }))
     }
 
-    /// Whether the entry's addition may count on top of the later set of `column`.
-    fn may_outlast_set(&self, column: &Column) -> Result<bool> {
-        let stored = self.row.version.seen()?;
-        let set = stored.cell(column.storage.cell);
-        let is_of_same_writer =
-            set.is_some_and(|it| it.version.author == self.entry.transaction.author);
-        let is_addition = |sum: &Sum| {
-            self.entry
+    /// The [`Self::writer`] of a sum. A set and an addition are in different cells, so their times need not be in order.
+    fn setter(&self, column: &Column) -> Result<Writer> {
+        let (stored, transaction) = (self.row.version.seen()?, self.entry.transaction);
+        let by_clocks = self.writer(column.storage.cell)?;
+        let set = stored.cell(column.storage.cell).filter(|it| it.is_change());
+        let Some((sum, set)) = column
+            .as_sum()
+            .zip(set)
+            .filter(|_| by_clocks != Writer::Itself)
+        else {
+            return Ok(by_clocks);
+        };
+        let was_set = stored.cell(sum.cells.tallies).is_none()
+            || self
+                .entry
                 .values
                 .iter()
-                .all(|it| it.column != sum.cells.receipt)
-        };
-        let sum = column.as_sum().filter(is_addition);
-        Ok(!is_of_same_writer
-            && sum.is_some_and(|it| it.may_have_missed(&stored, self.entry.transaction)))
+                .any(|it| it.column == sum.cells.receipt);
+        let is_replaced = was_set
+            .then_some(true)
+            .or_else(|| sum.set_has_seen(&stored, transaction));
+        Ok(match is_replaced {
+            Some(true) => self.later_writer(set.version),
+            _ if by_clocks == Writer::Later
+                && set.version.author != transaction.author
+                && sum.has_unseen_additions(&stored) =>
+            {
+                Writer::Concurrent
+            }
+            // The addition counts on top of it.
+            Some(false) if !self.is_restored => Writer::Earlier,
+            _ => by_clocks,
+        })
+    }
+
+    fn later_writer(&self, version: Version) -> Writer {
+        let mut sources = version.sources().map(Version::transaction);
+        if sources.any(|it| self.undoers.contains(&it)) {
+            Writer::Restorer
+        } else {
+            Writer::Later
+        }
     }
 
     /// Goes by what is stored.
@@ -186,10 +215,8 @@ impl Comparison<'_> {
             && (version.transaction() < transaction || Some(version) == insert)
         {
             Writer::Earlier
-        } else if sources().any(|it| self.undoers.contains(&it)) {
-            Writer::Restorer
         } else {
-            Writer::Later
+            self.later_writer(version)
         })
     }
 

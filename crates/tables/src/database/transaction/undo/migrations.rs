@@ -1,0 +1,70 @@
+//! What changes of the schema since a transaction mean for its undo.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use siding_store::{ColumnId, HistoryEntry, HistoryValue, Operation, Version};
+use siding_values::{Coercion, Result, Value, cell};
+
+use super::Undo;
+use super::shortfalls::Shortfall;
+use crate::errors::from_store;
+use crate::schema::catalog::{Column, Oid, stored};
+
+impl Undo<'_> {
+    /// Notes the rows in which `transaction` changed a column that has been dropped, if another may be its copy.
+    pub(super) fn note_replaced_columns(
+        &mut self,
+        transaction: Version,
+        entries: &[HistoryEntry],
+    ) -> Result<()> {
+        let mut replaced = BTreeMap::new();
+        for table in BTreeSet::from_iter(entries.iter().map(|it| it.key.table)) {
+            replaced.insert(table, self.replaced_cells(table.0, transaction)?);
+        }
+        let null = cell::to_vec(&Value::Null);
+        for entry in entries {
+            let is_lost = |it: &HistoryValue| {
+                let [old, new] = [&it.old, &it.new].map(|side| side.as_deref().unwrap_or(&null));
+                old != new && replaced[&entry.key.table].contains(&it.column)
+            };
+            if matches!(entry.operation, Operation::Update | Operation::Delete)
+                && entry.values.iter().any(is_lost)
+            {
+                self.shortfalls.note(Shortfall::ReplacedColumn, entry.key);
+            }
+        }
+        Ok(())
+    }
+
+    /// The cells of the columns that have been dropped after another was added, both since `transaction`.
+    fn replaced_cells(&self, table: Oid, transaction: Version) -> Result<Vec<ColumnId>> {
+        let (catalog, latest) = (self.by.catalog(), self.by.latest());
+        let (mut added_at, mut dropped) = (Vec::new(), Vec::new());
+        for (column, is_dropped) in catalog.columns_ever(table) {
+            let definition = latest
+                .stored
+                .document(stored::key(column.oid))
+                .map_err(from_store)?;
+            let times = definition.cells().iter().map(|it| it.version.time.micros);
+            if is_dropped {
+                dropped.push((column.storage.cell, times.max()));
+            } else {
+                added_at.extend(times.min().filter(|it| *it > transaction.time.micros));
+            }
+        }
+        dropped.retain(|(_, dropped_at)| added_at.iter().any(|it| Some(*it) <= *dropped_at));
+        Ok(dropped.into_iter().map(|(cell, _)| cell).collect())
+    }
+
+    /// A statement's values meet their domains as they are cast. An old value may be from before one of the constraints.
+    pub(super) fn check_domain(&mut self, column: &Column, value: &Value) -> Result<()> {
+        let domain = &column.data_type;
+        if domain.as_domain().is_none() || value.is_lazy() || column.generated.is_some() {
+            return Ok(());
+        }
+        let checked = value
+            .clone()
+            .cast(domain.base(), domain, Coercion::Assignment, self.context);
+        self.shortfalls.judge(checked.map(drop))
+    }
+}
