@@ -34,6 +34,18 @@ The times in the definitions' cells would have cost no format. But they are equa
 `archive` would come back older than the rule of `defects`, and `summary` newer. So tables count rules instead (`Table::epoch`), and a label carries the difference.
 Tables of earlier releases have no count, and pass for older. Their programs keep working, and whatever they leaked they go on leaking.
 
+## Copies on a tablet
+
+A tablet cannot be refused, so it keeps such a row in a scope. At first the `INSERT` chose that scope, and four bugs followed: the source's parent was gone, or had yet to come, or the values came by a later `UPDATE`,
+or the table had a rule that left the row on every node. Now a statement only notes the row and its source. The commit asks where each noted row would go, and changes that if it is to every node.
+One function, `is_kept_private`, tells every later step to leave the row there.
+
+| other options, by reasoning | why not |
+| --- | --- |
+| Refuse, as a depot does | It stops an offline crew, who cannot change the schema. |
+| Store the row in the depots' scope | The tablet could not read its own write, and could forge the records of undos there. |
+| Keep an updated value in a fragment of its scope | Nodes would show different values of one row for good, and so differ on its keys and checks. |
+
 ## The mode `depots`
 
 It reuses the scope that materialized views had. Simply replacing a table's scope rule by it would have made `depots` and then `both` a leak, so the rule waits beside the mode.

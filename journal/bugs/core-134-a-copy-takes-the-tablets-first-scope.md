@@ -4,6 +4,11 @@
 
 **How it shows.** A tablet with two scopes inserts a child before its parent. The audit row goes to the tablet's first scope, and not to the child's.
 
-**Cause,** not proved. The copy's scope is chosen at its insert, when the child has none yet. This is the fourth bug of that choice, which should move to the commit.
+**Cause.** The copy's scope was chosen at its insert, when the child had none yet. It was the fourth bug of that choice.
 
-**Open.** No fix has been tried. Its case in `cases_security_scopes_of_copies.py` is expected to fail.
+**Fix.** The [commit chooses](../private-copies.md#copies-on-a-tablet). Until then the transaction keeps about 100 bytes for each such row.
+
+**Test.** `--case CORE-134`.
+
+**Still open.** A copy that no trigger makes has no known source row, and takes the tablet's first scope. `copy_by_a_query_is_in_the_scope_of_its_source` is expected to fail. Plans say which tables a value is made of, and not which rows,
+and a total over two scopes belongs in neither. A scope that only one tablet and the depots hold would close it. That was not built, since it adds a scope for each tablet.

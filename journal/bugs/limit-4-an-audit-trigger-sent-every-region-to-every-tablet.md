@@ -14,7 +14,11 @@ A trigger's row is judged by itself, since a plain `updated_at` trigger would ot
 To refuse `CREATE TRIGGER` instead would take an analysis of every function, and leave the fleets that have one. The first try never released a row that arrived after the table had a mode.
 That costs an unscoped table its sameness on all nodes until it has a rule or a mode, and its first mode now reads all of its rows. `cases_security_tablet_copies.py` has the tests.
 
-**Still open.** A tablet's `UPDATE` of a row that every node has, and an insert into a table that others refer to. Neither value can be withheld without a wrong answer or a broken key elsewhere.
+**Second fix.** The [commit judges](../private-copies.md#copies-on-a-tablet) those rows. So a row with a NULL scope is kept private too, and so is a new row that an `UPDATE` fills.
+
+**Still open.** A tablet's `UPDATE` of a row that every node has, and an insert into a table that others refer to, or under a parent that every node has. The commit warns, and two cases are expected to fail.
+For the update no fix exists. The statement must succeed, and all nodes that have a row must come to show the same values, so every node gets them. For the insert, a depot that sees the row can give it a child in any scope, and
+an offline tablet can make a shared row refer to it. Other scopes would then have orphans.
 
 **Tests.** `--case LIMIT-4` and 18 more statements in `no_statement_copies_scoped_values_to_a_newer_unscoped_table`. Assertions that the older table and the audit trigger are allowed were the bug itself, and were changed. A second model, which did not write the change, agreed.
 

@@ -32,6 +32,7 @@ COPIES = [
           CREATE TRIGGER audit AFTER UPDATE ON defects FOR EACH ROW EXECUTE FUNCTION audit();
           UPDATE defects SET note = note || '.'; DROP TRIGGER audit ON defects""" for region in ("NEW.region", "NULL")],
 ]
+FILLED_LATER = "INSERT INTO @ (note) VALUES ('blank'); UPDATE @ SET note = (SELECT min(note) FROM defects) WHERE note = 'blank'"
 # The guard, a closed row, and a row with no scope.
 REFUSALS = {"42501", "55000", "23502"}
 
@@ -53,7 +54,7 @@ def random_copies_leave_no_foreign_mark_on_a_tablet(f):
             states.append(attempt(conn, sql))
             f.expect(states[-1] in {None, *REFUSALS}, f"runs: {sql} gave {states[-1]}")
             if len(states) % 4 == 0:
-                sql = on_tablets.choice([COPIES[0], COPIES[5]]).replace("@", table := on_tablets.choice(tables))
+                sql = on_tablets.choice([COPIES[0], COPIES[1], COPIES[5], FILLED_LATER]).replace("@", table := on_tablets.choice(tables))
                 state = on_tablets.choice([first, second]).state(sql)
                 has_rule = depot.rows("SELECT 1 FROM siding.rules WHERE object = %s", [table])
                 f.expect(state is None or has_rule and state in {"40001", *REFUSALS}, f"runs-on-a-tablet: {sql} gave {state}")

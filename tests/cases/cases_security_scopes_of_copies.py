@@ -18,7 +18,6 @@ def insert_in_order(f, *inserts):
     f.expect(not (rows := mate.rows("TABLE audit")), f"own-scope: the tablet of region 1 has {rows}")
 
 
-@expected_failure
 @case("hole", "CORE-134")
 def audit_row_of_a_child_that_precedes_its_parent_is_in_its_scope(f):
     insert_in_order(f, CHILD, PARENT)
@@ -27,3 +26,14 @@ def audit_row_of_a_child_that_precedes_its_parent_is_in_its_scope(f):
 @case("held", "CORE-134")
 def audit_row_of_a_child_that_follows_its_parent_is_in_its_scope(f):
     insert_in_order(f, PARENT, CHILD)
+
+
+@expected_failure
+@case("hole", "CORE-134")
+def copy_by_a_query_is_in_the_scope_of_its_source(f):
+    depot, tablet = f.pair(*SCHEMA[:2], "CREATE TABLE report (region int)", "INSERT INTO defects VALUES (1, 1), (2, 2)", scopes=(1, 2))
+    mate = f.add("mate", [depot], (1,))
+    f.settle()
+    tablet.rows("INSERT INTO report SELECT region FROM defects")
+    f.settle()
+    f.expect((rows := mate.rows("TABLE report")) == [(1,)], f"own-scope: the tablet of region 1 has {rows}")

@@ -88,6 +88,48 @@ def depot_does_not_copy_a_tablets_copies_on(f):
     f.expect(not mate.rows("TABLE copy"), "private: the mate has the copy")
 
 
+@case("hole", "LIMIT-4")
+def new_row_that_a_tablet_fills_by_an_update_stays_private(f):
+    depot, tablet = f.pair(*SCHEMA)
+    f.add("mate", [depot], (2,))
+    f.settle()
+    fill = "UPDATE audit SET note = (SELECT note FROM defects) WHERE region ="
+    tablet.run(["BEGIN", "INSERT INTO audit VALUES (0), (1)", "SAVEPOINT s", f"{fill} 0", "ROLLBACK TO s", f"{fill} 1", "COMMIT"])
+    expect_regions(f, depot="01", tablet="01", mate="0")
+
+
+@case("hole", "LIMIT-4")
+def tablets_copy_with_a_null_scope_stays_private_until_its_table_has_a_mode(f):
+    depot, tablet = f.pair(*SCHEMA, "ALTER TABLE audit ADD owner int")
+    mate = f.add("mate", [depot], (2,))
+    f.settle()
+    tablet.rows(TOUCH)
+    f.sync()
+    depot.rows("SELECT siding.set_scope_column('audit', 'owner', nulls => 'everywhere')")
+    f.sync()
+    tablet.run([TOUCH, "INSERT INTO audit VALUES (0, 'of the client'), (2, '')", "UPDATE audit SET note = note || '.'"])
+    expect_regions(f, depot="0112", tablet="0112", mate="02")
+    depot.run(["DELETE FROM audit", "SELECT siding.undo(max(transaction_id)) FROM siding.history WHERE operation = 'delete'",
+               "UPDATE audit SET owner = 2 WHERE region = 2"])
+    expect_regions(f, depot="0112", tablet="011", mate="02")
+    mate.kill()
+    f.expect(not files_with(mate, "first-5c1e"), "folder: the mate has another scope's value")
+    mate.start()
+    depot.rows("SELECT siding.set_replication('audit', 'both')")
+    expect_regions(f, depot="0112", tablet="011", mate="0112")
+
+
+@expected_failure
+@case("hole", "LIMIT-4")
+def tablets_copy_into_a_table_that_others_refer_to_stays_private(f):
+    depot, tablet = f.pair(*SCHEMA, "ALTER TABLE audit ADD id serial UNIQUE", "CREATE TABLE reviews (audit int REFERENCES audit (id))")
+    mate = f.add("mate", [depot], (2,))
+    f.settle()
+    tablet.rows(TOUCH)
+    f.sync()
+    f.expect(not (rows := mate.rows("TABLE audit")), f"private: the mate has {rows}")
+
+
 @expected_failure
 @case("hole", "LIMIT-4")
 def tablets_update_of_a_shared_row_keeps_values_in_their_scope(f):

@@ -46,15 +46,13 @@ pub trait Host: Context {
     /// values as `jsonb`, and the table's OID after its last column.
     fn note_listed_row(&self, table: Oid) -> Result<()>;
 
-    /// Inserts a row that a statement has made.
-    fn insert(
-        &self,
-        table: &Arc<siding_tables::Table>,
-        row: &mut [Value],
-    ) -> Result<siding_tables::RowId>;
-
     /// Told of each row that a statement has inserted, and of both versions of each that it has updated.
-    fn note_stored_row(&self, _table: &Arc<siding_tables::Table>, _row: &[Value]) -> Result<()> {
+    fn note_stored_row(
+        &self,
+        _table: &Arc<siding_tables::Table>,
+        _id: siding_tables::RowId,
+        _versions: &[&[Value]],
+    ) -> Result<()> {
         Ok(())
     }
 

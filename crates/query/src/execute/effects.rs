@@ -304,8 +304,8 @@ impl Effects {
 
     /// Inserts a row that the BEFORE triggers have seen.
     pub fn insert(&mut self, host: &dyn Host, writer: &Writer, new: &mut [Value]) -> Result<RowId> {
-        let id = host.insert(writer.table()?, new)?;
-        host.note_stored_row(writer.table()?, new)?;
+        let id = host.transaction().insert(writer.table()?, new, host)?;
+        host.note_stored_row(writer.table()?, id, &[new])?;
         self.note(host, writer, &[], new).map(|()| id)
     }
 
@@ -332,8 +332,7 @@ impl Effects {
         let set = SetColumns { added, ..set };
         host.transaction()
             .update_columns(writer.table()?, old, new, set, host)?;
-        host.note_stored_row(writer.table()?, &old.values)?;
-        host.note_stored_row(writer.table()?, new)?;
+        host.note_stored_row(writer.table()?, old.id, &[&old.values, new])?;
         self.note(host, writer, &old.values, new)?;
         self.find_orphans(host, writer, old, Some(new))
             .map(|()| true)

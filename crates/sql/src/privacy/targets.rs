@@ -85,21 +85,6 @@ impl Runner {
         }
     }
 
-    /// Inserts a row for the running statement. A tablet keeps one private that a depot would have refused.
-    pub fn insert_traced(&self, table: &Arc<Table>, row: &mut [Value]) -> Result<RowId> {
-        if self.secrecy_stored_in(table.oid) == Secrecy::Public
-            || !self.transaction.can_keep_rows_private(table)
-        {
-            return self.transaction.insert(table, row, self);
-        }
-        let catalog = self.catalog();
-        let source = self.session.secrets.borrow().trigger_rows.last().cloned();
-        let source = source
-            .as_ref()
-            .and_then(|(oid, row)| Some((catalog.table(*oid)?, &row.as_record()?.values[..])));
-        self.transaction.insert_privately(table, row, source, self)
-    }
-
     /// Has `fire` run a trigger on `relation`, whose NEW and OLD are `rows`.
     pub fn trace_trigger<T>(&self, relation: Oid, rows: [Value; 2], fire: impl FnOnce() -> T) -> T {
         let (secrets, catalog) = (&self.session.secrets, self.catalog());
@@ -127,14 +112,28 @@ impl Runner {
     }
 
     /// To be called for each row that a statement stores, since a private table may have some rows on every node.
-    pub fn trace_stored_row(&self, table: &Arc<Table>, row: &[Value]) -> Result<()> {
+    /// `versions` are its values, and for an update its old ones.
+    pub fn trace_stored_row(
+        &self,
+        table: &Arc<Table>,
+        id: RowId,
+        versions: &[&[Value]],
+    ) -> Result<()> {
         let secrecy = self.secrecy_stored_in(table.oid);
-        if secrecy != Secrecy::Public
-            && self.transaction.is_for_every_node(table, row)? != Some(false)
-        {
-            self.allow_on_every_node(table, secrecy)?;
+        if secrecy == Secrecy::Public {
+            return Ok(());
         }
-        Ok(())
+        for row in versions {
+            if self.transaction.is_for_every_node(table, row)? != Some(false) {
+                self.allow_on_every_node(table, secrecy)?;
+            }
+        }
+        let (catalog, secrets) = (self.catalog(), &self.session.secrets);
+        let source = secrets.borrow().trigger_rows.last().cloned();
+        let source = source
+            .as_ref()
+            .and_then(|(oid, row)| Some((catalog.table(*oid)?, &row.as_record()?.values[..])));
+        self.transaction.note_private_values(table, id, source)
     }
 
     fn secrecy_stored_in(&self, relation: Oid) -> Secrecy {
@@ -156,7 +155,8 @@ impl Runner {
         let mut secrecies = [Secrecy::Public; 2];
         for (secrecy, row) in secrecies.iter_mut().zip(rows) {
             if let Some(row) = row.as_record()
-                && self.transaction.is_for_every_node(table, &row.values)? != Some(true)
+                && (self.transaction.is_for_every_node(table, &row.values)? != Some(true)
+                    || self.transaction.has_private_rows(table))
             {
                 *secrecy = match self.secrecy_of_table(relation) {
                     Secrecy::Table(oid) if oid == relation => Secrecy::OwnRow(oid),
@@ -185,7 +185,10 @@ impl Runner {
             return Ok(());
         };
         // A row that is kept private stays so, with its own values.
-        if secrecy == Secrecy::OwnRow(relation) && self.transaction.has_private_rows(table) {
+        if secrecy == Secrecy::OwnRow(relation)
+            && table.scope == ScopeRule::Global
+            && self.transaction.has_private_rows(table)
+        {
             return Ok(());
         }
         // A row that is losing its scope, or whose parent is yet to come, may keep its own values.
@@ -196,7 +199,7 @@ impl Runner {
             self.allow_on_every_node(table, secrecy)?;
         }
         self.allow_in_table(relation, secrecy)?;
-        if self.transaction.can_keep_rows_private(table) {
+        if secrecy != old && self.transaction.is_on_tablet()? {
             self.session.secrets.borrow_mut().returned_row = Some(secrecy);
         }
         Ok(())
@@ -232,7 +235,7 @@ impl Runner {
     }
 
     /// For values that are stored in `table` so that every node has them. Whoever gave it a mode has allowed that. A
-    /// tablet is never stopped, since nobody there could give it one. See [`Self::insert_traced`].
+    /// tablet is never stopped, since nobody there could give it one. Its commit keeps such rows private if it can.
     pub(super) fn allow_on_every_node(&self, table: &Table, secrecy: Secrecy) -> Result<()> {
         let is_allowed = table.mode().is_some_and(|it| it != Mode::Depots);
         if table.is_temporary() || is_allowed || self.transaction.is_on_tablet()? {

@@ -204,16 +204,13 @@ impl Host for Runner {
         crate::administration::open(relation, snapshot, read).transpose()
     }
 
-    fn insert(
+    fn note_stored_row(
         &self,
         table: &Arc<siding_tables::Table>,
-        row: &mut [Value],
-    ) -> Result<siding_tables::RowId> {
-        self.insert_traced(table, row)
-    }
-
-    fn note_stored_row(&self, table: &Arc<siding_tables::Table>, row: &[Value]) -> Result<()> {
-        self.trace_stored_row(table, row)
+        id: siding_tables::RowId,
+        versions: &[&[Value]],
+    ) -> Result<()> {
+        self.trace_stored_row(table, id, versions)
     }
 
     fn note_listed_row(&self, table: Oid) -> Result<()> {

@@ -410,6 +410,7 @@ impl Transaction {
         state.sweeps.retain(|(at, _)| *at < tick);
         state.dismissed.retain(|(at, _)| *at < tick);
         state.hidden_deletes.retain(|_, (at, _)| *at < tick);
+        state.rescoping.private_writes.retain(|it| it.tick < tick);
         state.undone.retain(|_, (at, _)| *at < tick);
         self.reader.dismissed_updates.lock().roll_back(tick);
         state.restarts.retain(|(at, ..)| *at < tick);

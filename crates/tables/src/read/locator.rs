@@ -139,6 +139,12 @@ impl<'a> Locator<'a> {
             wanted = self.by_rule(table, id, row, seen)?;
         }
         let mut wanted = wanted.unwrap_or(stored);
+        if wanted == Location::GLOBAL
+            && !is_repointed
+            && scopes::is_kept_private(self.catalog, table, seen)
+        {
+            return Ok(stored);
+        }
         // An orphan goes where any parent would have taken it.
         if let Some(scope) =
             scopes::only_scope(self.catalog, table).filter(|it| *it != wanted.scope)

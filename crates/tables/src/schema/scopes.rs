@@ -163,9 +163,28 @@ pub(crate) fn depots_location(stored: &siding_store::Snapshot, table: &Table) ->
     Ok(Location::of(ScopeId::DEPOTS))
 }
 
-/// Whether nobody has said yet which nodes are to have the table's rows. See `transaction/private_rows.rs`.
+/// Whether every node gets some of the table's rows, and nobody has said that those may have private values. See
+/// `transaction/private_rows.rs`.
 pub(crate) fn may_have_private_rows(table: &Table) -> bool {
-    table.scope == ScopeRule::Global && table.mode().is_none() && !table.is_temporary()
+    let has_global_rows = match table.scope {
+        ScopeRule::Global => true,
+        ScopeRule::Column(_) | ScopeRule::Parent(_) => table.scope_options.nulls_everywhere,
+        ScopeRule::Depots | ScopeRule::Local => false,
+    };
+    has_global_rows && table.mode().is_none() && !table.is_temporary()
+}
+
+/// Whether a row stays in its scope, even if its table's rule would give it to every node.
+pub(crate) fn is_kept_private(
+    catalog: &Catalog,
+    table: &Table,
+    row: &siding_store::Document,
+) -> bool {
+    row.cell(private_mark()).is_some()
+        && may_have_private_rows(table)
+        && row.scope() != Some(ScopeId::GLOBAL)
+        // A tablet may have kept it private without knowing that other tables refer to its own.
+        && catalog.referrers(table.oid).next().is_none()
 }
 
 /// The cell that marks a row as kept private.
@@ -173,23 +192,14 @@ pub(crate) fn private_mark() -> ColumnId {
     ColumnId(WITNESS_CELLS.start)
 }
 
-/// Whether a tablet has kept the row private without knowing that other tables refer to its own.
-pub(crate) fn is_private_parent(catalog: &Catalog, row: &LazyRow) -> bool {
-    row.table.scope == ScopeRule::Global
-        && row.document.scope() != Some(ScopeId::GLOBAL)
-        && row.document.cell(private_mark()).is_some()
-        && catalog.referrers(row.table.oid).next().is_some()
-}
-
 /// Whether a row is not where its table's rule puts it, because it was written under an earlier rule.
-pub(crate) fn is_misplaced(row: &mut LazyRow) -> bool {
+pub(crate) fn is_misplaced(catalog: &Catalog, row: &mut LazyRow) -> bool {
     let (table, Some(location)) = (row.table, row.document.location()) else {
         return false;
     };
     match table.scope {
         ScopeRule::Global => {
-            location != Location::GLOBAL
-                && !(may_have_private_rows(table) && row.document.cell(private_mark()).is_some())
+            location != Location::GLOBAL && !is_kept_private(catalog, table, row.document)
         }
         ScopeRule::Depots => location.scope != ScopeId::DEPOTS,
         ScopeRule::Local => false,
@@ -208,12 +218,13 @@ pub(crate) fn is_misplaced(row: &mut LazyRow) -> bool {
 }
 
 /// Whether a row that its table's rule puts on every node is in a scope, because it was written under an earlier rule.
-pub(crate) fn is_to_be_opened(row: &mut LazyRow) -> bool {
+pub(crate) fn is_to_be_opened(catalog: &Catalog, row: &mut LazyRow) -> bool {
     let table = row.table;
     table.scope_options.nulls_everywhere
         && matches!(table.scope, ScopeRule::Column(_) | ScopeRule::Parent(_))
         && !matches!(row.document.scope(), Some(ScopeId::GLOBAL | ScopeId::LOCAL))
         && has_null_scope(table, row.with(deciding_columns(table)))
+        && !is_kept_private(catalog, table, row.document)
 }
 
 /// Checks the rule that a table has just been given.

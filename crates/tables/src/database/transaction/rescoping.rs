@@ -55,6 +55,7 @@ pub(super) struct Rescoping {
     pub published: Vec<Oid>,
     /// Those in which it has kept a new row private.
     pub with_private_rows: std::collections::BTreeSet<Oid>,
+    pub private_writes: Vec<super::private_rows::PrivateWrite>,
     /// Whether an undo is just putting back a row that every node has had. It may go under a closed parent, as a late row does.
     pub restores_global_row: bool,
     /// Whether it has changed a closed row that could not move.

@@ -176,15 +176,15 @@ impl Transaction {
             blobs: Vec::new(),
         };
         match location {
+            Some(given)
+                if table.scope == ScopeRule::Global || scopes::has_null_scope(table, values) =>
+            {
+                super::private_rows::push_private_location(&mut changes.cells, given.scope)
+            }
             Some(given) => push_change(&mut changes.cells, ColumnId::LOCATION, |out| {
                 out.extend(given.encode())
             }),
             None => location = self.locate(table, values, &mut changes.cells)?,
-        }
-        if table.scope == ScopeRule::Global && location != Some(Location::GLOBAL) {
-            push_change(&mut changes.cells, scopes::private_mark(), |out| {
-                out.push(1)
-            });
         }
         let mut stand_ins = Vec::new();
         for &(_, position) in &table.layout.cells {

@@ -453,15 +453,14 @@ impl Undo<'_> {
         delete: &HistoryEntry,
     ) -> Result<Option<Location>> {
         let mut scope = delete.scopes.1;
+        let was_private = scopes::may_have_private_rows(table)
+            && scope != ScopeId::GLOBAL
+            && (delete.values.iter()).any(|it| it.column == scopes::private_mark());
         let is_stray = match table.scope {
-            _ if scopes::has_null_scope(table, values) => false,
+            _ if scopes::has_null_scope(table, values) => was_private,
             ScopeRule::Column(position) => values.get(position).is_some_and(Value::is_null),
             ScopeRule::Parent(_) => self.by.likely_scope(table, values)?.is_none(),
-            ScopeRule::Global => {
-                scopes::may_have_private_rows(table)
-                    && scope != ScopeId::GLOBAL
-                    && (delete.values.iter()).any(|it| it.column == scopes::private_mark())
-            }
+            ScopeRule::Global => was_private,
             ScopeRule::Depots | ScopeRule::Local => false,
         };
         if !is_stray {
