@@ -43,12 +43,10 @@ impl Simulation {
         for _ in 0..commits {
             self.commit_for_version(0);
         }
-        let mut ever = BTreeMap::new();
         for _ in 0..4 {
             self.heal();
             self.fleet.links.clear();
             let authors = self.work_behind_a_half();
-            ever.extend(&authors);
             for depot in WIDE {
                 self.connect_to(NARROW, depot);
             }
@@ -57,11 +55,9 @@ impl Simulation {
                 self.fleet.pass(Duration::from_secs(5));
             }
             self.trace_waits();
-            // A run that makes only large commits leaves marks of which no head tells the node.
-            let are_small = self.fleet.store(0).options().small_rows >= 16;
             let are_plain = !self.troubles.moves && !self.ledger.locks_other_rows;
-            if are_small && are_plain && self.urgency.is_none() {
-                self.assert_unrelated_tablets_have_passed(&authors, &ever);
+            if are_plain && self.urgency.is_none() {
+                self.assert_unrelated_tablets_have_passed(&authors);
             }
         }
         self.finish();
@@ -105,22 +101,16 @@ impl Simulation {
         authors
     }
 
-    /// Two tablets are related if they have `ever` written one row, or either has just written one that is now deleted.
-    fn assert_unrelated_tablets_have_passed(&self, authors: &Authors, ever: &Authors) {
+    /// Two tablets are related if they have just written one row, or either has written one that is now deleted.
+    fn assert_unrelated_tablets_have_passed(&self, authors: &Authors) {
         let written = self.ledger.rows_written();
-        let rows = |authors: &Authors, node: usize| {
+        let rows = |node: usize| {
             let own = authors.iter().filter(|(_, it)| **it == node);
             BTreeSet::<RowKey>::from_iter(own.flat_map(|(version, _)| written[version].clone()))
         };
-        let has_deletes = |node| {
-            rows(authors, node)
-                .iter()
-                .any(|it| self.ledger.was_deleted(it))
-        };
+        let has_deletes = |node| rows(node).iter().any(|it| self.ledger.was_deleted(it));
         let are_related = |one, other| {
-            has_deletes(one)
-                || has_deletes(other)
-                || !rows(ever, one).is_disjoint(&rows(ever, other))
+            has_deletes(one) || has_deletes(other) || !rows(one).is_disjoint(&rows(other))
         };
         let mut held = vec![AUTHOR];
         for tablet in CREW.repeat(CREW.len()) {
@@ -150,4 +140,12 @@ fn unrelated_lanes_pass_half_a_transaction_between_depots() {
     let count = PASSED.load(Ordering::Relaxed);
     println!("{count} transactions had to pass a half");
     assert!(count > 0 || seeds().len() == 1);
+}
+
+/// Open bug: the rest of SYNC-500. A mark names its author and no position, so one that every node has long had still ties its row
+/// to that author's lane, if this has an overwritten position.
+#[test]
+#[should_panic(expected = "is held back")]
+fn a_row_that_was_shared_long_ago_holds_nobody_back() {
+    Simulation::halved(107, false).run_halved();
 }
