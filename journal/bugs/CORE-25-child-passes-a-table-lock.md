@@ -6,4 +6,4 @@
 - **Fix:** So does a table lock that keeps writers out, and the row lock of an `UPDATE`.
 - **Test:** `cases_transactions_parent_locks.py`.
 - **Cost:** As for CORE-1, it goes by tables, so a late write under another parent is listed too if the transaction deletes it.
-- **Not covered:** an `UPDATE` of the parent's key takes the lock of a delete, which is not noted.
+- **A wrong guess:** An `UPDATE` of the parent's key was thought not to be covered. Every `UPDATE` first takes the weaker lock, and its case passes.

@@ -1,5 +1,5 @@
 """The entry for the additions that a set of a sum has not seen."""
-from rig import case, expected_failure
+from rig import case
 from steps_merges import pause, resume
 from steps_policies import STOCK, SUM_OR_SET, entries
 
@@ -26,7 +26,6 @@ def dismiss_two_crews_additions(f, does_tablet_dismiss):
     f.expect(entries(depot) == "[]", f"stays-dismissed: the depot lists {entries(depot)} again")
 
 
-@expected_failure
 @case("wrong", "CORE-211")
 def additions_stay_dismissed_when_a_tablet_dismisses_some_of_them_too(f):
     dismiss_two_crews_additions(f, True)
@@ -43,7 +42,6 @@ def set_a_former_sum(f, value):
     f.expect(entries(depot) == "[]", f"not-lost: one node made all the writes, and lists {entries(depot)}")
 
 
-@expected_failure
 @case("wrong", "CORE-212")
 def null_in_a_former_sum_lists_no_addition_that_it_saw(f):
     set_a_former_sum(f, "NULL")

@@ -33,3 +33,23 @@ def tablet_dismisses_the_listed_values_of_a_down_table(f):
 @case("held")
 def tablet_cannot_end_the_entries_of_a_down_table_by_writing(f):
     end_entries_on_a_tablet(f, "UPDATE limits SET mph = 20", "DELETE FROM limits")
+
+
+@case("hole", "ACCESS-30")
+def tablet_cannot_set_the_sequence_of_a_table_that_it_may_not_write(f):
+    modes = {"down": "42501", "depots": "42501", "both": None}
+    _, tablet = f.pair(*[f"CREATE TABLE {it}_notes (id serial); SELECT siding.set_replication('{it}_notes', '{it}')" for it in modes])
+    states = {it: tablet.state(f"SELECT setval('{it}_notes_id_seq', 5000)") for it in modes}
+    f.expect(states == modes, f"down: setval gave {states}")
+
+
+@case("hole", "ACCESS-31")
+def history_stays_private_when_its_table_goes_to_every_node(f):
+    depot, _ = f.pair("CREATE TABLE pay (pounds int)", "SELECT siding.set_replication('pay', 'depots')", "INSERT INTO pay VALUES (41000)",
+                      "DELETE FROM pay", "SELECT siding.set_replication('pay', 'down')", "INSERT INTO pay VALUES (0)", "CREATE TABLE report (data jsonb)")
+    copy = "INSERT INTO report SELECT coalesce(old_data, new_data) FROM siding.history WHERE "
+    states = [depot.state(copy + it) for it in ("operation = 'delete'", "new_data->>'pounds' = '0'")]
+    f.expect(states == ["42501", None], f"guarded: the copies of the old entry and the new gave {states}")
+    depot.rows("CREATE TABLE kept AS SELECT old_data FROM siding.history")
+    f.sync()
+    f.expect(not (rows := f.nodes[1].rows("TABLE kept")), f"private: the tablet has {rows}")

@@ -29,3 +29,8 @@ def child_that_passes_the_locks_of_all_parents_is_kept_or_listed(f):
 @case("loss", "CORE-25")
 def child_that_passes_an_update_of_its_parent_is_kept_or_listed(f):
     delete_a_childless_visit(f, "UPDATE visits SET state = 'closing' WHERE id = 1")
+
+
+@case("held", "CORE-25")
+def child_that_passes_an_update_of_its_parents_key_is_kept_or_listed(f):
+    delete_a_childless_visit(f, "UPDATE visits SET id = 2 WHERE id = 1; UPDATE visits SET id = 1 WHERE id = 2")

@@ -44,7 +44,7 @@ pub trait Host: Context {
 
     /// Told that a query uses a *listed row* of this table. That is a row of a [`VirtualRelation`] which has a table's
     /// values as `jsonb`, and the table's OID after its last column.
-    fn note_listed_row(&self, table: Oid) -> Result<()>;
+    fn note_listed_row(&self, table: Oid, was_private: bool) -> Result<()>;
 
     /// Told of each row that a statement has inserted, and of both versions of each that it has updated.
     fn note_stored_row(

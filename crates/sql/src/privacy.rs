@@ -355,8 +355,13 @@ impl Runner {
     }
 
     /// To be called when the running statement reads a row of this table in a relation such as `siding.conflicts`.
-    pub fn trace_listed_row(&self, table: Oid) -> Result<()> {
-        let secrecy = self.secrecy_of_table(table);
+    /// One that `was_private` stays so, whatever rule the table has now.
+    pub fn trace_listed_row(&self, table: Oid, was_private: bool) -> Result<()> {
+        let secrecy = if was_private {
+            Secrecy::Table(table)
+        } else {
+            self.secrecy_of_table(table)
+        };
         let outcome = self.trace_found(secrecy, |it| &it.of_listed_rows);
         outcome.map_err(|it| it.with_detail("The statement reads a listed row of that table. A condition on table_name leaves it out."))
     }
@@ -364,7 +369,7 @@ impl Runner {
     /// The same for a row that it reads by its id.
     pub fn trace_row(&self, row: RowId) -> Result<()> {
         let table = self.transaction.snapshot().table_of_row(row)?;
-        table.map_or(Ok(()), |it| self.trace_listed_row(it))
+        table.map_or(Ok(()), |it| self.trace_listed_row(it, false))
     }
 
     fn trace_found(&self, secrecy: Secrecy, outlets: fn(&Statement) -> &Outlets) -> Result<()> {

@@ -452,14 +452,15 @@ impl<'p> VirtualRows<'p> {
     }
 
     /// Tells the host if the row in `frame` is a listed one that the filter may pass.
-    fn note(&self, table: Option<&Value>, run: &Run<'_, 'p>, frame: &[Value]) -> Result<()> {
-        let Some(&Value::Int(table)) = table else {
+    fn note(&self, origin: &[Value], run: &Run<'_, 'p>, frame: &[Value]) -> Result<()> {
+        let Some(&Value::Int(table)) = origin.first() else {
             return Ok(());
         };
         let is_repeatable = |it: &&Expr| !is_volatile(it, &run.shared.plan.subqueries);
         let repeatable = self.conditions.iter().take_while(is_repeatable).count();
         if all_hold(&self.conditions[..repeatable], frame, run)? {
-            run.session().note_listed_row(table as Oid)?;
+            let was_private = origin.get(1).and_then(Value::as_bool) == Some(true);
+            run.session().note_listed_row(table as Oid, was_private)?;
         }
         Ok(())
     }
@@ -545,7 +546,7 @@ impl<'p> Operator<'p> for VirtualRows<'p> {
             for position in &self.scan.wanted {
                 frame[self.scan.first + position] = std::mem::take(&mut row[*position]);
             }
-            self.note(row.get(width), run, frame)?;
+            self.note(row.get(width..).unwrap_or_default(), run, frame)?;
             return Ok(true);
         }
         let Some(row) = self.rows.as_ref().and_then(|rows| rows.get(self.position)) else {
@@ -555,7 +556,7 @@ impl<'p> Operator<'p> for VirtualRows<'p> {
         for position in &self.scan.wanted {
             frame[self.scan.first + position] = row[*position].clone();
         }
-        self.note(row.get(width), run, frame)?;
+        self.note(row.get(width..).unwrap_or_default(), run, frame)?;
         Ok(true)
     }
 }

@@ -1,6 +1,6 @@
 //! INSERT, UPDATE, DELETE and MERGE: choosing what to do with each row. What follows from a write is in `effects`.
 
-use std::cell::RefMut;
+use std::cell::{OnceCell, RefMut};
 use std::sync::Arc;
 
 use siding_tables::{Locked, LockedRow, RowId, RowLock, SetColumns, Table, Wait};
@@ -22,6 +22,7 @@ pub struct WriteRows<'p> {
     is_main: bool,
     /// Whether working out a row's new values can write rows too.
     values_may_write: bool,
+    sums_read_by_alias: OnceCell<Vec<usize>>,
     /// By [`Event`], for those that the clauses have.
     writers: [Option<Writer>; 3],
     /// The new row, or the old one if it was deleted.
@@ -60,6 +61,7 @@ impl<'p> WriteRows<'p> {
             write,
             is_main,
             values_may_write: write.all_clauses().any(may_write_meanwhile),
+            sums_read_by_alias: OnceCell::new(),
             writers: [None, None, None],
             row: Vec::new(),
             overwritten: Overwritten::default(),
@@ -192,6 +194,11 @@ impl<'p> WriteRows<'p> {
                         let is_same = |at: usize| self.row[at].is_identical(&old.values[at]);
                         let mut replaced =
                             self.set_unread((shared, run.shared.plan), columns, |at| !is_same(at));
+                        let by_alias =
+                            || crate::copying::sums_read_by_alias(run.shared.plan, self.write);
+                        replaced.retain(|it| {
+                            !self.sums_read_by_alias.get_or_init(by_alias).contains(it)
+                        });
                         replaced.extend(self.set_sums(old, columns, |value, total| {
                             !is_same(total - self.write.first)
                                 && chooses_other_value(value, total, frame, run)

@@ -89,6 +89,7 @@ fn values(row: HistoryRow) -> Vec<Value> {
         row.new_data,
         row.has_won.into(),
         row.table.into(),
+        row.was_private.into(),
     ]
 }
 
@@ -137,7 +138,7 @@ fn changes(call: &Call) -> Result<Rows> {
     let position = Value::from(snapshot.feed_position()?.to_string());
     let feed = snapshot.changes(after)?;
     for table in feed.tables_with_rows() {
-        runner.trace_listed_row(table)?;
+        runner.trace_listed_row(table, false)?;
     }
     let ty = call.result.clone();
     Ok(Box::new(feed.into_rows().map(move |row| {

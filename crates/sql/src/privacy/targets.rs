@@ -21,13 +21,10 @@ impl Runner {
             return self.trace_store(copy.oid, secrecy);
         }
         // Here it is enough to read a table, so a function counts wherever it is called.
-        self.session
-            .secrets
-            .borrow_mut()
-            .call
-            .statement
-            .of_calls
-            .is_result = true;
+        let mut secrets = self.session.secrets.borrow_mut();
+        secrets.call.statement.of_calls.is_result = true;
+        secrets.call.statement.of_listed_rows.is_result = true;
+        drop(secrets);
         for table in plan.relations() {
             secrecy.add(self.secrecy_of_table(table));
         }

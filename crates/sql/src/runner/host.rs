@@ -213,8 +213,8 @@ impl Host for Runner {
         self.trace_stored_row(table, id, versions)
     }
 
-    fn note_listed_row(&self, table: Oid) -> Result<()> {
-        self.trace_listed_row(table)
+    fn note_listed_row(&self, table: Oid, was_private: bool) -> Result<()> {
+        self.trace_listed_row(table, was_private)
     }
 
     fn memory(&self) -> &siding_query::Memory {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
-use siding_store::{CellValue, ColumnId, RowId, RowKey, Store, TableId};
+use siding_store::{Cell, RowId, RowKey, Store, TableId};
 use siding_values::{Result, Value};
 
 use super::doubts::is_in_doubt;
@@ -466,7 +466,7 @@ impl Snapshot {
 pub(crate) struct DismissedUpdates {
     pub entries: BTreeMap<(RowKey, EntryId), Tick>,
     /// For those that are additions to sums: the cells to write, which have the amounts that were shown.
-    pub additions: Vec<(Tick, RowKey, ColumnId, CellValue)>,
+    pub additions: Vec<(Tick, RowKey, Cell)>,
 }
 
 impl DismissedUpdates {

@@ -22,13 +22,16 @@
 //! Before that, a tally has `| TAG | 0 | 255 | 255 | fence: 4 | total: sized |` for each `USING` that its writer knew to have
 //! read the sum. That is what it had added until it knew. See `read_marks.rs`.
 //!
-//! A dismissal is stored as a tally is, in a cell of its own. It has what was listed as added since the set.
+//! A set also writes a *receipt*, which tells whose additions it has seen. A dismissal has what was listed as added since the set.
+//! All dismissals under one set have one version, so the one that knew of the most additions wins.
 //!
-//! A set also writes a *receipt*, which tells an undo whose additions it has seen: `TAG`, and `| writer: 8 | time: 8 |` for
-//! each tally.
+//! ```text
+//! receipt:    | TAG | seen: sized | for each tally, writer: 8 and time: 8 |
+//! dismissal:  | TAG | additions: 8 | as a tally |
+//! ```
 
 use siding_store::bytes::{Reader, put_sized};
-use siding_store::{Cell, CellValue, ColumnId, Document, Version};
+use siding_store::{Cell, CellValue, ColumnId, Document, Dot, Version};
 use siding_values::{Coercion, NoSession, Numeric, Type, Value, cell};
 
 use super::catalog::identity::{COLUMN_CELLS, WITNESS_CELLS, hash_within};
@@ -46,6 +49,8 @@ const FENCE_TAG: [u8; 4] = [TAG, 0, u8::MAX, u8::MAX];
 pub(crate) struct SumCells {
     pub tallies: ColumnId,
     pub dismissal: ColumnId,
+    /// Where 0.4.0 kept it, as a bare tally.
+    pub old_dismissal: ColumnId,
     pub receipt: ColumnId,
 }
 
@@ -223,16 +228,6 @@ fn seen_by(base: Option<&Cell>) -> Numeric {
     base.map_or(Numeric::ZERO, |base| seen_in(&base.value))
 }
 
-/// What `tallies` have added that neither saw `set` nor was seen by it, less what has been dismissed.
-fn unseen_by(set: &Cell, tallies: &[&Cell], dismissal: Option<&Cell>) -> Numeric {
-    let mut unseen = add(&total_of(tallies), &seen_by(Some(set)).negated());
-    for known in tallies.iter().copied().chain(dismissal) {
-        let since = Tally::of(known).added_since(set.version);
-        unseen = add(&unseen, &since.negated());
-    }
-    unseen
-}
-
 fn seen_in(base: &[u8]) -> Numeric {
     let parts = split_seen(cell::split_conversion(base).1);
     let seen = parts.and_then(|(seen, _)| decode_number(seen));
@@ -275,7 +270,8 @@ impl SumCells {
         };
         Self {
             tallies: within("tallies", COLUMN_CELLS),
-            dismissal: within("dismissed additions", WITNESS_CELLS),
+            dismissal: within("ranked dismissal", WITNESS_CELLS),
+            old_dismissal: within("dismissed additions", WITNESS_CELLS),
             receipt: within("seen additions", WITNESS_CELLS),
         }
     }
@@ -490,7 +486,10 @@ impl Sum<'_> {
     /// It is made to look like a tally that the set has lost. `None` if it is zero.
     pub fn unseen_additions(self, row: &Document) -> Option<Cell> {
         let (set, tallies) = (self.set(row)?, row.tallies(self.cells.tallies));
-        let unseen = unseen_by(set, &tallies, row.cell(self.cells.dismissal));
+        let unseen = add(
+            &self.unseen_by(row, set),
+            &self.dismissed(row).added_since(set.version).negated(),
+        );
         let tally = tallies.first().filter(|_| !unseen.is_zero())?;
         Some(Cell {
             column: self.cells.tallies,
@@ -508,46 +507,86 @@ impl Sum<'_> {
 
     /// Whether there are such additions, dismissed or not.
     pub fn has_unseen_additions(self, row: &Document) -> bool {
-        let tallies = row.tallies(self.cells.tallies);
         self.set(row)
-            .is_some_and(|set| !unseen_by(set, &tallies, None).is_zero())
+            .is_some_and(|set| !self.unseen_by(row, set).is_zero())
+    }
+
+    /// What has been added that neither saw the row's `set` nor was seen by it.
+    fn unseen_by(self, row: &Document, set: &Cell) -> Numeric {
+        // A NULL has no room for what it has seen.
+        let seen = self
+            .receipt_of(row, set)
+            .and_then(|(seen, _)| decode_number(seen));
+        let mut unseen = seen.unwrap_or_else(|| seen_by(Some(set))).negated();
+        for tally in row.tallies(self.cells.tallies).into_iter().map(Tally::of) {
+            unseen = add(
+                &add(&unseen, &tally.total),
+                &tally.added_since(set.version).negated(),
+            );
+        }
+        unseen
+    }
+
+    /// The total and the tallies in the receipt of `set`.
+    fn receipt_of<'r>(self, row: &'r Document, set: &Cell) -> Option<(&'r [u8], &'r [u8])> {
+        let receipt = row.cell(self.cells.receipt)?;
+        let mut sources = set.version.sources().map(Version::transaction);
+        split_seen(&receipt.value).filter(|_| sources.any(|it| it == receipt.version.transaction()))
+    }
+
+    fn dismissed(self, row: &Document) -> Tally {
+        let ranked = row
+            .value(self.cells.dismissal)
+            .and_then(|it| it.get(1 + size_of::<u64>()..));
+        let bytes = ranked.or(row.value(self.cells.old_dismissal));
+        bytes.and_then(Tally::decode).unwrap_or(Tally::NONE)
     }
 
     /// The receipt of a set of `row`.
     pub fn receipt(self, row: &Document) -> CellValue {
         let tallies = row.tallies(self.cells.tallies);
         let numbers = (tallies.iter()).flat_map(|it| [it.version.author.0, it.version.time.micros]);
-        [TAG]
-            .into_iter()
-            .chain(numbers.flat_map(u64::to_be_bytes))
-            .collect()
+        let mut bytes = vec![TAG];
+        put_sized(&mut bytes, &encode_number(&total_of(&tallies)));
+        bytes.extend(numbers.flat_map(u64::to_be_bytes));
+        bytes.into()
     }
 
     /// Whether the latest set was made in the knowledge of the transaction `addition`, whatever the clocks say. `None` for
     /// a set of 0.4.0, and if that addition's tally names another writer of its run by now.
     pub fn set_has_seen(self, row: &Document, addition: Version) -> Option<bool> {
-        let (set, receipt) = (self.set(row)?, row.cell(self.cells.receipt)?);
-        let mut sources = set.version.sources().map(Version::transaction);
+        let (_, receipt) = self.receipt_of(row, self.set(row)?)?;
         let includes_it =
             |[writer, time]: [u64; 2]| writer == addition.author.0 && time >= addition.time.micros;
         let mut tallies = row.tallies(self.cells.tallies).into_iter();
-        if !sources.any(|it| it == receipt.version.transaction())
-            || !tallies.any(|it| includes_it([it.version.author.0, it.version.time.micros]))
-        {
+        if !tallies.any(|it| includes_it([it.version.author.0, it.version.time.micros])) {
             return None;
         }
-        let (numbers, _) = receipt.value.get(1..)?.as_chunks();
+        let (numbers, _) = receipt.as_chunks();
         let mut seen = numbers.as_chunks().0.iter();
         Some(seen.any(|it| includes_it(it.map(u64::from_be_bytes))))
     }
 
-    /// The value of [`SumCells::dismissal`] that ends the entry for `unseen`, which [`Self::unseen_additions`] has given.
-    pub fn dismissal(self, row: &Document, unseen: &Cell) -> CellValue {
-        let earlier = row
-            .cell(self.cells.dismissal)
-            .map_or(Tally::NONE, Tally::of);
-        let amount = Tally::of(unseen).total;
-        earlier.plus(amount, Some(unseen.version)).encode()
+    /// The cell that ends the entry for `unseen`, which [`Self::unseen_additions`] has given.
+    pub fn dismissal(self, row: &Document, unseen: &Cell) -> Cell {
+        let tallies = row.tallies(self.cells.tallies);
+        let additions: u64 = tallies
+            .iter()
+            .filter_map(|it| Some(u64::from(it.edit?.last)))
+            .sum();
+        let dismissed = self
+            .dismissed(row)
+            .plus(Tally::of(unseen).total, Some(unseen.version));
+        Cell {
+            column: self.cells.dismissal,
+            version: unseen.version.converted(),
+            place: Dot::MIN,
+            value: [&[TAG][..], &additions.to_be_bytes(), &dismissed.encode()]
+                .concat()
+                .into(),
+            edit: None,
+            ..unseen.clone()
+        }
     }
 }
 

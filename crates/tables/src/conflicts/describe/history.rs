@@ -7,7 +7,7 @@ use std::collections::hash_map::Entry;
 use foldhash::HashMap;
 use siding_store::{
     ColumnId, HistoryEntry, HistorySearch, HistoryValue, HybridTimestamp, Operation, RowId, RowKey,
-    TableId, Version, WriterId,
+    ScopeId, TableId, Version, WriterId,
 };
 use siding_values::{Json, Result, Value};
 
@@ -28,6 +28,8 @@ pub struct HistoryRow {
     pub written_by: Option<String>,
     pub table: Oid,
     pub table_name: Option<String>,
+    /// Whether not every node had the row, whatever the rule of its table is now.
+    pub was_private: bool,
     pub row_id: RowId,
     pub operation: &'static str,
     /// jsonb, or NULL for an insert.
@@ -153,6 +155,7 @@ impl HistoryRows {
             written_by: self.authors[&writer].clone(),
             table: entry.key.table.0,
             table_name: describer.catalog.listed_name(entry.key.table.0),
+            was_private: entry.scopes != (ScopeId::GLOBAL, ScopeId::GLOBAL),
             row_id: entry.key.row,
             operation,
             old_data,

@@ -76,7 +76,9 @@ impl Sweep {
                 let cells = column.storage.history.cells(column.oid);
                 let cells = cells.map(|(cell, _)| cell);
                 let of_sum = column.storage.sum.iter();
-                let cells = cells.chain(of_sum.flat_map(|it| [it.tallies, it.dismissal]));
+                let cells = cells.chain(
+                    of_sum.flat_map(|it| [it.tallies, it.dismissal, it.old_dismissal, it.receipt]),
+                );
                 let totals = column.input_fences().map(|it| column.total_mark_cell(it));
                 cells
                     .chain(column.read_mark_cells())

@@ -57,8 +57,7 @@ impl Transaction {
             if let Some(unseen) = sum.unseen_additions(&row).filter(|_| row.is_visible())
                 && entries.iter().any(|it| it.id == EntryId::of(&unseen))
             {
-                let value = sum.dismissal(&row, &unseen);
-                (dismissed.additions).push((tick, key, sum.cells.dismissal, value));
+                (dismissed.additions).push((tick, key, sum.dismissal(&row, &unseen)));
             }
         }
         Ok(true)
@@ -72,12 +71,16 @@ impl Transaction {
         draft: &mut WriteSet,
     ) -> Result<()> {
         let dismissed = self.reader.dismissed_updates.lock();
-        for (_, key, cell, value) in &dismissed.additions {
+        for (_, key, cell) in &dismissed.additions {
             let row = latest.stored.document(*key).map_err(from_store)?;
             let table = latest.catalog().table(key.table.0);
             let is_kept = table.map(|it| latest.version(it, key.row)).transpose()?;
-            if let Some(location) = row.location().filter(|_| is_kept.flatten().is_some()) {
-                let written = draft.update(*key, &row, location, [(*cell, value)]);
+            if let Some(scope) = row.scope().filter(|_| is_kept.flatten().is_some()) {
+                let cell = Cell {
+                    scope,
+                    ..cell.clone()
+                };
+                let written = draft.adopt(*key, Document::from_cells(vec![cell]));
                 written.map_err(from_store)?;
             }
         }

@@ -43,6 +43,7 @@ impl Transaction {
 
     /// `setval`.
     pub fn set_value(&self, sequence: Oid, value: i64, is_called: bool) -> Result<()> {
+        self.require_use_of(sequence)?;
         let position = Position {
             last: value,
             is_called,
@@ -54,6 +55,17 @@ impl Transaction {
             connection.current_values.insert(sequence, value);
         }
         Ok(())
+    }
+
+    /// Fails if the sequence fills only tables that this node may not write.
+    fn require_use_of(&self, sequence: Oid) -> Result<()> {
+        if self.holds_everything() {
+            return Ok(());
+        }
+        let catalog = self.catalog();
+        let tables = Columns::of(&catalog).filled_by(sequence).into_iter();
+        let verdicts = tables.map(|(table, _)| self.require_writable(&catalog, table));
+        verdicts.reduce(Result::or).unwrap_or(Ok(()))
     }
 
     fn set_position(&self, oid: Oid, position: Position, is_restart: bool) -> Result<()> {

@@ -130,7 +130,7 @@ impl PolicyWrites {
                         _ => Assignment::Change,
                     };
                     self.cells.push((base, sum.set_to(seen, &new), assignment));
-                    if sum.column.merge.is_some_and(MergePolicy::is_sum) && !gets_new_id {
+                    if assignment == Assignment::Change && !gets_new_id {
                         let receipt = sum.receipt(seen);
                         self.cells
                             .push((sum.cells.receipt, receipt, Assignment::Overwrite));
