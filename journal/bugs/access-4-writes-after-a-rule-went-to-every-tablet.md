@@ -10,6 +10,11 @@
 
 The first fix spared the `UPDATE` that gives the scope, since every ORM adds `updated_at` to it, and so sent its other values to every node. Now only timestamps and numbers that go up by one are spared.
 
+DDL could still do it: `ALTER ... TYPE ... USING` with a function that reads scoped values wrote them to closed rows. The seeded test found that once it had such a migration. It now fails with `55000` too, as does a volatile default.
+
+**What is left.** The spared timestamps and counters reach every node. `time_that_comes_with_a_first_scope_stays_in_it` is expected to fail. To refuse them would stop every ORM from giving a row its scope, and they cannot be written in
+the new scope until the row has its new id.
+
 **Tests.** `--case ACCESS-4`, and the seeded `random_copies_leave_no_foreign_mark_on_a_tablet`.
 
 In `scoping_rows.sql` a child was inserted after the rule, which is this bug. It now comes one statement earlier, with the same answers.

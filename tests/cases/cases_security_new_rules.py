@@ -1,6 +1,7 @@
 """Rows that are written in the transaction of their scope rule."""
 
-from rig import case, connect
+from rig import case, connect, expected_failure
+from steps_merges import pause
 from steps_security import attempt
 from steps_privacy import DEFECTS, SECRET, expect_not_in_folder
 
@@ -64,3 +65,33 @@ def row_gets_its_first_scope_with_its_stamps(f):
     depot.run(["BEGIN", "SELECT siding.set_scope_column('sites', 'region', nulls => 'everywhere', freeze => true)", assign + "1", "COMMIT", assign + "2"])
     f.sync()
     f.expect((rows := tablet.rows("SELECT region, version FROM sites")) == [(1, 2)] * 2, f"assigned: {rows}")
+
+
+def close_a_site(f):
+    """A tablet that is away keeps the row from moving to its scope."""
+    depot, tablet = f.pair(*DEFECTS, "CREATE TABLE sites (region int, note text, visited timestamp)", "INSERT INTO sites VALUES (NULL, '')",
+                           "CREATE FUNCTION note_of(int) RETURNS text STABLE RETURN (SELECT note FROM defects WHERE id = $1)")
+    away = f.add("away", [depot], (2,))
+    f.settle()
+    pause(away)
+    return depot, tablet, "SELECT siding.set_scope_column('sites', 'region', freeze => true)"
+
+
+@case("hole", "ACCESS-4")
+def change_of_type_writes_no_scoped_value_to_a_closed_row(f):
+    depot, tablet, rule = close_a_site(f)
+    migration = "ALTER TABLE sites ALTER note TYPE varchar USING note_of(region)"
+    states = [depot.state(sql) for sql in ("UPDATE sites SET region = 2", f"{rule}; {migration}", rule, migration)]
+    f.expect(states == [None, "55000"] * 2, f"refused: {states}")
+    f.sync(tablet)
+    f.expect(SECRET not in str(tablet.rows("TABLE sites")), "private: the tablet shows the value")
+
+
+@expected_failure
+@case("hole", "ACCESS-4")
+def time_that_comes_with_a_first_scope_stays_in_it(f):
+    depot, tablet, rule = close_a_site(f)
+    depot.rows(rule.replace("freeze", "nulls => 'everywhere', freeze"))
+    depot.state("UPDATE sites SET region = 2, visited = '2031-05-06'")
+    f.sync(tablet)
+    f.expect(not (rows := tablet.rows("SELECT visited FROM sites WHERE visited IS NOT NULL")), f"private: the tablet shows {rows}")

@@ -11,7 +11,11 @@ MARKS = {1: "mark-of-the-first-5c1e", 2: "mark-of-the-second-9b7d"}
 SCHEMA = ["CREATE TABLE defects (id serial PRIMARY KEY, region int NOT NULL, note text)",
           "SELECT siding.set_scope_column('defects', 'region')",
           *[f"INSERT INTO defects (region, note) VALUES ({scope}, '{mark}')" for scope, mark in MARKS.items()],
-          "CREATE FUNCTION note_of(int) RETURNS text STABLE RETURN (SELECT note FROM defects WHERE id = $1)"]
+          "CREATE FUNCTION note_of(int) RETURNS text STABLE RETURN (SELECT note FROM defects WHERE id = $1)",
+          "CREATE TABLE visits (defect int NOT NULL REFERENCES defects, note text, target text)", "SELECT siding.set_scope_parent('visits', 'defect')",
+          """CREATE FUNCTION log_visit() RETURNS trigger LANGUAGE plpgsql
+             AS $$BEGIN EXECUTE 'INSERT INTO ' || NEW.target || ' (note) VALUES ($1)' USING NEW.note; RETURN NULL; END$$""",
+          "CREATE TRIGGER log AFTER INSERT ON visits FOR EACH ROW EXECUTE FUNCTION log_visit()"]
 
 # `@` is a table, and `#` a scope. No statement names one scope for the values of another.
 RULES = ["SELECT siding.set_scope_column('@', 'region')",
@@ -26,13 +30,17 @@ COPIES = [
     "SELECT set_config('my.note', note_of(#), true); INSERT INTO @ VALUES (#, current_setting('my.note'))",
     "CREATE TEMP TABLE stage AS TABLE defects; INSERT INTO @ (region, note) SELECT region, note FROM stage; DROP TABLE stage",
     "ALTER TABLE @ ADD IF NOT EXISTS extra text DEFAULT note_of(#)",
+    "ALTER TABLE @ ALTER note TYPE varchar USING note_of(region)",
+    "ALTER TABLE visits ALTER note TYPE text USING note || '.'; ALTER TABLE @ DROP IF EXISTS extra",
     "DROP TABLE IF EXISTS copy_of_@; CREATE TABLE copy_of_@ AS TABLE @",
     *[f"""CREATE OR REPLACE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql
           AS 'BEGIN INSERT INTO @ VALUES ({region}, NEW.note); RETURN NULL; END';
           CREATE TRIGGER audit AFTER UPDATE ON defects FOR EACH ROW EXECUTE FUNCTION audit();
           UPDATE defects SET note = note || '.'; DROP TRIGGER audit ON defects""" for region in ("NEW.region", "NULL")],
 ]
-FILLED_LATER = "INSERT INTO @ (note) VALUES ('blank'); UPDATE @ SET note = (SELECT min(note) FROM defects) WHERE note = 'blank'"
+ON_TABLETS = [COPIES[0], COPIES[1], COPIES[5], "INSERT INTO visits SELECT id, note, '@' FROM defects",
+              "SET LOCAL siding.priority = 'urgent'; INSERT INTO visits SELECT id, note, '@' FROM defects",
+              "INSERT INTO @ (note) VALUES ('blank'); UPDATE @ SET note = (SELECT min(note) FROM defects) WHERE note = 'blank'"]
 # The guard, a closed row, and a row with no scope.
 REFUSALS = {"42501", "55000", "23502"}
 
@@ -54,7 +62,7 @@ def random_copies_leave_no_foreign_mark_on_a_tablet(f):
             states.append(attempt(conn, sql))
             f.expect(states[-1] in {None, *REFUSALS}, f"runs: {sql} gave {states[-1]}")
             if len(states) % 4 == 0:
-                sql = on_tablets.choice([COPIES[0], COPIES[1], COPIES[5], FILLED_LATER]).replace("@", table := on_tablets.choice(tables))
+                sql = on_tablets.choice(ON_TABLETS).replace("@", table := on_tablets.choice(tables))
                 state = on_tablets.choice([first, second]).state(sql)
                 has_rule = depot.rows("SELECT 1 FROM siding.rules WHERE object = %s", [table])
                 f.expect(state is None or has_rule and state in {"40001", *REFUSALS}, f"runs-on-a-tablet: {sql} gave {state}")

@@ -398,7 +398,13 @@ impl Runner {
             Some((table, Filling::AllRows)) if self.transaction.has_open_rows(table) => {
                 self.allow_on_every_node(&*self.table(table)?, secrecy)
             }
-            Some((table, Filling::NewRows | Filling::AllRows)) => self.trace_store(table, secrecy),
+            Some((table, filling)) => {
+                if filling == Filling::AllRows && self.secrecy_stored_in(table) == Secrecy::Public {
+                    self.transaction
+                        .require_rows_in_scopes(&*self.table(table)?)?;
+                }
+                self.trace_store(table, secrecy)
+            }
             None => Ok(()),
         }
     }

@@ -133,7 +133,7 @@ impl Runner {
         self.transaction.note_private_values(table, id, source)
     }
 
-    fn secrecy_stored_in(&self, relation: Oid) -> Secrecy {
+    pub(super) fn secrecy_stored_in(&self, relation: Oid) -> Secrecy {
         let stored = &self.session.secrets.borrow().call.statement.stored;
         stored.get(&relation).copied().unwrap_or_default()
     }

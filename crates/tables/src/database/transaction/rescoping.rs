@@ -347,7 +347,25 @@ impl Transaction {
         Ok(())
     }
 
-    /// The same for the dismissal of an entry in a row, which a move could otherwise miss. A full depot may do that, with
+    /// For DDL that writes private values to all of a table's rows. Fails if every node still has some, despite its rule.
+    pub fn require_rows_in_scopes(&self, table: &Table) -> Result<()> {
+        let (catalog, committed) = (self.catalog(), self.connection.0.catalog());
+        if !closing::is_confined(&catalog, table) || self.database().other_members()?.is_empty() {
+            return Ok(());
+        }
+        let was_shared = committed.table(table.oid).is_some_and(|it| {
+            !closing::is_confined(&committed, it) || closing::has_open_rows(&committed, it)
+        });
+        if (was_shared && self.latest().has_stored_rows(table))
+            || closing::has_closed_rows(&self.stored(), table.oid)?
+        {
+            let hint = "Every node would be sent the values. Wait until the rows have moved to their scopes.";
+            return Err(closing::refusal(table, "update").with_hint(hint));
+        }
+        Ok(())
+    }
+
+    /// Like [`Self::require_no_closed_rows`], for the dismissal of an entry in a row, which a move could otherwise miss. A full depot may do that, with
     /// the right to change the schema.
     pub(super) fn allow_dismissal(&self, key: RowKey) -> Result<()> {
         let catalog = self.catalog();
