@@ -12,4 +12,4 @@
 
 **Cost.** If only the revoked node has the other half, the batch needs a release.
 
-**Open.** `siding.nodes` shows the revocation only once the batch is applied, and until then `siding.revoke` does not know a node that joined after the backup.
+**Open.** Until the batch is applied, `siding.revoke` does not know a node that joined after the backup.

@@ -4,6 +4,18 @@
 
 **How it shows.** It goes on sending rows to a tablet that another depot has revoked, and its own `siding.revoke` gives `53100`.
 
-**Cause,** not proved. A node with no room takes nothing from its peers, and still delivers.
+**Cause.** Rights changed only by a commit or a merge. A node with no room makes neither, and still delivers. A scope that was taken away was served in the same way.
 
-**Open.** No fix has been tried. `depot_with_a_full_disk_serves_a_revoked_tablet` is expected to fail.
+**Fix.** A loss of rights counts as soon as its signature has been seen, whether or not it is stored (`net/src/fleet/restrictions.rs`). A peer tells a node that takes no batches of its revocations and
+changes of scopes, in notices. The node keeps them, and its own operator's revocations, in a file of 64 kB whose room it took beforehand. A depot writes its own down once it has room, and another's if no batch brings it.
+
+- To stop delivering on a full disk would have left the node's commits on that disk alone.
+- Signed expulsions exist already, but only a depot can make one, so a mate could not have brought the news.
+- To have every depot write a revocation down at once would change who inherits a revoked depot's slots, which goes by the signer.
+
+**Tests.** `--case TOOLS-103`.
+
+**Cost.** A notice and a file. Each connection to a full node carries about 150 bytes for each revocation, and for each node of their common scopes whose scopes were ever changed.
+
+**Limits.** The file holds about 200. More of them, and a list of scopes that is longer than the file, last only until a restart, and a list of over 256 kB is not told.
+A file system that copies on write may refuse the file too, and `siding.revoke` then fails with `53100`. `set_scopes` and `distrust` still do on any full disk.

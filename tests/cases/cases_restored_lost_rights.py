@@ -1,6 +1,6 @@
 """A tablet loses rights after the backup from which a depot is restored. Its mate brings the news back, in a batch that is held."""
-from rig import answer, case, expected_failure, until
-from steps_sync import DEFECTS, NOTES, TWO_DEFECTS, back_up, restore
+from rig import answer, case, until
+from steps_sync import DEFECTS, NOTES, TWO_DEFECTS, back_up, comes_to, restore
 
 WHOLE = ["INSERT INTO notes VALUES (1, 'b')"]
 HELD = ["BEGIN", "UPDATE defects SET note = 'b'", *WHOLE, "COMMIT"]
@@ -28,7 +28,6 @@ def take_a_scope_away(f, writes):
     f.expect(not (found := answer(other, "SELECT note FROM defects WHERE id = 3")), f"reads-nothing: it has {found} of its former scope")
 
 
-@expected_failure
 @case("hole", "TOOLS-121")
 def restored_depot_serves_a_scope_that_a_held_batch_takes_away(f):
     take_a_scope_away(f, HELD)
@@ -56,3 +55,20 @@ def restored_depot_waits_for_a_tablet_that_it_refuses_as_revoked(f):
 @case("held", "TOOLS-122")
 def restored_depot_does_not_wait_for_a_revoked_tablet(f):
     revoke_the_only_holder(f, WHOLE)
+
+
+@case("hole", "TOOLS-121")
+def restored_depot_passes_a_held_revocation_on(f):
+    depot, mate = f.pair(*DEFECTS, TWO_DEFECTS, NOTES)
+    hub = f.add("hub", [depot], (3,))
+    lost = f.add("lost", [hub], (3,))
+    f.settle()
+    back_up(f, depot)
+    hub.stop()
+    for statements in ["SELECT siding.revoke('lost')"], HELD:
+        depot.run(statements)
+        f.sync(mate)
+    restore(f, depot, wait=False)
+    hub.start()
+    comes_to(f, "shut-out", lost, "SELECT name FROM siding.nodes WHERE shut_out IS NOT NULL", [("lost",)])
+    depot.ready()

@@ -222,7 +222,13 @@ impl Rescoping {
         }
     }
 
-    fn is_authentic(&self) -> bool {
+    /// Whether this is `other`, or takes its place.
+    pub fn covers(&self, other: &Self) -> bool {
+        (self.invite, self.node) == (other.invite, other.node)
+            && (self.number, self.signer) >= (other.number, other.signer)
+    }
+
+    pub fn is_authentic(&self) -> bool {
         self.signature.is_by(
             self.signer,
             &digest(

@@ -31,6 +31,7 @@ mod membership;
 mod namesakes;
 mod overruled;
 mod placement;
+mod restriction;
 mod review;
 mod roster;
 mod slot;
@@ -56,8 +57,9 @@ pub use overruled::Overruled;
 pub use placement::{
     Census, CopyState, Coverage, Disk, Placer, ScopeCopies, Sight, Statements, listed,
 };
+pub use restriction::{Restriction, Revocation, ScopeLimit};
 pub use review::Review;
-pub use roster::{Member, Release, Revocations, Roster, lower};
+pub use roster::{Member, Release, Roster, lower};
 pub use slot::SLOTS;
 pub use slots::{ROOMY_SLOTS, TERRITORY};
 pub use succession::Heirs;

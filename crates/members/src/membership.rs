@@ -24,8 +24,8 @@ use crate::placement::Statements;
 use crate::roster::most_namesakes;
 use crate::slot::Slot;
 use crate::{
-    Admitted, Credential, Error, Expulsion, Invite, Lineage, Member, Refusal, Result, Rights,
-    Roster, Scopes, Terms,
+    Admitted, Credential, Error, Expulsion, Invite, Lineage, Member, Refusal, Result, Revocation,
+    Rights, Roster, Scopes, Terms,
 };
 
 /// A file in the node's folder.
@@ -466,11 +466,17 @@ impl Membership {
     /// Like the calls below, it fails if two nodes that are in use have the name.
     /// Returns the keys that were in good standing until now.
     pub fn revoke(&self, name: &str) -> Result<BTreeSet<NodeId>> {
-        self.revoke_with(name, LastFullDepot::Keep)
+        self.revoke_with(name, LastFullDepot::Keep, |_| false)
     }
 
-    /// [`Self::revoke`], which may also take the fleet's last full depot.
-    pub fn revoke_with(&self, name: &str, last: LastFullDepot) -> Result<BTreeSet<NodeId>> {
+    /// [`Self::revoke`], which may also take the fleet's last full depot. If the disk is full, `keep` is given the
+    /// revocations, and tells whether it has made them last in another way.
+    pub fn revoke_with(
+        &self,
+        name: &str,
+        last: LastFullDepot,
+        keep: impl FnOnce(Vec<Revocation>) -> bool,
+    ) -> Result<BTreeSet<NodeId>> {
         let _turn = self.turn.lock();
         let (roster, own) = self.administrator()?;
         let mut nodes = roster.named(name)?;
@@ -513,9 +519,27 @@ impl Membership {
             ));
         }
         last.check((&roster, own.node), &revoked)?;
-        self.commit(change)?;
+        let invites = Vec::from_iter(change.rows.keys().map(|key| key.row));
+        let committed = self.commit(change);
+        if matches!(committed, Err(Error::Store(siding_store::Error::DiskFull))) {
+            let (now, fleet) = ((self.store.options().clock)(), self.store.fleet());
+            let sign = |invite| Revocation::sign(invite, now, fleet, self.store.key());
+            if keep(invites.into_iter().map(sign).collect()) {
+                return Ok(revoked);
+            }
+        }
+        committed?;
         self.review_revocations()?;
         Ok(revoked)
+    }
+
+    /// Writes down a revocation that no batch has brought. The caller has checked it as for [`Self::adopt`].
+    pub fn adopt_revocation(&self, revocation: &Revocation) -> Result<()> {
+        let (_turn, mut change) = (self.turn.lock(), Change::default());
+        let made_at = crate::lapse::revoked_at(&revocation.cell());
+        change.state(revocation.row(), layout::REVOKED, &made_at);
+        self.commit(change)?;
+        self.review_revocations()
     }
 
     /// Writes down another depot's revocation, which may have been lost with it. The caller has

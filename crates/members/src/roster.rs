@@ -84,17 +84,6 @@ impl Member {
     }
 }
 
-/// The rows of some invites that are revoked.
-#[derive(Default, PartialEq)]
-pub struct Revocations(BTreeSet<RowKey>);
-
-impl Revocations {
-    pub fn shut_out(&self, bearer: &crate::Credential) -> bool {
-        self.0
-            .contains(&invite_row(bearer.certificate().claim.invite))
-    }
-}
-
 /// A decision to stop waiting for the rest of a transaction.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Release {
@@ -178,16 +167,6 @@ impl Roster {
             }
         }
         Ok(members)
-    }
-
-    /// The invites that the same batch revokes.
-    pub fn arriving_revocations(&self) -> Revocations {
-        let invites = self
-            .arriving
-            .iter()
-            .filter(|(key, _)| key.table == layout::INVITES);
-        let revoked = invites.filter(|(_, row)| row.cell(layout::REVOKED).is_some());
-        Revocations(revoked.map(|(key, _)| *key).collect())
     }
 
     /// Whether an earlier release has invited some node with scopes, and with the right to change the schema.
@@ -401,7 +380,7 @@ impl Roster {
 ///
 /// Whoever has the invite can certify another key and put any time on its claim. So once the scopes
 /// of its holder have been changed, it stays with that key, or the next would start afresh on its terms.
-fn first_claimant(document: &Document) -> Option<NodeId> {
+pub(crate) fn first_claimant(document: &Document) -> Option<NodeId> {
     let holders = Kind::Holder.read::<NodeId>(document);
     if let Some((holder, _)) = holders.min_by_key(|(_, cell)| cell.version) {
         return Some(holder);

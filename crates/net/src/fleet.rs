@@ -9,4 +9,5 @@ pub(crate) mod expulsions;
 pub(crate) mod last_seen;
 pub(crate) mod mutual_mending;
 pub(crate) mod placement;
+pub(crate) mod restrictions;
 pub(crate) mod standing;

@@ -15,7 +15,7 @@ use std::time::SystemTime;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use siding_members::{Credential, Expulsion, Refusal, Relinquishment, Witness};
+use siding_members::{Credential, Expulsion, Refusal, Relinquishment, Restriction, Witness};
 use siding_store::{NodeId, ScopeId, Seq, Signature, WriterId};
 use siding_sync::Progress;
 use siding_transport::HopId;
@@ -123,6 +123,8 @@ pub enum Notice {
     Copies(BTreeSet<ScopeId>),
     /// Bytes that only show the sender how fast the link is.
     Padding(Vec<u8>),
+    /// One that may not come in a batch.
+    Restriction(Restriction),
 }
 
 /// About one hop of a tunnel. Whoever opens it chooses its id.

@@ -27,6 +27,7 @@ mod network;
 mod node;
 mod peer;
 mod release;
+mod reserve;
 mod signal;
 mod strict;
 

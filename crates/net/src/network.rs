@@ -1,7 +1,7 @@
 //! The blocking surface that the rest of the node uses.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -220,6 +220,24 @@ impl Network {
     /// Why this node's fleet does not let it in, if it is known not to. Being offline is no reason.
     pub fn shut_out(&self) -> Option<Refusal> {
         self.node.shut_out()
+    }
+
+    /// Why the fleet does not let `member` in. That may be known before the roster has it.
+    pub fn refusal_of(&self, member: &Member) -> Option<Refusal> {
+        if member.node == self.node.id {
+            return self.shut_out();
+        }
+        (member.shut_out).or_else(|| self.node.authority.expelled_for(member.node))
+    }
+
+    /// [`Membership::revoke_with`], which works on a full disk too.
+    pub fn revoke(
+        &self,
+        name: &str,
+        last: siding_members::LastFullDepot,
+    ) -> siding_members::Result<BTreeSet<NodeId>> {
+        let keep = |revocations| self.node.keep_own_revocations(revocations).is_ok();
+        self.node.membership.revoke_with(name, last, keep)
     }
 
     /// `text` for someone who has not logged in: each `--peer` goes by its number.

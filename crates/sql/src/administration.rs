@@ -262,9 +262,8 @@ fn forced(force: &Value) -> LastFullDepot {
 
 fn revoke(call: &Call) -> Result<Value> {
     let (runner, name) = (lasting_administrator(call)?, call.text(0));
-    let membership = runner.engine().network.membership();
-    let revoked = membership
-        .revoke_with(name, forced(call.value(1)))
+    let revoked = (runner.engine().network)
+        .revoke(name, forced(call.value(1)))
         .map_err(from_members)?;
     // A second device that has been offline ever since looks just like an emptied one.
     if revoked.len() > 1 {

@@ -4,7 +4,9 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
 use parking_lot::{Mutex, MutexGuard};
-use siding_members::{Census, Credential, Expulsion, Member, Membership, Refusal, Review, Roster};
+use siding_members::{
+    Census, Credential, Expulsion, Member, Membership, Refusal, Restriction, Review, Roster,
+};
 use siding_store::{
     Cell, ColumnId, Departure, Dependency, Item, NodeId, NodeRole, RowKey, ScopeId, ScopeSet,
     SignedMove, Snapshot, Store,
@@ -14,6 +16,7 @@ use tokio::sync::watch;
 
 use super::depot_news::DepotNews;
 use super::expulsions;
+use super::restrictions::{self, Hearsay};
 
 /// Knows the members that this node deals with, as the newest snapshot has them.
 pub(crate) struct Authority {
@@ -25,6 +28,7 @@ pub(crate) struct Authority {
     mending: Mutex<HashSet<NodeId>>,
     /// Those that the roster does not bear out yet.
     pub expulsions: watch::Sender<Vec<Expulsion>>,
+    hearsay: Mutex<Arc<[Hearsay]>>,
     /// Who is known to answer at the configured addresses.
     dialled: Mutex<Vec<NodeId>>,
     /// The scopes that this node is to hold, according to a batch that is held back.
@@ -48,6 +52,7 @@ impl Authority {
     pub fn load(store: Arc<Store>, membership: Arc<Membership>) -> crate::Result<Self> {
         Ok(Self {
             expulsions: watch::Sender::new(expulsions::load(&store)?),
+            hearsay: Mutex::new(restrictions::load(&store).into()),
             store,
             membership,
             credentials: Mutex::default(),
@@ -82,13 +87,19 @@ impl Authority {
 
     /// Why a depot has shut `node` out, unless it has joined again since. The roster may not have heard.
     pub fn expelled_for(&self, node: NodeId) -> Option<Refusal> {
-        let kept = Vec::from_iter(
+        let mut kept = Vec::from_iter(
             self.expulsions
                 .borrow()
                 .iter()
                 .filter(|it| it.node == node)
                 .copied(),
         );
+        for hearsay in self.hearsay().iter() {
+            if let Restriction::Revocation(revocation) = &hearsay.restriction {
+                let expulsion = self.membership.roster().expulsion_by(revocation);
+                kept.extend(expulsion.ok().flatten().filter(|it| it.node == node));
+            }
+        }
         let is_current = |expulsion: &Expulsion| {
             if node == self.store.node() {
                 return self.is_own_expulsion(expulsion);
@@ -196,10 +207,45 @@ impl Authority {
         foreseen.cloned().or_else(|| self.member(node))
     }
 
-    /// Whether that news revokes the invite which `peer` has shown.
+    /// The losses of rights that the roster lacks.
+    pub fn hearsay(&self) -> Arc<[Hearsay]> {
+        self.hearsay.lock().clone()
+    }
+
+    pub fn set_hearsay(&self, kept: Vec<Hearsay>) {
+        *self.hearsay.lock() = kept.into();
+    }
+
+    /// Whether a held batch or hearsay revokes the invite which `peer` has shown.
     pub fn is_foreseen_revoked(&self, peer: NodeId) -> bool {
-        let news = self.depot_news();
-        (self.credentials.lock().get(&peer)).is_some_and(|it| news.revocations.shut_out(it))
+        let (news, hearsay) = (self.depot_news(), self.hearsay());
+        let heard = hearsay.iter().filter_map(|it| match &it.restriction {
+            Restriction::Revocation(revocation) => Some(revocation),
+            Restriction::Scopes(_) => None,
+        });
+        let mut all = news.revocations.iter().chain(heard);
+        (self.credentials.lock().get(&peer))
+            .is_some_and(|bearer| all.any(|it| it.shuts_out(bearer)))
+    }
+
+    /// What the same leave of the `scopes` that `peer` may read.
+    fn still_readable(&self, peer: &Member, mut scopes: ScopeSet) -> ScopeSet {
+        // A depot that sheds a placed scope has lost no right.
+        if let Some(foreseen) = self.foreseen_member(peer.node)
+            && foreseen.rescoping > peer.rescoping
+            && foreseen.seat == peer.seat
+        {
+            scopes = scopes.intersection(&foreseen.holdings);
+        }
+        for hearsay in self.hearsay().iter() {
+            if let Restriction::Scopes(limit) = &hearsay.restriction
+                && let Some(left) =
+                    (self.credentials.lock().get(&peer.node)).and_then(|it| limit.leaves(it))
+            {
+                scopes = scopes.intersection(&left);
+            }
+        }
+        scopes
     }
 
     pub fn census(&self) -> siding_members::Result<Arc<Census>> {
@@ -262,6 +308,9 @@ impl siding_sync::Authority for Authority {
         if let Some(granted) = self.foreseen_grants.lock().get(node) {
             rights.read = rights.read.union(&granted.read);
             rights.write = rights.write.union(&granted.write);
+        }
+        if *node != self.store.node() {
+            rights.read = self.still_readable(&member, rights.read);
         }
         Some(rights)
     }

@@ -1,12 +1,12 @@
 //! What batches that are held back say of who holds which scopes, and where.
 //!
 //! Such a batch may wait for rows that only a depot which it names can bring. So the choice of whom to call goes by it
-//! at once. So does a restored node's wait, and the refusal of a revoked node. Its statements are signed and reviewed like any others.
+//! at once. So does a restored node's wait, and every loss of the right to read. Its statements are signed and reviewed like any others.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use siding_members::{Member, Result, Revocations, Roster};
+use siding_members::{Member, Result, Revocation, Roster};
 use siding_store::NodeId;
 
 #[derive(Default, PartialEq)]
@@ -15,7 +15,7 @@ pub(crate) struct DepotNews {
     pub depots: BTreeMap<NodeId, Arc<Member>>,
     /// The same for the tablets.
     pub tablets: BTreeMap<NodeId, Arc<Member>>,
-    pub revocations: Revocations,
+    pub revocations: Vec<Revocation>,
     /// All addresses, new or not. `None` if no held batch has anything of the membership.
     pub addresses: Option<BTreeMap<NodeId, String>>,
 }

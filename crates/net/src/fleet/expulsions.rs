@@ -109,11 +109,16 @@ impl Node {
     }
 
     fn adopt(&self, expulsion: &Expulsion) -> Result<()> {
+        self.write_down(|| self.membership.adopt(expulsion))
+    }
+
+    /// Has a depot `write` a revocation that its roster lacks, if it can now.
+    pub fn write_down(&self, write: impl FnOnce() -> siding_members::Result<()>) -> Result<()> {
         // A node that is catching up may have yet to hear that the signer has been revoked.
         if !self.authority.may_revoke(self.id) || self.catch_up.waiting().is_some() {
             return Ok(());
         }
-        match self.membership.adopt(expulsion) {
+        match write() {
             // It is tried again at the next review.
             Err(siding_members::Error::Store(error)) if error.is_bad_disk() => Ok(()),
             outcome => Ok(outcome?),

@@ -12,7 +12,7 @@ use crate::node::Node;
 
 #[derive(Default)]
 pub(crate) struct Standing {
-    /// Held while the expulsions are changed and saved.
+    /// Held while the expulsions or the restrictions are changed and saved.
     pub saving: Mutex<()>,
     /// The nodes whose shared name has been logged in this run.
     logged_namesakes: Mutex<BTreeSet<NodeId>>,

@@ -265,12 +265,7 @@ fn nodes(runner: &Runner, _: &Snapshot) -> Rows {
     let shared_names = roster.shared_names(&members).map_err(from_members)?;
     let row = |member: siding_members::Member| {
         let sharers = shared_names.get(&member.name);
-        // A node hears of its own revocation only by being refused.
-        let shut_out = if member.node == local {
-            network.shut_out()
-        } else {
-            member.shut_out
-        };
+        let shut_out = network.refusal_of(&member);
         let release = if member.node == local {
             Some(siding_net::Release::own())
         } else {
