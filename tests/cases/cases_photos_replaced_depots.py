@@ -1,0 +1,38 @@
+"""Replacing the machine of the only depot, as docs/deploying.md says."""
+from rig import LAN, Profile, case, expected_failure, until
+from steps_photos import ATTACH, MB, SCOPE, TABLE, digest, local, read, siding, take
+
+PHOTOS = range(60)
+
+
+def replace_depot(f, link, meanwhile):
+    old = f.add("depot")
+    old.run([TABLE, SCOPE, ATTACH])
+    take(old, PHOTOS, MB)
+    key = old.one("SELECT key FROM siding.nodes WHERE is_local")
+    new = f.add("new", [old], start=False)
+    new.name = old.name
+    new.heal(link)
+    new.enrol()
+    meanwhile(new)
+    statuses = [siding(f, "status", "--data", depot.dir).stdout.lower() for depot in (old, new)]
+    if any("attachment" in status for status in statuses) or new.state(f"SELECT siding.revoke('{key}')"):
+        return False
+    old.stop()
+    new.stop()
+    new.start()
+    lost = [row for row in PHOTOS if read(new, row) != digest(row, MB)]
+    return f.expect(not lost, f"kept: both depots were ready and told of no attachment, and {len(lost)} went with the old one")
+
+
+@expected_failure
+@case("loss", "TOOLS-202")
+def only_keeper_is_revoked_before_its_successor_has_the_photographs(f):
+    """They need 100 s on the link. A status should tell of them, or the revocation be refused."""
+    replace_depot(f, Profile(5, 20, 0), lambda new: None)
+
+
+@case("held")
+def only_keeper_is_revoked_once_its_successor_has_the_photographs(f):
+    is_done = replace_depot(f, LAN, lambda new: until(lambda: local(new) == len(PHOTOS), 120))
+    f.expect(is_done, "revokes: the operator was told to wait")
