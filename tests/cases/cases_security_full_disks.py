@@ -3,7 +3,7 @@ from contextlib import suppress
 
 from rig import answer, case, until
 from steps_store import comes_back, small_disk
-from steps_sync import DEFECTS, bulk, comes_to
+from steps_sync import DEFECTS, bulk, comes_to, founder, listening
 
 
 def fill(f, node, disk, region):
@@ -71,8 +71,8 @@ def revocation_on_a_full_disk_outlasts_a_crash_and_is_written_down_later(f):
 
 @case("hole", "TOOLS-103")
 def full_tablet_hears_of_a_revocation_from_its_mate(f):
-    depot, mate = f.pair(*DEFECTS)
-    hub = f.add("hub", [mate], (1,))
+    depot = founder(f, *DEFECTS)
+    hub = listening(f, "hub", [listening(f, "mate", [depot], (1,))], (1,))
     lost = f.add("lost", [hub], (1,))
     f.settle()
     hub.stop()
