@@ -1,5 +1,5 @@
 """Fetching attachments before a crew goes offline."""
-from rig import answer, case, expected_failure, until
+from rig import answer, case, until
 from steps_photos import ATTACH, SCOPE, TABLE, digest, go_offline, local, read, take
 
 PHOTOS = range(20)  # 4 MB
@@ -19,7 +19,6 @@ def fetch_and_leave(f, limit_mb):
     return f.expect(not lacking, f"fetch_attachments: it returned {said}, and {len(lacking)} of them cannot be read offline")
 
 
-@expected_failure
 @case("wrong", "TOOLS-200")
 def fetch_attachments_counts_what_it_has_evicted_again(f):
     """The photographs exceed --attachments-mb. The call should fail, or keep them."""

@@ -3,7 +3,7 @@
 use siding_tables::{RowId, Snapshot, Table, TableLock, Wait, from_store};
 use siding_values::{Call, Context, Result, Value, bail, error, quote_identifier};
 
-use super::{administrator, row_id, rules};
+use super::{administrator, from_network, row_id, rules};
 use crate::functions::{runner, void};
 use crate::names::column_position;
 use crate::runner::Runner;
@@ -48,23 +48,27 @@ fn fetch(runner: &Runner, call: &Call) -> Result<Value> {
     let snapshot = runner.snapshot();
 
     let (mut count, mut blobs, mut unavailable) = (0, Vec::new(), 0);
-    let mut is_done = false;
-    while !is_done {
-        match results.next(runner)? {
-            Some([Value::Uuid(row), values]) => {
-                count += values.as_int().unwrap_or(0);
-                let row = RowId(u128::from_be_bytes(*row));
-                blobs.extend(snapshot.attachment_blobs(&table, row)?);
-            }
-            _ => is_done = true,
-        }
-        if is_done || blobs.len() >= FETCHED_AT_A_TIME {
-            let is_cancelled = || runner.check_interrupt().is_err();
-            let fetched = runner.engine().network.fetch_blobs(&blobs, &is_cancelled);
-            runner.check_interrupt()?;
-            unavailable += fetched.map_err(from_store)?;
-            blobs.clear();
-        }
+    while let Some([Value::Uuid(row), values]) = results.next(runner)? {
+        count += values.as_int().unwrap_or(0);
+        let row = RowId(u128::from_be_bytes(*row));
+        blobs.extend(snapshot.attachment_blobs(&table, row)?);
+    }
+    let network = &runner.engine().network;
+    let needed = network.blobs().limit_needed_for(&blobs);
+    if let Some(bytes) = needed.map_err(|error| from_network(error.into()))? {
+        let error = error!(
+            CONFIGURATION_LIMIT_EXCEEDED,
+            "these attachments take {} MB, which is more than this node keeps",
+            bytes.div_ceil(1 << 20)
+        );
+        return Err(
+            error.with_hint("None has been fetched. Choose fewer, or raise --attachments-mb.")
+        );
+    }
+    for some in blobs.chunks(FETCHED_AT_A_TIME) {
+        let fetched = network.fetch_blobs(some, &|| runner.check_interrupt().is_err());
+        runner.check_interrupt()?;
+        unavailable += fetched.map_err(from_store)?;
     }
     if unavailable > 0 {
         let error = error!(
