@@ -1,5 +1,5 @@
 """What reached_depot() says of a commit's number after a repair."""
-from rig import case, expected_failure, until
+from rig import case, until
 from steps_photos import delivered, go_offline
 from steps_store import READINGS, flip
 
@@ -25,7 +25,6 @@ def crash_offline(f, spoilt):
     f.expect(safe <= arrived, f"reached_depot: it is true for the commits of the rows {safe}, and the depot has {arrived}")
 
 
-@expected_failure
 @case("wrong", "TOOLS-201")
 def reached_depot_is_true_of_a_commit_that_damage_has_destroyed(f):
     """One bit of the log takes the third of five unsent commits."""

@@ -461,7 +461,8 @@ fn reached_depot(call: &Call) -> Result<Value> {
         .network
         .unsynced(Reached::Depot)
         .map_or(last + 1, |unsynced| unsynced.oldest_number);
-    if commit >= oldest_unsynced || engine.database.store().has_skipped_commit(commit) {
+    let may_be_lost = call.has(0) && engine.database.store().has_skipped_commit(commit);
+    if commit >= oldest_unsynced || may_be_lost {
         return Ok(false.into());
     }
     let undelivered = engine.network.undelivered().map_err(from_network)?;

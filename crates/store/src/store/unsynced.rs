@@ -6,6 +6,7 @@ use siding_crdt::{Dependency, NodeId, ScopeId, ScopeSet, Seq};
 use siding_disk::Result;
 
 use crate::keys::Sink;
+use crate::read::snapshot::Snapshot;
 use crate::rocks::engine::Writes;
 use crate::store::Store;
 use crate::write::unsynced::{Lane, Stretch, Trail, TrailName, Unsynced, key, record};
@@ -37,7 +38,43 @@ impl Store {
         Ok(())
     }
 
-    /// Whether the number can only be that of a commit which this folder's original made after the copy.
+    /// Takes in that a salvage has lost writes. Nothing says whose, so they may be those of any commit that no peer had.
+    /// What the peers had is told by the `copy`, if there is one.
+    pub(crate) fn doubt_unsynced_numbers(&self, copy: Option<&Snapshot>) -> Result<()> {
+        let (_lock, mut tally) = (self.shared.commit_lock.lock(), self.shared.tally.lock());
+        let end = tally.last_number + 1;
+        // The record of a lost commit may be lost too, so the doubt begins just after a commit that is known to be safe.
+        let (mut first_unsynced, mut safe_end) = (end, 1_u64);
+        for (name, trail) in &tally.trails {
+            let (mut before, furthest) = (0, trail.marks.values().copied().max());
+            for stretch in &trail.stretches {
+                let mut is_synced = Some(stretch.end) <= furthest;
+                if let Some(copy) = copy.filter(|_| !matches!(name, TrailName::Closed(_))) {
+                    is_synced = true;
+                    for need in &stretch.reach {
+                        let head = copy.head(need.scope, need.writer)?;
+                        is_synced &= head.map_or(0, |it| it.position) >= need.position;
+                    }
+                }
+                if !is_synced {
+                    first_unsynced = first_unsynced.min(stretch.oldest_number);
+                } else if !matches!(name, TrailName::Returned(_)) {
+                    safe_end =
+                        safe_end.max(stretch.oldest_number + stretch.end.saturating_sub(before));
+                }
+                before = stretch.end;
+            }
+        }
+        let start = first_unsynced.min(safe_end);
+        let (mut skipped, mut writes) = (tally.skipped.clone(), Writes::default());
+        skipped.doubt(start.max(1)..end);
+        skipped.save(&mut writes);
+        self.shared.engine.write(writes)?;
+        tally.skipped = skipped;
+        Ok(())
+    }
+
+    /// Whether the number is that of a commit which this folder's original made after the copy, or which damage may have taken.
     pub fn has_skipped_commit(&self, number: u64) -> bool {
         self.shared.tally.lock().skipped.contains(number)
     }

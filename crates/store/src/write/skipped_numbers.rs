@@ -2,6 +2,7 @@
 //!
 //! Its original may have gone on committing, and an application may still ask about those numbers. If the copy used
 //! one again, a lost commit would pass for delivered. So it goes on from the clock's microseconds, which no count reaches.
+//! The numbers of commits that a salvage may have lost are kept here too.
 
 use std::ops::Range;
 
@@ -12,7 +13,7 @@ use crate::read::snapshot::Snapshot;
 
 const KEY: &[u8] = b"skipped-commit-numbers";
 
-/// In ascending order.
+/// In the order of their ends.
 #[derive(Clone, Default)]
 pub(crate) struct SkippedNumbers(Vec<Range<u64>>);
 
@@ -36,6 +37,14 @@ impl SkippedNumbers {
 
     pub(crate) fn number_after(&self, last: u64) -> u64 {
         self.0.last().map_or(0, |range| range.end).max(last + 1)
+    }
+
+    /// Adds numbers that have been used.
+    pub(crate) fn doubt(&mut self, numbers: Range<u64>) {
+        if !numbers.is_empty() {
+            self.0.push(numbers);
+            self.0.sort_by_key(|range| range.end);
+        }
     }
 
     /// Skips what the original can have used since commit `last`. `now` is in microseconds since 1970.
