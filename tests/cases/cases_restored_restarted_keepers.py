@@ -1,7 +1,7 @@
 """A tablet that meets a restored keeper only in its second run."""
 import shutil
 
-from rig import case, errors, expected_failure, until
+from rig import case, errors, until
 from steps_photos import ATTACH, SCOPE, TABLE, back_up, delivered, local, set_mode, siding, take
 from steps_strict import restart
 
@@ -30,7 +30,6 @@ def restore_without_photographs(f, meanwhile):
     f.expect(until(lambda: not delivered(tablet), 6), f"reached_depot: it is true, and the depot has {local(depot)} of the tablet's 5 photographs")
 
 
-@expected_failure
 @case("loss", "TOOLS-203")
 def reached_depot_misses_the_restore_of_a_keeper_that_was_restarted(f):
     """The backup has all the rows, and the second start hides the restore. The keeper's questions take back no released attachment."""

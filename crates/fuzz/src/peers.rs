@@ -37,6 +37,7 @@ pub const GREETINGS: Target = Target {
             run,
             is_read_only: true,
             joining: true,
+            incarnation: 0,
             is_stale: true,
             may_go_back: true,
             expulsions: Vec::new(),

@@ -42,6 +42,8 @@ pub struct Hello {
     pub credential: Credential,
     pub run: Run,
     pub release: Release,
+    /// See [`Store::incarnation`](siding_store::Store::incarnation).
+    pub incarnation: u64,
     /// Whether the sender started on a full disk, and stores nothing in this run. Its next run then has the same
     /// number, so this one is not remembered.
     pub is_read_only: bool,
@@ -195,8 +197,8 @@ pub struct Statement {
     /// The depot's run, and the sequence of its snapshot. Those of two runs cannot be put in order.
     pub(crate) run: u64,
     pub(crate) sequence: u64,
-    /// Whether that run began on an old folder, which may have the rows and lack their attachments.
-    pub(crate) is_restored: bool,
+    /// As in a [`Hello`]. A folder that has gone back may have the rows and lack their attachments.
+    pub(crate) incarnation: u64,
     pub(crate) positions: Vec<Seq>,
     pub(crate) signature: Signature,
 }

@@ -10,6 +10,7 @@
 //! net/mode                 how much this node syncs                      SyncMode
 //! net/run/ | node          the latest run of that node that we met      Run
 //! net/restored/ | node     the id of its latest run on an old folder     u64
+//! net/incarnation/ | node  the one that its receipts were judged by      u64
 //! net/rescoping/ | node    the change of its scopes that we last saw     u32
 //! net/backlog/ | node      how far rows to and from that node have come  backlogs::Pair
 //! net/dial/ | address      who answered there, and when we last synced  peers::Acquaintance
@@ -37,6 +38,10 @@ pub(crate) fn run_key(node: NodeId) -> Vec<u8> {
 
 pub(crate) fn restored_key(node: NodeId) -> Vec<u8> {
     [b"net/restored/", &node.0[..]].concat()
+}
+
+pub(crate) fn incarnation_key(node: NodeId) -> Vec<u8> {
+    [b"net/incarnation/", &node.0[..]].concat()
 }
 
 pub(crate) fn rescoping_key(node: NodeId) -> Vec<u8> {

@@ -67,7 +67,7 @@ impl Enquiry {
     }
 
     /// What a statement signs: the whole enquiry, so that it cannot be passed off as the answer to another.
-    fn answer(&self, fleet: FleetId, content: (u64, u64, bool, &[Seq])) -> [u8; 32] {
+    fn answer(&self, fleet: FleetId, content: (u64, u64, u64, &[Seq])) -> [u8; 32] {
         blake3::derive_key(
             "siding delivery statement",
             &encode(&(fleet.0, self, content)),
@@ -112,6 +112,8 @@ pub(crate) struct Deliveries {
     departed: Mutex<BTreeSet<NodeId>>,
     /// Whether answers to this node's own enquiry have been forgotten, so that it is to be made anew.
     has_forgotten: AtomicBool,
+    /// The depots' new incarnations, until what they had signed for has been taken back on disk.
+    unsaved_incarnations: Mutex<BTreeMap<NodeId, u64>>,
 }
 
 #[derive(Default)]
@@ -156,7 +158,8 @@ impl Lane {
 pub(crate) async fn keep_enquiring(node: Arc<Node>) {
     loop {
         node.wakers.deliveries.notified().await;
-        if let Err(error) = node.blocking(|node| node.review_enquiries()).await {
+        let review = |node: &Arc<Node>| node.review_enquiries().and(node.save_incarnations());
+        if let Err(error) = node.blocking(review).await {
             tracing::debug!(%error, "could not answer what peers have asked about their commits");
         }
         tokio::time::sleep(REVIEW_PAUSE).await;
@@ -246,10 +249,34 @@ impl Node {
         let is_known = local::read(&self.store, &key).is_ok_and(|known| known == Some(run));
         let member = self.authority.member(peer);
         if member.is_some_and(|it| it.role().is_depot()) && !is_known {
-            // If the record is written and the doubt is lost in a crash, the keeper's own question still comes.
+            // If the doubt is lost in a crash, the keeper's incarnation brings it back.
             self.replica.blobs().doubt_keeper(peer);
             _ = local::write(&self.store, &key, &run);
         }
+    }
+
+    /// Doubts the receipts of a depot whose folder has gone back since this node last heard from it.
+    pub fn note_incarnation(&self, peer: NodeId, incarnation: u64) {
+        let known = local::read(&self.store, &local::incarnation_key(peer));
+        if known.is_ok_and(|it| it.unwrap_or(0) == incarnation) || !self.is_depot(peer) {
+            return;
+        }
+        let mut unsaved = self.deliveries.unsaved_incarnations.lock();
+        if unsaved.insert(peer, incarnation) != Some(incarnation) {
+            self.replica.blobs().doubt_keeper(peer);
+            self.wakers.deliveries.notify_one();
+        }
+    }
+
+    fn save_incarnations(&self) -> Result<()> {
+        let unsaved = self.deliveries.unsaved_incarnations.lock().clone();
+        for (peer, incarnation) in unsaved {
+            self.replica.blobs().save_doubts()?;
+            local::write(&self.store, &local::incarnation_key(peer), &incarnation)?;
+            let mut unsaved = self.deliveries.unsaved_incarnations.lock();
+            unsaved.retain(|node, it| (*node, *it) != (peer, incarnation));
+        }
+        Ok(())
     }
 
     pub fn hear_enquiry(
@@ -302,7 +329,7 @@ impl Node {
             depot,
             run,
             sequence,
-            is_restored,
+            incarnation,
             ref positions,
             ..
         } = statement;
@@ -325,7 +352,7 @@ impl Node {
         };
         let message = open
             .enquiry
-            .answer(self.store.fleet(), (run, sequence, is_restored, positions));
+            .answer(self.store.fleet(), (run, sequence, incarnation, positions));
         let may_be_depot = is_stranger || self.is_depot(depot);
         if !is_news || !may_be_depot || !statement.signature.is_by(depot, &message) {
             return;
@@ -345,9 +372,7 @@ impl Node {
             let is_connected = self.peers.lock().connection_to(depot).is_some();
             let is_direct = own.connected_depots.contains(&depot) || is_connected;
             let only_given_up = own.only_given_up || is_direct;
-            if is_restored {
-                self.note_restored_run(depot, run);
-            }
+            self.note_incarnation(depot, incarnation);
             if self.store.note_heads(depot, &heads, only_given_up) {
                 self.replica.note_loss(depot);
             }
@@ -535,7 +560,7 @@ impl Node {
     /// A depot's part: answers each enquiry whose heads have moved.
     fn make_statements(&self, state: &mut State) -> Result<()> {
         // First: finding that out wrote to the store, so the statement that says it has a later sequence.
-        let is_restored = self.catch_up.is_restored();
+        let incarnation = self.store.incarnation();
         let (snapshot, run) = (self.store.snapshot(), self.catch_up.run.id);
         let sequence = snapshot.sequence();
         // It takes back what it has said before.
@@ -554,7 +579,7 @@ impl Node {
                 positions.fill(0);
             }
             if known.is_some_and(|known| {
-                (known.is_restored, &known.positions) == (is_restored, &positions)
+                (known.incarnation, &known.positions) == (incarnation, &positions)
             }) {
                 continue;
             }
@@ -562,13 +587,13 @@ impl Node {
             let sequence = known.map_or(sequence, |known| sequence.max(known.sequence + 1));
             let message = open
                 .enquiry
-                .answer(self.store.fleet(), (run, sequence, is_restored, &positions));
+                .answer(self.store.fleet(), (run, sequence, incarnation, &positions));
             let statement = Statement {
                 enquiry: *id,
                 depot: self.id,
                 run,
                 sequence,
-                is_restored,
+                incarnation,
                 positions,
                 signature: self.store.key().sign(&message),
             };

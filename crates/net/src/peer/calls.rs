@@ -284,6 +284,7 @@ impl Node {
             credential: self.membership.credential()?,
             run: self.catch_up.run,
             release: Release::own(),
+            incarnation: self.store.incarnation(),
             is_read_only: self.store.is_read_only(),
             joining: self.has_no_copy_to_give(),
             is_stale: self.catch_up.is_stale(),
@@ -366,6 +367,7 @@ impl Node {
         if reply.your_last_run.is_some_and(is_old) {
             self.note_restored_run(peer, hello.run.id);
         }
+        self.note_incarnation(peer, hello.incarnation);
         self.store.hear_clock(hello.clock);
         let skew = (hello.clock as i64)
             .saturating_sub(now as i64)

@@ -38,6 +38,11 @@ impl Store {
         Ok(())
     }
 
+    /// Changes whenever this folder is found to have gone back, by a restore or by damage. It is 0 until then.
+    pub fn incarnation(&self) -> u64 {
+        self.shared.tally.lock().skipped.number_after(0) - 1
+    }
+
     /// Takes in that a salvage has lost writes. Nothing says whose, so they may be those of any commit that no peer had.
     /// What the peers had is told by the `copy`, if there is one.
     pub(crate) fn doubt_unsynced_numbers(&self, copy: Option<&Snapshot>) -> Result<()> {
