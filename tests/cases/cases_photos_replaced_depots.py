@@ -1,5 +1,5 @@
 """Replacing the machine of the only depot, as docs/deploying.md says."""
-from rig import LAN, Profile, case, expected_failure, until
+from rig import LAN, Profile, case, until
 from steps_photos import ATTACH, MB, SCOPE, TABLE, digest, local, read, siding, take
 
 PHOTOS = range(60)
@@ -25,7 +25,6 @@ def replace_depot(f, link, meanwhile):
     return f.expect(not lost, f"kept: both depots were ready and told of no attachment, and {len(lost)} went with the old one")
 
 
-@expected_failure
 @case("loss", "TOOLS-202")
 def only_keeper_is_revoked_before_its_successor_has_the_photographs(f):
     """They need 100 s on the link. A status should tell of them, or the revocation be refused."""
@@ -36,3 +35,16 @@ def only_keeper_is_revoked_before_its_successor_has_the_photographs(f):
 def only_keeper_is_revoked_once_its_successor_has_the_photographs(f):
     is_done = replace_depot(f, LAN, lambda new: until(lambda: local(new) == len(PHOTOS), 120))
     f.expect(is_done, "revokes: the operator was told to wait")
+
+
+@case("loss", "TOOLS-202")
+def keeper_is_revoked_only_by_force_while_its_successor_fetches(f):
+    old = f.add("old")
+    old.run([TABLE, SCOPE, ATTACH])
+    take(old, range(30), MB)
+    new = f.add("new", [old], start=False)
+    new.heal(Profile(1, 20, 0))
+    new.enrol()
+    f.expect((state := new.state("SELECT siding.revoke('old')")) == "55000", f"refused: {state}")
+    f.expect("attachments" in siding(f, "status", "--data", new.dir).stdout, "warns: the status does not")
+    new.rows("SELECT siding.revoke('old', force => true)")

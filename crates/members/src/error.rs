@@ -21,6 +21,11 @@ pub enum Error {
          get another; enrol another full depot and wait for its copy, or if this one is stolen, call from a regional depot with force => true"
     )]
     LastFullDepot(String),
+    #[error(
+        "this depot has yet to fetch attachments that \"{0}\" may be the last to have; wait until `siding status` no \
+         longer warns of that, or if it is stolen, add force => true"
+    )]
+    LastKeeper(String),
     #[error("{0}")]
     Invalid(&'static str),
     #[error(transparent)]
@@ -38,7 +43,7 @@ impl Error {
     pub fn sqlstate(&self) -> &'static str {
         match self {
             Self::BadInvite | Self::Invalid(_) => "22023",
-            Self::NotEnrolled | Self::LastFullDepot(_) => "55000",
+            Self::NotEnrolled | Self::LastFullDepot(_) | Self::LastKeeper(_) => "55000",
             Self::Denied(_) => "42501",
             Self::UnknownNode(_) => "42704",
             Self::SharedName { .. } => "42P09",

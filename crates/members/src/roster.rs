@@ -78,6 +78,14 @@ impl Member {
         NodeRole::new(&self.holdings, self.rights.members)
     }
 
+    /// About when it got its present scopes, in microseconds since 1970. A change's number is its time, or a little more.
+    pub fn has_scopes_since(&self) -> u64 {
+        let changed_at = self
+            .rescoping
+            .map_or(0, |it| (u64::from(it) + 1) * 1_000_000);
+        self.joined_at.max(changed_at)
+    }
+
     /// Only a full depot may, since the schema says where the rows of every scope go.
     pub fn may_change_schema(&self) -> bool {
         self.role().does_chores()

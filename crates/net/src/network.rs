@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use siding_members::{Coverage, Member, Membership, Refusal};
+use siding_members::{Coverage, LastFullDepot, Member, Membership, Refusal};
 use siding_store::{BlobId, NodeId, Reached, Store, Unsynced};
 use siding_sync::blobs::Exchange;
 use siding_transport::{Dialler, Identity, Listener, TcpDialler, TcpListener};
@@ -230,14 +230,35 @@ impl Network {
         (member.shut_out).or_else(|| self.node.authority.expelled_for(member.node))
     }
 
-    /// [`Membership::revoke_with`], which works on a full disk too.
-    pub fn revoke(
-        &self,
-        name: &str,
-        last: siding_members::LastFullDepot,
-    ) -> siding_members::Result<BTreeSet<NodeId>> {
-        let keep = |revocations| self.node.keep_own_revocations(revocations).is_ok();
-        self.node.membership.revoke_with(name, last, keep)
+    /// [`Membership::revoke_with`], which works on a full disk too. Like the last full depot, it spares a depot whose
+    /// attachments this one is still taking over.
+    pub fn revoke(&self, name: &str, last: LastFullDepot) -> Result<BTreeSet<NodeId>> {
+        let node = &self.node;
+        if last == LastFullDepot::Keep && node.is_depot(node.id) {
+            for peer in node.membership.roster().named(name)? {
+                if node.is_depot(peer)
+                    && self
+                        .blobs()
+                        .has_yet_to_fetch_from(peer, self.has_scopes_since())?
+                {
+                    return Err(siding_members::Error::LastKeeper(name.to_owned()).into());
+                }
+            }
+        }
+        let keep = |revocations| node.keep_own_revocations(revocations).is_ok();
+        Ok(node.membership.revoke_with(name, last, keep)?)
+    }
+
+    /// How many attachments a keeper lacks, at the least, that are older than its scopes. Their authors may have let go of them.
+    pub fn attachments_to_take_over(&self) -> Result<usize> {
+        Ok(self
+            .blobs()
+            .old_attachments_to_fetch(self.has_scopes_since())?)
+    }
+
+    fn has_scopes_since(&self) -> u64 {
+        let own = self.node.authority.member(self.node.id);
+        own.map_or(0, |it| it.has_scopes_since())
     }
 
     /// `text` for someone who has not logged in: each `--peer` goes by its number.

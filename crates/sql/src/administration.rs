@@ -264,7 +264,7 @@ fn revoke(call: &Call) -> Result<Value> {
     let (runner, name) = (lasting_administrator(call)?, call.text(0));
     let revoked = (runner.engine().network)
         .revoke(name, forced(call.value(1)))
-        .map_err(from_members)?;
+        .map_err(from_network)?;
     // A second device that has been offline ever since looks just like an emptied one.
     if revoked.len() > 1 {
         let keys = Vec::from_iter(revoked.iter().map(ToString::to_string)).join(", ");

@@ -144,6 +144,12 @@ impl Watcher {
         warnings.extend(warnings_about(&peers, survey.as_ref()));
         let mut placement = None;
         if node.ready && own.is_some_and(|own| own.role().is_depot()) {
+            if let Ok(count @ 1..) = network.attachments_to_take_over() {
+                warnings.push(format!(
+                    "This depot has yet to fetch at least {count} attachments from before it was given its scopes. \
+                     Retire no other depot until it has."
+                ));
+            }
             match network.coverage() {
                 Ok(coverage) => {
                     warnings.extend(coverage.warnings());

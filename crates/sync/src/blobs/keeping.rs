@@ -13,7 +13,7 @@ use super::link::Link;
 use super::message::Offer;
 use super::records::UNKNOWN_DOT;
 use super::reference::{Reference, withdrawn_at};
-use super::wants::Answer;
+use super::wants::{Answer, Want};
 use super::{Exchange, State};
 use crate::error::Result;
 
@@ -53,6 +53,13 @@ impl State {
         self.keeps(reference) && self.scopes.contains(reference.home)
     }
 
+    fn old_wants(&self, since: u64) -> impl Iterator<Item = (&BlobId, &Want)> {
+        self.wants.iter().filter(move |(_, want)| {
+            let is_old = want.write.is_some_and(|(_, it)| it.time.micros < since);
+            self.role.is_keeper && want.own_priority.is_some() && is_old
+        })
+    }
+
     /// Whether an offer need go no further than this node for a first receipt.
     pub(super) fn settles(&self, offer: &Offer) -> bool {
         self.role.is_keeper && can_settle(&self.scopes, offer)
@@ -81,6 +88,37 @@ impl Exchange {
         let reference = Reference::find(&self.store.snapshot(), id)?;
         let state = self.state.lock();
         Ok(reference.is_none_or(|it| !it.is_attachment || state.scopes.contains(it.home)))
+    }
+
+    /// How many attachments from before the time `since` this keeper is known to lack, but for those that are listed as lost.
+    pub fn old_attachments_to_fetch(&self, since: u64) -> Result<usize> {
+        let ids = Vec::from_iter(self.state.lock().old_wants(since).map(|(id, _)| *id));
+        let (snapshot, mut count) = (self.store.snapshot(), 0);
+        for id in ids {
+            count += usize::from(snapshot.loss_id(id)?.is_none());
+        }
+        Ok(count)
+    }
+
+    /// Whether `peer` is connected, and may be the only keeper with some of those.
+    pub fn has_yet_to_fetch_from(&self, peer: NodeId, since: u64) -> Result<bool> {
+        let is_source = |link: &Link| link.peer == peer && !link.is_closed && !link.is_silent;
+        if !self.state.lock().links.values().any(is_source) {
+            return Ok(false);
+        }
+        self.finish_scan()?;
+        let state = self.state.lock();
+        Ok(state.old_wants(since).any(|(_, want)| {
+            let answers = || {
+                want.answers
+                    .iter()
+                    .map(|(link, answer)| (&state.links[link], *answer))
+            };
+            let has_other = answers().any(|(link, answer)| {
+                link.peer != peer && link.role.is_keeper && answer == Answer::Has { is_here: true }
+            });
+            !has_other && answers().any(|(link, answer)| is_source(link) && answer != Answer::Lacks)
+        }))
     }
 
     /// Whether this node has all the large values that it keeps of `scope`, but for those that `peer` has said it lacks too.

@@ -184,6 +184,16 @@ impl Exchange {
         }
     }
 
+    /// The same for the wants of a keeper, as far as there is room for them.
+    pub(super) fn finish_scan(&self) -> Result<()> {
+        let mut chores = self.chores.lock();
+        self.examine_news(&mut chores)?;
+        while chores.scan != Scan::Done {
+            self.examine_news(&mut chores)?;
+        }
+        Ok(())
+    }
+
     /// Deals with all events, and takes a step of the scan.
     pub(super) fn examine_news(&self, chores: &mut Chores) -> Result<()> {
         let is_depot = self.is_depot(&self.store.node());
