@@ -6,10 +6,8 @@
 
 **Cause,** by reading. A node that stops waiting because it is shut out tells its peers that it has caught up.
 
-**Fix.** A node that is shut out does not say so.
+**Fix.** A node that is shut out does not say so. The first fix forgot that at a restart, so the folder now stays marked as restored.
 
-**Test.** `restored_depot_that_is_revoked_ends_a_tablets_wait`.
+**Tests.** `--case TOOLS-126`.
 
-**Cost.** None known.
-
-**Open,** by reading. After a restart it counts as caught up, as any node does that has answered.
+**Cost.** When such a node is started with a new invite, it waits until it has caught up, although it has answered before.

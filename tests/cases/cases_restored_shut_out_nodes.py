@@ -27,7 +27,7 @@ def restored_tablet_joins_with_its_second_invite(f):
     restore_to_before_a_second_invite(f, False)
 
 
-def restore_behind_a_restored_depot(f, is_revoked):
+def restore_behind_a_restored_depot(f, is_revoked, is_restarted=False):
     office = founder(f, *DEFECTS, TWO_DEFECTS)
     hub = regional_depot(f, "hub", office, [], (1,))
     tablet = behind(f, "tablet", office, hub, (1,))
@@ -40,8 +40,12 @@ def restore_behind_a_restored_depot(f, is_revoked):
     if is_revoked:
         office.rows("SELECT siding.revoke('hub')")
     restore(f, hub, wait=False)
+    if is_restarted:
+        hub.ready()
+        hub.stop()
+        hub.start()
     restore(f, tablet, wait=False).heal()
-    if until(tablet.usable, 40):
+    if until(tablet.usable, 10 if is_restarted else 40):
         f.expect((found := answer(tablet, "SELECT note FROM defects")) == [("b",)], f"first-answer: {found}")
     tablet.kill()
 
@@ -50,6 +54,11 @@ def restore_behind_a_restored_depot(f, is_revoked):
 def restored_depot_that_is_revoked_ends_a_tablets_wait(f):
     """Its refusal ends its own wait, and it then tells its peers that it has caught up."""
     restore_behind_a_restored_depot(f, True)
+
+
+@case("wrong", "TOOLS-126")
+def restored_depot_that_is_revoked_and_restarted_ends_a_tablets_wait(f):
+    restore_behind_a_restored_depot(f, True, is_restarted=True)
 
 
 @case("held", "TOOLS-126")

@@ -94,7 +94,7 @@ struct State {
     has_first_copy: bool,
     /// Whether the folder had no rows at the start, not even a seed's.
     began_empty: bool,
-    /// Whether `siding restore` has made the folder, or it is a depot's copy, and it has not answered since.
+    /// Whether `siding restore` has made the folder, or it is a depot's copy, and it has yet to answer as a member.
     is_from_backup: bool,
     /// What such a folder has caught up with.
     refreshed: Supplied,
@@ -433,12 +433,9 @@ impl Node {
                 }),
             };
             if state.waiting.is_none() {
-                if std::mem::take(&mut state.is_from_backup) {
-                    if self.shut_out().is_none() {
-                        self.catch_up
-                            .fresh_scopes
-                            .send_replace(Some(ScopeSet::Everything));
-                    }
+                // One that is shut out answers, and has still not caught up at its next start.
+                if std::mem::take(&mut state.is_from_backup) && self.shut_out().is_none() {
+                    (self.catch_up.fresh_scopes).send_replace(Some(ScopeSet::Everything));
                     local::write_if_possible(&self.store, local::FROM_BACKUP, &false)?;
                 }
                 tracing::info!("ready for queries");
