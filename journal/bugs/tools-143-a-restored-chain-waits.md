@@ -4,6 +4,13 @@
 
 **How it shows.** If all holders of a scope are restored, and none meets all the others, they wait until one is told to go on.
 
-**Cause,** by reading. A waiting node does not say which other waiting ones it has caught up with.
+**Cause.** A waiting node did not say which other waiting ones it had caught up with.
 
-**Open.** No fix has been tried. `restored_chain_waits_although_every_node_is_connected` is expected to fail.
+**Fix.** It does, with the scopes. Its peer counts those once a question that it asks afterwards has been answered, and passes them on. Depots tell no tablets, or each of 3,000 would hear of all the others.
+The first node that has heard from everybody ends the others' waits.
+
+A node that waits because its disk is full now says that too. It had only named a peer that was connected.
+
+**Tests.** `--case TOOLS-143`.
+
+**Cost.** A notice for each restored node, on each link between waiting nodes that does not lead from a depot to a tablet.

@@ -1,6 +1,8 @@
 """Every holder of a scope is restored, and none of them is a peer of all the others."""
-from rig import case, expected_failure, until
-from steps_sync import DEFECTS, TWO_DEFECTS, back_up, restore
+import random
+
+from rig import answer, case, until
+from steps_sync import DEFECTS, TWO_DEFECTS, back_up, founder, listening, restore
 
 
 def restore_all(f, is_chain):
@@ -21,7 +23,6 @@ def restore_all(f, is_chain):
             node.kill()
 
 
-@expected_failure
 @case("stuck", "TOOLS-143")
 def restored_chain_waits_although_every_node_is_connected(f):
     restore_all(f, True)
@@ -30,3 +31,32 @@ def restored_chain_waits_although_every_node_is_connected(f):
 @case("held", "TOOLS-143")
 def restored_star_answers(f):
     restore_all(f, False)
+
+
+@case("stuck", "TOOLS-143")
+def restored_tree_answers_only_with_every_nodes_rows(f):
+    """Each backup has a row that no other has, and the nodes come back in any order."""
+    chance = random.Random(f.opts.seed)
+    founder(f, *DEFECTS)
+    for number in range(5):
+        listening(f, f"node-{number}", [chance.choice(f.nodes[-2:])], None if number < 2 else (1,))
+    f.settle()
+    for node in f.nodes:
+        node.cut()
+    for key, node in enumerate(f.nodes):
+        node.rows(f"INSERT INTO defects VALUES ({key}, 1, 'a')")
+        back_up(f, node)
+    for node in f.nodes:
+        node.kill()
+    for node in chance.sample(f.nodes, len(f.nodes)):
+        restore(f, node, wait=False).heal()
+    first = {}
+
+    def have_all_answered():
+        for node in f.nodes:
+            if node.name not in first and node.usable():
+                first[node.name] = answer(node, "SELECT count(*) FROM defects")
+        return len(first) == len(f.nodes)
+
+    f.expect(until(have_all_answered, 90, 0.02), f"answers: only {list(first)} do")
+    f.expect(all(it == [("6",)] for it in first.values()), f"first-answer: {first}")

@@ -127,6 +127,8 @@ pub enum Notice {
     Padding(Vec<u8>),
     /// One that may not come in a batch.
     Restriction(Restriction),
+    /// The sender, which is stale, has all that this other stale node has in these scopes.
+    Absorbed(NodeId, siding_store::ScopeSet),
 }
 
 /// About one hop of a tunnel. Whoever opens it chooses its id.

@@ -30,8 +30,8 @@ use siding_store::{Dependency, NodeId, ScopeSet, Store};
 use siding_sync::Authority;
 use tokio::sync::watch;
 
-pub(crate) use self::absentees::Freshness;
 use self::absentees::Supplied;
+pub(crate) use self::absentees::{Absorbed, Freshness};
 use crate::error::Trouble;
 use crate::greeting::Run;
 use crate::node::Node;
@@ -81,6 +81,8 @@ pub(crate) struct CatchUp {
     began_from_backup: bool,
     /// If so, the scopes in which it has caught up. Once it answers, that is all of them.
     pub fresh_scopes: watch::Sender<Option<ScopeSet>>,
+    /// And the nodes that were as stale as itself, each with the scopes in which it has all that they had.
+    pub absorbed: watch::Sender<BTreeMap<NodeId, ScopeSet>>,
     /// Whether a peer has met a later run than this one.
     is_restored: AtomicBool,
     /// Whether the operator has said to go on without the peers that are out of reach.
@@ -167,6 +169,7 @@ impl CatchUp {
             joined: watch::Sender::new(false),
             began_from_backup: is_from_backup,
             fresh_scopes: watch::Sender::new(None),
+            absorbed: watch::Sender::default(),
             is_restored: AtomicBool::new(false),
             skips_absent_peers: skips_absent_peers.into(),
             started: Instant::now(),
@@ -409,6 +412,9 @@ impl Node {
             let fresh = &state.refreshed.by_fresh_peers;
             (self.catch_up.fresh_scopes)
                 .send_if_modified(|told| std::mem::replace(told, fresh.clone()) != *fresh);
+            let stale = &state.refreshed.by_stale_peers;
+            (self.catch_up.absorbed)
+                .send_if_modified(|told| std::mem::replace(told, stale.clone()) != *stale);
         }
         if state.waiting.is_some() {
             state.waiting = match progress {

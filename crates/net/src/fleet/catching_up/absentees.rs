@@ -1,16 +1,19 @@
 //! Whom a new or restored node still waits for, once it has all that the peers in its reach can give.
 //!
 //! A peer that answers queries stands for all holders of the scopes that it has supplied. One that is itself restored, and
-//! still waits, does so only for the scopes in which it has caught up with such a peer. In the others it stands for itself.
+//! still waits, does so only for the scopes in which it has caught up with such a peer. In the others it stands for itself,
+//! and for the waiting nodes whose rows it has *absorbed*. So the wait ends even if every holder was restored.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 
+use parking_lot::Mutex;
 use siding_members::listed;
 use siding_store::{NodeId, ScopeSet};
 use siding_sync::{Authority, Ticket};
 
 use super::{State, Suppliers};
+use crate::greeting::Notice;
 use crate::node::Node;
 use crate::peer::connection::Connection;
 
@@ -23,12 +26,20 @@ pub(crate) enum Freshness {
     Refreshed(ScopeSet, Ticket),
 }
 
+/// What two waiting nodes have told each other of further ones.
+#[derive(Default)]
+pub(crate) struct Absorbed {
+    /// Those rows are here once the ticket is answered.
+    theirs: Mutex<BTreeMap<NodeId, (ScopeSet, Ticket)>>,
+    told: Mutex<BTreeMap<NodeId, ScopeSet>>,
+}
+
 /// The scopes in which a node has caught up.
 #[derive(Default)]
 pub(super) struct Supplied {
     /// With `None`, not even the global one.
     pub by_fresh_peers: Option<ScopeSet>,
-    by_stale_peers: BTreeMap<NodeId, ScopeSet>,
+    pub by_stale_peers: BTreeMap<NodeId, ScopeSet>,
 }
 
 impl Supplied {
@@ -44,7 +55,16 @@ impl Supplied {
             Freshness::Refreshed(..) | Freshness::Stale => None,
         };
         if fresh.as_ref() != Some(&scopes) {
-            self.by_stale_peers.insert(connection.peer, scopes);
+            let absorbed = connection.absorbed.theirs.lock().clone().into_iter();
+            let absorbed = absorbed.filter(|(_, (_, ticket))| has_come(*ticket));
+            let absorbed = absorbed.map(|(node, (its, _))| (node, its.intersection(&scopes)));
+            for (node, new) in absorbed.chain([(connection.peer, scopes.clone())]) {
+                let known = self
+                    .by_stale_peers
+                    .entry(node)
+                    .or_insert(ScopeSet::only([]));
+                *known = known.union(&new);
+            }
         }
         if let Some(fresh) = fresh {
             let known = self.by_fresh_peers.get_or_insert(ScopeSet::only([]));
@@ -63,6 +83,39 @@ impl Supplied {
 }
 
 impl Node {
+    /// Waits until the peer has yet to hear of a node that this one has absorbed. A depot tells no tablet, since it is
+    /// enough that one node's wait ends.
+    pub async fn next_absorbed(&self, connection: &Connection) -> Notice {
+        let mut absorbed = self.catch_up.absorbed.subscribe();
+        loop {
+            let is_of_use = || {
+                !matches!(*connection.peer_freshness.lock(), Freshness::Fresh)
+                    && (self.is_depot(connection.peer) || !self.is_depot(self.id))
+            };
+            if self.catch_up.is_stale() && is_of_use() {
+                let (all, mut told) = (absorbed.borrow(), connection.absorbed.told.lock());
+                let mut news = all.iter().filter(|(node, _)| **node != connection.peer);
+                if let Some((node, scopes)) = news.find(|(node, it)| told.get(node) != Some(it)) {
+                    told.insert(*node, scopes.clone());
+                    return Notice::Absorbed(*node, scopes.clone());
+                }
+            }
+            // Its sender is borrowed.
+            _ = absorbed.changed().await;
+        }
+    }
+
+    pub fn hear_absorbed(&self, connection: &Connection, node: NodeId, scopes: ScopeSet) {
+        /// Bounds what one peer can make this node hold.
+        const MOST_STRANGERS: usize = 256;
+        let is_member = self.authority.member(node).is_some();
+        let mut theirs = connection.absorbed.theirs.lock();
+        if self.catch_up.is_stale() && (is_member || theirs.len() < MOST_STRANGERS) {
+            theirs.insert(node, (scopes, connection.session.ask()));
+            connection.wake();
+        }
+    }
+
     /// The scopes that a peer has supplied. One that has been given a scope may have yet to fetch it itself.
     ///
     /// A folder that has whole rows of its own `accepts_held` batches, since only a login can release those.
@@ -116,8 +169,14 @@ impl Node {
         let mut holders = Vec::from_iter(holders);
         holders.sort_by_key(|it| !it.role().is_depot());
         let names = listed(holders.iter().map(|it| &it.name))?;
+        let is_full = self.connections().iter().any(|it| it.status().out_of_room);
+        let obstacle = if is_full {
+            ", and its disk has no room for that"
+        } else {
+            ""
+        };
         Some(format!(
-            "it has yet to catch up in scopes that these nodes hold: {names}. \
+            "it has yet to catch up in scopes that these nodes hold: {names}{obstacle}. \
              To answer from what it has, run `siding skip-absent-peers`"
         ))
     }
