@@ -1,6 +1,6 @@
 """What nodes say of delivery and of copies, beside regional depots."""
 
-from rig import LAN, Profile, answer, case, expected_failure, until
+from rig import LAN, Profile, answer, case, until
 from steps_photos import PROMPT
 from steps_region import JOBS, calls, head_office, holders, is_placed, is_safe, jobs, regional, tablet_of, waits
 from steps_sync import back_up, restore
@@ -128,7 +128,6 @@ def other_depots_doubt_the_copies_of_a_depot_that_is_catching_up(f):
     watch_a_restored_depot(f, is_connected=True)
 
 
-@expected_failure
 @case("wrong", "OTHER-400")
 def depot_that_is_not_connected_to_a_restored_one_shows_its_old_statement(f):
     watch_a_restored_depot(f, is_connected=False)

@@ -9,7 +9,7 @@
 //! The first eight bytes will never change, so that any two versions can at least say why they cannot talk.
 //! A listener shows its own hello only to a caller that it has admitted.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::SystemTime;
 
 use bytes::Bytes;
@@ -129,6 +129,9 @@ pub enum Notice {
     Restriction(Restriction),
     /// The sender, which is stale, has all that this other stale node has in these scopes.
     Absorbed(NodeId, siding_store::ScopeSet),
+    /// Between depots: the restored regional depots whose word in the membership is still that of their old folders,
+    /// each with the number of links from the sender to it.
+    Outdated(BTreeMap<NodeId, u8>),
 }
 
 /// About one hop of a tunnel. Whoever opens it chooses its id.

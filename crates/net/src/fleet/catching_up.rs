@@ -196,8 +196,9 @@ impl CatchUp {
         self.state.lock().awaits_newer_copy
     }
 
+    /// Whether this run is known to have begun on an old folder.
     pub fn is_restored(&self) -> bool {
-        self.is_restored.load(Ordering::Acquire)
+        self.began_from_backup || self.is_restored.load(Ordering::Acquire)
     }
 
     pub fn waiting(&self) -> Option<String> {

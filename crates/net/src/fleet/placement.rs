@@ -11,6 +11,7 @@ use siding_sync::Ticket;
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout_at};
 
+use crate::fleet::catching_up::Freshness;
 use crate::greeting::short_id;
 use crate::node::Node;
 use crate::peer::connection::Connection;
@@ -23,12 +24,16 @@ const PAUSE_PER_REVIEW: u32 = 10;
 const RETRY: Duration = Duration::from_millis(500);
 /// A warning is logged once it has stood for this long. At a start, every other depot seems absent for a moment.
 const WARNING_DELAY: Duration = Duration::from_secs(3);
+/// How far word of a restored depot is passed on. It also ends any word that goes round in a circle.
+const MOST_LINKS: u8 = 6;
 
 pub(crate) struct Placement {
     /// The connections, the scopes or the membership may have changed.
     pub waker: Notify,
     /// What peers are told of this node's complete copies, if this run began on an old folder.
     pub copies: watch::Sender<Option<BTreeSet<ScopeId>>>,
+    /// What other depots are told in a [`Notice::Outdated`](crate::greeting::Notice::Outdated).
+    pub outdated: watch::Sender<BTreeMap<NodeId, u8>>,
     /// Held throughout a review.
     driver: Mutex<Driver>,
     /// What reports read. Its lock is never held while the disk is read.
@@ -58,6 +63,7 @@ impl Placement {
         Self {
             waker: Notify::new(),
             copies: watch::Sender::new(None),
+            outdated: watch::Sender::default(),
             driver: Mutex::default(),
             placer: Mutex::new(Placer::new(node, known)),
         }
@@ -100,15 +106,49 @@ impl Node {
     /// The depots that are known to run on old folders, each with the copies that it has checked since.
     fn limits_of_copies(&self, is_doubting: bool) -> BTreeMap<NodeId, BTreeSet<ScopeId>> {
         let mut limits = BTreeMap::from_iter(is_doubting.then(|| (self.id, BTreeSet::new())));
+        let outdated = self.placement.outdated.borrow().clone();
+        limits.extend(outdated.into_keys().map(|it| (it, BTreeSet::new())));
         for connection in self.connections() {
-            let told = connection.their_copies.lock().clone();
-            if self.is_depot(connection.peer)
-                && (told.is_some() || self.is_on_old_folder(&connection))
-            {
-                limits.insert(connection.peer, told.unwrap_or_default());
-            }
+            limits.extend(
+                self.limit_of_copies(&connection)
+                    .map(|it| (connection.peer, it)),
+            );
         }
         limits
+    }
+
+    fn limit_of_copies(&self, connection: &Connection) -> Option<BTreeSet<ScopeId>> {
+        if !self.is_depot(connection.peer) || self.holds_everything(connection.peer) {
+            return None;
+        }
+        let told = connection.their_copies.lock().clone();
+        let was_stale = !matches!(*connection.peer_freshness.lock(), Freshness::Fresh);
+        told.or_else(|| (was_stale || self.is_on_old_folder(connection)).then(BTreeSet::new))
+    }
+
+    /// Works out which restored depots have yet to check any copy. A connection to one counts for more than hearsay.
+    pub fn review_outdated_depots(&self, connections: &[Arc<Connection>]) {
+        let mut outdated = BTreeMap::<NodeId, u8>::new();
+        let depots = || connections.iter().filter(|it| self.is_depot(it.peer));
+        for connection in depots() {
+            for (&depot, &links) in connection.their_outdated.lock().iter() {
+                if links < MOST_LINKS && depot != self.id {
+                    let least = outdated.entry(depot).or_insert(MOST_LINKS);
+                    *least = (links + 1).min(*least);
+                }
+            }
+        }
+        for connection in depots() {
+            outdated.remove(&connection.peer);
+            if self
+                .limit_of_copies(connection)
+                .is_some_and(|it| it.is_empty())
+            {
+                outdated.insert(connection.peer, 1);
+            }
+        }
+        (self.placement.outdated)
+            .send_if_modified(|told| std::mem::replace(told, outdated) != *told);
     }
 
     /// Tells when to look again if nothing changes.
