@@ -14,4 +14,7 @@ That alone broke the saved seeds of earlier releases, as their upgrade cases sho
 
 **Cost.** A restore needs room for a copy of the seed, and some seeds are loaded twice. An image that an earlier release has made still has its key, and must be made again.
 
-**Open.** Which rows cause those writes was not traced. Moved rows were the guess, but moves, deletes, a first scope rule and a change of type in a new fleet cause none, while every seed of the saved fleet of 0.3.0 does. A backup that is loaded with `--as-seed` may have its large values apart, so it cannot wait in the folder, and keeps its key if it has written: `depots_from_an_image_of_an_upgraded_fleets_backup_are_one_node` is expected to fail.
+**A backup that is loaded with `--as-seed`** first kept its key if it had written, since the file has its node's key and logins, and may have its large values apart. The restore now writes a seed from the records as it loads them,
+in the file's own version, and adds the large values if that seed is needed. `depots_from_an_image_of_an_upgraded_fleets_backup_are_one_node` shows it.
+
+Which rows cause those writes was not traced. Moved rows were the guess, but moves, deletes, a first scope rule and a change of type in a new fleet cause none, while every seed of the saved fleet of 0.3.0 does.

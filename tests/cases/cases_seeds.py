@@ -2,7 +2,7 @@
 import shutil
 
 from cases_upgrades_saved import Saved
-from rig import case, expected_failure
+from rig import case
 from steps_sync import DEFECTS, bulk, comes_to, founder, siding
 
 
@@ -56,7 +56,6 @@ def depots_from_an_image_of_an_upgraded_fleets_seed_are_two_nodes(f):
     depots_from_an_image(f, "all.seed")
 
 
-@expected_failure
 @case("promise", "OPS-2")
 def depots_from_an_image_of_an_upgraded_fleets_backup_are_one_node(f):
     depots_from_an_image(f, "head.backup", "--as-seed")
