@@ -22,4 +22,6 @@ and that a new invite clears both. `it_can_neither_sign_nor_forge_an_expulsion` 
 
 **Cost, and what is left.** A restore no longer undoes a revocation by accident. The unsigned notes of 0.3.0 are kept through the upgrade, until the node has synced with a depot in good standing.
 An expulsion for a used invite cannot be written down, since that would revoke the rightful holder. Depots keep it and refuse the node, until it has a new invite.
-A depot that writes a revocation down dates it anew, so the 30 days to the lapse count from then.
+A depot that writes a revocation down dates it anew, so the 30 days to the lapse count from then. That is meant: those days are for honest nodes that took the revoked one's work before they heard.
+
+The lost revocation of a depot that was itself revoked has no fix. Its signature looks the same whether it was made before that depot was stolen or after, and the time in it is the signer's word.

@@ -1,6 +1,6 @@
 """A tablet loses rights after the backup from which a depot is restored. Its mate brings the news back, in a batch that is held."""
 from rig import answer, case, until
-from steps_sync import DEFECTS, NOTES, TWO_DEFECTS, back_up, comes_to, listening, restore
+from steps_sync import DEFECTS, NOTES, TWO_DEFECTS, back_up, behind, comes_to, listening, restore
 
 WHOLE = ["INSERT INTO notes VALUES (1, 'b')"]
 HELD = ["BEGIN", "UPDATE defects SET note = 'b'", *WHOLE, "COMMIT"]
@@ -61,7 +61,7 @@ def restored_depot_does_not_wait_for_a_revoked_tablet(f):
 def restored_depot_passes_a_held_revocation_on(f):
     depot, mate = f.pair(*DEFECTS, TWO_DEFECTS, NOTES)
     hub = listening(f, "hub", [depot], (3,))
-    lost = f.add("lost", [hub], (3,))
+    lost = behind(f, "lost", depot, hub, (3,))
     f.settle()
     back_up(f, depot)
     hub.stop()

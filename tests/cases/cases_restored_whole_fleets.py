@@ -2,7 +2,7 @@
 import random
 
 from rig import answer, case, until
-from steps_sync import DEFECTS, TWO_DEFECTS, back_up, founder, listening, restore
+from steps_sync import DEFECTS, TWO_DEFECTS, back_up, founder, restore
 
 
 def restore_all(f, is_chain):
@@ -37,10 +37,12 @@ def restored_star_answers(f):
 def restored_tree_answers_only_with_every_nodes_rows(f):
     """Each backup has a row that no other has, and the nodes come back in any order."""
     chance = random.Random(f.opts.seed)
-    founder(f, *DEFECTS)
+    office = founder(f, *DEFECTS)
     for number in range(5):
-        listening(f, f"node-{number}", [chance.choice(f.nodes[-2:])], None if number < 2 else (1,))
-    f.settle()
+        node = f.add(f"node-{number}", [chance.choice(f.nodes[-2:])], start=False)
+        node.invite = office.one("SELECT siding.create_invite(%s::text[])", [None if number < 2 else ["1"]])
+        node.start()
+    f.agree(f.nodes, ["SELECT count(*) FROM siding.nodes"])
     for node in f.nodes:
         node.cut()
     for key, node in enumerate(f.nodes):

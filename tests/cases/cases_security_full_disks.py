@@ -3,7 +3,7 @@ from contextlib import suppress
 
 from rig import answer, case, until
 from steps_store import comes_back, small_disk
-from steps_sync import DEFECTS, bulk, comes_to, founder, listening
+from steps_sync import DEFECTS, behind, bulk, comes_to, founder, listening
 
 
 def fill(f, node, disk, region):
@@ -72,9 +72,10 @@ def revocation_on_a_full_disk_outlasts_a_crash_and_is_written_down_later(f):
 @case("hole", "TOOLS-103")
 def full_tablet_hears_of_a_revocation_from_its_mate(f):
     depot = founder(f, *DEFECTS)
-    hub = listening(f, "hub", [listening(f, "mate", [depot], (1,))], (1,))
-    lost = f.add("lost", [hub], (1,))
+    hub = listening(f, "hub", [depot, listening(f, "mate", [depot], (1,))], (1,))
+    lost = behind(f, "lost", depot, hub, (1,))
     f.settle()
+    hub.links["depot"].cut()
     hub.stop()
     with small_disk(f, hub, 60) as disk:
         fill(f, hub.start(), disk, 1)

@@ -128,7 +128,7 @@ impl Roster {
             self.invite(invite)?
                 .document
                 .cell(layout::REVOKED)
-                .map(revoked_at)
+                .map(seconds)
         } else {
             None
         };
@@ -261,9 +261,4 @@ fn guarantor(item: &Item, cell: &Cell) -> Option<NodeId> {
         column if Kind::Claim.has(column) || !column.is_user() => None,
         _ => Some(signer),
     }
-}
-
-/// When the revocation in `cell` was made, in seconds since 1970. One that was written down later says so.
-pub(crate) fn revoked_at(cell: &Cell) -> u64 {
-    layout::decode(&cell.value).unwrap_or_else(|| seconds(cell))
 }

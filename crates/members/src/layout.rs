@@ -23,7 +23,7 @@
 //!                          * ABSENT               u32           any other depot
 //! INVITES   invite           BOOKING              Booking       the same
 //!                            DISOWNED             -             the same
-//!                            REVOKED              -, or u64     the same: with its time, if it was written down late
+//!                            REVOKED              -             the same
 //!                            CONFIRMED            -             the same
 //!                            CONTESTED            -             the same
 //!                            holder(node)         NodeId        a node with the `members` right

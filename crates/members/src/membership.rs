@@ -536,8 +536,7 @@ impl Membership {
     /// Writes down a revocation that no batch has brought. The caller has checked it as for [`Self::adopt`].
     pub fn adopt_revocation(&self, revocation: &Revocation) -> Result<()> {
         let (_turn, mut change) = (self.turn.lock(), Change::default());
-        let made_at = crate::lapse::revoked_at(&revocation.cell());
-        change.state(revocation.row(), layout::REVOKED, &made_at);
+        change.state(revocation.row(), layout::REVOKED, &());
         self.commit(change)?;
         self.review_revocations()
     }

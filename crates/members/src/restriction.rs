@@ -25,7 +25,6 @@ pub enum Restriction {
 pub struct Revocation {
     invite: RowId,
     version: Version,
-    value: Vec<u8>,
     seal: CellSignature,
 }
 
@@ -63,7 +62,7 @@ impl Revocation {
     pub(crate) fn sign(invite: RowId, now: u64, fleet: FleetId, key: &NodeKey) -> Self {
         let mut version = Version::STAND_IN;
         version.time.micros = now;
-        let mut cell = revoking_cell(version, &[]);
+        let mut cell = revoking_cell(version);
         cell.sign(fleet, RowKey::new(layout::INVITES, invite), key);
         Self::of(invite, &cell).expect("the cell is signed")
     }
@@ -72,7 +71,6 @@ impl Revocation {
         Some(Self {
             invite,
             version: cell.version,
-            value: cell.value.to_vec(),
             seal: CellSignature::clone(cell.seal.as_ref()?),
         })
     }
@@ -81,8 +79,8 @@ impl Revocation {
         RowKey::new(layout::INVITES, self.invite)
     }
 
-    pub(crate) fn cell(&self) -> Cell {
-        let mut cell = revoking_cell(self.version, &self.value);
+    fn cell(&self) -> Cell {
+        let mut cell = revoking_cell(self.version);
         cell.seal = Some(self.seal.clone().into());
         cell
     }
@@ -92,14 +90,14 @@ impl Revocation {
     }
 }
 
-fn revoking_cell(version: Version, value: &[u8]) -> Cell {
+fn revoking_cell(version: Version) -> Cell {
     Cell {
         scope: ScopeId::GLOBAL,
         column: layout::REVOKED,
         version,
         place: Dot::PENDING,
         erased: false,
-        value: CellValue::from_slice(value),
+        value: CellValue::default(),
         seal: None,
         edit: None,
     }

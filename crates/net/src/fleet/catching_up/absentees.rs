@@ -108,6 +108,10 @@ impl Node {
     pub fn hear_absorbed(&self, connection: &Connection, node: NodeId, scopes: ScopeSet) {
         /// Bounds what one peer can make this node hold.
         const MOST_STRANGERS: usize = 256;
+        let Some(peer) = self.authority.member(connection.peer) else {
+            return;
+        };
+        let scopes = scopes.intersection(&peer.holdings);
         let is_member = self.authority.member(node).is_some();
         let mut theirs = connection.absorbed.theirs.lock();
         if self.catch_up.is_stale() && (is_member || theirs.len() < MOST_STRANGERS) {
