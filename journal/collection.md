@@ -116,7 +116,7 @@ before its earlier one is delivered. That is just the copy that needs settling, 
 Without it, 2 of 200 such runs fail. It also replaced the positions that each copy used to record. A node whose clock is set back goes on with
 new writers, so that each writer's times only grow. With both fixes, seeds 0 to 999 of those runs pass, with 15,126 copies settled.
 
-Only the first 32 *refused* transactions of a run that a peer was sent are named, since there is no limit to how many those are. If the copy of a later one is settled all the same, its inserts can still be dropped.
+Only the first 32 *refused* transactions of a run that a peer was sent are named, since there is no limit to how many those are. If the copy of a later one was settled all the same, its inserts could still be dropped, until [LEFT-2](bugs/left-2-a-settled-refusal-passed-for-collected.md) was fixed.
 
 On the design that stayed, 3,100 new seeds of five kinds of run passed, 1,200 of them with many moves.
 

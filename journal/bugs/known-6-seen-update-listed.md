@@ -16,7 +16,7 @@ The first form of the fix missed a row whose moves had been collected too, and l
 
 **A loss that the fix brought.** A head also passed the times of transactions that its writer had *refused*. If an administrator settled the copy of one, its
 update of a collected row was dropped unlisted. A head now names the refused transactions that a peer was sent a copy of, up to 32 in one run, at 8 bytes each.
-After more than that, it vouches for no later time in that run, so such a writer's updates can again be listed although a delete saw them.
+After more than that it vouched for no later time in that run. It now [goes on with new writers](left-2-a-settled-refusal-passed-for-collected.md).
 The test is `a_refused_update_that_is_settled_after_its_row_was_collected_is_listed`.
 
 **A row that has moved.** The author's head says nothing there, since the cell may have been forwarded. But the delete stays for good in each scope that the row was moved to, with the digests of what it saw.

@@ -6,14 +6,14 @@
 //! names the transactions that it has [passed over](crate::Head::undecided).
 //!
 //! A refused transaction can be settled too, if a copy of it has left this node. So heads go on naming
-//! those. If there are too many, they vouch only for the time before the first that they leave out.
+//! those. So that they need not name ever more, the node goes on with new writers after some.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 
-/// How many refused transactions a head names.
+/// A head names this many refused transactions at most, besides those that were open at the same time as the last of them.
 const REFUSED_MAX: usize = 32;
 
 /// One node's undecided transactions, by their times in microseconds.
@@ -22,34 +22,40 @@ pub(crate) struct Undecided(Arc<Mutex<Times>>);
 
 #[derive(Default)]
 struct Times {
-    open: BTreeSet<u64>,
+    /// Each with its generation.
+    open: BTreeMap<u64, u64>,
     last_opened: u64,
     latest_committed: u64,
-    /// Those that a peer has been sent a copy of, and that are open or were refused.
+    /// How often the writers have been renewed because of refusals.
+    generation: u64,
+    /// The open ones that a peer has been sent a copy of.
     copied: BTreeSet<u64>,
-    /// The earliest refused one that `copied` had no room for.
-    first_unnamed: Option<u64>,
+    /// The refused ones that a peer was sent a copy of, for the generations that may yet commit.
+    refused: BTreeMap<u64, Vec<u64>>,
 }
 
 /// Keeps a transaction among the undecided until it is committed or dropped.
 pub(crate) struct Ticket {
     times: Arc<Mutex<Times>>,
     micros: u64,
-    /// Whether the clock was set back since the transaction before it.
-    pub(crate) is_out_of_order: bool,
-}
-
-/// The transactions before a commit that a peer may have a copy of, and that are not committed.
-pub(crate) struct PassedOver {
-    pub(crate) named: Vec<u64>,
-    pub(crate) first_unnamed: Option<u64>,
+    generation: u64,
+    /// Whether the clock was set back since the transaction before it, or the writers have too many refusals to name.
+    pub(crate) needs_new_writers: bool,
 }
 
 impl Undecided {
     /// The caller holds the clock's lock, so that no later transaction can pass this one unseen.
     pub(crate) fn open(&self, micros: u64) -> Ticket {
-        let mut times = self.0.lock();
-        times.open.insert(micros);
+        let times = &mut *self.0.lock();
+        let is_full = times
+            .refused
+            .get(&times.generation)
+            .is_some_and(|it| it.len() >= REFUSED_MAX);
+        if is_full {
+            times.generation += 1;
+            (times.refused).retain(|generation, _| times.open.values().any(|it| it == generation));
+        }
+        times.open.insert(micros, times.generation);
         let is_out_of_order = micros <= times.last_opened;
         // The former writers' heads still need it, if some of their transactions are open.
         if times.open.len() == 1 && micros <= times.latest_committed {
@@ -59,31 +65,32 @@ impl Undecided {
         Ticket {
             times: self.0.clone(),
             micros,
-            is_out_of_order,
+            generation: times.generation,
+            needs_new_writers: is_out_of_order || is_full,
         }
     }
 
     /// Takes in that a peer is being sent a copy of an open transaction.
     pub(crate) fn note_copied(&self, micros: u64) {
         let mut times = self.0.lock();
-        if times.open.contains(&micros) {
+        if times.open.contains_key(&micros) {
             times.copied.insert(micros);
         }
     }
 }
 
 impl Ticket {
-    /// Takes in that the transaction is being written, and returns what its heads are to say.
-    pub(crate) fn commit(&self) -> PassedOver {
+    /// Takes in that the transaction is being written, and returns the times that its heads are to name.
+    pub(crate) fn commit(&self) -> Vec<u64> {
         let mut times = self.times.lock();
         times.open.remove(&self.micros);
         times.copied.remove(&self.micros);
         times.latest_committed = times.latest_committed.max(self.micros);
-        let uncommitted = times.open.union(&times.copied).copied();
-        PassedOver {
-            named: Vec::from_iter(uncommitted.take_while(|it| *it < times.latest_committed)),
-            first_unnamed: times.first_unnamed,
-        }
+        let refused = times.refused.get(&self.generation).into_iter().flatten();
+        let uncommitted = times.open.keys().chain(refused).copied();
+        Vec::from_iter(BTreeSet::from_iter(
+            uncommitted.filter(|it| *it < times.latest_committed),
+        ))
     }
 }
 
@@ -91,11 +98,12 @@ impl Drop for Ticket {
     fn drop(&mut self) {
         let mut times = self.times.lock();
         times.open.remove(&self.micros);
-        let is_refused = times.copied.contains(&self.micros);
-        if is_refused && times.copied.difference(&times.open).count() > REFUSED_MAX {
-            times.copied.remove(&self.micros);
-            let first = times.first_unnamed.unwrap_or(u64::MAX).min(self.micros);
-            times.first_unnamed = Some(first);
+        if times.copied.remove(&self.micros) {
+            times
+                .refused
+                .entry(self.generation)
+                .or_default()
+                .push(self.micros);
         }
     }
 }
