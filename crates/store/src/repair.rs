@@ -4,6 +4,7 @@ pub(crate) mod check;
 mod damaged_database;
 mod holes;
 pub(crate) mod kept_heads;
+mod local_rows;
 pub(crate) mod losses;
 mod missed_deletes;
 mod reannounced;

@@ -80,6 +80,11 @@ pub trait Schema: Any + Send + Sync {
         false
     }
 
+    /// The tables whose rows stay on the node that wrote them.
+    fn local_tables(&self) -> Vec<TableId> {
+        Vec::new()
+    }
+
     /// Whether the rows of `table` belong in scopes.
     fn is_scoped(&self, _table: TableId) -> bool {
         false

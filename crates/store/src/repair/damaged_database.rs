@@ -337,11 +337,11 @@ impl DamagedDatabase {
         self.gaps.iter().any(overlaps)
     }
 
-    /// How many visible rows `table` had. It is 0 if a part of that count may be lost, or be there twice.
-    pub(crate) fn row_count(&self, table: siding_crdt::TableId) -> Result<u64> {
+    /// How many visible rows `table` had. `None` if a part of that count may be lost, or be there twice.
+    pub(crate) fn row_count(&self, table: siding_crdt::TableId) -> Result<Option<u64>> {
         let mut count = 0u64;
         if self.may_lack_tables || self.is_order_in_doubt() || self.has_gap_in(keys::TABLE_SIZE) {
-            return Ok(0);
+            return Ok(None);
         }
         self.scan_histories(keys::TABLE_SIZE, u64::MAX, |history| {
             for change in history
@@ -357,7 +357,7 @@ impl DamagedDatabase {
             }
             Ok(())
         })?;
-        Ok(count)
+        Ok(Some(count))
     }
 
     /// Calls `visit` with each key in `space` and its newest readable value. The space's keys must each be stored by themselves.

@@ -41,7 +41,7 @@ pub struct Loss {
     pub found_at: u64,
     /// `None` for writes that have left no trace of their rows.
     pub table: Option<TableId>,
-    /// How many writes to rows of `table` are lost, and the first of those rows.
+    /// How many writes to rows of `table` are known to be lost, and the first of those rows.
     pub count: u64,
     pub rows: Vec<RowId>,
 }
@@ -111,13 +111,11 @@ impl Losses {
         self.by_table.entry(None).or_default().is_open_ended = true;
     }
 
-    /// Takes in that so many local rows of `table` are lost, which no peer can bring back.
+    /// Takes in that local rows of `table` may be lost or out of date, and that `count` are lost. No peer can bring them back.
     pub(crate) fn add_local_rows(&mut self, table: TableId, count: u64) {
-        if count > 0 {
-            let missed = self.by_table.entry(Some(table)).or_default();
-            missed.count += count;
-            missed.is_open_ended = true;
-        }
+        let missed = self.by_table.entry(Some(table)).or_default();
+        missed.count += count;
+        missed.is_open_ended = true;
     }
 
     pub(crate) fn count(&self) -> u64 {

@@ -671,8 +671,7 @@ impl<'a> Describer<'a> {
     ) -> Result<()> {
         let node = roster.name(loss.node).map_err(from_members)?;
         let as_json = |row: &RowId| to_json(&Value::Uuid(row.0.to_be_bytes()), &Type::UUID);
-        let count = loss
-            .table
+        let count = (loss.table.filter(|_| loss.count > 0))
             .map_or(Json::Null, |_| Json::Number((loss.count as i64).into()));
         self.conflicts.push(Conflict {
             kind: "incomplete",
