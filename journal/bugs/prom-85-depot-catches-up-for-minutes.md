@@ -20,4 +20,7 @@ writes of its own. So it waits for at most one batch of each member, and for the
 
 **Cost.** A hello has one more flag. A manifest, on the wire and in a staging file, has 8 bytes for each of the receiver's own writers in it.
 A folder that really is old still takes no logins until each peer's first batch is merged, however long a busy machine takes over that. That is the promise. With 20 nodes on 4 busy cores, and every
-start made to look old, one merge took over 20 s and a depot waited for 40 s. A disk that fills between the opening of the database and the counting of the start still makes the next start look old.
+start made to look old, one merge took over 20 s and a depot waited for 40 s.
+
+A disk that filled between the opening of the database and the counting of the start still made the next start look old. The flag now says whether the count was stored.
+The test is `disk_that_fills_as_a_start_is_counted_makes_the_folder_old`.

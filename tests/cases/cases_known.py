@@ -7,6 +7,7 @@ import time
 from contextlib import contextmanager
 
 from rig import LAN, Link, Profile, Skip, answer, case, connect, errors, expected_failure, listed, until
+from steps_store import preloaded
 
 SITES = ["CREATE TABLE sites (id int PRIMARY KEY, region int NOT NULL, note text)", "SELECT siding.set_scope_column('sites', 'region')"]
 PHOTOS = ["CREATE TABLE photos (id int PRIMARY KEY, region int NOT NULL, jpeg bytea)", "SELECT siding.set_scope_column('photos', 'region')",
@@ -107,6 +108,35 @@ def start_on_a_full_disk_makes_the_folder_old(f):
         f.expect(until(tablet.usable, 60, 0.2), f"answers: {getattr(tablet, 'refusal', None)}")
         tablet.heal(LAN)
         tablet.ready()
+
+
+FULL_AT_THE_COUNT = r"""
+#define _GNU_SOURCE
+#include <errno.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+static int fails(const void *bytes, size_t n) { return n < 2048 && memmem(bytes, n, "net/self", 8) && (errno = ENOSPC); }
+ssize_t write(int fd, const void *bytes, size_t n) { return fails(bytes, n) ? -1 : syscall(SYS_write, fd, bytes, n); }
+"""
+
+
+@case("stuck", "PROM-85")
+def disk_that_fills_as_a_start_is_counted_makes_the_folder_old(f):
+    """A folder that is taken for old skips commit numbers."""
+    depot, tablet = f.pair(*SITES)
+    tablet.cut()
+    tablet.rows("INSERT INTO sites VALUES (1, 1, 'the last commit')")
+    tablet.stop()
+    tablet.env = {"LD_PRELOAD": preloaded(f, FULL_AT_THE_COUNT)}
+    tablet.heal()
+    tablet.start(wait=False)
+    f.require(until(lambda: depot.rows("TABLE sites"), 60), "delivers: not on a full disk")
+    tablet.kill()
+    tablet.env = {}
+    f.sync(tablet.start())
+    tablet.rows("INSERT INTO sites VALUES (2, 1, 'the next')")
+    f.expect((number := tablet.one("SELECT siding.last_commit()")) == 2, f"not-old: its next commit is number {number}")
 
 
 @case("wrong", "KNOWN-6")

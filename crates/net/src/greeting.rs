@@ -44,7 +44,7 @@ pub struct Hello {
     pub release: Release,
     /// See [`Store::incarnation`](siding_store::Store::incarnation).
     pub incarnation: u64,
-    /// Whether the sender started on a full disk, and stores nothing in this run. Its next run then has the same
+    /// Whether the sender started on a full disk, and could not count this run. Its next run then has the same
     /// number, so this one is not remembered.
     pub is_read_only: bool,
     /// Whether the sender has yet to get its first copy.

@@ -76,6 +76,8 @@ struct Saved {
 
 pub(crate) struct CatchUp {
     pub run: Run,
+    /// Whether the disk has taken its number.
+    pub is_counted: bool,
     /// Whether the first copy has come in during this run.
     pub joined: watch::Sender<bool>,
     began_from_backup: bool,
@@ -136,8 +138,9 @@ impl CatchUp {
             local::read(store, local::JOINING)? != Some(true) && !store.needs_salvage();
         let mut saved: Saved = local::read(store, local::SELF)?.unwrap_or_default();
         saved.runs += 1;
-        // Peers do not remember a read-only run. Any other that goes uncounted makes the next look like that of an old folder.
         local::write_if_possible(store, local::SELF, &saved)?;
+        let is_counted =
+            local::read(store, local::SELF)?.is_some_and(|it: Saved| it.runs == saved.runs);
         let is_depot = own.is_some_and(|it| it.role().is_depot());
         let is_from_backup =
             note_copy(store, is_depot)? || local::read(store, local::FROM_BACKUP)? == Some(true);
@@ -166,6 +169,7 @@ impl CatchUp {
         };
         Ok(Self {
             run,
+            is_counted,
             joined: watch::Sender::new(false),
             began_from_backup: is_from_backup,
             fresh_scopes: watch::Sender::new(None),

@@ -285,7 +285,7 @@ impl Node {
             run: self.catch_up.run,
             release: Release::own(),
             incarnation: self.store.incarnation(),
-            is_read_only: self.store.is_read_only(),
+            is_read_only: !self.catch_up.is_counted,
             joining: self.has_no_copy_to_give(),
             is_stale: self.catch_up.is_stale(),
             may_go_back: self.store.may_go_back(),
