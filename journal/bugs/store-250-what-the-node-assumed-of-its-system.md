@@ -3,7 +3,7 @@
 **File descriptors.** Each SQL session takes a socket and an eventfd. With a hard limit of 1,024, 488 sessions took all, and a large write failed with `58030`.
 A fixed share for each kind of user would have left 85 sessions, since half is promised to callers by TCP who are seldom there. The kernel always gives out the lowest free number,
 so a socket's own number says how many are in use. A session is now refused with `53300` above three quarters, which leaves room for 365, and no SQL client or caller keeps one of the last eighth.
-The status page's connections are not covered. The test is `connections_take_the_stores_file_descriptors`.
+The status page's connections were first left out, and are now closed at the same point, so the page is out of reach meanwhile. The tests are `--case STORE-250`.
 
 **A rewrite every 30 days.** RocksDB's default for `ttl` and `periodic_compaction_seconds` is 30 days. Both are now 0. Nothing here expires by age, and files that are mostly deletions are compacted early in any case.
 

@@ -1,10 +1,12 @@
 """A node under the limits that its system sets."""
 import contextlib
+import os
 import resource
 import socket
 
 import psycopg
 
+import fleet
 from rig import by_hand, case, connect, now, until
 
 
@@ -30,6 +32,21 @@ def connections_take_the_stores_file_descriptors(f):
         except psycopg.Error as error:
             f.expect(False, f"writes: {error}")
     f.expect(until(depot.usable, 60), "logins: none once the others have left")
+
+
+@case("stuck", "STORE-250")
+def status_page_takes_the_stores_file_descriptors(f):
+    http = fleet.free_port()
+    depot = f.add("depot", flags=["--http-listen", f"127.0.0.1:{http}"])
+    with contextlib.ExitStack() as stack:
+        session = stack.enter_context(connect(depot.port))
+        limit = len(os.listdir(f"/proc/{depot.proc.pid}/fd")) + 120
+        resource.prlimit(depot.proc.pid, resource.RLIMIT_NOFILE, (limit, limit))
+        callers = [stack.enter_context(socket.create_connection(("127.0.0.1", http), 60)) for _ in range(120)]
+        callers[-1].sendall(b"GET /healthz HTTP/1.1\r\nHost: depot\r\n\r\n")
+        with contextlib.suppress(ConnectionError):
+            f.expect(not callers[-1].recv(1), "spare: the page has kept the last descriptor")
+        session.execute("CREATE TABLE readings AS SELECT g, md5(g::text) FROM generate_series(1, 1000) g")
 
 
 @by_hand("it starts 75 nodes at once")

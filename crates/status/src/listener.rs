@@ -12,7 +12,8 @@ use std::time::Duration;
 use axum::{Extension, Router};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use siding_wire::Tls;
+use siding_platform::sockets::share_of_descriptors_below;
+use siding_wire::{DESCRIPTORS_FOR_LOGINS, Tls};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::oneshot;
@@ -70,6 +71,10 @@ async fn accept(listener: TcpListener, router: Router, tls: Option<Tls>) {
             tokio::time::sleep(Duration::from_millis(100)).await;
             continue;
         };
+        // The last descriptors are for the store.
+        if share_of_descriptors_below(&stream) > DESCRIPTORS_FOR_LOGINS {
+            continue;
+        }
         connections.retain(|task| !task.is_finished());
         if connections.len() >= CONNECTIONS_MAX {
             connections.pop_front().inspect(|oldest| oldest.abort());

@@ -21,5 +21,5 @@ mod server;
 mod socket;
 mod tls;
 
-pub use server::{Limits, Server, Statistics};
+pub use server::{DESCRIPTORS_FOR_LOGINS, Limits, Server, Statistics};
 pub use tls::Tls;

@@ -33,7 +33,7 @@ const SHUTDOWN_GRACE: Duration = Duration::from_secs(2);
 /// A connection gets no session once this share of the process's file descriptors is in use. Beyond the second share it
 /// is not even told so.
 const DESCRIPTORS_FOR_SESSIONS: f64 = 0.75;
-const DESCRIPTORS_FOR_LOGINS: f64 = 0.85;
+pub const DESCRIPTORS_FOR_LOGINS: f64 = 0.85;
 
 /// What keeps clients from exhausting a node.
 #[derive(Clone, Copy, Debug)]
