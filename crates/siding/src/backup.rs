@@ -134,8 +134,14 @@ impl Destination for Files {
 }
 
 const LOCK_PREFIX: &str = ".siding-lock-";
-/// How much of a backup's name fits in that of its lock file.
-const LOCK_NAME_BYTES: usize = 255 - LOCK_PREFIX.len();
+const UNFINISHED_PREFIX: &str = ".siding-unfinished-";
+
+/// The file beside `backup` whose name is `prefix`, and as much of the backup's as fits after either prefix.
+fn companion(backup: &Path, prefix: &str) -> PathBuf {
+    let name = backup.file_name().unwrap_or_default().to_string_lossy();
+    let name = &name[..name.floor_char_boundary(255 - UNFINISHED_PREFIX.len())];
+    backup.with_file_name([prefix, name].concat())
+}
 
 /// The right to write the backup with one name. Two that overlapped would remove each other's large
 /// values, or the older would replace the newer.
@@ -147,9 +153,7 @@ struct Claim {
 impl Claim {
     fn take(backup: &Path) -> Result<Self> {
         let parent = backup.parent().unwrap_or(backup);
-        let name = backup.file_name().unwrap_or_default().to_string_lossy();
-        let name = &name[..name.floor_char_boundary(LOCK_NAME_BYTES)];
-        let path = parent.join([LOCK_PREFIX, name].concat());
+        let path = companion(backup, LOCK_PREFIX);
         // Others may write in that directory, and must not be able to lead this to another file.
         let open = |may_write| {
             let mut options = File::options();
@@ -183,6 +187,25 @@ impl Claim {
     }
 }
 
+/// Removes the unfinished files of commands that were killed, whatever they were writing in `directory`.
+fn remove_leftovers(directory: &Path) {
+    for entry in std::fs::read_dir(directory).into_iter().flatten().flatten() {
+        let name = entry.file_name();
+        let Some(name) = name
+            .to_str()
+            .and_then(|it| it.strip_prefix(UNFINISHED_PREFIX))
+        else {
+            continue;
+        };
+        let backup = directory.join(name);
+        if companion(&backup, LOCK_PREFIX).exists()
+            && let Ok(_claim) = Claim::take(&backup)
+        {
+            _ = std::fs::remove_file(entry.path());
+        }
+    }
+}
+
 impl Drop for Claim {
     fn drop(&mut self) {
         _ = std::fs::remove_file(&self.path);
@@ -211,9 +234,17 @@ impl Target {
             path.display()
         );
         let parent = path.parent().unwrap_or(&path);
+        remove_leftovers(parent);
         let _claim = Claim::take(&path)?;
-        let file = NamedTempFile::with_prefix_in(".siding-unfinished-", parent)
-            .with_context(|| format!("could not write in {}", parent.display()))?;
+        let unfinished = companion(&path, UNFINISHED_PREFIX);
+        let named = unfinished.file_name().unwrap_or_default();
+        let file = (tempfile::Builder::new()
+            .prefix(named)
+            .rand_bytes(0)
+            .tempfile_in(parent))
+        // Another user's leftover may have that name.
+        .or_else(|_| NamedTempFile::with_prefix_in(UNFINISHED_PREFIX, parent))
+        .with_context(|| format!("could not write in {}", parent.display()))?;
         let mut out = file.as_file().try_clone()?;
         let mut files = Files {
             blobs: BlobDirectory::beside(&path),

@@ -68,6 +68,8 @@ struct Wishes {
     mode: SyncMode,
     /// Whether the application that the node runs in has suspended it. That is not kept across restarts.
     is_suspended: bool,
+    /// Whether a pause has been lifted only for a repair.
+    pauses_when_mended: bool,
 }
 
 impl Wishes {
@@ -91,10 +93,15 @@ impl Schedule {
         {
             mode = spare;
         }
+        let pauses_when_mended = mode == SyncMode::Paused && store.needs_salvage();
         if needs_peers && mode == SyncMode::Paused {
             mode = SyncMode::Rows;
         }
-        let wishes = Wishes { mode, is_suspended };
+        let wishes = Wishes {
+            mode,
+            is_suspended,
+            pauses_when_mended,
+        };
         Ok(Self {
             mode: watch::Sender::new(wishes.in_force()),
             hurry: watch::Sender::new(()),
@@ -139,9 +146,18 @@ impl Node {
         let spare = postcard::to_stdvec(&mode).expect("modes serialise");
         self.store.keep_spare(SPARE_MODE, &spare)?;
         local::write(&self.store, local::SYNC_MODE, &mode)?;
-        wishes.mode = mode;
+        (wishes.mode, wishes.pauses_when_mended) = (mode, false);
         self.follow_wishes(&wishes);
         Ok(())
+    }
+
+    /// To be called when the node has caught up.
+    pub fn pause_again(&self) {
+        let mut wishes = self.dialling.wishes.lock();
+        if std::mem::take(&mut wishes.pauses_when_mended) {
+            wishes.mode = SyncMode::Paused;
+            self.follow_wishes(&wishes);
+        }
     }
 
     pub fn set_suspended(&self, is_suspended: bool) {

@@ -102,7 +102,11 @@ pub(crate) fn upgrade_folder(
 
 /// The format of a folder whose `FORMAT` is lost. To take an earlier one for the present would skip its upgrade for good.
 fn spare_format(folder: &Folder, options: &Options) -> Result<u32> {
-    if !folder.has(KEY_FILE) {
+    // A database that has no key yet is one whose making was cut short.
+    let has_key = || {
+        folder.rows().exists() && matches!(Engine::peek(folder, options, keys::KEY), Ok(Some(_)))
+    };
+    if !folder.has(KEY_FILE) && !has_key() {
         return Ok(FORMAT);
     }
     match Engine::peek(folder, options, keys::FORMAT) {
