@@ -10,4 +10,10 @@
 
 **Tests.** `salvage_ignores_the_sound_copy_of_a_last_delete`.
 
-**Cost, and what is left.** If an earlier record is lost, nothing names its rows, so they look exactly like live ones. Withholding every row that might have been deleted would withhold whole scopes of sound records, so that was not built. The loss is listed, and a peer that has the delete removes the row. `row_whose_only_delete_is_lost_reaches_a_new_tablet` is expected to fail. Closing it takes a second local copy of unsynced work.
+**Cost, and what is left.** If an earlier record is lost, nothing names its rows, so they look exactly like live ones. Withholding every row that might have been deleted would withhold whole scopes of sound records, so that was not built. The loss is listed, and a peer that has the delete removes the row. `row_whose_only_delete_is_lost_reaches_a_new_tablet` is expected to fail.
+
+**Why no salvage can close it.** Take two runs of a lone depot that differ in one transaction: in one it deletes row 1, and in the other row 2. Destroy every copy of that transaction. The two disks are then the same, so any salvage
+gives the same rows for both. If it keeps both rows it revives one, and if it drops either it loses a confirmed row in one of the runs. Keeping them from peers is dropping them there, and the nodes would never agree.
+
+**What would only make it rarer.** A second copy of the log, or a parity of its records, would save this case's one spoilt record. A mirror doubles what each commit writes, and a parity fails for a sector with several records.
+Neither helps once the delete is in a table file, or if both copies lie on the bad part of one disk. They were weighed, and not built. A second node is that copy, and a peer that has the delete removes the row.

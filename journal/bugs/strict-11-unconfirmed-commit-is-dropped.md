@@ -40,4 +40,5 @@ and nobody asks about it again. The one party that can tell the histories apart 
 The crash case passes with all of its old demands. The snapshot case asked for the copy in `siding.in_doubt`; it now asks for it in the new list, through a crash of the peer, and then for the row on both nodes.
 `a_crash_of_the_writer_sets_aside_the_copies_that_it_has_not_committed` has both outcomes in the simulated fleet.
 
-**What is left.** Nothing warns in the snapshot's history, so the application must have kept its `08007`. A copy all of whose values have been beaten by later writes is dropped, as one in doubt is, and so is never a lost update.
+**What is left.** Nothing warns in the snapshot's history, so the application must have kept its `08007`. By the argument above, no peer can know when to warn.
+A copy all of whose values had been beaten by later writes was dropped too. It is kept since [LEDGER-13](LEDGER-13-unconfirmed-addition-is-dropped.md).

@@ -9,4 +9,4 @@ committed copies take half of its limits on bytes and conditions.
 
 **Tests.** The case `strict_peer_that_lags_is_cut_off`.
 
-**Cost.** None. If such a peer is needed for a commit, the refusal says that its disk is full or failing, which is not the reason.
+**Cost.** None. If such a peer is needed for a commit, the refusal first said only that its disk is full or failing. It now names both reasons, since `NoRoom` stands for either. That wording has no test.

@@ -234,9 +234,6 @@ impl Waiter {
     }
 
     fn has_no_room(&self, peer: NodeId) -> bool {
-        if self.commit.had_no_room(peer) {
-            return true;
-        }
         let peers = self.node.peers.lock();
         let connection = peers.connection_to(peer);
         connection.is_some_and(|it| it.status().peer_out_of_room)
@@ -246,6 +243,12 @@ impl Waiter {
         match peer.node.and_then(|node| self.node.authority.member(node)) {
             Some(member) if self.has_no_room(member.node) => {
                 format!("{} ({address}), whose disk is full or failing", member.name)
+            }
+            Some(member) if self.commit.had_no_room(member.node) => {
+                format!(
+                    "{} ({address}), whose disk is full or failing, or which is too far behind",
+                    member.name
+                )
             }
             Some(member) if self.node.authority.is_expelled(&member.node) => {
                 format!(
