@@ -262,10 +262,9 @@ fn forced(force: &Value) -> LastFullDepot {
 
 fn revoke(call: &Call) -> Result<Value> {
     let (runner, name) = (lasting_administrator(call)?, call.text(0));
-    let membership = runner.engine().network.membership();
-    let revoked = membership
-        .revoke_with(name, forced(call.value(1)))
-        .map_err(from_members)?;
+    let revoked = (runner.engine().network)
+        .revoke(name, forced(call.value(1)))
+        .map_err(from_network)?;
     // A second device that has been offline ever since looks just like an emptied one.
     if revoked.len() > 1 {
         let keys = Vec::from_iter(revoked.iter().map(ToString::to_string)).join(", ");
@@ -462,7 +461,8 @@ fn reached_depot(call: &Call) -> Result<Value> {
         .network
         .unsynced(Reached::Depot)
         .map_or(last + 1, |unsynced| unsynced.oldest_number);
-    if commit >= oldest_unsynced || engine.database.store().has_skipped_commit(commit) {
+    let may_be_lost = call.has(0) && engine.database.store().has_skipped_commit(commit);
+    if commit >= oldest_unsynced || may_be_lost {
         return Ok(false.into());
     }
     let undelivered = engine.network.undelivered().map_err(from_network)?;

@@ -30,8 +30,8 @@ use siding_store::{Dependency, NodeId, ScopeSet, Store};
 use siding_sync::Authority;
 use tokio::sync::watch;
 
-pub(crate) use self::absentees::Freshness;
 use self::absentees::Supplied;
+pub(crate) use self::absentees::{Absorbed, Freshness};
 use crate::error::Trouble;
 use crate::greeting::Run;
 use crate::node::Node;
@@ -76,11 +76,15 @@ struct Saved {
 
 pub(crate) struct CatchUp {
     pub run: Run,
+    /// Whether the disk has taken its number.
+    pub is_counted: bool,
     /// Whether the first copy has come in during this run.
     pub joined: watch::Sender<bool>,
     began_from_backup: bool,
     /// If so, the scopes in which it has caught up. Once it answers, that is all of them.
     pub fresh_scopes: watch::Sender<Option<ScopeSet>>,
+    /// And the nodes that were as stale as itself, each with the scopes in which it has all that they had.
+    pub absorbed: watch::Sender<BTreeMap<NodeId, ScopeSet>>,
     /// Whether a peer has met a later run than this one.
     is_restored: AtomicBool,
     /// Whether the operator has said to go on without the peers that are out of reach.
@@ -94,7 +98,7 @@ struct State {
     has_first_copy: bool,
     /// Whether the folder had no rows at the start, not even a seed's.
     began_empty: bool,
-    /// Whether `siding restore` has made the folder, or it is a depot's copy, and it has not answered since.
+    /// Whether `siding restore` has made the folder, or it is a depot's copy, and it has yet to answer as a member.
     is_from_backup: bool,
     /// What such a folder has caught up with.
     refreshed: Supplied,
@@ -134,8 +138,9 @@ impl CatchUp {
             local::read(store, local::JOINING)? != Some(true) && !store.needs_salvage();
         let mut saved: Saved = local::read(store, local::SELF)?.unwrap_or_default();
         saved.runs += 1;
-        // Peers do not remember a read-only run. Any other that goes uncounted makes the next look like that of an old folder.
         local::write_if_possible(store, local::SELF, &saved)?;
+        let is_counted =
+            local::read(store, local::SELF)?.is_some_and(|it: Saved| it.runs == saved.runs);
         let is_depot = own.is_some_and(|it| it.role().is_depot());
         let is_from_backup =
             note_copy(store, is_depot)? || local::read(store, local::FROM_BACKUP)? == Some(true);
@@ -164,9 +169,11 @@ impl CatchUp {
         };
         Ok(Self {
             run,
+            is_counted,
             joined: watch::Sender::new(false),
             began_from_backup: is_from_backup,
             fresh_scopes: watch::Sender::new(None),
+            absorbed: watch::Sender::default(),
             is_restored: AtomicBool::new(false),
             skips_absent_peers: skips_absent_peers.into(),
             started: Instant::now(),
@@ -193,8 +200,9 @@ impl CatchUp {
         self.state.lock().awaits_newer_copy
     }
 
+    /// Whether this run is known to have begun on an old folder.
     pub fn is_restored(&self) -> bool {
-        self.is_restored.load(Ordering::Acquire)
+        self.began_from_backup || self.is_restored.load(Ordering::Acquire)
     }
 
     pub fn waiting(&self) -> Option<String> {
@@ -409,6 +417,9 @@ impl Node {
             let fresh = &state.refreshed.by_fresh_peers;
             (self.catch_up.fresh_scopes)
                 .send_if_modified(|told| std::mem::replace(told, fresh.clone()) != *fresh);
+            let stale = &state.refreshed.by_stale_peers;
+            (self.catch_up.absorbed)
+                .send_if_modified(|told| std::mem::replace(told, stale.clone()) != *stale);
         }
         if state.waiting.is_some() {
             state.waiting = match progress {
@@ -433,12 +444,9 @@ impl Node {
                 }),
             };
             if state.waiting.is_none() {
-                if std::mem::take(&mut state.is_from_backup) {
-                    if self.shut_out().is_none() {
-                        self.catch_up
-                            .fresh_scopes
-                            .send_replace(Some(ScopeSet::Everything));
-                    }
+                // One that is shut out answers, and has still not caught up at its next start.
+                if std::mem::take(&mut state.is_from_backup) && self.shut_out().is_none() {
+                    (self.catch_up.fresh_scopes).send_replace(Some(ScopeSet::Everything));
                     local::write_if_possible(&self.store, local::FROM_BACKUP, &false)?;
                 }
                 tracing::info!("ready for queries");
