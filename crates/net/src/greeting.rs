@@ -9,13 +9,13 @@
 //! The first eight bytes will never change, so that any two versions can at least say why they cannot talk.
 //! A listener shows its own hello only to a caller that it has admitted.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::SystemTime;
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use siding_members::{Credential, Expulsion, Refusal, Relinquishment, Witness};
+use siding_members::{Credential, Expulsion, Refusal, Relinquishment, Restriction, Witness};
 use siding_store::{NodeId, ScopeId, Seq, Signature, WriterId};
 use siding_sync::Progress;
 use siding_transport::HopId;
@@ -42,7 +42,9 @@ pub struct Hello {
     pub credential: Credential,
     pub run: Run,
     pub release: Release,
-    /// Whether the sender started on a full disk, and stores nothing in this run. Its next run then has the same
+    /// See [`Store::incarnation`](siding_store::Store::incarnation).
+    pub incarnation: u64,
+    /// Whether the sender started on a full disk, and could not count this run. Its next run then has the same
     /// number, so this one is not remembered.
     pub is_read_only: bool,
     /// Whether the sender has yet to get its first copy.
@@ -123,6 +125,13 @@ pub enum Notice {
     Copies(BTreeSet<ScopeId>),
     /// Bytes that only show the sender how fast the link is.
     Padding(Vec<u8>),
+    /// One that may not come in a batch.
+    Restriction(Restriction),
+    /// The sender, which is stale, has all that this other stale node has in these scopes.
+    Absorbed(NodeId, siding_store::ScopeSet),
+    /// Between depots: the restored regional depots whose word in the membership is still that of their old folders,
+    /// each with the number of links from the sender to it.
+    Outdated(BTreeMap<NodeId, u8>),
 }
 
 /// About one hop of a tunnel. Whoever opens it chooses its id.
@@ -193,8 +202,8 @@ pub struct Statement {
     /// The depot's run, and the sequence of its snapshot. Those of two runs cannot be put in order.
     pub(crate) run: u64,
     pub(crate) sequence: u64,
-    /// Whether that run began on an old folder, which may have the rows and lack their attachments.
-    pub(crate) is_restored: bool,
+    /// As in a [`Hello`]. A folder that has gone back may have the rows and lack their attachments.
+    pub(crate) incarnation: u64,
     pub(crate) positions: Vec<Seq>,
     pub(crate) signature: Signature,
 }
