@@ -9,4 +9,4 @@ and stayed staged until the tablet met a depot.
 
 **Fix.** It asks (`finish_needless` in `sync/src/replica.rs`).
 
-**Test.** `a_batch_with_rows_of_a_scope_that_is_lost_is_not_kept_to_be_passed_on`. It cost nothing.
+**Test.** `a_batch_with_rows_of_a_scope_that_is_lost_is_kept_only_until_a_depot_has_it`. At first it demanded that the batch go at once, which could lose the only copy ([WAITS-6](waits-6-dropping-a-scope-discarded-held-batches.md)).

@@ -12,9 +12,19 @@ Found by an independent model-run test of 0.4.0.
 
 A regional depot also passes all held work on to the full depots, so that it is not the only copy (`a_full_depot_has_the_held_work_of_a_scope_that_a_regional_one_loses`). That costs one more transfer to each.
 
-**What is left.** A held batch with rows in a scope that is taken away is still discarded. It is lost if its sender is too, and the holder is a tablet, or has not met a full depot in between.
-To close that, a hand-over would need a receipt for batches that are passed on. `held_work_outlasts_a_scope_that_is_lost_before_a_full_depot_is_met` is expected to fail.
+## The rest: a batch with rows of the lost scope
 
-**An attempt at the rest, not merged.** The node that gives a scope up passes its held work to the taker, and waits for a receipt. If the taker lacks another scope of that batch, the scope stays hidden until a wider depot takes it.
-That passed the expected failure and two new tests. It failed `a_batch_with_rows_of_a_scope_that_is_lost_is_not_kept_to_be_passed_on`, which demands the discard and has had no second reading, and it was not run on real nodes.
-It also showed that a batch is not yet marked as held when `finish_needless` first runs after a start, and that `whole_snapshots` leaves out hidden scopes.
+Such a batch was still discarded, when the scope was dropped or hidden. It was lost if its sender was too, and the holder was a tablet, or had not met a full depot in between.
+
+**Fix.** The batch stays, and is offered to the depots in reach (`sync/src/session/offering.rs`). The scope is dropped only once depots have said that they keep every lane of it, applied or flushed (`sync/src/replica/receipts.rs`).
+Until then the scope is hidden. A depot does not vouch for a batch whose scope it is losing itself, and its word ends with the round, so two cannot rely on each other.
+
+Two more ways to lose such a batch were found by reading. None was passed on once its sender had been revoked, as a lost tablet is, although its holder would still have applied it.
+And a depot made room by discarding what a peer had passed on, in the belief that the peer still held it.
+
+**Tests.** `held_work_outlasts_a_scope_that_is_lost_before_a_full_depot_is_met` and `sync/tests/sync/stranded.rs`. The test of [SYNC-132](sync-132-batch-of-a-lost-scope-kept.md) had demanded the discard.
+A second reading agreed that this was the loss itself. It now demands that the batch stays unapplied, goes to no mate without the scope, and is gone after a sync with a depot.
+
+**Cost.** Two new messages. A node keeps a lost scope on its disk, hidden, until it has met depots for all scopes of its held batches.
+
+**What is not kept** is a batch that cannot be passed on: one that lacks frames or large values, or carries a change that the holder refuses. Its sender was never told that it had arrived.

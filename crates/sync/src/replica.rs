@@ -4,6 +4,7 @@
 //! the inbox.
 
 mod packer;
+mod receipts;
 pub(crate) mod reissue;
 pub(crate) mod shelf;
 pub(crate) mod task;
@@ -38,6 +39,7 @@ use crate::reconcile::hand_over::Bookmark;
 use crate::reconcile::sets::position;
 use crate::reconcile::takeovers::{ScopeDrop, Takeovers};
 use crate::replica::packer::Packer;
+use crate::replica::receipts::Receipts;
 use crate::replica::reissue::Reissuers;
 use crate::replica::shelf::Shelf;
 use crate::replica::task::{ApplyTask, Work};
@@ -47,7 +49,7 @@ use crate::staging::recovery::recover_inbox;
 use crate::staging::refusal::Refusal;
 use crate::staging::retained::Retention;
 use crate::staging::shortage::{Shortages, Unfitting};
-use crate::staging::transfer::{Transfer, TransferState};
+use crate::staging::transfer::{Transfer, TransferId, TransferState};
 use crate::staging::view::InboxView;
 
 const HIDING_PAUSE: Duration = Duration::from_secs(2);
@@ -68,6 +70,7 @@ pub struct Replica {
     pub(crate) offer_slots: OfferSlots,
     pub(crate) strides: Strides,
     pub(crate) wants: Wants,
+    pub(crate) receipts: Receipts,
     pub(crate) reissuers: Arc<Reissuers>,
     pub(crate) packer: Packer,
     pub(crate) shelf: Shelf,
@@ -152,6 +155,7 @@ impl Replica {
             offer_slots: OfferSlots::default(),
             strides: Strides::default(),
             wants: Wants::default(),
+            receipts: Receipts::default(),
             reissuers: Arc::default(),
             collector: Collector::open(store.clone(), authority.clone(), wake.clone())?,
             repairs: AtomicU64::new(0),
@@ -240,10 +244,36 @@ impl Replica {
         }
     }
 
-    /// Has the scopes dropped that enough peers have taken over.
+    /// Has the scopes dropped that enough peers have taken over. They are hidden instead while a held batch has the only copy of some rows.
     pub(crate) fn review_takeovers(&self, schedule: &mut Schedule) -> Result<()> {
-        if let Some(due) = (schedule.takeovers).take_due(self.store.node(), &*self.authority)? {
+        let (own, authority) = (self.store.node(), &*self.authority);
+        let mut is_put_off = false;
+        let may_keep_only = |keep: &ScopeSet| {
+            let (view, is_stranded) = (self.view(), |it: &Transfer| !it.lies_within(keep));
+            if (self
+                .receipts
+                .undelivered(&view, (own, authority), is_stranded)?)
+            .is_empty()
+            {
+                return Ok(true);
+            }
+            is_put_off = true;
+            if let ScopeSet::Only(shown) = &view.shown_scopes {
+                let lost = shown.iter().filter(|scope| !keep.contains(**scope));
+                schedule.to_hide.extend(lost);
+            }
+            Ok(false)
+        };
+        if let Some(due) = schedule.takeovers.take_due(own, authority, may_keep_only)? {
             schedule.scope_drop = Some(due);
+        }
+        if self
+            .receipts
+            .is_drop_put_off
+            .swap(is_put_off, Ordering::Relaxed)
+            != is_put_off
+        {
+            (self.wake)();
         }
         Ok(())
     }
@@ -431,6 +461,7 @@ impl Replica {
             };
             unwanted.extend(view.transfers.select(reaches_it));
         }
+        self.spare_undelivered(view, &mut unwanted)?;
         let has_lapsed = |it: &Transfer| !it.is_applying() && it.has_lapsed(&*self.authority);
         unwanted.extend(view.transfers.select(has_lapsed));
         let is_needed = |it: &Transfer| !it.lacks_blobs() && view.transfers.has_held_work_in(it);
@@ -461,6 +492,23 @@ impl Replica {
         drop(inbox);
         *view = fresh;
         Ok(true)
+    }
+
+    /// Takes out of `stranded` the transfers that must reach a depot first.
+    fn spare_undelivered(&self, view: &InboxView, stranded: &mut Vec<TransferId>) -> Result<()> {
+        let own = (self.store.node(), &*self.authority);
+        let spared = (self.receipts).undelivered(view, own, |it| stranded.contains(&it.id))?;
+        stranded.retain(|id| spared.iter().all(|it| it.id != *id));
+        let scopes = spared
+            .iter()
+            .flat_map(|it| it.basis())
+            .map(|head| head.scope);
+        let unheld = scopes.filter(|scope| !view.snapshot.holdings().contains(*scope));
+        let unheld = BTreeSet::from_iter(unheld);
+        if std::mem::replace(&mut *self.receipts.unheld_scopes.lock(), unheld.clone()) != unheld {
+            (self.wake)();
+        }
+        Ok(())
     }
 
     /// Whether `transfer` keeps large values on the disk, and waits for more from a sender that has left the fleet.

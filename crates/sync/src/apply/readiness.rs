@@ -27,7 +27,7 @@ use std::sync::Arc;
 use siding_store::{Dependency, Doubt, Item, NodeId, ScopeId, ScopeSet, Seq};
 
 use crate::apply::doubts::{Doubter, covered_by};
-use crate::apply::merge::check_in_time;
+use crate::apply::merge::{check_in_time, check_rights};
 use crate::authority::{Authority, Review};
 use crate::error::Result;
 use crate::proto::manifest::{Lane, Span};
@@ -196,6 +196,28 @@ impl<'a> Judge<'a> {
         };
         let scopes_of = |transfers: &[&Transfer]| scopes_with(self.held_scopes(), transfers);
         Ok(lenient.shrink(candidates, scopes_of)?.transfers)
+    }
+
+    /// The whole snapshots that can be passed on, in whatever scopes. A peer judges them as this node's, so none is among them
+    /// that this node would refuse.
+    pub(crate) fn passable(&self) -> Result<Vec<&'a Transfer>> {
+        let (snapshot, authority) = (&self.view.snapshot, self.authority);
+        let mut all = Vec::from_iter(self.view.transfers.iter());
+        all.retain(|it| !it.manifest.is_repair() && !it.manifest.overtakes);
+        let membership = authority.review(&catalog_of(&all));
+        let mut candidates = all.clone();
+        candidates.retain(|transfer| {
+            !transfer.is_receiving()
+                && !transfer.lacks_blobs()
+                && check_rights(snapshot, authority, &*membership, transfer, &all).is_ok()
+        });
+        let lenient = Self {
+            heeds_dependencies: false,
+            ..*self
+        };
+        Ok(lenient
+            .shrink(candidates, |_| ScopeSet::Everything)?
+            .transfers)
     }
 
     /// The reach of `lane` with all whole snapshots that are staged here.

@@ -94,6 +94,21 @@ pub(crate) enum Body {
     },
     /// Between tablets, while one holds a batch back in doubt.
     Way(Way),
+    /// The heads of the batches that I hold back, as far as I do not know you to keep them.
+    Holds {
+        heads: Vec<Dependency>,
+    },
+    /// The answer, and any later change to it.
+    Keeps(Keeping),
+}
+
+/// How a node stands with the heads that a peer holds back. One that is on its way is in neither list.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Keeping {
+    /// Those that are applied, or are safe on the disk as held work.
+    pub kept: Vec<Dependency>,
+    /// What is to be passed on of the others.
+    pub lacking: Vec<Span>,
 }
 
 /// How many links away from the teller some nodes are.

@@ -33,10 +33,13 @@ impl Takeovers {
     }
 
     /// What the node `own` may drop now, if anything. That uses the takeovers up, since a drop ends every round.
+    ///
+    /// `may_keep_only` says whether the held batches allow a drop that leaves just some scopes.
     pub(crate) fn take_due(
         &mut self,
         own: NodeId,
         authority: &dyn Authority,
+        mut may_keep_only: impl FnMut(&ScopeSet) -> Result<bool>,
     ) -> Result<Option<ScopeDrop>> {
         self.0.retain(|takeover| takeover.strong_count() > 0);
         let mut standing = Vec::from_iter(self.0.iter().filter_map(Weak::upgrade));
@@ -57,7 +60,7 @@ impl Takeovers {
                     keep = keep.union(&ScopeSet::only([scope]));
                 }
             }
-            if !keep.includes(held) {
+            if !keep.includes(held) && may_keep_only(&keep)? {
                 self.0.clear();
                 let (peer, delivered) = (first.peer, first.delivered.clone());
                 return Ok(Some(ScopeDrop {

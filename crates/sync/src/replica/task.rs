@@ -159,7 +159,7 @@ fn apply(
 }
 
 /// Every transfer and every round leaves out what this node had, so they go before it has less.
-/// Held work in the other scopes stays, since the node loses nothing that it leaves out.
+/// Depots have the held work among them (`replica/receipts.rs`). That in the other scopes stays, since the node loses nothing that it leaves out.
 fn drop_scopes(replica: &Replica, scopes: &ScopeDrop) -> Result<()> {
     let mut inbox = replica.inbox.lock();
     inbox.is_dropping = true;

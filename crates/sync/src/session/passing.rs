@@ -31,18 +31,18 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use siding_store::{BlobId, Doubt, Error as StoreError, NodeId, NodeRole, ScopeSet, Seq};
 
-use crate::apply::merge::check_rights;
-use crate::apply::readiness::{Judge, catalog_of};
+use crate::apply::readiness::Judge;
 use crate::authority::Authority;
 use crate::blobs::Loan;
 use crate::error::{Error, Result};
 use crate::proto::frame::Frame;
-use crate::proto::manifest::{Lane, Manifest, PassedOn};
-use crate::proto::message::{Want, Way};
+use crate::proto::manifest::{Lane, Manifest, PassedOn, Span};
+use crate::proto::message::{Body, Keeping, Want, Way};
 use crate::reconcile::sets::is_within;
 use crate::replica::Replica;
 use crate::replica::wants::{Moment, returning_scopes};
 use crate::session::narrowing::{Narrowing, narrow_cursor};
+use crate::session::offering::Offering;
 use crate::session::receiver::Receiver;
 use crate::staging::files::OpenFile;
 use crate::staging::transfer::{Transfer, TransferId};
@@ -68,6 +68,7 @@ pub(crate) struct Passer {
     pub due: Option<Instant>,
     /// The transfers that have been queued for the peer.
     passed: BTreeSet<TransferId>,
+    pub offering: Offering,
 }
 
 impl Passer {
@@ -83,6 +84,7 @@ impl Passer {
             is_silent: false,
             due: None,
             passed: BTreeSet::new(),
+            offering: Offering::default(),
         }
     }
 
@@ -154,7 +156,10 @@ impl Passer {
     /// Whether it is time to call [`Passer::news`], [`Passer::news_of_way`] and [`Passer::bundles`].
     pub(crate) fn take_turn(&mut self, now: Instant) -> bool {
         let wants = &self.replica.wants;
-        let is_quiet = self.told.is_empty() && self.told_way == Way::NONE && wants.are_none();
+        let is_quiet = self.told.is_empty()
+            && self.told_way == Way::NONE
+            && self.offering.is_quiet()
+            && wants.are_none();
         if !is_quiet {
             self.share_way();
         }
@@ -233,11 +238,20 @@ impl Passer {
     ) -> Result<Vec<Bundle>> {
         let heard = self.replica.wants.heard.lock().get(&self.number).cloned();
         let view = self.replica.view();
-        let mut wants = heard.map_or_else(Vec::new, |(_, wants)| wants);
-        wants.extend(self.doubted_spans(&view, scopes));
+        let awaited = heard.into_iter().flat_map(|(_, wants)| wants);
+        let mut wants = Vec::from_iter(awaited.map(|want| want.span));
+        wants.extend(self.doubted_spans(&view));
+        wants.extend(&self.offering.lacking);
+        let authority = &*self.replica.authority;
+        // Any peer can pass a full depot all of a batch, so that has no need to pass parts of one back.
+        let may_narrow = authority.role(&self.replica.store.node()) != NodeRole::FullDepot
+            || view.shown_scopes != ScopeSet::Everything;
         let mut bundles = Vec::new();
-        for transfer in choose(&view, &*self.replica.authority, &wants, scopes)? {
-            let is_news = transfer.peer != self.peer || receiver.has_peer_lost(transfer, &view)?;
+        for transfer in choose(&view, authority, &wants, (scopes, may_narrow))? {
+            let mut lacking = self.offering.lacking.iter();
+            let is_news = transfer.peer != self.peer
+                || lacking.any(|it| brings(transfer, it.lane, it.from, it.to))
+                || receiver.has_peer_lost(transfer, &view)?;
             if is_news && self.passed.insert(transfer.id) {
                 bundles.push(Bundle::new(transfer, &view, scopes)?);
             }
@@ -285,28 +299,58 @@ impl Passer {
     }
 
     /// What is held back for a row that has moved, as if the peer wanted it.
-    fn doubted_spans(&self, view: &InboxView, scopes: &ScopeSet) -> Vec<Want> {
-        let mut wants = Vec::new();
-        for transfer in view.transfers.iter().filter(|it| self.can_help(it)) {
-            let spans = transfer.manifest.spans.iter();
-            wants.extend(
-                spans
-                    .filter(|it| scopes.contains(it.lane.0))
-                    .map(|&span| Want {
-                        span,
-                        surviving: span.from,
-                        hops: 0,
-                        senders: BTreeSet::new(),
-                    }),
-            );
+    fn doubted_spans(&self, view: &InboxView) -> Vec<Span> {
+        let doubted = view.transfers.iter().filter(|it| self.can_help(it));
+        Vec::from_iter(doubted.flat_map(|it| &it.manifest.spans).copied())
+    }
+
+    /// Names to a depot what this node holds back and has lost a scope of, if that is news. The depot may be sent `scopes`.
+    pub(crate) fn offer(&mut self, scopes: &ScopeSet, keep: &ScopeSet) -> Result<Option<Body>> {
+        let (view, mut heads) = (self.replica.view(), Vec::new());
+        let is_stranded = |it: &&Transfer| it.is_held_work() && !it.lies_within(keep);
+        if self.is_depot(self.peer) {
+            for head in view
+                .transfers
+                .iter()
+                .filter(is_stranded)
+                .flat_map(Transfer::basis)
+            {
+                if scopes.contains(head.scope) && view.applied(head.lane())? < head.position {
+                    heads.push(head);
+                }
+            }
         }
-        wants
+        Ok(self.offering.offer(heads))
+    }
+
+    pub(crate) fn hear_answer(&mut self, answer: Keeping, now: Instant) -> Result<()> {
+        self.offering.hear_answer(answer)?;
+        if self.replica.authority.is_trusted(&self.peer)
+            && !self.replica.authority.may_go_back(&self.peer)
+        {
+            let kept = self.offering.kept.clone();
+            self.replica
+                .receipts
+                .by_round
+                .lock()
+                .insert(self.number, kept);
+            self.replica.inbox.lock().mark_changed();
+            (self.replica.wake)();
+        }
+        self.hurry(now);
+        Ok(())
+    }
+
+    /// Has the next turn taken at once. The peer has let the delay pass already.
+    pub(crate) fn hurry(&mut self, now: Instant) {
+        (self.considered, self.due) = (None, Some(now));
     }
 }
 
 impl Drop for Passer {
     fn drop(&mut self) {
         self.set_way(Way::NONE);
+        self.replica.receipts.by_round.lock().remove(&self.number);
         let wants = &self.replica.wants;
         if wants.heard.lock().remove(&self.number).is_some() {
             wants.count_change();
@@ -328,40 +372,23 @@ pub(crate) fn is_worth_telling(ours: &ScopeSet, theirs: &ScopeSet) -> bool {
 fn choose<'a>(
     view: &'a InboxView,
     authority: &'a dyn Authority,
-    wants: &[Want],
-    scopes: &ScopeSet,
+    wants: &[Span],
+    (scopes, may_narrow): (&ScopeSet, bool),
 ) -> Result<Vec<&'a Transfer>> {
     let is_wanted = |transfer: &Transfer| {
         let is_stuck = transfer.is_held_back() || transfer.is_interrupted();
-        let has_some = |want: &Want| brings(transfer, want.span.lane, want.span.from, want.span.to);
-        let mut wants = wants
-            .iter()
-            .filter(|want| scopes.contains(want.span.lane.0));
+        let has_some = |want: &Span| brings(transfer, want.lane, want.from, want.to);
+        let mut wants = wants.iter().filter(|want| scopes.contains(want.lane.0));
         is_stuck && wants.any(has_some)
     };
-    // Any peer can pass a depot all of a batch, so a depot has no need to pass parts of one back.
-    let may_narrow = *view.snapshot.holdings() != ScopeSet::Everything;
-    let mut candidates = Vec::new();
-    for transfer in view.transfers.iter() {
-        let manifest = &transfer.manifest;
-        let is_snapshot = !manifest.is_repair() && !manifest.overtakes;
-        let is_shared = manifest.spans.iter().all(|it| scopes.contains(it.lane.0));
-        if is_snapshot && (is_shared || may_narrow) && !transfer.is_applying() {
-            candidates.push(transfer);
-        }
-    }
-    if !candidates.iter().any(|it| is_wanted(it)) {
+    if !view.transfers.iter().any(is_wanted) {
         return Ok(Vec::new());
     }
-    // The peer judges them as this node's, so none may go that this node would refuse.
-    let membership = authority.review(&catalog_of(&candidates));
-    let all = candidates.clone();
-    candidates.retain(|transfer| {
-        authority.rights(&transfer.peer).is_some()
-            && check_rights(&view.snapshot, authority, &*membership, transfer, &all).is_ok()
+    let mut others = Judge::new(view, authority).passable()?;
+    others.retain(|transfer| {
+        let mut spans = transfer.manifest.spans.iter();
+        !transfer.is_applying() && (may_narrow || spans.all(|it| scopes.contains(it.lane.0)))
     });
-
-    let mut others = Judge::new(view, authority).whole_snapshots(candidates)?;
     let mut found = Vec::from_iter(others.extract_if(.., |it| is_wanted(it)));
     let mut chosen = Vec::new();
     while !found.is_empty() {

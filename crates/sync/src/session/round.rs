@@ -89,7 +89,9 @@ impl Permissions {
             };
             ours.read = without_hidden(&wanted, hidden).into_owned();
         }
+        let stranded = ScopeSet::only(replica.receipts.unheld_scopes.lock().iter().copied());
         let scopes = involved
+            .union(&stranded)
             .intersection(&ours.write)
             .intersection(&theirs.write);
         let peer_may_go_back = authority.may_go_back(peer);
@@ -385,6 +387,13 @@ impl Round {
             (Body::Take { lengths }, Some(sender)) => sender.receive_take(&lengths)?,
             (Body::Overtake(request), Some(sender)) => sender.responder.receive(request)?,
             (Body::Awaits { wants }, _) => self.passer.hear(wants, &self.scopes)?,
+            (Body::Holds { heads }, _) => {
+                self.passer
+                    .offering
+                    .hear_offer(heads, self.receiver.scopes())?;
+                self.passer.hurry(now);
+            }
+            (Body::Keeps(answer), _) => self.passer.hear_answer(answer, now)?,
             (Body::Way(way), _) => self.passer.hear_way(way),
             (Body::GcEpochs { news }, _) => {
                 self.setting
@@ -619,7 +628,11 @@ impl Round {
         if !self.passer.take_turn(now) {
             return Ok(Vec::new());
         }
-        if sender.is_live() {
+        let permissions = &self.setting.permissions;
+        let mut bodies = Vec::from_iter(self.passer.offering.answer(&self.setting.replica)?);
+        // A depot need not follow this node to take a scope over from it.
+        if sender.is_live() || (permissions.may_hand_over && sender.has_peer_room) {
+            bodies.extend(self.passer.offer(&sender.scopes, &permissions.keep)?);
             let bundles = self.passer.bundles(&sender.scopes, &self.receiver)?;
             if !bundles.is_empty() {
                 sender.bundles.queue.extend(bundles);
@@ -639,7 +652,7 @@ impl Round {
             scopes = self.scopes.intersection(fetches).intersection(peer_reads);
         }
         let wants = self.passer.news(&scopes, now)?;
-        let mut bodies = Vec::from_iter(wants.map(|wants| Body::Awaits { wants }));
+        bodies.extend(wants.map(|wants| Body::Awaits { wants }));
         bodies.extend(self.passer.news_of_way(&self.scopes).map(Body::Way));
         Ok(bodies)
     }
@@ -757,9 +770,10 @@ impl Round {
         replica.hide_scopes(lost);
     }
 
-    /// It stays so until dropping or hiding the scopes ends the round.
+    /// It stays so until dropping or hiding the scopes ends the round, unless the drop has to wait for another depot.
     pub(crate) fn is_handing_over(&self) -> bool {
-        self.hand_over.is_some() || self.has_handed_over
+        let is_put_off = &self.setting.replica.receipts.is_drop_put_off;
+        self.hand_over.is_some() || (self.has_handed_over && !is_put_off.load(Ordering::Relaxed))
     }
 
     /// Whether the peer has asked to be sent nothing, because of its disk or this node's quota.

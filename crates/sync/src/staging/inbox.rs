@@ -562,13 +562,20 @@ impl Inbox {
     }
 
     /// Keeps what the quota of `peer` has not been charged for within `limit`, if giving up its
-    /// interrupted transfers, and those that it has passed on, will do that.
-    pub(crate) fn limit_overhead(&mut self, peer: NodeId, limit: u64) -> Result<()> {
+    /// interrupted transfers, and those that it has passed on, will do that. It is to hold `reads`.
+    pub(crate) fn limit_overhead(
+        &mut self,
+        peer: NodeId,
+        reads: &ScopeSet,
+        limit: u64,
+    ) -> Result<()> {
         if self.check_overhead(peer, limit).is_ok() {
             return Ok(());
         }
-        // The peer still holds what it has passed on.
-        self.discard_where(|transfer| transfer.peer == peer && transfer.manifest.is_passed_on());
+        // The peer still holds what it has passed on, unless it has lost a scope of that.
+        self.discard_where(|it| {
+            it.peer == peer && it.manifest.is_passed_on() && it.lies_within(reads)
+        });
         self.discard_unless_held(|transfer| transfer.peer == peer && transfer.is_interrupted());
         self.check_overhead(peer, limit)
     }

@@ -522,7 +522,7 @@ fn a_hidden_scope_comes_back_with_the_row_that_a_mate_leaves_out() {
 
 /// The tablet has long hidden scope a, and a mate once waited for something in b. The tablet then loses b too, while it holds back a batch with rows there.
 #[test]
-fn a_batch_with_rows_of_a_scope_that_is_lost_is_not_kept_to_be_passed_on() {
+fn a_batch_with_rows_of_a_scope_that_is_lost_is_kept_only_until_a_depot_has_it() {
     let (depot, tablet, in_bc, in_c, waiter) = (0, 1, 2, 3, 4);
     let mut fleet = Fleet::new(Tuning::REAL, &["all", "abcd", "bc", "c", "bc"]);
     fleet.insert(depot, "ac", 1);
@@ -556,6 +556,19 @@ fn a_batch_with_rows_of_a_scope_that_is_lost_is_not_kept_to_be_passed_on() {
     assert!(!fleet.status(link, 0).holding_back, "held back");
     let row = fleet.store(tablet).snapshot().document(keys[3000]).unwrap();
     assert!(row.is_visible());
+    assert!(
+        !fleet.staging_files(tablet).is_empty(),
+        "no depot has vouched for the batch"
+    );
+    assert!(fleet.heads(tablet).keys().all(|(it, _)| *it != scope('b')));
+    let link = fleet.connect(tablet, in_c);
+    pass_time(&mut fleet);
+    assert!(
+        fleet.status(link, 1).rows_received <= 3000,
+        "a mate without b is sent its rows"
+    );
+    fleet.connect(tablet, depot);
+    pass_time(&mut fleet);
     assert!(fleet.staging_files(tablet).is_empty(), "the batch is kept");
 }
 

@@ -25,6 +25,7 @@ mod settling;
 mod silence;
 mod simulation;
 mod steps;
+mod stranded;
 mod strictness;
 mod transfers;
 

@@ -9,7 +9,7 @@ use crate::fleet::{Fleet, Tuning, scope};
 use crate::forwarding::{scatter, shows};
 use crate::membership::release;
 
-fn wait(fleet: &mut Fleet, seconds: u64) {
+pub fn wait(fleet: &mut Fleet, seconds: u64) {
     for _ in 0..seconds {
         fleet.settle();
         fleet.pass(Duration::from_secs(1));
@@ -329,7 +329,6 @@ fn a_full_depot_has_the_held_work_of_a_scope_that_a_regional_one_loses() {
 }
 
 #[test]
-#[should_panic(expected = "the held work is gone")] // Open bug: WAITS-6
 fn held_work_outlasts_a_scope_that_is_lost_before_a_full_depot_is_met() {
     take_a_scope_with_held_work(false);
 }
