@@ -20,7 +20,23 @@ Its first form failed 8 of 480 seeds.
 
 For 1180 we first had the release take the want's word for how far the lane survives. A stolen tablet could then have made every release void, and to believe only depots missed seed 1345.
 
+## Tablets too
+
+At first only regional depots passed on all that they held. By reasoning, a tablet that held a mate's week for two seconds would have uploaded it again over a poor link.
+So tablets kept several filters that guessed which batch a depot needed, and [SYNC-921](bugs/sync-921-a-batch-that-nobody-will-ask-for.md) and [SYNC-610](bugs/sync-610-lost-batch-in-doubt-holds-later-ones.md) were wrong guesses.
+
+[WAITS-6](bugs/waits-6-dropping-a-scope-discarded-held-batches.md) needed a receipt for a batch that is passed on, and the same two messages answer that objection. The holder names its heads, and the peer says which it lacks.
+It does not lack what another node is sending. With that, every held batch is offered towards a full depot, and the filters by the kind of wait, by the sender's distance and by the depot's scopes are gone.
+
+| option | verdict |
+| --- | --- |
+| Offer to every neighbour, as the review proposed | Reasoned. A depot with fewer scopes applies a half that it is passed, and then holds others up ([SYNC-500](bugs/sync-500-a-half-stops-a-scope-between-depots.md)). So a regional depot offers only to those with all of its scopes, or those of the doubt. |
+| Announce held lanes as wants, and let a full depot fetch them | Reasoned. Its want comes back through every mate, and each would be sent the batch. |
+| Offer a depot's batch to all depots | Reasoned. A batch goes whole, so a tablet would upload a first copy to a depot that lacked one commit of it. While its maker is in reach, only that is asked. |
+
+A release now reaches, in each of its lanes, as far as any batch is known to wait. The chained runs release once on each full depot that asks, and no longer three times.
+It does not reach the writer's other lanes, which may only be late.
+
 ## What we did not build
 
-Tablets do not pass on all that they hold. By reasoning, a tablet that holds a mate's week for two seconds would upload it again over a poor link. Regional depots do, to the full depots.
-Nor does a tablet merge a depot's batch in doubt. SYNC-500, 610, 902 and 921 therefore stay as they were.
+A tablet does not merge a depot's batch in doubt.

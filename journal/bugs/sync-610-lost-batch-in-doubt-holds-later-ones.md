@@ -10,4 +10,4 @@ The search favoured each peer in turn, but these were one peer's.
 
 **Test.** `a_batch_in_doubt_that_its_depot_has_lost_holds_no_later_one_back`.
 
-**What is left.** The old batch stays staged. Passing it back to a depot, for `siding.release`, was our first idea and was not built.
+**The rest.** The old batch stayed staged, where no operator would hear of it. It is now [passed back to a depot](../ending-waits.md), which asks for `siding.release` and then shows and lists it. The same test demands that.

@@ -17,7 +17,9 @@ since a depot asks for that once it has the other part. Here the other part is l
 
 **Fix.** Such a batch is passed on too, to a depot that holds the other part's scope. That depot holds it back and awaits the position itself. So `siding.release` reaches it, and the depot writes the clearance.
 
-**What is left.** A depot that lacks the scope is still not sent it. It would apply the part, and its statements would fail for as long as the rest is away. That can be a week, and nothing tells a part that is away from one that is lost.
-So a tablet behind a mate of such a depot has to call a depot itself before it can be released.
+**The rest.** A depot that lacked the scope was still not sent it. It would have applied the part, and its statements would have failed for as long as the rest was away.
+Now a tablet [offers all that it holds](../ending-waits.md). A regional depot holds such a part back too, if tablets have only passed it on (`is_of_a_stray_part` in `sync/src/apply/doubts.rs`), and takes it to a full depot.
 
-**Tests.** `a_depot_releases_a_part_that_only_a_doubt_waits_for`. `a_release_reaches_a_part_behind_a_mate_whose_depot_lacks_the_lost_scope` is expected to fail.
+**Cost.** One more transfer of a held batch on each link of the way, unless the next node has it or is getting it.
+
+**Tests.** `a_depot_releases_a_part_that_only_a_doubt_waits_for` and `a_release_reaches_a_part_behind_a_mate_whose_depot_lacks_the_lost_scope`.

@@ -495,10 +495,15 @@ impl Replica {
     }
 
     /// Takes out of `stranded` the transfers that must reach a depot first.
-    fn spare_undelivered(&self, view: &InboxView, stranded: &mut Vec<TransferId>) -> Result<()> {
+    fn spare_undelivered(
+        &self,
+        view: &mut InboxView,
+        stranded: &mut Vec<TransferId>,
+    ) -> Result<()> {
         let own = (self.store.node(), &*self.authority);
         let spared = (self.receipts).undelivered(view, own, |it| stranded.contains(&it.id))?;
-        stranded.retain(|id| spared.iter().all(|it| it.id != *id));
+        let ids = BTreeSet::from_iter(spared.iter().map(|it| it.id));
+        stranded.retain(|id| !ids.contains(id));
         let scopes = spared
             .iter()
             .flat_map(|it| it.basis())
@@ -507,6 +512,16 @@ impl Replica {
         let unheld = BTreeSet::from_iter(unheld);
         if std::mem::replace(&mut *self.receipts.unheld_scopes.lock(), unheld.clone()) != unheld {
             (self.wake)();
+        }
+        for id in view
+            .transfers
+            .select(|it| it.is_stranded != ids.contains(&it.id))
+        {
+            for transfers in [&mut view.transfers, &mut self.inbox.lock().transfers] {
+                if let Some(transfer) = transfers.get_mut(id) {
+                    transfer.is_stranded = ids.contains(&id);
+                }
+            }
         }
         Ok(())
     }
@@ -597,6 +612,9 @@ impl Replica {
                 awaited.push(write);
             }
         }
+        // A lane has no gaps, so what follows a lost position is out of reach too, whoever waits for it.
+        let lanes = BTreeSet::from_iter(awaited.iter().map(|it| it.lane()));
+        awaited.extend(self.wants.awaited_in(self, &lanes).unwrap_or_default());
         awaited.sort_unstable_by(|one, other| other.cmp(one));
         awaited.dedup_by_key(|dependency| (dependency.scope, dependency.writer));
         awaited

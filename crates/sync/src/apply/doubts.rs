@@ -104,13 +104,28 @@ impl<'a> Doubter<'a> {
             return doubts;
         }
         if self.authority.may_be_in_doubt(&self.view.borders.node()) {
-            doubts.retain(|doubt| doubt.arrival.is_none());
+            doubts.retain(|doubt| doubt.arrival.is_none() || is_of_a_stray_part(doubt, transfers));
         }
         // A depot that has released a position clears it if some head depends on it. None does on what this node has handed over.
         let membership = self.authority.review(&catalog_of(transfers));
         doubts.retain(|doubt| !doubt.is_handed_over || !membership.is_released(&doubt.named));
         doubts
     }
+}
+
+/// Whether `doubt` comes only from one part of a transaction, which tablets have held back and passed on. The rest may be away for a
+/// week, or lost. So a regional depot takes such a part on to a full one, rather than fail its statements for that long.
+fn is_of_a_stray_part(doubt: &Doubt, transfers: &[&Transfer]) -> bool {
+    let lane = (doubt.named_in, doubt.named.writer);
+    let has_part = |transfer: &&&Transfer| {
+        let mut heads = transfer.requirements.across_scopes.iter();
+        heads.any(|it| it.0 == lane && doubt.is_named_by(lane, &it.1))
+    };
+    let mut parts = transfers.iter().filter(has_part).peekable();
+    doubt.named.scope == doubt.from
+        && !doubt.has_new_arrival()
+        && parts.peek().is_some()
+        && parts.all(|it| it.manifest.is_passed_on() && !it.is_from_depot)
 }
 
 /// The scope of a head of `transfer` that brings one side of `doubt`.

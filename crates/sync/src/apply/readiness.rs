@@ -289,6 +289,7 @@ impl<'a> Judge<'a> {
     pub(crate) fn doubts_of(&self, peer: NodeId) -> Vec<(Doubt, ScopeId)> {
         let mut theirs = Vec::from_iter(self.view.transfers.iter());
         theirs.retain(|it| it.peer == peer && (it.is_held_back() || it.is_interrupted()));
+        theirs.retain(|it| !it.is_stranded);
         if !theirs.iter().any(|it| it.is_held_back()) {
             return Vec::new();
         }
@@ -553,7 +554,7 @@ fn counts(dependency: &Dependency, transfer: &Transfer, scopes: &ScopeSet) -> bo
 fn scopes_with(held: &ScopeSet, transfers: &[&Transfer]) -> ScopeSet {
     let mut scopes = held.clone();
     for transfer in transfers {
-        if let Some(offered) = &transfer.manifest.whole_in {
+        if let Some(offered) = transfer.offered() {
             scopes = scopes.union(offered);
         }
     }

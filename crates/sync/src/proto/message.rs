@@ -92,7 +92,7 @@ pub(crate) enum Body {
     Received {
         batches: u64,
     },
-    /// Between tablets, while one holds a batch back in doubt.
+    /// Between tablets, while one holds a batch back.
     Way(Way),
     /// The heads of the batches that I hold back, as far as I do not know you to keep them.
     Holds {
@@ -116,7 +116,7 @@ pub(crate) struct Keeping {
 pub(crate) struct Way {
     /// The nearest depot. It is told only to a peer that has named a holder.
     pub to_depot: Option<u8>,
-    /// The nearest tablet that holds a batch back in doubt, and has no depot in reach.
+    /// The nearest tablet that holds a batch back, and has no depot in reach.
     pub to_holder: Option<u8>,
 }
 

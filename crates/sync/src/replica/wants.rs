@@ -11,7 +11,7 @@ use siding_store::{Dependency, NodeId, ScopeId, ScopeSet, Snapshot};
 
 use crate::apply::readiness::Judge;
 use crate::error::Result;
-use crate::proto::manifest::Span;
+use crate::proto::manifest::{Lane, Span};
 use crate::proto::message::Want;
 use crate::replica::Replica;
 use crate::replica::ways::Ways;
@@ -30,6 +30,8 @@ pub(crate) struct Wants {
     /// By the number of the round's `Passer` that heard them.
     pub heard: Mutex<BTreeMap<u64, (NodeId, Vec<Want>)>>,
     pub ways: Mutex<Ways>,
+    /// By the number of each one's `Passer`.
+    pub depots_in_reach: Mutex<BTreeMap<u64, NodeId>>,
     /// The scopes in which peers have waited for something since this node began to hide a scope.
     ///
     /// A hidden scope that is given back is not fetched before a depot has taken it over. But the
@@ -99,6 +101,24 @@ impl Wants {
         let unmet = Judge::new(&view, authority).still_wanted(heard)?;
         let awaited = unmet.iter().map(|(_, want)| want.span.dependency());
         Ok(awaited.collect())
+    }
+
+    /// What any batch waits for in `lanes`, here or on a node that has told this one.
+    pub(crate) fn awaited_in(
+        &self,
+        replica: &Replica,
+        lanes: &BTreeSet<Lane>,
+    ) -> Result<Vec<Dependency>> {
+        let view = replica.view();
+        let judge = Judge::new(&view, &*replica.authority);
+        let mut wants = self.all_heard();
+        wants.extend(judge.wants()?.into_iter().map(|want| (None, want)));
+        wants.retain(|(_, want)| lanes.contains(&want.span.lane));
+        let unmet = judge.still_wanted(wants)?;
+        Ok(unmet
+            .iter()
+            .map(|(_, want)| want.span.dependency())
+            .collect())
     }
 
     /// All sessions share one, since it has every transfer judged again.

@@ -1,4 +1,4 @@
-//! Which of a tablet's peers lead to a depot, for the batches that it holds back in doubt (`session/passing.rs`).
+//! Which of a tablet's peers lead to a depot, for the batches that it holds back (`session/passing.rs`).
 //!
 //! Tablets work that out only while one of them has such a batch and no depot in reach:
 //!
@@ -48,14 +48,10 @@ impl Ways {
         }
     }
 
-    /// Whether `mate` is on this node's shortest way to a depot, and this node is nearer to one than `sender`.
-    pub(crate) fn is_downhill(&self, sender: NodeId, mate: NodeId) -> bool {
-        let Some(shortest) = self.through(|_| true).to_depot else {
-            return false;
-        };
-        let through_sender = self.through(|it| it == sender).to_depot;
-        self.through(|it| it == mate).to_depot == Some(shortest)
-            && through_sender.is_none_or(|hops| hops > shortest + 1)
+    /// Whether `mate` is on this node's shortest way to a depot.
+    pub(crate) fn is_downhill(&self, mate: NodeId) -> bool {
+        let shortest = self.through(|_| true).to_depot;
+        shortest.is_some() && self.through(|it| it == mate).to_depot == shortest
     }
 
     /// This node's distances by way of some of its peers.

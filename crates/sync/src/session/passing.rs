@@ -15,7 +15,8 @@
 //!
 //! A batch also goes back to its own sender, if that has been restored to before it.
 //!
-//! A tablet's batch that is held for a row that has moved is passed on unasked, towards a depot that can clear it (`replica/ways.rs`).
+//! Whatever is held also goes towards a full depot, wanted or not: from a tablet to its depots, or to a mate on the way to one
+//! (`replica/ways.rs`), and from a regional depot to the full ones. The peer is first asked what it lacks (`offering.rs`).
 //!
 //! A batch is *passed on* just as it came, but for the scopes that the peer lacks (`narrowing.rs`),
 //! and is checked like a relayed one. It left out what its
@@ -29,7 +30,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use siding_store::{BlobId, Doubt, Error as StoreError, NodeId, NodeRole, ScopeSet, Seq};
+use siding_store::{BlobId, Error as StoreError, NodeId, NodeRole, ScopeSet, Seq};
 
 use crate::apply::readiness::Judge;
 use crate::authority::Authority;
@@ -73,7 +74,7 @@ pub(crate) struct Passer {
 
 impl Passer {
     pub(crate) fn new(replica: Arc<Replica>, peer: NodeId) -> Self {
-        Self {
+        let passer = Self {
             number: replica.wants.count_change(),
             replica,
             peer,
@@ -85,7 +86,9 @@ impl Passer {
             due: None,
             passed: BTreeSet::new(),
             offering: Offering::default(),
-        }
+        };
+        passer.set_in_reach(true);
+        passer
     }
 
     /// Takes in all that the peer now waits for. The two nodes share `scopes`.
@@ -124,8 +127,21 @@ impl Passer {
 
     pub(crate) fn set_silent(&mut self, is_silent: bool) {
         self.is_silent = is_silent;
+        self.set_in_reach(!is_silent);
         if !self.replica.wants.are_none() {
             self.share_way();
+        }
+    }
+
+    fn set_in_reach(&self, is_in_reach: bool) {
+        let (wants, is_listed) = (&self.replica.wants, is_in_reach && self.is_depot(self.peer));
+        let was_listed = match is_listed {
+            true => wants.depots_in_reach.lock().insert(self.number, self.peer),
+            false => wants.depots_in_reach.lock().remove(&self.number),
+        };
+        if was_listed.is_some() != is_listed && !wants.are_none() {
+            wants.count_change();
+            (self.replica.wake)();
         }
     }
 
@@ -213,7 +229,7 @@ impl Passer {
         let mut way = Way::NONE;
         if are_mates {
             let transfers = self.replica.inbox.lock().transfers.clone();
-            let is_holder = transfers.iter().any(|it| self.doubt_to_clear(it).is_some());
+            let is_holder = transfers.iter().any(Transfer::is_held_work);
             way = self
                 .replica
                 .wants
@@ -222,12 +238,6 @@ impl Passer {
                 .for_mate(self.peer, is_holder);
         }
         (std::mem::replace(&mut self.told_way, way) != way).then_some(way)
-    }
-
-    /// The doubt that `transfer` is held back for, unless a depot has had its batch already.
-    fn doubt_to_clear(&self, transfer: &Transfer) -> Option<Doubt> {
-        let doubt = transfer.doubt()?;
-        (!self.is_depot(transfer.first_sender())).then_some(doubt)
     }
 
     /// The transfers that the peer waits for and has not been sent. It may be sent `scopes`.
@@ -240,7 +250,6 @@ impl Passer {
         let view = self.replica.view();
         let awaited = heard.into_iter().flat_map(|(_, wants)| wants);
         let mut wants = Vec::from_iter(awaited.map(|want| want.span));
-        wants.extend(self.doubted_spans(&view));
         wants.extend(&self.offering.lacking);
         let authority = &*self.replica.authority;
         // Any peer can pass a full depot all of a batch, so that has no need to pass parts of one back.
@@ -260,62 +269,58 @@ impl Passer {
         Ok(bundles)
     }
 
-    /// Whether the peer can take `transfer` further, if that is held back for a row that has moved. Only a node that has had such a
-    /// batch can clear it, and this one may be its sender's only way there.
-    ///
-    /// A regional depot also takes all held work to the full depots. It may have the only copy, and be told to give the scope up.
-    /// Nor can it say what a visitor's batch waits for in scopes that it lacks.
-    fn can_help(&self, transfer: &Transfer) -> bool {
-        let role = |node| self.replica.authority.role(&node);
-        if role(self.replica.store.node()) == NodeRole::RegionalDepot
-            && role(transfer.first_sender()) != NodeRole::FullDepot
-            && transfer.is_held_work()
-            && role(self.peer) == NodeRole::FullDepot
-        {
+    /// Whether the peer takes the held work `transfer` nearer to a full depot, which can end any wait.
+    fn leads_on(&self, transfer: &Transfer) -> bool {
+        let (own, authority) = (self.replica.store.node(), &self.replica.authority);
+        let wants = &self.replica.wants;
+        let is_above = |node| match authority.role(&own) {
+            NodeRole::Tablet => self.is_depot(node),
+            NodeRole::RegionalDepot => authority.role(&node) == NodeRole::FullDepot,
+            NodeRole::FullDepot => false,
+        };
+        // Its maker can send the others just what they lack. This node would send all of a first copy.
+        let maker = transfer.first_sender();
+        let is_in_reach = || wants.depots_in_reach.lock().values().any(|it| *it == maker);
+        if is_above(maker) && is_in_reach() {
+            return maker == self.peer;
+        }
+        if is_above(self.peer) {
             return true;
         }
-        let Some(doubt) = self.doubt_to_clear(transfer) else {
-            return false;
-        };
-        if !self.is_depot(self.peer) {
-            return self
-                .replica
-                .wants
-                .ways
-                .lock()
-                .is_downhill(transfer.peer, self.peer);
+        match (authority.role(&own), authority.rights(&self.peer)) {
+            (NodeRole::Tablet, _) => wants.ways.lock().is_downhill(self.peer),
+            // One that lacks a scope concerned would apply half of a transaction, and hold other depots up with it.
+            (NodeRole::RegionalDepot, Some(theirs)) if self.is_depot(self.peer) => {
+                match transfer.doubt() {
+                    Some(doubt) => {
+                        theirs.read.contains(doubt.to)
+                            && (doubt.arrival.is_none() || theirs.read.contains(doubt.from))
+                    }
+                    None => authority
+                        .rights(&own)
+                        .is_some_and(|it| theirs.read.includes(&it.read)),
+                }
+            }
+            _ => false,
         }
-        let Some(rights) = self.replica.authority.rights(&self.peer) else {
-            return false;
-        };
-        // A depot that lacks the rest's scope would apply this part, and be in doubt for as long as its author is away.
-        let is_one_part = doubt.named.scope == doubt.from
-            && !doubt.has_new_arrival()
-            && (transfer.manifest)
-                .find((doubt.named_in, doubt.named.writer))
-                .is_some();
-        (!is_one_part || rights.read.contains(doubt.from))
-            && (!self.is_depot(self.replica.store.node()) || rights.read.contains(doubt.to))
     }
 
-    /// What is held back for a row that has moved, as if the peer wanted it.
-    fn doubted_spans(&self, view: &InboxView) -> Vec<Span> {
-        let doubted = view.transfers.iter().filter(|it| self.can_help(it));
-        Vec::from_iter(doubted.flat_map(|it| &it.manifest.spans).copied())
-    }
-
-    /// Names to a depot what this node holds back and has lost a scope of, if that is news. The depot may be sent `scopes`.
-    pub(crate) fn offer(&mut self, scopes: &ScopeSet, keep: &ScopeSet) -> Result<Option<Body>> {
+    /// Names the held work that the peer should have, if that is news. It may be sent `scopes`, and this node is to `keep` some.
+    pub(crate) fn offer(
+        &mut self,
+        (scopes, keep): (&ScopeSet, &ScopeSet),
+        receiver: &Receiver,
+    ) -> Result<Option<Body>> {
         let (view, mut heads) = (self.replica.view(), Vec::new());
-        let is_stranded = |it: &&Transfer| it.is_held_work() && !it.lies_within(keep);
-        if self.is_depot(self.peer) {
-            for head in view
-                .transfers
-                .iter()
-                .filter(is_stranded)
-                .flat_map(Transfer::basis)
-            {
-                if scopes.contains(head.scope) && view.applied(head.lane())? < head.position {
+        for transfer in view.transfers.iter().filter(|it| it.is_held_work()) {
+            let needs_receipt = !transfer.lies_within(keep) && self.is_depot(self.peer);
+            if !needs_receipt && !self.leads_on(transfer) {
+                continue;
+            }
+            for head in transfer.basis().filter(|it| scopes.contains(it.scope)) {
+                let has_sent =
+                    receiver.peer_has.positions.get(&head.lane()) >= Some(&head.position);
+                if (needs_receipt || !has_sent) && view.applied(head.lane())? < head.position {
                     heads.push(head);
                 }
             }
@@ -350,6 +355,7 @@ impl Passer {
 impl Drop for Passer {
     fn drop(&mut self) {
         self.set_way(Way::NONE);
+        self.set_in_reach(false);
         self.replica.receipts.by_round.lock().remove(&self.number);
         let wants = &self.replica.wants;
         if wants.heard.lock().remove(&self.number).is_some() {

@@ -632,7 +632,10 @@ impl Round {
         let mut bodies = Vec::from_iter(self.passer.offering.answer(&self.setting.replica)?);
         // A depot need not follow this node to take a scope over from it.
         if sender.is_live() || (permissions.may_hand_over && sender.has_peer_room) {
-            bodies.extend(self.passer.offer(&sender.scopes, &permissions.keep)?);
+            bodies.extend(
+                self.passer
+                    .offer((&sender.scopes, &permissions.keep), &self.receiver)?,
+            );
             let bundles = self.passer.bundles(&sender.scopes, &self.receiver)?;
             if !bundles.is_empty() {
                 sender.bundles.queue.extend(bundles);

@@ -313,6 +313,8 @@ pub(crate) struct Transfer {
     pub is_resumable: bool,
     /// Whether it is interrupted, and the rows that it has were applied from elsewhere.
     pub is_overtaken: bool,
+    /// Whether it reaches into a scope that the node has lost, and is kept only to be passed on.
+    pub is_stranded: bool,
     /// What kept it from being applied at the last attempt. An administrator may have accepted it since.
     pub late_change: Option<Arc<LateChange>>,
 
@@ -360,6 +362,7 @@ impl Transfer {
             is_lent: false,
             attempt: 0,
             is_overtaken: false,
+            is_stranded: false,
             late_change: None,
             is_resumable: manifest.snapshot_id.is_some(),
             cursor: Cursor::default(),
@@ -442,8 +445,15 @@ impl Transfer {
 
     /// Whether the node would gain `scope` with it, if it lacks that.
     pub(crate) fn offers(&self, scope: ScopeId) -> bool {
-        let offered = self.manifest.whole_in.as_ref();
-        offered.is_some_and(|scopes| scopes.contains(scope))
+        self.offered().is_some_and(|scopes| scopes.contains(scope))
+    }
+
+    /// The scopes that the node may start to hold with it.
+    pub(crate) fn offered(&self) -> Option<&ScopeSet> {
+        self.manifest
+            .whole_in
+            .as_ref()
+            .filter(|_| !self.is_stranded)
     }
 
     /// Whether it is a visitor's, and `scope` is one of the visitor's own.

@@ -93,7 +93,7 @@ fn a_depot_releases_what_a_node_two_hops_away_holds_back() {
     }
     wait(&mut fleet, 10);
     let replica = &fleet.nodes[&depot].replica;
-    assert!(replica.releasable(&fleet.id(hub)).is_empty() && fleet.rows(holder) == 0);
+    assert!(replica.releasable(&fleet.id(lost)).is_empty() && fleet.rows(holder) == 0);
     release(fleet.store(depot), &replica.releasable(&fleet.id(sender)));
     wait(&mut fleet, 10);
     assert_eq!(fleet.rows(depot), 1);
@@ -296,7 +296,6 @@ fn a_depot_releases_a_part_that_only_a_doubt_waits_for() {
 }
 
 #[test]
-#[should_panic(expected = "no depot has heard")] // Open bug: SYNC-921
 fn a_release_reaches_a_part_behind_a_mate_whose_depot_lacks_the_lost_scope() {
     release_a_part_behind_a_mate("ab");
 }
@@ -353,4 +352,85 @@ fn a_held_batch_goes_back_to_a_sender_that_has_lost_it() {
     fleet.connect(sender, in_b);
     wait(&mut fleet, 20);
     assert_eq!(fleet.rows(sender), 3);
+}
+
+/// The mate holds back the part in a of a transaction whose part in b is with the node that is away.
+fn mate_with_a_half(others: &[&str], rows: usize) -> (Fleet, usize) {
+    let mut fleet = Fleet::new(
+        Tuning::SMALL,
+        &[&["all", "a", "ab"], others, &["all"]].concat(),
+    );
+    let away = fleet.nodes.len() - 1;
+    fleet.insert(away, "ab", rows);
+    fleet.sync(TABLET, away);
+    fleet.sync(TABLET, MATE);
+    (fleet, away)
+}
+
+#[test]
+fn held_work_reaches_a_full_depot_before_its_holder_is_lost_too() {
+    for (others, regional) in [(&[][..], 0), (&["ab", "abc"], 0), (&["ab", "ab", "abc"], 2)] {
+        let (mut fleet, away) = mate_with_a_half(others, 100);
+        for depot in away - regional..away {
+            fleet.make_regional_depot(depot);
+        }
+        for node in MATE..away {
+            fleet.connect(node, (node + 1) % away);
+        }
+        wait(&mut fleet, 40);
+        fleet.links.clear();
+        let replica = &fleet.nodes[&DEPOT].replica;
+        release(fleet.store(DEPOT), &replica.releasable(&fleet.id(TABLET)));
+        wait(&mut fleet, 1);
+        assert_eq!(fleet.rows(DEPOT), 100, "through {others:?}");
+    }
+}
+
+#[test]
+fn held_work_is_not_sent_to_a_depot_that_has_it_or_is_getting_it() {
+    for arrived in [200, 1000] {
+        let (mut fleet, _) = mate_with_a_half(&[], 1000);
+        let slow = fleet.connect(TABLET, DEPOT);
+        while fleet.status(slow, 1).rows_received < arrived {
+            for step in crate::link::Step::SYNC {
+                for end in [0, 1] {
+                    let now = fleet.now;
+                    fleet.link(slow).step(end, step, now).unwrap();
+                }
+            }
+        }
+        fleet.link(slow).is_silent = true;
+        let link = fleet.connect(MATE, DEPOT);
+        wait(&mut fleet, 10);
+        let staged = fleet.staging_files(DEPOT).len();
+        assert_eq!((fleet.status(link, 1).rows_received, staged), (0, 1));
+
+        fleet.links.remove(&slow);
+        wait(&mut fleet, 10);
+        assert_eq!(fleet.status(link, 1).rows_received > 0, arrived < 1000);
+    }
+}
+
+/// The depot holds the part in b of a lost transaction. The mate holds that of a later one, for a row that has come from c.
+#[test]
+fn one_release_covers_a_later_part_that_a_tablet_holds() {
+    let (lost, early) = (3, 4);
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "b", "ab", "all", "b"]);
+    let moved = fleet.insert(DEPOT, "c", 1)[0];
+    scatter(&fleet, DEPOT, &[(moved, 'a')]);
+    fleet.sync(MATE, DEPOT);
+    fleet.insert(lost, "bc", 1);
+    fleet.sync(early, lost);
+    fleet.insert(lost, "bc", 1);
+    fleet.connect(MATE, lost);
+    while fleet.exchange().unwrap() {}
+    fleet.links.clear();
+    for node in [early, MATE] {
+        fleet.connect(node, DEPOT);
+    }
+    wait(&mut fleet, 10);
+    let replica = &fleet.nodes[&DEPOT].replica;
+    release(fleet.store(DEPOT), &replica.releasable(&fleet.id(early)));
+    wait(&mut fleet, 10);
+    assert_eq!([DEPOT, MATE].map(|it| fleet.rows(it)), [3; 2]);
 }

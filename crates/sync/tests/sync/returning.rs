@@ -329,6 +329,14 @@ fn a_batch_in_doubt_that_its_depot_has_lost_holds_no_later_one_back() {
     }
     assert!(fleet.agree(TABLET, SECOND, "*b"), "the tablet is stuck");
     assert!(fleet.status(link, 0).in_sync && !shows(&fleet, TABLET, in_b, b"lost"));
+
+    let replica = &fleet.nodes[&SECOND].replica;
+    let awaited = replica.releasable(&fleet.id(TABLET));
+    assert!(!awaited.is_empty(), "no depot has heard");
+    crate::membership::release_lost(fleet.store(SECOND), replica, &awaited);
+    fleet.settle_slowly();
+    assert!(shows(&fleet, TABLET, in_b, b"lost"));
+    assert!(fleet.staging_files(TABLET).is_empty());
 }
 
 /// The row has gone by `route` to b. A lost depot's move to a has left only its unscoped half, which a move to c has beaten.

@@ -138,3 +138,18 @@ fn a_depot_that_is_made_a_tablet_hands_its_held_work_to_one_that_does_not_follow
     assert_holds_only(&fleet, HOLDER, "b");
     assert_eq!(rows_after_a_release(&mut fleet), 1);
 }
+
+#[test]
+fn such_a_batch_does_not_give_its_holder_the_lost_scope() {
+    let in_c = LOST + 1;
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "c", "a", "all", "c"]);
+    fleet.insert(LOST, "ac", 1);
+    fleet.sync(SENDER, LOST);
+    fleet.sync(in_c, LOST);
+    set_scopes(&mut fleet, HOLDER, "ac");
+    fleet.sync(SENDER, HOLDER);
+    set_scopes(&mut fleet, HOLDER, "c");
+    fleet.sync(in_c, HOLDER);
+    assert_eq!(*fleet.store(HOLDER).snapshot().holdings(), holdings("c"));
+    assert_eq!(fleet.rows(HOLDER), 1);
+}

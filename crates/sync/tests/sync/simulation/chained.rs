@@ -1,7 +1,7 @@
 //! Runs that heal into a random tree with long chains, in which each node calls one that has all of its scopes.
 //!
-//! Every wait must then end within a minute, unless a disk has lost something. In that case the operator releases on the first full depot
-//! that asks for it, at most thrice, and that may give up nothing which any node still has.
+//! Every wait must then end within a minute, unless a disk has lost something. In that case the operator releases once on each full depot
+//! that asks for it, and that may give up nothing which any node still has.
 
 use std::time::Duration;
 
@@ -45,9 +45,8 @@ impl Simulation {
             end.session.follow(true);
         }
         self.wait_a_minute();
-        for _ in 0..3 {
-            if self.troubles.losses && (0..NODES.len()).any(|it| self.release_what_no_node_has(it))
-            {
+        for node in 0..NODES.len() {
+            if self.troubles.losses && self.release_what_no_node_has(node) {
                 self.wait_a_minute();
             }
         }
