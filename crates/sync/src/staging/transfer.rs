@@ -731,6 +731,7 @@ impl Transfers {
     /// stops being so, and would end at once, again and again, if it could begin by another rule.
     pub(crate) fn may_be_counted_on(&self, transfer: &Transfer, peer: NodeId) -> bool {
         !transfer.manifest.is_passed_on()
+            && !transfer.is_stranded
             && (transfer.peer == peer || !self.may_never_end(transfer))
     }
 
