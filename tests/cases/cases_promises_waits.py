@@ -344,7 +344,6 @@ def lost_scoping_of_a_late_row_holds_tablet(f):
     f.expect("incomplete" in str(listed(depot)), f"listed: the depot lists {listed(depot)}")
 
 
-@expected_failure
 @case("loss", "PROM-14")
 def late_row_is_lost_with_the_only_depot_of_its_new_scope(f):
     """The tablet that inserted defect 1 is sound, and has given its copy up on the word of one depot."""
@@ -353,6 +352,40 @@ def late_row_is_lost_with_the_only_depot_of_its_new_scope(f):
     depot.rows("SELECT siding.release('tablet')")
     f.sync(seconds=30)
     f.expect(until(lambda: depot.rows("SELECT 1 FROM defects WHERE id = 1"), 10), "kept: the late row is gone")
+
+
+@case("loss", "PROM-14")
+def lost_move_takes_two_tablets_updates_and_children(f):
+    """All is written after the backup, in a region that neither tablet holds. A row that is deleted after the release must stay so."""
+    depot = f.add("depot")
+    depot.run([DEFECTS[0], "CREATE TABLE parts (id int PRIMARY KEY, defect int REFERENCES defects, note text)",
+               "INSERT INTO defects VALUES (1, 3, 'open'), (4, 3, 'open')"])
+    one, other = f.add("one", [depot], (1,)), f.add("other", [depot], (2,))
+    f.settle()
+    one.cut(), other.cut()
+    depot.run(["SELECT siding.set_scope_column('defects', 'region', freeze => true)", "SELECT siding.set_scope_parent('parts', 'defect', freeze => true)"])
+    siding(f, "backup", "--data", depot.dir, f.dir / "backup")
+    one.run(["INSERT INTO defects VALUES (2, 3, 'new')", "INSERT INTO parts VALUES (1, 2, 'new'), (2, 1, 'new')"])
+    other.rows("UPDATE defects SET note = 'closed'")
+    one.heal(), other.heal()
+    f.require(until(lambda: not one.rows("TABLE parts") and not other.rows("TABLE defects"), 60), "set-up: the rows were not moved")
+    depot.kill(), shutil.rmtree(depot.dir), other.stop()
+    siding(f, "restore", "--data", depot.dir, f.dir / "backup")
+    depot.start()
+    f.require(until(lambda: depot.rows("SELECT 1 FROM siding.peers WHERE held_back"), 60), f"waits: {errors(depot)}")
+    depot.rows("SELECT siding.release('one')")
+    f.expect(until(lambda: depot.one("SELECT count(*) FROM parts JOIN defects ON defect = defects.id") == 2, 30), "kept: the inserts are gone")
+    depot.rows("DELETE FROM defects WHERE id = 4")
+    other.start()
+    f.expect(until(lambda: depot.one("SELECT note FROM defects WHERE id = 1") == "closed", 30), "kept: the update is gone")
+    f.sync()
+    f.expect(depot.one("SELECT count(*) FROM defects") == 2, "deleted: the row is back")
+    third = f.add("third", [depot], (3,))
+    f.agree([depot, third], ["TABLE defects", "TABLE parts"])
+    f.expect(not one.rows("TABLE defects") and not one.rows("TABLE parts"), "private: the tablet shows another region's rows")
+    depot.rows("UPDATE defects SET region = 1")
+    f.expect(until(lambda: len(one.rows("TABLE parts")) == 2, 30), "follows: the parts have lost their parents")
+    f.expect(not depot.rows("SELECT 1 FROM siding.conflicts WHERE kind <> 'incomplete'"), f"listed: {listed(depot)}")
 
 
 @case("held")

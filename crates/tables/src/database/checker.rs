@@ -18,6 +18,8 @@ use siding_store::{NotePage, RowKey, ScopeSet, Store};
 use siding_values::{Result, error};
 
 use super::Database;
+use super::moving::itinerary::Itinerary;
+use super::moving::spares::{self, Spares};
 use super::moving::{self, Occasion, Progress, rescue};
 use super::upkeep::Upkeep;
 use crate::conflicts::parentless;
@@ -81,6 +83,7 @@ struct Work {
     /// Held from reading unsettled rows to committing, so that none is given two defaults.
     settling: Mutex<()>,
     tidier: Tidier,
+    spares: Spares,
 }
 
 /// Apart from the rest, since the store keeps its listeners for good and must not keep itself.
@@ -132,6 +135,7 @@ impl Checker {
             turn,
             settling,
             tidier: Tidier::default(),
+            spares: Spares::default(),
         });
         Self {
             work,
@@ -299,9 +303,11 @@ impl Work {
             }
         }
         if self.upkeep(&snapshot).is_some() {
+            let mut itinerary = Itinerary::new(&self.store);
             for note in pages.iter().flat_map(NotePage::notes) {
-                rescue::settle(&snapshot.stored, note, &mut draft)?;
+                rescue::settle(&snapshot.stored, note, &mut itinerary, &mut draft)?;
             }
+            itinerary.write(&mut draft)?;
         }
         self.store.commit(draft).map(drop).map_err(from_store)
     }
@@ -309,6 +315,12 @@ impl Work {
     fn rescue_collected_rows(&self) -> Result<()> {
         let _settling = self.settling.lock();
         rescue::settle_collected(&self.store, || self.snapshot())
+    }
+
+    fn see_to_spares(&self, carriers: &[RowKey]) -> Result<()> {
+        let _settling = self.settling.lock();
+        spares::take_back(&self.store, carriers, || self.snapshot())?;
+        self.spares.review(&self.store)
     }
 
     fn hear_request(&self, snapshot: &Snapshot, key: RowKey) -> Result<()> {
@@ -357,7 +369,9 @@ impl Work {
         let _turn = self.turn.lock();
         // Each orphan that was here when these keys were written is a suspect by the review.
         let own_keys = heirs::own_keys(&self.store.snapshot())?;
+        let carriers = spares::carriers(&self.store.snapshot())?;
         self.clear_notes()?;
+        self.see_to_spares(&carriers)?;
         let start = Instant::now();
         self.review(self.should_review.swap(false, Ordering::Relaxed))?;
         crate::derive::unreadable::mend(&self.store)?;

@@ -4,6 +4,7 @@ pub(crate) mod itinerary;
 mod mover;
 pub(crate) mod rescue;
 mod roll_call;
+pub(crate) mod spares;
 
 use std::sync::Arc;
 

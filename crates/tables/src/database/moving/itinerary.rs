@@ -16,7 +16,7 @@ use siding_values::Result;
 
 use crate::errors::from_store;
 
-const TABLE: TableId = TableId(40);
+pub(super) const TABLE: TableId = TableId(40);
 /// A later format takes another column.
 const LIST: ColumnId = ColumnId::FIRST_USER;
 const ROWS_IN_A_RECORD: usize = 1 << 14;

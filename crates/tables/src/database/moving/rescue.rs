@@ -21,7 +21,7 @@ use std::sync::atomic::Ordering;
 use siding_members::Roster;
 use siding_store::{
     ColumnId, Document, Location, NodeId, RowKey, ScopeId, ScopeSet, Snapshot, Store, Successor,
-    WriteSet, WriterId,
+    Version, WriteSet, WriterId,
 };
 use siding_values::Result;
 
@@ -34,7 +34,12 @@ use crate::read::snapshot;
 use crate::schema::catalog::Table;
 
 /// For a full depot: inserts the successor of the row in `note`, if that is such a note and the successor has not come.
-pub(crate) fn settle(stored: &Snapshot, note: &[u8], draft: &mut WriteSet) -> Result<()> {
+pub(crate) fn settle(
+    stored: &Snapshot,
+    note: &[u8],
+    itinerary: &mut Itinerary,
+    draft: &mut WriteSet,
+) -> Result<()> {
     let Some((key, former)) = decode(REPLACED, note) else {
         return Ok(());
     };
@@ -47,7 +52,9 @@ pub(crate) fn settle(stored: &Snapshot, note: &[u8], draft: &mut WriteSet) -> Re
     let former = Document::decode(former).map_err(from_store)?;
     draft
         .insert_successor(key, &former, successor, |_| true)
-        .map_err(from_store)
+        .map_err(from_store)?;
+    // Or a spare would bring it back after it has been deleted.
+    itinerary.add(key, successor.location.scope, draft)
 }
 
 /// On a full depot, does the same for all rows that are noted as collected. Doing so twice does no harm.
@@ -131,9 +138,32 @@ fn recorded_destinations(
     stored: &Snapshot,
     table: &Table,
 ) -> Result<(Destinations, BTreeSet<WriterId>)> {
+    let mut destinations = Destinations::new();
+    let recorders = for_each_move(stored, |key, found| {
+        if key.table.0 == table.oid {
+            let destination = destinations.entry(key).or_insert(Some(found.scope));
+            destination.take_if(|_| !found.is_lost);
+        }
+    })?;
+    Ok((destinations, recorders))
+}
+
+/// That a full depot has given a row a successor in `scope`.
+pub(super) struct Move {
+    pub scope: ScopeId,
+    pub version: Version,
+    /// Whether a release has given up some of that depot's work there, and this node lacks the move.
+    pub is_lost: bool,
+}
+
+/// Calls `visit` with each recorded move, and returns the writers that record theirs.
+pub(super) fn for_each_move(
+    stored: &Snapshot,
+    mut visit: impl FnMut(RowKey, Move),
+) -> Result<BTreeSet<WriterId>> {
     let releases = Roster::new(stored).releases().map_err(from_members)?;
     let released = BTreeSet::from_iter(releases.iter().map(|it| it.need.lane()));
-    let (mut destinations, mut recorders) = (Destinations::new(), BTreeSet::new());
+    let mut recorders = BTreeSet::new();
     for record in itinerary::records(stored) {
         let record = record?;
         let writer = record.place.writer;
@@ -149,16 +179,18 @@ fn recorded_destinations(
             }
         }
         for (key, scope) in itinerary::moves_in(&record) {
-            if key.table.0 != table.oid {
-                continue;
-            }
-            let destination = destinations.entry(key).or_insert(Some(scope));
-            if !lost.contains(&scope) {
-                *destination = None;
-            }
+            let (version, is_lost) = (record.version, lost.contains(&scope));
+            visit(
+                key,
+                Move {
+                    scope,
+                    version,
+                    is_lost,
+                },
+            );
         }
     }
-    Ok((destinations, recorders))
+    Ok(recorders)
 }
 
 /// The scopes that lack their part of what a full depot wrote together with the global scope, as a move is, and were released.

@@ -1,0 +1,321 @@
+//! The copies that a node keeps of the closed rows which it has written, in case their move is lost.
+//!
+//! A move erases a row on every node outside its new scope, and may leave it on one depot alone. If that is then restored to before
+//! the row came, or before an update did, `rescue.rs` has nothing to go by. So before a node answers a roll call, it sets a *spare*
+//! aside, which no query or peer sees. It keeps that for 30 days after the move.
+//!
+//! If a release gives the move up, the node *returns* the spare, as a row of one of its own scopes. A full depot merges that into the
+//! row's successor and deletes it. Cells are not signed, so it takes only rows whose move it knows to be lost, from nodes that have had them.
+//!
+//! ```text
+//! a spare:   | "tables/spare " | table: 4 | row id: 16 |   ->   | times returned: 1 | the document |
+//! RETURNED:  a row of any id                               ->   | table: 4 | row id: 16 | the document |
+//! ```
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use siding_members::{RELEASES, Roster};
+use siding_store::{
+    ColumnId, Departure, Document, Location, NodeId, RowKey, ScopeId, ScopeSet, Snapshot, Store,
+    Successor, TableId, WriteSet, WriterId,
+};
+use siding_values::Result;
+
+use super::itinerary::{self, Itinerary};
+use super::rescue::{Move, for_each_move};
+use crate::database::Database;
+use crate::derive::closing::{closed_rows, rule_chain};
+use crate::errors::{from_members, from_store};
+use crate::portions::Portions;
+use crate::read::locator::Locator;
+use crate::read::snapshot;
+use crate::schema::catalog::{Table, stored};
+
+const PREFIX: &[u8] = b"tables/spare ";
+const RETURNED: TableId = TableId(47);
+const COPY: ColumnId = ColumnId::FIRST_USER;
+const DAY_MICROS: u64 = 24 * 3600 * 1_000_000;
+const KEPT_MICROS: u64 = 30 * DAY_MICROS;
+
+/// Sets aside those of the closed rows of `tables`, and of their children, that this node has written.
+pub(super) fn set_aside(store: &Store, tables: &[Arc<Table>]) -> Result<()> {
+    let stored = store.snapshot();
+    let own = writers_of(&stored, store.node())?;
+    if *stored.holdings() == ScopeSet::Everything || own.is_empty() {
+        return Ok(());
+    }
+    let closed = tables.iter().flat_map(|it| closed_rows(&stored, it.oid));
+    let mut keys = closed.collect::<Result<Vec<_>>>()?;
+    let (mut portions, mut reached) = (Portions::new(store, &stored), BTreeSet::new());
+    while !keys.is_empty() {
+        keys.sort_unstable();
+        for &key in &keys {
+            let row = stored.document(key).map_err(from_store)?;
+            let mut writes = row.all_cells().flat_map(|cell| cell.version.sources());
+            if row.is_visible() && writes.any(|it| own.contains(&it.author)) {
+                let mut value = vec![0];
+                row.encode(&mut value);
+                portions.draft()?.put_local(&local_key(key), &value);
+            }
+        }
+        keys = stored.children(&keys).map_err(from_store)?;
+        keys.retain(|it| reached.insert(*it));
+    }
+    portions.finish()
+}
+
+fn writers_of(stored: &Snapshot, node: NodeId) -> Result<BTreeSet<WriterId>> {
+    let mut writers = BTreeSet::new();
+    for found in stored.heads(ScopeId::GLOBAL, WriterId::MIN..=WriterId::MAX) {
+        let (writer, head) = found.map_err(from_store)?;
+        if head.origin.node == node {
+            writers.insert(writer);
+        }
+    }
+    Ok(writers)
+}
+
+fn local_key(key: RowKey) -> Vec<u8> {
+    [PREFIX, &key.to_bytes()].concat()
+}
+
+/// Looks after this node's spares.
+#[derive(Default)]
+pub(crate) struct Spares {
+    /// The numbers of releases and of recorded moves, and the day, when they were last gone through.
+    reviewed: Mutex<[u64; 3]>,
+}
+
+impl Spares {
+    /// Returns those whose move is lost, and drops those that are no longer needed.
+    pub(crate) fn review(&self, store: &Store) -> Result<()> {
+        let (stored, now) = (store.snapshot(), (store.options().clock)());
+        let ScopeSet::Only(shown) = stored.shown_scopes() else {
+            return Ok(());
+        };
+        let counts = [RELEASES, itinerary::TABLE].map(|table| stored.row_count(table));
+        let state = [counts[0], counts[1], now / DAY_MICROS];
+        if *self.reviewed.lock() == state {
+            return Ok(());
+        }
+        let keys = stored.locals(PREFIX).decoded(|key, _| Ok(row_in(key)));
+        let keys = keys.filter_map(siding_store::Result::transpose);
+        let keys = keys
+            .collect::<siding_store::Result<_>>()
+            .map_err(from_store)?;
+        let mut portions = Portions::new(store, &stored);
+        for (key, moves) in moves_of(&stored, keys)? {
+            let local = local_key(key);
+            let Some(mut spare) = stored.local(&local).map_err(from_store)? else {
+                continue;
+            };
+            let losses = moves.iter().filter(|it| it.is_lost).count();
+            let losses = u8::try_from(losses).unwrap_or(u8::MAX);
+            let is_over = match moves.iter().map(|it| it.version.time.micros).max() {
+                Some(moved_at) => {
+                    moved_at.saturating_add(KEPT_MICROS) < now
+                        || moves
+                            .iter()
+                            .any(|it| !it.is_lost && shown.contains(&it.scope))
+                }
+                None => !stored.document(key).map_err(from_store)?.is_visible(),
+            };
+            if spare[0] < losses {
+                let scope = shown.first().copied().unwrap_or(ScopeId::GLOBAL);
+                let carrier = RowKey::new(RETURNED, store.new_row_id(RETURNED, scope));
+                let copy = [(COPY, [&key.to_bytes(), &spare[1..]].concat())];
+                let draft = portions.draft()?;
+                // A depot must have the release first.
+                draft.depend_on_everything();
+                draft
+                    .insert(carrier, Location::of(scope), copy)
+                    .map_err(from_store)?;
+                spare[0] = losses;
+                draft.put_local(&local, &spare);
+            } else if is_over {
+                portions.draft()?.delete_local(&local);
+            }
+        }
+        portions.finish()?;
+        *self.reviewed.lock() = state;
+        Ok(())
+    }
+}
+
+fn row_in(local_key: &[u8]) -> Option<RowKey> {
+    RowKey::from_bytes(local_key.last_chunk::<{ RowKey::LEN }>()?)
+}
+
+fn moves_of(stored: &Snapshot, keys: Vec<RowKey>) -> Result<BTreeMap<RowKey, Vec<Move>>> {
+    let mut moves = BTreeMap::from_iter(keys.into_iter().map(|key| (key, Vec::new())));
+    if !moves.is_empty() {
+        for_each_move(stored, |key, found| {
+            if let Some(of_row) = moves.get_mut(&key) {
+                of_row.push(found);
+            }
+        })?;
+    }
+    Ok(moves)
+}
+
+/// A spare that has come back.
+struct Returned {
+    sender: NodeId,
+    key: RowKey,
+    row: Document,
+}
+
+/// The rows that carry spares to this node, if it is a full depot.
+pub(crate) fn carriers(stored: &Snapshot) -> Result<Vec<RowKey>> {
+    if stored.row_count(RETURNED) == 0 || *stored.holdings() != ScopeSet::Everything {
+        return Ok(Vec::new());
+    }
+    let rows = stored.rows(RETURNED).documents();
+    rows.map(|row| Ok(row.map_err(from_store)?.0)).collect()
+}
+
+/// Merges the spares in `carriers`, and deletes those. The depot must have rescued its own copies of the rows first.
+pub(crate) fn take_back(
+    store: &Store,
+    carriers: &[RowKey],
+    latest: impl Fn() -> snapshot::Snapshot,
+) -> Result<()> {
+    if carriers.is_empty() {
+        return Ok(());
+    }
+    let (stored, mut returned) = (store.snapshot(), Vec::new());
+    for &carrier in carriers {
+        returned.extend(unpack(&stored, carrier)?);
+    }
+    let moves = moves_of(&stored, returned.iter().map(|it| it.key).collect())?;
+    let catalog = Database::catalog_of(&stored);
+    // A child is placed by looking its parent up, and a row's second spare joins its first. So those go in later commits.
+    let (mut turns, mut counts) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, usize>::new());
+    for spare in &returned {
+        if let Some(table) = catalog.table(spare.key.table.0) {
+            let count = counts.entry(spare.key).or_default();
+            *count += 1;
+            let turn = (rule_chain(catalog, table).count(), *count);
+            turns.entry(turn).or_default().push((table, spare));
+        }
+    }
+    for turn in turns.into_values() {
+        let (snapshot, mut itinerary) = (latest(), Itinerary::new(store));
+        let mut draft = store.draft(&snapshot.stored);
+        draft.skip_gate();
+        for (table, spare) in turn {
+            merge(
+                &snapshot,
+                table,
+                spare,
+                &moves[&spare.key],
+                &mut itinerary,
+                &mut draft,
+            )?;
+        }
+        itinerary.write(&mut draft)?;
+        store.commit(draft).map_err(from_store)?;
+    }
+    let mut portions = Portions::new(store, &stored);
+    for &carrier in carriers {
+        let seen = stored.document(carrier).map_err(from_store)?;
+        if seen.is_visible() {
+            portions
+                .draft()?
+                .delete(carrier, &seen, &[])
+                .map_err(from_store)?;
+        }
+    }
+    portions.finish()
+}
+
+fn unpack(stored: &Snapshot, carrier: RowKey) -> Result<Option<Returned>> {
+    let document = stored.document(carrier).map_err(from_store)?;
+    let Some(cell) = document.cell(COPY) else {
+        return Ok(None);
+    };
+    let head = stored
+        .head(cell.scope, cell.place.writer)
+        .map_err(from_store)?;
+    Ok(head.and_then(|head| {
+        let (key, row) = cell.value.split_at_checked(RowKey::LEN)?;
+        Some(Returned {
+            sender: head.origin.node,
+            key: RowKey::from_bytes(key)?,
+            row: Document::decode(row).ok()?,
+        })
+    }))
+}
+
+fn merge(
+    snapshot: &snapshot::Snapshot,
+    table: &Arc<Table>,
+    Returned { sender, key, row }: &Returned,
+    moves: &[Move],
+    itinerary: &mut Itinerary,
+    draft: &mut WriteSet,
+) -> Result<()> {
+    let stored = &snapshot.stored;
+    let Some(lost) = moves
+        .iter()
+        .filter(|it| it.is_lost)
+        .max_by_key(|it| it.version)
+    else {
+        return Ok(());
+    };
+    // It must override nothing that has been written since the move.
+    let is_too_new = row
+        .all_cells()
+        .any(|it| it.version.time > lost.version.time);
+    if is_too_new
+        || has_joined_after_rule(stored, table, *sender)?
+        || row.lacks_ordinary_value(*key, |id| stored.blob_store().has(id))
+    {
+        return Ok(());
+    }
+    if let Some(successor) = stored.visible_successor(*key).map_err(from_store)? {
+        let scope = stored.document(successor).map_err(from_store)?.scope();
+        let copy = row.copy_for(scope.expect("a visible row has a scope"), |_| true);
+        return draft.adopt(successor, copy).map_err(from_store);
+    }
+    // Otherwise it has had a successor, which has been deleted.
+    if moves.iter().all(|it| it.is_lost) {
+        let mut locator = Locator::new(snapshot.catalog(), snapshot, Default::default());
+        let by_rule = locator.by_rule(table, key.row, row, row).ok().flatten();
+        let (scope, parent) = (lost.scope, by_rule.and_then(|it| it.parent));
+        let successor = Successor {
+            key: stored.successors_key(*key, scope).map_err(from_store)?,
+            location: Location { scope, parent },
+        };
+        draft
+            .insert_successor(*key, row, successor, |_| true)
+            .map_err(from_store)?;
+        itinerary.add(*key, scope, draft)?;
+    }
+    Ok(())
+}
+
+/// Whether `node` cannot have written the table's closed rows.
+fn has_joined_after_rule(stored: &Snapshot, table: &Table, node: NodeId) -> Result<bool> {
+    for ruled in rule_chain(Database::catalog_of(stored), table) {
+        let definition = stored
+            .document(stored::key(ruled.oid))
+            .map_err(from_store)?;
+        let Some(rule) = stored::cells_for(&definition, stored::SCOPE).next() else {
+            continue;
+        };
+        let departure = Departure {
+            transaction: rule.version.transaction(),
+            is_drag: false,
+        };
+        if !Roster::new(stored)
+            .has_joined_after(node, departure)
+            .map_err(from_members)?
+        {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
