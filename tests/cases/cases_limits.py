@@ -47,6 +47,7 @@ def status_page_takes_the_stores_file_descriptors(f):
         with contextlib.suppress(ConnectionError):
             f.expect(not callers[-1].recv(1), "spare: the page has kept the last descriptor")
         session.execute("CREATE TABLE readings AS SELECT g, md5(g::text) FROM generate_series(1, 1000) g")
+    f.expect(until(lambda: len(os.listdir(f"/proc/{depot.proc.pid}/fd")) < limit - 90, 60), "freed: not once the callers have left")
 
 
 @by_hand("it starts 75 nodes at once")

@@ -40,7 +40,7 @@ def restored_tree_answers_only_with_every_nodes_rows(f):
     office = founder(f, *DEFECTS)
     for number in range(5):
         node = f.add(f"node-{number}", [chance.choice(f.nodes[-2:])], start=False)
-        node.invite = office.one("SELECT siding.create_invite(%s::text[])", [None if number < 2 else ["1"]])
+        node.invite = office.one("SELECT siding.create_invite()" if number < 2 else "SELECT siding.create_invite(ARRAY['1'])")
         node.start()
     f.agree(f.nodes, ["SELECT count(*) FROM siding.nodes"])
     for node in f.nodes:
