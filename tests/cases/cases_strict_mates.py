@@ -1,5 +1,5 @@
 """A strict tablet whose peer is another tablet."""
-from rig import case, expected_failure
+from rig import case
 from steps_photos import delivered, go_offline
 from steps_strict import commit_unconfirmed
 from steps_sync import DEFECTS, founder, listening
@@ -23,7 +23,6 @@ def lose_the_writer(f, recovery):
     f.expect(not delivered(mate), f"reached_depot: it is true, and siding.unsynced has {mate.rows('TABLE siding.unsynced')}")
 
 
-@expected_failure
 @case("loss", "TOOLS-204")
 def reached_depot_leaves_out_a_transaction_that_the_tablet_has_settled(f):
     lose_the_writer(f, "SELECT siding.settle('{}', true)")

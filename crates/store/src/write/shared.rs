@@ -141,7 +141,7 @@ impl Shared {
         let mut commits = Vec::new();
         for (terms, reach) in changes {
             terms.local.write(sink);
-            if terms.is_clients() && !terms.scopes.is_empty() {
+            if terms.is_owed() && !terms.scopes.is_empty() {
                 commits.push(OwnWrites::Commit(&terms.scopes, reach));
             }
             commits.push(OwnWrites::Returned(&terms.returned));

@@ -40,6 +40,7 @@ pub(crate) enum Source {
     Local {
         checked_at: Option<u64>,
         is_clients: bool,
+        is_settled: bool,
         version: Version,
         proposer: Origin,
         /// The scopes in which it says only that rows have left.
@@ -85,6 +86,18 @@ impl Terms {
             Source::Local { proposer, .. } => writers.origin_for(proposer, size, now),
             Source::Peer { .. } => Ok(writers.origin(size)),
         }
+    }
+
+    /// Whether this is a user's work that only this node is sure to have.
+    pub(crate) fn is_owed(&self) -> bool {
+        self.is_clients()
+            || matches!(
+                self.source,
+                Source::Local {
+                    is_settled: true,
+                    ..
+                }
+            )
     }
 
     /// The version of a client's transaction.

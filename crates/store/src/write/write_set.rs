@@ -93,6 +93,7 @@ pub struct WriteSet {
     /// Notes are kept if there was a merge after this sequence. `None` keeps them anyway.
     pub(crate) checked_at: Option<u64>,
     pub(crate) is_gated: bool,
+    pub(crate) is_settled: bool,
     /// Whether a depot must fail the commit if its history has no room for what that overwrites or deletes.
     pub needs_history: bool,
     /// How long the transaction has waited for others, for the [`CommitHook`](crate::CommitHook) to know.
@@ -141,6 +142,7 @@ impl WriteSet {
             moved: Vec::new(),
             checked_at,
             is_gated: true,
+            is_settled: false,
             needs_history: false,
             attempt: None,
             touched_scopes: BTreeSet::new(),
@@ -659,6 +661,11 @@ impl WriteSet {
     /// Commits without asking the [`CommitHook`](crate::CommitHook). For the node's own housekeeping, never for a client's write.
     pub fn skip_gate(&mut self) {
         self.is_gated = false;
+    }
+
+    /// The same for another node's transaction that this one settles. It counts as unsynced like a client's.
+    pub fn skip_gate_to_settle(&mut self) {
+        (self.is_gated, self.is_settled) = (false, true);
     }
 
     /// The row may have been deleted and collected since the transaction saw it. Only `seen` then has the key under which

@@ -461,7 +461,7 @@ impl Coordinator {
             ));
         }
         // The writer may well be one of this node's own required peers.
-        write_set.skip_gate();
+        write_set.skip_gate_to_settle();
         write_set.depend_on_everything();
         store.commit(write_set)?;
         Ok(Ok(()))
