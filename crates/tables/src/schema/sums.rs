@@ -23,6 +23,9 @@
 //! read the sum. That is what it had added until it knew. See `read_marks.rs`.
 //!
 //! A dismissal is stored as a tally is, in a cell of its own. It has what was listed as added since the set.
+//!
+//! A set also writes a *receipt*, which tells an undo whose additions it has seen: `TAG`, and `| writer: 8 | time: 8 |` for
+//! each tally.
 
 use siding_store::bytes::{Reader, put_sized};
 use siding_store::{Cell, CellValue, ColumnId, Document, Version};
@@ -43,6 +46,7 @@ const FENCE_TAG: [u8; 4] = [TAG, 0, u8::MAX, u8::MAX];
 pub(crate) struct SumCells {
     pub tallies: ColumnId,
     pub dismissal: ColumnId,
+    pub receipt: ColumnId,
 }
 
 /// What a sum reads.
@@ -272,6 +276,7 @@ impl SumCells {
         Self {
             tallies: within("tallies", COLUMN_CELLS),
             dismissal: within("dismissed additions", WITNESS_CELLS),
+            receipt: within("seen additions", WITNESS_CELLS),
         }
     }
 }
@@ -506,6 +511,34 @@ impl Sum<'_> {
         let tallies = row.tallies(self.cells.tallies);
         self.set(row)
             .is_some_and(|set| !unseen_by(set, &tallies, None).is_zero())
+    }
+
+    /// The receipt of a set of `row`.
+    pub fn receipt(self, row: &Document) -> CellValue {
+        let tallies = row.tallies(self.cells.tallies);
+        let numbers = (tallies.iter()).flat_map(|it| [it.version.author.0, it.version.time.micros]);
+        [TAG]
+            .into_iter()
+            .chain(numbers.flat_map(u64::to_be_bytes))
+            .collect()
+    }
+
+    /// Whether the latest set was made in the knowledge of the transaction `addition`, whatever the clocks say. `None` for
+    /// a set of 0.4.0, and if that addition's tally names another writer of its run by now.
+    pub fn set_has_seen(self, row: &Document, addition: Version) -> Option<bool> {
+        let (set, receipt) = (self.set(row)?, row.cell(self.cells.receipt)?);
+        let mut sources = set.version.sources().map(Version::transaction);
+        let includes_it =
+            |[writer, time]: [u64; 2]| writer == addition.author.0 && time >= addition.time.micros;
+        let mut tallies = row.tallies(self.cells.tallies).into_iter();
+        if !sources.any(|it| it == receipt.version.transaction())
+            || !tallies.any(|it| includes_it([it.version.author.0, it.version.time.micros]))
+        {
+            return None;
+        }
+        let (numbers, _) = receipt.value.get(1..)?.as_chunks();
+        let mut seen = numbers.as_chunks().0.iter();
+        Some(seen.any(|it| includes_it(it.map(u64::from_be_bytes))))
     }
 
     /// The value of [`SumCells::dismissal`] that ends the entry for `unseen`, which [`Self::unseen_additions`] has given.
