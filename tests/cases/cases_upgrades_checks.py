@@ -1,0 +1,29 @@
+"""What siding.check() says of a sound folder of 0.4.0. OLD_BINARY must be 0.4.0's."""
+from cases_upgrades_rolling import NEEDS_BINARY, old_release
+from rig import by_hand, case, expected_failure
+from steps_strict import restart
+from steps_sync import DEFECTS, comes_to
+
+
+def check_after_the_upgrade(f, mode):
+    new, f.opts.bin = f.opts.bin, old_release()[1]
+    depot, _ = f.pair(*DEFECTS, "CREATE TABLE checks (id int PRIMARY KEY, defect int NOT NULL REFERENCES defects)",
+                      "SELECT siding.set_scope_parent('checks', 'defect')", f"SELECT siding.set_replication('defects', '{mode}')")
+    depot.rows("INSERT INTO defects VALUES (1, 1); INSERT INTO checks VALUES (1, 1)")
+    f.require(not depot.rows("SELECT * FROM siding.check()"), "set-up: 0.4.0 finds a problem")
+    f.opts.bin = new
+    restart(depot)
+    comes_to(f, "sound", depot, "SELECT problem FROM siding.check()", [], 10)
+
+
+@by_hand(NEEDS_BINARY)
+@expected_failure
+@case("wrong", "TOOLS-210")
+def check_misses_an_index_entry_of_a_stranded_row_after_an_upgrade(f):
+    check_after_the_upgrade(f, "local")
+
+
+@by_hand(NEEDS_BINARY)
+@case("held")
+def check_finds_nothing_in_replicated_rows_after_an_upgrade(f):
+    check_after_the_upgrade(f, "both")
