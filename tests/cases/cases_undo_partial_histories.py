@@ -1,5 +1,5 @@
 """Undo on a full depot whose history has only a part of the transaction. It must be exact, or refuse."""
-from rig import answer, case, expected_failure, until
+from rig import answer, case, until
 from steps_photos import PROMPT
 from steps_store import flip, tables
 from steps_strict import restart
@@ -33,7 +33,6 @@ def promote(f, depot, node):
     f.sync()
 
 
-@expected_failure
 @case("wrong", "TOOLS-205")
 def promoted_regional_depot_undoes_only_its_former_scope(f):
     depot = founder(f, *DEFECTS, TWO_DEFECTS)
@@ -43,7 +42,6 @@ def promoted_regional_depot_undoes_only_its_former_scope(f):
     undo_on(regional)
 
 
-@expected_failure
 @case("wrong", "TOOLS-205")
 def promoted_tablet_undoes_a_transaction_without_its_inserts(f):
     depot, tablet = f.pair(*DEFECTS, TWO_DEFECTS)
@@ -79,14 +77,12 @@ PURGE = "DELETE FROM defects WHERE id >= 100"
 NOTED_PURGE = f"{PURGE}; UPDATE defects SET note = 'purged' WHERE id = 1"
 
 
-@expected_failure
 @case("loss", "TOOLS-206")
 def restored_depot_undoes_a_mass_delete_without_the_rows_since_its_backup(f):
     """The other depot has them in its history, but then takes the transaction for undone."""
     undo_after_a_backup(f, [bulk(1, 200, first=1000)], PURGE)
 
 
-@expected_failure
 @case("loss", "TOOLS-206")
 def restored_depot_undoes_a_transaction_without_its_collected_deletes(f):
     undo_after_a_backup(f, [], NOTED_PURGE, flags=PROMPT)
@@ -95,6 +91,26 @@ def restored_depot_undoes_a_transaction_without_its_collected_deletes(f):
 @case("held")
 def depot_that_was_not_restored_undoes_a_collected_mass_delete(f):
     undo_after_a_backup(f, [bulk(1, 200, first=1000)], NOTED_PURGE, is_restored=False, flags=PROMPT)
+
+
+@case("loss", "TOOLS-206")
+def second_depot_brings_back_the_rest_of_a_tablets_mass_delete(f):
+    depot, tablet = f.pair(*DEFECTS, bulk(1, 200))
+    second = f.add("second", [depot])
+    f.settle()
+    back_up(f, second)
+    depot.rows(bulk(1, 150, first=1000))
+    f.sync()
+    tablet.rows(PURGE)
+    f.sync()
+    restore(f, second)
+    undo = f"SELECT siding.undo('{depot.one('SELECT max(transaction_id) FROM siding.history')}')"
+    counts = []
+    for node in second, second, depot, depot, second:
+        f.sync()
+        counts.append(node.one(undo))
+    f.expect(counts == [200, 0, 150, 0, 0], f"each-once: {counts}")
+    comes_to(f, "all-back", tablet, "SELECT count(*) FROM defects", [("350",)])
 
 
 def undo_after_a_restart(f, spoilt_percents):
@@ -112,7 +128,6 @@ def undo_after_a_restart(f, spoilt_percents):
     undo_on(second.ready())
 
 
-@expected_failure
 @case("wrong", "TOOLS-207")
 def mended_depot_undoes_what_is_left_of_a_transactions_history(f):
     undo_after_a_restart(f, range(50, 71, 5))

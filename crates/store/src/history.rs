@@ -92,6 +92,9 @@ pub(crate) struct Contents {
     pub(crate) mass_deletes: Vec<MassDelete>,
     /// The names that tables have lost under that schema, which keeps only the last of each.
     pub(crate) former_names: Vec<String>,
+    /// Whether its transactions may have done more than it has: in scopes that the node lacked, to rows that were collected
+    /// before the node heard of that, or in pages that are lost. Unlike a gap, that says nothing of what changed here.
+    pub(crate) lacks_parts: bool,
 }
 
 /// A peer's transaction that has deleted much of one table.
@@ -118,8 +121,8 @@ impl MassDelete {
 
 impl Step {
     fn decode(bytes: &[u8]) -> Result<Self> {
-        // A step of 0.4.0 ends before `former_names`, and a zero is an empty list.
-        postcard::from_bytes(&[bytes, &[0]].concat()).map_err(|_| damaged())
+        // A step of 0.4.0 ends before `former_names`, and zeros are an empty list and false.
+        postcard::from_bytes(&[bytes, &[0, 0]].concat()).map_err(|_| damaged())
     }
 
     pub(crate) fn encode(&self) -> Vec<u8> {
@@ -259,6 +262,7 @@ mod tests {
                 reshaped: vec![TableId(8)],
                 mass_deletes: vec![delete],
                 former_names: Vec::new(),
+                lacks_parts: false,
             },
         };
         let stored = [

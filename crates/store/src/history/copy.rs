@@ -27,8 +27,8 @@ pub struct HistoryLoader<'a> {
     numbers: Option<&'a AtomicU64>,
     writes: Writes,
     bytes: usize,
-    /// The number of the last step.
-    step: Option<u64>,
+    /// The last step, and how many of its pages have come.
+    step: Option<(Step, u32)>,
 }
 
 impl<'a> HistoryLoader<'a> {
@@ -50,13 +50,19 @@ impl<'a> HistoryLoader<'a> {
         let number = parts.u64().ok_or_else(damaged)?;
         if parts.is_empty() {
             let step = Step::decode(value)?;
-            step.write(&mut self.writes);
-            self.step = Some(step.number);
+            let mut until_its_pages_come = step.clone();
+            until_its_pages_come.contents.lacks_parts |= step.contents.pages > 0;
+            until_its_pages_come.write(&mut self.writes);
             if let Some(numbers) = self.numbers {
                 numbers.fetch_max(step.position.saturating_add(1), Ordering::Relaxed);
             }
-        } else if self.step == Some(number) {
+            self.step = Some((step, 0));
+        } else if let Some((step, pages)) = self.step.as_mut().filter(|it| it.0.number == number) {
             if parts.array() == Some([PAGE]) {
+                *pages += 1;
+                if *pages == step.contents.pages {
+                    step.write(&mut self.writes);
+                }
                 for entry in read_entries(value) {
                     for id in entry?.blobs() {
                         self.writes.put(&blob_key(&id, number), &[]);

@@ -35,7 +35,7 @@ pub struct Applied {
     pub position: u64,
     /// In microseconds since 1970.
     pub at: u64,
-    /// False if it changed rows that have no entry.
+    /// False if its transactions may have changed rows that have no entry.
     pub is_whole: bool,
 }
 
@@ -199,7 +199,7 @@ impl History {
             let applied = Applied {
                 position: step.position,
                 at: step.applied_at,
-                is_whole: step.coverage == Coverage::Whole,
+                is_whole: step.coverage == Coverage::Whole && !step.contents.lacks_parts,
             };
             for entry in page.entries() {
                 let entry = entry?;

@@ -221,6 +221,10 @@ fn remove_other_scopes(store: &Store) -> Result<()> {
             }
         }
         if kept.bytes != page.bytes {
+            let mut step = page.of.step.clone();
+            step.contents.lacks_parts = true;
+            edits.set(step_key(number), Some(step.encode()))?;
+            edits.set(log_key(step.position), Some(step.encode()))?;
             edits.set(page_key(number, page.serial), Some(kept.bytes))?;
         }
     }

@@ -22,6 +22,7 @@ use crate::keys::Sink;
 use crate::read::schema::Schema;
 use crate::read::snapshot::Snapshot;
 use crate::rocks::tuning::Room;
+use crate::write::live_set::LiveSet;
 use crate::write::shared::Shared;
 use crate::write::terms::Terms;
 
@@ -90,6 +91,7 @@ pub(crate) struct Recording<'a> {
     /// The transaction, if all of the change is one client's.
     pub(super) client: OnceLock<Version>,
     is_first_copy: AtomicBool,
+    missed_deletes: AtomicBool,
     /// Whether it has left an entry out for lack of room, and whether one of those had what a client replaced.
     is_full: AtomicBool,
     lacks_clients_values: AtomicBool,
@@ -130,6 +132,7 @@ impl<'a> Recording<'a> {
                 schema_before: before.schema().clone(),
                 client: OnceLock::new(),
                 is_first_copy: AtomicBool::new(false),
+                missed_deletes: AtomicBool::new(false),
                 is_full: AtomicBool::new(false),
                 lacks_clients_values: AtomicBool::new(false),
                 must_keep_clients_values: AtomicBool::new(false),
@@ -156,7 +159,14 @@ impl<'a> Recording<'a> {
     }
 
     /// Takes in that the change is a merge into `before`. One that fills an empty store leaves no entries.
-    pub fn note_merge(&self, before: &Snapshot) -> Result<()> {
+    pub fn note_merge(&self, before: &Snapshot, live_sets: &[LiveSet]) -> Result<()> {
+        for live_set in live_sets {
+            for (writer, horizon) in live_set.horizons() {
+                let head = before.head(live_set.scope(), writer)?;
+                let is_behind = head.map_or(0, |it| it.position) < horizon.position;
+                self.missed_deletes.fetch_or(is_behind, Ordering::Relaxed);
+            }
+        }
         let mut heads = before.heads(ScopeId::GLOBAL, WriterId::MIN..=WriterId::MAX);
         let is_empty = heads.next().transpose()?.is_none();
         self.is_first_copy.store(is_empty, Ordering::Relaxed);
@@ -287,6 +297,8 @@ impl<'a> Recording<'a> {
         }
 
         contents.bytes += STEP_OVERHEAD;
+        contents.lacks_parts =
+            *shown != ScopeSet::Everything || self.missed_deletes.load(Ordering::Relaxed);
         if written.allowance.is_some_and(|it| it.is_overdraft) {
             let overdraft = &self.shared.steps.overdraft;
             overdraft.fetch_add(contents.bytes, Ordering::Relaxed);

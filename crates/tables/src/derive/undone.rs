@@ -32,6 +32,11 @@ pub(crate) fn key(transaction: Version, scope: Option<ScopeId>) -> RowKey {
     RowKey::new(TABLE, RowId::named(&[&transaction.to_bytes(), &scope]))
 }
 
+/// The record that the depot which undid a mass delete may not have known all of its rows.
+pub(crate) fn key_of_remainder(transaction: Version) -> RowKey {
+    RowKey::new(TABLE, RowId::named(&[&transaction.to_bytes(), b"rest"]))
+}
+
 /// The record that the deleted row `row` has been put back.
 pub(crate) fn key_of_restored(row: RowKey) -> RowKey {
     let (table, id) = (row.table.0, row.row.nonce_and_counter());

@@ -17,6 +17,7 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use siding_members::{Member, Roster};
 use siding_store::{
     Attempt, ColumnId, HistoryEntry, HistorySearch, Location, MassDelete, Operation, RowId, RowKey,
     ScopeId, Store, TableId, Version, WriteSet,
@@ -32,7 +33,7 @@ use crate::conflicts::{late_deletes, transaction_id};
 use crate::database::locks::{RowLock, Subject, TableLock, Wait};
 use crate::database::upkeep::late_default;
 use crate::derive::undone;
-use crate::errors::from_store;
+use crate::errors::{from_members, from_store};
 use crate::read::set_aside::Duplicates;
 use crate::read::snapshot::Snapshot;
 use crate::schema::catalog::{Catalog, Oid, ScopeRule, Table};
@@ -71,6 +72,8 @@ struct Work {
     /// Those of the changes that brought it.
     positions: BTreeSet<u64>,
     has_gap: bool,
+    /// Whether it has deletes that an earlier undo did not know.
+    is_remainder: bool,
     other_deletes: BTreeMap<RowKey, Version>,
 }
 
@@ -84,7 +87,13 @@ impl Transaction {
         let mut work = self.work_to_undo(transaction)?;
         let scopes = BTreeSet::from_iter(work.entries.iter().map(|entry| Some(entry.scopes.0)));
 
-        let is_mass_delete = is_mass_delete(&work.entries);
+        let is_mass_delete = work.is_remainder || is_mass_delete(&work.entries);
+        let is_unknown = |it: &HistoryEntry| it.operation == Operation::DeleteOfUnknownRow;
+        let leaves_remainder =
+            is_mass_delete && (work.has_gap || work.entries.iter().any(is_unknown));
+        if leaves_remainder {
+            self.leave_to_author(transaction)?;
+        }
         let follows_own_undo = !self.state.lock().undone.is_empty();
         let mut undo = Undo {
             follows_own_undo,
@@ -131,8 +140,34 @@ impl Transaction {
             for scope in scopes.into_iter().chain([None]) {
                 self.record_undone(undone::key(transaction, scope), Record::Done)?;
             }
+            if leaves_remainder {
+                self.record_undone(undone::key_of_remainder(transaction), Record::Done)?;
+            }
         }
         Ok(rows)
+    }
+
+    /// Fails if another full depot has made `transaction`, and so has all of it.
+    fn leave_to_author(&self, transaction: Version) -> Result<()> {
+        let stored = &self.latest().stored;
+        let author = stored
+            .node_of(transaction.author, ScopeId::GLOBAL)
+            .map_err(from_store)?;
+        let (roster, own) = (Roster::new(stored), self.store().node());
+        let members = roster.members().and_then(|all| roster.standing(all, own));
+        let is_author =
+            |it: &Member| Some(it.node) == author && it.node != own && it.may_change_schema();
+        let Some(Member { name, .. }) = members.map_err(from_members)?.into_iter().find(is_author)
+        else {
+            return Ok(());
+        };
+        let error = error!(
+            OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "this depot's history may lack some of the transaction's rows"
+        );
+        Err(error.with_hint(format!(
+            "Undo it on \"{name}\", which made it. If that depot is lost, revoke it first."
+        )))
     }
 
     /// Whether `row` has duplicates in a key that sets those aside, and this transaction has written them all.
@@ -183,6 +218,7 @@ impl Transaction {
         };
         let mut history = self.latest().stored.history(search).map_err(from_store)?;
         let mut work = Work::default();
+        let has_remainder = self.has_undone(undone::key_of_remainder(transaction))?;
         let mut is_done_in = BTreeMap::<ScopeId, bool>::new();
         while let Some((entry, applied)) = history.advance().map_err(from_store)? {
             self.reader.interrupt.check()?;
@@ -193,6 +229,15 @@ impl Transaction {
             if !is_done_in[&scope] {
                 work.has_gap |= !applied.is_whole;
                 work.positions.insert(applied.position);
+                work.entries.push(entry);
+            } else if has_remainder
+                && matches!(
+                    entry.operation,
+                    Operation::Delete | Operation::RepeatedDelete
+                )
+                && !self.has_undone(undone::key_of_restored(entry.key))?
+            {
+                work.is_remainder = true;
                 work.entries.push(entry);
             }
         }
