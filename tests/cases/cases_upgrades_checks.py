@@ -1,6 +1,6 @@
 """What siding.check() says of a sound folder of 0.4.0. OLD_BINARY must be 0.4.0's."""
 from cases_upgrades_rolling import NEEDS_BINARY, old_release
-from rig import by_hand, case, expected_failure
+from rig import by_hand, case
 from steps_strict import restart
 from steps_sync import DEFECTS, comes_to
 
@@ -17,7 +17,6 @@ def check_after_the_upgrade(f, mode):
 
 
 @by_hand(NEEDS_BINARY)
-@expected_failure
 @case("wrong", "TOOLS-210")
 def check_misses_an_index_entry_of_a_stranded_row_after_an_upgrade(f):
     check_after_the_upgrade(f, "local")

@@ -89,10 +89,6 @@ impl Format {
         Ok(())
     }
 
-    pub(crate) fn has_other_derived_keys(self) -> bool {
-        self == Self::Four || (self == Self::Seven && format_7::HAS_OTHER_DERIVED_KEYS)
-    }
-
     /// The present form of the value under a head's key.
     pub(crate) fn upgrade_stored_head(self, value: &[u8]) -> Result<Vec<u8>> {
         let (sequence, head) =

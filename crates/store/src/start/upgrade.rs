@@ -131,10 +131,8 @@ fn bytes_needed(folder: &Folder, format: Format) -> u64 {
     let sorted = if format == Format::Two {
         // Nothing is shared with the new database, and both rows and derived keys are sorted on the way.
         3 * room_for(&folder.rows()).used
-    } else if format.has_other_derived_keys() {
-        room_for(&folder.rows()).used
     } else {
-        0
+        room_for(&folder.rows()).used
     };
     // The copy of the WAL is turned into a table.
     2 * copied + sorted + SLACK_BYTES
@@ -178,7 +176,8 @@ fn make_twin(
     };
     store.shared.engine.read_only.clone().map_or(Ok(()), Err)?;
     store.check_definitions()?;
-    if format.has_other_derived_keys() {
+    // Every release has derived some keys in its own way. A conversion has made them already.
+    if format != Format::Two {
         let rows = store.snapshot().user_rows();
         store.derive_anew(&|step| progress.show(step, rows))?;
     }

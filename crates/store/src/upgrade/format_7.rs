@@ -6,9 +6,6 @@ use siding_disk::Result;
 
 use crate::upgrade::Locals;
 
-/// Whether the upgrade must derive every key again, which takes as long as `siding.check()`.
-pub(super) const HAS_OTHER_DERIVED_KEYS: bool = true;
-
 /// How the keys begin of the local records that nothing reads any more.
 const OBSOLETE_LOCALS: &[&[u8]] = &[];
 
