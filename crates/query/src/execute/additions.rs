@@ -2,7 +2,7 @@
 
 use siding_values::{Expr, ExprKind};
 
-use crate::plan::{Plan, Slot, Step, reads_any, substitute};
+use crate::plan::{Node, Plan, Slot, Slots, Step, Subquery, Window, reads_any, substitute};
 
 /// Whether `value` is the `total` in that slot, plus or minus amounts that do not read it. `shared` are the rows of
 /// `SET (a, b) = (SELECT ...)`.
@@ -55,16 +55,75 @@ pub fn is_output_without(
             let row = shared
                 .iter()
                 .find(|it| record.kind == ExprKind::Column(it.0));
-            // A slot that is left may have been filled from the total, as by an aggregate.
-            row.and_then(|(_, row)| output_of(row, *index, total, plan))
-                .is_some_and(|(output, _)| !reads_any(&output, |_| true))
+            row.is_some_and(|(_, row)| output_reads(row, *index, total, plan) == Some(false))
         }
         _ => false,
     }
 }
 
-/// One output of a subquery that gives a row, and the slot in which that subquery has the `total`.
-fn output_of(row: &Expr, index: usize, total: Slot, plan: &Plan) -> Option<(Expr, Slot)> {
+/// Whether a subquery that gives a row would read `total` if it had only the output at `index`.
+fn output_reads(row: &Expr, index: usize, total: Slot, plan: &Plan) -> Option<bool> {
+    let (subquery, output, arguments) = parts_of(row, index, plan)?;
+    let passed = arguments.iter().zip(&subquery.outer);
+    let passed = passed.filter(|(argument, _)| reads_any(argument, |slot| slot == total));
+    let mut derived = Slots::from_iter(passed.map(|(_, slot)| *slot));
+    let chooses_rows = follow(&subquery.node, &mut derived);
+    Some(chooses_rows || reads_any(output, |slot| derived.contains(&slot)))
+}
+
+/// Adds the slots that `node` computes from the `derived` ones, and tells whether any of those decides which rows it has.
+fn follow(node: &Node, derived: &mut Slots) -> bool {
+    if node.inputs.iter().any(|input| follow(input, derived)) {
+        return true;
+    }
+    let mut formulas: Vec<(Slot, &Expr)> = Vec::new();
+    match &node.step {
+        Step::Project(assignments) => formulas.extend(assignments.iter().map(|it| (it.0, &it.1))),
+        Step::Values(values) => {
+            for row in values.rows.iter() {
+                formulas.extend(values.slots.iter().copied().zip(row));
+            }
+        }
+        Step::Aggregate(groups) => {
+            formulas.extend(groups.keys.iter().map(|it| (it.0, &it.1)));
+            for call in &groups.calls {
+                formulas.extend(call.expressions().map(|it| (call.slot, it)));
+            }
+        }
+        Step::Window(window) => {
+            for call in &window.calls {
+                let alone = Window {
+                    calls: vec![call.clone()],
+                    ..Window::clone(window)
+                };
+                let is_derived = |it| reads_any(it, |slot| derived.contains(&slot));
+                if alone.expressions().into_iter().any(is_derived) {
+                    derived.insert(call.slot);
+                }
+            }
+        }
+        // Its keys are all the outputs.
+        Step::Distinct { .. } => {}
+        step => {
+            let mut reads = Slots::new();
+            step.add_reads(&mut reads);
+            return !reads.is_disjoint(derived);
+        }
+    }
+    for (slot, formula) in formulas {
+        if reads_any(formula, |read| derived.contains(&read)) {
+            derived.insert(slot);
+        }
+    }
+    false
+}
+
+/// A subquery that gives a row, its output at `index`, and its arguments.
+fn parts_of<'p>(
+    row: &'p Expr,
+    index: usize,
+    plan: &'p Plan,
+) -> Option<(&'p Subquery, &'p Expr, &'p [Expr])> {
     let ExprKind::Subquery { id, arguments } = &row.kind else {
         return None;
     };
@@ -72,7 +131,13 @@ fn output_of(row: &Expr, index: usize, total: Slot, plan: &Plan) -> Option<(Expr
     let ExprKind::Row(outputs) = &subquery.result.kind else {
         return None;
     };
-    let mut output = outputs.get(index)?.clone();
+    Some((subquery, outputs.get(index)?, arguments))
+}
+
+/// One output of a subquery that gives a row, and the slot in which that subquery has the `total`.
+fn output_of(row: &Expr, index: usize, total: Slot, plan: &Plan) -> Option<(Expr, Slot)> {
+    let (subquery, output, arguments) = parts_of(row, index, plan)?;
+    let mut output = output.clone();
     subquery.node.walk(&mut |node| {
         if let Step::Project(assignments) = &node.step {
             substitute(&mut output, assignments);
