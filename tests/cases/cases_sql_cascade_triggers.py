@@ -1,5 +1,7 @@
 """In PostgreSQL a foreign key's action is itself a trigger, called RI_ConstraintTrigger_a_N."""
-from rig import answer, case, expected_failure
+import random
+
+from rig import answer, case
 from steps_queries import same_as_postgresql
 from steps_schema import differs_from_postgresql
 
@@ -69,8 +71,39 @@ def early_triggers_of_several_rows_and_levels_see_what_they_do_in_postgresql(f):
         "UPDATE jobs SET id = id + 10", "INSERT INTO notes VALUES (12)", "DELETE FROM jobs", *(f"SELECT seen FROM log WHERE n = {n}" for n in range(30)))
 
 
-@expected_failure
 @case("wrong", "DRIVER-102")
 def trigger_sees_the_children_of_the_statements_later_rows(f):
     """PostgreSQL fires the first job's trigger before the second job's cascade."""
     logs(f, "note AFTER DELETE ON jobs", "SELECT job FROM parts", "INSERT INTO jobs VALUES (2); INSERT INTO parts VALUES (2); DELETE FROM jobs", "2")
+
+
+def random_family(rng):
+    """Four tables that refer to each other, made in one transaction, whose triggers log all that they see. Then writes, each rolled back."""
+    tables = [f"t{n}_{rng.randrange(10**6)}" for n in range(4)]
+    state = ", ".join(f"(SELECT string_agg(t::text, '' ORDER BY id) FROM {table} t)" for table in tables)
+    yield "BEGIN"
+    yield (f"CREATE OR REPLACE FUNCTION look() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN INSERT INTO log (seen) "
+           f"SELECT concat_ws(' ', TG_NAME, TG_OP, TG_TABLE_NAME, pg_trigger_depth(), OLD, NEW, {state}); RETURN coalesce(NEW, OLD); END$$")
+    for n, table in enumerate(tables):
+        actions = ["CASCADE"] * 6 + ["SET NULL"] * 2 + ["NO ACTION", "RESTRICT"]
+        keys = [f"REFERENCES {rng.choice(tables[:n])} ON DELETE {rng.choice(actions)} ON UPDATE {rng.choice(actions)}" if n else "" for _ in "ab"]
+        yield f"CREATE TABLE {table} (id int PRIMARY KEY, a int {keys[0]}, b int {keys[1]})"
+        # A parent has one child for each key, so that the order of a scan does not matter.
+        columns = [rng.sample([1, 2, 3, "NULL"], 3) for _ in "ab"]
+        yield f"INSERT INTO {table} VALUES " + ", ".join(f"({id}, {a}, {b})" for id, a, b in zip([1, 2, 3], *columns, strict=True))
+        triggers = [('"Early"', "AFTER UPDATE OR DELETE", "FOR EACH ROW"), ("first", "BEFORE UPDATE OR DELETE", "FOR EACH ROW"),
+                    ("opening", "BEFORE DELETE", ""), ("closing", "AFTER UPDATE OR DELETE", ""), ("listing", "AFTER DELETE", "REFERENCING OLD TABLE gone")]
+        for name, events, level in [("late", "AFTER UPDATE OR DELETE", "FOR EACH ROW"), *rng.sample(triggers, 2)]:
+            yield f"CREATE TRIGGER {name} {events} ON {table} {level} EXECUTE FUNCTION look()"
+    if rng.random() < 0.5:
+        yield "COMMIT; BEGIN"
+    for _ in range(4):
+        write = rng.choice(["DELETE FROM {}", "UPDATE {} SET id = id + 10"]).format(rng.choice(tables[:2]))
+        yield from ["SAVEPOINT s", f"{write} WHERE id + 0 <> {rng.randrange(4)}", "SELECT seen FROM log ORDER BY n", "ROLLBACK TO s"]
+    yield "COMMIT"
+
+
+@case("wrong", "DRIVER-103")
+def random_cascades_and_triggers_come_in_postgresqls_order(f):
+    rng = random.Random(102)
+    same_as_postgresql(f, "CREATE TABLE log (n serial, seen text)", *(sql for _ in range(40) for sql in random_family(rng)))

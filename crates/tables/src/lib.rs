@@ -41,8 +41,8 @@ pub use database::connection::Connection;
 pub use database::locks::{AdvisoryKey, ListedLock, LockedThing, RowLock, TableLock, Wait};
 pub use database::moving::ClosedTable;
 pub use database::transaction::{
-    Attachment, Copying, Flow, Isolation, Locked, LockedRow, PendingChecks, Savepoint, SetColumns,
-    Showing, Transaction, Using, unknown_transaction,
+    Attachment, Copying, DueChecks, Flow, Isolation, Locked, LockedRow, PendingChecks, Savepoint,
+    SetColumns, Showing, Transaction, Using, unknown_transaction,
 };
 pub use errors::{from_coded, from_members, from_store};
 pub use interpreter::{Interpreter, Judge};

@@ -1,11 +1,11 @@
 //! What a write sets off: triggers, referential actions and constraint checks.
 //!
-//! BEFORE triggers fire as each row is written. The rest waits for the end of the statement, and then comes in this
-//! order: referential actions (which are writes too, and may set off more), checks, AFTER triggers for each row, and
-//! AFTER triggers for the statement.
+//! BEFORE triggers fire as each row is written. The rest waits for the end of the statement, in one queue as in
+//! PostgreSQL: each row's referential actions and AFTER triggers, and then the AFTER triggers for the statement. An action
+//! is a write too, and what it sets off goes to the back of the queue. Before a trigger fires, all earlier writes are checked.
 //!
 //! In PostgreSQL the actions and checks are themselves triggers, which fire in the order of their names. So a row trigger
-//! with an *early* name comes before those of its row, and brings along all the firings that precede it.
+//! with an *early* name comes before those of its row.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::rc::Rc;
@@ -15,8 +15,8 @@ use siding_tables::catalog::{
     Constraint, Deferral, ForeignKey, ReferentialAction, Timing, Trigger,
 };
 use siding_tables::{
-    Catalog, Locked, LockedRow, Oid, PendingChecks, RowId, RowLock, SetColumns, Table, Wait,
-    is_stand_in,
+    Catalog, DueChecks, Locked, LockedRow, Oid, PendingChecks, RowId, RowLock, SetColumns, Table,
+    Wait, is_stand_in,
 };
 use siding_values::{Coercion, Error, Expr, Result, SqlState, Type, Value};
 
@@ -31,18 +31,11 @@ const FOREIGN_KEY_TRIGGERS: &str = "RI_ConstraintTrigger";
 /// All that one statement has set off.
 pub struct Effects {
     catalog: Arc<Catalog>,
-    checks: PendingChecks,
+    checks: DueChecks,
     writers: Vec<Writer>,
-    /// The old and the new rows of each writer, if an AFTER trigger needs them.
-    written: Vec<[Vec<Vec<Value>>; 2]>,
-    /// The writer of each of those rows, in the order in which they were written.
-    sequence: Vec<usize>,
-    /// For each of those rows and each of its AFTER triggers, whether the WHEN condition held as the row was written.
-    conditions_held: Vec<bool>,
-    /// How many of those firings there are up to the last early one.
-    early: usize,
-    fired: Fired,
-    actions: VecDeque<Orphans>,
+    /// For each writer.
+    written: Vec<Written>,
+    queue: VecDeque<Queued>,
     /// The tables that the statement itself inserts into or updates.
     filled_tables: Vec<Oid>,
     /// The rows that the statement itself updated or deleted. They move to the set only when one is looked for.
@@ -50,15 +43,32 @@ pub struct Effects {
     reservation: Reservation,
 }
 
-/// How far the AFTER triggers for each row have come.
+/// What one writer has done.
 #[derive(Default)]
-struct Fired {
-    firings: usize,
-    /// The rows that are done: of all writers, and of each.
-    rows: usize,
-    rows_by_writer: Vec<usize>,
-    /// The firings of the next row that are done.
-    of_row: usize,
+struct Written {
+    /// Its old and its new rows, if an AFTER trigger needs them.
+    rows: [Vec<Vec<Value>>; 2],
+    /// How many [`Queued::End`] it has in the queue. Only the last fires.
+    queued_ends: usize,
+    /// Whether a trigger has been shown its transition tables. Further rows then need a new writer.
+    is_closed: bool,
+}
+
+/// What waits for the end of the statement. The writes before `checked` are checked before a trigger fires.
+enum Queued {
+    Action(Box<Orphans>),
+    /// One of a writer's AFTER triggers for one of its rows.
+    Firing {
+        writer: usize,
+        trigger: usize,
+        row: usize,
+        checked: PendingChecks,
+    },
+    /// A writer's AFTER triggers for the statement.
+    End {
+        writer: usize,
+        checked: PendingChecks,
+    },
 }
 
 /// One kind of write to one relation. It is cheap to clone.
@@ -79,8 +89,6 @@ struct Orphans {
     new_key: Option<Vec<Value>>,
     /// Set if the rest of the statement may write further children of the old key.
     former_parent: Option<FormerParent>,
-    /// How many firings of AFTER triggers come before the action.
-    after_firings: usize,
 }
 
 /// A row that has given up a key.
@@ -187,14 +195,10 @@ impl Effects {
     pub fn new(host: &dyn Host, memory: &Memory, filled_tables: Vec<Oid>) -> Self {
         Self {
             catalog: host.transaction().catalog(),
-            checks: host.transaction().start_writing(),
+            checks: DueChecks::since(host.transaction().start_writing()),
             writers: Vec::new(),
             written: Vec::new(),
-            sequence: Vec::new(),
-            conditions_held: Vec::new(),
-            early: 0,
-            fired: Fired::default(),
-            actions: VecDeque::new(),
+            queue: VecDeque::new(),
             filled_tables,
             changed: Default::default(),
             reservation: memory.reserve(),
@@ -252,6 +256,7 @@ impl Effects {
             .collect();
         let is_same = |known: &&Writer| {
             (known.target.oid(), known.event) == (target.oid(), event)
+                && !self.written[known.number].is_closed
                 && known.triggers.as_ref().map_or(&[][..], |all| &all.0) == triggers
         };
         if let Some(known) = self.writers.iter().find(is_same) {
@@ -304,9 +309,10 @@ impl Effects {
 
     /// Inserts a row that the BEFORE triggers have seen.
     pub fn insert(&mut self, host: &dyn Host, writer: &Writer, new: &mut [Value]) -> Result<RowId> {
+        let start = host.transaction().start_writing();
         let id = host.insert(writer.table()?, new)?;
         host.note_stored_row(writer.table()?, new)?;
-        self.note(host, writer, &[], new).map(|()| id)
+        self.note(host, writer, start, None, Some(new)).map(|()| id)
     }
 
     /// False if a trigger skipped the row.
@@ -330,12 +336,12 @@ impl Effects {
             .filter(|(it, total)| new[*it].is_identical(total));
         let added = &Vec::from_iter(kept.map(|(position, _)| *position));
         let set = SetColumns { added, ..set };
+        let start = host.transaction().start_writing();
         host.transaction()
             .update_columns(writer.table()?, old, new, set, host)?;
         host.note_stored_row(writer.table()?, &old.values)?;
         host.note_stored_row(writer.table()?, new)?;
-        self.note(host, writer, &old.values, new)?;
-        self.find_orphans(host, writer, old, Some(new))
+        self.note(host, writer, start, Some(old), Some(new))
             .map(|()| true)
     }
 
@@ -346,9 +352,10 @@ impl Effects {
         if !self.before_change(host, writer, old, &mut Vec::new())? {
             return Ok(false);
         }
+        let start = host.transaction().start_writing();
         host.transaction().delete(writer.table()?, old)?;
-        self.note(host, writer, &old.values, &[])?;
-        self.find_orphans(host, writer, old, None).map(|()| true)
+        self.note(host, writer, start, Some(old), None)
+            .map(|()| true)
     }
 
     /// Fires the BEFORE triggers of an update or a delete. They may not write the row themselves.
@@ -390,31 +397,60 @@ impl Effects {
         }
     }
 
+    /// Queues what the write of one row, which began at `start`, sets off.
     fn note(
         &mut self,
         host: &dyn Host,
         writer: &Writer,
-        old: &[Value],
-        new: &[Value],
+        start: PendingChecks,
+        old_row: Option<&LockedRow>,
+        new: Option<&[Value]>,
     ) -> Result<()> {
+        let mut late = Vec::new();
         if writer.keeps_rows() {
-            for firing in writer.firings(Timing::After, true) {
-                let old = (writer.event != Event::Insert).then_some(old);
-                let new = (writer.event != Event::Delete).then_some(new);
-                let holds = host.trigger_condition_holds(Firing { old, new, ..firing })?;
-                self.conditions_held.push(holds);
-                if holds && firing.trigger.name.as_str() < FOREIGN_KEY_TRIGGERS {
-                    self.early = self.conditions_held.len();
+            let old = old_row.map(|it| &it.values[..]);
+            let end = host.transaction().start_writing();
+            let [olds, news] = &mut self.written[writer.number].rows;
+            for (trigger, firing) in writer.firings(Timing::After, true).enumerate() {
+                if !host.trigger_condition_holds(Firing { old, new, ..firing })? {
+                    continue;
+                }
+                let queued = |checked| Queued::Firing {
+                    writer: writer.number,
+                    trigger,
+                    row: olds.len().max(news.len()),
+                    checked,
+                };
+                self.reservation.grow(size_of::<Queued>())?;
+                if firing.trigger.name.as_str() < FOREIGN_KEY_TRIGGERS {
+                    self.queue.push_back(queued(start));
+                } else {
+                    late.push(queued(end));
                 }
             }
-            let [olds, news] = &mut self.written[writer.number];
-            olds.extend((writer.event != Event::Insert).then(|| old.to_vec()));
-            news.extend((writer.event != Event::Delete).then(|| new.to_vec()));
-            self.sequence.push(writer.number);
-            self.reservation
-                .grow(2 * size_of::<Vec<Value>>() + size_of_row(old) + size_of_row(new))?;
+            olds.extend(old.map(<[Value]>::to_vec));
+            news.extend(new.map(<[Value]>::to_vec));
+            let bytes: usize = old.into_iter().chain(new).map(size_of_row).sum();
+            self.reservation.grow(2 * size_of::<Vec<Value>>() + bytes)?;
         }
+        if let Some(old) = old_row {
+            self.find_orphans(host, writer, old, new)?;
+        }
+        self.queue.extend(late);
         Ok(())
+    }
+
+    /// Queues a writer's AFTER triggers for the statement.
+    fn note_end(&mut self, host: &dyn Host, writer: usize) {
+        if self.writers[writer]
+            .firings(Timing::After, false)
+            .next()
+            .is_some()
+        {
+            let checked = host.transaction().start_writing();
+            self.written[writer].queued_ends += 1;
+            self.queue.push_back(Queued::End { writer, checked });
+        }
     }
 
     /// The children are found now rather than at the end, when another row may have taken over the parent's key.
@@ -501,13 +537,12 @@ impl Effects {
                         + children.len() * (64 + key.columns.len() * size_of::<Value>()),
                 )?;
                 let new_key = new.map(|new| saved(new, &key.parent_columns).collect());
-                self.actions.push_back(Orphans {
+                self.queue.push_back(Queued::Action(Box::new(Orphans {
                     constraint: constraint.clone(),
                     children,
                     new_key,
                     former_parent,
-                    after_firings: self.early,
-                });
+                })));
             }
         }
         Ok(())
@@ -600,6 +635,7 @@ impl Effects {
             };
             self.update(host, &writer, &child, &mut new, set)?;
         }
+        self.note_end(host, writer.number);
         Ok(())
     }
 
@@ -647,59 +683,70 @@ impl Effects {
         columns.iter().enumerate().filter_map(value).collect()
     }
 
-    /// Goes on with the AFTER triggers for each row, until so many firings are done.
-    fn fire_until(&mut self, host: &dyn Host, end: usize) -> Result<()> {
-        let fired = &mut self.fired;
-        while fired.firings < end {
-            fired.rows_by_writer.resize(self.writers.len(), 0);
-            let number = self.sequence[fired.rows];
-            let Some(firing) = self.writers[number]
-                .firings(Timing::After, true)
-                .nth(fired.of_row)
-            else {
-                fired.rows += 1;
-                fired.rows_by_writer[number] += 1;
-                fired.of_row = 0;
-                continue;
-            };
-            if self.conditions_held[fired.firings] {
-                let [old_table, new_table] = &self.written[number];
-                let row = fired.rows_by_writer[number];
-                let [old, new] =
-                    [old_table, new_table].map(|rows| rows.get(row).map(Vec::as_slice));
-                host.fire_trigger(Firing {
-                    old,
-                    new,
-                    old_table,
-                    new_table,
-                    ..firing
-                })?;
-            }
-            fired.firings += 1;
-            fired.of_row += 1;
-        }
-        Ok(())
+    /// Fires an AFTER trigger, for one of the writer's rows or for the statement.
+    fn fire(
+        &self,
+        host: &dyn Host,
+        firing: Firing,
+        writer: usize,
+        row: Option<usize>,
+    ) -> Result<()> {
+        let [old_table, new_table] = &self.written[writer].rows;
+        let [old, new] = [old_table, new_table].map(|rows| Some(&rows.get(row?)?[..]));
+        host.fire_trigger(Firing {
+            old,
+            new,
+            old_table,
+            new_table,
+            ..firing
+        })
+        .map(drop)
     }
 
     /// Ends the statement.
     pub fn finish(mut self, host: &dyn Host) -> Result<()> {
-        while let Some(orphans) = self.actions.pop_front() {
-            self.fire_until(host, orphans.after_firings)?;
-            host.within_action(Box::new(|| self.act_on(host, orphans)))?;
+        let transaction = host.transaction();
+        for writer in (0..self.writers.len()).rev() {
+            self.note_end(host, writer);
         }
-        self.fire_until(host, self.early)?;
-        host.transaction().check_constraints(self.checks)?;
-        self.fire_until(host, self.conditions_held.len())?;
-        for (writer, [old_table, new_table]) in self.writers.iter().zip(&self.written).rev() {
-            for firing in writer.firings(Timing::After, false) {
-                host.fire_trigger(Firing {
-                    old_table,
-                    new_table,
-                    ..firing
-                })?;
+        while let Some(next) = self.queue.pop_front() {
+            match next {
+                Queued::Action(orphans) => {
+                    host.within_action(Box::new(|| self.act_on(host, *orphans)))?;
+                }
+                Queued::Firing {
+                    writer,
+                    trigger,
+                    row,
+                    checked,
+                } => {
+                    transaction.check_constraints_until(&mut self.checks, checked)?;
+                    let firing = self.writers[writer]
+                        .firings(Timing::After, true)
+                        .nth(trigger);
+                    self.fire(
+                        host,
+                        firing.expect("a writer keeps its triggers"),
+                        writer,
+                        Some(row),
+                    )?;
+                }
+                Queued::End { writer, checked } => {
+                    self.written[writer].queued_ends -= 1;
+                    if self.written[writer].queued_ends > 0 {
+                        continue;
+                    }
+                    transaction.check_constraints_until(&mut self.checks, checked)?;
+                    for firing in self.writers[writer].firings(Timing::After, false) {
+                        let trigger = firing.trigger;
+                        self.written[writer].is_closed |=
+                            trigger.old_table.is_some() || trigger.new_table.is_some();
+                        self.fire(host, firing, writer, None)?;
+                    }
+                }
             }
         }
-        Ok(())
+        transaction.check_constraints_until(&mut self.checks, transaction.start_writing())
     }
 }
 

@@ -6,7 +6,7 @@
 //! After a merge, two parents can have the same key. The children then belong to both, and either may go as long as
 //! the other stays: no check fails, and no action runs but a cascade of a new key (see `twins.rs`).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use foldhash::HashMap;
@@ -36,6 +36,21 @@ impl PendingChecks {
     /// Whether the transaction has written a row since this point.
     pub fn covers(self, row: &LockedRow) -> bool {
         row.tick.is_some_and(|tick| tick >= self.0)
+    }
+}
+
+/// The checks that a statement has yet to run, out of reach of the statements of its triggers.
+pub struct DueChecks {
+    taken_until: PendingChecks,
+    checks: VecDeque<Check>,
+}
+
+impl DueChecks {
+    pub fn since(start: PendingChecks) -> Self {
+        Self {
+            taken_until: start,
+            checks: VecDeque::new(),
+        }
     }
 }
 
@@ -90,17 +105,30 @@ impl Transaction {
     /// Ends a statement that wrote, after its referential actions: checks foreign keys and deferrable unique keys,
     /// except those that are deferred.
     pub fn check_constraints(&self, since: PendingChecks) -> Result<()> {
+        self.check_constraints_until(&mut DueChecks::since(since), self.start_writing())
+    }
+
+    /// The same for the statement's writes before `end`, so that triggers can fire between them.
+    pub fn check_constraints_until(&self, due: &mut DueChecks, end: PendingChecks) -> Result<()> {
+        let since = std::mem::replace(&mut due.taken_until, self.start_writing());
         let mut state = self.state.lock();
         let first = state.checks.partition_point(|check| check.tick < since.0);
         let (mut checks, participant) = (state.checks.split_off(first), state.participant.clone());
         drop(state);
-        if !checks.is_empty() {
+        if !checks.is_empty() || !due.checks.is_empty() {
             let catalog = self.catalog();
             let deferred: Vec<_> = checks
                 .extract_if(.., |check| self.waits(&catalog, check))
                 .collect();
             self.state.lock().checks.extend(deferred);
-            self.run_checks(&catalog, &checks)?;
+            if due.checks.is_empty() {
+                due.checks = checks.into();
+            } else {
+                due.checks.extend(checks);
+            }
+            let count = due.checks.partition_point(|check| check.tick < end.0);
+            self.run_checks(&catalog, due.checks.range(..count))?;
+            due.checks.drain(..count);
         }
         participant.map_or(Ok(()), |participant| participant.check())
     }
@@ -325,7 +353,11 @@ impl Transaction {
         Ok(())
     }
 
-    fn run_checks(&self, catalog: &Catalog, checks: &[Check]) -> Result<()> {
+    fn run_checks<'c>(
+        &self,
+        catalog: &Catalog,
+        checks: impl IntoIterator<Item = &'c Check>,
+    ) -> Result<()> {
         let mut buffers = Buffers::default();
         for check in checks {
             self.reader.interrupt.check()?;

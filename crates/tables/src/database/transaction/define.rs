@@ -199,10 +199,21 @@ impl Transaction {
             cells.insert(stored::scoping_marker(&change), Vec::new());
         }
         if old.is_none() && heading.is_part() {
+            let keys_to_same_parent = match &definition {
+                Definition::Constraint(it) if let Some(key) = it.foreign_key() => {
+                    catalog.references_to(key.parent)
+                }
+                _ => &[],
+            };
             let last = catalog
                 .objects
                 .parts(heading.parent)
                 .map(|part| part.rank())
+                .chain(
+                    keys_to_same_parent
+                        .iter()
+                        .filter_map(|it| Some(catalog.objects.get(it.oid)?.rank())),
+                )
                 .max();
             cells.insert(
                 stored::RANK,

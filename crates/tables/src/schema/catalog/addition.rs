@@ -81,13 +81,7 @@ impl Catalog {
         self.triggers
             .extend((!triggers.is_empty()).then_some((oid, triggers)));
         self.respell(&[oid]);
-        let table = Arc::clone(self.table(oid)?);
-        self.add_parts(Arc::clone(&table));
-        for (_, key) in table.foreign_keys() {
-            self.references
-                .get_mut(&key.parent)?
-                .sort_by_key(|reference| reference.table);
-        }
+        self.add_parts(Arc::clone(self.table(oid)?));
         Some(())
     }
 }

@@ -44,7 +44,7 @@ impl Object {
         self.cells.contains_key(&stored::DROPPED)
     }
 
-    /// Orders the parts of a table as they were created.
+    /// Orders the parts of a table as they were created, and likewise the foreign keys to one table.
     pub fn rank(&self) -> u32 {
         stored::field(&self.cells, stored::RANK).unwrap_or(0)
     }
