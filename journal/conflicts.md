@@ -70,7 +70,7 @@ to a `timestamptz` is only stable. The options here were reasoned about, not mea
 - **Users' functions** cannot be run by a merge, and were left out at first. Going by their declared volatility would have missed most,
   since a function is volatile unless it says otherwise. So a merge notes the row, and the checker and the readers run the function
   in a session that refuses to bind a relation or an impure built-in. Whether it tries to is itself a function of the row.
-  A function that reads tables stays unjudged: an exact list would need every row to be judged again at every read.
+  A function that reads tables is [judged at every read](bugs/LEFT-8-check-that-reads-a-table.md).
 
 ## Children of a parent that was replaced
 

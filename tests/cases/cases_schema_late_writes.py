@@ -46,7 +46,6 @@ def break_a_check_together(f, body):
     comes_to(f, "listed", depot, "SELECT kind FROM siding.conflicts", [("check",)], 10)
 
 
-@expected_failure
 @case("wrong", "LEFT-8")
 def broken_check_that_looks_a_limit_up_is_not_listed(f):
     """The function reads a table that never changes."""

@@ -2,6 +2,7 @@
 //!
 //! A default may do what a writer may. A check must give the same verdict on every node, so the functions that it calls run
 //! *confined*: they can bind no relation, and no built-in function that looks beyond its arguments and the time.
+//! A judge that is given a snapshot lets them read the tables that sync, too.
 //!
 //! Both must end, so they have a [`StepLimit`]. A row for which a check needs more steps, or more than
 //! a fixed amount of memory, is listed as one for which it fails.
@@ -13,8 +14,8 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use siding_query::MemoryPool;
-use siding_store::NodeId;
+use siding_query::{MemoryPool, Relation};
+use siding_store::{NodeId, Snapshot};
 use siding_tables::catalog::is_users;
 use siding_tables::{Interpreter, Interrupt, Judge};
 use siding_values::{
@@ -96,6 +97,7 @@ impl Unattended {
         let login = engine.administrator();
         let (connection, mut values) = (engine.database.connect(), Values::new(&login.name, true));
         (values.default_modes.read_only, values.lock_timeout) = (is_confined, Some(LOCK_PATIENCE));
+        connection.interrupt().set_lock_timeout(values.lock_timeout);
         values.formats = Rc::new(formats);
         values.find_names_as_clients_do(&connection.catalog());
         let database = engine.database_name.clone();
@@ -161,11 +163,13 @@ impl Interpreter for Unattended {
         runner.commit()
     }
 
-    fn judge(&self, interrupt: &Arc<Interrupt>) -> Result<Box<dyn Judge>> {
+    fn judge(&self, interrupt: &Arc<Interrupt>, rows: Option<&Snapshot>) -> Result<Box<dyn Judge>> {
         Ok(Box::new(ConfinedSession {
             session: self.session(true, Settings::default())?,
             interrupt: Arc::clone(interrupt),
-            endless: Arc::clone(&self.endless),
+            // What a function does with tables holds for one snapshot only.
+            endless: rows.map_or_else(|| Arc::clone(&self.endless), |_| Arc::default()),
+            rows: rows.cloned(),
         }))
     }
 }
@@ -174,6 +178,7 @@ struct ConfinedSession {
     session: Rc<SessionState>,
     interrupt: Arc<Interrupt>,
     endless: Arc<Endless>,
+    rows: Option<Snapshot>,
 }
 
 impl Judge for ConfinedSession {
@@ -203,7 +208,13 @@ impl Judge for ConfinedSession {
         let bytes = inputs.iter().map(|value| value.memory_size() as u64);
         let steps = CHECK_STEPS + CHECK_STEPS_FOR_EACH_BYTE * bytes.sum::<u64>();
         runner.step_limit = Some(StepLimit::new(steps, &self.interrupt));
-        runner.confinement = Some(Confinement::default());
+        if let Some(rows) = &self.rows {
+            runner.transaction.read_as_of(rows);
+        }
+        runner.confinement = Some(Confinement {
+            may_read_tables: self.rows.is_some(),
+            ..Confinement::default()
+        });
         let outcome = condition.eval(row, &runner);
         self.session.notices.take();
         let confinement = runner.confinement.take().expect("it was just set");
@@ -242,6 +253,7 @@ fn digest(
 /// Its state is kept apart from the errors, which a function can catch.
 #[derive(Default)]
 pub struct Confinement {
+    may_read_tables: bool,
     has_strayed: Cell<bool>,
     has_read_clock: Cell<bool>,
 }
@@ -251,7 +263,26 @@ impl Confinement {
         self.has_read_clock.set(true);
     }
 
-    pub fn refuse(&self) -> Result<()> {
+    pub fn admit_relation(&self, found: Option<&Relation>, runner: &Runner) -> Result<()> {
+        let is_shared = match found {
+            Some(Relation::Table(table)) => {
+                table.is_replicated()
+                    && runner
+                        .transaction
+                        .require_held(&runner.catalog(), table)
+                        .is_ok()
+            }
+            Some(Relation::View(_)) => true,
+            Some(Relation::Virtual(_)) | None => false,
+        };
+        if self.may_read_tables && is_shared {
+            Ok(())
+        } else {
+            self.refuse()
+        }
+    }
+
+    fn refuse(&self) -> Result<()> {
         self.has_strayed.set(true);
         Err(strayed())
     }

@@ -32,6 +32,7 @@ pub use self::describe::feed::{Feed, FeedRow};
 pub(crate) use self::describe::history::transaction_id;
 pub use self::describe::history::{HistoryRow, HistoryRows, parse_transaction_id};
 pub use self::describe::mass_deletes::{MassDelete, mass_deletes};
+use self::hearing::Hearing;
 use crate::derive::undone;
 use crate::errors::{from_members, from_store};
 use crate::ownership::casualties;
@@ -90,6 +91,8 @@ impl Snapshot {
 
         let mut describer = Describer::new(self);
         let mut has_innocents = false;
+        let mut unnoted = self.children_of_local_rows()?;
+        unnoted.extend(Hearing::new(self).faulty_by_other_tables()?);
         for suspect in &suspects {
             let rows = verify::guilty_rows(self, suspect)?;
             has_innocents |= rows.is_empty();
@@ -100,17 +103,16 @@ impl Snapshot {
         if let Some(database) = self.reader.database.as_ref().filter(|_| has_innocents) {
             database.review_suspects();
         }
-        let mut unsent = self.children_of_local_rows()?;
         for key in flawed_rows(&self.stored, None) {
             self.reader.interrupt.check()?;
             let key = key?;
-            unsent.remove(&key);
+            unnoted.remove(&key);
             if !undone::is_record(key) {
                 describer.add_flaws(key)?;
                 take(&mut describer.conflicts);
             }
         }
-        for key in unsent {
+        for key in unnoted {
             describer.add_flaws(key)?;
             take(&mut describer.conflicts);
         }

@@ -29,12 +29,17 @@ pub trait Interpreter: Send + Sync {
     fn check_schema(&self) -> Result<()>;
 
     /// A session for conditions that call users' functions, which stops when `interrupt` says so.
-    fn judge(&self, interrupt: &Arc<Interrupt>) -> Result<Box<dyn Judge>>;
+    /// They may read tables only if `rows` says as of when.
+    fn judge(
+        &self,
+        interrupt: &Arc<Interrupt>,
+        rows: Option<&siding_store::Snapshot>,
+    ) -> Result<Box<dyn Judge>>;
 }
 
 /// Evaluates conditions alike on every node.
 pub trait Judge {
-    /// Fails with 0A000 if a function asks for anything but its arguments and the time, which is `now`.
+    /// Fails with 0A000 if a function asks for anything but its arguments, the judge's rows and the time, which is `now`.
     /// `settings` take the place of the usual ones.
     fn evaluate(
         &self,

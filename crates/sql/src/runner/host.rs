@@ -141,10 +141,14 @@ impl Host for Runner {
     }
 
     fn relation(&self, name: &ast::Name) -> Result<Relation> {
-        self.confinement.iter().try_for_each(Confinement::refuse)?;
-        self.triggers
+        let found = self
+            .triggers
             .transition_table(name)
-            .map_or_else(|| self.readable_relation(name), Ok)
+            .map_or_else(|| self.readable_relation(name), Ok);
+        if let Some(confinement) = &self.confinement {
+            confinement.admit_relation(found.as_ref().ok(), self)?;
+        }
+        found
     }
 
     fn collation(

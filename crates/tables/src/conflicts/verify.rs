@@ -84,7 +84,10 @@ pub(crate) fn suspects(snapshot: &Snapshot, pages: &[NotePage]) -> Result<BTreeS
     let (catalog, mut suspects) = (snapshot.catalog(), BTreeSet::new());
     let mut lost_parents = BTreeMap::<Oid, Vec<Vec<Value>>>::new();
     // Only committed rows count here: the transaction's own writes have been checked.
-    let (mut counter, hearing) = (EntryCounter::new(&snapshot.stored), Hearing::new(snapshot));
+    let (mut counter, hearing) = (
+        EntryCounter::new(&snapshot.stored),
+        Hearing::of_rows_alone(snapshot),
+    );
     let mut renumbered_links = BTreeMap::new();
     for link in catalog
         .tables()
@@ -260,7 +263,7 @@ pub(crate) fn guilty_rows(snapshot: &Snapshot, suspect: &Suspect) -> Result<Vec<
         }
         Suspect::Faulty { table, row } => {
             let is_guilty =
-                Hearing::new(snapshot).finds_fault(RowKey::new(TableId(*table), *row))?;
+                Hearing::of_rows_alone(snapshot).finds_fault(RowKey::new(TableId(*table), *row))?;
             Ok(Vec::from_iter(is_guilty.then_some(*row)))
         }
     }

@@ -3,7 +3,8 @@
 //! So the time zone is UTC, and the time is that of the row's last write. A check that was written under other settings
 //! must be broken under those too, and under those of the session that wrote the row, which the row keeps in a cell
 //! if they made the difference. Each part of an AND is judged by itself, and
-//! one whose answer depends on more than the row and the time, as with `random()`, counts as met.
+//! one whose answer depends on more than the row and the time, as with `random()`, counts as met. For one that
+//! reads a table, see `conflicts/hearing.rs`.
 //!
 //! A merge cannot run users' functions. The parts that call them are left for a [`Judge`], by way of a note.
 
@@ -12,7 +13,7 @@ use siding_values::{
     Body, Context, Expr, ExprKind, NoSession, Result, Settings, SqlState, Value, Volatility,
 };
 
-use super::catalog::{Column, identity};
+use super::catalog::{Catalog, Column, Relation, identity};
 use super::layout::{self};
 use crate::time::timestamp;
 
@@ -31,6 +32,8 @@ pub(crate) struct RowCheck {
     pub calling_parts: Vec<Expr>,
     pub inputs: Vec<usize>,
     pub cells: Vec<ColumnId>,
+    /// Whether an input is made of other cells than its own, as a sum or a generated column is.
+    pub has_composed_input: bool,
     /// For a constraint that is `NOT VALID`, the time of its creation.
     pub since: Option<u64>,
     /// The same for one that may read the clock. A domain's has none, and must be broken at all times to be listed.
@@ -62,6 +65,9 @@ impl RowCheck {
             name: name.to_owned(),
             parts,
             calling_parts,
+            has_composed_input: inputs
+                .iter()
+                .any(|it| columns[*it].has_been_sum() || columns[*it].generated.is_some()),
             inputs,
             cells,
             since: None,
@@ -116,6 +122,50 @@ impl RowCheck {
             && self.binds(document)
     }
 
+    pub fn may_have_mixed_inputs(&self) -> bool {
+        self.has_composed_input || self.cells.len() > 1
+    }
+
+    /// Whether different writers have set the values that it reads.
+    pub fn has_mixed_inputs(&self, document: &Document) -> bool {
+        let cells = document
+            .columns()
+            .filter(|it| self.has_composed_input || self.cells.contains(&it.column));
+        let mut authors = cells.map(|it| it.version.author);
+        let first = authors.next();
+        authors.any(|it| Some(it) != first)
+    }
+
+    /// Whether a function that it calls has a relation's name in its text, builds a statement, or names such a function.
+    pub fn may_read_tables(&self, catalog: &Catalog) -> bool {
+        let mut reached = Vec::new();
+        for part in &self.calling_parts {
+            part.walk(&mut |node| {
+                if let ExprKind::Call { function, .. } = &node.kind {
+                    reached.extend(catalog.function(function.oid));
+                }
+            });
+        }
+        let mut next = 0;
+        while let Some(function) = reached.get(next) {
+            let body = function.routine.body.to_lowercase();
+            let names = |name: &str| has_word(&body, &name.to_lowercase());
+            let mut readable = catalog
+                .relations()
+                .filter(|it| matches!(it, Relation::Table(_) | Relation::View(_)));
+            if names("execute") || readable.any(|it| names(it.name())) {
+                return true;
+            }
+            for called in catalog.functions().filter(|it| names(&it.name)) {
+                if reached.iter().all(|it| it.oid != called.oid) {
+                    reached.push(called);
+                }
+            }
+            next += 1;
+        }
+        false
+    }
+
     fn moments(&self, document: &Document) -> [i64; 3] {
         let moments = self.created_at.map_or([0, 0, u64::MAX], |created_at| {
             let writes = self.cells.iter().filter_map(|cell| document.cell(*cell));
@@ -140,6 +190,13 @@ impl RowCheck {
                 .any(|cell| cell.version.time.micros > since)
         })
     }
+}
+
+fn has_word(text: &str, word: &str) -> bool {
+    let is_letter = |it: char| it.is_alphanumeric() || it == '_';
+    text.match_indices(word).any(|(at, _)| {
+        !text[..at].ends_with(is_letter) && !text[at + word.len()..].starts_with(is_letter)
+    })
 }
 
 fn calls_users_function(node: &Expr) -> bool {
