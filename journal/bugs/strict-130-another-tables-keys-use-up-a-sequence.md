@@ -19,4 +19,6 @@ The tests are `small_sequence_that_reaches_its_key_by_an_argument_repeats_keys`,
 
 **Third fix.** A depot replaced a sequence that filled a column with no index, and called `setval`. The new one had the same lanes, so a tablet repeated all that it had taken offline from the old one. Reading every integer column would stall a large depot.
 So a node begins such a sequence after its own counts of all others (`put_off_values_of_predecessors`). The test is `new_sequence_that_no_column_owns_repeats_tickets`. It costs one reading of the saved counts, which was not measured.
-It cannot cover values that another node borrowed from the old sequence, or that an application chose itself. PostgreSQL's sequences repeat such values too.
+
+**Fourth fix.** That left values which another node had borrowed from the old sequence. A depot now lends those last, of any sequence with no column (`lent_of_predecessors`). The test is `new_sequence_that_no_column_owns_repeats_borrowed_tickets`.
+Each such loan costs a reading of the saved counts. Two sequences still share one range, so one that is set below values in use repeats them in the end, as in PostgreSQL.

@@ -14,6 +14,7 @@ mod effects;
 mod expand;
 mod gather;
 mod join;
+mod listed_keys;
 mod lock;
 mod look_up;
 mod measure;
@@ -554,12 +555,15 @@ impl<'p> Execution<'p> {
             Spool::new(plan.outputs.len(), &self.shared.memory),
             Vec::new(),
         );
-        self.root.open(run, &mut self.frame)?;
-        while self.root.next(run, &mut self.frame)? {
-            evaluate_lazily_into(&mut row, &plan.outputs, &self.frame, run)?;
-            rows.push(row.drain(..))?;
-        }
-        writing().try_for_each(|id| common::run_to_end(run, id))?;
+        host.transaction()
+            .with_ordered_values(listed_keys::count(plan), || {
+                self.root.open(run, &mut self.frame)?;
+                while self.root.next(run, &mut self.frame)? {
+                    evaluate_lazily_into(&mut row, &plan.outputs, &self.frame, run)?;
+                    rows.push(row.drain(..))?;
+                }
+                writing().try_for_each(|id| common::run_to_end(run, id))
+            })?;
         self.shared
             .effects
             .take()

@@ -162,6 +162,7 @@ impl Sequences {
         subject: Subject,
         restart: Option<&Restart>,
         rows: Rows,
+        batch: &mut Batch,
     ) -> Result<(i64, Option<String>)> {
         if let Some(Restart(setting)) = restart {
             let mut setting = setting.lock();
@@ -169,18 +170,33 @@ impl Sequences {
                 return Ok((setting.position.advance(subject.sequence)?, None));
             }
         }
-        loop {
+        let mut last_warning = None;
+        let mut needs_more = batch.taken.is_empty();
+        while needs_more {
             match self.with(subject, |running| running.next(subject, rows))? {
-                Next::Value { value, warning } => {
-                    if let Some(warning) = &warning {
+                Next::Value {
+                    value,
+                    warning,
+                    may_go_round,
+                } => {
+                    if let Some(warning) = warning {
                         tracing::warn!("{warning}");
+                        last_warning = Some(warning);
                     }
-                    return Ok((value, warning));
+                    batch.taken.insert(value);
+                    batch.untaken = batch.untaken.saturating_sub(1);
+                    needs_more = may_go_round && batch.untaken > 0;
                 }
                 Next::Held => {}
                 Next::Wait => std::thread::sleep(LOAN_POLL),
             }
         }
+        let value = if subject.sequence.increment > 0 {
+            batch.taken.pop_first()
+        } else {
+            batch.taken.pop_last()
+        };
+        Ok((value.expect("one has been taken"), last_warning))
     }
 
     /// Whether a transaction that has restarted the sequence may count on from `position` by itself.
@@ -492,4 +508,21 @@ fn changed_layouts(store: &Store, catalog: &Catalog) -> BTreeMap<Oid, Layout> {
         }
     }
     changed
+}
+
+/// The values of one sequence for the rows of one INSERT. ORMs sort them to tell which row has which, so where the count
+/// may go round, they are all taken at once and handed out in order.
+#[derive(Default)]
+pub(crate) struct Batch {
+    untaken: usize,
+    taken: BTreeSet<i64>,
+}
+
+impl Batch {
+    pub fn of(rows: usize) -> Self {
+        Self {
+            untaken: rows,
+            taken: BTreeSet::new(),
+        }
+    }
 }

@@ -55,7 +55,7 @@ use siding_values::{Result, bail};
 pub use attachments::Attachment;
 pub use change_type::Using;
 pub(crate) use client_copies::WholeReads;
-pub use constraints::PendingChecks;
+pub use constraints::{DueChecks, PendingChecks};
 pub(crate) use copies::{CopiedVectors, SessionCopies};
 pub use copies::{Copying, Flow, Showing};
 pub use locking::{Locked, LockedRow};
@@ -157,6 +157,8 @@ struct State {
     /// Those whose state the commit must take to other nodes.
     sequences: BTreeSet<Oid>,
     restarts: Vec<(Tick, Oid, Restart)>,
+    /// Those of the innermost statement that writes, by sequence.
+    batches: std::collections::BTreeMap<Oid, crate::sequences::Batch>,
     /// Keys and values of the node's own, to be stored with the commit.
     local: Vec<(Vec<u8>, Vec<u8>)>,
     parents: KnownParents,
@@ -326,6 +328,15 @@ impl Transaction {
         let began = state.first_sequence.unwrap_or_default();
         state.held_rows.look_in(&snapshot.stored, began);
         snapshot
+    }
+
+    /// Has a transaction that is yet to read, and will not write, see the rows of `stored`.
+    pub fn read_as_of(&self, stored: &siding_store::Snapshot) {
+        let mut state = self.state.lock();
+        assert!(!state.has_read, "a transaction keeps its first snapshot");
+        state.has_read = true;
+        state.sight.schema = Some(Arc::clone(catalog_of(stored)));
+        state.pinned = Some(stored.clone());
     }
 
     /// The newest committed rows with this transaction's writes, whatever the isolation. Constraints hold for these.

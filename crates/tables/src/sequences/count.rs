@@ -372,7 +372,7 @@ impl Count {
     }
 
     /// Takes what a node is to be lent, from this node's own bank or from those of the `inherited`
-    /// slots. `fleet` is how many nodes there have been.
+    /// slots. `fleet` is how many nodes there have been. Values that are `avoided` come last.
     pub fn answer(
         &mut self,
         terms: &Terms,
@@ -380,6 +380,7 @@ impl Count {
         inherited: &[u16],
         need: Need,
         fleet: u64,
+        avoided: &AddressSet,
     ) -> AddressSet {
         let total = |bank| address_set::total(&self.unlent(terms, bank));
         let banks = inherited.iter().filter_map(|slot| Lane::banks(*slot));
@@ -387,9 +388,9 @@ impl Count {
         let own = own_bank(terms, generation).map_or(0, total);
         let wanted = need.allowance(own + others, fleet);
         if own / 4 >= wanted || own >= others {
-            self.lend(terms, generation, wanted)
+            self.lend(terms, generation, wanted, avoided)
         } else {
-            self.lend_inherited(terms, generation, inherited, wanted)
+            self.lend_inherited(terms, generation, inherited, wanted, avoided)
         }
     }
 
@@ -398,9 +399,15 @@ impl Count {
     /// A copy of a directory lends from the other bank than its original, so it cannot lend again
     /// what the original lent after the copy was made. The random start is for two copies of one
     /// original, and for a copy that does not know that it is one.
-    pub fn lend(&mut self, terms: &Terms, generation: u32, wanted: u64) -> AddressSet {
+    pub fn lend(
+        &mut self,
+        terms: &Terms,
+        generation: u32,
+        wanted: u64,
+        avoided: &AddressSet,
+    ) -> AddressSet {
         match own_bank(terms, generation) {
-            Some(bank) => self.lend_from(terms, bank, wanted, generation == 0),
+            Some(bank) => self.lend_from(terms, bank, wanted, avoided, generation == 0),
             None => AddressSet::default(),
         }
     }
@@ -415,6 +422,7 @@ impl Count {
         generation: u32,
         inherited: &[u16],
         wanted: u64,
+        avoided: &AddressSet,
     ) -> AddressSet {
         let mut candidates = Vec::new();
         for [mut later, mut sooner] in inherited.iter().filter_map(|slot| Lane::banks(*slot)) {
@@ -425,7 +433,7 @@ impl Count {
             candidates.extend([(4 * total(sooner), sooner), (total(later), later)]);
         }
         match candidates.into_iter().max() {
-            Some((_, bank)) => self.lend_from(terms, bank, wanted, false),
+            Some((_, bank)) => self.lend_from(terms, bank, wanted, avoided, false),
             None => AddressSet::default(),
         }
     }
@@ -435,11 +443,16 @@ impl Count {
         terms: &Terms,
         bank: Lane,
         wanted: u64,
+        avoided: &AddressSet,
         starts_early: bool,
     ) -> AddressSet {
-        let free = self.unlent(terms, bank);
+        let mut free = self.unlent(terms, bank);
+        let count = wanted.min(address_set::total(&free).div_ceil(4));
+        let preferred = Vec::from_iter(free.iter().flat_map(|it| avoided.gaps(it.clone())));
+        if address_set::total(&preferred) >= count {
+            free = preferred;
+        }
         let total = address_set::total(&free);
-        let count = wanted.min(total.div_ceil(4));
         let latest_start = match starts_early {
             true => (total - count) / 4,
             false => total - count,

@@ -22,6 +22,7 @@ use crate::derive::StoredSchema;
 use crate::errors::{from_members, from_store};
 use crate::schema::catalog::stored::to_bytes;
 use crate::schema::catalog::{Oid, Sequence};
+use crate::schema::shares::address_set::AddressSet;
 use crate::schema::shares::layout::{Lane, Layout};
 use crate::schema::shares::loans::{self, Need, Request};
 use crate::schema::shares::records::{self, LOANS, TABLET_FLOORS};
@@ -95,6 +96,8 @@ pub(super) enum Next {
     Value {
         value: i64,
         warning: Option<String>,
+        /// Whether it is of a narrow lane, where the next one may be lower.
+        may_go_round: bool,
     },
     /// The next value is a key already, and has been passed over.
     Held,
@@ -529,7 +532,13 @@ impl Running {
             return Ok(Next::Held);
         }
         let value = self.count.position.last;
-        Ok(Next::Value { value, warning })
+        let may_go_round =
+            self.stretch.is_some_and(|it| it.is_in_lane()) && !self.terms.layout.is_wide();
+        Ok(Next::Value {
+            value,
+            warning,
+            may_go_round,
+        })
     }
 
     /// A sequence that is set forward may be taking over from another, whose lanes are the same. With no column to show
@@ -548,13 +557,9 @@ impl Running {
         if Columns::of(subject.catalog).show_values_of(sequence.oid) {
             return Ok(());
         }
-        let (mut counts, mut next) = (snapshot.locals(COUNTS), stretch.first);
-        while let Some((_, bytes)) = counts.advance().map_err(from_store)? {
-            // A damaged count fails its own sequence only.
-            let Ok(saved) = postcard::from_bytes::<Saved>(bytes) else {
-                continue;
-            };
-            let following = layout.rank(saved.count.position.last) + layout.step;
+        let mut next = stretch.first;
+        for count in saved_counts(snapshot)? {
+            let following = layout.rank(count.position.last) + layout.step;
             // From further up, this count would soon have to go round.
             if following < layout.plain_end.midpoint(layout.end) {
                 next = next.max(following);
@@ -838,9 +843,15 @@ impl Running {
         let inherited = self.inheritance.slots(subject.store)?;
         self.read_loans(&snapshot, oid, &inherited)?;
         let (generation, fleet) = (self.lineage.generation, Roster::new(&snapshot).size());
-        let values = self
-            .count
-            .answer(&self.terms, generation, &inherited, request.need, fleet);
+        let avoided = self.lent_of_predecessors(subject, &snapshot)?;
+        let values = self.count.answer(
+            &self.terms,
+            generation,
+            &inherited,
+            request.need,
+            fleet,
+            &avoided,
+        );
         if values.ranges().next().is_none() {
             return Ok(());
         }
@@ -848,6 +859,19 @@ impl Running {
         request.answer(key, &seen, values, &mut draft)?;
         self.save_with(subject, 0, draft)?;
         self.take_loans(&subject.store.snapshot(), oid)
+    }
+
+    /// What this node has lent of any sequence that this one may be taking over from, with no column to show it.
+    fn lent_of_predecessors(&self, subject: Subject, snapshot: &Snapshot) -> Result<AddressSet> {
+        let mut lent = AddressSet::default();
+        if !Columns::of(subject.catalog).show_values_of(subject.sequence.oid) {
+            for count in saved_counts(snapshot)? {
+                if let Some(share) = count.share(&self.terms) {
+                    lent.insert_all(&share.lent);
+                }
+            }
+        }
+        Ok(lent)
     }
 
     /// Takes in the loans that other runs of this node have made, and the depots that it has inherited from.
@@ -1068,4 +1092,13 @@ fn looked_ahead(stretch: Stretch, layout: &Layout) -> (i64, i64) {
 
 fn local_key(sequence: Oid) -> Vec<u8> {
     [COUNTS, &sequence.to_be_bytes()].concat()
+}
+
+/// This node's counts of all sequences, dropped ones too. A damaged count fails its own sequence only.
+fn saved_counts(snapshot: &Snapshot) -> Result<Vec<Count>> {
+    let (mut records, mut counts) = (snapshot.locals(COUNTS), Vec::new());
+    while let Some((_, bytes)) = records.advance().map_err(from_store)? {
+        counts.extend(postcard::from_bytes::<Saved>(bytes).map(|it| it.count));
+    }
+    Ok(counts)
 }

@@ -64,7 +64,7 @@ fn no_two_slots_or_banks_ever_share_a_value() {
         for slot in 0..SLOTS {
             let (terms, mut count) = (terms(&sequence, i64::MAX, slot), Count::new(&sequence));
             for generation in [0, 1] {
-                while let loan = count.lend(&terms, generation, u64::MAX)
+                while let loan = count.lend(&terms, generation, u64::MAX, &Default::default())
                     && loan != AddressSet::default()
                 {
                     count.share_mut(&terms).borrowed.insert_all(&loan);
@@ -155,7 +155,12 @@ fn run_model(sequence: &Sequence, seed: u64) {
             50..70 => {
                 let lender = &mut directories[random.random_range(0..2)];
                 let wanted = random.random_range(1..300);
-                let loan = lender.count.lend(&lender.terms, lender.generation, wanted);
+                let loan = lender.count.lend(
+                    &lender.terms,
+                    lender.generation,
+                    wanted,
+                    &Default::default(),
+                );
                 let lender = slots
                     .iter()
                     .position(|slot| Some(*slot) == lender.terms.slot);

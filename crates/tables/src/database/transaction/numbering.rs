@@ -1,5 +1,6 @@
 //! A transaction's calls of `nextval` and `setval`. As in PostgreSQL, rolling back undoes only a RESTART.
 
+use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::sync::Arc;
 
@@ -10,7 +11,7 @@ use crate::errors::vanished;
 use crate::read::snapshot::Snapshot;
 use crate::schema::catalog::{Oid, Sequence, TEMPORARY_SCHEMA, Table};
 use crate::schema::keys::KeyRange;
-use crate::sequences::{Columns, EarlierCounts, Keys, Position, Restart, Subject, index_on};
+use crate::sequences::{Batch, Columns, EarlierCounts, Keys, Position, Restart, Subject, index_on};
 
 impl Transaction {
     /// `nextval`.
@@ -18,10 +19,17 @@ impl Transaction {
         let value = self.with_sequence(sequence, Position::advance, |subject| {
             let restart = self.restart_of(sequence);
             let rows = || self.overlay(subject.store.snapshot());
+            let mut batch = self
+                .state
+                .lock()
+                .batches
+                .remove(&sequence)
+                .unwrap_or_default();
             let (value, warning) =
                 self.database()
                     .sequences
-                    .next(subject, restart.as_ref(), &rows)?;
+                    .next(subject, restart.as_ref(), &rows, &mut batch)?;
+            self.state.lock().batches.insert(sequence, batch);
             self.note_use(sequence, warning);
             Ok(value)
         })?;
@@ -29,6 +37,21 @@ impl Transaction {
         connection.current_values.insert(sequence, value);
         connection.last_sequence = Some(sequence);
         Ok(value)
+    }
+
+    /// Runs a statement that will call `nextval` so often for each of these sequences, and must get the values in order.
+    pub fn with_ordered_values<T>(
+        &self,
+        counts: BTreeMap<Oid, usize>,
+        run: impl FnOnce() -> T,
+    ) -> T {
+        let batches = counts
+            .into_iter()
+            .map(|(sequence, count)| (sequence, Batch::of(count)));
+        let outer = std::mem::replace(&mut self.state.lock().batches, batches.collect());
+        let outcome = run();
+        self.state.lock().batches = outer;
+        outcome
     }
 
     /// RESTART. Other transactions see it once it is committed. A temporary sequence is restarted for good.

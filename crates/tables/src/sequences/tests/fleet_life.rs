@@ -122,7 +122,8 @@ impl Values {
                 };
                 let (their_terms, mut bank) = (self.terms(lender), Count::new(&self.sequence));
                 bank.share_mut(&their_terms).lent = self.lent.clone();
-                let loan = bank.answer(&their_terms, 0, inherited, need, fleet);
+                let loan =
+                    bank.answer(&their_terms, 0, inherited, need, fleet, &Default::default());
                 self.give(&loan);
                 self.lent.insert_all(&loan);
                 count.share_mut(&terms).borrowed.insert_all(&loan);
