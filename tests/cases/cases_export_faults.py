@@ -1,12 +1,14 @@
 """An export runs on through faults, moves and DDL. PostgreSQL never shows half a transaction, and ends equal."""
 import random
+import threading
 from contextlib import ExitStack
+from functools import partial
 
 import psycopg
 from rig import answer, case, until
 from steps_client import export_once, running, said, url_of
 from steps_photos import postgres_server
-from steps_sync import founder, regional_depot
+from steps_sync import back_up, founder, regional_depot, restore
 
 SCHEMA = [
     "CREATE TABLE jobs (id int PRIMARY KEY, region int NOT NULL, total int NOT NULL DEFAULT 0)", "SELECT siding.set_scope_column('jobs', 'region')",
@@ -37,14 +39,25 @@ def export_through_faults(f, is_regional):
     def commit(node, sql):
         f.require(until(lambda: node.state(sql) is None, 120, 0.2), f"set-up: {node.name} never took {sql}")
 
-    def work():
+    def write():
         """Each job has one writer, so that its total is the sum of its readings after every transaction. A move may refuse one."""
+        for number, tablet in enumerate(tablets):
+            tablet.state(f"""SET lock_timeout = '1s'; WITH done AS (
+                UPDATE jobs SET total = total + id WHERE id % 2 = {number} AND id % 5 <> {draw.randrange(5)} RETURNING id)
+                INSERT INTO readings SELECT id, id FROM done""")
+
+    def work():
         for _ in range(4):
-            for number, tablet in enumerate(tablets):
-                tablet.state(f"""SET lock_timeout = '1s'; WITH done AS (
-                    UPDATE jobs SET total = total + id WHERE id % 2 = {number} AND id % 5 <> {draw.randrange(5)} RETURNING id)
-                    INSERT INTO readings SELECT id, id FROM done""")
+            write()
         commit(office, f"UPDATE jobs SET region = region % 3 + 1 WHERE id % 4 = {draw.randrange(4)}")
+
+    def under_load(fault):
+        """So that it can strike within a round."""
+        writer = threading.Thread(target=lambda: [write() for _ in range(12)])
+        writer.start()
+        write()
+        fault()
+        writer.join()
 
     with postgres_server() as (url, crash), ExitStack() as export:
         def theirs(sql):
@@ -63,11 +76,15 @@ def export_through_faults(f, is_regional):
         f.require((done := export_once(f, source, url)).returncode == 0, f"set-up: {done.stderr}")
         # A regional depot has a late reading without its job, if that has left for another region, until the head office moves it too.
         theirs(JUDGE.format(side="LEFT" if is_regional else "FULL"))
+        with psycopg.connect(url) as trial:
+            trial.execute("UPDATE jobs SET total = 1; UPDATE siding_export.progress SET position = position; SET CONSTRAINTS ALL IMMEDIATE")
+            f.require(trial.execute("TABLE siding_export.torn").fetchall(), "set-up: the judge passes half a transaction")
+            trial.rollback()
         restart_export()
         faults = [lambda: (source.kill(), source.start()), crash, restart_export] * 2
         for step, (fault, ddl) in enumerate(zip(faults, DDL, strict=True)):
             work()
-            fault()
+            under_load(fault)
             tablets[step % 2].cut()
             work()
             commit(office, ddl)
@@ -76,9 +93,18 @@ def export_through_faults(f, is_regional):
             f.require(f.sync(seconds=180), "set-up: the fleet did not sync")
             catches_up()
 
-        def differing():
-            return [sql for sql in ROWS if theirs(sql) != answer(source, sql)]
-        f.expect(until(lambda: not differing(), 180), f"equal: {said(f)}")
+        def comes_equal(after):
+            f.require(f.sync(seconds=180), f"set-up: the fleet did not sync after {after}")
+            f.expect(until(lambda: all(theirs(sql) == answer(source, sql) for sql in ROWS), 180), f"equal: after {after}: {said(f)}")
+        comes_equal("the faults")
+        for scopes in ("1, 2, 3", "1, 2"):
+            under_load(partial(commit, office, f"SELECT siding.set_scopes('hub', '{{{scopes}}}')"))
+            comes_equal("a change of scopes")
+        back_up(f, source)
+        work()
+        comes_equal("a backup")
+        under_load(partial(restore, f, source))
+        comes_equal("a restore")
         f.expect(not (torn := theirs("TABLE siding_export.torn")), f"whole: PostgreSQL has shown half a transaction of the jobs {torn[:9]}")
         f.expect(len(theirs(ROWS[1])) > 20, "set-up: hardly anything was written")
 

@@ -96,3 +96,19 @@ def feed_names_each_lost_name_once(f):
     depot.stop()
     got = depot.start().one(f"SELECT string_agg(table_name, ' ' ORDER BY table_name) FROM siding.changes('{position}') WHERE table_name <> 'y'")
     f.expect(got == "a b c d new.d new.e old.e", f"complete: {got}")
+
+
+@case("wrong", "EXPORT-1")
+def export_follows_the_names_in_values(f):
+    depot = f.add("depot")
+    depot.run(["CREATE TABLE jobs ()", "CREATE VIEW late AS SELECT 1", "CREATE TYPE grade AS ENUM ('low')", "CREATE TYPE part AS (kind regtype, grade grade)",
+               "CREATE TABLE audit AS SELECT 'jobs'::regclass AS source", "CREATE TABLE reports AS SELECT ARRAY['late'::regclass] AS source",
+               "CREATE TABLE parts AS SELECT ('grade', 'low')::part AS source", "CREATE TABLE grades AS SELECT ARRAY['low'::grade] AS source"])
+    sql = "SELECT a.source::text, r.source::text, p.source::text, g.source::text FROM audit a, reports r, parts p, grades g"
+    with postgres() as (url, theirs):
+        for change in ["SELECT", "ALTER TABLE jobs RENAME TO tasks", "ALTER VIEW late RENAME TO due", "ALTER TYPE grade RENAME VALUE 'low' TO 'minor'",
+                       "ALTER TYPE grade RENAME TO level"]:
+            depot.run([change])
+            f.require((done := export_once(f, depot, url)).returncode == 0, f"set-up: {done.stderr}")
+        got = theirs.execute(sql).fetchall()
+        f.expect(got == [("public.tasks", "{public.due}", "(public.level,minor)", "{minor}")], f"equal: {got}")

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use siding_store::{Location, RowId, RowKey, ScopeId};
-use siding_values::{NoSession, Result, Type};
+use siding_values::{NoSession, Result};
 
 use super::Transaction;
 use crate::read::snapshot::Snapshot;
@@ -29,18 +29,6 @@ struct Family<'a> {
     link: Link<'a>,
     parents: Vec<RowId>,
     children: Vec<RowId>,
-}
-
-/// Whether a value's text can have an OID, which a restore would change.
-fn holds_oid(ty: &Type) -> bool {
-    let ty = ty.base();
-    ty.is_object_name()
-        || ty.element().is_some_and(|it| holds_oid(&it))
-        || ty
-            .fields()
-            .unwrap_or_default()
-            .iter()
-            .any(|it| holds_oid(&it.ty))
 }
 
 impl Snapshot {
@@ -120,7 +108,10 @@ impl Snapshot {
         rows.sort_unstable_by_key(|it| it.nonce_and_counter());
         let counts = |position: &usize| {
             let column = &table.columns[*position];
-            !column.is_attachment && column.generated.is_none() && !holds_oid(&column.data_type)
+            // A restore would change an OID.
+            !column.is_attachment
+                && column.generated.is_none()
+                && !column.data_type.holds_object_names()
         };
         let positions = Vec::from_iter((0..table.columns.len()).filter(counts));
         let (mut names, mut alike) = (BTreeMap::new(), HashMap::default());
