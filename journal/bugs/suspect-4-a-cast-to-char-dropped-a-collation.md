@@ -13,4 +13,5 @@ Refusing the cast would have broken queries that only pad a name for output.
 
 **Cost.** Not measured. Checks and indexes that were made earlier keep the order of bytes.
 
-**What is left.** A cast to `citext` or `name` still sorts by bytes. Letting `name` carry a collation was tried and undone: its own is `C` in PostgreSQL, so a join then found rows that PostgreSQL does not. One case is expected to fail.
+**Second fix.** `citext` and `name` carry one in the same way. A `citext` is ordered by the collation of its lower case, and its equality heeds none, as in PostgreSQL.
+An earlier attempt for `name` was undone, since its own collation is `C` in PostgreSQL. But that only makes PostgreSQL refuse to compare a plain `name` with collated text, which Siding already did under the text's collation.

@@ -1,6 +1,6 @@
 """Sequences, casts and triggers that fill a column."""
 
-from rig import case, expected_failure, listed
+from rig import case, listed
 from steps_queries import same_as_postgresql
 from steps_schema import differs_from_postgresql
 
@@ -95,7 +95,37 @@ def schema_of_an_operator_chooses_between_text_and_citext(f):
     same_as_postgresql(f, "CREATE EXTENSION citext", "SELECT 'a' OPERATOR(public.=) 'A', 'a'::citext OPERATOR(pg_catalog.=) 'A', 'a' OPERATOR(public.~~) 'A'")
 
 
-@expected_failure
 @case("wrong", "SUSPECT-4")
 def cast_to_citext_keeps_a_columns_order(f):
     differs_from_postgresql(f, [*STAFF, "CREATE EXTENSION citext", "INSERT INTO staff VALUES ('Ábel')"], "SELECT min(name::citext) FROM staff", [("Ábel",)])
+
+
+@case("wrong", "SUSPECT-4")
+def names_and_caseless_texts_with_collations_answer_as_in_postgresql(f):
+    queries = [
+        "SELECT lower(name) FROM staff ORDER BY name::{}, 1", "SELECT count(DISTINCT name::{}) FROM staff", "SELECT min(name::{0}), max(name::{0}) FROM staff",
+        "SELECT count(*) FROM staff WHERE name::{}::text = 'ann'", "SELECT count(*) FROM staff a JOIN staff b ON a.name::{0} = b.name::{0}",
+        "SELECT count(*) FROM staff a, visits b WHERE a.name::{0} < b.name::{0}", "SELECT (array_agg(name::{0} ORDER BY name::{0}))[1] FROM staff",
+        "SELECT min(n) FROM staff, unnest(ARRAY[name]::{}[]) n", 'SELECT name FROM visits ORDER BY (name COLLATE "en-x-icu")::{}',
+        "SELECT count(*) FROM visits WHERE name::{} COLLATE \"en-x-icu\" LIKE 'é%'",
+        "CREATE TABLE of_{0} AS SELECT name::{0} FROM staff", "CREATE INDEX ON of_{} (name)", "SELECT name FROM of_{} ORDER BY name LIMIT 1",
+        "SELECT count(*) FROM of_{} WHERE name = 'ANN' COLLATE caseless", "SELECT count(*) FROM of_{} WHERE name > 'B' COLLATE caseless",
+        'CREATE TABLE key_{0} (id {0} COLLATE "en-x-icu" PRIMARY KEY, boss {0} COLLATE "en-x-icu" REFERENCES key_{0})',
+        "INSERT INTO key_{} SELECT name FROM visits", "INSERT INTO key_{} VALUES ('ANN')", "TABLE key_{} ORDER BY 1",
+        "SELECT id FROM key_{} WHERE id LIKE 'z%'", "ALTER TABLE of_{0} ALTER name TYPE {0}", "SELECT name FROM of_{} ORDER BY name DESC LIMIT 1"]
+    same_as_postgresql(f, *STAFF, "CREATE EXTENSION citext", "INSERT INTO staff VALUES ('Ábel'), ('ANN'), ('bo'), ('Cy')", "INSERT INTO visits VALUES ('Émile'), ('zed')",
+                       *(query.format(target) for target in ("citext", "name") for query in queries), "INSERT INTO key_citext VALUES ('b', 'ZED')")
+
+
+@case("wrong", "STRICT-130")
+def new_sequence_that_no_column_owns_repeats_borrowed_tickets(f):
+    """The sequences are so small that the tablets live on loans. None may get a value that another has had."""
+    depot, first = f.pair("CREATE SEQUENCE old AS smallint")
+    taken = {tablet: set() for tablet in (first, f.add("second", [depot], (2,)), f.add("third", [depot], (3,)))}
+    for name in ("old", "new"):
+        f.sync()
+        for tablet in [*taken] * 40:
+            taken[tablet].update(tablet.rows(f"SELECT nextval('{name}') FROM generate_series(1, 15)"))
+        depot.run(["CREATE SEQUENCE IF NOT EXISTS new AS smallint", "SELECT setval('new', 1000)"])
+    repeats = sum(map(len, taken.values())) - len(set.union(*taken.values()))
+    f.expect(not repeats, f"no-collision: {repeats} tickets were handed out before")

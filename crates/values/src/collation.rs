@@ -81,14 +81,14 @@ impl Type {
         self.collation().is_none_or(|it| it.rules.is_deterministic)
     }
 
-    /// Only `text`, `varchar`, `char` and their arrays can have one, and other types stay as they are. A domain gives way to its base.
+    /// Only strings and their arrays can have one, and other types stay as they are. A domain gives way to its base.
     pub fn with_collation(&self, collation: Option<&Collation>) -> Self {
         if self.collation() == collation {
             return self.clone();
         }
         let base = self.base();
         match (base.oid, base.element()) {
-            (oid::TEXT | oid::VARCHAR | oid::BPCHAR, _) => Self {
+            (oid::TEXT | oid::VARCHAR | oid::BPCHAR | oid::NAME | oid::CITEXT, _) => Self {
                 definition: collation.map(|it| Arc::new(Definition::Collated(it.clone()))),
                 ..base.clone()
             },
@@ -101,29 +101,41 @@ impl Type {
     }
 }
 
+/// What does not count when texts of a type are compared.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Ignoring {
+    Nothing,
+    /// The trailing blanks of a `char(n)`.
+    Padding,
+    /// The case of a `citext`, which is that of ASCII under any collation.
+    Case,
+}
+
 /// A text under a collation.
 #[derive(Debug)]
 pub struct CollatedText {
     pub(crate) text: Text,
     pub(crate) rules: Arc<CollationRules>,
-    /// Whether it is a `char(n)`, whose trailing blanks do not count.
-    pub(crate) is_padded: bool,
+    pub(crate) ignoring: Ignoring,
+    /// In lower case, if that is how it is compared.
+    folded: Option<Box<str>>,
     key: OnceLock<Vec<u8>>,
 }
 
 impl CollatedText {
-    pub(crate) fn value(text: Text, rules: Arc<CollationRules>, is_padded: bool) -> Value {
+    pub(crate) fn value(text: Text, rules: Arc<CollationRules>, ignoring: Ignoring) -> Value {
         Value::Collated(Arc::new(Self {
+            folded: (ignoring == Ignoring::Case).then(|| text.to_ascii_lowercase().into()),
             text,
             rules,
-            is_padded,
+            ignoring,
             key: OnceLock::new(),
         }))
     }
 
-    /// The part of it that is compared.
+    /// Without the trailing blanks of a `char(n)`.
     pub fn unpadded(&self) -> &str {
-        if self.is_padded {
+        if self.ignoring == Ignoring::Padding {
             self.text.trim_end_matches(' ')
         } else {
             &self.text
@@ -132,17 +144,11 @@ impl CollatedText {
 
     /// ICU's sort key, and then what breaks a tie. Comparisons and index keys are both made of these, so they cannot disagree.
     pub(crate) fn sort_key(&self) -> (&[u8], &str) {
-        let key = self
-            .key
-            .get_or_init(|| self.rules.sort_key(self.unpadded()));
-        (
-            key,
-            if self.rules.is_deterministic {
-                self.unpadded()
-            } else {
-                ""
-            },
-        )
+        let text = self.folded.as_deref().unwrap_or(self.unpadded());
+        let key = self.key.get_or_init(|| self.rules.sort_key(text));
+        // The equality of `citext` heeds no collation.
+        let breaks_ties = self.rules.is_deterministic || self.ignoring == Ignoring::Case;
+        (key, if breaks_ties { text } else { "" })
     }
 
     pub(crate) fn compare(&self, other: &Self) -> Ordering {
@@ -156,10 +162,11 @@ impl CollatedText {
 impl Value {
     /// Gives a text, or those of an array, this collation in place of any that it has.
     pub(crate) fn with_collation(self, collation: Option<&Collation>) -> Result<Self> {
-        let (text, is_padded) = match self {
-            Self::Text(text) => (text, false),
-            Self::Padded(text) => (Text::new(&text), true),
-            Self::Collated(collated) => (collated.text.clone(), collated.is_padded),
+        let (text, ignoring) = match self {
+            Self::Text(text) => (text, Ignoring::Nothing),
+            Self::Padded(text) => (Text::new(&text), Ignoring::Padding),
+            Self::Caseless(text) => (Text::new(&text), Ignoring::Case),
+            Self::Collated(collated) => (collated.text.clone(), collated.ignoring),
             Self::Array(array) => {
                 return Ok(array
                     .map(|element| element.clone().with_collation(collation))?
@@ -167,10 +174,13 @@ impl Value {
             }
             other => return Ok(other),
         };
-        Ok(match collation {
-            Some(collation) => CollatedText::value(text, Arc::clone(&collation.rules), is_padded),
-            None if is_padded => Self::Padded(text.as_str().into()),
-            None => Self::Text(text),
+        Ok(match (collation, ignoring) {
+            (Some(collation), _) => {
+                CollatedText::value(text, Arc::clone(&collation.rules), ignoring)
+            }
+            (None, Ignoring::Padding) => Self::Padded(text.as_str().into()),
+            (None, Ignoring::Case) => Self::Caseless(text.as_str().into()),
+            (None, Ignoring::Nothing) => Self::Text(text),
         })
     }
 

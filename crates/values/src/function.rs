@@ -113,6 +113,8 @@ impl Function {
         match self.body {
             Body::Compare(_) => true,
             Body::Host => false,
+            // Its LIKE is ILIKE.
+            _ if self.arguments.first() == Some(&Type::CITEXT) => true,
             _ if self.name.starts_with("regexp_")
                 || ["~", "~*", "!~", "!~*", "substring"].contains(&self.builtin_name()) =>
             {

@@ -31,7 +31,7 @@ impl Binder<'_> {
             .collation()
             .is_none()
         {
-            if operand.ty.category() == Category::Array || operand.ty.base().is(&Type::CITEXT) {
+            if operand.ty.category() == Category::Array {
                 return Err(Error::unsupported(format_args!(
                     "an ICU collation for type {}",
                     operand.ty
@@ -190,7 +190,8 @@ pub fn explicit(expr: &Expr) -> Option<&str> {
             right,
         } if operator.name == "||" => explicit(right).or_else(|| explicit(left)),
         Expr::Cast { operand, target }
-            if ["text", "varchar", "bpchar"].contains(&target.name.name.as_str()) =>
+            if ["text", "varchar", "bpchar", "name", "citext"]
+                .contains(&target.name.name.as_str()) =>
         {
             explicit(operand)
         }

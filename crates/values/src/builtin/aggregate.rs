@@ -207,8 +207,8 @@ fn add(sum: &Value, next: &Value, ty: &Type) -> Result<Value> {
 
 /// Which of two equal values is kept shows when they are 1.0 and 1.00. PostgreSQL keeps the later, but for `char`.
 fn better(best: &Value, next: &Value, wanted: Ordering) -> Result<Value> {
-    let is_padded =
-        matches!(next, Value::Padded(_)) || matches!(next, Value::Collated(it) if it.is_padded);
+    let is_padded = matches!(next, Value::Padded(_))
+        || matches!(next, Value::Collated(it) if it.ignoring == crate::collation::Ignoring::Padding);
     Ok(match next.try_cmp(best)? {
         Ordering::Equal if !is_padded => next.clone(),
         ordering if ordering == wanted => next.clone(),

@@ -32,6 +32,7 @@ pub use shortcut::Shortcut;
 
 use super::varint;
 pub use super::view::View;
+use crate::collation::Ignoring;
 use crate::datetime::{DAY, checked_date, checked_timestamp, is_finite, is_finite_date};
 use crate::value::{MAX_DEPTH, collect_bounded};
 use crate::{
@@ -326,9 +327,18 @@ fn fits_range(range: &Range, ty: &Type) -> bool {
     })
 }
 
+fn tag_of_text(ignoring: Ignoring) -> u8 {
+    match ignoring {
+        Ignoring::Nothing => tag::TEXT,
+        Ignoring::Padding => tag::PADDED,
+        Ignoring::Case => tag::CASELESS,
+    }
+}
+
 fn natural_type(value: &Value) -> Type {
     match value {
-        Value::Collated(collated) if collated.is_padded => Type::BPCHAR,
+        Value::Collated(it) if it.ignoring == Ignoring::Padding => Type::BPCHAR,
+        Value::Collated(it) if it.ignoring == Ignoring::Case => Type::CITEXT,
         Value::Null | Value::Text(_) | Value::Collated(_) | Value::Enum(_) => Type::TEXT,
         Value::Bool(_) => Type::BOOL,
         Value::Int(_) => Type::INT8,
@@ -415,17 +425,13 @@ pub(super) fn write(value: &Value, detail: Detail, out: &mut Vec<u8>) {
         }
         Value::Text(text) => put(View::Bytes(tag::TEXT, text.as_bytes())),
         Value::Collated(collated) if detail == Detail::Stored => {
-            let tag = if collated.is_padded {
-                tag::PADDED
-            } else {
-                tag::TEXT
-            };
+            let tag = tag_of_text(collated.ignoring);
             put(View::Bytes(tag, collated.text.as_bytes()))
         }
         Value::Collated(collated) => {
             let mut bytes = serialise(&(&collated.rules, collated.text.as_str()));
-            if collated.is_padded {
-                bytes.push(tag::PADDED);
+            if collated.ignoring != Ignoring::Nothing {
+                bytes.push(tag_of_text(collated.ignoring));
             }
             put(View::Bytes(tag::WHOLE_COLLATED, &bytes))
         }
@@ -551,7 +557,12 @@ fn read_payload(tag: u8, mut payload: &[u8], detail: Detail, depth: usize) -> Op
         tag::TEXT => Value::text(text(payload)?),
         tag::WHOLE_COLLATED if detail == Detail::Whole => {
             let ((rules, bytes), rest) = postcard::take_from_bytes(payload).ok()?;
-            crate::CollatedText::value(text(bytes)?.into(), rules, rest == [tag::PADDED])
+            let ignoring = match *rest {
+                [tag::PADDED] => Ignoring::Padding,
+                [tag::CASELESS] => Ignoring::Case,
+                _ => Ignoring::Nothing,
+            };
+            crate::CollatedText::value(text(bytes)?.into(), rules, ignoring)
         }
         tag::CASELESS => Value::Caseless(text(payload)?.into()),
         tag::PADDED => Value::Padded(text(payload)?.into()),

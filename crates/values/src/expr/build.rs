@@ -395,8 +395,15 @@ impl Expr {
                 None => Ok(array),
             };
         };
+        // The items' collation outlives the cast, unless that is to a user's type.
+        let collation =
+            crate::Collation::common(items.iter().map(|item| &item.ty)).unwrap_or_default();
+        let [cast, element] = &[cast, &element].map(|ty| match cast.definition() {
+            None => ty.with_collation(collation),
+            Some(_) => ty.clone(),
+        });
         let nested = element.element().is_none() && items.iter().any(|item| item.ty.is_array());
-        let target = if nested { cast.base() } else { &element };
+        let target = if nested { cast.base() } else { element };
         let items = items
             .into_iter()
             .map(|item| item.coerce(target, Coercion::Explicit, context))

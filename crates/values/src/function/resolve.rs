@@ -419,18 +419,6 @@ impl<'a> Candidate<'a> {
             _ => {}
         }
         if let Body::Compare(comparison) = function.body {
-            // A `name` cannot have a collation, so it meets one as `text`.
-            if collation.is_some()
-                && values
-                    .iter()
-                    .any(|it| it.ty.category() == Category::String && it.ty.collation().is_none())
-            {
-                let text = Type::TEXT.with_collation(collation.as_ref());
-                values = values
-                    .into_iter()
-                    .map(|it| it.coerce(&text, Coercion::Implicit, context))
-                    .collect::<Result<_>>()?;
-            }
             let [left, right] = values.try_into().expect("a comparison has two operands");
             return Expr::compare(comparison, left, right, context);
         }
