@@ -4,6 +4,10 @@
 
 **How it shows.** After an upgrade from 0.4.0, `ON CONFLICT ((name::char(3)))` gives `42P10` if `name` has an ICU collation.
 
-**Cause,** not proved. Since SUSPECT-4's fix a new cast keeps the collation, and the stored one does not.
+**Cause.** Since SUSPECT-4's fix a new cast keeps the collation, and the stored one does not.
 
-**Open.** No fix has been tried. `upsert_finds_the_index_of_a_collated_cast_after_an_upgrade`, which is run by hand, is expected to fail.
+**Fix.** An index on collated text also fits if its SQL, bound anew, is what the statement names. It goes on comparing as it did.
+
+**Tests.** `--case CORE-142`, which needs an earlier release's binary.
+
+**Cost.** An upsert binds each such index that it does not name once more. That was not measured.

@@ -4,6 +4,10 @@
 
 **How it shows.** A view with `name OPERATOR(pg_catalog.=) 'A'` on `citext` ignores case after a dump and a restore into Siding.
 
-**Cause,** not proved. The written schema now chooses the operator, but the view's text drops it and adds no cast.
+**Cause.** The written schema chooses the operator, but the view's text dropped it. With `ANY`, a subquery or a row, even the query ignored it.
 
-**Open.** No fix has been tried. `restored_view_keeps_the_text_operator_that_it_names` is expected to fail.
+**Fix.** The text keeps `pg_catalog`, which cannot be renamed, and every form of comparison heeds it.
+
+**Tests.** `--case CORE-143`.
+
+**Cost.** None.

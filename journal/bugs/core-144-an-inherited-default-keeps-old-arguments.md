@@ -4,6 +4,10 @@
 
 **How it shows.** A domain inherits its default from one whose check calls a function. After that function's default argument is replaced, the default still fails by the old one.
 
-**Cause,** not proved. The bound default holds the old base domain.
+**Cause.** A domain's bound default or check held a copy of each domain that it casts to. So it missed a dropped or an added constraint too.
 
-**Open.** No fix has been tried. `inherited_default_of_a_domain_is_checked_with_a_new_default_argument` is expected to fail.
+**Fix.** The catalog brings those copies up to date, as it did for enums. Only a domain that mentions itself keeps its copy, since its description would never end.
+
+**Tests.** `--case CORE-144`.
+
+**Cost.** Not measured.

@@ -11,6 +11,8 @@
 **Second fix.** A check or domain also kept the default arguments that the function had. The bound form does not say which arguments were left out, which was first taken to need a new format. But the SQL beside it does,
 so replacing a function's defaults now binds those expressions again, among the functions that they called.
 
+**Third fix.** The check of the schema after a fork does the same for every function with defaults. An index or a generated column records the defaults along with the body.
+
 **Tests.** `--case QUERY-4`.
 
-**Cost.** One lookup for each call with a NULL. Defaults that 0.4.0 replaced, or the other branch of a fork, count once the check is created again.
+**Cost.** One lookup for each call with a NULL. Defaults that 0.4.0 replaced count once the check is created again.

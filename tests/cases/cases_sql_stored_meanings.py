@@ -2,10 +2,12 @@
 import subprocess
 
 from cases_upgrades_names import NEEDS_BINARY, same_after_the_upgrade
-from rig import answer, by_hand, case, expected_failure
+from rig import answer, by_hand, case
 from steps_client import url_of
 from steps_photos import POSTGRES
-from steps_schema import differs_from_postgresql
+from steps_queries import same_as_postgresql
+from steps_schema import apart, differs_from_postgresql
+from steps_sync import comes_to
 
 
 def upsert_by_prefix(f, collation):
@@ -13,7 +15,6 @@ def upsert_by_prefix(f, collation):
                            ["INSERT INTO sites VALUES ('York') ON CONFLICT ((name::char(3))) DO NOTHING"])
 
 
-@expected_failure
 @by_hand(NEEDS_BINARY)
 @case("stuck", "CORE-142")
 def upsert_finds_the_index_of_a_collated_cast_after_an_upgrade(f):
@@ -35,7 +36,6 @@ def restore_a_comparison(f, comparison):
     f.expect(found[0] == found[1], f"equal: the view and its restored copy give {found}")
 
 
-@expected_failure
 @case("wrong", "CORE-143")
 def restored_view_keeps_the_text_operator_that_it_names(f):
     restore_a_comparison(f, "name OPERATOR(pg_catalog.=) 'A'")
@@ -54,7 +54,6 @@ def default_after_a_replacement(f, domain):
     ], "INSERT INTO limits DEFAULT VALUES RETURNING mph", [("15",)])
 
 
-@expected_failure
 @case("wrong", "CORE-144")
 def inherited_default_of_a_domain_is_checked_with_a_new_default_argument(f):
     default_after_a_replacement(f, "line_speed")
@@ -63,3 +62,31 @@ def inherited_default_of_a_domain_is_checked_with_a_new_default_argument(f):
 @case("held", "CORE-144")
 def own_default_of_a_domain_is_checked_with_a_new_default_argument(f):
     default_after_a_replacement(f, "speed")
+
+
+@case("wrong", "CORE-144")
+def domain_follows_the_domains_that_it_casts_to(f):
+    same_as_postgresql(
+        f, "CREATE DOMAIN speed AS int DEFAULT 15 CONSTRAINT slow CHECK (VALUE < 10)", "CREATE DOMAIN line_speed AS speed",
+        "CREATE DOMAIN sign AS text CHECK (VALUE::speed > 0)", "CREATE TABLE limits (mph line_speed, shown sign)", "ALTER DOMAIN speed DROP CONSTRAINT slow",
+        "INSERT INTO limits (shown) VALUES ('20') RETURNING *", "ALTER DOMAIN speed ADD CHECK (VALUE < 30)", "SELECT '40'::sign",
+        "CREATE DOMAIN round AS int", "ALTER DOMAIN round SET DEFAULT 1::round + 1::round", "CREATE TABLE rounds (n round)", "INSERT INTO rounds DEFAULT VALUES RETURNING n")
+
+
+@case("wrong", "CORE-143")
+def text_operator_heeds_case_in_every_form_of_comparison(f):
+    forms = ["name {} ANY ('{{A}}')", "'A' {} ANY (ARRAY[name])", "name {} ALL (ARRAY['A'::citext])", "name {} ANY (SELECT 'A'::citext)",
+             "(name, 1) {} ('A', 1)", "(name, 1) {} (SELECT 'A'::citext, 1)"]
+    comparisons = ", ".join(form.format("OPERATOR(pg_catalog.=)") for form in forms)
+    restore_a_comparison(f, f"concat({comparisons})")
+    f.expect((got := answer(f.nodes[0], "TABLE exact")) == [("ffffff",)], f"as-postgresql: {got}")
+
+
+@case("wrong", "QUERY-4")
+def definitions_of_a_fork_take_the_other_branchs_default_arguments(f):
+    function = "CREATE OR REPLACE FUNCTION margin(mph int, most int DEFAULT {}) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT most - mph'"
+    depots = apart(f, [function.format(10)], [function.format(20)], [
+        "CREATE DOMAIN speed AS int DEFAULT margin(5) CHECK (margin(VALUE) > 0)",
+        "CREATE TABLE limits (mph int CHECK (margin(mph) > 0), usual speed, spare int GENERATED ALWAYS AS (margin(mph)) STORED)"])
+    for depot in depots:
+        comes_to(f, "as-postgresql", depot, "INSERT INTO limits VALUES (12) RETURNING *", [("12", "15", "8")], 30)

@@ -172,7 +172,14 @@ impl Binder<'_> {
                 quantifier,
                 array,
             } => {
-                let (left, array) = (self.expression(left)?, self.expression(array)?);
+                let operands = [self.expression(left)?, self.expression(array)?];
+                let [mut left, array] = self.for_schema_of(operator, operands)?;
+                let element = array.ty.base().element();
+                if operator.schema.as_deref() == Some("pg_catalog")
+                    && element.is_some_and(|it| it.base().is(&Type::CITEXT))
+                {
+                    left = left.settle(self)?;
+                }
                 Expr::quantified(
                     self.symbol(operator)?,
                     *quantifier == Quantifier::All,
@@ -258,20 +265,18 @@ impl Binder<'_> {
     }
 
     /// `citext` and `text` have the same operators in two schemas, so one that is written chooses between them.
-    fn for_schema_of(&self, operator: &ast::Name, mut operands: [Expr; 2]) -> Result<[Expr; 2]> {
+    pub(super) fn for_schema_of(
+        &self,
+        operator: &ast::Name,
+        mut operands: [Expr; 2],
+    ) -> Result<[Expr; 2]> {
         const OF_CITEXT: &str = "= <> < <= > >= ~ ~* !~ !~* ~~ ~~* !~~ !~~*";
         let Some(schema) = &operator.schema else {
             return Ok(operands);
         };
         if schema == "pg_catalog" {
-            for operand in operands
-                .iter_mut()
-                .filter(|it| it.ty.base().is(&Type::CITEXT))
-            {
-                *operand = operand
-                    .clone()
-                    .coerce(&Type::TEXT, Coercion::Implicit, self)?;
-            }
+            let [left, right] = operands.map(|it| self.without_citext(it));
+            return Ok([left?, right?]);
         } else if operands.iter().all(|it| it.ty.is_unknown())
             && OF_CITEXT.split(' ').any(|it| it == operator.name)
             && self.catalog.extensions().any(|it| it.name == "citext")
@@ -281,6 +286,25 @@ impl Binder<'_> {
                 .coerce(&Type::CITEXT, Coercion::Implicit, self)?;
         }
         Ok(operands)
+    }
+
+    /// Casts a `citext` to `text`, and likewise the fields of a row that is compared field by field.
+    fn without_citext(&self, operand: Expr) -> Result<Expr> {
+        match operand.kind {
+            ExprKind::Row(fields) if operand.ty.is(&Type::RECORD) => {
+                let fields = fields.into_iter().map(|it| self.citext_as_text(it));
+                Ok(Expr::row(fields.collect::<Result<_>>()?))
+            }
+            _ => self.citext_as_text(operand),
+        }
+    }
+
+    fn citext_as_text(&self, operand: Expr) -> Result<Expr> {
+        if !operand.ty.base().is(&Type::CITEXT) {
+            return Ok(operand);
+        }
+        let text = Type::TEXT.with_collation(operand.ty.collation());
+        operand.coerce(&text, Coercion::Implicit, self)
     }
 
     fn noted_as_operator(&mut self, bound: Expr, position: ast::Position) -> Expr {

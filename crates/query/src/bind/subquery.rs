@@ -148,10 +148,11 @@ impl Binder<'_> {
             let slot = self.new_slot("", "", operand.ty.clone());
             operands.push((slot, std::mem::replace(operand, self.read(slot))));
         }
-        let (left, right) = match left.len() {
-            1 => (left.remove(0), right.remove(0)),
-            _ => (Expr::row(left), Expr::row(right)),
+        let compared = match left.len() {
+            1 => [left.remove(0), right.remove(0)],
+            _ => [Expr::row(left), Expr::row(right)],
         };
+        let [left, right] = self.for_schema_of(operator, compared)?;
         self.note_operands(operator.position, || vec![&left, &right]);
         let test = Expr::binary(self.symbol(operator)?, left, right, self)?;
         if !test.ty.is(&Type::BOOL) {

@@ -36,7 +36,9 @@ impl Runner {
                     && calls_it(condition)
                 {
                     self.bind_again(condition, (&table.name, &fields(table)))?;
-                    self.transaction.redefine(Definition::Constraint(new))?;
+                    if new != **old {
+                        self.transaction.redefine(Definition::Constraint(new))?;
+                    }
                 }
             }
         }

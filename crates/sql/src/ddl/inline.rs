@@ -118,7 +118,9 @@ type Bodies = BTreeMap<Oid, String>;
 /// All of a function that decides what is written out for it.
 fn wording(function: &Function) -> String {
     let routine = &function.routine;
-    format!("{} {}", routine.strict, routine.body)
+    let defaults = routine.inputs().filter_map(|it| it.default.as_ref());
+    let defaults = String::from_iter(defaults.map(|it| format!(" DEFAULT {it}")));
+    format!("{} {}{defaults}", routine.strict, routine.body)
 }
 
 /// The table of an index or a column, and those of its expressions in which functions are written out.

@@ -50,6 +50,11 @@ impl Runner {
             check.functions()?;
             check.parts_of_relations()?;
         }
+        for function in self.catalog().functions() {
+            if function.routine.inputs().any(|it| it.default.is_some()) {
+                check.fault_in(|| self.renew_default_arguments(function.oid))?;
+            }
+        }
         for Casualty { sql, reason, .. } in &check.casualties {
             let hint = "it is in siding.conflicts; define it anew, and dismiss it";
             tracing::warn!(

@@ -231,14 +231,17 @@ impl Visitor for Resolutions<'_> {
             }
             | Expr::QuantifiedArray { operator, .. } => {
                 if let Some(types) = self.operands_at(operator.position) {
-                    operator.schema = self.reader.operator_name(&operator.name, types).schema;
+                    qualify(
+                        operator,
+                        self.reader.operator_name(&operator.name, types).schema,
+                    );
                 }
             }
             Expr::QuantifiedQuery { operator, left, .. } => {
                 if let Some(types) = self.operands_at(operator.position)
                     && is_compared_by_fields(left, &types[0])
                 {
-                    operator.schema = self.chosen_operator(&operator.name, types).schema;
+                    qualify(operator, self.chosen_operator(&operator.name, types).schema);
                 }
             }
             Expr::Call(call) => _ = self.cast_arguments(call),
@@ -250,13 +253,17 @@ impl Visitor for Resolutions<'_> {
             _ => {
                 if let Some(named) = self.with_named_operators(expr) {
                     *expr = named;
-                } else if let Expr::Operator { operator, .. } = expr {
-                    // It needs none, and the one that was written may have been renamed.
-                    operator
-                        .schema
-                        .take_if(|_| self.operands_at(operator.position).is_some());
+                } else if let Expr::Operator { operator, .. } = expr
+                    && self.operands_at(operator.position).is_some()
+                {
+                    qualify(operator, None);
                 }
             }
         }
     }
+}
+
+/// The schema that was written may have been renamed, unless it is `pg_catalog`, which keeps `citext`'s operator out.
+fn qualify(operator: &mut Name, needed: Option<String>) {
+    operator.schema = needed.or(operator.schema.take_if(|it| it == "pg_catalog"));
 }

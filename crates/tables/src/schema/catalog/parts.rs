@@ -311,7 +311,7 @@ impl Catalog {
                     continue;
                 };
                 for check in domain.checks.iter().filter(|check| check.validated) {
-                    let mut condition = self.with_current_labels(&check.condition.bound);
+                    let mut condition = self.with_current_types(&check.condition.bound);
                     condition.map_columns(|_| position);
                     checks.push(RowCheck {
                         settings: self.settings_of(domain.oid, &condition),

@@ -270,26 +270,29 @@ impl Catalog {
                     .map(|check| {
                         (
                             check.name.clone(),
-                            self.with_current_labels(&check.condition.bound),
+                            self.with_current_types(&check.condition.bound),
                         )
                     })
                     .collect(),
                 default: domain
                     .default
                     .as_ref()
-                    .map(|default| self.with_current_labels(&default.bound)),
+                    .map(|default| self.with_current_types(&default.bound)),
             }),
         }
     }
 
-    /// A domain's check or default, with the enums in it as they are now.
-    pub(super) fn with_current_labels(&self, stored: &Expr) -> Expr {
+    /// A domain's check or default, with the enums and domains in it as they are now.
+    pub(super) fn with_current_types(&self, stored: &Expr) -> Expr {
         let mut expression = stored.clone();
         expression.walk_mut(&mut |node| {
             let element = node.ty.element().filter(|_| node.ty.is_array());
             let ty = element.as_ref().unwrap_or(&node.ty);
-            // A domain's check can mention the domain itself, so domains are left alone.
-            if ty.as_enum().is_none() || ty.as_domain().is_some() {
+            let is_renewed = match ty.as_domain() {
+                Some(_) => node.as_column().is_none() && !self.mentions_itself(ty.oid()),
+                None => ty.as_enum().is_some(),
+            };
+            if !is_renewed {
                 return;
             }
             node.ty = self.current(&node.ty);
@@ -300,6 +303,30 @@ impl Catalog {
             }
         });
         expression
+    }
+
+    /// Whether a domain's base, checks or default lead back to it, so that its description would never end.
+    fn mentions_itself(&self, domain: Oid) -> bool {
+        let (mut waiting, mut reached) = (vec![domain], BTreeSet::new());
+        while let Some(oid) = waiting.pop() {
+            let mut types = Vec::new();
+            if let Some(UserType::Domain(it)) = self.user_type(oid) {
+                types.push(it.base.clone());
+                for expression in it.checks.iter().map(|it| &it.condition).chain(&it.default) {
+                    expression
+                        .bound
+                        .walk(&mut |node| types.push(node.ty.clone()));
+                }
+            }
+            while let Some(ty) = types.pop() {
+                if reached.insert(ty.oid()) {
+                    waiting.push(ty.oid());
+                    types.extend(ty.element());
+                    types.extend(ty.fields().into_iter().flatten().map(|it| it.ty.clone()));
+                }
+            }
+        }
+        reached.contains(&domain)
     }
 
     /// A type carries its definition, so a stored one must be brought up to date.
@@ -526,7 +553,7 @@ impl Catalog {
         for (constraint, key) in table.foreign_keys() {
             let age = |it: &Constraint| {
                 let object = self.objects.get(it.oid);
-                object.map(|object| (object.created_at(), it.table, object.rank()))
+                object.map(|object| (object.created_at(), object.rank(), it.table))
             };
             let keys = self.references.entry(key.parent).or_default();
             let place = keys.partition_point(|it| age(it) <= age(constraint));
