@@ -1,7 +1,7 @@
 """Replaced functions, and time-outs in built-in ones."""
 import select
 
-from rig import case, connect, expected_failure
+from rig import case, connect
 from steps_queries import same_as_postgresql, script, session
 
 
@@ -74,12 +74,11 @@ def only_arguments_that_were_left_out_take_new_defaults(f):
 
 @case("wrong", "DEFINER-1")
 def definer_that_would_answer_otherwise_is_refused(f):
-    define = "CREATE OR REPLACE FUNCTION who() RETURNS text LANGUAGE sql {} AS $$SELECT {}$$"
-    session(f, (define.format("SECURITY DEFINER", "CURRENT_USER"), "ERROR 0A000"),
-            define.format("", "user"), ("ALTER FUNCTION who SECURITY DEFINER", "ERROR 0A000"),
-            define.format("SECURITY DEFINER", "t.user || ' user' FROM (SELECT session_user AS user) t -- current_user"),
-            "CREATE USER report", ("ALTER FUNCTION who OWNER TO report", "ERROR 0A000"), "ALTER FUNCTION who OWNER TO siding",
-            "SET search_path = ''; SET check_function_bodies = off", define.format("SECURITY DEFINER", "user").replace("who", "public.who"))
+    define = "CREATE OR REPLACE FUNCTION who() RETURNS text LANGUAGE sql SECURITY DEFINER AS 'SELECT CURRENT_USER'"
+    session(f, define, "CREATE USER report", ("ALTER FUNCTION who OWNER TO report", "ERROR 0A000"), "ALTER FUNCTION who OWNER TO siding",
+            "CREATE USER app", "GRANT pg_write_all_data TO app", "SET ROLE app", ("SELECT who()", "siding"),
+            define, ("ALTER FUNCTION who OWNER TO siding", "ERROR 42501"), "RESET ROLE", ("SELECT who()", "app"),
+            "SET search_path = ''; SET check_function_bodies = off", "ALTER FUNCTION public.who OWNER TO report")
 
 
 def ranking_times_out(f, function):
@@ -130,9 +129,28 @@ def a_view_outlives_the_name_of_its_operators_schema(f):
             "CREATE VIEW chiefs AS SELECT name FROM staff WHERE name OPERATOR(extras.=) 'ann'", "ALTER SCHEMA extras RENAME TO more", ("TABLE chiefs", "Ann"))
 
 
-@expected_failure
 @case("wrong", "DEFINER-1")
 def default_within_a_definer_does_not_name_the_caller(f):
     session(f, "CREATE TABLE log (who name DEFAULT current_user)", "CREATE USER app", "GRANT pg_write_all_data TO app",
             "CREATE FUNCTION sign() RETURNS name LANGUAGE sql SECURITY DEFINER AS 'INSERT INTO log DEFAULT VALUES RETURNING who'",
             "SET ROLE app", ("SELECT sign()", "siding"))
+
+
+@case("wrong", "DEFINER-1")
+def current_user_is_the_owner_of_the_innermost_definer(f):
+    define = "CREATE OR REPLACE FUNCTION {}() RETURNS text LANGUAGE plpgsql {} AS $$BEGIN {}; END$$".format
+    ask = "SELECT current_user, plain(), inner_one(), outer_one(), plain()"
+    same_as_postgresql(
+        f, *(f"CREATE USER {name} SUPERUSER" for name in ("ann", "bo", "cy")), "SET ROLE ann",
+        define("plain", "", "RETURN user || '@' || current_schema"), define("inner_one", "SECURITY DEFINER", "RETURN plain()"),
+        define("failing", "SECURITY DEFINER", "RAISE 'no'"), "SET ROLE bo",
+        define("outer_one", "SECURITY DEFINER", "RETURN failing(); EXCEPTION WHEN others THEN RETURN concat_ws(' ', inner_one(), plain(), current_role)"),
+        "SET ROLE cy", ask, define("inner_one", "SECURITY DEFINER", "RETURN upper(plain())"), "CREATE SCHEMA ann", ask,
+        "ALTER FUNCTION plain OWNER TO bo", ask, "ALTER FUNCTION plain SECURITY DEFINER", ask, "SELECT failing()", ask,
+        "SELECT proname, pg_get_userbyid(proowner) FROM pg_proc WHERE prosecdef ORDER BY 1")
+
+
+@case("wrong", "DEFINER-1")
+def definer_names_its_owner_on_a_node_that_lacks_that_login(f):
+    _, tablet = f.pair("CREATE FUNCTION who() RETURNS text LANGUAGE sql SECURITY DEFINER AS 'SELECT user'", "ALTER FUNCTION who OWNER TO auditor")
+    f.expect((got := tablet.rows("SELECT who(), user")) == [("auditor", "siding")], f"answer: {got}")

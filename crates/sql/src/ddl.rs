@@ -203,12 +203,11 @@ impl Runner {
                 schema,
                 if_exists,
             } => self.keeping_bound_bodies(|| self.set_schema(object, schema, *if_exists)),
-            // Roles belong to one node and objects to all, so no object has an owner.
             Written::SetOwner {
                 object: ast::Object::Database(_),
                 ..
             } => Ok(()),
-            Written::SetOwner { object, owner } => self.check_owner(self.object(object)?, owner),
+            Written::SetOwner { object, owner } => self.set_owner(self.object(object)?, owner),
             Written::Comment { object, text } => self.comment(object, text.as_deref()),
             Written::SecurityLabel {
                 provider,

@@ -518,7 +518,15 @@ impl Runner {
         let called = function
             .filter(|it| !it.routine.returns.is(&Type::TRIGGER))
             .map(|it| it.oid);
+        let outer_definer = self.definer.borrow().clone();
+        if let Some(owner) = routine
+            .filter(|it| it.security_definer)
+            .and_then(|it| it.owner.as_deref())
+        {
+            self.definer.replace(Some(owner.into()));
+        }
         let outcome = self.trace_call(called, || self.triggers.hiding_transition_tables(run));
+        self.definer.replace(outer_definer);
         self.depth.set(self.depth.get() - 1);
         self.is_atomic.set(was_atomic);
         let is_stable = self.in_stable_function.replace(was_stable);

@@ -4,6 +4,7 @@
 //! has one of three: it reads; with `pg_write_all_data` it also writes and changes the schema; or it is a superuser.
 
 use std::collections::BTreeMap;
+use std::rc::Rc;
 
 use siding_syntax::ast::{self, RoleOptions};
 use siding_values::{Error, Result, bail, error};
@@ -45,6 +46,13 @@ impl Runner {
             .to_owned()
     }
 
+    /// What `current_user` and `"$user"` mean in SQL.
+    pub fn shown_user(&self) -> Rc<str> {
+        let definer = self.definer.borrow().clone();
+        definer.unwrap_or_else(|| Rc::clone(&self.values().current_user))
+    }
+
+    /// The role whose rights the session has.
     pub fn current_user(&self) -> String {
         self.values().current_user.to_string()
     }

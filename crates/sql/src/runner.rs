@@ -58,6 +58,8 @@ pub struct Runner {
     pub is_atomic: Cell<bool>,
     /// Whether code is running that someone other than the session's login [may have written](crate::authors).
     pub runs_foreign_code: Cell<bool>,
+    /// The owner of the innermost `SECURITY DEFINER` function that is running.
+    pub definer: RefCell<Option<Rc<str>>>,
     /// Another's function that has a built-in one's name, and that the client's own code has [called](Self::note_call).
     pub impostor: RefCell<Option<String>>,
     /// Whether the client's own code has [called](Self::note_call) any function of another's.
@@ -124,6 +126,7 @@ impl Runner {
             is_atomic: Cell::new(false),
             // With no client, all that runs is the schema's.
             runs_foreign_code: Cell::new(session.activity.process_id == 0),
+            definer: RefCell::default(),
             impostor: RefCell::default(),
             has_called_foreign_code: Cell::new(false),
             labels_new_table: Cell::new(false),

@@ -300,11 +300,7 @@ impl Runner {
     }
 
     fn written_search_path(&self) -> (Rc<[String]>, Rc<str>) {
-        let values = self.values();
-        (
-            Rc::clone(&values.search_path),
-            Rc::clone(&values.current_user),
-        )
+        (Rc::clone(&self.values().search_path), self.shown_user())
     }
 
     /// A plan that is good for the current schema, with its tables locked so that it stays good.

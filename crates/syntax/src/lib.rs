@@ -26,7 +26,7 @@ pub use depth::DEPTH_LIMIT;
 pub use print::Brackets;
 
 use ast::{DataStatement, Expr, Position, Query, QueryBody, Select, Statement, Target, TypeName};
-pub use tokens::{has_keyword, memory_to_parse, split_unquoted};
+pub use tokens::{memory_to_parse, split_unquoted};
 
 /// One statement of a text that may hold several.
 #[derive(Clone, Debug)]

@@ -56,23 +56,6 @@ pub fn split_unquoted<'a>(text: &'a str, separator: &str) -> Vec<&'a str> {
     pieces
 }
 
-/// Whether a text has one of these reserved words, other than in a string, a comment or a name such as `NEW.user`.
-pub fn has_keyword(text: &str, keywords: &[&str]) -> bool {
-    let mut last: &[u8] = b"";
-    for (_, token) in tokens(text).filter(|(_, it)| !it[0].is_ascii_whitespace()) {
-        let is_name = last == b"." || last.eq_ignore_ascii_case(b"as");
-        if !is_name
-            && keywords
-                .iter()
-                .any(|it| token.eq_ignore_ascii_case(it.as_bytes()))
-        {
-            return true;
-        }
-        last = token;
-    }
-    false
-}
-
 /// Each word, number, string, comment or other single byte of any text, with its offset.
 fn tokens(text: &str) -> impl Iterator<Item = (usize, &[u8])> {
     let mut at = 0;

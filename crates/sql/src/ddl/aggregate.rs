@@ -69,6 +69,7 @@ impl Runner {
                 .expect("there is a step"),
             strict: false,
             security_definer: false,
+            owner: None,
             settings: Vec::new(),
             advice: Default::default(),
             aggregate: Some(Aggregation {

@@ -1,31 +1,55 @@
-//! `SECURITY DEFINER`. Logins belong to one node and functions to the fleet, so a function has no owner to run as.
+//! `SECURITY DEFINER`. Logins belong to one node and functions to the fleet, so a function's owner is only a name.
 //!
-//! It runs as its caller. That mostly means an error where PostgreSQL would have lent a right. Where it would mean another
-//! answer, or a right that PostgreSQL withholds, the statement fails. A dump cannot be asked to do otherwise, and gets a warning.
+//! That is the `current_user` while it runs, but the rights are its caller's. This mostly means an error where PostgreSQL
+//! would have lent a right. Where it would mean a right that PostgreSQL withholds, `OWNER TO` fails. A dump cannot be asked
+//! to do otherwise, and gets a warning.
+
+use std::sync::Arc;
 
 use siding_syntax::ast;
-use siding_tables::Oid;
-use siding_tables::catalog::Routine;
-use siding_values::{Error, Result};
+use siding_tables::catalog::{Definition, Function};
+use siding_tables::{Oid, TableLock, Wait};
+use siding_values::{Error, Result, error};
 
 use crate::runner::Runner;
 
 impl Runner {
-    /// Fails if the body asks for the current user, who in PostgreSQL would be the owner.
-    pub(super) fn check_definer(&self, routine: &Routine) -> Result<()> {
-        const KEYWORDS: [&str; 3] = ["current_role", "current_user", "user"];
-        if !routine.security_definer || !siding_syntax::has_keyword(&routine.body, &KEYWORDS) {
+    /// Any writer may change any function. Only a superuser does so without taking it over, so nobody else can have their
+    /// own code run under another's name.
+    pub(super) fn owner_after_change(&self, old: Option<&Arc<Function>>) -> String {
+        old.filter(|_| self.may_name_any_owner())
+            .and_then(|it| it.routine.owner.clone())
+            .unwrap_or_else(|| self.current_user())
+    }
+
+    fn may_name_any_owner(&self) -> bool {
+        self.is_superuser() && !self.runs_foreign_code.get()
+    }
+
+    /// `OWNER TO`, which changes nothing but a function.
+    pub(super) fn set_owner(&self, object: Oid, owner: &ast::Role) -> Result<()> {
+        self.check_owner(object, owner)?;
+        let name = self.role_name(owner);
+        let function = self.catalog().function(object).cloned();
+        let Some(old) = function.filter(|it| it.routine.owner.as_ref() != Some(&name)) else {
             return Ok(());
+        };
+        if name != self.current_user() && !self.may_name_any_owner() {
+            if !old.routine.security_definer {
+                return Ok(());
+            }
+            let refusal = error!(INSUFFICIENT_PRIVILEGE, "must be member of role \"{name}\"");
+            return self.refuse_unless_restoring(refusal);
         }
-        self.refuse_unless_restoring(
-            Error::unsupported("current_user in a SECURITY DEFINER function").with_hint(
-                "Functions have no owner here, so it would name the caller. Write session_user, or leave out SECURITY DEFINER.",
-            ),
-        )
+        self.transaction
+            .lock_table(object, TableLock::AccessExclusive, Wait::Block)?;
+        let mut function = Function::clone(&*self.stored_function(object)?);
+        function.routine.owner = Some(name);
+        self.keeping_inlined_bodies(|| self.store(Definition::Function(function.clone())))
     }
 
     /// Fails if this `OWNER TO` is meant to keep a function from writing.
-    pub(super) fn check_owner(&self, object: Oid, owner: &ast::Role) -> Result<()> {
+    fn check_owner(&self, object: Oid, owner: &ast::Role) -> Result<()> {
         let (catalog, roles) = (self.catalog(), self.roles());
         let is_definer = catalog
             .function(object)

@@ -58,7 +58,6 @@ impl Runner {
         );
         let mut routine = self.routine(create)?;
         self.bind_body(&name, &mut routine, &create.body)?;
-        self.check_definer(&routine)?;
         self.store_routine(schema, name, routine, create.or_replace)
     }
 
@@ -66,7 +65,7 @@ impl Runner {
         &self,
         schema: Oid,
         name: String,
-        routine: Routine,
+        mut routine: Routine,
         or_replace: bool,
     ) -> Result<()> {
         // In a fork, an aggregate must not become one with a function.
@@ -97,6 +96,7 @@ impl Runner {
             }
             Some(old) => check_replacement(&old.routine, &routine).map(|()| old.oid)?,
         };
+        routine.owner = Some(self.owner_after_change(catalog.function(oid)));
         let function = Arc::new(Function {
             oid,
             schema,
@@ -238,6 +238,7 @@ impl Runner {
             volatility: Volatility::Volatile,
             strict: false,
             security_definer: false,
+            owner: None,
             settings: Vec::new(),
             advice: Default::default(),
             aggregate: None,
@@ -331,7 +332,7 @@ impl Runner {
         if options.security_definer == Some(true) {
             self.warn(error!(
                 WARNING,
-                "functions have no owner here, so this one runs with its caller's rights"
+                "an owner lends no rights here, so this function runs with its caller's"
             ));
         }
         routine.security_definer = options.security_definer.unwrap_or(routine.security_definer);
@@ -353,12 +354,10 @@ impl Runner {
         let old = self.locked_function(signature)?;
         let mut function = Function::clone(&old);
         self.apply_function_options(&mut function.routine, options)?;
-        if options.security_definer.is_some() {
-            self.check_definer(&function.routine)?;
-        }
         if function != *old {
             // The options share a cell with the body, which this node would sign without having written it.
             self.check_author_of(&old)?;
+            function.routine.owner = Some(self.owner_after_change(Some(&old)));
         }
         self.keeping_inlined_bodies(|| self.store(Definition::Function(function.clone())))?;
         self.keep_author(&old, &function)

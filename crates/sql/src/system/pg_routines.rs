@@ -4,11 +4,11 @@ use siding_tables::Oid;
 use siding_tables::catalog::{Parameter, ParameterMode};
 use siding_values::{Body, Type, Value, Volatility, builtins};
 
-use super::Reader;
 use super::declaration::{Rows, options, row};
 use super::pg_objects::language_oid;
 use super::pg_relations::node_tree;
 use super::routines::declared;
+use super::{OWNER, Reader};
 
 impl Reader<'_> {
     pub(super) fn pg_proc(&self, rows: &mut Rows) {
@@ -36,7 +36,10 @@ impl Reader<'_> {
                     .element()
                     .unwrap_or_else(|| last.data_type.clone())
             });
+            let owner = routine.owner.as_ref().filter(|_| routine.security_definer);
+            let owner = owner.and_then(|name| self.find_role(name).ok());
             row!(rows,
+                proowner: owner.unwrap_or(OWNER),
                 oid: function.oid, proname: function.name, pronamespace: function.schema, prokind: function.kind,
                 prolang: language_oid(&routine.language), proconfig: options(&routine.settings),
                 prosrc: if routine.bound_body.is_some() { "" } else { &routine.body },

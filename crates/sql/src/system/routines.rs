@@ -119,6 +119,7 @@ fn from_library(function: &Function) -> ListedRoutine<'_> {
         volatility: function.volatility,
         strict: function.strict,
         security_definer: false,
+        owner: None,
         settings: Vec::new(),
         advice: Default::default(),
         aggregate: None,

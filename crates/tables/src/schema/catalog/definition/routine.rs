@@ -36,6 +36,9 @@ pub struct Routine {
     /// Set for an aggregate. It is stored in a cell of its own.
     #[serde(skip)]
     pub aggregate: Option<Aggregation>,
+    /// A role's name, in a cell of its own too. Releases before 0.5.0 recorded none.
+    #[serde(skip)]
+    pub owner: Option<String>,
 }
 
 /// How a user's aggregate folds rows. In its calls, column 0 is the state and the arguments follow.
