@@ -12,4 +12,4 @@
 
 **Cost.** None that was noticed.
 
-A materialized view with a unique index over duplicates stays unpopulated, with an error. A restore fills it by `REFRESH`, and no stored row is lost.
+**Second fix.** A materialized view with a unique index over such duplicates stayed unpopulated, since a restore fills it after making its indexes. It now takes them, and they are listed until it is refreshed.

@@ -264,3 +264,20 @@ def dump_keeps_few_listed_rows_in_memory(f):
     dump = subprocess.run([POSTGRES / "pg_dump", "--schema-only", url_of(depot)], capture_output=True, text=True, check=True)
     f.require('"conflicts"' in dump.stdout, "set-up: no row is listed")
     f.expect((grown := depot.usage()[1] - before) < 150, f"memory: the dump took {grown:.0f} MB")
+
+
+@case("promise", "DRIVER-22")
+def dump_restores_a_materialized_view_over_duplicates(f):
+    depot, tablet = f.pair("CREATE TABLE jobs (id int PRIMARY KEY)", "CREATE MATERIALIZED VIEW report AS TABLE jobs", "CREATE UNIQUE INDEX ON report (id)",
+                           "CREATE MATERIALIZED VIEW summary AS TABLE report", "CREATE UNIQUE INDEX ON summary (id)")
+    tablet.cut()
+    for node in f.nodes:
+        node.rows("INSERT INTO jobs VALUES (1)")
+    tablet.heal()
+    f.sync()
+    founder = f.add("founder")
+    f.expect(not (errors := restore(f, depot, url_of(founder))), f"restores: {errors}")
+    f.expect((got := answer(founder, "TABLE summary")) == [("1",), ("1",)], f"restores: the view has {got}")
+    f.expect((state := founder.state("REFRESH MATERIALIZED VIEW report")) == "23505", f"as-postgresql: a refresh gets {state}")
+    founder.run(["DELETE FROM jobs", "REFRESH MATERIALIZED VIEW report", "REFRESH MATERIALIZED VIEW summary"])
+    f.expect((got := answer(founder, "TABLE siding.conflicts")) == [], f"repaired: {got}")

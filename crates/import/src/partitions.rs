@@ -11,6 +11,8 @@ use crate::source::{Source, Table, literal};
 #[derive(Deserialize)]
 struct Partition {
     sql_name: String,
+    /// Its bare name, if it has partitions of its own.
+    name_if_parent: Option<String>,
     columns: String,
     /// What its rows meet, with the bounds of those above it.
     condition: String,
@@ -35,6 +37,7 @@ pub(crate) fn add_steps(
 ) -> Result<Vec<String>> {
     let partitions: Vec<Partition> = source.rows(&format!(
         "SELECT relid::text AS sql_name, coalesce(pg_get_partition_constraintdef(relid), 'true') AS condition,
+            (SELECT relname FROM pg_class WHERE oid = relid AND NOT isleaf) AS name_if_parent,
             (SELECT string_agg(quote_ident(attname), ', ' ORDER BY attnum) FROM pg_attribute
              WHERE attrelid = relid AND attnum > 0 AND NOT attisdropped) AS columns,
             ARRAY(SELECT jsonb_build_object('sql_name', quote_ident(relname), 'definition', pg_get_indexdef(oid),
@@ -68,8 +71,10 @@ pub(crate) fn add_steps(
         .rposition(|step| step.object == creation)
         .map_or(before.len(), |at| at + 1);
     let (parent, mut lost) = (&table.sql_name, Vec::new());
+    let mut entry = vec!["partitioned".to_owned()];
     for Partition {
         sql_name,
+        name_if_parent,
         columns,
         condition,
         unique_indexes,
@@ -77,6 +82,7 @@ pub(crate) fn add_steps(
     } in partitions
     {
         lost.extend(other_rules);
+        entry.extend(name_if_parent);
         // Only PostgreSQL can compute its hashes.
         if condition.contains("satisfies_hash_partition(") {
             lost.push(sql_name);
@@ -102,5 +108,14 @@ pub(crate) fn add_steps(
             });
         }
     }
+    let label = literal(&serde_json::json!([entry]).to_string());
+    before.insert(
+        place,
+        Step {
+            object: format!("partitioned table {parent}"),
+            sql: format!("SECURITY LABEL FOR siding ON TABLE {parent} IS {label}"),
+            is_required: true,
+        },
+    );
     Ok(lost)
 }

@@ -145,7 +145,7 @@ impl Runner {
         let catalog = self.catalog();
         let find = |name: &String| match name.as_str() {
             "$user" => catalog
-                .schema_named(&self.values().current_user)
+                .schema_named(&self.shown_user())
                 .map(|schema| schema.oid),
             name => schema_named(&catalog, name),
         };
@@ -233,7 +233,20 @@ impl Runner {
             Some("siding") => administration::relation(&name.name).map(Found::System),
             Some(schema) => system::relation(schema, &name.name).map(Found::System),
         };
-        Ok(self.schemas_for(name)?.into_iter().find_map(find))
+        let found = self.schemas_for(name)?.into_iter().find_map(find);
+        let is_pg_dump =
+            || self.values().is_dumping() && self.modes().read_only && self.depth.get() == 0;
+        if name.only.0
+            && found
+                .as_ref()
+                .is_some_and(|it| catalog.was_partitioned(it.oid()))
+            && !is_pg_dump()
+        {
+            return Err(Error::unsupported(
+                "ONLY on a table that was imported with partitions",
+            ));
+        }
+        Ok(found)
     }
 
     /// What a query reads under this name.

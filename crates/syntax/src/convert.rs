@@ -131,6 +131,7 @@ fn name_from_parts(mut parts: Vec<String>, location: i32) -> Result<Name> {
     }
     let (name, schema, database) = (required(parts.pop())?, parts.pop(), parts.pop());
     Ok(Name {
+        only: crate::ast::Only::default(),
         database,
         schema,
         name,
@@ -166,6 +167,15 @@ fn relation(relation: Option<&nodes::RangeVar>) -> Result<Name> {
         schema: optional_text(relation.schemaname()),
         name: text(relation.relname()),
         position: position(relation.location),
+        ..Name::default()
+    })
+}
+
+/// The same for a statement about its rows.
+fn relation_with_only(table: Option<&nodes::RangeVar>) -> Result<Name> {
+    Ok(Name {
+        only: crate::ast::Only(!required(table)?.inh),
+        ..relation(table)?
     })
 }
 

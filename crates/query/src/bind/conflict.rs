@@ -1,14 +1,14 @@
 //! Binding ON CONFLICT, and choosing the unique indexes that it watches.
 
 use siding_syntax::ast::{self, ConflictAction, ConflictTarget};
-use siding_tables::catalog::{Deferral, Index};
+use siding_tables::catalog::{Expression, Index, KeySource};
 use siding_tables::{Oid, Table};
-use siding_values::{Error, Expr, Result, Type, bail, error};
+use siding_values::{Error, Expr, Field, Result, Type, bail, error};
 
 use super::Binder;
 use super::scope::{Item, Place};
 use super::target::Target;
-use crate::plan::{Clause, OnConflict, Slot, WriteTarget};
+use crate::plan::{Clause, OnConflict, WriteTarget};
 use crate::planner::{implies_predicate, key_expression};
 
 impl Binder<'_> {
@@ -23,7 +23,7 @@ impl Binder<'_> {
             ));
         };
         let indexes = match (&clause.target, &clause.action) {
-            (Some(named), _) => self.watched_indexes(table, target.first, named)?,
+            (Some(named), _) => self.watched_indexes(table, target, named)?,
             (None, ConflictAction::Nothing) => table
                 .indexes
                 .iter()
@@ -37,16 +37,6 @@ impl Binder<'_> {
                 )
             }
         };
-        if indexes
-            .iter()
-            .filter_map(|index| table.constraint_of(*index))
-            .any(|it| it.deferral != Deferral::NotDeferrable)
-        {
-            bail!(
-                OBJECT_NOT_IN_PREREQUISITE_STATE,
-                "ON CONFLICT does not support deferrable unique constraints as arbiters"
-            );
-        }
         let is_exclusion = |oid: &_| table.index(*oid).is_some_and(|it| it.is_exclusion());
         if !matches!(clause.action, ConflictAction::Nothing) && indexes.iter().any(is_exclusion) {
             bail!(
@@ -91,6 +81,7 @@ impl Binder<'_> {
         let visible = target
             .view_conditions
             .iter()
+            .filter(|(.., is_checked)| *is_checked)
             .map(|(view, shown, _)| (view.clone(), shown.clone()))
             .collect();
         Ok(OnConflict {
@@ -122,12 +113,44 @@ impl Binder<'_> {
         )
     }
 
+    /// An index with expressions as its SQL is bound now. An earlier release may have dropped a collation in a cast.
+    fn bound_anew(&self, table: &Table, index: &Index) -> Option<Index> {
+        let has_collation =
+            |it: &Expression| it.bound.any(&mut |part| part.ty.collation().is_some());
+        let mut index = index
+            .expressions()
+            .any(has_collation)
+            .then(|| index.clone())?;
+        let keys = index
+            .keys
+            .iter_mut()
+            .filter_map(|key| match &mut key.source {
+                KeySource::Expression(expression, _) => Some(expression),
+                KeySource::Column(_) => None,
+            });
+        let fields = Vec::from_iter(
+            table
+                .columns
+                .iter()
+                .map(|it| Field::new(&it.name, it.data_type.clone())),
+        );
+        for expression in keys.chain(&mut index.predicate) {
+            let written = siding_syntax::parse_expression(&expression.sql).ok()?;
+            expression.bound = Binder::new(self.host, &Default::default())
+                .bind_stored(&written, &table.name, &fields, "index expressions")
+                .ok()?;
+            self.host.inline_functions(&mut expression.bound);
+        }
+        Some(index)
+    }
+
     fn watched_indexes(
         &mut self,
         table: &Table,
-        first: Slot,
+        target: &Target,
         named: &ConflictTarget,
     ) -> Result<Vec<Oid>> {
+        let first = target.first;
         let (keys, filter) = match named {
             ConflictTarget::Index { keys, filter } => (keys, filter),
             ConflictTarget::Constraint(name) => {
@@ -162,10 +185,16 @@ impl Binder<'_> {
             .chain(&mut filter)
             .for_each(|expr| self.host.inline_functions(expr));
         let mut conditions = filter.map(Expr::conjuncts).unwrap_or_default();
+        // Every new row meets these. An imported partition is such a view, and its own keys are partial indexes.
+        let checked = target
+            .view_conditions
+            .iter()
+            .filter(|(.., is_checked)| *is_checked);
+        conditions.extend(checked.flat_map(|(_, shown, _)| shown.clone().conjuncts()));
         keys.iter_mut()
             .chain(&mut conditions)
             .for_each(|expr| expr.fold_constants(self));
-        let fits = |index: &&std::sync::Arc<Index>| {
+        let fits = |index: &Index| {
             let own: Vec<Expr> = index
                 .keys
                 .iter()
@@ -175,17 +204,14 @@ impl Binder<'_> {
                 some.iter()
                     .all(|key| all.iter().any(|it| it.peel() == key.peel()))
             };
-            index.unique
-                && covers(&own, &keys)
+            covers(&own, &keys)
                 && covers(&keys, &own)
                 && implies_predicate(&conditions, index, first)
         };
-        let indexes: Vec<Oid> = table
-            .indexes
-            .iter()
-            .filter(fits)
-            .map(|index| index.oid)
-            .collect();
+        let unique = table.indexes.iter().filter(|it| it.unique);
+        let fitting =
+            unique.filter(|it| fits(it) || self.bound_anew(table, it).is_some_and(|it| fits(&it)));
+        let indexes = Vec::from_iter(fitting.map(|it| it.oid));
         if indexes.is_empty() {
             bail!(
                 INVALID_COLUMN_REFERENCE,

@@ -102,6 +102,7 @@ impl Binder<'_> {
             Item {
                 relation: alias.is_none().then_some(oid),
                 whole_row: WholeRow::Relation(oid),
+                was_partitioned: self.catalog.was_partitioned(oid),
                 ..item
             },
         ))

@@ -118,6 +118,8 @@ pub struct Item {
     pub qualified_only: bool,
     pub table: Option<TableSlots>,
     pub whole_row: WholeRow,
+    /// Whether its rows were in partitions before an import.
+    pub was_partitioned: bool,
     /// On the nullable side of an outer join: a column that is NULL exactly where the join made the row up.
     pub presence: Option<Expr>,
     /// Columns that `*` leaves out: `xmax` in the RETURNING of an INSERT, and a recursive query's trail within itself.
@@ -173,6 +175,9 @@ impl Item {
                 name,
                 Expr::column(table.row_id(), Type::UUID),
             ))),
+            (None, ..) if name == TABLE_OID && self.was_partitioned => Err(Error::unsupported(
+                "tableoid of a table that was imported with partitions",
+            )),
             (None, ..) if let (TABLE_OID, WholeRow::Relation(oid)) = (name, &self.whole_row) => {
                 Ok(Some(Column::new(
                     name,

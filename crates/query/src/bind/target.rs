@@ -205,6 +205,7 @@ impl Binder<'_> {
         target.item.name = Text::new(alias.unwrap_or(relation.name()));
         (target.item.relation, target.item.whole_row) =
             (alias.is_none().then_some(oid), WholeRow::Relation(oid));
+        target.item.was_partitioned = self.catalog.was_partitioned(oid);
         Ok(target)
     }
 

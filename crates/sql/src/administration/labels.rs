@@ -16,7 +16,7 @@
 use std::collections::BTreeMap;
 
 use siding_syntax::ast::{Object, RelationKind};
-use siding_tables::catalog::{Mode, ScopeRule};
+use siding_tables::catalog::{Definition, Mode, ScopeRule};
 use siding_tables::{Catalog, Oid, Table, TableLock};
 use siding_values::{Error, Result, Type, bail, error, quote_identifier, quote_literal};
 
@@ -39,6 +39,10 @@ pub fn labels<'c>(runner: &Runner, catalog: &'c Catalog) -> Result<Vec<(&'c Tabl
         entries.entry(rule.table.oid).or_default().push(entry);
     }
     for table in catalog.tables() {
+        if let Some(names) = &table.partitioned {
+            let entry = [&["partitioned".to_owned()], &names[..]].concat();
+            entries.entry(table.oid).or_default().push(entry);
+        }
         // Its rule has lost its parent or its column, and cannot be stated. With no label its rows would go to every tablet.
         if matches!(table.scope, ScopeRule::Parent(_)) && table.named_scope().is_none() {
             let entry = ["replication", Mode::Depots.name()].map(str::to_owned);
@@ -124,6 +128,11 @@ impl Runner {
                 ["children", list] => {
                     let children: Vec<_> = serde_json::from_str(list).map_err(|_| invalid(list))?;
                     self.transaction.expect_children(oid, &children);
+                }
+                ["partitioned", ..] => {
+                    let mut table = self.table(oid)?.definition.clone();
+                    table.partitioned = Some(entry[1..].to_vec());
+                    self.transaction.define(Definition::Table(table), self)?;
                 }
                 // Dumps of 0.4.0 have this entry, which says nothing that counts.
                 ["age", number] => _ = number.parse::<u16>().map_err(|_| invalid(number))?,

@@ -136,6 +136,17 @@ impl Runner {
             return Ok(());
         }
         self.record_sources(oid)?;
+        // Restored rows that break their own table's key may break the view's too.
+        for source in self
+            .table(oid)?
+            .materialized
+            .iter()
+            .flat_map(|it| &it.sources.tables)
+        {
+            if self.transaction.take_listed_rows(*source)? {
+                self.transaction.expect_conflicts_in(oid);
+            }
+        }
         self.populate(oid)
     }
 

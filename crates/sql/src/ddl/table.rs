@@ -63,6 +63,7 @@ impl Runner {
             merge: None,
             priority: None,
             set_aside: None,
+            partitioned: None,
             advice: TableAdvice {
                 unlogged: persistence == Persistence::Unlogged,
                 ..TableAdvice::default()

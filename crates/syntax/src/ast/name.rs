@@ -40,6 +40,18 @@ pub struct Name {
     pub schema: Option<String>,
     pub name: String,
     pub position: Position,
+    #[serde(skip)]
+    pub only: Only,
+}
+
+/// Whether a statement reads or writes the rows of `ONLY` this table. As there is no inheritance, it is not printed, stored or compared.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Only(pub bool);
+
+impl PartialEq for Only {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
 }
 
 impl Name {

@@ -199,7 +199,7 @@ pub struct Alias {
 /// An entry of FROM.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum FromItem {
-    /// A table, a view or a query of WITH. `ONLY` means nothing, as there is no inheritance.
+    /// A table, a view or a query of WITH.
     Table {
         name: Name,
         alias: Option<Alias>,

@@ -7,8 +7,8 @@ use pg_raw_parse::{Node, nodes};
 use siding_values::{Error, Result, bail, error};
 
 use super::{
-    Depth, each, expect_node, is_present, list, optional_text, position, refuse_if, relation,
-    relations, required, text, type_name, typed_words, unexpected, words,
+    Depth, each, expect_node, is_present, list, optional_text, position, refuse_if, relations,
+    required, text, type_name, typed_words, unexpected, words,
 };
 use crate::ast::*;
 
@@ -191,7 +191,7 @@ impl Depth {
     pub(super) fn source(self, node: Node) -> Result<FromItem> {
         Ok(match node {
             Node::RangeVar(table) => FromItem::Table {
-                name: relation(Some(table))?,
+                name: super::relation_with_only(Some(table))?,
                 alias: alias(table.alias())?,
             },
             Node::RangeSubselect(subquery) if subquery.alias().is_none() => {

@@ -77,7 +77,9 @@ pub fn statement(node: Node) -> Result<Statement> {
         },
         Node::LockStmt(node) => lock(node)?,
         Node::TruncateStmt(truncate) => Statement::Truncate {
-            tables: relations(truncate.relations())?,
+            tables: each(truncate.relations(), |it| {
+                super::relation_with_only(Some(super::expect_node!(RangeVar, it)))
+            })?,
             restart_identity: truncate.restart_seqs,
             cascade: cascades(truncate.behavior),
         },

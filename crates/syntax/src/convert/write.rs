@@ -7,7 +7,8 @@ use siding_values::{Error, Result, bail};
 
 use super::table::index_key;
 use super::{
-    Depth, each, expect_node, is_present, position, refuse_if, relation, required, text, unexpected,
+    Depth, each, expect_node, is_present, position, refuse_if, relation_with_only, required, text,
+    unexpected,
 };
 use crate::ast::*;
 
@@ -250,7 +251,7 @@ fn target_table(table: Option<&nodes::RangeVar>) -> Result<TargetTable> {
         .alias()
         .map(|alias| text(alias.aliasname()));
     Ok(TargetTable {
-        name: relation(table)?,
+        name: relation_with_only(table)?,
         alias,
     })
 }

@@ -345,6 +345,22 @@ impl Catalog {
             .filter_map(|&oid| Some((oid, self.query(oid)?)))
     }
 
+    /// Whether an import has made this table or view of a table with partitions.
+    pub fn was_partitioned(&self, relation: Oid) -> bool {
+        let inner_parents = |table| self.table(table)?.partitioned.as_ref();
+        match self.relation(relation) {
+            Some(Relation::View(view)) => {
+                let mut lists = view
+                    .query
+                    .depends_on
+                    .iter()
+                    .filter_map(|it| inner_parents(*it));
+                lists.any(|names| names.contains(&view.name))
+            }
+            _ => inner_parents(relation).is_some(),
+        }
+    }
+
     pub fn types(&self) -> impl Iterator<Item = &UserType> {
         self.types.values()
     }

@@ -37,6 +37,7 @@ pub fn create_table(transaction: &Transaction, schema: Oid) -> Oid {
         merge: None,
         priority: None,
         set_aside: None,
+        partitioned: None,
         materialized: None,
         ignores_foreign_keys: false,
         replication: Default::default(),

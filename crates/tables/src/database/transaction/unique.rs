@@ -69,6 +69,12 @@ impl Transaction {
         let (held, mut key) = (self.locks_held(), Vec::new());
         for oid in indexes {
             let index = table.index(*oid).ok_or_else(|| vanished(*oid))?;
+            if table.deferrable(index).is_some() {
+                siding_values::bail!(
+                    OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "ON CONFLICT does not support deferrable unique constraints as arbiters"
+                );
+            }
             if index.key(values, &mut key) == Membership::Exclusive
                 && let Some(row) = self.claim(table, index, (&key, values), None)?
             {
@@ -130,6 +136,10 @@ impl Transaction {
         let Some(other) = self.claim(table, index, (key, values), Some(change.row))? else {
             return Ok(());
         };
+        // A restore fills such a view after it has made its indexes.
+        if table.materialized.is_some() && self.take_listed_rows(table.oid)? {
+            return Ok(());
+        }
         // In no serial order could a transaction find a key free and then taken.
         let has_looked = self
             .state

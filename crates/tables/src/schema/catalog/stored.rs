@@ -84,6 +84,9 @@ const SET_ASIDE: ColumnId = ColumnId(53);
 const EXCLUSION: ColumnId = ColumnId(55);
 /// A function's [`Aggregation`].
 const AGGREGATION: ColumnId = ColumnId(54);
+/// A function's owner.
+const OWNER: ColumnId = ColumnId(60);
+const PARTITIONED: ColumnId = ColumnId(61);
 /// A generated column's expression, as listed below.
 pub(crate) const GENERATED: ColumnId = ColumnId(40);
 const FIELDS_AND_SPELLINGS: Range<u32> = 32..160;
@@ -222,7 +225,7 @@ macro_rules! formats {
 
 formats! {
     0 Schema(Schema) { 32: name; }
-    1 Table(TableDefinition, merge, priority, replication, set_aside) { 32: name; 33: schema; 34: scope, scope_options; 35: options; 36: materialized; 37: ignores_foreign_keys; 38: advice; }
+    1 Table(TableDefinition, merge, priority, replication, set_aside, partitioned) { 32: name; 33: schema; 34: scope, scope_options; 35: options; 36: materialized; 37: ignores_foreign_keys; 38: advice; }
     2 Column(Column, merge) {
         32: name; 33: table; 34: number; 35: data_type; 36: collation; 37: not_null; 38: default; 39: identity;
         40: generated; 41: advice; 42: storage; 43: is_attachment;
@@ -360,6 +363,9 @@ pub(crate) fn encode(definition: &Definition) -> Cells {
             cells.insert(OWN_RULE, to_bytes(&table.replication.rule));
             cells.insert(PRIORITY, to_bytes(&table.priority));
             cells.insert(SET_ASIDE, to_bytes(&table.set_aside));
+            if table.partitioned.is_some() {
+                cells.insert(PARTITIONED, to_bytes(&table.partitioned));
+            }
             if table.replication.mode == Some(Mode::Local) {
                 cells.insert(IS_LOCAL, Vec::new());
             }
@@ -368,6 +374,8 @@ pub(crate) fn encode(definition: &Definition) -> Cells {
             cells.insert(EXCLUSION, to_bytes(&Some(&index.exclusion)));
         }
         Definition::Function(function) => {
+            let owner = function.routine.owner.as_ref();
+            cells.extend(owner.map(|it| (OWNER, to_bytes(&Some(it)))));
             cells.extend(
                 function
                     .routine
@@ -465,6 +473,7 @@ pub(crate) fn decode(oid: Oid, cells: &Cells) -> Option<Definition> {
             index.exclusion = optional_field(cells, EXCLUSION)?.unwrap_or_default()
         }
         Definition::Function(function) => {
+            function.routine.owner = optional_field(cells, OWNER)?;
             function.routine.aggregate = optional_field(cells, AGGREGATION)?
         }
         Definition::Table(table) => {
@@ -473,6 +482,7 @@ pub(crate) fn decode(oid: Oid, cells: &Cells) -> Option<Definition> {
                 rule: optional_field(cells, OWN_RULE)?,
             };
             table.priority = optional_field(cells, PRIORITY).flatten();
+            table.partitioned = optional_field(cells, PARTITIONED).flatten();
             table.set_aside = optional_field(cells, SET_ASIDE).flatten();
             // The other branch of a fork may have written a scope rule since.
             if cells.contains_key(&IS_LOCAL) {

@@ -36,6 +36,8 @@ pub struct TableDefinition {
     pub priority: Option<Priority>,
     /// The name of the unique index whose duplicates are set aside. A dump has the rule before the index.
     pub set_aside: Option<String>,
+    /// Set if it was imported from a partitioned table: the names of those partitions that had partitions of their own.
+    pub partitioned: Option<Vec<String>>,
 }
 
 /// The rule that makes a table's transactions urgent.
