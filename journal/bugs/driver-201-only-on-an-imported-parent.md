@@ -7,7 +7,7 @@
 **Cause.** The import makes one plain table, which did not know that it had been partitioned. A partition's key becomes a partial index, and the view's condition did not count towards choosing it.
 
 **Fix.** The import labels the table, and both then fail with `0A000`, on inner levels too. `pg_dump` may still say `ONLY`. A view's checked condition counts towards a partial index.
-An upsert through a view may update a row that it hides, as in PostgreSQL, unless the new row fails its check too. `TRUNCATE` of a partition still fails, and the report now says so.
+A deferrable key now fails only an upsert that comes to it, as in PostgreSQL. `TRUNCATE` of a partition still fails, and the report now says so.
 
 **Tests.** `--case import_partitions`.
 

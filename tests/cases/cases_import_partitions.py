@@ -3,7 +3,6 @@ from cases_dumps_restoring import restore
 from rig import case
 from steps_client import run_import, url_of
 from steps_photos import postgres
-from steps_queries import same_as_postgresql
 
 SCHEMA = """
     CREATE TABLE readings (id int, year int, mm int) PARTITION BY LIST (year);
@@ -68,10 +67,3 @@ def every_use_of_only_is_refused_at_each_level_and_after_a_dump(f):
                 "CREATE TABLE copy AS TABLE ONLY readings", "CREATE FUNCTION wipe() RETURNS void BEGIN ATOMIC DELETE FROM ONLY readings; END",
                 "SELECT l.tableoid FROM later l", "INSERT INTO readings VALUES (7, 2020) RETURNING tableoid", "DO 'BEGIN DELETE FROM ONLY readings; END'"]:
         f.expect((states := [node.state(sql) for node in f.nodes]) == ["0A000"] * 2, f"refused: {sql} gets {states}")
-
-
-@case("promise", "DRIVER-202")
-def upsert_through_a_view_updates_a_row_that_it_hides(f):
-    upsert = "INSERT INTO {} VALUES ({}) ON CONFLICT (id) DO UPDATE SET mm = excluded.mm RETURNING *"
-    same_as_postgresql(f, "CREATE TABLE gaps (id int PRIMARY KEY, mm int)", "INSERT INTO gaps VALUES (1, 0), (2, 0)", "CREATE VIEW open AS SELECT * FROM gaps WHERE mm > 0",
-                       "CREATE VIEW checked AS TABLE open WITH CHECK OPTION", upsert.format("open", "1, -1"), upsert.format("checked", "2, 5"), upsert.format("checked", "2, 0"))

@@ -81,7 +81,6 @@ impl Binder<'_> {
         let visible = target
             .view_conditions
             .iter()
-            .filter(|(.., is_checked)| *is_checked)
             .map(|(view, shown, _)| (view.clone(), shown.clone()))
             .collect();
         Ok(OnConflict {

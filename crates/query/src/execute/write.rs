@@ -313,17 +313,10 @@ impl<'p> WriteRows<'p> {
                 continue;
             }
             frame[on_conflict.excluded..][..self.row.len()].clone_from_slice(&self.row);
-            let mut unmet = Vec::new();
-            for visible in &on_conflict.visible {
-                frame[write.first..write.row_id()].clone_from_slice(&self.row);
-                if !visible.1.test(frame, run)? {
-                    unmet.push(visible);
-                }
-            }
             frame[write.first..write.row_id()].clone_from_slice(&existing.values);
             frame[write.row_id()] = row_id_value(id);
             frame[on_conflict.excluded + self.row.len()] = row_id_value(id);
-            for (view, condition) in unmet {
+            for (view, condition) in &on_conflict.visible {
                 if !condition.test(frame, run)? {
                     bail!(
                         OBJECT_NOT_IN_PREREQUISITE_STATE,

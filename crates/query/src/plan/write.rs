@@ -59,8 +59,7 @@ pub struct OnConflict {
     pub excluded: Slot,
     /// `DO UPDATE`.
     pub update: Option<Clause>,
-    /// The conditions of views `WITH CHECK OPTION`, each with its view's name. The new row or the one to update must meet
-    /// them, or an upsert into an imported partition could take a row from another.
+    /// The conditions of the views that the row to update must be visible through, each with its view's name.
     pub visible: Vec<(Text, Expr)>,
 }
 
