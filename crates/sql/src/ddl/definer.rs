@@ -34,10 +34,10 @@ impl Runner {
         let Some(old) = function.filter(|it| it.routine.owner.as_ref() != Some(&name)) else {
             return Ok(());
         };
-        if name != self.current_user() && !self.may_name_any_owner() {
-            if !old.routine.security_definer {
-                return Ok(());
-            }
+        let is_allowed = name == self.current_user() || self.may_name_any_owner();
+        if !(old.routine.security_definer || is_allowed && self.transaction.holds_everything()) {
+            return Ok(());
+        } else if !is_allowed {
             let refusal = error!(INSUFFICIENT_PRIVILEGE, "must be member of role \"{name}\"");
             return self.refuse_unless_restoring(refusal);
         }

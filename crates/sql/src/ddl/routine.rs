@@ -96,7 +96,12 @@ impl Runner {
             }
             Some(old) => check_replacement(&old.routine, &routine).map(|()| old.oid)?,
         };
-        routine.owner = Some(self.owner_after_change(catalog.function(oid)));
+        let old = catalog.function(oid);
+        routine.owner = old.and_then(|it| it.routine.owner.clone());
+        // Any node may repeat a statement that changes nothing.
+        if old.is_none_or(|it| it.routine != routine) {
+            routine.owner = Some(self.owner_after_change(old));
+        }
         let function = Arc::new(Function {
             oid,
             schema,
