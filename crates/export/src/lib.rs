@@ -10,9 +10,10 @@ mod oversized;
 mod replica;
 mod table;
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use postgres::error::SqlState;
 use postgres::{Client, Config, IsolationLevel, NoTls, Transaction};
 
 use crate::table::{Table, has_id};
@@ -21,6 +22,9 @@ use crate::table::{Table, has_id};
 const ROWS_AT_ONCE: usize = 10_000;
 /// A server that has been silent for this long is connected to again.
 const PATIENCE: Duration = Duration::from_secs(30);
+
+/// How often the rows that could not be copied are tried again. The feed does not tell of a value that has been mended.
+const RETRY_EVERY: Duration = Duration::from_secs(600);
 
 /// With these, either side reads the text of a value as the other meant it.
 const SETTINGS: &str = "SET search_path = pg_catalog; SET DateStyle = ISO; SET IntervalStyle = postgres; \
@@ -35,6 +39,9 @@ pub struct Export {
     tables: Vec<Table>,
     /// Whether PostgreSQL's own sessions read a `money` as hundredths, as the depot does.
     has_cents: bool,
+    /// Whether a row has failed to be copied. From then on, COPY goes in parts that can be tried again.
+    is_careful: bool,
+    retry_at: Instant,
 }
 
 /// How a round has ended.
@@ -49,7 +56,7 @@ pub enum Round {
         /// Whether the depot could not go on from PostgreSQL's position.
         was_lost: bool,
     },
-    /// It has written nothing, since the schema changed meanwhile or another export passed it.
+    /// It has written nothing, since the schema changed meanwhile, another export passed it, or a row needs more care.
     Overtaken,
 }
 
@@ -62,6 +69,8 @@ impl Export {
         Ok(Self {
             has_cents: replica::has_cents(&mut replica)?,
             tables: depot::tables(&mut depot)?,
+            is_careful: false,
+            retry_at: Instant::now(),
             depot,
             replica,
         })
@@ -78,7 +87,8 @@ impl Export {
         let mut snapshot = (snapshot.isolation_level(IsolationLevel::RepeatableRead)).start()?;
         let position = depot::position(&mut snapshot)?;
         let (mut tables, mut rows) = (0, 0);
-        if after.as_ref() == Some(&position) {
+        let retries = self.retry_at <= Instant::now() && oversized::count(&mut self.replica)? > 0;
+        if after.as_ref() == Some(&position) && !retries {
             let was_lost = false;
             return Ok(Round::Done {
                 tables,
@@ -109,7 +119,20 @@ impl Export {
             return Ok(Round::Overtaken);
         }
         let changes = after.as_ref().map(|it| depot::changes(&mut snapshot, it));
-        let changes = changes.transpose()?.flatten();
+        let mut changes = changes.transpose()?.flatten();
+        if let Some(changes) = changes.as_mut().filter(|_| retries) {
+            for (table, id) in oversized::ids(&mut round)? {
+                changes.rows.entry(table).or_default().push(id);
+            }
+        }
+        let is_careful = self.is_careful;
+        let copy = |snapshot: &mut Transaction,
+                    round: &mut Transaction,
+                    table: &Table,
+                    condition: &str| {
+            copy(snapshot, round, table, condition, is_careful)
+                .with_context(|| format!("could not copy the rows of {}", table.label()))
+        };
         let mut copy_all = || -> Result<()> {
             let reshaped = replica::reshape(&mut round, &self.tables)?;
             for table in &self.tables {
@@ -148,8 +171,18 @@ impl Export {
         {
             return Ok(Round::Overtaken);
         }
+        let state = copied.as_ref().err().and_then(oversized::state_of);
+        if !is_careful
+            && state.is_some_and(|it| oversized::is_refusal(it) || *it == SqlState::DATA_CORRUPTED)
+        {
+            self.is_careful = true;
+            return Ok(Round::Overtaken);
+        }
         copied?;
         round.commit()?;
+        if retries {
+            self.retry_at = Instant::now() + RETRY_EVERY;
+        }
         Ok(Round::Done {
             tables,
             rows,
@@ -188,25 +221,41 @@ fn copy(
     round: &mut Transaction,
     table: &Table,
     condition: &str,
+    is_careful: bool,
 ) -> Result<u64> {
     let (name, columns) = (table.sql_name(), table.sql_columns());
-    let mut copy = || -> Result<u64> {
-        // TRUNCATE would show an empty table to a query whose snapshot is older.
-        round.batch_execute(&format!("DELETE FROM {name} WHERE {condition}"))?;
-        let query = format!("COPY (SELECT {columns} FROM {name} WHERE {condition}) TO STDOUT");
+    // TRUNCATE would show an empty table to a query whose snapshot is older.
+    round.batch_execute(&format!("DELETE FROM {name} WHERE {condition}"))?;
+    oversized::forget(round, table, condition)?;
+    let query = format!("COPY (SELECT {columns} FROM {name} WHERE {condition}) TO STDOUT");
+    let statement = format!("COPY {name} ({columns}) FROM STDIN");
+    if !is_careful {
         let mut reader = depot::copy_out(snapshot, &query)?;
-        let statement = format!("COPY {name} ({columns}) FROM STDIN");
-        if oversized::are_possible_in(table) {
-            oversized::forget(round, table, condition)?;
-            let (count, ids) = oversized::copy_others(round, &statement, reader)?;
-            for id in ids {
-                oversized::keep(snapshot, round, table, id)?;
-            }
-            return Ok(count);
-        }
         let mut writer = round.copy_in(&statement)?;
         std::io::copy(&mut reader, &mut writer)?;
-        Ok(writer.finish()?)
+        return Ok(writer.finish()?);
+    }
+
+    let attempt = |it: &mut Transaction| {
+        oversized::copy_others(round, &statement, depot::copy_out(it, &query)?)
     };
-    copy().with_context(|| format!("could not copy the rows of {}", table.label()))
+    if let Some((count, refused)) = oversized::if_readable(snapshot, attempt)? {
+        for id in refused {
+            oversized::keep(snapshot, round, table, id)?;
+        }
+        return Ok(count);
+    }
+    // Ever smaller parts lead to the rows that cannot be read.
+    let rows = snapshot.query(
+        &format!("SELECT _row_id::text FROM {name} WHERE {condition}"),
+        &[],
+    )?;
+    let ids = Vec::from_iter(rows.into_iter().map(|row| row.get::<_, String>(0)));
+    if let [id] = &ids[..] {
+        return oversized::keep(snapshot, round, table, id.clone()).map(|()| 0);
+    }
+    let parts = ids.chunks((ids.len() / 100).clamp(1, ROWS_AT_ONCE));
+    parts
+        .map(|part| copy(snapshot, round, table, &has_id(part), true))
+        .sum()
 }

@@ -1,24 +1,54 @@
-//! Rows that no page of PostgreSQL's can hold. It moves long values out of a row, but not hundreds of short ones.
+//! Rows that cannot be copied. No page of PostgreSQL's holds hundreds of short values, its parser of XML is stricter than
+//! the depot's, and a large value may be lost.
 //!
 //! Such a row goes to `siding_export.oversized_rows` as JSON, in the same round, so that it stops nothing and is not lost.
 
 use std::io::{BufRead, Write};
 
 use anyhow::{Context, Result};
-use postgres::error::SqlState;
+use postgres::error::{DbError, SqlState};
 use postgres::{Client, Transaction};
 
 use crate::table::{Table, has_id};
 
 pub(crate) const CREATION: &str = "CREATE TABLE siding_export.oversized_rows (table_name text, _row_id uuid, row_data json NOT NULL, PRIMARY KEY (table_name, _row_id))";
 
-/// So many fit a page whatever their types, of which the widest has 64 bytes.
-const SAFE_COLUMNS: usize = 120;
 /// So much of a COPY is kept, to be tried again row by row.
 const BATCH_BYTES: usize = 1 << 20;
 
-pub(crate) fn are_possible_in(table: &Table) -> bool {
-    table.columns.len() > SAFE_COLUMNS
+/// Whether PostgreSQL has refused a row for its values.
+pub(crate) fn is_refusal(state: &SqlState) -> bool {
+    *state == SqlState::PROGRAM_LIMIT_EXCEEDED || state.code().starts_with("22")
+}
+
+pub(crate) fn state_of(error: &anyhow::Error) -> Option<&SqlState> {
+    let cause = error.chain().find_map(|it| it.downcast_ref::<DbError>());
+    cause.map(DbError::code)
+}
+
+/// `None` if `read` comes to a value that the depot cannot read.
+pub(crate) fn if_readable<T>(
+    snapshot: &mut Transaction,
+    read: impl FnOnce(&mut Transaction) -> Result<T>,
+) -> Result<Option<T>> {
+    let mut attempt = snapshot.transaction()?;
+    match read(&mut attempt) {
+        Err(error) if state_of(&error) == Some(&SqlState::DATA_CORRUPTED) => Ok(None),
+        outcome => {
+            let found = outcome?;
+            attempt.commit()?;
+            Ok(Some(found))
+        }
+    }
+}
+
+/// Each with the label of its table.
+pub(crate) fn ids(round: &mut Transaction) -> Result<Vec<(String, String)>> {
+    let rows = round.query(
+        "SELECT table_name, _row_id::text FROM siding_export.oversized_rows",
+        &[],
+    )?;
+    Ok(rows.iter().map(|row| (row.get(0), row.get(1))).collect())
 }
 
 pub(crate) fn count(replica: &mut Client) -> Result<i64> {
@@ -69,7 +99,7 @@ fn copy_if_all_fit(round: &mut Transaction, statement: &str, lines: &str) -> Res
     let mut writer = round.copy_in(statement)?;
     writer.write_all(lines.as_bytes())?;
     let copied = match writer.finish() {
-        Err(error) if error.code() == Some(&SqlState::PROGRAM_LIMIT_EXCEEDED) => {
+        Err(error) if error.code().is_some_and(is_refusal) => {
             round.batch_execute("ROLLBACK TO attempt")?;
             None
         }
@@ -79,18 +109,38 @@ fn copy_if_all_fit(round: &mut Transaction, statement: &str, lines: &str) -> Res
     Ok(copied)
 }
 
+/// The JSON leaves out the columns that cannot be read.
 pub(crate) fn keep(
     snapshot: &mut Transaction,
     round: &mut Transaction,
     table: &Table,
     id: String,
 ) -> Result<()> {
-    let (name, columns) = (table.sql_name(), table.sql_columns());
-    let condition = has_id(std::slice::from_ref(&id));
-    let query = format!(
-        "SELECT to_json(r.*)::text FROM (SELECT {columns} FROM {name} WHERE {condition}) r"
-    );
-    let json: String = snapshot.query_one(&query, &[])?.try_get(0)?;
+    let (name, condition) = (table.sql_name(), has_id(std::slice::from_ref(&id)));
+    let mut read = |columns: &[String]| {
+        let columns = Table {
+            columns: columns.to_vec(),
+            ..table.clone()
+        }
+        .sql_columns();
+        let query = format!(
+            "SELECT to_json(r.*)::text FROM (SELECT {columns} FROM {name} WHERE {condition}) r"
+        );
+        if_readable(snapshot, |it| {
+            Ok(it.query_one(&query, &[])?.try_get::<_, String>(0)?)
+        })
+    };
+    let mut json = read(&table.columns)?;
+    if json.is_none() {
+        let mut readable = Vec::new();
+        for column in table.columns.chunks(1) {
+            if read(column)?.is_some() {
+                readable.extend_from_slice(column);
+            }
+        }
+        json = read(&readable)?;
+    }
+    let json = json.context("a value has just become unreadable")?;
     let insert =
         "INSERT INTO siding_export.oversized_rows VALUES ($1, $2::text::uuid, $3::text::json)";
     round.execute(insert, &[&table.label(), &id, &json])?;

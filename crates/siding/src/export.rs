@@ -74,7 +74,7 @@ fn follow(mut export: Export, options: &Options, last_failure: &mut Option<Strin
         if std::mem::replace(&mut oversized, export.oversized_rows()?) != oversized && oversized > 0
         {
             let problem = format!(
-                "{oversized} rows are too wide for their tables in PostgreSQL, and are in siding_export.oversized_rows instead"
+                "{oversized} rows are too wide for PostgreSQL or have a value that cannot be copied, and are in siding_export.oversized_rows instead"
             );
             ensure!(!options.once, "all else was copied, but {problem}");
             eprintln!("{problem}.");
