@@ -21,7 +21,7 @@ use siding_values::{Expr, ExprKind, Text, Type, Volatility};
 pub use access::{Access, IndexRange, KeyBound, KeyValues, Probe, Search};
 pub use grouping::{Aggregate, AggregateCall, Frame, FrameBound, Window, WindowCall};
 pub use slots::{Slots, add_reads, reads_any, reads_only, substitute};
-pub use write::{Action, Clause, OnConflict, Recheck, Write, WriteTarget};
+pub use write::{Action, Arbiters, Clause, OnConflict, Recheck, Write, WriteTarget};
 
 use crate::VirtualRelation;
 

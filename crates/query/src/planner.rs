@@ -10,6 +10,7 @@
 //! constraint, UNIQUE, NOT NULL and foreign keys inform estimates but never remove work.
 
 mod access;
+mod arbiters;
 mod conditions;
 mod defer;
 mod estimate;
@@ -31,7 +32,7 @@ use std::sync::Arc;
 use siding_tables::{Catalog, Table};
 use siding_values::{Expr, ExprKind};
 
-pub use conditions::{implies_predicate, key_expression};
+pub use conditions::key_expression;
 use estimate::{Goal, HASH_BUILD, OPERATION, sort_cost};
 pub use simplify::simplify;
 pub use statistics::Facts;

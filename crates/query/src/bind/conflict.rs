@@ -1,15 +1,14 @@
 //! Binding ON CONFLICT, and choosing the unique indexes that it watches.
 
 use siding_syntax::ast::{self, ConflictAction, ConflictTarget};
+use siding_tables::Table;
 use siding_tables::catalog::{Expression, Index, KeySource};
-use siding_tables::{Oid, Table};
-use siding_values::{Error, Expr, Field, Result, Type, bail, error};
+use siding_values::{Error, Expr, ExprKind, Field, Result, Type, bail, error};
 
 use super::Binder;
 use super::scope::{Item, Place};
 use super::target::Target;
-use crate::plan::{Clause, OnConflict, WriteTarget};
-use crate::planner::{implies_predicate, key_expression};
+use crate::plan::{Arbiters, Clause, OnConflict, WriteTarget};
 
 impl Binder<'_> {
     pub(super) fn on_conflict(
@@ -22,14 +21,16 @@ impl Binder<'_> {
                 "ON CONFLICT on a view with INSTEAD OF triggers",
             ));
         };
-        let indexes = match (&clause.target, &clause.action) {
+        let arbiters = match (&clause.target, &clause.action) {
             (Some(named), _) => self.watched_indexes(table, target, named)?,
-            (None, ConflictAction::Nothing) => table
-                .indexes
-                .iter()
-                .filter(|it| it.forbids_collisions())
-                .map(|it| it.oid)
-                .collect(),
+            (None, ConflictAction::Nothing) => Arbiters::Known(
+                table
+                    .indexes
+                    .iter()
+                    .filter(|it| it.forbids_collisions())
+                    .map(|it| it.oid)
+                    .collect(),
+            ),
             (None, _) => {
                 bail!(
                     SYNTAX_ERROR,
@@ -38,7 +39,9 @@ impl Binder<'_> {
             }
         };
         let is_exclusion = |oid: &_| table.index(*oid).is_some_and(|it| it.is_exclusion());
-        if !matches!(clause.action, ConflictAction::Nothing) && indexes.iter().any(is_exclusion) {
+        if !matches!(clause.action, ConflictAction::Nothing)
+            && matches!(&arbiters, Arbiters::Known(it) if it.iter().any(is_exclusion))
+        {
             bail!(
                 WRONG_OBJECT_TYPE,
                 "ON CONFLICT DO UPDATE not supported with exclusion constraints"
@@ -51,7 +54,7 @@ impl Binder<'_> {
         } = &clause.action
         else {
             return Ok(OnConflict {
-                indexes,
+                arbiters,
                 excluded,
                 update: None,
                 visible: Vec::new(),
@@ -84,7 +87,7 @@ impl Binder<'_> {
             .map(|(view, shown, _)| (view.clone(), shown.clone()))
             .collect();
         Ok(OnConflict {
-            indexes,
+            arbiters,
             excluded,
             update: Some(Clause {
                 matched: true,
@@ -148,8 +151,7 @@ impl Binder<'_> {
         table: &Table,
         target: &Target,
         named: &ConflictTarget,
-    ) -> Result<Vec<Oid>> {
-        let first = target.first;
+    ) -> Result<Arbiters> {
         let (keys, filter) = match named {
             ConflictTarget::Index { keys, filter } => (keys, filter),
             ConflictTarget::Constraint(name) => {
@@ -170,7 +172,9 @@ impl Binder<'_> {
                         "constraint in ON CONFLICT clause has no associated index"
                     )
                 };
-                return Ok(vec![constraint.index().ok_or_else(unindexed)?]);
+                return Ok(Arbiters::Known(vec![
+                    constraint.index().ok_or_else(unindexed)?,
+                ]));
             }
         };
         let mut keys = self.placed(Place::stored("index expressions"), |binder| {
@@ -190,33 +194,26 @@ impl Binder<'_> {
             .iter()
             .filter(|(.., is_checked)| *is_checked);
         conditions.extend(checked.flat_map(|(_, shown, _)| shown.clone().conjuncts()));
-        keys.iter_mut()
-            .chain(&mut conditions)
-            .for_each(|expr| expr.fold_constants(self));
-        let fits = |index: &Index| {
-            let own: Vec<Expr> = index
-                .keys
-                .iter()
-                .map(|key| key_expression(table, key, first))
-                .collect();
-            let covers = |all: &[Expr], some: &[Expr]| {
-                some.iter()
-                    .all(|key| all.iter().any(|it| it.peel() == key.peel()))
-            };
-            covers(&own, &keys)
-                && covers(&keys, &own)
-                && implies_predicate(&conditions, index, first)
-        };
-        let unique = table.indexes.iter().filter(|it| it.unique);
-        let fitting =
-            unique.filter(|it| fits(it) || self.bound_anew(table, it).is_some_and(|it| fits(&it)));
-        let indexes = Vec::from_iter(fitting.map(|it| it.oid));
-        if indexes.is_empty() {
-            bail!(
-                INVALID_COLUMN_REFERENCE,
-                "there is no unique or exclusion constraint matching the ON CONFLICT specification"
-            );
+        let mut is_parameter = |part: &Expr| matches!(part.kind, ExprKind::Parameter(_));
+        let must_wait = keys
+            .iter()
+            .chain(&conditions)
+            .any(|it| it.any(&mut is_parameter));
+        let mut candidates = Vec::new();
+        for index in table.indexes.iter().filter(|it| it.unique) {
+            candidates.push(Index::clone(index));
+            candidates.extend(self.bound_anew(table, index));
         }
-        Ok(indexes)
+        let described = Arbiters::Described {
+            keys,
+            conditions,
+            candidates,
+        };
+        if must_wait {
+            return Ok(described);
+        }
+        described
+            .choose(table, target.first, self)
+            .map(Arbiters::Known)
     }
 }

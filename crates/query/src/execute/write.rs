@@ -27,6 +27,8 @@ pub struct WriteRows<'p> {
     /// The new row, or the old one if it was deleted.
     row: Vec<Value>,
     overwritten: Overwritten,
+    /// The indexes that ON CONFLICT watches.
+    arbiters: Vec<siding_tables::Oid>,
 }
 
 /// The row that an UPDATE or DELETE is about to change.
@@ -63,6 +65,7 @@ impl<'p> WriteRows<'p> {
             writers: [None, None, None],
             row: Vec::new(),
             overwritten: Overwritten::default(),
+            arbiters: Vec::new(),
         }
     }
 
@@ -289,7 +292,7 @@ impl<'p> WriteRows<'p> {
     ) -> Result<Option<bool>> {
         let (write, transaction) = (self.write, run.session().transaction());
         while let Some(id) =
-            transaction.find_conflict(table, &on_conflict.indexes, &mut self.row, run.session())?
+            transaction.find_conflict(table, &self.arbiters, &mut self.row, run.session())?
         {
             let Some(update) = &on_conflict.update else {
                 return Ok(Some(false));
@@ -303,12 +306,8 @@ impl<'p> WriteRows<'p> {
                 }
             };
             // Its key may have changed while the lock was awaited.
-            if transaction.find_conflict(
-                table,
-                &on_conflict.indexes,
-                &mut self.row,
-                run.session(),
-            )? != Some(id)
+            if transaction.find_conflict(table, &self.arbiters, &mut self.row, run.session())?
+                != Some(id)
             {
                 continue;
             }
@@ -417,6 +416,9 @@ impl<'p> Operator<'p> for WriteRows<'p> {
         if let WriteTarget::Table(table) = &self.write.target {
             let transaction = run.session().transaction();
             transaction.note_read_by_set(table, &read_by_set(self.write));
+            if let Some(on_conflict) = &self.write.on_conflict {
+                self.arbiters = on_conflict.arbiters.choose(table, self.write.first, run)?;
+            }
         }
         for event in [Event::Insert, Event::Update, Event::Delete] {
             if self

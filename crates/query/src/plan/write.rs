@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use siding_tables::catalog::View;
+use siding_tables::catalog::{Index, View};
 use siding_tables::{Oid, Table};
 use siding_values::{Expr, Text};
 
@@ -54,13 +54,25 @@ pub enum Action {
 
 #[derive(Clone, Debug)]
 pub struct OnConflict {
-    pub indexes: Vec<Oid>,
+    pub arbiters: Arbiters,
     /// Where the columns of `excluded` start.
     pub excluded: Slot,
     /// `DO UPDATE`.
     pub update: Option<Clause>,
     /// The conditions of the views that the row to update must be visible through, each with its view's name.
     pub visible: Vec<(Text, Expr)>,
+}
+
+/// The unique indexes that an ON CONFLICT watches.
+#[derive(Clone, Debug)]
+pub enum Arbiters {
+    Known(Vec<Oid>),
+    /// Those that have these keys, and cover the rows that meet these conditions. Either may have parameters.
+    Described {
+        keys: Vec<Expr>,
+        conditions: Vec<Expr>,
+        candidates: Vec<Index>,
+    },
 }
 
 /// In READ COMMITTED, a row that changed while its lock was awaited is put into its slots, and all that led to its

@@ -291,15 +291,18 @@ fn implies(known: &Expr, wanted: &Expr) -> bool {
     {
         return true;
     }
+    if matches!(&known.kind, ExprKind::Or(parts) if parts.iter().all(|part| implies(part, wanted)))
+    {
+        return true;
+    }
     if implies_bound(known, wanted) || implies_exclusion(known, wanted) {
         return true;
     }
     let [slot] = wanted.columns()[..] else {
         return false;
     };
-    if matches!(&wanted.kind, ExprKind::Is { operand, test: Test::NotNull } if operand.as_column().is_some() && !operand.ty.is_record())
-    {
-        return rejects_nulls(known, &|other| other == slot);
+    if present_column(wanted).is_some() {
+        return present_column(known) == Some(slot) || rejects_nulls(known, &|other| other == slot);
     }
     // If the column can only have certain values, try each. Values that are equal must then be interchangeable.
     let mut demands = Vec::new();
@@ -328,6 +331,20 @@ fn implies(known: &Expr, wanted: &Expr) -> bool {
         && values
             .iter()
             .all(|value| value.as_constant().is_some_and(passes))
+}
+
+/// The column of `x IS NOT NULL` or `NOT (x IS NULL)`.
+fn present_column(condition: &Expr) -> Option<Slot> {
+    let (inner, wanted) = match &condition.kind {
+        ExprKind::Not(inner) => (&**inner, Test::Null),
+        _ => (condition, Test::NotNull),
+    };
+    match &inner.kind {
+        ExprKind::Is { operand, test } if *test == wanted && !operand.ty.is_record() => {
+            operand.as_column()
+        }
+        _ => None,
+    }
 }
 
 /// Whether both say that one expression has none of some constants, and `known` names all that `wanted` does.
