@@ -129,3 +129,27 @@ def new_sequence_that_no_column_owns_repeats_borrowed_tickets(f):
         depot.run(["CREATE SEQUENCE IF NOT EXISTS new AS smallint", "SELECT setval('new', 1000)"])
     repeats = sum(map(len, taken.values())) - len(set.union(*taken.values()))
     f.expect(not repeats, f"no-collision: {repeats} tickets were handed out before")
+
+
+@case("wrong", "DRIVER-290")
+def functions_inherit_the_collation_of_their_arguments(f):
+    def define(head, body, language="plpgsql"):
+        return f"CREATE FUNCTION {head} IMMUTABLE LANGUAGE {language} AS $${body}$$"
+    calls = ["eq({}, 'ann')", "eq({} COLLATE \"C\", 'ann')", "is_ann({})", "locals({})", "any_is_ann('x', {})", "any_is_ann(VARIADIC ARRAY[{}])", "checked({})",
+             "(SELECT min(n) FROM with_others({}) n)", "(SELECT min(n) FROM numbered({}))", "(split({})).is_same", "(split({})).copy = 'ann'", "nested({})"]
+    same_as_postgresql(
+        f, *STAFF, "CREATE DOMAIN short AS text CHECK (length(VALUE) < 4)", define("eq(x text, y text) RETURNS bool", "SELECT x = y", "sql"),
+        define("is_ann(x varchar, y text = 'ann') RETURNS bool", "BEGIN RETURN x = y; END"),
+        define("locals(x text) RETURNS text", "DECLARE a text = 'a'; b visits.name%TYPE = 'b'; c short = 'c'; BEGIN RETURN concat(a = 'A', b = 'B', c = 'C'); END"),
+        define("any_is_ann(VARIADIC x text[]) RETURNS bool", "SELECT 'ann' = ANY (x)", "sql"), define("checked(x short) RETURNS bool", "BEGIN RETURN x = 'ann'; END"),
+        define("with_others(x text) RETURNS SETOF text", "BEGIN RETURN NEXT x; RETURN QUERY SELECT 'al'; END"),
+        define("numbered(x text) RETURNS TABLE (i int, n text)", "VALUES (1, x), (2, 'al')", "sql"),
+        define("split(x text, OUT copy text, OUT is_same bool)", "BEGIN copy = 'ANN'; is_same = copy = 'ann'; END"),
+        define("nested(x text) RETURNS bool", "BEGIN RETURN eq(x, 'ANN'); END"), define("lesser(text, text) RETURNS text", "SELECT least($1, $2)", "sql"),
+        define("spoil(x short) RETURNS text", "BEGIN x = 'too long'; RETURN x; END"),
+        "CREATE AGGREGATE first_name(text) (sfunc = lesser, stype = text, initcond = 'Zed')",
+        *(f"SELECT {call.format('name')} FROM {table}" for call in calls for table in ("staff", "visits", "staff")), "SELECT spoil(name) FROM staff",
+        "ALTER TABLE staff ADD is_chief bool GENERATED ALWAYS AS (eq(name, 'ANN')) STORED, ADD CHECK (NOT is_ann(name, 'bo'))", "INSERT INTO staff VALUES ('BO')",
+        "INSERT INTO staff VALUES ('alice')", "TABLE staff ORDER BY 1", "SELECT first_name(name) FROM staff", "SELECT checked(name) FROM staff",
+        "INSERT INTO visits VALUES (repeat('x', 99000))", define("all_visits(text) RETURNS SETOF text", "TABLE visits", "sql"),
+        "SELECT length(max(n)) FROM staff, all_visits(name) n")

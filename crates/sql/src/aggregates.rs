@@ -36,8 +36,29 @@ fn with_definition<T>(call: &Call, work: impl FnOnce(&Aggregation) -> Result<T>)
             "aggregate {} does not exist", call.function.name
         )
     })?;
+    let collation = (0..call.arguments.len()).find_map(|it| call.ty(it).collation());
+    let collated = collation.map(|it| under(found, it));
+    let found = collated.as_ref().unwrap_or(found);
     // Another role may have chosen its functions.
     runner.foreign_if(true, || work(found))
+}
+
+/// The same aggregate, whose functions are given this collation.
+fn under(aggregate: &Aggregation, collation: &siding_values::Collation) -> Aggregation {
+    let mut aggregate = aggregate.clone();
+    for call in [&mut aggregate.step]
+        .into_iter()
+        .chain(&mut aggregate.finish)
+    {
+        call.walk_mut(&mut |part| {
+            if part.as_constant().is_some() || part.ty.as_domain().is_some() {
+                *part = part.clone().collate(Some(collation), false);
+            } else {
+                part.ty = part.ty.with_collation(Some(collation));
+            }
+        });
+    }
+    aggregate
 }
 
 impl Fold {

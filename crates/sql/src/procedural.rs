@@ -586,7 +586,7 @@ impl Runner {
             );
         }
         let actual = |(index, ty): (usize, &Type)| {
-            if ty.is_polymorphic() {
+            if ty.is_polymorphic() || call.ty(index).collation().is_some() {
                 call.ty(index).clone()
             } else {
                 ty.clone()
@@ -621,6 +621,7 @@ impl Runner {
                     super::ddl::with_arguments(&function.name, routine),
                     wanted,
                 );
+                frame.collation = types.iter().find_map(Type::collation).cloned();
                 let mut arguments = call.values.iter().cloned().zip(types);
                 let polymorphic = routine
                     .parameters
@@ -652,6 +653,7 @@ impl Runner {
                         passed.unwrap_or((Value::Null, declared)),
                         is_output(parameter),
                     );
+                    frame.inherit_collation(slot, self.current(&parameter.data_type))?;
                 }
                 self.session
                     .secrets

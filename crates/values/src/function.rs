@@ -124,6 +124,11 @@ impl Function {
         }
     }
 
+    /// PostgreSQL's own objects, and Siding's, have lower OIDs.
+    fn is_users(&self) -> bool {
+        self.oid >= 16384
+    }
+
     /// Its name if it is PostgreSQL's own, and else empty: a user's `max` may mean anything.
     pub fn builtin_name(&self) -> &str {
         if self.schema == "pg_catalog" {

@@ -127,6 +127,9 @@ impl Frame<'_> {
                 variable.name
             );
         } else {
+            if let Some(domain) = self.domains.get(&slot) {
+                convert(self.runner, value.clone(), &ty, domain)?;
+            }
             let mut value = convert(self.runner, value, &ty, &self.types[slot])?;
             // A variable of its own is there to be used, perhaps in a loop.
             if let Value::Large(large) = &value {

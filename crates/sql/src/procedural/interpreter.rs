@@ -27,6 +27,10 @@ pub struct Frame<'a> {
     /// By slot. They are also the parameters of every embedded statement.
     pub values: Vec<Value>,
     pub types: Vec<Type>,
+    /// That of the call's arguments.
+    pub collation: Option<siding_values::Collation>,
+    /// The declared types of the variables whose domains have given way to that.
+    pub domains: std::collections::BTreeMap<Slot, Type>,
     /// The rows that the last statement touched.
     pub row_count: u64,
     /// The error that the innermost running handler caught.
@@ -114,6 +118,8 @@ impl<'a> Frame<'a> {
             types: vec![Type::RECORD; program.variables.len()],
             row_count: 0,
             caught: None,
+            collation: None,
+            domains: Default::default(),
             dynamic_memory: None,
             name,
             wanted,
@@ -202,7 +208,40 @@ impl<'a> Frame<'a> {
         })
     }
 
+    /// Gives a variable the collation of the call.
+    pub fn inherit_collation(&mut self, slot: Slot, declared: Type) -> Result<()> {
+        let Some(collation) = &self.collation else {
+            return Ok(());
+        };
+        let collated = self.types[slot].with_collation(Some(collation));
+        if collated.collation().is_some() {
+            if siding_tables::catalog::is_users(declared.oid()) {
+                self.domains.insert(slot, declared);
+            }
+            let value = convert(
+                self.runner,
+                self.values[slot].clone(),
+                &self.types[slot],
+                &collated,
+            )?;
+            self.give(slot, (value, collated), false);
+        }
+        Ok(())
+    }
+
     pub fn declare(&mut self, slot: Slot, default: Option<&Sql>) -> Result<()> {
+        self.initialise(slot, default)?;
+        match self.program.variables[slot].declared_type {
+            DeclaredType::Named(_) => self.inherit_collation(slot, self.types[slot].clone())?,
+            DeclaredType::LikeVariable(other) if let Some(domain) = self.domains.get(&other) => {
+                self.domains.insert(slot, domain.clone());
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn initialise(&mut self, slot: Slot, default: Option<&Sql>) -> Result<()> {
         let (runner, variable) = (self.runner, &self.program.variables[slot]);
         let declared = match &variable.declared_type {
             _ if variable.cursor.is_some() => (Value::text(&variable.name), Type::REFCURSOR),

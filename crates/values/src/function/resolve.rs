@@ -398,13 +398,27 @@ impl<'a> Candidate<'a> {
         let cast = |((wanted, _), value): ((Type, usize), Expr)| match wanted.is(&Type::ANY) {
             true if value.as_constant().is_some() => Ok(value),
             true => value.settle(context),
-            false => value.coerce(&actual(&wanted)?, Coercion::Implicit, context),
+            false => {
+                let value = value.coerce(&actual(&wanted)?, Coercion::Implicit, context)?;
+                // After the cast, so that a domain is checked.
+                let inherits = collation.is_some() && function.is_users();
+                Ok(if inherits {
+                    value.collate(collation.as_ref(), false)
+                } else {
+                    value
+                })
+            }
         };
         let mut values = placed.into_iter().map(cast).collect::<Result<Vec<_>>>()?;
         match function.arguments.last().filter(|_| function.variadic) {
             Some(ty) if self.spreads && !ty.is(&Type::ANY) => {
                 let elements = values.split_off(declared - 1);
-                values.push(Expr::new(ExprKind::Array(elements), bindings.apply(ty)?));
+                let ty = bindings.apply(ty)?;
+                let ty = match elements.first() {
+                    Some(first) if function.is_users() => ty.with_collation(first.ty.collation()),
+                    _ => ty,
+                };
+                values.push(Expr::new(ExprKind::Array(elements), ty));
             }
             Some(ty) if !self.spreads && ty.is(&Type::ANY) => {
                 if values[declared - 1].ty.element().is_none() {
@@ -423,9 +437,7 @@ impl<'a> Candidate<'a> {
             return Expr::compare(comparison, left, right, context);
         }
         let mut ty = bindings.apply(&function.result)?;
-        // The rows of a user's function may have large values, which are not loaded to be given one.
-        let is_users_set = function.returns_set && matches!(function.body, Body::Host);
-        if collation.is_some() && ty.definition().is_none() && !is_users_set {
+        if collation.is_some() && ty.definition().is_none() {
             ty = ty.with_collation(collation.as_ref());
         }
         Ok(Expr::new(
