@@ -1,14 +1,14 @@
 //! The blocking surface that the rest of the node uses.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use siding_members::{Coverage, Member, Membership, Refusal};
+use siding_members::{Coverage, LastFullDepot, Member, Membership, Refusal};
 use siding_store::{BlobId, NodeId, Reached, Store, Unsynced};
 use siding_sync::blobs::Exchange;
 use siding_transport::{Dialler, Identity, Listener, TcpDialler, TcpListener};
@@ -220,6 +220,45 @@ impl Network {
     /// Why this node's fleet does not let it in, if it is known not to. Being offline is no reason.
     pub fn shut_out(&self) -> Option<Refusal> {
         self.node.shut_out()
+    }
+
+    /// Why the fleet does not let `member` in. That may be known before the roster has it.
+    pub fn refusal_of(&self, member: &Member) -> Option<Refusal> {
+        if member.node == self.node.id {
+            return self.shut_out();
+        }
+        (member.shut_out).or_else(|| self.node.authority.expelled_for(member.node))
+    }
+
+    /// [`Membership::revoke_with`], which works on a full disk too. Like the last full depot, it spares a depot whose
+    /// attachments this one is still taking over.
+    pub fn revoke(&self, name: &str, last: LastFullDepot) -> Result<BTreeSet<NodeId>> {
+        let node = &self.node;
+        if last == LastFullDepot::Keep && node.is_depot(node.id) {
+            for peer in node.membership.roster().named(name)? {
+                if node.is_depot(peer)
+                    && self
+                        .blobs()
+                        .has_yet_to_fetch_from(peer, self.has_scopes_since())?
+                {
+                    return Err(siding_members::Error::LastKeeper(name.to_owned()).into());
+                }
+            }
+        }
+        let keep = |revocations| node.keep_own_revocations(revocations).is_ok();
+        Ok(node.membership.revoke_with(name, last, keep)?)
+    }
+
+    /// How many attachments a keeper lacks, at the least, that are older than its scopes. Their authors may have let go of them.
+    pub fn attachments_to_take_over(&self) -> Result<usize> {
+        Ok(self
+            .blobs()
+            .old_attachments_to_fetch(self.has_scopes_since())?)
+    }
+
+    fn has_scopes_since(&self) -> u64 {
+        let own = self.node.authority.member(self.node.id);
+        own.map_or(0, |it| it.has_scopes_since())
     }
 
     /// `text` for someone who has not logged in: each `--peer` goes by its number.

@@ -310,8 +310,8 @@ impl Effects {
     /// Inserts a row that the BEFORE triggers have seen.
     pub fn insert(&mut self, host: &dyn Host, writer: &Writer, new: &mut [Value]) -> Result<RowId> {
         let start = host.transaction().start_writing();
-        let id = host.insert(writer.table()?, new)?;
-        host.note_stored_row(writer.table()?, new)?;
+        let id = host.transaction().insert(writer.table()?, new, host)?;
+        host.note_stored_row(writer.table()?, id, &[new])?;
         self.note(host, writer, start, None, Some(new)).map(|()| id)
     }
 
@@ -339,8 +339,7 @@ impl Effects {
         let start = host.transaction().start_writing();
         host.transaction()
             .update_columns(writer.table()?, old, new, set, host)?;
-        host.note_stored_row(writer.table()?, &old.values)?;
-        host.note_stored_row(writer.table()?, new)?;
+        host.note_stored_row(writer.table()?, old.id, &[&old.values, new])?;
         self.note(host, writer, start, Some(old), Some(new))
             .map(|()| true)
     }

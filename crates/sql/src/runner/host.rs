@@ -208,20 +208,17 @@ impl Host for Runner {
         crate::administration::open(relation, snapshot, read).transpose()
     }
 
-    fn insert(
+    fn note_stored_row(
         &self,
         table: &Arc<siding_tables::Table>,
-        row: &mut [Value],
-    ) -> Result<siding_tables::RowId> {
-        self.insert_traced(table, row)
+        id: siding_tables::RowId,
+        versions: &[&[Value]],
+    ) -> Result<()> {
+        self.trace_stored_row(table, id, versions)
     }
 
-    fn note_stored_row(&self, table: &Arc<siding_tables::Table>, row: &[Value]) -> Result<()> {
-        self.trace_stored_row(table, row)
-    }
-
-    fn note_listed_row(&self, table: Oid) -> Result<()> {
-        self.trace_listed_row(table)
+    fn note_listed_row(&self, table: Oid, was_private: bool) -> Result<()> {
+        self.trace_listed_row(table, was_private)
     }
 
     fn memory(&self) -> &siding_query::Memory {

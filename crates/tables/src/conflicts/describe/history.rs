@@ -7,7 +7,7 @@ use std::collections::hash_map::Entry;
 use foldhash::HashMap;
 use siding_store::{
     ColumnId, HistoryEntry, HistorySearch, HistoryValue, HybridTimestamp, Operation, RowId, RowKey,
-    TableId, Version, WriterId,
+    ScopeId, TableId, Version, WriterId,
 };
 use siding_values::{Json, Result, Value};
 
@@ -28,6 +28,8 @@ pub struct HistoryRow {
     pub written_by: Option<String>,
     pub table: Oid,
     pub table_name: Option<String>,
+    /// Whether not every node had the row, whatever the rule of its table is now.
+    pub was_private: bool,
     pub row_id: RowId,
     pub operation: &'static str,
     /// jsonb, or NULL for an insert.
@@ -153,6 +155,7 @@ impl HistoryRows {
             written_by: self.authors[&writer].clone(),
             table: entry.key.table.0,
             table_name: describer.catalog.listed_name(entry.key.table.0),
+            was_private: entry.scopes != (ScopeId::GLOBAL, ScopeId::GLOBAL),
             row_id: entry.key.row,
             operation,
             old_data,
@@ -192,6 +195,7 @@ impl HistoryRows {
                 }
             }
         }
+        fields.extend(describer.added(key.table.0, stored.iter().map(|it| it.0)));
         fields.extend(describer.with_distinct_names(key.table.0, stored));
         let (names, values): (Vec<_>, Vec<_>) = fields.into_iter().unzip();
         Json::object(names.iter().map(String::as_str).zip(values)).into()
@@ -201,7 +205,8 @@ impl HistoryRows {
 impl Describer<'_> {
     /// The column whose values `cell` has, as queries read it or last did.
     fn column_today(&self, table: TableId, cell: ColumnId) -> Option<Column> {
-        let stored = self.column_ever(table.0, cell)?;
+        let stored =
+            (self.column_ever(table.0, cell)).or_else(|| self.sum_with_tallies(table.0, cell))?;
         let table = self.catalog.table(table.0);
         let live = table.and_then(|it| it.columns.iter().find(|it| it.oid == stored.oid));
         Some(live.cloned().unwrap_or_else(|| Column {
