@@ -41,8 +41,12 @@ pub fn read_value(
     format: Format,
 ) -> Result<Value> {
     match (bytes, format) {
-        (Some(bytes), Format::Text) => Value::from_text(validate_utf8(bytes)?, ty, runner),
-        (Some(bytes), Format::Binary) => Value::from_binary(bytes, ty, runner),
+        (Some(bytes), Format::Text) => {
+            Value::from_text(validate_utf8(bytes)?, ty, runner)?.unless_too_large(bytes)
+        }
+        (Some(bytes), Format::Binary) => {
+            Value::from_binary(bytes, ty, runner)?.unless_too_large(bytes)
+        }
         (None, _) if ty.as_domain().is_some() => {
             Value::Null.cast(ty.base(), ty, Coercion::Assignment, runner)
         }
@@ -366,6 +370,7 @@ impl<'a> Intake<'a> {
         loop {
             let piece = client.receive_copy_data()?;
             runner.check_interrupt()?;
+            reader.check_room(*runner)?;
             reader.push(piece.as_deref())?;
             loop {
                 match reader.next(&mut record) {

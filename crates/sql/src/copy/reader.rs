@@ -17,8 +17,10 @@ use super::options::{CopyFormat, Options};
 
 pub const BINARY_SIGNATURE: &[u8] = b"PGCOPY\n\xff\r\n\0";
 
-/// The most that one record may take.
-const RECORD_LIMIT: usize = 256 << 20;
+/// The most that one record may take, as in PostgreSQL. A `bytea` takes twice its size.
+const RECORD_LIMIT: usize = 1 << 30;
+/// A longer one must also fit the session's memory.
+const UNCOUNTED_RECORD_LIMIT: usize = 256 << 20;
 
 /// One row's fields, without their quotes and escapes.
 #[derive(Default)]
@@ -108,6 +110,14 @@ impl<'a> Reader<'a> {
             None => self.input_ended = true,
         }
         Ok(())
+    }
+
+    /// To be called between two pieces.
+    pub fn check_room(&self, context: &dyn siding_values::Context) -> Result<()> {
+        match self.buffer.len() - self.start {
+            ..=UNCOUNTED_RECORD_LIMIT => Ok(()),
+            unfinished => context.check_room(unfinished),
+        }
     }
 
     /// Reads the next record, if all of it has arrived.

@@ -34,6 +34,19 @@ pub(crate) fn check_room(length: usize, context: &dyn Context) -> Result<()> {
     context.check_room(2 * length)
 }
 
+impl Value {
+    /// For a value that has been read from `input`, which may be longer than a value can be.
+    pub fn unless_too_large(self, input: &[u8]) -> Result<Self> {
+        if input.len() > MAX_LENGTH {
+            check_length(match &self {
+                Self::Bytes(bytes) => bytes.len(),
+                other => other.as_str().map_or_else(|| other.memory_size(), str::len),
+            })?;
+        }
+        Ok(self)
+    }
+}
+
 pub(crate) fn check_depth(depth: usize) -> Result<()> {
     if depth > MAX_DEPTH {
         bail!(
