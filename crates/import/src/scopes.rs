@@ -26,7 +26,7 @@ struct Rule {
     parent: Option<String>,
 }
 
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize)]
 struct ForeignKey {
     name: String,
     table: String,
@@ -54,16 +54,19 @@ impl Rules {
         for (name, is_parent) in named {
             for (table, column) in find(name, tables)? {
                 if !rules.rules.contains_key(&table.sql_name) {
-                    rules.add(source, table, column, is_parent)?;
+                    let key = is_parent
+                        .then(|| rules.first_key(table, column))
+                        .transpose()?;
+                    rules.add(source, table, column, key)?;
                 } else if name.contains('.') {
                     bail!("table {} is given more than one scope", table.sql_name);
                 }
             }
         }
         while options.scope_children
-            && let Some((table, column)) = rules.next_child(tables)
+            && let Some((table, column, key)) = rules.next_child(tables)
         {
-            rules.add(source, table, column, true)?;
+            rules.add(source, table, column, Some(key))?;
         }
         Ok(rules)
     }
@@ -76,7 +79,7 @@ impl Rules {
     }
 
     /// Of a table's keys, the one nearest to a scope column is taken, and then the first.
-    fn next_child<'a>(&self, tables: &'a [Table]) -> Option<(&'a Table, &'a Column)> {
+    fn next_child<'a>(&self, tables: &'a [Table]) -> Option<(&'a Table, &'a Column, ForeignKey)> {
         let children = self
             .loose_keys()
             .filter(|key| key.is_required)
@@ -89,11 +92,12 @@ impl Rules {
                         .columns
                         .iter()
                         .find(|column| column.name == key.column)?,
+                    key,
                 ))
             });
         children
             .min_by_key(|(depth, ..)| *depth)
-            .map(|(_, table, column)| (table, column))
+            .map(|(_, table, column, key)| (table, column, key.clone()))
     }
 
     /// The tables that would be on every tablet, although the rows that they refer to are not.
@@ -106,12 +110,24 @@ impl Rules {
         (!tables.is_empty()).then(|| Finding::new(tables.join(", "), reason))
     }
 
+    fn first_key(&self, table: &Table, column: &Column) -> Result<ForeignKey> {
+        let (name, column_name) = (&table.sql_name, &column.sql_name);
+        let key = self
+            .keys
+            .iter()
+            .find(|key| key.table == *name && key.column == column.name);
+        key.cloned().with_context(|| {
+            format!("{name}.{column_name} is no foreign key, so it cannot be a --scope-parent; try --scope")
+        })
+    }
+
+    /// Only `key` is made before the rule, so that `siding.set_scope_parent` can choose no other.
     fn add(
         &mut self,
         source: &Source,
         table: &Table,
         column: &Column,
-        is_parent: bool,
+        key: Option<ForeignKey>,
     ) -> Result<()> {
         let (name, column_name) = (&table.sql_name, &column.sql_name);
         let nulls = source.rows::<IgnoredAny>(&format!(
@@ -124,11 +140,7 @@ impl Rules {
              leave the table without a scope"
         );
         let mut parent = None;
-        if is_parent {
-            let key =
-                self.keys.iter().find(|key| key.table == *name && key.column == column.name).with_context(|| {
-                    format!("{name}.{column_name} is no foreign key, so it cannot be a --scope-parent; try --scope")
-                })?;
+        if let Some(key) = key {
             self.needed.extend([
                 object(
                     "fk constraint",
@@ -142,7 +154,7 @@ impl Rules {
                 ),
                 object("index", &key.parent_schema, &key.index),
             ]);
-            parent = Some(key.parent.clone());
+            parent = Some(key.parent);
         }
         self.rules.insert(
             name.clone(),

@@ -30,13 +30,10 @@ use crate::statement::{Inputs, PlanCache};
 pub fn labels<'c>(runner: &Runner, catalog: &'c Catalog) -> Result<Vec<(&'c Table, String)>> {
     let mut entries = BTreeMap::<Oid, Vec<Vec<String>>>::new();
     for rule in rules::all(catalog) {
-        let words = [rule.name].into_iter().chain(rule.arguments());
-        let mut entry = Vec::from_iter(words.map(str::to_owned));
-        if rule.name == "scope_parent" {
-            entry.extend(rule.table.named_scope().and_then(|it| it.key));
-        }
-        entry.extend(rule.named.0.into_iter().flat_map(<[String; 2]>::from));
-        entries.entry(rule.table.oid).or_default().push(entry);
+        entries
+            .entry(rule.table.oid)
+            .or_default()
+            .push(rule.as_entry());
     }
     for table in catalog.tables() {
         if let Some(names) = &table.partitioned {

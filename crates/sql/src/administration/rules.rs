@@ -35,6 +35,31 @@ impl Rule<'_> {
             .chain(self.condition)
     }
 
+    /// As a label has it.
+    pub fn as_entry(&self) -> Vec<String> {
+        let words = [self.name].into_iter().chain(self.arguments());
+        let mut entry = Vec::from_iter(words.map(str::to_owned));
+        if self.name == "scope_parent" {
+            entry.extend(self.table.named_scope().and_then(|it| it.key));
+        }
+        entry.extend(self.named.0.iter().cloned().flat_map(<[String; 2]>::from));
+        entry
+    }
+
+    /// Whether its call would take another foreign key of its column.
+    fn has_rival_key(&self) -> bool {
+        let scope = self
+            .table
+            .named_scope()
+            .filter(|_| self.name == "scope_parent");
+        let is_rival = scope.and_then(|scope| {
+            let own = scope.key.filter(|it| !it.is_empty())?;
+            let position = self.table.position_of(scope.column)?;
+            Some(super::scopes::chosen_key(self.table, position)?.name != own)
+        });
+        is_rival == Some(true)
+    }
+
     /// The rest of its call, with a comma before each.
     fn named_arguments(&self) -> String {
         let as_sql =
@@ -216,6 +241,12 @@ pub(super) fn dump(call: &Call) -> Result<Value> {
     let catalog = runner(call)?.catalog();
     let mut sql = String::new();
     for rule in all(&catalog) {
+        if rule.has_rival_key() {
+            let label = quote_literal(&serde_json::json!([rule.as_entry()]).to_string());
+            let table = qualified_name(&catalog, rule.table);
+            sql += &format!("SECURITY LABEL FOR siding ON TABLE {table} IS {label};\n");
+            continue;
+        }
         let mut arguments = Vec::from_iter(rule.arguments());
         let subject = match rule.name {
             DUPLICATES => arguments.remove(0),

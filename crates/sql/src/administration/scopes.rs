@@ -289,28 +289,34 @@ fn unset_scope(call: &Call) -> Result<Value> {
     })
 }
 
+/// The foreign key that `siding.set_scope_parent` takes for a column.
+pub(super) fn chosen_key(
+    table: &Table,
+    position: usize,
+) -> Option<&siding_tables::catalog::Constraint> {
+    let keys = table
+        .foreign_keys()
+        .filter(|(_, key)| key.columns.contains(&position));
+    Some(keys.min_by_key(|(_, key)| key.columns.len())?.0)
+}
+
 fn set_scope_parent(call: &Call) -> Result<Value> {
     if let Some(parent) = argument(call, "parent") {
         return set_keyless_parent(call, parent);
     }
     set_scope(call, |table| {
         let position = column_position(table, call.text(1))?;
-        let keys = table
-            .foreign_keys()
-            .filter(|(_, key)| key.columns.contains(&position));
-        let (constraint, _) = keys
-            .min_by_key(|(_, key)| key.columns.len())
-            .ok_or_else(|| {
-                let column = &table.columns[position].name;
-                error!(
-                    INVALID_PARAMETER_VALUE,
-                    "column \"{column}\" of relation \"{}\" is not a foreign key", table.name
-                )
-                .with_hint(
-                    "Name the parent table as the third argument, or use siding.set_scope_column.",
-                )
-            })?;
-        Ok(ScopeRule::Parent(constraint.oid))
+        let key = chosen_key(table, position).ok_or_else(|| {
+            let column = &table.columns[position].name;
+            error!(
+                INVALID_PARAMETER_VALUE,
+                "column \"{column}\" of relation \"{}\" is not a foreign key", table.name
+            )
+            .with_hint(
+                "Name the parent table as the third argument, or use siding.set_scope_column.",
+            )
+        })?;
+        Ok(ScopeRule::Parent(key.oid))
     })
 }
 
