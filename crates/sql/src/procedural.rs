@@ -518,7 +518,15 @@ impl Runner {
         let called = function
             .filter(|it| !it.routine.returns.is(&Type::TRIGGER))
             .map(|it| it.oid);
+        let outer_definer = self.definer.borrow().clone();
+        if let Some(owner) = routine
+            .filter(|it| it.security_definer)
+            .and_then(|it| it.owner.as_deref())
+        {
+            self.definer.replace(Some(owner.into()));
+        }
         let outcome = self.trace_call(called, || self.triggers.hiding_transition_tables(run));
+        self.definer.replace(outer_definer);
         self.depth.set(self.depth.get() - 1);
         self.is_atomic.set(was_atomic);
         let is_stable = self.in_stable_function.replace(was_stable);
@@ -578,7 +586,7 @@ impl Runner {
             );
         }
         let actual = |(index, ty): (usize, &Type)| {
-            if ty.is_polymorphic() {
+            if ty.is_polymorphic() || call.ty(index).collation().is_some() {
                 call.ty(index).clone()
             } else {
                 ty.clone()
@@ -613,6 +621,7 @@ impl Runner {
                     super::ddl::with_arguments(&function.name, routine),
                     wanted,
                 );
+                frame.collation = types.iter().find_map(Type::collation).cloned();
                 let mut arguments = call.values.iter().cloned().zip(types);
                 let polymorphic = routine
                     .parameters
@@ -644,6 +653,7 @@ impl Runner {
                         passed.unwrap_or((Value::Null, declared)),
                         is_output(parameter),
                     );
+                    frame.inherit_collation(slot, self.current(&parameter.data_type))?;
                 }
                 self.session
                     .secrets
