@@ -1,15 +1,14 @@
 //! Binding ON CONFLICT, and choosing the unique indexes that it watches.
 
 use siding_syntax::ast::{self, ConflictAction, ConflictTarget};
-use siding_tables::catalog::{Deferral, Index};
-use siding_tables::{Oid, Table};
-use siding_values::{Error, Expr, Result, Type, bail, error};
+use siding_tables::Table;
+use siding_tables::catalog::{Expression, Index, KeySource};
+use siding_values::{Error, Expr, ExprKind, Field, Result, Type, bail, error};
 
 use super::Binder;
 use super::scope::{Item, Place};
 use super::target::Target;
-use crate::plan::{Clause, OnConflict, Slot, WriteTarget};
-use crate::planner::{implies_predicate, key_expression};
+use crate::plan::{Arbiters, Clause, OnConflict, WriteTarget};
 
 impl Binder<'_> {
     pub(super) fn on_conflict(
@@ -22,14 +21,16 @@ impl Binder<'_> {
                 "ON CONFLICT on a view with INSTEAD OF triggers",
             ));
         };
-        let indexes = match (&clause.target, &clause.action) {
-            (Some(named), _) => self.watched_indexes(table, target.first, named)?,
-            (None, ConflictAction::Nothing) => table
-                .indexes
-                .iter()
-                .filter(|it| it.forbids_collisions())
-                .map(|it| it.oid)
-                .collect(),
+        let arbiters = match (&clause.target, &clause.action) {
+            (Some(named), _) => self.watched_indexes(table, target, named)?,
+            (None, ConflictAction::Nothing) => Arbiters::Known(
+                table
+                    .indexes
+                    .iter()
+                    .filter(|it| it.forbids_collisions())
+                    .map(|it| it.oid)
+                    .collect(),
+            ),
             (None, _) => {
                 bail!(
                     SYNTAX_ERROR,
@@ -37,18 +38,10 @@ impl Binder<'_> {
                 )
             }
         };
-        if indexes
-            .iter()
-            .filter_map(|index| table.constraint_of(*index))
-            .any(|it| it.deferral != Deferral::NotDeferrable)
-        {
-            bail!(
-                OBJECT_NOT_IN_PREREQUISITE_STATE,
-                "ON CONFLICT does not support deferrable unique constraints as arbiters"
-            );
-        }
         let is_exclusion = |oid: &_| table.index(*oid).is_some_and(|it| it.is_exclusion());
-        if !matches!(clause.action, ConflictAction::Nothing) && indexes.iter().any(is_exclusion) {
+        if !matches!(clause.action, ConflictAction::Nothing)
+            && matches!(&arbiters, Arbiters::Known(it) if it.iter().any(is_exclusion))
+        {
             bail!(
                 WRONG_OBJECT_TYPE,
                 "ON CONFLICT DO UPDATE not supported with exclusion constraints"
@@ -61,7 +54,7 @@ impl Binder<'_> {
         } = &clause.action
         else {
             return Ok(OnConflict {
-                indexes,
+                arbiters,
                 excluded,
                 update: None,
                 visible: Vec::new(),
@@ -94,7 +87,7 @@ impl Binder<'_> {
             .map(|(view, shown, _)| (view.clone(), shown.clone()))
             .collect();
         Ok(OnConflict {
-            indexes,
+            arbiters,
             excluded,
             update: Some(Clause {
                 matched: true,
@@ -122,12 +115,43 @@ impl Binder<'_> {
         )
     }
 
+    /// An index with expressions as its SQL is bound now. An earlier release may have dropped a collation in a cast.
+    fn bound_anew(&self, table: &Table, index: &Index) -> Option<Index> {
+        let has_collation =
+            |it: &Expression| it.bound.any(&mut |part| part.ty.collation().is_some());
+        let mut index = index
+            .expressions()
+            .any(has_collation)
+            .then(|| index.clone())?;
+        let keys = index
+            .keys
+            .iter_mut()
+            .filter_map(|key| match &mut key.source {
+                KeySource::Expression(expression, _) => Some(expression),
+                KeySource::Column(_) => None,
+            });
+        let fields = Vec::from_iter(
+            table
+                .columns
+                .iter()
+                .map(|it| Field::new(&it.name, it.data_type.clone())),
+        );
+        for expression in keys.chain(&mut index.predicate) {
+            let written = siding_syntax::parse_expression(&expression.sql).ok()?;
+            expression.bound = Binder::new(self.host, &Default::default())
+                .bind_stored(&written, &table.name, &fields, "index expressions")
+                .ok()?;
+            self.host.inline_functions(&mut expression.bound);
+        }
+        Some(index)
+    }
+
     fn watched_indexes(
         &mut self,
         table: &Table,
-        first: Slot,
+        target: &Target,
         named: &ConflictTarget,
-    ) -> Result<Vec<Oid>> {
+    ) -> Result<Arbiters> {
         let (keys, filter) = match named {
             ConflictTarget::Index { keys, filter } => (keys, filter),
             ConflictTarget::Constraint(name) => {
@@ -148,7 +172,9 @@ impl Binder<'_> {
                         "constraint in ON CONFLICT clause has no associated index"
                     )
                 };
-                return Ok(vec![constraint.index().ok_or_else(unindexed)?]);
+                return Ok(Arbiters::Known(vec![
+                    constraint.index().ok_or_else(unindexed)?,
+                ]));
             }
         };
         let mut keys = self.placed(Place::stored("index expressions"), |binder| {
@@ -162,36 +188,32 @@ impl Binder<'_> {
             .chain(&mut filter)
             .for_each(|expr| self.host.inline_functions(expr));
         let mut conditions = filter.map(Expr::conjuncts).unwrap_or_default();
-        keys.iter_mut()
-            .chain(&mut conditions)
-            .for_each(|expr| expr.fold_constants(self));
-        let fits = |index: &&std::sync::Arc<Index>| {
-            let own: Vec<Expr> = index
-                .keys
-                .iter()
-                .map(|key| key_expression(table, key, first))
-                .collect();
-            let covers = |all: &[Expr], some: &[Expr]| {
-                some.iter()
-                    .all(|key| all.iter().any(|it| it.peel() == key.peel()))
-            };
-            index.unique
-                && covers(&own, &keys)
-                && covers(&keys, &own)
-                && implies_predicate(&conditions, index, first)
-        };
-        let indexes: Vec<Oid> = table
-            .indexes
+        // Every new row meets these. An imported partition is such a view, and its own keys are partial indexes.
+        let checked = target
+            .view_conditions
             .iter()
-            .filter(fits)
-            .map(|index| index.oid)
-            .collect();
-        if indexes.is_empty() {
-            bail!(
-                INVALID_COLUMN_REFERENCE,
-                "there is no unique or exclusion constraint matching the ON CONFLICT specification"
-            );
+            .filter(|(.., is_checked)| *is_checked);
+        conditions.extend(checked.flat_map(|(_, shown, _)| shown.clone().conjuncts()));
+        let mut is_parameter = |part: &Expr| matches!(part.kind, ExprKind::Parameter(_));
+        let must_wait = keys
+            .iter()
+            .chain(&conditions)
+            .any(|it| it.any(&mut is_parameter));
+        let mut candidates = Vec::new();
+        for index in table.indexes.iter().filter(|it| it.unique) {
+            candidates.push(Index::clone(index));
+            candidates.extend(self.bound_anew(table, index));
         }
-        Ok(indexes)
+        let described = Arbiters::Described {
+            keys,
+            conditions,
+            candidates,
+        };
+        if must_wait {
+            return Ok(described);
+        }
+        described
+            .choose(table, target.first, self)
+            .map(Arbiters::Known)
     }
 }

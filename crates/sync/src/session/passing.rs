@@ -15,7 +15,8 @@
 //!
 //! A batch also goes back to its own sender, if that has been restored to before it.
 //!
-//! A tablet's batch that is held for a row that has moved is passed on unasked, towards a depot that can clear it (`replica/ways.rs`).
+//! Whatever is held also goes towards a full depot, wanted or not: from a tablet to its depots, or to a mate on the way to one
+//! (`replica/ways.rs`), and from a regional depot to the full ones. The peer is first asked what it lacks (`offering.rs`).
 //!
 //! A batch is *passed on* just as it came, but for the scopes that the peer lacks (`narrowing.rs`),
 //! and is checked like a relayed one. It left out what its
@@ -29,20 +30,20 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use siding_store::{BlobId, Doubt, Error as StoreError, NodeId, NodeRole, ScopeSet, Seq};
+use siding_store::{BlobId, Error as StoreError, NodeId, NodeRole, ScopeSet, Seq};
 
-use crate::apply::merge::check_rights;
-use crate::apply::readiness::{Judge, catalog_of};
+use crate::apply::readiness::Judge;
 use crate::authority::Authority;
 use crate::blobs::Loan;
 use crate::error::{Error, Result};
 use crate::proto::frame::Frame;
-use crate::proto::manifest::{Lane, Manifest, PassedOn};
-use crate::proto::message::{Want, Way};
+use crate::proto::manifest::{Lane, Manifest, PassedOn, Span};
+use crate::proto::message::{Body, Keeping, Want, Way};
 use crate::reconcile::sets::is_within;
 use crate::replica::Replica;
 use crate::replica::wants::{Moment, returning_scopes};
 use crate::session::narrowing::{Narrowing, narrow_cursor};
+use crate::session::offering::Offering;
 use crate::session::receiver::Receiver;
 use crate::staging::files::OpenFile;
 use crate::staging::transfer::{Transfer, TransferId};
@@ -68,11 +69,12 @@ pub(crate) struct Passer {
     pub due: Option<Instant>,
     /// The transfers that have been queued for the peer.
     passed: BTreeSet<TransferId>,
+    pub offering: Offering,
 }
 
 impl Passer {
     pub(crate) fn new(replica: Arc<Replica>, peer: NodeId) -> Self {
-        Self {
+        let passer = Self {
             number: replica.wants.count_change(),
             replica,
             peer,
@@ -83,7 +85,10 @@ impl Passer {
             is_silent: false,
             due: None,
             passed: BTreeSet::new(),
-        }
+            offering: Offering::default(),
+        };
+        passer.set_in_reach(true);
+        passer
     }
 
     /// Takes in all that the peer now waits for. The two nodes share `scopes`.
@@ -122,8 +127,21 @@ impl Passer {
 
     pub(crate) fn set_silent(&mut self, is_silent: bool) {
         self.is_silent = is_silent;
+        self.set_in_reach(!is_silent);
         if !self.replica.wants.are_none() {
             self.share_way();
+        }
+    }
+
+    fn set_in_reach(&self, is_in_reach: bool) {
+        let (wants, is_listed) = (&self.replica.wants, is_in_reach && self.is_depot(self.peer));
+        let was_listed = match is_listed {
+            true => wants.depots_in_reach.lock().insert(self.number, self.peer),
+            false => wants.depots_in_reach.lock().remove(&self.number),
+        };
+        if was_listed.is_some() != is_listed && !wants.are_none() {
+            wants.count_change();
+            (self.replica.wake)();
         }
     }
 
@@ -154,7 +172,10 @@ impl Passer {
     /// Whether it is time to call [`Passer::news`], [`Passer::news_of_way`] and [`Passer::bundles`].
     pub(crate) fn take_turn(&mut self, now: Instant) -> bool {
         let wants = &self.replica.wants;
-        let is_quiet = self.told.is_empty() && self.told_way == Way::NONE && wants.are_none();
+        let is_quiet = self.told.is_empty()
+            && self.told_way == Way::NONE
+            && self.offering.is_quiet()
+            && wants.are_none();
         if !is_quiet {
             self.share_way();
         }
@@ -208,7 +229,7 @@ impl Passer {
         let mut way = Way::NONE;
         if are_mates {
             let transfers = self.replica.inbox.lock().transfers.clone();
-            let is_holder = transfers.iter().any(|it| self.doubt_to_clear(it).is_some());
+            let is_holder = transfers.iter().any(Transfer::is_held_work);
             way = self
                 .replica
                 .wants
@@ -219,12 +240,6 @@ impl Passer {
         (std::mem::replace(&mut self.told_way, way) != way).then_some(way)
     }
 
-    /// The doubt that `transfer` is held back for, unless a depot has had its batch already.
-    fn doubt_to_clear(&self, transfer: &Transfer) -> Option<Doubt> {
-        let doubt = transfer.doubt()?;
-        (!self.is_depot(transfer.first_sender())).then_some(doubt)
-    }
-
     /// The transfers that the peer waits for and has not been sent. It may be sent `scopes`.
     pub(crate) fn bundles(
         &mut self,
@@ -233,11 +248,19 @@ impl Passer {
     ) -> Result<Vec<Bundle>> {
         let heard = self.replica.wants.heard.lock().get(&self.number).cloned();
         let view = self.replica.view();
-        let mut wants = heard.map_or_else(Vec::new, |(_, wants)| wants);
-        wants.extend(self.doubted_spans(&view, scopes));
+        let awaited = heard.into_iter().flat_map(|(_, wants)| wants);
+        let mut wants = Vec::from_iter(awaited.map(|want| want.span));
+        wants.extend(&self.offering.lacking);
+        let authority = &*self.replica.authority;
+        // Any peer can pass a full depot all of a batch, so that has no need to pass parts of one back.
+        let may_narrow = authority.role(&self.replica.store.node()) != NodeRole::FullDepot
+            || view.shown_scopes != ScopeSet::Everything;
         let mut bundles = Vec::new();
-        for transfer in choose(&view, &*self.replica.authority, &wants, scopes)? {
-            let is_news = transfer.peer != self.peer || receiver.has_peer_lost(transfer, &view)?;
+        for transfer in choose(&view, authority, &wants, (scopes, may_narrow))? {
+            let mut lacking = self.offering.lacking.iter();
+            let is_news = transfer.peer != self.peer
+                || lacking.any(|it| brings(transfer, it.lane, it.from, it.to))
+                || receiver.has_peer_lost(transfer, &view)?;
             if is_news && self.passed.insert(transfer.id) {
                 bundles.push(Bundle::new(transfer, &view, scopes)?);
             }
@@ -246,67 +269,94 @@ impl Passer {
         Ok(bundles)
     }
 
-    /// Whether the peer can take `transfer` further, if that is held back for a row that has moved. Only a node that has had such a
-    /// batch can clear it, and this one may be its sender's only way there.
-    ///
-    /// A regional depot also takes all held work to the full depots. It may have the only copy, and be told to give the scope up.
-    /// Nor can it say what a visitor's batch waits for in scopes that it lacks.
-    fn can_help(&self, transfer: &Transfer) -> bool {
-        let role = |node| self.replica.authority.role(&node);
-        if role(self.replica.store.node()) == NodeRole::RegionalDepot
-            && role(transfer.first_sender()) != NodeRole::FullDepot
-            && transfer.is_held_work()
-            && role(self.peer) == NodeRole::FullDepot
-        {
+    /// Whether the peer takes the held work `transfer` nearer to a full depot, which can end any wait.
+    fn leads_on(&self, transfer: &Transfer) -> bool {
+        let (own, authority) = (self.replica.store.node(), &self.replica.authority);
+        let wants = &self.replica.wants;
+        let is_above = |node| match authority.role(&own) {
+            NodeRole::Tablet => self.is_depot(node),
+            NodeRole::RegionalDepot => authority.role(&node) == NodeRole::FullDepot,
+            NodeRole::FullDepot => false,
+        };
+        // Its maker can send the others just what they lack. This node would send all of a first copy.
+        let maker = transfer.first_sender();
+        let is_in_reach = || wants.depots_in_reach.lock().values().any(|it| *it == maker);
+        if is_above(maker) && is_in_reach() {
+            return maker == self.peer;
+        }
+        if is_above(self.peer) {
             return true;
         }
-        let Some(doubt) = self.doubt_to_clear(transfer) else {
-            return false;
-        };
-        if !self.is_depot(self.peer) {
-            return self
-                .replica
-                .wants
-                .ways
-                .lock()
-                .is_downhill(transfer.peer, self.peer);
+        match (authority.role(&own), authority.rights(&self.peer)) {
+            (NodeRole::Tablet, _) => wants.ways.lock().is_downhill(self.peer),
+            // One that lacks a scope concerned would apply half of a transaction, and hold other depots up with it.
+            (NodeRole::RegionalDepot, Some(theirs)) if self.is_depot(self.peer) => {
+                match transfer.doubt() {
+                    Some(doubt) => {
+                        theirs.read.contains(doubt.to)
+                            && (doubt.arrival.is_none() || theirs.read.contains(doubt.from))
+                    }
+                    None => authority
+                        .rights(&own)
+                        .is_some_and(|it| theirs.read.includes(&it.read)),
+                }
+            }
+            _ => false,
         }
-        let Some(rights) = self.replica.authority.rights(&self.peer) else {
-            return false;
-        };
-        // A depot that lacks the rest's scope would apply this part, and be in doubt for as long as its author is away.
-        let is_one_part = doubt.named.scope == doubt.from
-            && !doubt.has_new_arrival()
-            && (transfer.manifest)
-                .find((doubt.named_in, doubt.named.writer))
-                .is_some();
-        (!is_one_part || rights.read.contains(doubt.from))
-            && (!self.is_depot(self.replica.store.node()) || rights.read.contains(doubt.to))
     }
 
-    /// What is held back for a row that has moved, as if the peer wanted it.
-    fn doubted_spans(&self, view: &InboxView, scopes: &ScopeSet) -> Vec<Want> {
-        let mut wants = Vec::new();
-        for transfer in view.transfers.iter().filter(|it| self.can_help(it)) {
-            let spans = transfer.manifest.spans.iter();
-            wants.extend(
-                spans
-                    .filter(|it| scopes.contains(it.lane.0))
-                    .map(|&span| Want {
-                        span,
-                        surviving: span.from,
-                        hops: 0,
-                        senders: BTreeSet::new(),
-                    }),
-            );
+    /// Names the held work that the peer should have, if that is news. It may be sent `scopes`, and this node is to `keep` some.
+    pub(crate) fn offer(
+        &mut self,
+        (scopes, keep): (&ScopeSet, &ScopeSet),
+        receiver: &Receiver,
+    ) -> Result<Option<Body>> {
+        let (view, mut heads) = (self.replica.view(), Vec::new());
+        for transfer in view.transfers.iter().filter(|it| it.is_held_work()) {
+            let needs_receipt = !transfer.lies_within(keep) && self.is_depot(self.peer);
+            if !needs_receipt && !self.leads_on(transfer) {
+                continue;
+            }
+            for head in transfer.basis().filter(|it| scopes.contains(it.scope)) {
+                let has_sent =
+                    receiver.peer_has.positions.get(&head.lane()) >= Some(&head.position);
+                if (needs_receipt || !has_sent) && view.applied(head.lane())? < head.position {
+                    heads.push(head);
+                }
+            }
         }
-        wants
+        Ok(self.offering.offer(heads))
+    }
+
+    pub(crate) fn hear_answer(&mut self, answer: Keeping, now: Instant) -> Result<()> {
+        self.offering.hear_answer(answer)?;
+        if self.replica.authority.is_trusted(&self.peer)
+            && !self.replica.authority.may_go_back(&self.peer)
+        {
+            let kept = self.offering.kept.clone();
+            self.replica
+                .receipts
+                .by_round
+                .lock()
+                .insert(self.number, kept);
+            self.replica.inbox.lock().mark_changed();
+            (self.replica.wake)();
+        }
+        self.hurry(now);
+        Ok(())
+    }
+
+    /// Has the next turn taken at once. The peer has let the delay pass already.
+    pub(crate) fn hurry(&mut self, now: Instant) {
+        (self.considered, self.due) = (None, Some(now));
     }
 }
 
 impl Drop for Passer {
     fn drop(&mut self) {
         self.set_way(Way::NONE);
+        self.set_in_reach(false);
+        self.replica.receipts.by_round.lock().remove(&self.number);
         let wants = &self.replica.wants;
         if wants.heard.lock().remove(&self.number).is_some() {
             wants.count_change();
@@ -328,40 +378,23 @@ pub(crate) fn is_worth_telling(ours: &ScopeSet, theirs: &ScopeSet) -> bool {
 fn choose<'a>(
     view: &'a InboxView,
     authority: &'a dyn Authority,
-    wants: &[Want],
-    scopes: &ScopeSet,
+    wants: &[Span],
+    (scopes, may_narrow): (&ScopeSet, bool),
 ) -> Result<Vec<&'a Transfer>> {
     let is_wanted = |transfer: &Transfer| {
         let is_stuck = transfer.is_held_back() || transfer.is_interrupted();
-        let has_some = |want: &Want| brings(transfer, want.span.lane, want.span.from, want.span.to);
-        let mut wants = wants
-            .iter()
-            .filter(|want| scopes.contains(want.span.lane.0));
+        let has_some = |want: &Span| brings(transfer, want.lane, want.from, want.to);
+        let mut wants = wants.iter().filter(|want| scopes.contains(want.lane.0));
         is_stuck && wants.any(has_some)
     };
-    // Any peer can pass a depot all of a batch, so a depot has no need to pass parts of one back.
-    let may_narrow = *view.snapshot.holdings() != ScopeSet::Everything;
-    let mut candidates = Vec::new();
-    for transfer in view.transfers.iter() {
-        let manifest = &transfer.manifest;
-        let is_snapshot = !manifest.is_repair() && !manifest.overtakes;
-        let is_shared = manifest.spans.iter().all(|it| scopes.contains(it.lane.0));
-        if is_snapshot && (is_shared || may_narrow) && !transfer.is_applying() {
-            candidates.push(transfer);
-        }
-    }
-    if !candidates.iter().any(|it| is_wanted(it)) {
+    if !view.transfers.iter().any(is_wanted) {
         return Ok(Vec::new());
     }
-    // The peer judges them as this node's, so none may go that this node would refuse.
-    let membership = authority.review(&catalog_of(&candidates));
-    let all = candidates.clone();
-    candidates.retain(|transfer| {
-        authority.rights(&transfer.peer).is_some()
-            && check_rights(&view.snapshot, authority, &*membership, transfer, &all).is_ok()
+    let mut others = Judge::new(view, authority).passable()?;
+    others.retain(|transfer| {
+        let mut spans = transfer.manifest.spans.iter();
+        !transfer.is_applying() && (may_narrow || spans.all(|it| scopes.contains(it.lane.0)))
     });
-
-    let mut others = Judge::new(view, authority).whole_snapshots(candidates)?;
     let mut found = Vec::from_iter(others.extract_if(.., |it| is_wanted(it)));
     let mut chosen = Vec::new();
     while !found.is_empty() {
