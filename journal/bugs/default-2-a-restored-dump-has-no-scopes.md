@@ -8,4 +8,4 @@
 
 **Tests.** `restored_dump_has_no_scopes`, and the rest of `cases_security_dumps.py`.
 
-**What is left.** A dump of an earlier release has no labels.
+**What is left.** A dump of an earlier release has no labels. No fix can supply them: its statements are those of a dump of a database that never had rules.

@@ -4,8 +4,8 @@ from steps_merges import pause, resume
 from steps_policies import STOCK, is_refused, last_id, undo
 
 
-def undo_after_a_new_type(f, migration):
-    depot, _ = f.pair(*STOCK, "DELETE FROM stock WHERE id = 2; UPDATE stock SET qty = 0, note = 'wrong'")
+def undo_after_a_new_type(f, migration, *before):
+    depot, _ = f.pair(*STOCK, *before, "DELETE FROM stock WHERE id = 2; UPDATE stock SET qty = 0, note = 'wrong'")
     mistake = last_id(depot)
     depot.run([migration])
     if not is_refused(f, depot, mistake, "stock"):
@@ -17,6 +17,12 @@ def undo_after_a_new_type(f, migration):
 def undo_is_exact_or_says_so_after_a_column_was_replaced_by_its_copy(f):
     undo_after_a_new_type(f, "ALTER TABLE stock ADD copy varchar(80); UPDATE stock SET copy = note; "
                              "ALTER TABLE stock DROP note; ALTER TABLE stock RENAME copy TO note")
+
+
+@case("wrong", "CORE-204")
+def undo_is_exact_or_says_so_after_a_column_was_replaced_by_one_that_was_added_earlier(f):
+    undo_after_a_new_type(f, "UPDATE stock SET copy = note; ALTER TABLE stock DROP note; ALTER TABLE stock RENAME copy TO note",
+                          "ALTER TABLE stock ADD copy varchar(80)")
 
 
 @case("held", "CORE-204")

@@ -107,7 +107,7 @@ impl Transaction {
             unknown: quiet::unknown_values(&self.latest(), &work.entries)?,
         };
         undo.find_rewrites(transaction, &work.entries)?;
-        undo.note_replaced_columns(transaction, &work.entries)?;
+        undo.note_replaced_columns(&work.entries)?;
         for position in work.positions {
             undo.note_untraced_additions(transaction, position)?;
         }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use siding_store::{ColumnId, HistoryEntry, HistoryValue, Operation, Version};
+use siding_store::{ColumnId, HistoryEntry, HistoryValue, Operation};
 use siding_values::{Coercion, Result, Value, cell};
 
 use super::Undo;
@@ -11,15 +11,11 @@ use crate::errors::from_store;
 use crate::schema::catalog::{Column, Oid, stored};
 
 impl Undo<'_> {
-    /// Notes the rows in which `transaction` changed a column that has been dropped, if another may be its copy.
-    pub(super) fn note_replaced_columns(
-        &mut self,
-        transaction: Version,
-        entries: &[HistoryEntry],
-    ) -> Result<()> {
+    /// Notes the rows in which the transaction changed a column that has been dropped, if another may be its copy.
+    pub(super) fn note_replaced_columns(&mut self, entries: &[HistoryEntry]) -> Result<()> {
         let mut replaced = BTreeMap::new();
         for table in BTreeSet::from_iter(entries.iter().map(|it| it.key.table)) {
-            replaced.insert(table, self.replaced_cells(table.0, transaction)?);
+            replaced.insert(table, self.replaced_cells(table.0)?);
         }
         let null = cell::to_vec(&Value::Null);
         for entry in entries {
@@ -36,24 +32,27 @@ impl Undo<'_> {
         Ok(())
     }
 
-    /// The cells of the columns that have been dropped after another was added, both since `transaction`.
-    fn replaced_cells(&self, table: Oid, transaction: Version) -> Result<Vec<ColumnId>> {
+    /// The cells of the dropped columns that are older than one which the table still has.
+    fn replaced_cells(&self, table: Oid) -> Result<Vec<ColumnId>> {
         let (catalog, latest) = (self.by.catalog(), self.by.latest());
-        let (mut added_at, mut dropped) = (Vec::new(), Vec::new());
+        let (mut live, mut dropped) = (Vec::new(), Vec::new());
         for (column, is_dropped) in catalog.columns_ever(table) {
             let definition = latest
                 .stored
                 .document(stored::key(column.oid))
                 .map_err(from_store)?;
-            let times = definition.cells().iter().map(|it| it.version.time.micros);
-            if is_dropped {
-                dropped.push((column.storage.cell, times.max()));
-            } else {
-                added_at.extend(times.min().filter(|it| *it > transaction.time.micros));
-            }
+            let creator = definition.cell(ColumnId::LOCATION).map(|it| it.version);
+            let columns = if is_dropped { &mut dropped } else { &mut live };
+            columns.push((column, creator));
         }
-        dropped.retain(|(_, dropped_at)| added_at.iter().any(|it| Some(*it) <= *dropped_at));
-        Ok(dropped.into_iter().map(|(cell, _)| cell).collect())
+        dropped.retain(|(old, creator)| {
+            live.iter()
+                .any(|it| it.0.number > old.number && it.1 != *creator)
+        });
+        Ok(dropped
+            .iter()
+            .map(|(column, _)| column.storage.cell)
+            .collect())
     }
 
     /// A statement's values meet their domains as they are cast. An old value may be from before one of the constraints.
