@@ -49,9 +49,9 @@ def restored_tree_answers_only_with_every_nodes_rows(f):
         node.rows(f"INSERT INTO defects VALUES ({key}, 1, 'a')")
         back_up(f, node)
     for node in f.nodes:
-        node.kill()
+        restore(f, node, wait=False)
     for node in chance.sample(f.nodes, len(f.nodes)):
-        restore(f, node, wait=False).heal()
+        node.heal()
     first = {}
 
     def have_all_answered():

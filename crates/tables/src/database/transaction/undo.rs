@@ -153,7 +153,10 @@ impl Transaction {
         let author = stored
             .node_of(transaction.author, ScopeId::GLOBAL)
             .map_err(from_store)?;
-        let (roster, own) = (Roster::new(stored), self.store().node());
+        let (roster, own) = (
+            Roster::new(stored),
+            self.connection.0.database.store().node(),
+        );
         let members = roster.members().and_then(|all| roster.standing(all, own));
         let is_author =
             |it: &Member| Some(it.node) == author && it.node != own && it.may_change_schema();
