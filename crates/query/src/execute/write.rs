@@ -1,6 +1,6 @@
 //! INSERT, UPDATE, DELETE and MERGE: choosing what to do with each row. What follows from a write is in `effects`.
 
-use std::cell::RefMut;
+use std::cell::{OnceCell, RefMut};
 use std::sync::Arc;
 
 use siding_tables::{Locked, LockedRow, RowId, RowLock, SetColumns, Table, Wait};
@@ -22,11 +22,14 @@ pub struct WriteRows<'p> {
     is_main: bool,
     /// Whether working out a row's new values can write rows too.
     values_may_write: bool,
+    sums_read_by_alias: OnceCell<Vec<usize>>,
     /// By [`Event`], for those that the clauses have.
     writers: [Option<Writer>; 3],
     /// The new row, or the old one if it was deleted.
     row: Vec<Value>,
     overwritten: Overwritten,
+    /// The indexes that ON CONFLICT watches.
+    arbiters: Vec<siding_tables::Oid>,
 }
 
 /// The row that an UPDATE or DELETE is about to change.
@@ -60,9 +63,11 @@ impl<'p> WriteRows<'p> {
             write,
             is_main,
             values_may_write: write.all_clauses().any(may_write_meanwhile),
+            sums_read_by_alias: OnceCell::new(),
             writers: [None, None, None],
             row: Vec::new(),
             overwritten: Overwritten::default(),
+            arbiters: Vec::new(),
         }
     }
 
@@ -192,6 +197,11 @@ impl<'p> WriteRows<'p> {
                         let is_same = |at: usize| self.row[at].is_identical(&old.values[at]);
                         let mut replaced =
                             self.set_unread((shared, run.shared.plan), columns, |at| !is_same(at));
+                        let by_alias =
+                            || crate::copying::sums_read_by_alias(run.shared.plan, self.write);
+                        replaced.retain(|it| {
+                            !self.sums_read_by_alias.get_or_init(by_alias).contains(it)
+                        });
                         replaced.extend(self.set_sums(old, columns, |value, total| {
                             !is_same(total - self.write.first)
                                 && chooses_other_value(value, total, frame, run)
@@ -294,7 +304,7 @@ impl<'p> WriteRows<'p> {
     ) -> Result<Option<bool>> {
         let (write, transaction) = (self.write, run.session().transaction());
         while let Some(id) =
-            transaction.find_conflict(table, &on_conflict.indexes, &mut self.row, run.session())?
+            transaction.find_conflict(table, &self.arbiters, &mut self.row, run.session())?
         {
             let Some(update) = &on_conflict.update else {
                 return Ok(Some(false));
@@ -308,12 +318,8 @@ impl<'p> WriteRows<'p> {
                 }
             };
             // Its key may have changed while the lock was awaited.
-            if transaction.find_conflict(
-                table,
-                &on_conflict.indexes,
-                &mut self.row,
-                run.session(),
-            )? != Some(id)
+            if transaction.find_conflict(table, &self.arbiters, &mut self.row, run.session())?
+                != Some(id)
             {
                 continue;
             }
@@ -422,6 +428,9 @@ impl<'p> Operator<'p> for WriteRows<'p> {
         if let WriteTarget::Table(table) = &self.write.target {
             let transaction = run.session().transaction();
             transaction.note_read_by_set(table, &read_by_set(self.write));
+            if let Some(on_conflict) = &self.write.on_conflict {
+                self.arbiters = on_conflict.arbiters.choose(table, self.write.first, run)?;
+            }
         }
         for event in [Event::Insert, Event::Update, Event::Delete] {
             if self

@@ -141,10 +141,14 @@ impl Host for Runner {
     }
 
     fn relation(&self, name: &ast::Name) -> Result<Relation> {
-        self.confinement.iter().try_for_each(Confinement::refuse)?;
-        self.triggers
+        let found = self
+            .triggers
             .transition_table(name)
-            .map_or_else(|| self.readable_relation(name), Ok)
+            .map_or_else(|| self.readable_relation(name), Ok);
+        if let Some(confinement) = &self.confinement {
+            confinement.admit_relation(found.as_ref().ok(), self)?;
+        }
+        found
     }
 
     fn collation(
@@ -204,20 +208,17 @@ impl Host for Runner {
         crate::administration::open(relation, snapshot, read).transpose()
     }
 
-    fn insert(
+    fn note_stored_row(
         &self,
         table: &Arc<siding_tables::Table>,
-        row: &mut [Value],
-    ) -> Result<siding_tables::RowId> {
-        self.insert_traced(table, row)
+        id: siding_tables::RowId,
+        versions: &[&[Value]],
+    ) -> Result<()> {
+        self.trace_stored_row(table, id, versions)
     }
 
-    fn note_stored_row(&self, table: &Arc<siding_tables::Table>, row: &[Value]) -> Result<()> {
-        self.trace_stored_row(table, row)
-    }
-
-    fn note_listed_row(&self, table: Oid) -> Result<()> {
-        self.trace_listed_row(table)
+    fn note_listed_row(&self, table: Oid, was_private: bool) -> Result<()> {
+        self.trace_listed_row(table, was_private)
     }
 
     fn memory(&self) -> &siding_query::Memory {

@@ -27,7 +27,7 @@ use std::sync::Arc;
 use siding_store::{Dependency, Doubt, Item, NodeId, ScopeId, ScopeSet, Seq};
 
 use crate::apply::doubts::{Doubter, covered_by};
-use crate::apply::merge::check_in_time;
+use crate::apply::merge::{check_in_time, check_rights};
 use crate::authority::{Authority, Review};
 use crate::error::Result;
 use crate::proto::manifest::{Lane, Span};
@@ -198,6 +198,28 @@ impl<'a> Judge<'a> {
         Ok(lenient.shrink(candidates, scopes_of)?.transfers)
     }
 
+    /// The whole snapshots that can be passed on, in whatever scopes. A peer judges them as this node's, so none is among them
+    /// that this node would refuse.
+    pub(crate) fn passable(&self) -> Result<Vec<&'a Transfer>> {
+        let (snapshot, authority) = (&self.view.snapshot, self.authority);
+        let mut all = Vec::from_iter(self.view.transfers.iter());
+        all.retain(|it| !it.manifest.is_repair() && !it.manifest.overtakes);
+        let membership = authority.review(&catalog_of(&all));
+        let mut candidates = all.clone();
+        candidates.retain(|transfer| {
+            !transfer.is_receiving()
+                && !transfer.lacks_blobs()
+                && check_rights(snapshot, authority, &*membership, transfer, &all).is_ok()
+        });
+        let lenient = Self {
+            heeds_dependencies: false,
+            ..*self
+        };
+        Ok(lenient
+            .shrink(candidates, |_| ScopeSet::Everything)?
+            .transfers)
+    }
+
     /// The reach of `lane` with all whole snapshots that are staged here.
     pub(crate) fn surviving_position(&self, lane: Lane) -> Result<Seq> {
         let whole = self.whole_snapshots(self.view.transfers.iter().collect())?;
@@ -267,6 +289,7 @@ impl<'a> Judge<'a> {
     pub(crate) fn doubts_of(&self, peer: NodeId) -> Vec<(Doubt, ScopeId)> {
         let mut theirs = Vec::from_iter(self.view.transfers.iter());
         theirs.retain(|it| it.peer == peer && (it.is_held_back() || it.is_interrupted()));
+        theirs.retain(|it| !it.is_stranded);
         if !theirs.iter().any(|it| it.is_held_back()) {
             return Vec::new();
         }
@@ -531,7 +554,7 @@ fn counts(dependency: &Dependency, transfer: &Transfer, scopes: &ScopeSet) -> bo
 fn scopes_with(held: &ScopeSet, transfers: &[&Transfer]) -> ScopeSet {
     let mut scopes = held.clone();
     for transfer in transfers {
-        if let Some(offered) = &transfer.manifest.whole_in {
+        if let Some(offered) = transfer.offered() {
             scopes = scopes.union(offered);
         }
     }

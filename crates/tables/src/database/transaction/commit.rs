@@ -76,7 +76,9 @@ impl Sweep {
                 let cells = column.storage.history.cells(column.oid);
                 let cells = cells.map(|(cell, _)| cell);
                 let of_sum = column.storage.sum.iter();
-                let cells = cells.chain(of_sum.flat_map(|it| [it.tallies, it.dismissal]));
+                let cells = cells.chain(
+                    of_sum.flat_map(|it| [it.tallies, it.dismissal, it.old_dismissal, it.receipt]),
+                );
                 let totals = column.input_fences().map(|it| column.total_mark_cell(it));
                 cells
                     .chain(column.read_mark_cells())
@@ -108,6 +110,7 @@ impl Transaction {
         let outcome = self
             .require_no_departed_rows()
             .and_then(|()| self.run_deferred_checks())
+            .and_then(|()| self.place_private_rows())
             .and_then(|()| self.restate_rules())
             .and_then(|()| self.replace_masked_values_of_rescoped_tables())
             .and_then(|()| self.settle_rules_for_duplicates())
