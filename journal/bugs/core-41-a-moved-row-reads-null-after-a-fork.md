@@ -8,9 +8,11 @@
 
 **Fix.** `trim`, a change of case, `coalesce` and `nullif(x, '')` hide nothing, so a move leaves their originals alone.
 
-**What is left.** After a `USING` that may hide something, such as `replace`, the move destroys the original on purpose, and the winner has nothing to convert.
-To show the loser's result instead would be a guess that the two formulas mean the same. It is listed.
+**Second fix.** A move replaces only a value that the `USING` really masks. And if both sides ran one expression and differ only in the type that they cast it to, the loser's result is cast to the winner's type.
 
-**Tests.** `--case CORE-41`, of which one is expected to fail.
+**What has no fix.** If the formulas differ and the loser's has masked the value, the original is gone on purpose, and the winner has nothing to convert.
+To show the loser's result would be a guess that the two mean the same. It is listed.
 
-**Cost.** None.
+**Tests.** `--case CORE-41`.
+
+**Cost.** A move evaluates the `USING` again.

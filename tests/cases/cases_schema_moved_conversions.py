@@ -1,6 +1,6 @@
 """A row that moves keeps the values which a change of type has converted."""
 
-from rig import case, expected_failure, listed
+from rig import case, listed
 from steps_sync import DEFECTS, founder
 
 ROUNDED, CAST = "round(qty)", "qty::int"
@@ -32,8 +32,8 @@ def moves_keep_a_sum_that_was_once_cast(f):
     move_stock(f, CAST, "UPDATE stock SET region = 2", "SELECT siding.set_scope_column('stock', 'store')")
 
 
-def convert_on_both_sides(f, update, using="trim(note)"):
-    depot = founder(f, *DEFECTS, "INSERT INTO defects VALUES (1, 1, ' 7')")
+def convert_on_both_sides(f, update, using="trim(note)", note=" 7"):
+    depot = founder(f, *DEFECTS, f"INSERT INTO defects VALUES (1, 1, '{note}')")
     second = f.add("second", [depot])
     f.settle()
     second.cut()
@@ -55,7 +55,25 @@ def row_that_was_renumbered_during_a_fork_keeps_its_other_values(f):
     convert_on_both_sides(f, "UPDATE defects SET id = 2")
 
 
-@expected_failure
 @case("wrong", "CORE-41")
 def row_that_moved_during_a_fork_keeps_a_value_that_may_have_been_masked(f):
     convert_on_both_sides(f, "UPDATE defects SET region = 2", "replace(note, 'mm', '')")
+
+
+@case("wrong", "CORE-41")
+def row_that_moved_during_a_fork_keeps_a_value_that_has_lost_a_part(f):
+    convert_on_both_sides(f, "UPDATE defects SET region = 2", "replace(note, 'mm', '')", "7mm")
+
+
+@case("held", "FIELD-4")
+def cast_that_loses_a_fork_has_rounded_nothing(f):
+    depot = founder(f, "CREATE TABLE gaps (mm numeric)", "INSERT INTO gaps VALUES (12.66)")
+    second = f.add("second", [depot])
+    f.settle()
+    second.cut()
+    depot.run(["ALTER TABLE gaps ALTER mm TYPE numeric(9, 1)", "ALTER TABLE gaps ALTER mm TYPE int"])
+    f.expect((got := (depot.one("TABLE gaps"), listed(depot))) == (13, []), f"converted: {got}")
+    second.run(["SELECT siding.take_schema()", "ALTER TABLE gaps ALTER mm TYPE text"])
+    second.heal()
+    f.sync()
+    f.expect((got := (depot.one("TABLE gaps"), listed(depot))) == ("12.66", []), f"kept: {got}")

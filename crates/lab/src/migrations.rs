@@ -2,7 +2,7 @@
 //! PostgreSQL that made the same writes before each migration.
 //!
 //! A late write must end as it does in PostgreSQL. It may be listed with its value instead only where
-//! `ledger.rs` has a reason: PostgreSQL could not convert it either or would cut it short, its column was dropped, the
+//! `ledger.rs` has a reason: PostgreSQL could not convert it either or would lose a part of it, its column was dropped, the
 //! conversion cannot be run again, or its parent's key was changed. So must a write that came after a rewrite had read its
 //! column, once that is dropped.
 //!
@@ -449,11 +449,14 @@ impl Run {
             self.ledger.widen(column);
             stored_anew = self.cut_texts((step, settings), column, runners)?;
         }
-        if let Some(refusal) = attempt(&mut self.oracle, &format!("BEGIN; {sql}; COMMIT"))? {
+        if let Some(refusal) = attempt(&mut self.oracle, &format!("BEGIN; {sql}; ROLLBACK"))? {
             self.clear_obstacles(step, &sql, &refusal)?;
-            self.oracle
-                .batch_execute(&format!("BEGIN; {sql}; COMMIT"))?;
         }
+        if let Effect::Convert { column, .. } = step.effect {
+            stored_anew.extend(self.round_values((step, settings), column, runners)?);
+        }
+        self.oracle
+            .batch_execute(&format!("BEGIN; {sql}; COMMIT"))?;
 
         self.ledger.note(step.effect, runners);
         stored_anew.extend(self.ledger.rewritten_by(step.effect, runners));
@@ -501,6 +504,37 @@ impl Run {
                     .batch_execute(&format!("UPDATE items SET {name} = NULL WHERE id = {id}"))?;
                 self.ledger.lose(cell, false);
             } else {
+                seen.push(cell);
+            }
+        }
+        Ok(seen)
+    }
+
+    /// Notes the late values of which a step loses a part. They must read as in PostgreSQL, and be listed whole. Gives
+    /// the cells that it masks, and so stores anew, because a runner has seen them.
+    fn round_values(
+        &mut self,
+        (step, settings): (&Step, &str),
+        column: usize,
+        runners: &[Name],
+    ) -> Result<Vec<Cell>> {
+        let (name, mut seen) = (&step.schema.columns[column].name, Vec::new());
+        let Some(loss) = &step.loss else {
+            return Ok(seen);
+        };
+        let query = format!("SELECT id FROM items WHERE {}", loss.replace('$', name));
+        self.oracle.batch_execute(&format!("BEGIN; {settings}"))?;
+        let rounded = rows_by_id(&mut self.oracle, &query)?;
+        self.oracle.batch_execute("COMMIT")?;
+        for cell in rounded.into_keys().map(|id| (id, column)) {
+            if self.ledger.excused.contains(&cell) {
+                continue;
+            }
+            let written = self.ledger.cells.get(&cell);
+            if written.is_some_and(|it| it.write.is_late_for_all(runners) && !it.is_blank) {
+                self.ledger.lose(cell, false);
+                self.ledger.rounded.insert(cell);
+            } else if step.is_masking {
                 seen.push(cell);
             }
         }

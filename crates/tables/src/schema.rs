@@ -20,6 +20,7 @@ pub(crate) mod row_version;
 pub(crate) mod scopes;
 pub(crate) mod shares;
 pub(crate) mod sums;
+pub(crate) mod survival;
 pub(crate) mod type_history;
 pub(crate) mod violations;
 pub(crate) mod witness;

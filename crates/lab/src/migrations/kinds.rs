@@ -149,6 +149,46 @@ pub fn conversion(from: Kind, meaning: Kind, random: &mut StdRng) -> Conversion 
     choices.choose(random).expect("there are some").clone()
 }
 
+/// The condition under which a `USING` loses a part of the value `$`, even before it is cast to the new type.
+pub fn masking(from: Kind, using: &str) -> Option<String> {
+    Some(match using {
+        "$ > 1" | "to_char($, 'DD Mon HH24:MI')" | "$[1]" | "($).grade" => {
+            "$::text IS NOT NULL".into()
+        }
+        // A step may have replaced the function with one that only adds.
+        "pounds($::numeric)" => {
+            "pounds(0) = 0 AND pounds($::numeric) * 100 <> $ OR $::numeric <> $".into()
+        }
+        "make_interval(secs => $::int % 1000)" => "$::int % 1000 <> $".into(),
+        "$::timestamptz AT TIME ZONE 'Asia/Tokyo'" => format!("$::timestamptz::{from} <> $"),
+        _ => return None,
+    })
+}
+
+/// That under which a whole [`conversion`] does, if it can.
+pub fn loss(from: Kind, to: Kind, using: Option<&str>) -> Option<String> {
+    let is_measured = |kind| NUMBERS.contains(&kind) || TIMES.contains(&kind);
+    let using = using.unwrap_or("$");
+    if let Some(masking) = masking(from, using) {
+        return Some(masking);
+    }
+    Some(match using {
+        _ if from == "float8" && is_string(to) => "$::text::float8 <> $".into(),
+        _ if !is_measured(to) => return None,
+        "$" => format!("$::{to}::{from} <> $"),
+        using if is_string(from) => {
+            let finest = match to {
+                "float8" => return None,
+                _ if TIMES.contains(&to) => "timestamptz",
+                _ => "numeric",
+            };
+            format!("{using} <> nullif(trim($), '')::{finest}")
+        }
+        using if TIMES.contains(&from) => format!("({using})::{to}::{from} <> {using}"),
+        using => format!("({using})::{to} <> {using}"),
+    })
+}
+
 /// `SET LOCAL` for each setting that a conversion can depend on.
 pub fn settings(random: &mut StdRng) -> String {
     let choices: [(&str, &[&str]); 5] = [

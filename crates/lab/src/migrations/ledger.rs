@@ -49,6 +49,8 @@ pub struct Ledger {
     pub lost: BTreeSet<Cell>,
     /// The cells whose listing must show what the tablet wrote.
     pub late: BTreeSet<Cell>,
+    /// The lost cells that the last conversion of their column has only rounded. They must still equal PostgreSQL's.
+    pub rounded: BTreeSet<Cell>,
     /// The lost cells that were only too large a number for their type.
     too_large: BTreeSet<Cell>,
     /// Those of them whose type has changed again. If it is large enough, the value shows once more.
@@ -119,6 +121,7 @@ impl Ledger {
     pub fn widen(&mut self, column: usize) {
         let cells = self.too_large.iter().filter(|(_, it)| *it == column);
         self.may_come_back.extend(cells);
+        self.rounded.retain(|(_, it)| *it != column);
     }
 
     fn is_undelivered(&self, cell: Cell) -> bool {

@@ -42,6 +42,9 @@ pub struct Step {
     pub effect: Effect,
     /// Whether it casts one type of exact numbers to another.
     pub is_narrowing: bool,
+    /// See [`kinds::loss`].
+    pub loss: Option<String>,
+    pub is_masking: bool,
     /// The schema once it has succeeded.
     pub schema: Schema,
 }
@@ -150,6 +153,8 @@ impl Schema {
             oracle_sql: None,
             effect: Effect::None,
             is_narrowing: false,
+            loss: None,
+            is_masking: false,
             schema: self.clone(),
         };
         step.schema.steps += 1;
@@ -189,6 +194,10 @@ impl Step {
         let Column { kind, meaning, .. } = self.schema.columns[column];
         let (to, using) = kinds::conversion(kind, meaning, random);
         self.alter_type(column, to, using.as_deref());
+        self.loss = kinds::loss(kind, to, using.as_deref());
+        self.is_masking = using
+            .as_ref()
+            .is_some_and(|it| kinds::masking(kind, it).is_some());
         self.is_narrowing = using.is_none() && [kind, to].into_iter().all(kinds::is_exact_number);
         self.effect = Effect::Convert {
             column,

@@ -84,7 +84,9 @@ impl Run {
                     let is_kept =
                         self.ledger.cells.contains_key(&cell) && !self.ledger.lost.contains(&cell);
                     self.tally.kept += u64::from(is_kept);
-                } else if !self.ledger.excused.contains(&cell) {
+                } else if !self.ledger.excused.contains(&cell)
+                    || self.ledger.rounded.contains(&cell)
+                {
                     let name = &self.schema.columns[column].name;
                     self.problems.push(format!(
                         "item {row} has {ours:?} for {name}, and not {theirs:?}"

@@ -202,7 +202,17 @@ impl Upkeep<'_> {
         for (column, fill) in unfilled(table, document) {
             let value = match late_default(self.snapshot, &**interpreter, column, fill) {
                 // It is of the column's first type, and is converted as any late write is.
-                Ok(value) => cell::to_vec(&value),
+                Ok(value) => {
+                    let mut bytes = cell::to_vec(&value);
+                    // But it is nobody's write, so what it loses is not listed.
+                    if column.loses_text(&bytes)
+                        && let Ok(converted) = column.try_read(&bytes)
+                    {
+                        bytes.clear();
+                        column.encode(&converted, &mut bytes);
+                    }
+                    bytes
+                }
                 Err(error)
                     if [SqlState::ADMIN_SHUTDOWN, SqlState::LOCK_NOT_AVAILABLE]
                         .contains(&error.state) =>

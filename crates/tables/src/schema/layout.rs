@@ -395,14 +395,14 @@ impl Column {
         }
     }
 
-    /// Whether a cell is late for a `USING` that drops a part of its text. A large text is taken to, without being read.
+    /// Whether a cell is late for a change of type that loses a part of its value. A large one is taken to, without being read.
     /// A migration writes all such values that it sees.
     pub(crate) fn loses_text(&self, bytes: &[u8]) -> bool {
         let (history, (named, written)) = (&self.storage.history, cell::split_conversion(bytes));
         !bytes.is_empty()
-            && history.may_drop_text(named)
+            && history.may_lose_part(named)
             && (BlobRef::decode(bytes).is_some()
-                || history.drops_text(named, written, &self.data_type))
+                || history.loses_part(named, sums::without_seen(written), &self.data_type))
     }
 
     /// Whether a cell was written under a rival type of the column, and has lost something by the cast to the one that won.

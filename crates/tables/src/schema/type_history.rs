@@ -22,6 +22,10 @@
 //!
 //! A fence must stand even if its branch is abandoned. No conversion comes after both branches, so a
 //! cell that is written in the knowledge of both names a mix of the two ids. See [`mixed_name`].
+//!
+//! A value that does not survive a step is listed (`survival.rs`), unless the migration has seen it. If a `USING` masks
+//! such a value, the migration replaces it. If only the cast rounds it, the original stays for another branch that may win,
+//! and its cell names a mix of its old name and the step.
 
 use std::num::NonZeroU32;
 use std::sync::Arc;
@@ -36,6 +40,7 @@ use siding_values::{
 use super::catalog::Oid;
 use super::catalog::identity::{cell_id, stable_hash};
 use super::layout::evaluate;
+use super::survival::{keeps_all, survives};
 
 /// Identifies a conversion among those of its column.
 pub(crate) type ConversionId = NonZeroU32;
@@ -75,13 +80,13 @@ pub(crate) enum Method {
     /// them, or renumbered the key that they point to. It made the cells that it saw name the fence,
     /// so one that does not is late, and is listed. `read_marks.rs` has an exception.
     Fence,
-    /// A replay whose casts may cut a text short. Nobody has looked at a late value, so reading evaluates `whole`, which
-    /// fails instead, and the text is listed. `asked` is for values that are known not to be late.
+    /// A replay that may lose a part of a value. Nobody has looked at a late one, so reading evaluates `whole`, which
+    /// fails where a cast would cut a text short. `asked` is for values that are known not to be late.
     Cut {
         asked: Expr,
         whole: Expr,
         environment: Environment,
-        /// Whether even `whole` may drop a part of a text, as `left` does. Such a value is converted, and listed too.
+        /// Whether even `whole` may lose something, as `left` or rounding does. Such a value is converted, and listed too.
         is_compared: bool,
     },
 }
@@ -163,6 +168,15 @@ impl Conversion {
         self.formula.is_none() && (self.method == Method::Relabel || self.method.is_replay())
     }
 
+    /// Whether both compute the same from the same value, and differ only in the type that they cast it to.
+    fn computes_as(&self, other: &Self) -> bool {
+        let [own, others] = [self, other].map(|it| it.method.replayed(false));
+        self.previous == other.previous
+            && own
+                .zip(others)
+                .is_some_and(|(own, others)| uncast(own.0) == uncast(others.0))
+    }
+
     /// Whether it may round, cut or refuse a value, as from `numeric` or `bigint` to `integer`.
     fn may_lose_values(&self) -> bool {
         self.method != Method::Fence && !holds_all_values(&self.from, &self.to)
@@ -178,45 +192,12 @@ impl Conversion {
     }
 }
 
-/// Whether an expression gives its column in another type, unit or case, without blanks, or with something added.
-pub(crate) fn only_restates(expression: &Expr) -> bool {
+/// An expression without the casts that give it its type.
+fn uncast(expression: &Expr) -> &Expr {
     match &expression.kind {
-        ExprKind::Column(_) => true,
-        ExprKind::Coalesce(choices) => choices.first().is_some_and(only_restates),
-        ExprKind::NullIf { left, right } => only_restates(left) && is_blank(right),
-        ExprKind::Relabel(operand) | ExprKind::Cast { operand, .. } => only_restates(operand),
-        ExprKind::Call {
-            function,
-            arguments,
-        } => {
-            let keeps_operands = match function.name.as_str() {
-                "+" | "-" | "*" | "||" => {
-                    expression.ty.category() == Category::Numeric || expression.ty.is(&Type::TEXT)
-                }
-                "btrim" | "ltrim" | "rtrim" => arguments.last().is_some_and(is_blank),
-                "upper" | "lower" => arguments
-                    .iter()
-                    .all(|it| it.ty.category() == Category::String),
-                "/" => !expression.ty.is_integer(),
-                _ => false,
-            };
-            keeps_operands && arguments.iter().any(only_restates)
-        }
-        _ => false,
+        ExprKind::Relabel(operand) | ExprKind::Cast { operand, .. } => uncast(operand),
+        _ => expression,
     }
-}
-
-fn is_blank(expression: &Expr) -> bool {
-    matches!(&expression.kind, ExprKind::Constant(it) if it.0.as_str().map(str::trim) == Some(""))
-}
-
-/// Whether all of the text `old` is within `new`, apart from blanks and case.
-fn keeps_text(old: &Value, new: &Value) -> bool {
-    let [old, new] = [old, new].map(|it| {
-        let words = it.as_str().unwrap_or_default().split_whitespace();
-        String::from_iter(words).to_uppercase()
-    });
-    new.contains(&old)
 }
 
 /// Whether each value of the type `from` has a counterpart of its own in `to`.
@@ -243,6 +224,12 @@ pub(crate) struct TypeHistory {
     first_in_cell: usize,
     /// What a cell that is written now names.
     current: Option<ConversionId>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Question {
+    IsListed,
+    IsMasked,
 }
 
 /// How a cell relates to the steps.
@@ -320,15 +307,17 @@ impl TypeHistory {
         fences
     }
 
-    /// The conversion that a cell's name stands for, and the fence that is mixed into it, if any.
+    /// The conversion that a cell's name stands for, and the other that is mixed into it, if any.
     fn unmix(&self, named: Option<ConversionId>) -> (Option<ConversionId>, Option<&Conversion>) {
         if named.is_none() || self.all().any(|it| Some(it.id) == named) {
             return (named, None);
         }
-        for fence in self.all().filter(|it| it.method == Method::Fence) {
+        let is_mixed_in =
+            |it: &&Arc<Conversion>| it.method == Method::Fence || it.method.is_compared();
+        for other in self.all().filter(is_mixed_in) {
             for last in self.all().map(|it| Some(it.id)).chain([None]) {
-                if Some(mixed_name(last, fence)) == named {
-                    return (last, Some(fence));
+                if Some(mixed_name(last, other)) == named {
+                    return (last, Some(other));
                 }
             }
         }
@@ -483,37 +472,70 @@ impl TypeHistory {
         written: &[u8],
         data_type: &Type,
     ) -> Result<Value> {
-        self.replay_and_compare(time, named, written, data_type, &mut false)
+        let replayed = self.replay_and_compare(time, named, written, data_type, None);
+        replayed.map(|(value, _)| value)
     }
 
-    /// Whether a cell that names `named` has yet to take a step that may drop a part of its text.
-    pub fn may_drop_text(&self, named: Option<ConversionId>) -> bool {
+    /// Whether a cell that names `named` has yet to take a step that may lose a part of its value.
+    pub fn may_lose_part(&self, named: Option<ConversionId>) -> bool {
         let last = self.steps.iter().rposition(|it| it.method.is_compared());
         last.is_some_and(|last| self.origin(named).is_some_and(|it| it.next <= last))
     }
 
     /// Whether such a step does.
-    pub fn drops_text(
+    pub fn loses_part(
         &self,
         named: Option<ConversionId>,
         written: &[u8],
         data_type: &Type,
     ) -> bool {
-        let mut has_dropped = false;
-        self.replay_and_compare(i64::MAX, named, written, data_type, &mut has_dropped)
-            .is_ok()
-            && has_dropped
+        self.replay_and_compare(
+            i64::MAX,
+            named,
+            written,
+            data_type,
+            Some(Question::IsListed),
+        )
+        .is_ok_and(|(_, answer)| answer)
     }
 
-    /// Once such a step `has_dropped` a part, the text is listed whole, so later casts may cut it as they were asked to.
+    /// Whether reading a cell applies a `USING` that hides a part of it by more than the cast to the new type.
+    pub fn masks(&self, named: Option<ConversionId>, written: &[u8], data_type: &Type) -> bool {
+        self.replay_and_compare(
+            i64::MAX,
+            named,
+            written,
+            data_type,
+            Some(Question::IsMasked),
+        )
+        .is_ok_and(|(_, answer)| answer)
+    }
+
+    /// What a cell that names `named` is to name once the last step has seen its value. `None` if no name can say that.
+    pub fn name_as_seen(&self, named: Option<ConversionId>) -> Option<ConversionId> {
+        let (last, other) = self.unmix(named);
+        let step = self.last_step().filter(|it| it.method.is_compared())?;
+        other
+            .is_none_or(|it| it.method.is_compared())
+            .then(|| mixed_name(last, step))
+    }
+
+    /// How many of the steps have seen the value of a cell that they have not converted.
+    fn steps_that_saw(&self, named: Option<ConversionId>) -> usize {
+        let last = self.unmix(named).1.filter(|it| it.method.is_compared());
+        last.and_then(|it| self.origin(Some(it.id)))
+            .map_or(0, |it| it.next)
+    }
+
+    /// Also answers a `question`.
     fn replay_and_compare(
         &self,
         time: i64,
         named: Option<ConversionId>,
         written: &[u8],
         data_type: &Type,
-        has_dropped: &mut bool,
-    ) -> Result<Value> {
+        question: Option<Question>,
+    ) -> Result<(Value, bool)> {
         let Origin {
             mut next, detour, ..
         } = self.origin(named).ok_or_else(unknown_conversion)?;
@@ -523,20 +545,31 @@ impl TypeHistory {
         if converted.is_some() {
             next += 1;
         }
+        let (seen, mut answer, mut is_listed) = (self.steps_that_saw(named), false, false);
         for (place, step) in self.steps.iter().enumerate().skip(next) {
+            // Once the value is listed whole, later casts may cut it as they were asked to.
             if let Some((expression, environment)) =
-                step.method.replayed(step.rank <= time && !*has_dropped)
+                step.method.replayed(step.rank <= time && !is_listed)
             {
                 let old = cell::decode(converted.as_deref().unwrap_or(written), &step.from)?;
                 let new = evaluate(expression, std::slice::from_ref(&old), environment)?;
-                *has_dropped |= step.method.is_compared() && !keeps_text(&old, &new);
-                if place + 1 == self.steps.len() && data_type.definition().is_none() {
-                    return Ok(new);
+                let is_last = place + 1 == self.steps.len();
+                let is_asked = question == Some(Question::IsListed);
+                if step.method.is_compared() && place >= seen && (is_asked || !is_last) {
+                    is_listed |= !survives(expression, &old, environment);
+                }
+                answer |= match question {
+                    Some(Question::IsMasked) => !survives(uncast(expression), &old, environment),
+                    _ => is_listed,
+                };
+                if is_last && data_type.definition().is_none() {
+                    return Ok((new, answer));
                 }
                 converted = Some(cell::to_vec(&new));
             }
         }
-        cell::decode(converted.as_deref().unwrap_or(written), data_type)
+        let value = cell::decode(converted.as_deref().unwrap_or(written), data_type)?;
+        Ok((value, answer))
     }
 
     /// Whether [`Self::replay`] would leave the value of a cell that names `named` as it is.
@@ -584,11 +617,12 @@ impl TypeHistory {
         pending
             .iter()
             .filter_map(|step| step.method.replayed(true))
-            .any(|(using, _)| !only_restates(using))
+            .any(|(using, _)| !keeps_all(uncast(using)))
     }
 
     fn origin(&self, named: Option<ConversionId>) -> Option<Origin<'_>> {
-        let (named, side_fence) = self.unmix(named);
+        let (named, other) = self.unmix(named);
+        let side_fence = other.filter(|it| it.method == Method::Fence);
         let mut detour = Vec::new();
         if named.is_none() {
             let next = self.first_in_cell;
@@ -621,7 +655,7 @@ impl TypeHistory {
     /// Brings a value back from an abandoned branch, as if that had run before the step at `next`,
     /// and gives it as it is after that step. `None` if the branch left the value as it was.
     ///
-    /// This takes casts on both sides. After any other `USING`, the two may mean different things.
+    /// This takes casts on both sides, or one `USING` that each casts in its own way. After any other `USING`, the two may mean different things.
     fn rejoin(
         &self,
         detour: &[&Conversion],
@@ -634,10 +668,14 @@ impl TypeHistory {
         let Some((written_type, environment)) = changed else {
             return Ok(None);
         };
-        let is_plain = detour
-            .iter()
-            .all(|it| it.is_cast() || it.method == Method::Fence);
-        let Some(step) = self.steps.get(next).filter(|it| is_plain && it.is_cast()) else {
+        let mut formulas = detour.to_vec();
+        formulas.retain(|it| !it.is_cast() && it.method != Method::Fence);
+        let means_the_same = |step: &&Arc<Conversion>| match formulas[..] {
+            [] => step.is_cast(),
+            [only] => only.computes_as(step),
+            _ => false,
+        };
+        let Some(step) = self.steps.get(next).filter(means_the_same) else {
             return Err(unknown_conversion());
         };
         let value = cell::decode(written, written_type)?;

@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use siding_store::{ColumnId, RowId};
+use siding_store::{BlobRef, ColumnId, RowId};
 use siding_values::{
     Category, Context, Expr, ExprKind, NoSession, Result, Type, Value, Volatility, builtins, cell,
     error,
@@ -22,7 +22,8 @@ use crate::schema::keys::Reference;
 use crate::schema::large::{ByteUse, Owner};
 use crate::schema::layout::{CellSource, Decoder};
 use crate::schema::row_version::{RowChanges, RowVersion};
-use crate::schema::type_history::{Environment, Formula, Method, only_restates};
+use crate::schema::survival::{is_hash, is_text, keeps_all};
+use crate::schema::type_history::{Environment, Formula, Method};
 use crate::schema::witness::Witness;
 use crate::schema::{conversions, policies, scopes};
 
@@ -163,16 +164,32 @@ impl Transaction {
             let is_listed = old_column.loses_text(&stored);
             decoder.decode(id, version, &mut new_row)?;
             let reads_the_same = value.is_identical(&new_row[new_position])
-                && !new_column.loses_text(&stored)
                 && (!value.is_null() || has_value(new_column, &owner, version)?);
             // Even so, it must beat what another node makes of an older write of the cell.
             let has_moved = from != to && version.cell_value(from)?.is_some();
-            // What a mask hides must not stay in the cell, which goes to whoever gains the row later.
-            let is_masked = is_mask
+            let history = &new_column.storage.history;
+            let (named, written) = cell::split_conversion(&stored);
+            // Left as it is, it would pass for late. And what a mask hides would go to whoever gains the row.
+            let is_lost = (is_mask || new_column.loses_text(&stored))
                 && version.cell_value(from)?.is_some()
                 && !old_column.is_behind_fence_in(version)?;
-            if !is_listed && (!reads_the_same || has_moved || is_masked) {
-                conversions::push(changes, version, from, (&new, new_column), &value)?;
+            if !is_listed && (!reads_the_same || has_moved || is_lost) {
+                let storage = &old_column.storage;
+                let is_only_rounded = reads_the_same
+                    && !(has_moved
+                        || is_mask
+                        || storage.has_rival_type
+                        || storage.was_cast_in_format_2)
+                    && BlobRef::decode(&stored).is_none()
+                    && !history.masks(named, written, &new_column.data_type);
+                if is_only_rounded && let Some(seen) = history.name_as_seen(named) {
+                    let mut bytes = Vec::new();
+                    cell::write_conversion(Some(seen), &mut bytes);
+                    bytes.extend(written);
+                    conversions::push_cell(&mut changes.cells, version, (from, to), &bytes);
+                } else {
+                    conversions::push(changes, version, from, (&new, new_column), &value)?;
+                }
                 new_row[new_position] = value;
             }
             if !witnessed.is_empty() {
@@ -316,17 +333,18 @@ fn choose_method(table: &Table, position: usize, convert: &Expr, context: &dyn C
         expression.map_columns(|_| 0);
         let (mut whole, environment) = (expression.clone(), Environment::of(context));
         // Nothing comes late to a local table. A cut on the way to another type only picks what is to be parsed.
-        let mut is_compared = false;
-        if table.is_replicated() && holds_text(&expression.ty) {
+        // An edit of a column that belongs with it writes the old text again, which must not come to read as NULL.
+        let is_written_again = is_text(&old.data_type)
+            && is_text(&expression.ty)
+            && table.together().contains(&position);
+        if table.is_replicated() && holds_text(&expression.ty) && !is_written_again {
             whole.walk_mut(&mut refuse_to_cut);
-            if is_text(&old.data_type) && is_text(&expression.ty) {
-                // An edit of another column writes the old text again, which must not come to read as NULL.
-                if whole != expression && table.together().contains(&position) {
-                    (whole, is_compared) = (expression.clone(), true);
-                }
-                is_compared |= !only_restates(&expression) && !expression.any(&mut is_hash);
-            }
         }
+        // A hash is meant to hide its text, which an entry would show. A sum is only ever widened.
+        let is_compared = table.is_replicated()
+            && !old.has_been_sum()
+            && !keeps_all(&whole)
+            && !whole.any(&mut is_hash);
         return if whole == expression && !is_compared {
             Method::Replay(expression, environment)
         } else {
@@ -347,18 +365,6 @@ fn choose_method(table: &Table, position: usize, convert: &Expr, context: &dyn C
         missing = Some(cell::to_vec(&value));
     }
     Method::Rewrite { missing }
-}
-
-/// A hash is meant to hide its text, which an entry would show.
-fn is_hash(expression: &Expr) -> bool {
-    const HASHES: [&str; 7] = [
-        "md5", "sha224", "sha256", "sha384", "sha512", "digest", "hmac",
-    ];
-    matches!(&expression.kind, ExprKind::Call { function, .. } if HASHES.contains(&function.name.as_str()))
-}
-
-fn is_text(data_type: &Type) -> bool {
-    data_type.base().category() == Category::String
 }
 
 fn holds_text(data_type: &Type) -> bool {

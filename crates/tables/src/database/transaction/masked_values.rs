@@ -3,7 +3,7 @@
 //! `ALTER TYPE ... USING md5(pin)` is applied on reading (`schema/type_history.rs`), so the cells keep what it hides. When a row
 //! changes its scope, such cells are replaced by their conversions.
 
-use siding_store::ScopeId;
+use siding_store::{BlobRef, ScopeId};
 use siding_values::{Result, Value, cell};
 
 use super::Transaction;
@@ -66,11 +66,13 @@ pub(super) fn replace(
         let Some(bytes) = row.cell_value(column.storage.cell)? else {
             continue;
         };
-        let (named, _) = cell::split_conversion(&bytes);
+        let (history, (named, written)) = (&column.storage.history, cell::split_conversion(&bytes));
         // A write that does not convert, or is behind a fence, is listed only for as long as its cell stays as it is.
         // A sum reads as its cell and its additions, so to store that would count them twice.
-        if column.storage.history.may_mask(named)
+        if history.may_mask(named)
             && !column.has_been_sum()
+            && (BlobRef::decode(&bytes).is_some()
+                || history.masks(named, written, &column.data_type))
             && !column.loses_text(&bytes)
             && has_value(column, owner, row)?
             && !column.is_behind_fence_in(row)?
