@@ -57,3 +57,10 @@ The case used to ask for an entry. It now puts the value back from the history w
 `drop_lists_what_came_after_its_session_read_the_table`. Without the second condition, the control in `drop_lists_what_a_copy_through_the_client_missed` failed.
 On a full depot with peers, that query now reads all heads, unless nothing has merged into the table since the last such read. That was not measured, and is why look-ups by key do not count.
 Those, a drop in another session, and a `DELETE` after an export (SCHEMA-28) still list nothing. The first and the last have expected failures in `cases_schema_earlier_copies.py`.
+
+**One rule for the copies that nobody notices** (LIMIT-1). A drop that removes a peer's write, and goes by no known copy, leaves one `removed` entry with its transaction's id (`conflicts/removals.rs`):
+`drop_of_peers_rows_that_no_known_copy_has_leaves_an_entry`. An entry for each row would list whole tables. To leave one after a known copy too was tried: it added an entry to the documented rebuild, whose list is exact already.
+Five controls demanded an empty list after such a drop. They now demand that no row is listed. A look-up by key counts in its own session too, by a version vector that may be a second old.
+It costs an entry to dismiss, and a look at the writer of each cell that is dropped, which was not measured.
+
+What remains: the values themselves last only as long as the history. And a write that an unnoticed copy missed gets no entry if a later, noticed copy has read it.

@@ -12,3 +12,6 @@ had those values, and nobody had dismissed them.
 **What is left.** A DROP by itself, and a DELETE, still take a row's listed values with them, as the way to be rid of those.
 
 **Since then** those go to [the history](../history.md), as `values_that_were_only_listed_go_to_the_history` shows.
+
+**Second fix.** No `DROP`, `TRUNCATE` or `DELETE` erases a value that is only listed. It stays until it is dismissed: `value_that_is_only_listed_outlasts_its_row_until_it_is_dismissed`.
+It costs that dismissal, and a `DELETE` looks for such values in each row of a table that has had a column dropped or converted.

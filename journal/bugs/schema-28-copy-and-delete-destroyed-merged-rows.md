@@ -27,3 +27,5 @@ The case is `delete_destroys_what_an_earlier_transactions_export_missed`.
 
 **How it ended.** As a limit, not a fix: the write is still not listed. But the node that destroys it now keeps it in `siding.history` for 30 days ([history.md](../history.md)).
 The case used to ask for an entry. It now puts the value back from the history with SQL, and checks that the tablet gets it.
+
+The `removed` entry of a drop was considered here too (LIMIT-2). Every application deletes rows that peers wrote, so it would list nearly every `DELETE`.

@@ -32,3 +32,5 @@ The case used to ask for an entry. It now puts the value back from the history w
 **Later.** The second history needs only that the value is overwritten, and an entry does it no harm. So an UPDATE from the target of a remembered copy now lists what that copy missed:
 `update_from_an_earlier_copy_lists_what_that_missed`. It costs entries after a deliberate restore, and a look-up of the table's copies that was not measured. A large value, or a second one in
 the same cell, has nowhere to be kept. To fail with `40001`, as within one transaction, would fail for 30 days, so those stay in the history alone. That has an expected failure.
+
+**Those two** now leave a `removed` entry, which points to the history ([SCHEMA-1](schema-1-migration-erases-merged-rows.md)), and the case passes.

@@ -13,3 +13,6 @@
 **What is left.** An older copy is one that the node does not know of, as in [SCHEMA-1](schema-1-migration-erases-merged-rows.md).
 
 **Since then** what such a drop erases is in [the history](../history.md).
+
+**Second fix.** A record lasts as long as its table, and all code for expiry is gone. `copy_counts_for_ever` demanded the loss after 31 days, and now demands the entries.
+It costs a version vector for each table that was ever a copy's target, and a drop lists all that peers have written since the oldest.

@@ -188,7 +188,7 @@ def drop_lists_what_a_copy_through_the_client_missed(f):
             tablet.rows(f"UPDATE {table} SET mm = 7002")
             f.sync()
             admin.execute(drop)
-    arrives(f, depot, "SELECT table_name, row_data->>'mm' FROM siding.conflicts ORDER BY 1", [("gaps", "7002"), ("readings", "7002")])
+    arrives(f, depot, "SELECT table_name, row_data->>'mm' FROM siding.conflicts WHERE kind <> 'removed' ORDER BY 1", [("gaps", "7002"), ("readings", "7002")])
 
 
 @case("held", "SCHEMA-1")
@@ -207,7 +207,7 @@ def removal_goes_by_the_first_copy_and_not_by_a_look_up(f):
         admin.execute("INSERT INTO archive SELECT id, mm FROM twice")
         admin.execute("DROP TABLE twice, looked")
     f.sync()
-    got = answer(depot, "SELECT table_name, row_data->>'mm' FROM siding.conflicts")
+    got = answer(depot, "SELECT table_name, row_data->>'mm' FROM siding.conflicts WHERE kind <> 'removed'")
     f.expect(got == [("twice", "7002")], f"listed: {got}")
 
 
@@ -263,7 +263,7 @@ def copy_in_a_temporary_table_concerns_other_sessions(f):
         tablet.rows("UPDATE readings SET mm = 7002 WHERE id = 1")
         f.sync()
         admin.execute("DROP TABLE readings")
-    f.expect(not listed(depot), f"listed-unless-seen: {listed(depot)}")
+    f.expect({it[0] for it in listed(depot)} == {"removed"}, f"listed-unless-seen: {listed(depot)}")
 
 
 def listed_by_drops_after(f, days, is_confirmed=True):
@@ -396,10 +396,10 @@ def removal_erases_what_a_clients_copy_to_an_older_table_missed(f):
     expect_all_listed(f, [*itertools.product([by_client, in_batches], removals)])
 
 
-@case("wrong", "SCHEMA-60")
+@case("loss", "SCHEMA-76")
 def copy_counts_for_ever(f):
-    """A copy that is over 30 days old was a backup or a report, so a drop does not go by it."""
-    f.expect(not (named := listed_by_drops_after(f, 31)), f"listed-unless-seen: there are entries for {named}")
+    """A crew can be away for over 30 days too."""
+    f.expect((named := listed_by_drops_after(f, 31)) == [("gauges",), ("readings",)], f"kept-or-listed: there are entries for {named}")
 
 
 @case("loss", "SCHEMA-63")
@@ -699,7 +699,7 @@ def migration_by_an_old_trigger_erases_a_late_update(f):
     tablet.heal()
     f.sync()
     depot.run([f"ALTER TABLE {table} DROP mm" for table in changes])
-    got = answer(depot, "SELECT table_name, row_data->>'mm' FROM siding.conflicts ORDER BY 1")
+    got = answer(depot, "SELECT table_name, row_data->>'mm' FROM siding.conflicts WHERE kind <> 'removed' ORDER BY 1")
     f.expect(got == [(table, "7002") for table in copies], f"listed: {got}")
 
 
@@ -713,7 +713,7 @@ def trigger_that_every_writer_has_had_is_no_copy(f):
     tablet.run([f"INSERT INTO {table} VALUES (1, 0, 7001)" for table in ("early", "together")])
     f.sync()
     depot.rows("DROP TABLE early, together")
-    f.expect(not listed(depot), f"nothing-listed: {listed(depot)}")
+    f.expect({it[0] for it in listed(depot)} == {"removed"}, f"nothing-listed: {listed(depot)}")
 
 
 @case("loss", "DEFAULT-5")

@@ -42,7 +42,6 @@ def update_from_an_earlier_copy_lists_what_that_missed(f):
     expect_only_the_late_write(f)
 
 
-@expected_failure
 @case("loss", "SCHEMA-50")
 def update_from_an_earlier_copy_lists_a_large_value_that_that_missed(f):
     around_a_late_write(f, "CREATE TABLE scratch AS TABLE readings", WRITE_BACK, "repeat('cracked', 20000)")
@@ -56,8 +55,47 @@ def delete_lists_what_came_after_an_earlier_transactions_export(f):
     expect_only_the_late_write(f)
 
 
-@expected_failure
 @case("loss", "SCHEMA-1")
 def drop_lists_what_came_after_its_session_read_rows_by_their_keys(f):
     around_a_late_write(f, "SELECT * FROM readings WHERE id = 1", FILL_AND_DROP)
     expect_only_the_late_write(f)
+
+
+def drop_in_another_session(f, drop, column):
+    depot = around_a_late_write(f, "TABLE readings", "SELECT")
+    with connect(depot.port) as admin:
+        admin.execute(f"{drop}; DROP TABLE rebuilt")
+    entries = depot.rows("SELECT kind, row_data - 'transaction_id', written_by FROM siding.conflicts")
+    f.expect(entries == [("removed", {"table": "readings", "column": column, "rows": 2}, "depot")], f"listed: {entries}")
+    kept = depot.rows("SELECT old_data->>'note' FROM siding.history h, siding.conflicts c WHERE h.transaction_id = c.row_data->>'transaction_id' ORDER BY 1")
+    f.expect(kept == [("cracked",), ("early",)], f"kept: the entry leads to {kept}")
+    depot.run(["SELECT siding.dismiss(row_id) FROM siding.conflicts"])
+    f.sync()
+    f.expect(not any(map(listed, f.nodes)), "dismissed: the entry is still there")
+
+
+@case("loss", "SCHEMA-1")
+def drop_of_peers_rows_that_no_known_copy_has_leaves_an_entry(f):
+    drop_in_another_session(f, "DROP TABLE readings", None)
+
+
+@case("loss", "SCHEMA-1")
+def drop_of_peers_values_that_no_known_copy_has_leaves_an_entry(f):
+    drop_in_another_session(f, "ALTER TABLE readings DROP note", "note")
+
+
+@case("loss", "SCHEMA-19")
+def value_that_is_only_listed_outlasts_its_row_until_it_is_dismissed(f):
+    removals = {"a": "DELETE FROM a", "b": "DROP TABLE b", "c": "TRUNCATE c", "d": "ALTER TABLE d DROP mm"}
+    depot, tablet = f.pair(*[f"CREATE TABLE {table} AS SELECT 1 AS id, '10' AS mm" for table in removals])
+    tablet.cut()
+    tablet.run([f"UPDATE {table} SET mm = 'wide'" for table in removals])
+    depot.run([f"ALTER TABLE {table} ALTER mm TYPE int USING mm::int" for table in removals])
+    tablet.heal()
+    f.sync()
+    for statements, wanted in (removals.values(), [(it, "wide") for it in removals]), (["SELECT siding.dismiss(row_id) FROM siding.conflicts"], []):
+        depot.run(statements)
+        f.sync()
+        for node in f.nodes:
+            entries = node.rows("SELECT table_name, row_data->>'mm' FROM siding.conflicts ORDER BY 1")
+            f.expect(entries == wanted, f"listed: {node.name} has {entries}")

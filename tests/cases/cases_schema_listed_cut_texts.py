@@ -1,5 +1,5 @@
 """A late text that a USING function has cut reads as converted, and is listed whole. Later work must keep both true."""
-from rig import answer, case, expected_failure, listed
+from rig import answer, case, listed
 from steps_policies import comes_back, last_id
 
 NOTES = ["CREATE TABLE notes (region text NOT NULL, body text)", "SELECT siding.set_scope_column('notes', 'region')"]
@@ -43,7 +43,6 @@ def undo_a_delete(f, using):
     f.expect(body != "crack" or listed(depot), "never-cut-unseen: the text is back as its beginning, and is not listed")
 
 
-@expected_failure
 @case("loss", "CORE-141")
 def undo_does_not_pass_off_a_text_that_a_function_cut(f):
     undo_a_delete(f, "left(body, 5)")

@@ -1,6 +1,6 @@
 """A row lock holds, or its transaction fails, when the row moves to its first scope and gets a new id."""
 import psycopg
-from rig import case, connect, expected_failure, until
+from rig import case, connect, until
 
 RULE = "SELECT siding.set_scope_column('jobs', 'region', nulls => 'everywhere')"
 
@@ -38,7 +38,6 @@ def lock_holds_when_its_row_gets_another_scope(f):
     count_under_a_lock(f, [RULE, "INSERT INTO jobs VALUES (1, 2, 0)"], "UPDATE jobs SET region = 1")
 
 
-@expected_failure
 @case("wrong", "CORE-106")
 def foreign_keys_lock_holds_when_the_parent_gets_a_scope(f):
     depot, tablet = f.pair("CREATE TABLE jobs (id int PRIMARY KEY, region int)", RULE, "INSERT INTO jobs VALUES (1, NULL)",

@@ -17,6 +17,7 @@ pub(crate) mod late_deletes;
 pub(crate) mod listed;
 pub(crate) mod lost_updates;
 pub(crate) mod parentless;
+pub(crate) mod removals;
 pub(crate) mod suspects;
 pub(crate) mod verify;
 
@@ -143,12 +144,13 @@ impl Snapshot {
         conflicts.extend(incomplete(&self.stored)?);
         conflicts.extend(dropped_definitions(&self.stored)?);
         conflicts.extend(repeated_undos(&self.stored)?);
+        conflicts.extend(removals::entries(&self.stored)?);
         conflicts.extend(late_deletes::entries(self)?);
         conflicts.extend(overruled_scopes(&self.stored)?);
         conflicts.retain(|it| {
             !matches!(
                 it.kind,
-                "update_delete" | "schema" | "incomplete" | "scopes"
+                "update_delete" | "schema" | "incomplete" | "scopes" | "removed"
             ) || !self.dismissed.contains(&it.row_id)
         });
         conflicts.sort_by(|left, right| left.order().cmp(&right.order()));

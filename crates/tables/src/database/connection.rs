@@ -52,7 +52,7 @@ pub(crate) struct State {
     /// The tables and columns that the session has last created, each with its table. It may go on to fill them.
     pub last_created: BTreeMap<Oid, Oid>,
     pub copies: SessionCopies,
-    pub whole_reads: super::transaction::WholeReads,
+    pub first_reads: super::transaction::FirstReads,
 }
 
 /// The shared count of memory is left alone for changes smaller than this.

@@ -54,7 +54,7 @@ use siding_values::{Result, bail};
 
 pub use attachments::Attachment;
 pub use change_type::Using;
-pub(crate) use client_copies::WholeReads;
+pub(crate) use client_copies::FirstReads;
 pub use constraints::PendingChecks;
 pub(crate) use copies::{CopiedVectors, SessionCopies};
 pub use copies::{Copying, Flow, Showing};
@@ -436,7 +436,7 @@ impl Transaction {
         if !is_committed {
             self.connection.0.roll_back(self.start());
         }
-        self.remember_whole_reads();
+        self.remember_first_reads();
         self.connection.0.end_transaction();
         self.reader.first_uses.lock().clear();
         self.show_hidden_rows(false);

@@ -63,6 +63,18 @@ fn is_attachment(bytes: &[u8]) -> bool {
     BlobRef::decode(bytes).is_some_and(|reference| reference.is_attachment)
 }
 
+impl Table {
+    /// False for nearly every row: whether it may have a value that is only listed, since it came late for a migration.
+    pub(crate) fn may_have_listed_values(&self, row: &Document) -> bool {
+        !self.layout.retired.is_empty()
+            || self.columns.iter().any(|it| it.storage.retyped)
+            || row
+                .cells()
+                .iter()
+                .any(|it| WITNESS_CELLS.contains(&it.column.0))
+    }
+}
+
 pub(crate) fn in_row(row: &mut LazyRow) -> SmallVec<[Flaw; 2]> {
     in_row_except(row, &|_| false)
 }

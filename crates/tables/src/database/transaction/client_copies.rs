@@ -1,6 +1,6 @@
 //! Copies that a client makes in any number of transactions.
 //!
-//! A session that has gone through a table, and has since written another, may have copied it. So its DROP TABLE takes
+//! A session that has queried a table, and has since written another, may have copied it. So its DROP TABLE takes
 //! for late what peers have written since the first such query.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,9 +15,9 @@ use crate::schema::catalog::Oid;
 
 /// The first such query of each table in one session.
 #[derive(Default)]
-pub(crate) struct WholeReads(BTreeMap<Oid, WholeRead>);
+pub(crate) struct FirstReads(BTreeMap<Oid, FirstRead>);
 
-struct WholeRead {
+struct FirstRead {
     record: CopyRecord,
     /// That of its snapshot.
     sequence: u64,
@@ -26,26 +26,27 @@ struct WholeRead {
 
 impl Transaction {
     /// To be called when the transaction ends in any way, since a rollback takes nothing back from the client.
-    pub(super) fn remember_whole_reads(&self) {
+    pub(super) fn remember_first_reads(&self) {
         let scanned = std::mem::take(&mut *self.reader.scanned_whole.lock());
-        for table in scanned.into_iter().filter(|it| self.has_queried(*it)) {
-            if let Err(error) = self.remember_whole_read(table) {
+        let used = Vec::from_iter(self.reader.first_uses.lock().keys().copied());
+        for table in used.into_iter().filter(|it| self.has_queried(*it)) {
+            if let Err(error) = self.remember_first_read(table, scanned.contains(&table)) {
                 tracing::warn!("could not note which writes a query has seen: {error}");
             }
         }
         let connection = &mut *self.connection.0.state.lock();
-        for (table, read) in &mut connection.whole_reads.0 {
+        for (table, read) in &mut connection.first_reads.0 {
             read.has_written_elsewhere |= connection.writes.keys().any(|it| it != table);
         }
     }
 
-    fn remember_whole_read(&self, table: Oid) -> Result<()> {
+    fn remember_first_read(&self, table: Oid, is_scanned: bool) -> Result<()> {
         let is_known = self
             .connection
             .0
             .state
             .lock()
-            .whole_reads
+            .first_reads
             .0
             .contains_key(&table);
         // Only a full depot can drop a table.
@@ -55,17 +56,23 @@ impl Transaction {
         let catalog = self.connection.catalog();
         let first = self.reader.first_uses.lock().get(&table).cloned();
         if let Some(first) = first.filter(|_| is_written_by_peers(&catalog, table)) {
+            // A look-up in each new session must not read all heads. An older vector only lists more.
+            let recent = self
+                .database()
+                .copied_vectors
+                .recent(table, first.sequence());
+            let recent = recent.filter(|_| !is_scanned);
             let record = CopyRecord {
                 objects: BTreeSet::from([table]),
-                seen: self.seen_in(&first, table)?,
+                seen: recent.map_or_else(|| self.seen_in(&first, table), Ok)?,
                 ..CopyRecord::new(table, table)
             };
-            let read = WholeRead {
+            let read = FirstRead {
                 record,
                 sequence: first.sequence(),
                 has_written_elsewhere: false,
             };
-            let WholeReads(reads) = &mut self.connection.0.state.lock().whole_reads;
+            let FirstReads(reads) = &mut self.connection.0.state.lock().first_reads;
             reads.retain(|it, _| catalog.table(*it).is_some());
             reads.insert(table, read);
         }
@@ -80,7 +87,7 @@ impl Transaction {
             .snapshot()
             .last_merge_into(TableId(table));
         let connection = self.connection.0.state.lock();
-        let read = connection.whole_reads.0.get(&table)?;
+        let read = connection.first_reads.0.get(&table)?;
         (read.has_written_elsewhere && read.sequence < last_merge).then(|| read.record.clone())
     }
 }

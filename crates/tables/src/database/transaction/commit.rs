@@ -21,7 +21,7 @@ use super::priority::UpdateInputs;
 use super::rescoping::{ClosedRows, is_alone, move_table};
 use super::set_aside::Cause;
 use super::{Transaction, copies, twins};
-use crate::conflicts;
+use crate::conflicts::{self, removals};
 use crate::database::moving::itinerary::Itinerary;
 use crate::derive::flaws::{self, Flaw};
 use crate::derive::lost_updates::{Columns, repeats};
@@ -225,7 +225,6 @@ impl Transaction {
             self.note_parents_of_written_rows(link)?;
         }
         let Drafted { mut draft, touched } = self.draft(&catalog, &rescoped)?;
-        copies.forget_expired(&mut draft);
         draft.needs_history = self.has_peers();
         for link in &new_links {
             self.note_parents_of_stored_rows(&self.latest(), link, &mut draft)?;
@@ -399,6 +398,7 @@ impl Transaction {
             is_refilled: false,
             hidden_deletes,
             written_back: None,
+            rows_left_to_history: 0,
             touched: Vec::new(),
             parent_key_cells: Vec::new(),
             together: Vec::new(),
@@ -434,6 +434,11 @@ impl Transaction {
                 writer.written_back = late.map(|late| (cells, late));
             }
             writer.write_table(&latest, &table)?;
+            let (store, rows) = (
+                self.database().store(),
+                std::mem::take(&mut writer.rows_left_to_history),
+            );
+            removals::record(store, (table.oid, None), rows, &mut writer.draft)?;
         }
         let RowWriter {
             mut draft,
@@ -550,11 +555,9 @@ impl Transaction {
         let cells = sweep.cells();
         let keep = table.key_cells();
         let may_be_copied = self.may_be_copied(sweep, catalog)?;
-        // A migration that has read the table cannot have copied the values that are only listed, so they stay listed.
-        let mut flawed = BTreeSet::new();
-        if sweep.was_used {
-            flawed = conflicts::flawed_rows(seen, Some(table.oid)).collect::<Result<_>>()?;
-        }
+        // No copy has the values that are only listed, so they stay listed.
+        let flawed: BTreeSet<_> =
+            conflicts::flawed_rows(seen, Some(table.oid)).collect::<Result<_>>()?;
         let is_dropped = catalog.table(table.oid).is_none();
         if is_dropped {
             copies::forget(seen, table.oid, draft)?;
@@ -568,6 +571,16 @@ impl Transaction {
         };
         let mut duplicates =
             Duplicates::new(&as_copied, table).filter(|_| may_live_on && sweep.was_used);
+        let column = match kind {
+            SweepKind::EraseDropped(at) => Some(&table.columns[*at]),
+            _ => None,
+        };
+        let drops_only_copy = (is_dropped || column.is_some())
+            && table.materialized.is_none()
+            && self.has_peers()
+            && !late.as_ref().is_some_and(LateWrites::follows_earlier_copy)
+            && !self.has_copied(column.map_or(table.oid, |it| it.oid));
+        let (authors, mut rows_of_peers) = (self.authors(seen), 0);
         for row in seen.rows(TableId(table.oid)).documents() {
             self.reader.interrupt.check()?;
             let (key, mut document) = row.map_err(from_store)?;
@@ -595,6 +608,10 @@ impl Transaction {
             }
             if flawed.contains(&key) && !matches!(kind, SweepKind::EraseConverted(_)) {
                 document = without_listed_values(catalog_of(seen), key, document);
+            }
+            if drops_only_copy {
+                let is_removed = |cell| column.is_none() || cells.contains(&cell);
+                rows_of_peers += u64::from(authors.has_peers_write(&document, is_removed)?);
             }
             match kind {
                 SweepKind::Delete if may_be_copied && is_dropped => {
@@ -631,20 +648,8 @@ impl Transaction {
                     .map_err(from_store)
             })?;
         }
-        // The updates that lost to a delete were listed under the table, and go with it, unless it may live on as a copy.
-        if *kind == SweepKind::Delete && is_dropped && !sweep.was_used {
-            for key in conflicts::flawed_rows(seen, Some(table.oid)) {
-                let key = key?;
-                let mut document = seen.document(key).map_err(from_store)?;
-                if let Some(late) = late {
-                    document = late.seen_part(key, document)?;
-                }
-                if document.is_deleted() {
-                    draft.delete(key, &document, &keep).map_err(from_store)?;
-                }
-            }
-        }
-        Ok(())
+        let store = self.database().store();
+        removals::record(store, (table.oid, column), rows_of_peers, draft)
     }
 }
 
@@ -739,6 +744,8 @@ struct RowWriter<'a> {
     itinerary: Itinerary<'a>,
     /// The cells of that table that are written back from a copy, and what has arrived too late for it.
     written_back: Option<(Vec<ColumnId>, LateWrites)>,
+    /// The rows in which such a write is overwritten, and has no cell to be listed from.
+    rows_left_to_history: u64,
     /// Of the table that is being written.
     parent_key_cells: Vec<ColumnId>,
     together: Vec<usize>,
@@ -861,6 +868,10 @@ impl RowWriter<'_> {
             if let Some(late) = &self.late {
                 seen = late.seen_part(key, seen)?;
             }
+            let stored = &self.closed_rows.latest.stored;
+            if table.may_have_listed_values(&seen) {
+                seen = without_listed_values(catalog_of(stored), key, seen);
+            }
             // No copy has a row that was set aside.
             if let Some((_, cause)) = self.hidden_deletes.get(&write.row)
                 && (self.is_refilled || *cause == Cause::ReferentialAction)
@@ -888,10 +899,11 @@ impl RowWriter<'_> {
         let mut converted = conversions::cells(version, &seen, location.scope);
         converted.retain(|cell| !erased.contains(&cell.column));
         let is_copied = |cell| !erased.contains(&cell) && version.change(cell).is_none();
-        let overwritten = match &self.written_back {
+        let (overwritten, is_any_left) = match &self.written_back {
             Some((cells, late)) => late.keep_overwritten((table, key), version, cells)?,
-            None => Vec::new(),
+            None => (Vec::new(), false),
         };
+        self.rows_left_to_history += u64::from(is_any_left);
         let overwritten = overwritten.iter().map(|(cell, value)| (*cell, &value[..]));
         let new_key = self.locator.key(key, &seen, location.scope)?;
         let is_written = |cell: ColumnId| {

@@ -22,6 +22,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
@@ -125,7 +126,22 @@ impl Copies {
 ///
 /// Reading one takes all of the node's heads, so it is used again until there is a merge into the table.
 #[derive(Default)]
-pub(crate) struct CopiedVectors(Mutex<HashMap<Oid, (u64, Arc<SeenWrites>)>>);
+pub(crate) struct CopiedVectors(Mutex<HashMap<Oid, CopiedVector>>);
+
+struct CopiedVector {
+    sequence: u64,
+    seen: Arc<SeenWrites>,
+    read_at: Instant,
+}
+
+impl CopiedVectors {
+    /// One that has no more than the snapshot `sequence`, and is at most a second older.
+    pub(super) fn recent(&self, table: Oid, sequence: u64) -> Option<Arc<SeenWrites>> {
+        let vectors = self.0.lock();
+        let vector = vectors.get(&table).filter(|it| it.sequence <= sequence)?;
+        (vector.read_at.elapsed() < Duration::from_secs(1)).then(|| Arc::clone(&vector.seen))
+    }
+}
 
 /// The copies that one session has committed, by their table and target.
 #[derive(Default)]
@@ -146,17 +162,7 @@ struct SessionCopy {
 #[derive(Default)]
 pub(super) struct CommittedCopies {
     of_session: Vec<SessionCopy>,
-    /// The records that it stores, and those that it removes since they no longer count.
     stored: Vec<CopyRecord>,
-    expired: Vec<CopyRecord>,
-}
-
-impl CommittedCopies {
-    pub fn forget_expired(&self, draft: &mut WriteSet) {
-        for record in &self.expired {
-            draft.delete_local(&record.key());
-        }
-    }
 }
 
 /// Removes what is stored about the copies of a table that is dropped.
@@ -370,6 +376,16 @@ impl Transaction {
         !state.definitions.is_empty() || state.copies.has(table)
     }
 
+    /// Whether a statement has written the values of this table or column elsewhere.
+    pub(super) fn has_copied(&self, object: Oid) -> bool {
+        self.state
+            .lock()
+            .copies
+            .copied
+            .iter()
+            .any(|it| it.source == object)
+    }
+
     /// Whether a query has given the table's values to the client or a function.
     pub(super) fn has_queried(&self, table: Oid) -> bool {
         self.state.lock().copies.queried.contains(&table)
@@ -478,7 +494,7 @@ impl Transaction {
         Ok(copies)
     }
 
-    /// The copies of a table that earlier transactions have made, and that still count.
+    /// The copies of a table that earlier transactions have made.
     fn earlier_copies(&self, table: Oid) -> Result<Vec<CopyRecord>> {
         let store = self.database().store();
         let mut earlier = stored_records(&store.snapshot(), table)?;
@@ -486,8 +502,6 @@ impl Transaction {
         let connection = self.connection.0.state.lock();
         let of_session = connection.copies.of(table).filter(|it| it.counts);
         earlier.extend(of_session.map(|it| it.record.clone()));
-        drop(connection);
-        earlier.retain(|it| !it.is_expired(store));
         Ok(earlier)
     }
 
@@ -511,10 +525,7 @@ impl Transaction {
         let start = self.start();
         let connection = self.connection.0.state.lock();
         let preceding = connection.copies.of(table).filter(|it| {
-            it.counts
-                && it.next_tick == Some(start)
-                && it.record.objects.contains(&table)
-                && !it.record.is_expired(self.database().store())
+            it.counts && it.next_tick == Some(start) && it.record.objects.contains(&table)
         });
         let oldest = preceding.min_by_key(|it| it.record.first_at)?;
         Some((oldest.record.clone(), oldest.rows))
@@ -540,14 +551,18 @@ impl Transaction {
         table: Oid,
     ) -> Result<Arc<SeenWrites>> {
         let vectors = &self.database().copied_vectors.0;
-        if let Some((sequence, seen)) = vectors.lock().get(&table)
-            && *sequence <= first.sequence()
-            && !has_merged(first, *sequence, TableId(table))
+        if let Some(known) = vectors.lock().get(&table)
+            && known.sequence <= first.sequence()
+            && !has_merged(first, known.sequence, TableId(table))
         {
-            return Ok(Arc::clone(seen));
+            return Ok(Arc::clone(&known.seen));
         }
         let seen = Arc::new(SeenWrites::of(first)?);
-        let entry = (first.sequence(), Arc::clone(&seen));
+        let entry = CopiedVector {
+            sequence: first.sequence(),
+            seen: Arc::clone(&seen),
+            read_at: Instant::now(),
+        };
         vectors.lock().insert(table, entry);
         Ok(seen)
     }
@@ -599,7 +614,6 @@ impl Transaction {
             let connection = self.connection.0.state.lock();
             let next_tick = is_evident.then_some(connection.tick);
             let last = connection.copies.0.get(&(copy.table, copy.target));
-            let last = last.filter(|it| !it.record.is_expired(self.database().store()));
             let (rows_before, has_counted) = last.map_or((0, false), |it| (it.rows, it.counts));
             // Look-ups are no first batch of a copy that is large by itself.
             let last = last.filter(|it| it.counts || !is_large);
@@ -615,14 +629,12 @@ impl Transaction {
             }
             let copied = written + if is_large { 0 } else { rows_before };
             committed.of_session.push(SessionCopy {
-                record: copy.after(last.as_ref(), self.database().store()),
+                record: copy.after(last.as_ref()),
                 rows: copied,
                 counts: is_large || has_counted || copied >= BATCH_ROWS_MIN.min(rows),
                 next_tick,
             });
         }
-        let is_renewed = |old: &CopyRecord| committed.stored.iter().any(|it| it.key() == old.key());
-        committed.expired.retain(|it| !is_renewed(it));
         Ok(committed)
     }
 
@@ -630,15 +642,7 @@ impl Transaction {
         let key = copy.key();
         let stored = self.local(&key)?;
         let stored = stored.map(|it| CopyRecord::decode(&it)).transpose()?;
-        if stored.is_none() {
-            // A new target each day, as for backups, must not leave records for ever.
-            let others = stored_records(&self.database().store().snapshot(), copy.table)?;
-            let expired = others
-                .into_iter()
-                .filter(|it| it.is_expired(self.database().store()));
-            committed.expired.extend(expired);
-        }
-        let copy = copy.after(stored.as_ref(), self.database().store());
+        let copy = copy.after(stored.as_ref());
         if stored.is_none_or(|stored| copy.adds_to(&stored)) {
             self.put_local(&key, to_bytes(&copy));
             committed.stored.push(copy);
@@ -653,11 +657,7 @@ impl Transaction {
             return;
         }
         if !committed.stored.is_empty()
-            && let Err(error) = share(
-                self.database().store(),
-                &committed.stored,
-                &committed.expired,
-            )
+            && let Err(error) = share(self.database().store(), &committed.stored)
         {
             tracing::warn!("the other depots could not be told of a table's copy: {error}");
         }
@@ -667,11 +667,7 @@ impl Transaction {
             copies.insert((copy.record.table, copy.record.target), copy);
         }
         // A job that archives rows and deletes them starts afresh in its next round.
-        copies.retain(|(table, _), copy| {
-            !thinned.contains(table)
-                && catalog.table(*table).is_some()
-                && !copy.record.is_expired(self.database().store())
-        });
+        copies.retain(|(table, _), _| !thinned.contains(table) && catalog.table(*table).is_some());
     }
 }
 

@@ -9,13 +9,13 @@
 //! ```
 //!
 //! A DROP counts a peer's write as seen only if every copy has it. A later copy does not make up for an earlier one:
-//! the node knows which writes a copy has read, but not what became of them.
+//! the node knows which writes a copy has read, but not what became of them. A record lasts as long as its table.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use siding_store::{Cell, Document, Dot, DotSet, NodeId, Snapshot, Store, WriterId};
+use siding_store::{Cell, Document, Dot, DotSet, NodeId, Snapshot, WriterId};
 use siding_values::{Error, Result, timestamp_now};
 
 use crate::errors::from_store;
@@ -23,11 +23,6 @@ use crate::schema::catalog::{Catalog, Definition, Oid, Table};
 
 /// In the node's own key space.
 const COPIES: &[u8] = b"copies/";
-
-/// How long a copy counts. A migration may wait for weeks before it drops the original, until all crews are back.
-/// An older copy was a backup or a report, and going by it would list writes that the node has long shown.
-const COPY_MICROS: i64 = 30 * 24 * HOUR_MICROS;
-const HOUR_MICROS: i64 = 3_600_000_000;
 
 /// The values of one table that went to one target.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -111,20 +106,13 @@ impl CopyRecord {
             .map_err(|_| Error::internal("the record of a table's copy cannot be read"))
     }
 
-    pub fn is_expired(&self, store: &Store) -> bool {
-        is_long_past(self.last_at, store)
-    }
-
     /// Joins this copy to an earlier one with the same target.
     ///
     /// It counts as a further batch, so the whole has missed what came after the first one.
-    pub fn after(self, earlier: Option<&Self>, store: &Store) -> Self {
+    pub fn after(self, earlier: Option<&Self>) -> Self {
         let Some(earlier) = earlier else {
             return self;
         };
-        if is_long_past(earlier.first_at, store) {
-            return self;
-        }
         Self {
             objects: &self.objects | &earlier.objects,
             last_at: self.last_at,
@@ -132,11 +120,9 @@ impl CopyRecord {
         }
     }
 
-    /// Whether it is worth storing in the place of `stored`. For its times alone, it is so once an hour.
+    /// Whether it is worth storing in the place of `stored`.
     pub fn adds_to(&self, stored: &Self) -> bool {
-        self.last_at.saturating_sub(stored.last_at) > HOUR_MICROS
-            || self.objects != stored.objects
-            || self.seen != stored.seen
+        self.objects != stored.objects || self.seen != stored.seen
     }
 
     /// Whether a DROP of `object`, which is `table` or one of its columns, must go by this copy of that table.
@@ -153,20 +139,11 @@ impl CopyRecord {
     }
 }
 
-/// Whether [`COPY_MICROS`] have passed since `time`, by a peer's clock as well as this node's.
-fn is_long_past(time: i64, store: &Store) -> bool {
-    store.confirmed_time().is_some_and(|confirmed| {
-        // The store's times have another epoch than SQL's.
-        let lead = (store.options().clock)().saturating_sub(confirmed);
-        time.saturating_add(COPY_MICROS) <= timestamp_now().saturating_sub_unsigned(lead)
-    })
-}
-
 fn prefix(table: Oid) -> Vec<u8> {
     [COPIES, &table.to_be_bytes()].concat()
 }
 
-/// The records of a table's copies, expired ones included.
+/// The records of a table's copies.
 pub(super) fn stored_records(stored: &Snapshot, table: Oid) -> Result<Vec<CopyRecord>> {
     let records = stored.locals(&prefix(table));
     let records = records.decoded(|_, bytes| Ok(CopyRecord::decode(bytes)));

@@ -110,6 +110,14 @@ impl Transaction {
         }
     }
 
+    /// The same for a parent that a foreign key has locked.
+    pub(super) fn note_held_parent(&self, key: RowKey) {
+        if key.row.is_born_in(ScopeId::GLOBAL) {
+            let state = &mut *self.state.lock();
+            state.held_rows.global.push((key, state.locks.len()));
+        }
+    }
+
     pub(super) fn require_no_departed_rows(&self) -> Result<()> {
         if self.start() == self.connection.0.state.lock().tick {
             return Ok(());
@@ -118,10 +126,8 @@ impl Transaction {
         if held.first_departed.is_some() {
             return Err(concurrent("move of a row out of this node's scopes"));
         }
-        if !held.global.is_empty()
-            && let now = self.database().store().snapshot()
-            && may_have_closed_rows(&now)
-        {
+        let now = self.database().store().snapshot();
+        if may_have_closed_rows(&now) {
             for (key, _) in held.global {
                 // A row that has been collected may have had a successor.
                 let row = now.document(key).map_err(from_store)?;

@@ -31,7 +31,7 @@ use crate::database::locks::TableLock;
 use crate::derive::catalog_of;
 use crate::errors::{concurrent, from_store, schema_moved};
 use crate::read::snapshot::Snapshot;
-use crate::schema::catalog::identity::is_temporary;
+use crate::schema::catalog::identity::{COLUMN_CELLS, is_temporary};
 use crate::schema::catalog::stored::DEFINITIONS;
 use crate::schema::catalog::{Catalog, Column, Definition, Oid, Table};
 use crate::schema::late_defaults::FILLED_AT;
@@ -509,7 +509,7 @@ impl Transaction {
         }
     }
 
-    fn authors(&self, now: &siding_store::Snapshot) -> Authors {
+    pub(super) fn authors(&self, now: &siding_store::Snapshot) -> Authors {
         Authors {
             now: now.clone(),
             this_node: self.database().store().node(),
@@ -545,6 +545,8 @@ impl LockedRows {
     }
 }
 
+type KeptValue = (ColumnId, Vec<u8>);
+
 /// Tells what peers have written to a table after the snapshot `first`.
 #[derive(Clone)]
 pub(super) struct LateWrites {
@@ -559,14 +561,15 @@ impl LateWrites {
     }
 
     /// The cells that keep those late values of a row's `cells` which `version` overwrites, so that they are listed.
+    /// Also whether there is one that no cell can keep.
     pub fn keep_overwritten(
         &self,
         (table, key): (&Table, RowKey),
         version: &RowVersion,
         cells: &[ColumnId],
-    ) -> Result<Vec<(ColumnId, Vec<u8>)>> {
+    ) -> Result<(Vec<KeptValue>, bool)> {
         let document = self.authors.now.document(key).map_err(from_store)?;
-        let mut kept = Vec::new();
+        let (mut kept, mut is_any_left) = (Vec::new(), false);
         for &cell in cells {
             let Some(new) = version.change(cell) else {
                 continue;
@@ -589,13 +592,14 @@ impl LateWrites {
                 // After an earlier transaction's copy a retry would fail again, so the value is left to the history.
                 let as_began = self.first.document(key).map_err(from_store)?;
                 if self.follows_earlier_copy() && as_began == document {
+                    is_any_left = true;
                     continue;
                 }
                 return Err(concurrent("update"));
             }
             kept.push((keeper, old.to_vec()));
         }
-        Ok(kept)
+        Ok((kept, is_any_left))
     }
 
     /// The total of a sum in the row that an update has `found`, as a cell, if it has late additions.
@@ -691,7 +695,7 @@ impl LateWrites {
 
 /// Tells peers' writes from those of this node's other sessions, which count as seen, as in PostgreSQL.
 #[derive(Clone)]
-struct Authors {
+pub(super) struct Authors {
     now: siding_store::Snapshot,
     this_node: NodeId,
     /// If earlier transactions have copied the rows, what they had.
@@ -699,6 +703,23 @@ struct Authors {
 }
 
 impl Authors {
+    /// Whether another node has written one of the row's values that `is_meant`.
+    pub fn has_peers_write(
+        &self,
+        document: &Document,
+        is_meant: impl Fn(ColumnId) -> bool,
+    ) -> Result<bool> {
+        for cell in document.all_cells() {
+            if COLUMN_CELLS.contains(&cell.column.0)
+                && is_meant(cell.column)
+                && self.is_unseen(false, document, cell)?
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// Whether `cell`, which is one of `document`'s, came by a merge and is newer than `earlier`.
     fn is_late(&self, earlier: &Document, document: &Document, cell: &Cell) -> Result<bool> {
         let is_known = earlier

@@ -53,6 +53,7 @@ impl Transaction {
             }
             if !link.parent.is_temporary() {
                 self.state.lock().referred_to.push(link.parent.key(row));
+                self.note_held_parent(link.parent.key(row));
             }
             if own.is_some() || !self.is_outdated(&latest) {
                 return Ok(parent);

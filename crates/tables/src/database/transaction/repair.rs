@@ -59,6 +59,7 @@ impl Transaction {
                 let mut rowless = conflicts::incomplete(&shown.stored)?;
                 rowless.extend(conflicts::dropped_definitions(&shown.stored)?);
                 rowless.extend(conflicts::repeated_undos(&shown.stored)?);
+                rowless.extend(conflicts::removals::entries(&shown.stored)?);
                 rowless.extend(conflicts::late_deletes::entries(&shown)?);
                 rowless.extend(conflicts::overruled_scopes(&shown.stored)?);
                 let unsalvaged = conflicts::salvage_losses(&shown.stored)?;

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! row id    | the table's OID: 32 | the target's OID: 32 | a hash of the copying node: 64 |     in bits
-//! RECORD    that node and its `CopyRecord`, or nothing once that has expired
+//! RECORD    that node and its `CopyRecord`, or nothing if an earlier release let that expire
 //! ```
 //!
 //! The rows are in the depots' scope, which no tablet has. So they are written by a commit of their own: were they part
@@ -34,7 +34,7 @@ fn decode(document: &Document) -> Option<(NodeId, CopyRecord)> {
     postcard::from_bytes(&cell.value).ok()
 }
 
-/// The copies of a table that depots have told of, expired ones included.
+/// The copies of a table that depots have told of.
 pub(super) fn shared_records(store: &Store, table: Oid) -> Result<Vec<CopyRecord>> {
     let ids = row_id(table, Oid::MIN, u64::MIN)..=row_id(table, Oid::MAX, u64::MAX);
     let mut records = Vec::new();
@@ -47,16 +47,16 @@ pub(super) fn shared_records(store: &Store, table: Oid) -> Result<Vec<CopyRecord
     Ok(records)
 }
 
-/// Tells the other depots of `records` that this node has stored, and empties the rows of those that have `expired`.
-pub(super) fn share(store: &Store, records: &[CopyRecord], expired: &[CopyRecord]) -> Result<()> {
+/// Tells the other depots of `records` that this node has stored.
+pub(super) fn share(store: &Store, records: &[CopyRecord]) -> Result<()> {
     let (now, node) = (store.snapshot(), store.node());
     if !now.holdings().contains(ScopeId::DEPOTS) || !has_other_depot(&now, node)? {
         return Ok(());
     }
     let mut draft = store.draft(&now);
     draft.skip_gate();
-    let values = records.iter().map(|it| (it, to_bytes(&(node, it))));
-    for (record, value) in values.chain(expired.iter().map(|it| (it, Vec::new()))) {
+    for record in records {
+        let value = to_bytes(&(node, record));
         let id = row_id(record.table, record.target, stable_hash(&node) as u64);
         let key = RowKey::new(COPIES, id);
         let seen = now.document(key).map_err(from_store)?;
