@@ -13,4 +13,5 @@ Writing new names in the migration was rejected: the child and its parent are co
 
 **Cost.** A cascade reads the named row of each child that it would spare, if a key's type has changed. That was not measured.
 
-**What is left.** The child is still spared, and listed, if the named row was ever renumbered or the node lacks it. One case is expected to fail.
+**Second fix.** The child was still spared if the named row had been renumbered, or the node lacked it. The migration's commit, when both statements have run, now names the new parent
+of each child that was under its named row before. It costs a scan of the children, and a cell for each that has another parent.

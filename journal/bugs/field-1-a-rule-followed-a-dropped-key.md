@@ -8,9 +8,11 @@
 
 **Fix.** When the rule's key is gone and its columns get one to another table, the rule is set to that key and the rows move. A new key to an unscoped table is refused, since to follow it would give every tablet the rows. Choosing the key when the schema is read would have moved no rows.
 
-**Still open.** A fleet that made this migration under 0.4.0 must call `set_scope_parent` again. So must one that adds the new key before it drops the old (CORE-42).
+**The other order.** If the new key is added before the old is dropped, nothing tells that from a key which is dropped to be added again in a later transaction (CORE-42).
+To follow the remaining key would send those rows to another parent's tablets. So the commit fails with `2BP01`, unless it also adds the key again or calls `set_scope_parent`.
+The case had demanded the guess. It now demands the error, and that the rows move after the call.
 
-To follow the remaining key at the drop's commit should pass both cases, and was not built: a key that is dropped and added again in two transactions would then send its rows to another parent's tablets.
+**Upgrades.** A fleet that made such a migration under 0.4.0 has the same two readings, and must call `set_scope_parent` again.
 
 **Tests.** `--case FIELD-1`.
 

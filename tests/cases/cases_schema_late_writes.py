@@ -106,10 +106,8 @@ def edit_beside_a_first_rule(f, is_restored):
     f.note(listed(depot))
 
 
-@expected_failure
 @case("wrong", "LIMIT-12")
 def restored_tablets_transaction_is_half_applied_after_a_first_rule(f):
-    """Its insert shows. Its update and its delete are only listed."""
     edit_beside_a_first_rule(f, True)
 
 

@@ -1,5 +1,5 @@
 """Children that a migration gives other parents, on one node and with no concurrent write."""
-from rig import answer, case, expected_failure, listed
+from rig import answer, case, listed
 
 CONVERSION = "ALTER TABLE jobs ALTER crew TYPE bigint USING coalesce(relief, crew)"
 UPDATE = "UPDATE jobs SET crew = coalesce(relief, crew)"
@@ -47,13 +47,18 @@ def delete_spares_a_late_child_whose_parents_a_formula_swapped(f):
     f.expect(depot.one("SELECT count(*) FROM jobs") == 1, "kept: the other crew's job is gone")
 
 
-@expected_failure
 @case("wrong", "DRIVER-106")
 def tablet_cascades_to_a_child_that_a_formula_took_from_another_scope(f):
-    """The tablet lacks the row that the child names, so it spares the child."""
+    """The tablet lacks the row that the child was written under."""
     depot, tablet = f.pair("CREATE TABLE crews (id int PRIMARY KEY, region int NOT NULL)", "SELECT siding.set_scope_column('crews', 'region')",
                            "CREATE TABLE jobs (crew int REFERENCES crews ON DELETE CASCADE)", "INSERT INTO crews VALUES (1, 2), (2, 1)")
     depot.run(["INSERT INTO jobs VALUES (1)", "ALTER TABLE jobs ALTER crew TYPE bigint USING crew + 1"])
     f.sync()
     tablet.rows("DELETE FROM crews")
     f.expect(not tablet.rows("TABLE jobs"), "cascades: the job is still there")
+
+
+@case("wrong", "DRIVER-106")
+def delete_cascades_to_a_child_that_a_formula_took_from_a_renumbered_parent(f):
+    migration = "UPDATE crews SET id = 3 WHERE id = 1; COMMIT; ALTER TABLE jobs ALTER crew TYPE bigint USING crew - 1"
+    cascade_after(f, migration, "DELETE FROM crews WHERE id = 2", [])

@@ -1,6 +1,6 @@
 """A scope rule whose column has two foreign keys."""
 
-from rig import case, expected_failure
+from rig import case
 from steps_privacy import DEFECTS, SECRET, expect_not_in_folder
 
 DROP, ADD = "DROP CONSTRAINT of_defect", "ADD CONSTRAINT of_defect FOREIGN KEY (defect) REFERENCES defects ON DELETE CASCADE"
@@ -26,12 +26,13 @@ def rule_keeps_its_parent_when_a_second_key_is_added(f):
     renew_the_key(f)
 
 
-@expected_failure
 @case("wrong", "FIELD-1")
 def rule_follows_a_new_key_that_was_added_before_its_own_was_dropped(f):
     depot, tablet = f.pair(*DEFECTS, "CREATE TABLE jobs (id int PRIMARY KEY, region int)", "SELECT siding.set_scope_column('jobs', 'region')",
                            "CREATE TABLE costs (defect int CONSTRAINT of_defect REFERENCES defects)",
                            "SELECT siding.set_scope_parent('costs', 'defect')", "INSERT INTO jobs VALUES (2, 1); INSERT INTO costs VALUES (2)")
-    depot.run(["ALTER TABLE costs ADD FOREIGN KEY (defect) REFERENCES jobs", f"ALTER TABLE costs {DROP}"])
+    depot.run(["ALTER TABLE costs ADD FOREIGN KEY (defect) REFERENCES jobs"])
+    f.expect(depot.state(f"ALTER TABLE costs {DROP}") == "2BP01", "scope: the rule silently keeps its dropped key")
+    depot.run([f"ALTER TABLE costs {DROP}; SELECT siding.set_scope_parent('costs', 'defect')"])
     f.sync()
     f.expect(tablet.rows("TABLE costs") == [(2,)], "scope: the job's tablet lacks its cost")

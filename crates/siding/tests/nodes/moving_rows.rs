@@ -250,11 +250,8 @@ fn a_copy_from_before_the_first_peer_can_give_a_table_its_scope() {
     link.heal();
     sync(&[&other]);
     for node in [&depot, &other] {
-        node.eventually(
-            "SELECT row_data ->> 'id', row_data ->> 'note' FROM siding.conflicts ORDER BY 1",
-            &["1|new", "2|"],
-        );
-        node.expect("SELECT id, note FROM sites", &["1|old", "2|old"]);
+        node.eventually("SELECT id, note FROM sites", &["1|new"]);
+        node.eventually("SELECT row_data FROM siding.conflicts", &[]);
     }
 }
 

@@ -44,6 +44,21 @@ impl Snapshot {
         Ok(None)
     }
 
+    /// The deleted rows that are the row `key` under an earlier or a later id.
+    pub fn graves_under_other_ids(&self, key: RowKey) -> Result<Vec<(RowKey, crate::Document)>> {
+        let mut graves = Vec::new();
+        for steps in (0..STEPS_SEARCHED).chain((1..STEPS_SEARCHED).map(|it| it.wrapping_neg())) {
+            for grave in self
+                .graves_in(key.table, key.row.range_after(steps))
+                .documents()
+            {
+                graves.push(grave?);
+            }
+        }
+        graves.retain(|(found, _)| *found != key);
+        Ok(graves)
+    }
+
     /// The places of the deletes of the rows whose successor the row `key` is. One that has been collected is on every node.
     pub(crate) fn deletes_of_predecessors(&self, key: RowKey) -> Result<Vec<(ScopeId, Dot)>> {
         let mut deletes = Vec::new();

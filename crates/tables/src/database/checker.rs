@@ -24,6 +24,7 @@ use crate::conflicts::parentless;
 use crate::conflicts::suspects::{self, local_key};
 use crate::conflicts::verify::{self};
 use crate::derive::StoredSchema;
+use crate::derive::closing::OVERTAKEN;
 use crate::derive::lost_updates::tidying::{self, Tidier};
 use crate::derive::note::Note;
 use crate::errors::from_store;
@@ -253,13 +254,20 @@ impl Work {
         self.report(self.sequences.follow_merge(&self.store));
         let stored = self.store.snapshot();
         let is_urgent = StoredSchema::has_noted_unsettled(&**stored.schema(), began);
-        if is_urgent && *stored.holdings() == ScopeSet::Everything && self.is_ready() {
+        if is_urgent && self.is_ready() {
             let mut pages = stored
                 .notes()
                 .filter(|page| !page.as_ref().is_ok_and(|page| page.number < first_note));
             let mut batches =
                 std::iter::from_fn(|| verify::next_batch(&stored, &mut pages).transpose());
-            self.report(batches.try_for_each(|pages| self.settle_rows(&pages?)));
+            self.report(batches.try_for_each(|pages| {
+                let pages = pages?;
+                self.forward_own_writes(&pages)?;
+                if *stored.holdings() == ScopeSet::Everything {
+                    self.settle_rows(&pages)?;
+                }
+                Ok(())
+            }));
             self.report(self.rescue_collected_rows());
         }
         self.tend_closed_rows(Occasion::AfterMerge);
@@ -278,6 +286,22 @@ impl Work {
                 tracing::warn!(%error, hint = "it is tried again after the next write", "could not see to closed rows");
             }
         }
+    }
+
+    fn forward_own_writes(&self, pages: &[NotePage]) -> Result<()> {
+        let notes = pages.iter().flat_map(NotePage::notes);
+        let mut notes = notes.filter(|it| it.starts_with(&[OVERTAKEN])).peekable();
+        if notes.peek().is_none() {
+            return Ok(());
+        }
+        let (_settling, stored) = (self.settling.lock(), self.store.snapshot());
+        let mut draft = self.store.draft(&stored);
+        draft.skip_gate();
+        for note in notes {
+            moving::forwarding::forward(&stored, self.store.node(), note, &mut draft)
+                .map_err(from_store)?;
+        }
+        self.store.commit(draft).map(drop).map_err(from_store)
     }
 
     /// Sees to the rows that these pages note as unsettled. Doing so twice does no harm.
@@ -377,6 +401,7 @@ impl Work {
             && let Some(pages) = verify::next_batch(&snapshot.stored, &mut snapshot.stored.notes())?
             && pages[0].number < end
         {
+            self.forward_own_writes(&pages)?;
             self.settle_rows(&pages)?;
             tidying::archive_noted(&self.store, &pages)?;
             self.check(&snapshot, &pages)?;

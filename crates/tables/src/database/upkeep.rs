@@ -16,6 +16,7 @@ use siding_store::{
 use siding_values::{Result, SqlState, Value, cell, error};
 
 use super::transaction::authorship::check_author_of_default;
+use crate::database::moving::forwarding;
 use crate::derive::closing;
 use crate::derive::flaws::{self, Flaw};
 use crate::errors::from_store;
@@ -66,6 +67,8 @@ pub(crate) struct Upkeep<'a> {
 impl Upkeep<'_> {
     pub fn settle(&self, key: RowKey, draft: &mut WriteSet) -> Result<()> {
         let document = self.snapshot.stored.document(key).map_err(from_store)?;
+        forwarding::end_entries(&self.snapshot.stored, key, &document, draft)
+            .map_err(from_store)?;
         if document.is_deleted() {
             return crate::conflicts::late_deletes::record(
                 &self.snapshot.stored,

@@ -10,7 +10,7 @@ use siding_values::Result;
 use siding_values::cell::hash_of_key;
 
 use super::catalog::identity::{WITNESS_CELLS, hash_within};
-use super::catalog::{ForeignKey, ReferentialAction, ScopeRule};
+use super::catalog::{Catalog, ForeignKey, ReferentialAction, ScopeRule, Table};
 use super::conversions::converted_cell;
 use super::keys::{Link, Reference};
 use super::layout::{CellSource, LazyRow};
@@ -40,6 +40,27 @@ impl Link<'_> {
     /// Whether a tablet may hold a child without its parent, and so cannot follow the actions by keys alone.
     pub(crate) fn needs_notes(&self) -> bool {
         self.key.has_action() && !self.decides_scope() && self.parent.scope != ScopeRule::Global
+    }
+
+    /// Whether it has an action, and a `USING` that `earlier` lacks may have given its children other parents.
+    pub(crate) fn is_converted_since(&self, earlier: &Catalog) -> bool {
+        let is_converted = |table: &Table, key: &[usize]| {
+            key.iter().map(|it| &table.columns[*it]).any(|column| {
+                let old = earlier
+                    .table(table.oid)
+                    .and_then(|it| Some(&it.columns[it.position_of(column.oid)?]));
+                old.is_some_and(|it| {
+                    it.storage
+                        .history
+                        .formulas()
+                        .ne(column.storage.history.formulas())
+                })
+            })
+        };
+        self.key.has_action()
+            && !self.decides_scope()
+            && (is_converted(self.child, &self.key.columns)
+                || is_converted(self.parent, &self.key.parent_columns))
     }
 
     /// Whether the child has a key, and should name its parent but does not. The key is left in `key`.

@@ -226,7 +226,7 @@ fn for_each_collected(
     Ok(())
 }
 
-fn decode(tag: u8, note: &[u8]) -> Option<(RowKey, &[u8])> {
+pub(super) fn decode(tag: u8, note: &[u8]) -> Option<(RowKey, &[u8])> {
     let (key, document) = note.strip_prefix(&[tag])?.split_at_checked(RowKey::LEN)?;
     Some((RowKey::from_bytes(key)?, document))
 }

@@ -108,6 +108,7 @@ impl Transaction {
         let outcome = self
             .require_no_departed_rows()
             .and_then(|()| self.run_deferred_checks())
+            .and_then(|()| self.require_unambiguous_rules())
             .and_then(|()| self.restate_rules())
             .and_then(|()| self.replace_masked_values_of_rescoped_tables())
             .and_then(|()| self.settle_rules_for_duplicates())

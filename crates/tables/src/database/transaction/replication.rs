@@ -176,6 +176,36 @@ impl Transaction {
         Ok(())
     }
 
+    /// Fails if the commit takes away the key of a rule whose columns also refer to another table. That may be meant to
+    /// replace it, or the key may be about to return, and a wrong guess would give the rows to the wrong tablets.
+    pub(super) fn require_unambiguous_rules(&self) -> Result<()> {
+        if self.state.lock().definitions.is_empty() {
+            return Ok(());
+        }
+        let (before, catalog) = (self.stored_catalog(), self.catalog());
+        for table in catalog.tables() {
+            if let Some(dropped) = scopes::unenforced_keys(table).find(|it| !it.name.is_empty())
+                && before.definition(dropped.oid).is_some()
+                && let Some(old) = dropped.foreign_key()
+                && let Some((other, _)) = table
+                    .foreign_keys()
+                    .find(|(_, it)| it.columns == old.columns && catalog.is_private(it.parent))
+            {
+                let error = error!(
+                    DEPENDENT_OBJECTS_STILL_EXIST,
+                    "table \"{}\" takes its scope through foreign key \"{}\", which cannot be dropped while \"{}\" has the same columns",
+                    table.name,
+                    dropped.name,
+                    other.name
+                );
+                return Err(error.with_hint(
+                    "In the same transaction, add the key again or call siding.set_scope_parent.",
+                ));
+            }
+        }
+        Ok(())
+    }
+
     /// To be called when a constraint has been renamed, since a waiting rule knows its key by name.
     pub(super) fn follow_renamed_key(&self, old: &Constraint, name: &str) -> Result<()> {
         let mut replication = self.table_to_place(old.table)?.replication.clone();

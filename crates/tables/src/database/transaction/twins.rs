@@ -230,6 +230,24 @@ impl Snapshot {
             && !link.child_key().is_behind_fence(&version)?)
     }
 
+    /// Whether a child pointed to the row `parent` in this snapshot, by a foreign key on the columns of the later `link`.
+    fn had_key_of(&self, link: &Link, child: RowId, parent: RowId) -> Result<bool> {
+        let (catalog, mut key) = (self.catalog(), Vec::new());
+        let constraints = catalog.references_to(link.parent.oid).iter();
+        let mut links = constraints.filter_map(|it| catalog.link(it));
+        if let Some(link) = links
+            .find(|it| it.child.oid == link.child.oid && it.parent_cell() == link.parent_cell())
+            && let Some(row) = self.row(link.child, child, &link.key.columns)?
+            && link.parent_key(&row, &mut key) == Reference::Key
+        {
+            return Ok(self
+                .parents(&link, &key)?
+                .iter()
+                .any(|it| it.is_same_row(parent)));
+        }
+        Ok(false)
+    }
+
     /// Whether a child says that it means this renumbered row, whichever others have had its key before.
     fn acknowledges(&self, link: &Link, child: &RowVersion, parent: RowId) -> Result<bool> {
         Ok(match link.child_key().acknowledged_parent(child)? {
@@ -496,7 +514,7 @@ impl Transaction {
     }
 
     /// The foreign keys whose actions a tablet cannot follow by keys alone, and that this transaction has
-    /// added, or whose parents or children it has `rescoped`.
+    /// added, or whose parents or children it has `rescoped`. Also those whose keys it has converted.
     pub(super) fn new_links_to_scoped_parents<'a>(
         &self,
         catalog: &'a Catalog,
@@ -516,12 +534,14 @@ impl Transaction {
         let constraints = catalog.tables().flat_map(|table| &table.constraints);
         constraints
             .filter_map(|it| catalog.link(it))
-            .filter(|it| is_new(it.constraint.oid) || is_rescoped(it))
-            .filter(Link::needs_notes)
+            .filter(|it| {
+                it.needs_notes() && (is_new(it.constraint.oid) || is_rescoped(it))
+                    || it.is_converted_since(&earlier)
+            })
             .collect()
     }
 
-    /// Calls `visit` with each child that names no parent, and with what it should name.
+    /// Calls `visit` with each child that names no parent, or one from which the transaction has parted it, and with what it should name.
     fn for_each_missing_note(
         &self,
         latest: &Snapshot,
@@ -529,16 +549,27 @@ impl Transaction {
         mut visit: impl FnMut(RowId, RowVersion, RowId) -> Result<()>,
     ) -> Result<()> {
         let has_renumbered = self.has_renumbered_rows(link.parent.oid)?;
+        let committed = Snapshot::committed(latest.stored.clone(), &self.reader.interrupt, None);
+        let is_converted = link.is_converted_since(committed.catalog());
         let mut scan = latest.scan(link.child, &link.key.columns)?;
         let (mut row, mut key) = (link.child.empty_row(), Vec::new());
         while let Some(child) = scan.next(&mut row)? {
             let version = latest.version(link.child, child)?.unwrap_or_default();
-            if link.parent_key(&row, &mut key) != Reference::Key
-                || link.noted_parent(&version)?.is_some()
-            {
+            let noted = link.noted_parent(&version)?;
+            let may_lack_note = match noted {
+                Some(_) => is_converted && !link.child_key().is_behind_fence(&version)?,
+                None => link.needs_notes(),
+            };
+            if !may_lack_note || link.parent_key(&row, &mut key) != Reference::Key {
                 continue;
             }
             let holders = latest.parents(link, &key)?;
+            if let Some(noted) = noted
+                && (holders.iter().any(|it| it.is_same_row(noted))
+                    || !committed.had_key_of(link, child, noted)?)
+            {
+                continue;
+            }
             if !holders.is_empty() {
                 let parent =
                     latest.unnoted_parent(link, (child, &key), &holders, has_renumbered)?;
