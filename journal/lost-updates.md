@@ -74,7 +74,6 @@ Those begin with rows that have no marks. In the case `ten_weeks_of_seven_mates`
 - Lost values and marks lie in their row's record. So each merge and each item that is sent decodes them all, and compaction copies them. The depot's profile is flat: 10% is decoding, and 12% LZ4 and copying.
   The cure is to store them under keys of their own, which was not tried.
 - Archiving rewrites each row with an old entry on every node, and inserts a row for each entry on depots.
-- The status page counts from the index, and so includes archived entries that are hidden because their value is shown.
 
 ## A chunk without its trailer
 

@@ -8,5 +8,5 @@ Three faults lay between [closing rows](../../docs/scoping.md) and the lists.
 | Entries of over 30 days no longer joined with their rows, and did not end with them. | The archive names a row by its id. | The mover rewrites those ids in a second commit. In the first they would make the rows depend on the depots' scope. No depot archives from a closed row. | `archived_entries_keep_the_old_ids_of_rows_that_are_given_scopes` |
 | A late edit was listed with `"column 2147483646": null`. | The cell that leads to the new row passed for a part of the key. | It is left out. | `late_edit_of_a_moved_row_is_listed_with_a_column_that_does_not_exist` |
 
-**What is left.** A crash between the mover's two commits leaves archived entries under the old ids. They are still listed, and can be dismissed by those.
-Looking for such entries in the background would read a row for each archived entry at every pass.
+**A crash between the mover's two commits** left archived entries under the old ids: all 5,000 in `archived_entries_follow_their_rows_after_a_crash_in_the_move`.
+Each start now repeats the second commit in the background. That costs a look-up for each archived entry of a scoped table, and mends what 0.4.0 left too.

@@ -44,3 +44,7 @@ A writer that names nothing gets what it would have got had its write come befor
 
 **What is left** was only reasoned. The writer names no row, and the old parent's keys are gone: it was deleted, and collected or renumbered before. The child is then a listed orphan already, and stays one,
 since it looks just like one that an impostor is drawing away. The same holds if the old parent was renumbered, and its key's type was changed with `USING` or the renumbering left no mark.
+
+**That has no safe fix.** Take a tablet that knows no foreign key, and renumbers a parent from 2 to 1 together with its child. The parent is then deleted and collected, and a stolen tablet makes a row 1.
+The depot holds just what it holds when the child was given to a real row 1. A note of the key from which the location came would not tell them apart either.
+`child_stays_with_a_collected_parent_after_a_second_rule` is expected to fail. `siding.dismiss` moves the child.

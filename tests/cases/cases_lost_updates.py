@@ -4,7 +4,7 @@ import random
 import subprocess
 import time
 
-from rig import answer, by_hand, case, listed, skewed, until
+from rig import answer, by_hand, case, connect, listed, skewed, until
 from steps_sync import back_up, comes_to, leave, restore
 
 DEFECTS = ["CREATE TABLE defects (id int PRIMARY KEY, region int NOT NULL, note text, safe bool)",
@@ -522,3 +522,35 @@ def ten_weeks_of_seven_mates(f):
         sent = depot.one("SELECT sum(bytes_sent + bytes_received) FROM siding.peers")
         counts = [answer(it, "SELECT count(*) FROM siding.lost_updates") for it in (depot, first)]
         print(f"week {week}: {sent} bytes, depot {depot.usage()[0]:.2f} s, tablet {cpu:.2f} s, entries {counts}", flush=True)
+
+
+@case("wrong", "LEFT-12")
+def status_counts_no_archived_entry_that_the_list_hides(f):
+    depot, tablet = f.pair(*DEFECTS)
+    race(f, depot, tablet, "UPDATE defects SET note = 'cracked'", "UPDATE defects SET note = 'ok'")
+    days_later(31, depot, tablet)
+    comes_to(f, "set-up", tablet, LOST, [])
+    tablet.rows("UPDATE defects SET note = 'cracked'")
+    comes_to(f, "set-up", depot, LOST, [])
+    status = subprocess.run([f.opts.bin, "status", "--json", "--data", depot.dir], capture_output=True, check=True)
+    f.expect(json.loads(status.stdout)["lost_updates"] == 0, "counted: the status has other entries than the list")
+
+
+@case("wrong", "SYNC-311")
+def archived_entries_follow_their_rows_after_a_crash_in_the_move(f):
+    """With so many entries, the kill mostly comes before they have all been given their rows' new ids."""
+    depot, tablet = f.pair(DEFECTS[0], "INSERT INTO defects SELECT generate_series(1, 5000), 1")
+    race(f, depot, tablet, "UPDATE defects SET note = 'cracked'", "UPDATE defects SET note = 'ok'")
+    days_later(31, depot, tablet)
+    comes_to(f, "set-up", tablet, "SELECT count(*) FROM siding.lost_updates", [("0",)], 120)
+    tablet.stop()
+    depot.rows("SELECT siding.set_scope_column('defects', 'region', freeze => true)")
+    with connect(depot.port) as conn:
+        row_id = "SELECT _row_id FROM defects WHERE id = 1"
+        first, deadline = conn.execute(row_id).fetchone(), time.monotonic() + 120
+        conn.execute("SELECT siding.revoke('tablet')")
+        while conn.execute(row_id).fetchone() == first:
+            f.require(time.monotonic() < deadline, "set-up: the rows did not move")
+        depot.kill()
+    depot.start()
+    comes_to(f, "joined", depot, "SELECT count(*) FROM siding.lost_updates JOIN defects ON _row_id = row_id", [("5000",)], 30)

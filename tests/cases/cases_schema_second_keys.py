@@ -1,4 +1,4 @@
-"""A scope rule whose column has two foreign keys."""
+"""A scope rule whose column has two foreign keys, or none."""
 
 from rig import case
 from steps_privacy import DEFECTS, SECRET, expect_not_in_folder
@@ -36,3 +36,13 @@ def rule_follows_a_new_key_that_was_added_before_its_own_was_dropped(f):
     depot.run([f"ALTER TABLE costs {DROP}; SELECT siding.set_scope_parent('costs', 'defect')"])
     f.sync()
     f.expect(tablet.rows("TABLE costs") == [(2,)], "scope: the job's tablet lacks its cost")
+
+
+@case("hole", "LIMIT-11")
+def orphan_that_a_rule_without_a_key_leaves_on_every_node_is_listed(f):
+    depot, _ = f.pair(*DEFECTS, "CREATE TABLE costs (defect int NOT NULL)", "INSERT INTO costs VALUES (2), (9)")
+    depot.run(["SELECT siding.set_scope_parent('costs', 'defect', 'defects', freeze => true)"])
+    entries = depot.rows("SELECT kind, row_data FROM siding.conflicts")
+    f.expect(entries == [("foreign_key", {"defect": 9})], f"listed: {entries}")
+    depot.run(["DELETE FROM costs WHERE defect = 9"])
+    f.expect(not depot.rows("TABLE siding.conflicts"), "ended: the entry outlasts its row")

@@ -1,6 +1,7 @@
 //! Reading the entries, as a transaction sees them. There can be millions, so they are read a few rows at a time.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::iter::Peekable;
 
 use siding_store::{Cell, Document, RowId, RowKey, TableId};
 use siding_values::{Result, Value};
@@ -62,15 +63,9 @@ impl Snapshot {
         let mut describe_more = move || {
             let mut describer = Describer::new(&snapshot);
             while describer.conflicts.len() < ENTRIES_AT_ONCE
-                && let Some((key, first)) = pointers.next().transpose()?
+                && let Some((key, of_row)) = next_row(&mut pointers)?
             {
                 snapshot.check_interrupt()?;
-                let mut of_row = vec![first];
-                while let Some(next) =
-                    pointers.next_if(|it| it.as_ref().is_ok_and(|it| it.0 == key))
-                {
-                    of_row.push(next?.1);
-                }
                 let (document, entries) = snapshot.lost_updates_at(key, &of_row)?;
                 for entry in &entries {
                     describer.add_lost_update((key, &document), entry, wants_data)?;
@@ -223,9 +218,30 @@ impl Snapshot {
     }
 }
 
-/// How many entries the index leads to. It reads no row.
+/// How many entries there are. It reads only the rows that have archived ones, which they may hide.
 pub fn count_lost_updates(stored: &siding_store::Snapshot) -> Result<u64> {
-    index::read(stored, Part::All)
-        .map(|it| Ok(it?.1.entries()))
-        .sum()
+    let snapshot = Snapshot::committed(stored.clone(), &Default::default(), None);
+    let (mut pointers, mut count) = (index::read(stored, Part::All).peekable(), 0);
+    while let Some((key, of_row)) = next_row(&mut pointers)? {
+        count += if of_row.iter().any(|it| matches!(it, Pointer::Archived(_))) {
+            snapshot.lost_updates_at(key, &of_row)?.1.len() as u64
+        } else {
+            of_row.iter().map(|it| it.entries()).sum()
+        };
+    }
+    Ok(count)
+}
+
+/// Takes all the pointers of one row.
+fn next_row(
+    pointers: &mut Peekable<impl Iterator<Item = Result<(RowKey, Pointer)>>>,
+) -> Result<Option<(RowKey, Vec<Pointer>)>> {
+    let Some((key, first)) = pointers.next().transpose()? else {
+        return Ok(None);
+    };
+    let mut of_row = vec![first];
+    while let Some(next) = pointers.next_if(|it| it.as_ref().is_ok_and(|it| it.0 == key)) {
+        of_row.push(next?.1);
+    }
+    Ok(Some((key, of_row)))
 }

@@ -4,10 +4,11 @@
 //! a local key:   | "parentless/" | the rule's key's OID: 4 | the parent's key, without its index | row id: 16 |
 //! ```
 
-use siding_store::RowId;
+use siding_store::{RowId, ScopeSet};
 use siding_values::Result;
 
 use super::verify::{Suspect, index_of};
+use crate::derive::closing;
 use crate::errors::from_store;
 use crate::read::snapshot::Snapshot;
 use crate::schema::catalog::Oid;
@@ -45,4 +46,22 @@ pub(super) fn awaiting(snapshot: &Snapshot, link: &Link, key: &[u8]) -> Result<V
     suspects
         .collect::<siding_store::Result<_>>()
         .map_err(from_store)
+}
+
+/// Whether a row stays on every node, for want of a parent with its `key`. Only a full depot can tell.
+pub(super) fn stays_closed(
+    snapshot: &Snapshot,
+    link: &Link,
+    row: RowId,
+    key: &[u8],
+) -> Result<bool> {
+    let stored = &snapshot.stored;
+    if *stored.holdings() != ScopeSet::Everything || !closing::may_have_closed_rows(stored) {
+        return Ok(false);
+    }
+    let document = stored.document(link.child.key(row)).map_err(from_store)?;
+    Ok(
+        closing::is_closed(snapshot.catalog(), link.child, &document)
+            && snapshot.parents(link, key)?.is_empty(),
+    )
 }

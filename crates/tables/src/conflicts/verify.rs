@@ -240,8 +240,11 @@ pub(crate) fn guilty_rows(snapshot: &Snapshot, suspect: &Suspect) -> Result<Vec<
             };
             if !link.is_enforced() {
                 let key = snapshot.scope_key_of(&link, *row)?;
-                let succession = key.map(|key| snapshot.succession(&link, *row, &key));
-                let is_stranded = succession.transpose()? == Some(Succession::Stranded);
+                let Some(key) = key else {
+                    return Ok(Vec::new());
+                };
+                let is_stranded = snapshot.succession(&link, *row, &key)? == Succession::Stranded
+                    || super::parentless::stays_closed(snapshot, &link, *row, &key)?;
                 return Ok(Vec::from_iter(is_stranded.then_some(*row)));
             }
             let is_orphan = match link.parent_key(&values, &mut found_key) {

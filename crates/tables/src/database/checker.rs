@@ -25,6 +25,7 @@ use crate::conflicts::suspects::{self, local_key};
 use crate::conflicts::verify::{self};
 use crate::derive::StoredSchema;
 use crate::derive::closing::OVERTAKEN;
+use crate::derive::lost_updates::archive;
 use crate::derive::lost_updates::tidying::{self, Tidier};
 use crate::derive::note::Note;
 use crate::errors::from_store;
@@ -34,6 +35,7 @@ use crate::ownership::Ownership;
 use crate::portions::Portions;
 use crate::read::heirs;
 use crate::read::snapshot::Snapshot;
+use crate::schema::catalog::ScopeRule;
 use crate::sequences::{LOANS, Sequences};
 
 /// So few suspects cost too little to be worth a review that no reader has asked for.
@@ -218,6 +220,7 @@ impl Work {
     fn run(&self) {
         let (mut rest, mut next_note, mut put_off_at) =
             (Duration::ZERO, self.store.next_note_number(), None);
+        let mut has_finished_moves = false;
         while self.bell.wait(PATIENCE.max(rest)) {
             let is_burst =
                 std::mem::replace(&mut next_note, self.store.next_note_number()) != next_note;
@@ -230,6 +233,9 @@ impl Work {
             if self.is_ready() {
                 self.report(self.ownership.tend());
                 self.report(self.step_in());
+                if !has_finished_moves {
+                    self.report(self.finish_moves().map(|()| has_finished_moves = true));
+                }
                 if self.should_hurry.swap(false, Ordering::Relaxed) || is_due {
                     self.report(self.round().map(|review| rest = review * REST_PER_REVIEW));
                     put_off_at = None;
@@ -241,6 +247,14 @@ impl Work {
                 self.bell.ring();
             }
         }
+    }
+
+    /// A crash may have come between a move of rows and that of their archived lost updates.
+    fn finish_moves(&self) -> Result<()> {
+        let snapshot = self.snapshot();
+        let tables = snapshot.catalog().tables();
+        let mut scoped = tables.filter(|it| it.scope != ScopeRule::Global);
+        scoped.try_for_each(|it| archive::follow_successors(&self.store, it.oid))
     }
 
     fn is_ready(&self) -> bool {

@@ -103,7 +103,12 @@ impl Transaction {
         if let Some(Some(location)) = self.state.lock().parents.get(&key) {
             return Ok(Some(location.scope));
         }
-        let held = self.hold_parent(&link, &key, Wait::Skip)?.filter(|_| {
+        // A deferred key locks its parent only when it is checked, so the commit must look again.
+        let mut held = None;
+        if !link.is_enforced() || !self.is_deferred(link.constraint.oid, link.constraint.deferral) {
+            held = self.hold_parent(&link, &key, Wait::Skip)?;
+        }
+        let held = held.filter(|_| {
             self.sees_parent(&link, &key)
                 .is_ok_and(|it| it != Some(false))
         });
@@ -182,13 +187,6 @@ impl Transaction {
         };
         let has_written_key = latest.has_written_key(&link, heir)?;
         let committed = Snapshot::committed(latest.stored.clone(), &self.reader.interrupt, None);
-        // A depot's upkeep sees to those, and a renumbering writes many keys. But children must change scope with this commit.
-        if has_written_key
-            && self.holds_everything()
-            && !self.replaces_elsewhere(&link, (&committed, &latest), &key, heir)?
-        {
-            return Ok(());
-        }
         let is_renumbered = |row: &RowId| {
             let write = latest.own_write(link.parent, *row);
             write.is_some_and(|write| !write.deleted) && *row != heir
@@ -199,42 +197,17 @@ impl Transaction {
         for child in latest.children(link, referenced)? {
             let child = child?;
             let document = latest.stored.document(link.child.key(child));
-            let is_parked = document.map_err(from_store)?.scope() == Some(ScopeId::DEPOTS);
-            let is_given =
-                has_written_key && latest.parentage(&link, child, &key)? != Parentage::Wrong;
+            let scope = document.map_err(from_store)?.scope();
+            let is_parked = scope == Some(ScopeId::DEPOTS);
+            // A child in the global scope may have to be closed, which a depot's upkeep sees to.
+            let is_given = has_written_key
+                && !(scope == Some(ScopeId::GLOBAL) && self.holds_everything())
+                && latest.parentage(&link, child, &key)? != Parentage::Wrong;
             if is_parked || is_given {
                 self.move_if_stranded(link, child)?;
             }
         }
         Ok(())
-    }
-
-    /// Whether `heir` takes `key` from a row of another scope that this transaction has deleted.
-    fn replaces_elsewhere(
-        &self,
-        link: &Link,
-        (committed, latest): (&Snapshot, &Snapshot),
-        key: &[u8],
-        heir: RowId,
-    ) -> Result<bool> {
-        for row in committed.parents(link, key)? {
-            if latest
-                .own_write(link.parent, row)
-                .is_some_and(|it| it.deleted)
-            {
-                let (catalog, old) = (self.catalog(), latest.stored.document(link.parent.key(row)));
-                let scope = old.map_err(from_store)?.scope();
-                // If the heir has no place yet, the commit will say why.
-                let mut locator = Locator::new(&catalog, latest, KnownParents::default());
-                let is_elsewhere = |it: Location| {
-                    scope.is_some_and(|old| old != it.scope && old != ScopeId::GLOBAL)
-                };
-                if locator.under_any(link, &[heir]).is_ok_and(is_elsewhere) {
-                    return Ok(true);
-                }
-            }
-        }
-        Ok(false)
     }
 
     /// Whether a child of `key` was stranded, and this transaction has renumbered the row that it

@@ -47,10 +47,10 @@ pub(super) fn shared_records(store: &Store, table: Oid) -> Result<Vec<CopyRecord
     Ok(records)
 }
 
-/// Tells the other depots of `records` that this node has stored.
+/// Tells the other depots, and any that join later, of `records` that this node has stored.
 pub(super) fn share(store: &Store, records: &[CopyRecord]) -> Result<()> {
     let (now, node) = (store.snapshot(), store.node());
-    if !now.holdings().contains(ScopeId::DEPOTS) || !has_other_depot(&now, node)? {
+    if !now.holdings().contains(ScopeId::DEPOTS) || !Roster::new(&now).is_larger_than(1) {
         return Ok(());
     }
     let mut draft = store.draft(&now);
