@@ -362,7 +362,7 @@ def late_edit_of_a_moved_row_is_listed_with_a_column_that_does_not_exist(f):
     tablet.stop()  # So the old rows are not collected.
     depot.rows("SELECT siding.revoke('away')")
     comes_to(f, "moved", depot, WAIT, [])
-    away.invite = depot.one("SELECT siding.create_invite(ARRAY['2'])")
+    away.invite = depot.one("SELECT siding.create_invite(ARRAY['1'])")  # With the row's scope, it would apply its edit.
     away.heal()
     away.start()
     comes_to(f, "listed", depot, "SELECT row_data FROM siding.conflicts", [('{"id": 2, "note": "late"}',)], 20)

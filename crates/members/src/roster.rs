@@ -78,20 +78,17 @@ impl Member {
         NodeRole::new(&self.holdings, self.rights.members)
     }
 
+    /// About when it got its present scopes, in microseconds since 1970. A change's number is its time, or a little more.
+    pub fn has_scopes_since(&self) -> u64 {
+        let changed_at = self
+            .rescoping
+            .map_or(0, |it| (u64::from(it) + 1) * 1_000_000);
+        self.joined_at.max(changed_at)
+    }
+
     /// Only a full depot may, since the schema says where the rows of every scope go.
     pub fn may_change_schema(&self) -> bool {
         self.role().does_chores()
-    }
-}
-
-/// The rows of some invites that are revoked.
-#[derive(Default, PartialEq)]
-pub struct Revocations(BTreeSet<RowKey>);
-
-impl Revocations {
-    pub fn shut_out(&self, bearer: &crate::Credential) -> bool {
-        self.0
-            .contains(&invite_row(bearer.certificate().claim.invite))
     }
 }
 
@@ -178,16 +175,6 @@ impl Roster {
             }
         }
         Ok(members)
-    }
-
-    /// The invites that the same batch revokes.
-    pub fn arriving_revocations(&self) -> Revocations {
-        let invites = self
-            .arriving
-            .iter()
-            .filter(|(key, _)| key.table == layout::INVITES);
-        let revoked = invites.filter(|(_, row)| row.cell(layout::REVOKED).is_some());
-        Revocations(revoked.map(|(key, _)| *key).collect())
     }
 
     /// Whether an earlier release has invited some node with scopes, and with the right to change the schema.
@@ -401,7 +388,7 @@ impl Roster {
 ///
 /// Whoever has the invite can certify another key and put any time on its claim. So once the scopes
 /// of its holder have been changed, it stays with that key, or the next would start afresh on its terms.
-fn first_claimant(document: &Document) -> Option<NodeId> {
+pub(crate) fn first_claimant(document: &Document) -> Option<NodeId> {
     let holders = Kind::Holder.read::<NodeId>(document);
     if let Some((holder, _)) = holders.min_by_key(|(_, cell)| cell.version) {
         return Some(holder);

@@ -476,27 +476,25 @@ impl TypeHistory {
         replayed.map(|(value, _)| value)
     }
 
-    /// Whether a cell that names `named` has yet to take a step that may lose a part of its value.
-    pub fn may_lose_part(&self, named: Option<ConversionId>) -> bool {
-        let last = self.steps.iter().rposition(|it| it.method.is_compared());
+    /// Whether a cell that names `named` has yet to take a step, made by `time`, that may lose a part of its value.
+    pub fn may_lose_part(&self, time: i64, named: Option<ConversionId>) -> bool {
+        let last = self
+            .steps
+            .iter()
+            .rposition(|it| it.method.is_compared() && it.rank <= time);
         last.is_some_and(|last| self.origin(named).is_some_and(|it| it.next <= last))
     }
 
     /// Whether such a step does.
     pub fn loses_part(
         &self,
+        time: i64,
         named: Option<ConversionId>,
         written: &[u8],
         data_type: &Type,
     ) -> bool {
-        self.replay_and_compare(
-            i64::MAX,
-            named,
-            written,
-            data_type,
-            Some(Question::IsListed),
-        )
-        .is_ok_and(|(_, answer)| answer)
+        self.replay_and_compare(time, named, written, data_type, Some(Question::IsListed))
+            .is_ok_and(|(_, answer)| answer)
     }
 
     /// Whether reading a cell applies a `USING` that hides a part of it by more than the cast to the new type.
@@ -555,7 +553,8 @@ impl TypeHistory {
                 let new = evaluate(expression, std::slice::from_ref(&old), environment)?;
                 let is_last = place + 1 == self.steps.len();
                 let is_asked = question == Some(Question::IsListed);
-                if step.method.is_compared() && place >= seen && (is_asked || !is_last) {
+                let is_late = place >= seen && step.rank <= time;
+                if step.method.is_compared() && is_late && (is_asked || !is_last) {
                     is_listed |= !survives(expression, &old, environment);
                 }
                 answer |= match question {

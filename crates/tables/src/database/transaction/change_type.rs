@@ -161,7 +161,7 @@ impl Transaction {
                 .filter(|_| from == to)
                 .unwrap_or_default();
             // It was late for an earlier migration, and is listed only for as long as its cell stays as it is.
-            let is_listed = old_column.loses_text(&stored);
+            let is_listed = old_column.loses_part(&stored);
             decoder.decode(id, version, &mut new_row)?;
             let reads_the_same = value.is_identical(&new_row[new_position])
                 && (!value.is_null() || has_value(new_column, &owner, version)?);
@@ -170,7 +170,7 @@ impl Transaction {
             let history = &new_column.storage.history;
             let (named, written) = cell::split_conversion(&stored);
             // Left as it is, it would pass for late. And what a mask hides would go to whoever gains the row.
-            let is_lost = (is_mask || new_column.loses_text(&stored))
+            let is_lost = (is_mask || new_column.loses_part(&stored))
                 && version.cell_value(from)?.is_some()
                 && !old_column.is_behind_fence_in(version)?;
             if !is_listed && (!reads_the_same || has_moved || is_lost) {
@@ -257,7 +257,7 @@ impl Transaction {
             }
             if let Some(bytes) = version.cell_value(cell)? {
                 let value = old.read(&version.owner(&table, id), &bytes, ByteUse::Always)?;
-                if value.is_none() || old.loses_text(&bytes) || old.is_behind_fence_in(version)? {
+                if value.is_none() || old.loses_part(&bytes) || old.is_behind_fence_in(version)? {
                     return Ok(());
                 }
                 conversions::push(changes, version, cell, (&table, &new), &row[position])?;

@@ -76,7 +76,9 @@ impl Sweep {
                 let cells = column.storage.history.cells(column.oid);
                 let cells = cells.map(|(cell, _)| cell);
                 let of_sum = column.storage.sum.iter();
-                let cells = cells.chain(of_sum.flat_map(|it| [it.tallies, it.dismissal]));
+                let cells = cells.chain(
+                    of_sum.flat_map(|it| [it.tallies, it.dismissal, it.old_dismissal, it.receipt]),
+                );
                 let totals = column.input_fences().map(|it| column.total_mark_cell(it));
                 cells
                     .chain(column.read_mark_cells())
@@ -109,6 +111,7 @@ impl Transaction {
             .require_no_departed_rows()
             .and_then(|()| self.run_deferred_checks())
             .and_then(|()| self.require_unambiguous_rules())
+            .and_then(|()| self.place_private_rows())
             .and_then(|()| self.restate_rules())
             .and_then(|()| self.replace_masked_values_of_rescoped_tables())
             .and_then(|()| self.settle_rules_for_duplicates())
@@ -338,11 +341,12 @@ impl Transaction {
             definitions.entry(*oid).or_default().push(change);
         }
         let (mut sweeps, dismissed) = (state.sweeps.clone(), state.dismissed.clone());
-        if !state.undone.is_empty() {
+        let is_undo = !state.undone.is_empty();
+        if is_undo {
             let records = state
                 .undone
                 .iter()
-                .map(|(key, (_, new_id))| (*key, *new_id));
+                .map(|(key, (_, record))| (*key, *record));
             super::undo::write_records(self.database().store(), records, &mut draft)?;
         }
         let hidden_deletes = state.hidden_deletes.clone();
@@ -398,6 +402,7 @@ impl Transaction {
             merged: None,
             is_refilled: false,
             hidden_deletes,
+            is_undo,
             written_back: None,
             rows_left_to_history: 0,
             touched: Vec::new(),
@@ -742,6 +747,7 @@ struct RowWriter<'a> {
     /// Whether the rows that are deleted from that table may have been inserted again from a copy.
     is_refilled: bool,
     hidden_deletes: BTreeMap<RowId, (Tick, Cause)>,
+    is_undo: bool,
     itinerary: Itinerary<'a>,
     /// The cells of that table that are written back from a copy, and what has arrived too late for it.
     written_back: Option<(Vec<ColumnId>, LateWrites)>,
@@ -962,7 +968,11 @@ impl RowWriter<'_> {
             self.draft.insert(key, location, changes.chain(by_policy))
         } else {
             let changes = changes.map(|(cell, value)| (cell, value, columns.assignment(cell)));
-            let is_same = |edit: &Cell, other: Option<&Cell>| columns.is_same(edit, other);
+            let is_same = |edit: &Cell, other: Option<&Cell>| {
+                // An undo takes back one write, and not another node's change to the same value.
+                let is_spared = self.is_undo && edit.is_change() && other == seen.cell(edit.column);
+                !is_spared && columns.is_same(edit, other)
+            };
             let received = self.merged.map(|it| it.document(key)).transpose();
             self.draft.assign_over(
                 key,

@@ -73,7 +73,7 @@ pub(super) fn replace(
             && !column.has_been_sum()
             && (BlobRef::decode(&bytes).is_some()
                 || history.masks(named, written, &column.data_type))
-            && !column.loses_text(&bytes)
+            && !column.loses_part(&bytes)
             && has_value(column, owner, row)?
             && !column.is_behind_fence_in(row)?
         {

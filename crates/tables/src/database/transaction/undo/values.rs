@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use siding_store::{BlobRef, CellValue, ColumnId, HistoryEntry, HistoryValue, Version};
+use siding_store::{BlobRef, CellValue, ColumnId, HistoryEntry, HistoryValue, RowKey, Version};
 use siding_values::{Numeric, Result, Value};
 
 use super::shortfalls::Shortfall;
@@ -35,6 +35,8 @@ enum Writer {
     /// An undo, or the open transaction. Only the value can tell whether it has put the transaction's own back.
     Restorer,
     Later,
+    /// One that has set a sum, perhaps without knowing of the transaction's addition.
+    Concurrent,
 }
 
 /// A living row, and one transaction's entry for it.
@@ -48,6 +50,8 @@ pub(super) struct Comparison<'a> {
     /// Whether the open transaction has undone another before.
     pub follows_own_undo: bool,
     pub undoers: &'a BTreeSet<Version>,
+    /// The `quiet` cells in which the transaction replaced a value that this depot has never had.
+    pub unknown: &'a BTreeSet<(RowKey, ColumnId)>,
 }
 
 impl Comparison<'_> {
@@ -70,9 +74,10 @@ impl Comparison<'_> {
         let column = &table.columns[position];
         let is_changed =
             |cell| (entry.values.iter()).any(|it| it.column == cell && it.old != it.new);
-        // It may have gone to an unknown value and back. Every entry repeats the key, written or not.
         let cell = column.storage.cell;
-        let may_have_returned = entry.is_partial
+        let is_old_unknown = entry.is_partial || self.unknown.contains(&(entry.key, cell));
+        // It may have gone to an unknown value and back. Every entry repeats the key, written or not.
+        let may_have_returned = is_old_unknown
             && entry.values.iter().any(|it| it.column == cell)
             && (!table.key_cells().contains(&cell) || self.writer(cell)? == Writer::Itself);
         if !is_changed(cell) && !may_have_returned {
@@ -90,7 +95,7 @@ impl Comparison<'_> {
         }
         if !self.is_as_left(position)? || self.has_group_changed(position)? {
             return Ok(Reversal::Stays);
-        } else if entry.is_partial {
+        } else if is_old_unknown {
             return Ok(Reversal::Unknown(Shortfall::NeverHere));
         }
         let old = old_values(table, entry)?.swap_remove(position);
@@ -115,10 +120,10 @@ impl Comparison<'_> {
         let setter = match is_set_here {
             true if self.follows_own_undo => Writer::Restorer,
             true => return Ok(Some(Reversal::Stays)),
-            false => self.writer(column.storage.cell)?,
+            false => self.setter(column)?,
         };
         match setter {
-            Writer::Later if self.may_outlast_set(column)? => {
+            Writer::Concurrent => {
                 return Ok(Some(Reversal::Unknown(Shortfall::ConcurrentSet)));
             }
             Writer::Later => return Ok(Some(Reversal::Stays)),
@@ -148,16 +153,48 @@ impl Comparison<'_> {
         }))
     }
 
-    /// Whether the entry's addition may count on top of the later set of `column`. A set records only the total that it saw.
-    fn may_outlast_set(&self, column: &Column) -> Result<bool> {
-        let stored = self.row.version.seen()?;
-        let set = stored.cell(column.storage.cell);
-        let is_of_same_writer =
-            set.is_some_and(|it| it.version.author == self.entry.transaction.author);
-        Ok(!is_of_same_writer
-            && column
-                .as_sum()
-                .is_some_and(|it| it.has_unseen_additions(&stored)))
+    /// The [`Self::writer`] of a sum. A set and an addition are in different cells, so their times need not be in order.
+    fn setter(&self, column: &Column) -> Result<Writer> {
+        let (stored, transaction) = (self.row.version.seen()?, self.entry.transaction);
+        let by_clocks = self.writer(column.storage.cell)?;
+        let set = stored.cell(column.storage.cell).filter(|it| it.is_change());
+        let Some((sum, set)) = column
+            .as_sum()
+            .zip(set)
+            .filter(|_| by_clocks != Writer::Itself)
+        else {
+            return Ok(by_clocks);
+        };
+        let was_set = stored.cell(sum.cells.tallies).is_none()
+            || self
+                .entry
+                .values
+                .iter()
+                .any(|it| it.column == sum.cells.receipt);
+        let is_replaced = was_set
+            .then_some(true)
+            .or_else(|| sum.set_has_seen(&stored, transaction));
+        Ok(match is_replaced {
+            Some(true) => self.later_writer(set.version),
+            _ if by_clocks == Writer::Later
+                && set.version.author != transaction.author
+                && sum.has_unseen_additions(&stored) =>
+            {
+                Writer::Concurrent
+            }
+            // The addition counts on top of it.
+            Some(false) if !self.is_restored => Writer::Earlier,
+            _ => by_clocks,
+        })
+    }
+
+    fn later_writer(&self, version: Version) -> Writer {
+        let mut sources = version.sources().map(Version::transaction);
+        if sources.any(|it| self.undoers.contains(&it)) {
+            Writer::Restorer
+        } else {
+            Writer::Later
+        }
     }
 
     /// Goes by what is stored.
@@ -178,10 +215,8 @@ impl Comparison<'_> {
             && (version.transaction() < transaction || Some(version) == insert)
         {
             Writer::Earlier
-        } else if sources().any(|it| self.undoers.contains(&it)) {
-            Writer::Restorer
         } else {
-            Writer::Later
+            self.later_writer(version)
         })
     }
 
@@ -237,6 +272,10 @@ pub(super) fn to_write(
     };
     let mut cells = column.storage.history.cells(column.oid);
     let fits = match bytes_of(column.storage.cell) {
+        // The text was listed whole. What is left of it must not pass for what its author wrote.
+        Some(bytes) if column.had_lost_part(bytes, timestamp(entry.transaction.time.micros)) => {
+            false
+        }
         Some(bytes) => {
             BlobRef::decode(bytes).is_some()
                 || column.try_read(bytes).is_ok()
