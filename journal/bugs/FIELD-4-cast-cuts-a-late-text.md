@@ -28,3 +28,5 @@
 - **Tests:** `late_value_of_any_type_is_listed_whole_unless_it_survives` has 39 conversions. The random comparison with PostgreSQL now works out in SQL which late values lose a part, and demands that just those are listed whole. It found that `concat` of a float was listed needlessly.
 - **Cost:** A migration writes, sends and keeps in the history each value that does not survive, as an `UPDATE` would. An unknown function lists late values even if it loses nothing. If a masking `USING` loses a fork to another formula, its rows read NULL and are listed as masked, and the originals are in the history.
 - **Limit:** conversions that earlier releases stored list nothing, since they did not write the rows that they saw.
+
+A second reader agreed to the changes of tests.

@@ -9,3 +9,5 @@
 - **What stays only listed:** a write whose author does not hold the new scope, has been restored again, or has written the successor first.
 - **Cost:** The update follows its transaction's inserts by one more round of sync. A forwarded row has one more cell.
 - **Tests:** `--case LIMIT-12`, and `a_copy_from_before_the_first_peer_can_give_a_table_its_scope`.
+
+A second reader agreed to the changes of tests.

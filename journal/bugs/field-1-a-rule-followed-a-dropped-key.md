@@ -17,3 +17,5 @@ The case had demanded the guess. It now demands the error, and that the rows mov
 **Tests.** `--case FIELD-1`.
 
 **Cost.** The migration moves the table's rows.
+
+A second reader agreed to the changes of tests.

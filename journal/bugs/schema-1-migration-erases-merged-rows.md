@@ -64,3 +64,5 @@ Five controls demanded an empty list after such a drop. They now demand that no 
 It costs an entry to dismiss, and a look at the writer of each cell that is dropped, which was not measured.
 
 What remains: the values themselves last only as long as the history. And a write that an unnoticed copy missed gets no entry if a later, noticed copy has read it.
+
+A second reader agreed to the changes of tests.

@@ -1,5 +1,5 @@
 """A row that was written under its table's former rule, and whose parent under the new rule has no scope."""
-from rig import case, expected_failure, listed, until
+from rig import case, listed, until
 from steps_merges import pause, resume
 
 
@@ -17,7 +17,6 @@ def late_child_after_a_new_rule(f, parents_region, seconds):
     f.expect(until(lambda: south.one(jobs) == [10, 11], seconds), f"follows: a holder of the site has the jobs {south.one(jobs)}, and the depot lists {listed(depot)}")
 
 
-@expected_failure
 @case("wrong", "CORE-214")
 def late_child_of_a_parent_with_no_scope_reaches_every_node_after_a_new_rule(f):
     late_child_after_a_new_rule(f, "NULL", 8)

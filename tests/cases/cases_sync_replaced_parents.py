@@ -1,5 +1,5 @@
 """A tablet saves a parent by deleting and inserting it, and later moves it to another scope."""
-from rig import case, expected_failure, listed, until
+from rig import case, listed, until
 from steps_merges import pause, resume
 
 
@@ -16,7 +16,6 @@ def replace_and_move(f, key, parent):
     f.expect(until(lambda: south.rows("SELECT id FROM jobs"), 60), "follows: the site's new scope lacks its job")
 
 
-@expected_failure
 @case("wrong", "CORE-213")
 def keyless_child_moves_with_a_parent_that_a_tablet_has_replaced(f):
     replace_and_move(f, "", ", 'sites'")

@@ -129,7 +129,11 @@ impl Upkeep<'_> {
         draft: &mut WriteSet,
     ) -> Result<()> {
         if let Some(location) = self.rightful_location(table, key.row, &document)?
-            && closing::may_move(self.snapshot.catalog(), table, &document, location)
+            && let catalog = self.snapshot.catalog()
+            && (closing::may_move(catalog, table, &document, location)
+                || !document.is_local()
+                    && Locator::new(catalog, self.snapshot, Default::default())
+                        .is_open_at(table, location)?)
         {
             // If a move races with this and loses, the row is noted again.
             draft.keep_notes();

@@ -18,6 +18,7 @@
 //! - A key that rows of several scopes have gets no new children. Earlier releases *parked* those on the depots.
 //! - A row that has lived in another scope can be fetched back there. So it gets the children of
 //!   its present scope only if they are written while it alone has the key.
+//! - A row that was inserted with the key in an orphan's scope takes the orphan along when it leaves.
 //! - A depot that gives a row a key itself gives it the children that it has, wherever they are.
 //!
 //! Those protect a child whose location came from its key. A node that has not heard of the scope rule writes a key and no such
@@ -183,7 +184,8 @@ impl Snapshot {
         }
 
         if let [only] = parents[..]
-            && self.has_given_key(link, only)?
+            && (self.has_given_key(link, only)?
+                || self.has_brought_key_from(link, only, location.scope)?)
         {
             return Ok(Succession::Heir(Parent::Row(only)));
         }
@@ -201,6 +203,20 @@ impl Snapshot {
             return Ok(Succession::Waiting);
         }
         Ok(Succession::Stranded)
+    }
+
+    /// Whether a row was inserted in `scope` with the key that it has now, and has left since. Only a holder of the scope can
+    /// have done that, and the scope's orphans belonged to the row from then on.
+    fn has_brought_key_from(&self, link: &Link, row: RowId, scope: ScopeId) -> Result<bool> {
+        if scope == ScopeId::GLOBAL || !row.is_born_in(scope) || self.has_written_key(link, row)? {
+            return Ok(false);
+        }
+        let document = self.parent_document(link, row)?;
+        let had_value = |column| {
+            let mut there = document.cells().iter().filter(|it| it.scope == scope);
+            there.any(|it| it.column == column && Some(&it.value[..]) == document.value(column))
+        };
+        Ok(document.scope() != Some(scope) && link.key_cells().all(had_value))
     }
 
     /// If a node that did not know the rule has written the child's `key`: the one of its `parents` that the child goes to.
