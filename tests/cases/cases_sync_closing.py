@@ -283,8 +283,8 @@ def revoked_tablets_delete_of_a_row_that_has_been_given_its_scope(f):
     tablet.invite = depot.one("SELECT siding.create_invite(ARRAY['1'])")
     tablet.heal()
     tablet.start()
-    f.require(until(lambda: "mended" in str(listed(depot)), 60), f"listed: the update is not, and the tablet says {errors(tablet)}")
-    f.expect(until(lambda: len(listed(depot)) == 2 or len(depot.rows(ALL)) == 1, 10), f"applied-or-listed: {depot.rows(ALL)}, and only {listed(depot)}")
+    comes_to(f, "applied", depot, "SELECT id, note FROM defects", [("2", "mended")])
+    comes_to(f, "applied", depot, "TABLE siding.conflicts", [])
 
 
 def restored_after_collection(f, rules, on_tablet=()):

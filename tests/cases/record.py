@@ -1753,6 +1753,8 @@ class View:
                 self.broke("D17", f"{entry} is listed, and breaks nothing", entry)
         for kind, table, *_, data, _ in s["conflicts"]:
             self.c.figures[f"listed {kind}"] += 1
+            if kind == "removed" and json.loads(data)["table"] in ("extras", "limits"):  # Their migrations drop what other nodes wrote.
+                continue
             # A client's change of a note's parent is listed, with the code that it gave, if a cascade has overwritten it.
             note = json.loads(data) if (kind, table) == ("schema", "notes") else None
             is_overwritten = note and (note["uid"], note["code"]) in self.c.new_codes and any(map(self.may_show, self.c.cascades[note["uid"]]))
