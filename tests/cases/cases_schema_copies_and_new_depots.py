@@ -19,10 +19,8 @@ def copy_and_drop(f, before, after):
     f.expect("cracked rail" in str(listed(dropper)), "listed: the row that the copy missed has gone without an entry")
 
 
-@expected_failure
 @case("loss", "TOOLS-208")
 def depot_that_joined_after_a_copy_drops_what_that_missed(f):
-    """A record of a copy is shared only if there is another full depot at that moment."""
     copy_and_drop(f, lambda depot: None, lambda depot: f.add("second", [depot]))
 
 

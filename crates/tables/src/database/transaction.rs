@@ -54,8 +54,8 @@ use siding_values::{Result, bail};
 
 pub use attachments::Attachment;
 pub use change_type::Using;
-pub(crate) use client_copies::WholeReads;
 pub use constraints::{DueChecks, PendingChecks};
+pub(crate) use client_copies::FirstReads;
 pub(crate) use copies::{CopiedVectors, SessionCopies};
 pub use copies::{Copying, Flow, Showing};
 pub use locking::{Locked, LockedRow};
@@ -448,7 +448,7 @@ impl Transaction {
         if !is_committed {
             self.connection.0.roll_back(self.start());
         }
-        self.remember_whole_reads();
+        self.remember_first_reads();
         self.connection.0.end_transaction();
         self.reader.first_uses.lock().clear();
         self.show_hidden_rows(false);
