@@ -16,6 +16,7 @@ use siding_store::{
 use siding_values::{Result, SqlState, Value, cell, error};
 
 use super::transaction::authorship::check_author_of_default;
+use crate::database::moving::forwarding;
 use crate::derive::closing;
 use crate::derive::flaws::{self, Flaw};
 use crate::errors::from_store;
@@ -66,6 +67,8 @@ pub(crate) struct Upkeep<'a> {
 impl Upkeep<'_> {
     pub fn settle(&self, key: RowKey, draft: &mut WriteSet) -> Result<()> {
         let document = self.snapshot.stored.document(key).map_err(from_store)?;
+        forwarding::end_entries(&self.snapshot.stored, key, &document, draft)
+            .map_err(from_store)?;
         if document.is_deleted() {
             return crate::conflicts::late_deletes::record(
                 &self.snapshot.stored,
@@ -126,7 +129,11 @@ impl Upkeep<'_> {
         draft: &mut WriteSet,
     ) -> Result<()> {
         if let Some(location) = self.rightful_location(table, key.row, &document)?
-            && closing::may_move(self.snapshot.catalog(), table, &document, location)
+            && let catalog = self.snapshot.catalog()
+            && (closing::may_move(catalog, table, &document, location)
+                || !document.is_local()
+                    && Locator::new(catalog, self.snapshot, Default::default())
+                        .is_open_at(table, location)?)
         {
             // If a move races with this and loses, the row is noted again.
             draft.keep_notes();
@@ -202,7 +209,17 @@ impl Upkeep<'_> {
         for (column, fill) in unfilled(table, document) {
             let value = match late_default(self.snapshot, &**interpreter, column, fill) {
                 // It is of the column's first type, and is converted as any late write is.
-                Ok(value) => cell::to_vec(&value),
+                Ok(value) => {
+                    let mut bytes = cell::to_vec(&value);
+                    // But it is nobody's write, so what it loses is not listed.
+                    if column.loses_part(&bytes)
+                        && let Ok(converted) = column.try_read(&bytes)
+                    {
+                        bytes.clear();
+                        column.encode(&converted, &mut bytes);
+                    }
+                    bytes
+                }
                 Err(error)
                     if [SqlState::ADMIN_SHUTDOWN, SqlState::LOCK_NOT_AVAILABLE]
                         .contains(&error.state) =>

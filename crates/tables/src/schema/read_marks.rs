@@ -197,6 +197,6 @@ impl Column {
         let bytes = document.value(self.storage.cell).unwrap_or_default();
         Ok(self.read(owner, bytes, ByteUse::Always)?.is_none()
             || self.is_behind_fence(document)
-            || self.loses_text(bytes))
+            || self.loses_part(bytes))
     }
 }
