@@ -5,7 +5,7 @@ import subprocess
 from rig import case, until
 from steps_photos import set_mode
 from steps_sync import DEFECTS, comes_to, founder, siding
-from steps_upgrades import Saved
+from cases_upgrades_saved import Saved
 
 
 @case("promise", "LEAD-1")
