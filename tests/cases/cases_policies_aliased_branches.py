@@ -1,6 +1,6 @@
 """Assignments to a `sum_or_set` that choose a branch, and read the column under another name."""
 from cases_policies_batched_assignments import both_run
-from rig import case, expected_failure
+from rig import case
 
 PICK = "WITH picked AS (SELECT id, qty - 5 AS rest FROM stock) UPDATE stock SET qty = {} FROM picked WHERE picked.id = stock.id"
 COUNT = ("UPDATE stock SET qty = {} FROM stock old LEFT JOIN (VALUES (1, 6), (3, 1)) counted (id, boxes) USING (id) "
@@ -10,7 +10,6 @@ SHIP = ("UPDATE stock SET qty = {}.qty - shipped.total FROM stock old, "
         "WHERE old.id = stock.id AND shipped.id = stock.id")
 
 
-@expected_failure
 @case("loss", "CORE-230")
 def subtraction_by_an_alias_counts_in_a_coalesce(f):
     both_run(f, PICK.format("coalesce(rest, stock.qty)"), 90)
@@ -21,7 +20,6 @@ def subtraction_by_an_alias_counts_without_a_coalesce(f):
     both_run(f, PICK.format("rest"), 90)
 
 
-@expected_failure
 @case("wrong", "CORE-231")
 def count_stays_a_count_beside_a_branch_with_an_alias(f):
     both_run(f, COUNT.format("coalesce(boxes * 10, old.qty)"), 60)
@@ -32,7 +30,6 @@ def count_stays_a_count_beside_a_branch_with_the_column(f):
     both_run(f, COUNT.format("coalesce(boxes * 10, stock.qty)"), 60)
 
 
-@expected_failure
 @case("loss", "CORE-236")
 def subtraction_of_an_orders_total_from_an_alias_counts(f):
     both_run(f, SHIP.format("old"), 90)

@@ -38,6 +38,11 @@ def total_over_the_rows_sets_a_sum(f):
     both_run(f, "UPDATE stock SET qty = (SELECT sum(qty) + 1 FROM stock) WHERE id = 1", 201)
 
 
+@case("loss", "DRIVER-205")
+def subtraction_by_an_alias_counts_in_a_shared_row(f):
+    both_run(f, "UPDATE stock SET (id, qty) = (SELECT old.id, old.qty - 5 FROM stock old WHERE old.id = stock.id)", 90)
+
+
 def bulk_update(second):
     """What Django's bulk_update sends."""
     return f"UPDATE stock SET qty = (CASE WHEN id = 1 THEN 50 WHEN id = 2 THEN {second} ELSE NULL END)::integer WHERE id IN (1, 2)"

@@ -1,6 +1,6 @@
 """The entry of a deleted row that one node has counted, and from which another has taken."""
 from cases_undo_listed_work import deliver, two_offline_tablets
-from rig import case, expected_failure
+from rig import case
 from steps_policies import SUM_OR_SET
 
 
@@ -14,7 +14,6 @@ def delete_beside(f, assignment):
     f.expect([data[name] for name in data["_added"]] == [-5], f"names-amounts: 5 were taken, and the entry is {data}")
 
 
-@expected_failure
 @case("wrong", "CORE-239")
 def entry_names_the_amount_added_beside_a_count(f):
     delete_beside(f, "qty = 50")

@@ -1,6 +1,6 @@
 """A row that a tablet keeps private, in a table whose other rows with no scope are on every node."""
 from cases_security_tablet_copies import SCHEMA, TOUCH
-from rig import case, expected_failure
+from rig import case
 
 OPEN = ["ALTER TABLE audit ADD owner int", "SELECT siding.set_scope_column('audit', 'owner', nulls => 'everywhere')"]
 TIDY = ["CREATE FUNCTION tidy() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.note = lower(NEW.note); RETURN NEW; END'",
@@ -24,7 +24,6 @@ def insert_constants(f, *statements):
     f.expect(found == [("depot",), ("tablet",)], f"everywhere: the inserts gave {states}, and the mate has {found}")
 
 
-@expected_failure
 @case("promise", "CORE-237")
 def constants_that_a_trigger_tidies_reach_every_node_beside_a_private_row(f):
     insert_constants(f, *TIDY)
@@ -43,7 +42,6 @@ def undo_an_update(f, assignment):
     f.expect(not (rows := mate.rows("TABLE audit")), f"private: the mate has {rows}")
 
 
-@expected_failure
 @case("hole", "CORE-238")
 def private_row_stays_so_after_the_undo_of_its_scope(f):
     undo_an_update(f, "owner = 1")

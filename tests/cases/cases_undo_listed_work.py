@@ -44,7 +44,6 @@ def undo_after_a_change_of_type(f, length):
     expect_note(f, depot)
 
 
-@expected_failure
 @case("loss", "CORE-232")
 def late_update_that_an_undo_cannot_put_back_stays_listed(f):
     undo_after_a_change_of_type(f, 5)
@@ -55,7 +54,6 @@ def late_update_that_fits_a_new_type_comes_back(f):
     undo_after_a_change_of_type(f, 50)
 
 
-@expected_failure
 @case("loss", "CORE-232")
 def late_update_is_listed_after_the_undo_of_an_undo(f):
     depot = listed_note(f)
@@ -105,7 +103,6 @@ def delete_after_a_review(f, is_mistake_made_twice):
     expect_delete(f, depot, 5 if is_mistake_made_twice else 60)
 
 
-@expected_failure
 @case("loss", "CORE-234")
 def new_delete_is_listed_although_another_was_dismissed(f):
     delete_after_a_review(f, True)
@@ -129,7 +126,6 @@ def make_a_second_mistake(f, mistake):
 
 
 @by_hand("it waits for the depot to be done with the first delete, which nothing shows")
-@expected_failure
 @case("loss", "CORE-235")
 def listed_delete_outlasts_a_second_delete_of_its_row_that_is_undone(f):
     make_a_second_mistake(f, "DELETE FROM stock")

@@ -170,44 +170,26 @@ impl<'a> Origins<'a> {
     }
 }
 
-/// The positions of the sums that `write` computes from the same column under another name, as in `SET qty = old.qty - 5`.
-/// A plain copy of another row's value is not among them, and nor is a total over rows.
-pub(crate) fn sums_read_by_alias(plan: &Plan, write: &Write) -> Vec<usize> {
-    let (WriteTarget::Table(table), mut positions) = (&write.target, Vec::new()) else {
-        return Vec::new();
-    };
-    for clause in write.all_clauses() {
-        let Action::Update { columns, .. } = &clause.action else {
-            continue;
-        };
-        for (position, value) in columns
-            .iter()
-            .filter(|it| table.columns[it.0].has_been_sum())
-        {
-            let (mut is_computed, mut is_part_of_row) = (false, false);
-            let (sources, slots) = Origins::new(plan).trace([value], |part| {
-                is_computed |= matches!(part.kind, ExprKind::Call { .. });
-                is_part_of_row |= matches!(part.kind, ExprKind::Field { .. });
-            });
-            plan.walk(&mut |node| match &node.step {
-                Step::Aggregate(groups) => {
-                    is_computed &= groups.calls.iter().all(|it| !slots.contains(&it.slot))
-                }
-                Step::Window(window) => {
-                    is_computed &= window.calls.iter().all(|it| !slots.contains(&it.slot))
-                }
-                _ => {}
-            });
-            // The trace of one field has the sources of all.
-            if is_computed
-                && !is_part_of_row
-                && sources.contains(&(table.columns[*position].oid, table.oid))
-            {
-                positions.push(*position);
-            }
-        }
-    }
-    positions
+/// Whether `value` is computed from one row's `column` under another name, as `old.qty - 5` is. A mere copy is not, and nor
+/// is a total over rows.
+pub(crate) fn is_computed_from(plan: &Plan, value: &Expr, column: Oid) -> bool {
+    let mut origins = Origins::new(plan);
+    plan.walk(&mut |node| match &node.step {
+        Step::Aggregate(groups) => origins
+            .dead_ends
+            .extend(groups.calls.iter().map(|it| it.slot)),
+        Step::Window(window) => origins
+            .dead_ends
+            .extend(window.calls.iter().map(|it| it.slot)),
+        _ => {}
+    });
+    let (mut is_computed, mut is_part_of_row) = (false, false);
+    let (sources, _) = origins.trace([value], |part| {
+        is_computed |= matches!(part.kind, ExprKind::Call { .. });
+        is_part_of_row |= matches!(part.kind, ExprKind::Field { .. });
+    });
+    // The trace of one field has the sources of all.
+    is_computed && !is_part_of_row && sources.iter().any(|(it, _)| *it == column)
 }
 
 /// The tables and columns that the result's values are made of, each with its table.

@@ -147,7 +147,7 @@ impl Snapshot {
         conflicts.extend(dropped_definitions(&self.stored)?);
         conflicts.extend(repeated_undos(&self.stored)?);
         conflicts.extend(removals::entries(&self.stored)?);
-        conflicts.extend(late_deletes::entries(self)?);
+        conflicts.extend(late_deletes::entries(self)?.into_iter().map(|it| it.0));
         conflicts.extend(overruled_scopes(&self.stored)?);
         conflicts.retain(|it| {
             !matches!(

@@ -149,13 +149,13 @@ fn output_of(row: &Expr, index: usize, total: Slot, plan: &Plan) -> Option<(Expr
     Some((output, *subquery.outer.get(place)?))
 }
 
-/// Whether `value` is a `coalesce` or a `CASE` that, for this row, comes to its result without reading the `total`.
-pub fn chooses_other_value(
-    value: &Expr,
+/// What is left of `value` once each `coalesce` and `CASE` that can choose for this row without reading the `total` has done so.
+pub fn branch_taken<'e>(
+    value: &'e Expr,
     total: Slot,
     frame: &[Value],
     context: &dyn Context,
-) -> bool {
+) -> &'e Expr {
     let is_unread = |part: &Expr| !reads_any(part, |slot| slot == total);
     let evaluate = |part: &Expr| {
         let has_subquery = part.any(&mut |it| matches!(it.kind, ExprKind::Subquery { .. }));
@@ -198,7 +198,19 @@ pub fn chooses_other_value(
         }
         _ => None,
     };
-    !is_unread(value)
-        && chosen()
-            .is_some_and(|it| is_unread(it) || chooses_other_value(it, total, frame, context))
+    chosen().map_or(value, |it| branch_taken(it, total, frame, context))
+}
+
+/// If `value` is an output of a shared row, that output as its subquery has it.
+pub fn own_output<'p>(
+    value: &Expr,
+    (shared, plan): (&'p [(Slot, Expr)], &'p Plan),
+) -> Option<&'p Expr> {
+    let ExprKind::Field { record, index } = &value.kind else {
+        return None;
+    };
+    let (_, row) = shared
+        .iter()
+        .find(|it| record.kind == ExprKind::Column(it.0))?;
+    Some(parts_of(row, *index, plan)?.1)
 }

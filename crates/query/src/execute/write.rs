@@ -1,17 +1,19 @@
 //! INSERT, UPDATE, DELETE and MERGE: choosing what to do with each row. What follows from a write is in `effects`.
 
-use std::cell::{OnceCell, RefMut};
+use std::cell::{RefCell, RefMut};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use siding_tables::{Locked, LockedRow, RowId, RowLock, SetColumns, Table, Wait};
 use siding_values::{Body, Expr, ExprKind, Result, Value, bail, error, require_computed};
 
-use super::additions::{adds_to, chooses_other_value, is_output_without};
+use super::additions::{adds_to, branch_taken, is_output_without, own_output};
 use super::buffer::Overwritten;
 use super::effects::{Effects, Writer};
 use super::lock::still_qualifies;
 use super::scan::{as_row_id, row_id_value};
 use super::{Input, Operator, Run, evaluate_lazily_into};
+use crate::copying::is_computed_from;
 use crate::plan::{Action, Clause, OnConflict, Plan, Slot, Write, WriteTarget, reads_any};
 use crate::{Command, Event};
 
@@ -22,7 +24,8 @@ pub struct WriteRows<'p> {
     is_main: bool,
     /// Whether working out a row's new values can write rows too.
     values_may_write: bool,
-    sums_read_by_alias: OnceCell<Vec<usize>>,
+    /// For the values that sums have been given so far, whether each reads its column under another name.
+    reads_by_alias: RefCell<BTreeMap<*const Expr, bool>>,
     /// By [`Event`], for those that the clauses have.
     writers: [Option<Writer>; 3],
     /// The new row, or the old one if it was deleted.
@@ -63,7 +66,7 @@ impl<'p> WriteRows<'p> {
             write,
             is_main,
             values_may_write: write.all_clauses().any(may_write_meanwhile),
-            sums_read_by_alias: OnceCell::new(),
+            reads_by_alias: RefCell::default(),
             writers: [None, None, None],
             row: Vec::new(),
             overwritten: Overwritten::default(),
@@ -195,17 +198,7 @@ impl<'p> WriteRows<'p> {
                 let is_done = match &old {
                     Old::Stored(old) => {
                         let is_same = |at: usize| self.row[at].is_identical(&old.values[at]);
-                        let mut replaced =
-                            self.set_unread((shared, run.shared.plan), columns, |at| !is_same(at));
-                        let by_alias =
-                            || crate::copying::sums_read_by_alias(run.shared.plan, self.write);
-                        replaced.retain(|it| {
-                            !self.sums_read_by_alias.get_or_init(by_alias).contains(it)
-                        });
-                        replaced.extend(self.set_sums(old, columns, |value, total| {
-                            !is_same(total - self.write.first)
-                                && chooses_other_value(value, total, frame, run)
-                        }));
+                        let replaced = self.set_replaced(shared, columns, old, run, frame);
                         let set = SetColumns {
                             by_action: &[],
                             repeated: &self.set_unread((shared, run.shared.plan), columns, is_same),
@@ -242,13 +235,60 @@ impl<'p> WriteRows<'p> {
     ) -> Vec<usize> {
         let mut unread = Vec::new();
         for &(position, ref value) in columns {
-            let leads_to_own = |slot| self.leads_to(slot, position, shared);
-            let is_apart = || is_output_without(value, self.write.first + position, (shared, plan));
-            if is_wanted(position) && (!reads_any(value, leads_to_own) || is_apart()) {
+            if is_wanted(position) && self.is_unread(value, position, (shared, plan)) {
                 unread.push(position);
             }
         }
         unread
+    }
+
+    fn is_unread(
+        &self,
+        value: &Expr,
+        position: usize,
+        (shared, plan): (&[(Slot, Expr)], &Plan),
+    ) -> bool {
+        !reads_any(value, |slot| self.leads_to(slot, position, shared))
+            || is_output_without(value, self.write.first + position, (shared, plan))
+    }
+
+    /// The columns that an update changes without reading them. A sum goes by the branch that this row takes, and can be read
+    /// under any name.
+    fn set_replaced(
+        &self,
+        shared: &[(Slot, Expr)],
+        columns: &[(usize, Expr)],
+        old: &LockedRow,
+        run: &Run,
+        frame: &[Value],
+    ) -> Vec<usize> {
+        let (plan, mut replaced) = (run.shared.plan, Vec::new());
+        for &(position, ref value) in columns {
+            if self.row[position].is_identical(&old.values[position]) {
+                continue;
+            }
+            let is_unread = match &self.write.target {
+                WriteTarget::Table(table) if old.is_sum(position) => {
+                    let value = branch_taken(value, self.write.first + position, frame, run);
+                    let find = || {
+                        is_computed_from(
+                            plan,
+                            own_output(value, (shared, plan)).unwrap_or(value),
+                            table.columns[position].oid,
+                        )
+                    };
+                    self.is_unread(value, position, (shared, plan))
+                        && !*self
+                            .reads_by_alias
+                            .borrow_mut()
+                            .entry(value)
+                            .or_insert_with(find)
+                }
+                _ => self.is_unread(value, position, (shared, plan)),
+            };
+            replaced.extend(is_unread.then_some(position));
+        }
+        replaced
     }
 
     /// The sums among an update's `columns` that `is_wanted` picks by their expressions and their old values' slots.

@@ -149,11 +149,12 @@ impl Runner {
             // A view's rows are made of whatever its query reads.
             return Ok([self.session.secrets.borrow().call.statement.reached; 2]);
         };
+        let may_be_kept_private = !rows[1].is_null() && self.transaction.has_private_rows(table);
         let mut secrecies = [Secrecy::Public; 2];
         for (secrecy, row) in secrecies.iter_mut().zip(rows) {
             if let Some(row) = row.as_record()
                 && (self.transaction.is_for_every_node(table, &row.values)? != Some(true)
-                    || self.transaction.has_private_rows(table))
+                    || may_be_kept_private)
             {
                 *secrecy = match self.secrecy_of_table(relation) {
                     Secrecy::Table(oid) if oid == relation => Secrecy::OwnRow(oid),

@@ -480,7 +480,6 @@ impl<'a> Describer<'a> {
                 }
             }
         }
-        data.extend(self.added(key.table.0, listed.iter().map(|(cell, _)| *cell)));
         data.extend(self.with_distinct_names(key.table.0, listed));
         let fields = data.iter();
         Ok(Json::object(
@@ -497,8 +496,14 @@ impl<'a> Describer<'a> {
     ) -> Vec<(String, Json)> {
         let mut names = HashSet::from_iter(values.iter().map(|(_, (name, _))| name.clone()));
         if names.len() == values.len() {
-            return values.into_iter().map(|(_, field)| field).collect();
+            let added = self.added(table, values.iter().map(|(cell, _)| *cell));
+            return values
+                .into_iter()
+                .map(|(_, field)| field)
+                .chain(added)
+                .collect();
         }
+        let mut amounts = Vec::new();
         let (mut fields, mut columns) = (Vec::<(String, Json)>::new(), HashSet::default());
         for (cell, mut field) in values.into_iter().rev() {
             let column = self.column_ever(table, cell).map(|it| it.oid);
@@ -510,7 +515,16 @@ impl<'a> Describer<'a> {
                 let free = numbered.find(|it| names.insert(it.clone()));
                 field.0 = free.expect("there are more numbers than columns");
             }
+            if self.sum_with_tallies(table, cell).is_some() {
+                amounts.push(Json::String(field.0.as_str().into()));
+            }
             fields.push(field);
+        }
+        if !amounts.is_empty() {
+            fields.push((
+                "_added".to_owned(),
+                Json::Array(amounts.into_iter().collect()),
+            ));
         }
         fields
     }

@@ -4,7 +4,7 @@
 //! collected, so a full depot records the delete in the depots' scope:
 //!
 //! ```text
-//! row: the new id     | table: 8 | the delete's time: 8 | its writer: 8 |
+//! row: a hash of the old id and the delete     | table: 8 | the delete's time: 8 | its writer: 8 | the old id: 16 |
 //! ```
 
 use siding_members::Roster;
@@ -17,6 +17,7 @@ use super::{Conflict, DISMISSED_RELEASES};
 use crate::derive::undone;
 use crate::errors::{from_members, from_store};
 use crate::read::snapshot::Snapshot;
+use crate::schema::catalog::Table;
 use crate::time::timestamp;
 
 const TABLE: TableId = TableId(32);
@@ -28,71 +29,80 @@ pub(crate) fn record(
     old: &Document,
     draft: &mut WriteSet,
 ) -> Result<()> {
-    let restored = stored
-        .document(undone::key_of_restored(key))
-        .map_err(from_store)?;
-    let Some(mut new_id) = undone::new_id(&restored) else {
+    if !undone::has(stored, undone::key_of_restored(key))? {
         return Ok(());
-    };
-    let restored = |id| stored.document(undone::key_of_restored(RowKey::new(key.table, id)));
-    while let Some(newer) = undone::new_id(&restored(new_id).map_err(from_store)?) {
-        new_id = newer;
     }
-    let record = key_of(new_id);
     for delete in old.deleters() {
-        if !undone::has(stored, undone::key(delete, None))? && !undone::has(stored, record)? {
-            return draft.write_aside(ScopeId::DEPOTS, |draft| {
-                write(record, key.table, delete, draft)
-            });
+        if !undone::has(stored, undone::key(delete, None))?
+            && !undone::has(stored, key_of(key, delete))?
+        {
+            draft.write_aside(ScopeId::DEPOTS, |draft| write(key, delete, draft))?;
         }
     }
     Ok(())
 }
 
-/// The record for the row that has come back as `new_id`.
-pub(crate) fn key_of(new_id: RowId) -> RowKey {
-    RowKey::new(TABLE, new_id)
+/// The record of one `delete` of the row `old`.
+pub(crate) fn key_of(old: RowKey, delete: Version) -> RowKey {
+    let name = [&old.to_bytes()[..], &delete.to_bytes()].concat();
+    RowKey::new(TABLE, RowId::named(&[&name]))
 }
 
-pub(crate) fn write(
-    record: RowKey,
-    table: TableId,
-    delete: Version,
-    draft: &mut WriteSet,
-) -> Result<()> {
-    let value = [table.0.into(), delete.time.micros, delete.author.0]
-        .map(u64::to_be_bytes)
-        .concat();
+pub(crate) fn write(old: RowKey, delete: Version, draft: &mut WriteSet) -> Result<()> {
+    let numbers = [old.table.0.into(), delete.time.micros, delete.author.0].map(u64::to_be_bytes);
+    let value = [numbers.as_flattened(), &old.row.0.to_be_bytes()].concat();
     let (location, values) = (
         Location::of(ScopeId::DEPOTS),
         [(ColumnId::FIRST_USER, value)],
     );
     draft
-        .update(record, Document::EMPTY, location, values)
+        .update(key_of(old, delete), Document::EMPTY, location, values)
         .map_err(from_store)
 }
 
-/// An entry for each such row, until it is deleted or the entry is dismissed.
-pub(crate) fn entries(snapshot: &Snapshot) -> Result<Vec<Conflict>> {
+/// Follows a row through the undos and scope rules that have given it new ids. `None` if it is deleted.
+pub(crate) fn present_id(
+    snapshot: &Snapshot,
+    table: &Table,
+    mut row: RowId,
+    restored_as: impl Fn(RowKey) -> Result<Option<RowId>>,
+) -> Result<Option<RowId>> {
+    while snapshot.version(table, row)?.is_none() {
+        let successor = snapshot.stored.visible_successor(table.key(row));
+        let successor = successor.map_err(from_store)?.map(|key| key.row);
+        match restored_as(table.key(row))?.or(successor) {
+            Some(next) => row = next,
+            None => return Ok(None),
+        }
+    }
+    Ok(Some(row))
+}
+
+/// An entry for each such delete while its row lives, with the key that would record its dismissal.
+pub(crate) fn entries(snapshot: &Snapshot) -> Result<Vec<(Conflict, RowKey)>> {
     let (stored, mut conflicts) = (&snapshot.stored, Vec::new());
+    let restored_as = |row| undone::restored_as(stored, row);
     for record in stored.rows(TABLE).documents() {
-        let (RowKey { row, .. }, record) = record.map_err(from_store)?;
+        let (key, record) = record.map_err(from_store)?;
         let value = record.value(ColumnId::FIRST_USER).unwrap_or_default();
-        if let (&[table, time, writer], []) = value.as_chunks()
+        let dismissal = RowKey::new(DISMISSED_RELEASES, key.row);
+        if let Some((numbers, old)) = value.split_last_chunk()
+            && let (&[table, time, writer], []) = numbers.as_chunks()
             && let [table, time, writer] = [table, time, writer].map(u64::from_be_bytes)
             && let Some(table) = snapshot.catalog().table(table as u32)
-            && !undone::has(stored, RowKey::new(DISMISSED_RELEASES, row))?
-            // A scope rule may have given it yet another id.
-            && let successor = stored.visible_successor(table.key(row)).map_err(from_store)?
-            && let row = successor.map_or(row, |it| it.row)
-            && snapshot.version(table, row)?.is_some()
-            && !undone::has(stored, RowKey::new(DISMISSED_RELEASES, row))?
+            && !undone::has(stored, dismissal)?
+            && let Some(row) = present_id(
+                snapshot,
+                table,
+                RowId(u128::from_be_bytes(*old)),
+                restored_as,
+            )?
         {
             let node = stored
                 .node_of(WriterId(writer), ScopeId::GLOBAL)
                 .map_err(from_store)?;
             let name = node.map(|it| Roster::new(stored).name(it));
-            conflicts.push(Conflict {
+            let conflict = Conflict {
                 kind: "update_delete",
                 table: Some(table.oid),
                 table_name: snapshot.catalog().listed_name(table.oid),
@@ -101,7 +111,8 @@ pub(crate) fn entries(snapshot: &Snapshot) -> Result<Vec<Conflict>> {
                 row_data: Json::object([("_deleted", Json::Bool(true))]).into(),
                 written_by: name.transpose().map_err(from_members)?,
                 written_at: Value::TimestampTz(timestamp(time)),
-            });
+            };
+            conflicts.push((conflict, dismissal));
         }
     }
     Ok(conflicts)

@@ -54,6 +54,13 @@ pub(crate) fn key_of_sums(transaction: Version, row: RowKey) -> RowKey {
     RowKey::new(ROWS, RowId::named(&[&name]))
 }
 
+/// The id under which an undo has put the deleted `row` back.
+pub(crate) fn restored_as(stored: &Snapshot, row: RowKey) -> Result<Option<RowId>> {
+    Ok(new_id(
+        &stored.document(key_of_restored(row)).map_err(from_store)?,
+    ))
+}
+
 /// The new id in the record of a restored row. Those of 0.4.0 have none.
 pub(crate) fn new_id(record: &Document) -> Option<RowId> {
     let first = record.columns().min_by_key(|cell| cell.version)?;

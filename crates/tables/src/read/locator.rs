@@ -139,12 +139,6 @@ impl<'a> Locator<'a> {
             wanted = self.by_rule(table, id, row, seen)?;
         }
         let mut wanted = wanted.unwrap_or(stored);
-        if wanted == Location::GLOBAL
-            && !is_repointed
-            && scopes::is_kept_private(self.catalog, table, seen)
-        {
-            return Ok(stored);
-        }
         // An orphan goes where any parent would have taken it.
         if let Some(scope) =
             scopes::only_scope(self.catalog, table).filter(|it| *it != wanted.scope)
@@ -159,6 +153,9 @@ impl<'a> Locator<'a> {
         let Some(stored) = seen.location().filter(|it| *it != wanted) else {
             return Ok(wanted);
         };
+        if wanted == Location::GLOBAL && scopes::is_kept_private(self.catalog, table, seen) {
+            return Ok(Location::of(stored.scope));
+        }
         let may_move = closing::may_move(self.catalog, table, seen, wanted)
             || (!seen.is_local() && self.is_open_at(table, wanted)?);
         Ok(if may_move { wanted } else { stored })

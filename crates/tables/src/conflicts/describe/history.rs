@@ -195,7 +195,6 @@ impl HistoryRows {
                 }
             }
         }
-        fields.extend(describer.added(key.table.0, stored.iter().map(|it| it.0)));
         fields.extend(describer.with_distinct_names(key.table.0, stored));
         let (names, values): (Vec<_>, Vec<_>) = fields.into_iter().unzip();
         Json::object(names.iter().map(String::as_str).zip(values)).into()

@@ -60,7 +60,6 @@ impl Transaction {
                 rowless.extend(conflicts::dropped_definitions(&shown.stored)?);
                 rowless.extend(conflicts::repeated_undos(&shown.stored)?);
                 rowless.extend(conflicts::removals::entries(&shown.stored)?);
-                rowless.extend(conflicts::late_deletes::entries(&shown)?);
                 rowless.extend(conflicts::overruled_scopes(&shown.stored)?);
                 let unsalvaged = conflicts::salvage_losses(&shown.stored)?;
                 let mut records = Vec::new();
@@ -68,6 +67,11 @@ impl Transaction {
                     || unsalvaged.iter().any(|(id, _)| *id == row)
                 {
                     records.push(key);
+                }
+                for (entry, record) in conflicts::late_deletes::entries(&shown)? {
+                    if entry.row_id == row {
+                        records.push(record);
+                    }
                 }
                 for (blob, record) in conflicts::lost_values(&shown.stored)? {
                     if blob.row.row == row {

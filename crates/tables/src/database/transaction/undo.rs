@@ -20,7 +20,7 @@ use std::sync::Arc;
 use siding_members::{Member, Roster};
 use siding_store::{
     Attempt, ColumnId, HistoryEntry, HistorySearch, Location, MassDelete, Operation, RowId, RowKey,
-    ScopeId, Store, TableId, Version, WriteSet,
+    ScopeId, Store, Version, WriteSet,
 };
 use siding_values::{Context, Error, Result, Value, cell, error};
 
@@ -61,8 +61,8 @@ struct Undo<'a> {
 pub(super) enum Record {
     Done,
     RestoredAs(RowId),
-    /// This other transaction has deleted a restored row of the table too.
-    OtherDelete(TableId, Version),
+    /// This other transaction has deleted that row too.
+    OtherDelete(RowKey, Version),
 }
 
 /// What the history has of a transaction, in the scopes where it has not been undone.
@@ -209,8 +209,7 @@ impl Transaction {
         if let Some((_, Record::RestoredAs(new_id))) = self.state.lock().undone.get(&record) {
             return Ok(Some(*new_id));
         }
-        let record = self.latest().stored.document(record).map_err(from_store)?;
-        Ok(undone::new_id(&record))
+        undone::restored_as(&self.latest().stored, row)
     }
 
     fn work_to_undo(&self, transaction: Version) -> Result<Work> {
@@ -462,8 +461,9 @@ impl Undo<'_> {
         self.by.restore_marks(table, (row, &values), delete)?;
         self.by.record_undone(record, Record::RestoredAs(row))?;
         if let Some(other) = self.other_deletes.get(&delete.key) {
-            let record = Record::OtherDelete(delete.key.table, *other);
-            self.by.record_undone(late_deletes::key_of(row), record)?;
+            let record = Record::OtherDelete(delete.key, *other);
+            self.by
+                .record_undone(late_deletes::key_of(delete.key, *other), record)?;
         }
         Ok(true)
     }
@@ -524,22 +524,9 @@ impl Undo<'_> {
         })))
     }
 
-    /// Follows a row through the scope rules and the undos that have given it new ids. `None` if it is deleted.
-    fn present_id(
-        &self,
-        snapshot: &Snapshot,
-        table: &Table,
-        mut row: RowId,
-    ) -> Result<Option<RowId>> {
-        while snapshot.version(table, row)?.is_none() {
-            let successor = snapshot.stored.visible_successor(table.key(row));
-            let successor = successor.map_err(from_store)?.map(|key| key.row);
-            match self.by.restored_as(table.key(row))?.or(successor) {
-                Some(next) => row = next,
-                None => return Ok(None),
-            }
-        }
-        Ok(Some(row))
+    /// `None` if it is deleted.
+    fn present_id(&self, snapshot: &Snapshot, table: &Table, row: RowId) -> Result<Option<RowId>> {
+        late_deletes::present_id(snapshot, table, row, |key| self.by.restored_as(key))
     }
 
     /// `None` if the row has been deleted since.
@@ -593,7 +580,7 @@ pub(super) fn write_records(
         records.try_for_each(|(key, record)| match record {
             Record::Done => undone::write((key, None), writer, draft),
             Record::RestoredAs(row) => undone::write((key, Some(row)), writer, draft),
-            Record::OtherDelete(table, delete) => late_deletes::write(key, table, delete, draft),
+            Record::OtherDelete(row, delete) => late_deletes::write(row, delete, draft),
         })
     };
     if has_other_depot(&store.snapshot(), store.node())? {
