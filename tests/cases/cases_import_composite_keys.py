@@ -32,8 +32,8 @@ def imported_child_follows_its_only_parent(f):
 
 @case("hole", "DRIVER-211")
 def dumped_rule_keeps_its_key_beside_another_of_its_column(f):
-    tables = ["CREATE TABLE plans (id int PRIMARY KEY)", "CREATE TABLE jobs (id int PRIMARY KEY, region int)", "CREATE TABLE readings (job int)"]
-    keys = [f"ALTER TABLE readings ADD CONSTRAINT to_{parent} FOREIGN KEY (job) REFERENCES {parent}" for parent in ("plans", "jobs")]
+    tables = ["CREATE TABLE drafts (id int PRIMARY KEY)", "CREATE TABLE jobs (id int PRIMARY KEY, region int)", "CREATE TABLE readings (job int)"]
+    keys = [f"ALTER TABLE readings ADD CONSTRAINT to_{parent} FOREIGN KEY (job) REFERENCES {parent}" for parent in ("drafts", "jobs")]
     old, new = f.add("old"), f.add("new")
     old.run([*tables, keys[1], "SELECT siding.set_scope_column('jobs', 'region')", "SELECT siding.set_scope_parent('readings', 'job')", keys[0]])
     new.run([*tables, *keys, old.one("SELECT siding.dump_rules()")])

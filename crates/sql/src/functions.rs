@@ -51,7 +51,7 @@ fn declare_session(library: &mut Library) {
         .stable();
     library
         .scalar("current_user() -> name", |call| {
-            Ok(Value::text(&runner(call)?.shown_user()))
+            Ok(Value::text(runner(call)?.shown_user()))
         })
         .stable();
     library
