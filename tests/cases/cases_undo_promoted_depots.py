@@ -1,5 +1,5 @@
 """An undo on a full depot that held only one of the transaction's scopes when that was made."""
-from rig import answer, case, expected_failure
+from rig import answer, case
 from steps_policies import last_id
 from steps_sync import comes_to, founder, regional_depot
 
@@ -20,7 +20,6 @@ def undo_a_transfer_between_regions(f, is_promoted_first):
     f.expect(found == ([70, 130] if "55000" in said else [100, 100]), f"exact: the undo gives {said}, and leaves {found}")
 
 
-@expected_failure
 @case("wrong", "CORE-210")
 def depot_that_was_promoted_after_a_transaction_undoes_all_of_it_or_nothing(f):
     undo_a_transfer_between_regions(f, False)
