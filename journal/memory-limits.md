@@ -75,6 +75,7 @@ Peak resident memory of a fresh node with the same limits, which starts at about
 The price is that the largest value is half of a session's limit. A `string_agg` of 125 MB used to succeed there, at a peak of 398 MB, and now fails.
 
 **Still loose.** Functions whose result is at most a few times their argument, such as `upper` or a cast to text, do not ask first.
+With `--memory-mb 1024`, statements with 80 to 135 of them on values of 30 MB failed with `53200`, at a peak of at most 489 MB. A tablet took a move of 1.5 million rows in 419 MB.
 
 ## What sync takes outside the limits
 

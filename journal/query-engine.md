@@ -57,7 +57,7 @@ then the limit. So helpers now share the hash tables, and group each portion the
 averages of integers and numerics, least and greatest. Floats still go the middle way, so their sums are the same on any number of cores.
 
 `siding-lab compare` has tables too small for any of this, so it was also run on builds whose thresholds were zero: 18,000 statements, with
-no difference. One of them took over 20 s, on a machine at a load of about 100, and we did not find out which.
+no difference. One of them took over 20 s, on a machine at a load of about 100, and we did not find out which. In a later run of as many, one timed out (seed 1, round 30, statement 28). Run again by itself, it took PostgreSQL over 90 s too.
 
 ## What went wrong
 

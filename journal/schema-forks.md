@@ -19,7 +19,7 @@ Thirteen more of the 496 get an entry. Most of those used to lose a rule silentl
 
 A second set of 528 pairs, of rarer statements, was run once in a fork. It found four that were still broken: a domain over a row type whose table gained a column,
 a foreign key to a key that became deferrable, an identity's bound against a narrower column, and a table and a materialized view of one name, which merged into one object.
-Each now has a case in `cases_schema_rechecks.py`. A third set would probably find a few more.
+Each now has a case in `cases_schema_rechecks.py`. A third set of 528 pairs, 63 of them with a statement that is refused anyway, found none. Three dumps did not restore in PostgreSQL: two with an ambiguous overload, and one with a NULL in a domain that had become NOT NULL.
 
 ## What stays of the old covering up
 

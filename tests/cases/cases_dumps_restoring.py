@@ -1,7 +1,7 @@
 """Whether what `pg_dump` writes comes back as it was, on a new node or in PostgreSQL."""
 import subprocess
 
-from rig import answer, case
+from rig import answer, case, expected_failure
 from steps_client import run_import, url_of
 from steps_photos import POSTGRES, postgres
 
@@ -281,3 +281,17 @@ def dump_restores_a_materialized_view_over_duplicates(f):
     f.expect((state := founder.state("REFRESH MATERIALIZED VIEW report")) == "23505", f"as-postgresql: a refresh gets {state}")
     founder.run(["DELETE FROM jobs", "REFRESH MATERIALIZED VIEW report", "REFRESH MATERIALIZED VIEW summary"])
     f.expect((got := answer(founder, "TABLE siding.conflicts")) == [], f"repaired: {got}")
+
+
+@expected_failure
+@case("promise", "DUMP-1")
+def rows_alone_restore_although_a_scope_child_comes_first(f):
+    """With the triggers disabled, PostgreSQL takes the tables in any order."""
+    old, new = f.add("old"), f.add("new")
+    for node in f.nodes:
+        node.run(["CREATE TABLE jobs (id int PRIMARY KEY, region int)", "SELECT siding.set_scope_column('jobs', 'region')",
+                  "CREATE TABLE bolts (job int REFERENCES jobs)", "SELECT siding.set_scope_parent('bolts', 'job')"])
+    old.run(["INSERT INTO jobs VALUES (1, 1)", "INSERT INTO bolts VALUES (1)"])
+    subprocess.run([POSTGRES / "pg_dump", "-Fc", "-f", f.dir / "dump", url_of(old)], check=True, timeout=120)
+    done = subprocess.run([POSTGRES / "pg_restore", "-a", "--disable-triggers", "-d", url_of(new), f.dir / "dump"], capture_output=True, text=True, timeout=120)
+    f.expect(answer(new, "TABLE bolts") == [("1",)], f"restores: {done.stderr[:200]}")
