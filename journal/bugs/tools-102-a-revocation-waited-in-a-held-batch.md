@@ -12,4 +12,4 @@
 
 **Cost.** If only the revoked node has the other half, the batch needs a release.
 
-**Open.** Until the batch is applied, `siding.revoke` does not know a node that joined after the backup.
+**Later fix.** `siding.revoke` did not know a node that had joined after the backup, until the batch was applied. It now revokes the invite that the batch names.

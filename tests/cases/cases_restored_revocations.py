@@ -33,3 +33,19 @@ def restored_depot_serves_a_tablet_whose_revocation_is_in_a_held_batch(f):
 @case("held", "TOOLS-102")
 def restored_depot_learns_of_a_revocation_from_a_tablet(f):
     restore_to_before_a_revocation(f, WRITES)
+
+
+@case("hole", "TOOLS-102")
+def restored_depot_revokes_a_tablet_that_only_a_held_batch_names(f):
+    depot, tablet = f.pair(*DEFECTS, TWO_DEFECTS, NOTES)
+    back_up(f, depot)
+    lost = f.add("lost", [depot], (1,))
+    f.settle()
+    lost.stop()
+    depot.run(["BEGIN", *WRITES, "COMMIT"])
+    f.sync(tablet)
+    restore(f, depot)
+    f.require(until(lambda: not depot.state("SELECT siding.revoke('lost')"), 30), "revokes: the depot does not know the tablet")
+    depot.rows("INSERT INTO defects VALUES (3, 1, 'secret')")
+    lost.start().sync(15)
+    f.expect(not (found := answer(lost, "SELECT note FROM defects WHERE id = 3")), f"reads-nothing: the revoked tablet has {found}")

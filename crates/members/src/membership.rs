@@ -533,6 +533,15 @@ impl Membership {
         Ok(revoked)
     }
 
+    /// Shuts out a node whose enrolment is in a batch that is held back.
+    pub fn revoke_newcomer(&self, invite: RowKey) -> Result<()> {
+        let (_turn, mut change) = (self.turn.lock(), Change::default());
+        self.administrator()?;
+        change.state(invite, layout::REVOKED, &());
+        self.commit(change)?;
+        self.review_revocations()
+    }
+
     /// Writes down a revocation that no batch has brought. The caller has checked it as for [`Self::adopt`].
     pub fn adopt_revocation(&self, revocation: &Revocation) -> Result<()> {
         let (_turn, mut change) = (self.turn.lock(), Change::default());

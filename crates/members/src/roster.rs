@@ -177,6 +177,14 @@ impl Roster {
         Ok(members)
     }
 
+    /// The row of the invite by which a node is in good standing.
+    pub fn standing_invite(&self, node: NodeId) -> Result<Option<RowKey>> {
+        Ok(match self.current(&self.history(node)?)? {
+            Some((certificate, None)) => Some(layout::invite_row(certificate.claim.invite)),
+            _ => None,
+        })
+    }
+
     /// Whether an earlier release has invited some node with scopes, and with the right to change the schema.
     pub fn has_scoped_schema_author(&self) -> Result<bool> {
         for history in self.histories() {

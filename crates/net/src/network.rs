@@ -235,7 +235,11 @@ impl Network {
     pub fn revoke(&self, name: &str, last: LastFullDepot) -> Result<BTreeSet<NodeId>> {
         let node = &self.node;
         if last == LastFullDepot::Keep && node.is_depot(node.id) {
-            for peer in node.membership.roster().named(name)? {
+            let named = match node.membership.roster().named(name) {
+                Err(siding_members::Error::UnknownNode(_)) => BTreeSet::new(),
+                outcome => outcome?,
+            };
+            for peer in named {
                 if node.is_depot(peer)
                     && self
                         .blobs()
@@ -246,7 +250,21 @@ impl Network {
             }
         }
         let keep = |revocations| node.keep_own_revocations(revocations).is_ok();
-        Ok(node.membership.revoke_with(name, last, keep)?)
+        let news = node.authority.depot_news();
+        let newcomers = Vec::from_iter(news.invites.iter().filter(|(key, _)| {
+            let foreseen = node.authority.foreseen_member(**key);
+            node.authority.member(**key).is_none()
+                && foreseen.is_some_and(|it| it.name == name || key.to_string() == name)
+        }));
+        let mut revoked = match node.membership.revoke_with(name, last, keep) {
+            Err(siding_members::Error::UnknownNode(_)) if !newcomers.is_empty() => BTreeSet::new(),
+            outcome => outcome?,
+        };
+        for (key, invite) in newcomers {
+            node.membership.revoke_newcomer(*invite)?;
+            revoked.insert(*key);
+        }
+        Ok(revoked)
     }
 
     /// How many attachments a keeper lacks, at the least, that are older than its scopes. Their authors may have let go of them.

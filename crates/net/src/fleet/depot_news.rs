@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use siding_members::{Member, Result, Revocation, Roster};
-use siding_store::NodeId;
+use siding_store::{NodeId, RowKey};
 
 #[derive(Default, PartialEq)]
 pub(crate) struct DepotNews {
@@ -15,6 +15,8 @@ pub(crate) struct DepotNews {
     pub depots: BTreeMap<NodeId, Arc<Member>>,
     /// The same for the tablets.
     pub tablets: BTreeMap<NodeId, Arc<Member>>,
+    /// The [invites](Roster::standing_invite) of both.
+    pub invites: BTreeMap<NodeId, RowKey>,
     pub revocations: Vec<Revocation>,
     /// All addresses, new or not. `None` if no held batch has anything of the membership.
     pub addresses: Option<BTreeMap<NodeId, String>>,
@@ -23,14 +25,20 @@ pub(crate) struct DepotNews {
 impl DepotNews {
     /// `roster` is the membership as it will be with those batches.
     pub fn read(roster: &Roster) -> Result<Self> {
-        let members = roster
-            .arriving_members()?
-            .into_iter()
-            .map(|it| (it.node, Arc::new(it)));
+        let (members, mut invites) = (roster.arriving_members()?, BTreeMap::new());
+        for member in &members {
+            invites.extend(
+                roster
+                    .standing_invite(member.node)?
+                    .map(|it| (member.node, it)),
+            );
+        }
+        let members = members.into_iter().map(|it| (it.node, Arc::new(it)));
         let (depots, tablets) = members.partition(|(_, it)| it.role().is_depot());
         Ok(Self {
             depots,
             tablets,
+            invites,
             revocations: roster.arriving_revocations(),
             addresses: Some(roster.addresses()?),
         })
