@@ -30,3 +30,5 @@ a copy inherits its source's needs, so with nothing to collapse them they would 
 
 **Second reading.** `an_edit_to_a_dragged_child_is_whole_without_the_other_half_of_the_drag` had demanded the wait that is this bug, and now demands that the edit shows (4f1732ad).
 Its check that the edit is whole after every frame is unchanged, and the new tests demand the waits that must stay. It is as strict.
+
+**The rest, reproduced.** `the_old_half_of_a_move_can_be_lost_after_many_writers_rows_have_moved` is expected to fail. It shows that one release ends the wait, and that no row is lost. No further fix was tried.

@@ -39,4 +39,8 @@ Going ahead in doubt would have cost the tablet its table. So forwarding is no f
 At first that held only for small merges, since a large one gave its placer the heads only at its end.
 A drag has its parent's rank and no mover, so the rule cannot tell a lost child.
 
+**A lost child held a depot's batch for good.** That was only reasoned, until `a_tablet_gets_from_its_depot_a_returning_child_that_a_mate_has_lost` showed it. The mate's batch was called off and stayed staged, so the depot left out all that it claimed to have, the child included.
+Now no other peer leaves out what a tablet's called-off batch has, and a merge is tried again if a depot's rows reach further back than before. That costs a second download of such a batch.
+A tablet that meets only the damaged mate still waits until it calls a depot.
+
 **Tests.** `sync/tests/sync/returning.rs`, and the cases of SYNC-312.

@@ -12,3 +12,4 @@ back for the first copy, until `siding.release`. It is what was left of [PROM-60
 **Cost.** Forwarding such an update reads a head or two for each of its places. No format changed.
 
 **What is left.** If the depot has also committed a transaction in both scopes, each head needs the other. Losing that is losing half of a client's transaction.
+If that transaction is safe and only the copy is lost, no release is needed (`a_lost_copy_needs_no_release_after_a_transaction_in_both_scopes`).

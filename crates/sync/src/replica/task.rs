@@ -136,6 +136,10 @@ fn apply(
         let group = claimed.iter().map(|(transfer, _)| transfer);
         let mut inbox = inbox.lock();
         inbox.called_off.add(group, last_merge, (**fetch).into());
+        for (Transfer { id, .. }, _) in claimed.iter() {
+            let transfer = inbox.transfers.get_mut(*id);
+            transfer.expect("nobody else may end it").was_called_off = true;
+        }
         inbox.stop_applying(std::mem::take(claimed), |_| None);
         return Ok(());
     }

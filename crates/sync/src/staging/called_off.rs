@@ -15,8 +15,14 @@ use crate::staging::transfer::Transfer;
 /// Each batch that arrives meanwhile leads to an attempt. To forget one only has it made again.
 const ATTEMPTS_MAX: usize = 64;
 
-/// The furthest position that some transfers bring in each lane.
-type Extent = BTreeMap<Lane, Seq>;
+/// What some transfers bring.
+#[derive(Default, PartialEq)]
+struct Extent {
+    /// The furthest position in each lane.
+    ends: BTreeMap<Lane, Seq>,
+    /// Where depots' rows begin. Those may have one that a damaged tablet's batch of the same heads lacks.
+    starts_from_depots: BTreeMap<Lane, Seq>,
+}
 
 struct Attempt {
     extent: Extent,
@@ -64,10 +70,24 @@ impl CalledOff {
 }
 
 fn extent_of<'a>(group: impl Iterator<Item = &'a Transfer>) -> Extent {
-    let mut extent = Extent::new();
-    for head in group.flat_map(Transfer::basis) {
-        let known = extent.entry(head.lane()).or_default();
-        *known = head.position.max(*known);
+    let mut extent = Extent::default();
+    for transfer in group {
+        for head in transfer.basis() {
+            let end = extent.ends.entry(head.lane()).or_default();
+            *end = head.position.max(*end);
+        }
+        for span in transfer
+            .manifest
+            .spans
+            .iter()
+            .filter(|_| transfer.is_from_depot)
+        {
+            let start = extent
+                .starts_from_depots
+                .entry(span.lane)
+                .or_insert(span.from);
+            *start = span.from.min(*start);
+        }
     }
     extent
 }

@@ -315,6 +315,8 @@ pub(crate) struct Transfer {
     pub is_overtaken: bool,
     /// Whether it reaches into a scope that the node has lost, and is kept only to be passed on.
     pub is_stranded: bool,
+    /// Whether a merge of it has been [called off](super::called_off).
+    pub was_called_off: bool,
     /// What kept it from being applied at the last attempt. An administrator may have accepted it since.
     pub late_change: Option<Arc<LateChange>>,
 
@@ -363,6 +365,7 @@ impl Transfer {
             attempt: 0,
             is_overtaken: false,
             is_stranded: false,
+            was_called_off: false,
             late_change: None,
             is_resumable: manifest.snapshot_id.is_some(),
             cursor: Cursor::default(),
@@ -730,9 +733,11 @@ impl Transfers {
     /// Whether a round with `peer` may leave out what `transfer` has. A round ends when that
     /// stops being so, and would end at once, again and again, if it could begin by another rule.
     pub(crate) fn may_be_counted_on(&self, transfer: &Transfer, peer: NodeId) -> bool {
+        // The row that its merge would have fetched may be one that its sender has lost, behind its heads.
+        let may_lack_a_row = transfer.was_called_off && !transfer.is_from_depot;
         !transfer.manifest.is_passed_on()
             && !transfer.is_stranded
-            && (transfer.peer == peer || !self.may_never_end(transfer))
+            && (transfer.peer == peer || !(may_lack_a_row || self.may_never_end(transfer)))
     }
 
     /// Whether `transfer` may wait for something that no other peer's batch would bring.

@@ -12,6 +12,7 @@ mod ledger;
 mod link;
 mod live_commits;
 mod membership;
+mod needless_waits;
 mod overtaking;
 mod passing;
 mod pooled_end;

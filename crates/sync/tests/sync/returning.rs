@@ -281,6 +281,28 @@ fn meet_a_damaged_mate(other_rows: usize) {
 }
 
 #[test]
+fn a_tablet_gets_from_its_depot_a_returning_child_that_a_mate_has_lost() {
+    for other_rows in [1, 3000] {
+        let (mut fleet, [parent, child, other]) = fleet_with_a_child_in_z();
+        scatter(&fleet, DEPOT, &[(parent, 'c')]);
+        fleet.insert(DEPOT, "c", other_rows);
+        fleet.sync(MOVER, DEPOT);
+        fleet.store(MOVER).lose_rows([child].into()).unwrap();
+        fleet.restart(MOVER);
+        fleet.sync(TABLET, MOVER);
+        assert!(!is_torn(&fleet, child, other));
+
+        fleet.connect(TABLET, DEPOT);
+        crate::passing::wait(&mut fleet, 40);
+        assert!(
+            fleet.agree(TABLET, DEPOT, "*abc"),
+            "held back with {other_rows} rows"
+        );
+        assert!(shows(&fleet, TABLET, child, b"both"));
+    }
+}
+
+#[test]
 fn a_mate_needs_no_depot_after_a_write_to_a_row_that_has_come_back() {
     let mut fleet = Fleet::new(Tuning::REAL, &["all", "ab", "ac"]);
     let [row, stays, other] = ["c", "c", "a"].map(|it| fleet.insert(DEPOT, it, 1)[0]);
