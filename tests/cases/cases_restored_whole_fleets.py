@@ -40,7 +40,7 @@ def restored_tree_answers_only_with_every_nodes_rows(f):
     office = founder(f, *DEFECTS)
     for number in range(5):
         node = f.add(f"node-{number}", [chance.choice(f.nodes[-2:])], start=False)
-        node.invite = office.one("SELECT siding.create_invite(%s::text[])", [None if number < 2 else ["1"]])
+        node.invite = office.one("SELECT siding.create_invite()" if number < 2 else "SELECT siding.create_invite(ARRAY['1'])")
         node.start()
     f.agree(f.nodes, ["SELECT count(*) FROM siding.nodes"])
     for node in f.nodes:
@@ -49,9 +49,9 @@ def restored_tree_answers_only_with_every_nodes_rows(f):
         node.rows(f"INSERT INTO defects VALUES ({key}, 1, 'a')")
         back_up(f, node)
     for node in f.nodes:
-        node.kill()
+        restore(f, node, wait=False)
     for node in chance.sample(f.nodes, len(f.nodes)):
-        restore(f, node, wait=False).heal()
+        node.heal()
     first = {}
 
     def have_all_answered():

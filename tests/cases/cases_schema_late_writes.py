@@ -46,7 +46,6 @@ def break_a_check_together(f, body):
     comes_to(f, "listed", depot, "SELECT kind FROM siding.conflicts", [("check",)], 10)
 
 
-@expected_failure
 @case("wrong", "LEFT-8")
 def broken_check_that_looks_a_limit_up_is_not_listed(f):
     """The function reads a table that never changes."""
@@ -106,10 +105,8 @@ def edit_beside_a_first_rule(f, is_restored):
     f.note(listed(depot))
 
 
-@expected_failure
 @case("wrong", "LIMIT-12")
 def restored_tablets_transaction_is_half_applied_after_a_first_rule(f):
-    """Its insert shows. Its update and its delete are only listed."""
     edit_beside_a_first_rule(f, True)
 
 

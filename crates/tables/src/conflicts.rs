@@ -17,6 +17,7 @@ pub(crate) mod late_deletes;
 pub(crate) mod listed;
 pub(crate) mod lost_updates;
 pub(crate) mod parentless;
+pub(crate) mod removals;
 pub(crate) mod suspects;
 pub(crate) mod verify;
 
@@ -32,6 +33,7 @@ pub use self::describe::feed::{Feed, FeedRow};
 pub(crate) use self::describe::history::transaction_id;
 pub use self::describe::history::{HistoryRow, HistoryRows, parse_transaction_id};
 pub use self::describe::mass_deletes::{MassDelete, mass_deletes};
+use self::hearing::Hearing;
 use crate::derive::undone;
 use crate::errors::{from_members, from_store};
 use crate::ownership::casualties;
@@ -90,6 +92,8 @@ impl Snapshot {
 
         let mut describer = Describer::new(self);
         let mut has_innocents = false;
+        let mut unnoted = self.children_of_local_rows()?;
+        unnoted.extend(Hearing::new(self).faulty_by_other_tables()?);
         for suspect in &suspects {
             let rows = verify::guilty_rows(self, suspect)?;
             has_innocents |= rows.is_empty();
@@ -100,17 +104,16 @@ impl Snapshot {
         if let Some(database) = self.reader.database.as_ref().filter(|_| has_innocents) {
             database.review_suspects();
         }
-        let mut unsent = self.children_of_local_rows()?;
         for key in flawed_rows(&self.stored, None) {
             self.reader.interrupt.check()?;
             let key = key?;
-            unsent.remove(&key);
+            unnoted.remove(&key);
             if !undone::is_record(key) {
                 describer.add_flaws(key)?;
                 take(&mut describer.conflicts);
             }
         }
-        for key in unsent {
+        for key in unnoted {
             describer.add_flaws(key)?;
             take(&mut describer.conflicts);
         }
@@ -143,12 +146,13 @@ impl Snapshot {
         conflicts.extend(incomplete(&self.stored)?);
         conflicts.extend(dropped_definitions(&self.stored)?);
         conflicts.extend(repeated_undos(&self.stored)?);
+        conflicts.extend(removals::entries(&self.stored)?);
         conflicts.extend(late_deletes::entries(self)?);
         conflicts.extend(overruled_scopes(&self.stored)?);
         conflicts.retain(|it| {
             !matches!(
                 it.kind,
-                "update_delete" | "schema" | "incomplete" | "scopes"
+                "update_delete" | "schema" | "incomplete" | "scopes" | "removed"
             ) || !self.dismissed.contains(&it.row_id)
         });
         conflicts.sort_by(|left, right| left.order().cmp(&right.order()));

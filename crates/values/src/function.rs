@@ -113,6 +113,8 @@ impl Function {
         match self.body {
             Body::Compare(_) => true,
             Body::Host => false,
+            // Its LIKE is ILIKE.
+            _ if self.arguments.first() == Some(&Type::CITEXT) => true,
             _ if self.name.starts_with("regexp_")
                 || ["~", "~*", "!~", "!~*", "substring"].contains(&self.builtin_name()) =>
             {
@@ -120,6 +122,11 @@ impl Function {
             }
             _ => NAMES.contains(&self.builtin_name()),
         }
+    }
+
+    /// PostgreSQL's own objects, and Siding's, have lower OIDs.
+    fn is_users(&self) -> bool {
+        self.oid >= 16384
     }
 
     /// Its name if it is PostgreSQL's own, and else empty: a user's `max` may mean anything.

@@ -26,6 +26,8 @@ use crate::conflicts::parentless;
 use crate::conflicts::suspects::{self, local_key};
 use crate::conflicts::verify::{self};
 use crate::derive::StoredSchema;
+use crate::derive::closing::OVERTAKEN;
+use crate::derive::lost_updates::archive;
 use crate::derive::lost_updates::tidying::{self, Tidier};
 use crate::derive::note::Note;
 use crate::errors::from_store;
@@ -35,6 +37,7 @@ use crate::ownership::Ownership;
 use crate::portions::Portions;
 use crate::read::heirs;
 use crate::read::snapshot::Snapshot;
+use crate::schema::catalog::ScopeRule;
 use crate::sequences::{LOANS, Sequences};
 
 /// So few suspects cost too little to be worth a review that no reader has asked for.
@@ -221,6 +224,7 @@ impl Work {
     fn run(&self) {
         let (mut rest, mut next_note, mut put_off_at) =
             (Duration::ZERO, self.store.next_note_number(), None);
+        let mut has_finished_moves = false;
         while self.bell.wait(PATIENCE.max(rest)) {
             let is_burst =
                 std::mem::replace(&mut next_note, self.store.next_note_number()) != next_note;
@@ -233,6 +237,9 @@ impl Work {
             if self.is_ready() {
                 self.report(self.ownership.tend());
                 self.report(self.step_in());
+                if !has_finished_moves {
+                    self.report(self.finish_moves().map(|()| has_finished_moves = true));
+                }
                 if self.should_hurry.swap(false, Ordering::Relaxed) || is_due {
                     self.report(self.round().map(|review| rest = review * REST_PER_REVIEW));
                     put_off_at = None;
@@ -246,6 +253,14 @@ impl Work {
         }
     }
 
+    /// A crash may have come between a move of rows and that of their archived lost updates.
+    fn finish_moves(&self) -> Result<()> {
+        let snapshot = self.snapshot();
+        let tables = snapshot.catalog().tables();
+        let mut scoped = tables.filter(|it| it.scope != ScopeRule::Global);
+        scoped.try_for_each(|it| archive::follow_successors(&self.store, it.oid))
+    }
+
     fn is_ready(&self) -> bool {
         self.interpreter
             .get()
@@ -257,13 +272,20 @@ impl Work {
         self.report(self.sequences.follow_merge(&self.store));
         let stored = self.store.snapshot();
         let is_urgent = StoredSchema::has_noted_unsettled(&**stored.schema(), began);
-        if is_urgent && *stored.holdings() == ScopeSet::Everything && self.is_ready() {
+        if is_urgent && self.is_ready() {
             let mut pages = stored
                 .notes()
                 .filter(|page| !page.as_ref().is_ok_and(|page| page.number < first_note));
             let mut batches =
                 std::iter::from_fn(|| verify::next_batch(&stored, &mut pages).transpose());
-            self.report(batches.try_for_each(|pages| self.settle_rows(&pages?)));
+            self.report(batches.try_for_each(|pages| {
+                let pages = pages?;
+                self.forward_own_writes(&pages)?;
+                if *stored.holdings() == ScopeSet::Everything {
+                    self.settle_rows(&pages)?;
+                }
+                Ok(())
+            }));
             self.report(self.rescue_collected_rows());
         }
         self.tend_closed_rows(Occasion::AfterMerge);
@@ -282,6 +304,22 @@ impl Work {
                 tracing::warn!(%error, hint = "it is tried again after the next write", "could not see to closed rows");
             }
         }
+    }
+
+    fn forward_own_writes(&self, pages: &[NotePage]) -> Result<()> {
+        let notes = pages.iter().flat_map(NotePage::notes);
+        let mut notes = notes.filter(|it| it.starts_with(&[OVERTAKEN])).peekable();
+        if notes.peek().is_none() {
+            return Ok(());
+        }
+        let (_settling, stored) = (self.settling.lock(), self.store.snapshot());
+        let mut draft = self.store.draft(&stored);
+        draft.skip_gate();
+        for note in notes {
+            moving::forwarding::forward(&stored, self.store.node(), note, &mut draft)
+                .map_err(from_store)?;
+        }
+        self.store.commit(draft).map(drop).map_err(from_store)
     }
 
     /// Sees to the rows that these pages note as unsettled. Doing so twice does no harm.
@@ -391,6 +429,7 @@ impl Work {
             && let Some(pages) = verify::next_batch(&snapshot.stored, &mut snapshot.stored.notes())?
             && pages[0].number < end
         {
+            self.forward_own_writes(&pages)?;
             self.settle_rows(&pages)?;
             tidying::archive_noted(&self.store, &pages)?;
             self.check(&snapshot, &pages)?;
