@@ -28,7 +28,9 @@ in a hidden row of one of its own scopes. They insert the successor, or merge th
 
 A tablet cannot know when a second depot or a backup has a scope that it lacks, so it keeps a copy for 30 days after the move. To return the copy as a closed row would have shown it on every node, and needed another roll call.
 
-**Tests.** `late_row_is_lost_with_the_only_depot_of_its_new_scope` and `lost_move_takes_two_tablets_updates_and_children`.
+A second reading found that a mate which had joined after the rule would get that hidden row. So it goes only in a scope with no such holder, and otherwise waits, with no time limit, until the node is given one.
+
+**Tests.** `returned_row_does_not_go_by_a_mate_that_never_had_it`, `late_row_is_lost_with_the_only_depot_of_its_new_scope` and `lost_move_takes_two_tablets_updates_and_children`.
 
 **Cost.** An answer reads the closed rows once. For 30 days a tablet's disk has the rows of other scopes that it wrote while they were unscoped.
 Cells are not signed, so after such a release altered software on a tablet that once had the table could return false values. They override nothing that was written since the move.

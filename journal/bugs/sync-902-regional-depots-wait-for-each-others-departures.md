@@ -24,4 +24,6 @@ by exits that only it knows. These are real, since the nodes of A may still show
 - No cut is made beside a large change or without room for it, and none is sent to a peer that needs a live set.
 - A depot makes none for a tablet's exits. We expected that to stall, but our one test of it passed, and we did not find out why.
 
+[Passing held work on](../ending-waits.md) does not help. The two depots share only A, and the batches that they hold are of B and of C.
+
 **Tests.** Those that begin `a_ring_of_regional_depots_takes`. The one with no room for cuts is expected to fail.

@@ -20,6 +20,6 @@ since a depot asks for that once it has the other part. Here the other part is l
 **The rest.** A depot that lacked the scope was still not sent it. It would have applied the part, and its statements would have failed for as long as the rest was away.
 Now a tablet [offers all that it holds](../ending-waits.md). A regional depot holds such a part back too, if tablets have only passed it on (`is_of_a_stray_part` in `sync/src/apply/doubts.rs`), and takes it to a full depot.
 
-**Cost.** One more transfer of a held batch on each link of the way, unless the next node has it or is getting it.
+**Cost.** One more transfer of a held batch on each link of the way, unless the next node has it or is getting it. That counts towards a tablet's daily quota.
 
 **Tests.** `a_depot_releases_a_part_that_only_a_doubt_waits_for` and `a_release_reaches_a_part_behind_a_mate_whose_depot_lacks_the_lost_scope`.

@@ -10,6 +10,7 @@ Its own work is delivered meanwhile, and one round trip without such a move ends
 | option | verdict |
 | --- | --- |
 | The tablet clears its own onward moves, as far as the arrivals that they came from are cleared | Reasoned. It forwards whatever reaches the row's last scope, so that is sound unless another move of the row has raced its own. The merge would have to find that by the row, and a mistake tears a transaction. |
+| The same, but only while no row has left the tablet's scopes since its earliest move that is not cleared | Reasoned. Heads tell that much. But in a fleet as busy as the one that showed this, some row leaves in every round trip. |
 | A client's move waits while a connected depot's batch is held | Reasoned. No commit may wait for a peer. |
 
 **Test.** `a_tablet_that_moves_rows_in_every_round_trip_keeps_receiving` is expected to fail.

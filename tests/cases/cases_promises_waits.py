@@ -355,6 +355,20 @@ def late_row_is_lost_with_the_only_depot_of_its_new_scope(f):
 
 
 @case("loss", "PROM-14")
+def returned_row_does_not_go_by_a_mate_that_never_had_it(f):
+    """The mate joins after the rule. The row waits until its author has a scope of its own."""
+    depot, tablet = depot_restored_after_late_row(f, 3)
+    until(lambda: depot.rows("SELECT 1 FROM siding.peers WHERE held_back"), 60)
+    f.add("mate", [depot], (1,))
+    f.require(until(lambda: tablet.rows("SELECT 1 FROM siding.nodes WHERE name = 'mate'"), 30), "set-up: the tablet has not heard")
+    depot.rows("SELECT siding.release('tablet')")
+    f.sync(seconds=30)
+    f.expect(not until(lambda: depot.rows("SELECT 1 FROM defects WHERE id = 1"), 5), "private: the row has gone through the mate's scope")
+    depot.rows("SELECT siding.set_scopes('tablet', ARRAY['1', '99'])")
+    f.expect(until(lambda: depot.rows("SELECT 1 FROM defects WHERE id = 1"), 60), "kept: the late row is gone")
+
+
+@case("loss", "PROM-14")
 def lost_move_takes_two_tablets_updates_and_children(f):
     """All is written after the backup, in a region that neither tablet holds. A row that is deleted after the release must stay so."""
     depot = f.add("depot")

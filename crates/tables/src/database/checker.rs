@@ -409,7 +409,7 @@ impl Work {
         let own_keys = heirs::own_keys(&self.store.snapshot())?;
         let carriers = spares::carriers(&self.store.snapshot())?;
         self.clear_notes()?;
-        self.see_to_spares(&carriers)?;
+        self.report(self.see_to_spares(&carriers));
         let start = Instant::now();
         self.review(self.should_review.swap(false, Ordering::Relaxed))?;
         crate::derive::unreadable::mend(&self.store)?;

@@ -4,7 +4,8 @@
 //! the row came, or before an update did, `rescue.rs` has nothing to go by. So before a node answers a roll call, it sets a *spare*
 //! aside, which no query or peer sees. It keeps that for 30 days after the move.
 //!
-//! If a release gives the move up, the node *returns* the spare, as a row of one of its own scopes. A full depot merges that into the
+//! If a release gives the move up, the node *returns* the spare, as a row of one of its own scopes. No node may hold that which has never had the
+//! row, so the spare may have to wait for such a scope. A full depot merges that into the
 //! row's successor and deletes it. Cells are not signed, so it takes only rows whose move it knows to be lost, from nodes that have had them.
 //!
 //! ```text
@@ -12,6 +13,7 @@
 //! RETURNED:  a row of any id                               ->   | table: 4 | row id: 16 | the document |
 //! ```
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -84,8 +86,8 @@ fn local_key(key: RowKey) -> Vec<u8> {
 /// Looks after this node's spares.
 #[derive(Default)]
 pub(crate) struct Spares {
-    /// The numbers of releases and of recorded moves, and the day, when they were last gone through.
-    reviewed: Mutex<[u64; 3]>,
+    /// The numbers of releases and of recorded moves, the day, and the node's scopes, when they were last gone through.
+    reviewed: Mutex<([u64; 3], BTreeSet<ScopeId>)>,
 }
 
 impl Spares {
@@ -96,7 +98,7 @@ impl Spares {
             return Ok(());
         };
         let counts = [RELEASES, itinerary::TABLE].map(|table| stored.row_count(table));
-        let state = [counts[0], counts[1], now / DAY_MICROS];
+        let state = ([counts[0], counts[1], now / DAY_MICROS], shown.clone());
         if *self.reviewed.lock() == state {
             return Ok(());
         }
@@ -106,6 +108,7 @@ impl Spares {
             .collect::<siding_store::Result<_>>()
             .map_err(from_store)?;
         let mut portions = Portions::new(store, &stored);
+        let mut routes = BTreeMap::new();
         for (key, moves) in moves_of(&stored, keys)? {
             let local = local_key(key);
             let Some(mut spare) = stored.local(&local).map_err(from_store)? else {
@@ -123,7 +126,15 @@ impl Spares {
                 None => !stored.document(key).map_err(from_store)?.is_visible(),
             };
             if spare[0] < losses {
-                let scope = shown.first().copied().unwrap_or(ScopeId::GLOBAL);
+                let route = match routes.entry((key.table, moves[0].scope)) {
+                    Entry::Occupied(known) => *known.get(),
+                    Entry::Vacant(new) => {
+                        *new.insert(scope_to_carry(&stored, key.table, moves[0].scope, &shown)?)
+                    }
+                };
+                let Some(scope) = route else {
+                    continue;
+                };
                 let carrier = RowKey::new(RETURNED, store.new_row_id(RETURNED, scope));
                 let copy = [(COPY, [&key.to_bytes(), &spare[1..]].concat())];
                 let draft = portions.draft()?;
@@ -142,6 +153,37 @@ impl Spares {
         *self.reviewed.lock() = state;
         Ok(())
     }
+}
+
+/// One of the scopes `shown` whose holders have all had the closed rows of `table`, or hold their `destination`.
+fn scope_to_carry(
+    stored: &Snapshot,
+    table: TableId,
+    destination: ScopeId,
+    shown: &BTreeSet<ScopeId>,
+) -> Result<Option<ScopeId>> {
+    let Some(table) = Database::catalog_of(stored).table(table.0) else {
+        return Ok(None);
+    };
+    let mut scopes = Vec::from_iter(shown.iter().copied().chain([ScopeId::GLOBAL]));
+    for member in Roster::new(stored).members().map_err(from_members)? {
+        let holds = |scope: &ScopeId| member.holdings.contains(*scope);
+        if member.shut_out.is_none()
+            && !holds(&destination)
+            && scopes.iter().any(holds)
+            && has_joined_after_rule(stored, table, member.node)?
+        {
+            scopes.retain(|scope| !holds(scope));
+        }
+    }
+    if scopes.is_empty() {
+        tracing::warn!(
+            hint = "for a moment, give this node a further scope that no other tablet holds",
+            "this node has rows of table {} that a release has given up, and cannot return them without a newer mate getting them too",
+            table.name
+        );
+    }
+    Ok(scopes.first().copied())
 }
 
 fn row_in(local_key: &[u8]) -> Option<RowKey> {
@@ -278,6 +320,12 @@ fn merge(
     if let Some(successor) = stored.visible_successor(*key).map_err(from_store)? {
         let scope = stored.document(successor).map_err(from_store)?.scope();
         let copy = row.copy_for(scope.expect("a visible row has a scope"), |_| true);
+        for (blob, _) in copy.all_cells().filter_map(|cell| cell.blob(*key)) {
+            let _pin = stored.blob_store().pin(blob);
+            if stored.blob_store().has(&blob) {
+                draft.copy_blob(blob, successor).map_err(from_store)?;
+            }
+        }
         return draft.adopt(successor, copy).map_err(from_store);
     }
     // Otherwise it has had a successor, which has been deleted.
