@@ -3,7 +3,7 @@ import os
 import shutil
 import time
 
-from rig import LAN, Profile, answer, by_hand, case, errors, expected_failure, fleet, listed, until
+from rig import LAN, Profile, answer, by_hand, case, errors, fleet, listed, until
 from steps_schema import take_schema
 from steps_promises import DEFECTS, scope_taken_while_away, siding
 
