@@ -16,7 +16,7 @@
 use std::collections::BTreeMap;
 
 use siding_syntax::ast::{Object, RelationKind};
-use siding_tables::catalog::{Mode, ScopeRule};
+use siding_tables::catalog::{Definition, Mode, ScopeRule};
 use siding_tables::{Catalog, Oid, Table, TableLock};
 use siding_values::{Error, Result, Type, bail, error, quote_identifier, quote_literal};
 
@@ -30,15 +30,16 @@ use crate::statement::{Inputs, PlanCache};
 pub fn labels<'c>(runner: &Runner, catalog: &'c Catalog) -> Result<Vec<(&'c Table, String)>> {
     let mut entries = BTreeMap::<Oid, Vec<Vec<String>>>::new();
     for rule in rules::all(catalog) {
-        let words = [rule.name].into_iter().chain(rule.arguments());
-        let mut entry = Vec::from_iter(words.map(str::to_owned));
-        if rule.name == "scope_parent" {
-            entry.extend(rule.table.named_scope().and_then(|it| it.key));
-        }
-        entry.extend(rule.named.0.into_iter().flat_map(<[String; 2]>::from));
-        entries.entry(rule.table.oid).or_default().push(entry);
+        entries
+            .entry(rule.table.oid)
+            .or_default()
+            .push(rule.as_entry());
     }
     for table in catalog.tables() {
+        if let Some(names) = &table.partitioned {
+            let entry = [&["partitioned".to_owned()], &names[..]].concat();
+            entries.entry(table.oid).or_default().push(entry);
+        }
         // Its rule has lost its parent or its column, and cannot be stated. With no label its rows would go to every tablet.
         if matches!(table.scope, ScopeRule::Parent(_)) && table.named_scope().is_none() {
             let entry = ["replication", Mode::Depots.name()].map(str::to_owned);
@@ -124,6 +125,11 @@ impl Runner {
                 ["children", list] => {
                     let children: Vec<_> = serde_json::from_str(list).map_err(|_| invalid(list))?;
                     self.transaction.expect_children(oid, &children);
+                }
+                ["partitioned", ..] => {
+                    let mut table = self.table(oid)?.definition.clone();
+                    table.partitioned = Some(entry[1..].to_vec());
+                    self.transaction.define(Definition::Table(table), self)?;
                 }
                 // Dumps of 0.4.0 have this entry, which says nothing that counts.
                 ["age", number] => _ = number.parse::<u16>().map_err(|_| invalid(number))?,
