@@ -15,3 +15,4 @@ had those values, and nobody had dismissed them.
 
 **Second fix.** No `DROP`, `TRUNCATE` or `DELETE` erases a value that is only listed. It stays until it is dismissed: `value_that_is_only_listed_outlasts_its_row_until_it_is_dismissed`.
 It costs that dismissal, and a `DELETE` looks for such values in each row of a table that has had a column dropped or converted.
+At first such an entry became `update_delete`, though nobody had updated the row, and the fault run caught that. It stays `schema`. The model of the merge rule has the same two rules now.

@@ -118,7 +118,8 @@ pub fn read(client: &mut Client, is_closing: bool) -> Result<Read, Failure> {
     read.repeated_tickets = numbers(client, REPEATED_TICKETS)?[0][0] as usize;
     // What a salvage has lost is `incomplete` too, and must not be taken for a release.
     let sql = "SELECT CASE WHEN row_data ? 'damaged_node' THEN 'salvage' ELSE kind END,
-        table_name, coalesce(row_data->>'made', '0') FROM siding.conflicts";
+        coalesce(table_name, row_data->>'table'),
+        coalesce(row_data->>'made', replace(row_data->>'column', 'added_', ''), '0') FROM siding.conflicts";
     for row in texts(client, sql)? {
         read.conflicts.push(Conflict {
             kind: row[0].clone(),

@@ -308,13 +308,18 @@ impl<'a> Describer<'a> {
     }
 
     fn add_loss(&mut self, key: RowKey, document: Document) -> Result<()> {
-        let kind = match flaws::outside_tables(self.catalog, key.table.0, &document) {
-            Some(Loss::UpdateOfDeletedRow) => "update_delete",
-            Some(Loss::WriteToDroppedTable | Loss::UnseenDelete) => "schema",
-            None => return Ok(()),
-        };
         let late = flaws::lost_writes(self.catalog, key.table.0, &document);
         let mut late = Vec::from_iter(late.map(|cell| cell.column));
+        // Such values were listed before the delete, or would have been without it.
+        let is_all_unfit = || {
+            let unfit = flaws::listed_cells(self.catalog, key, &document);
+            late.iter().all(|cell| unfit.contains(cell))
+        };
+        let kind = match flaws::outside_tables(self.catalog, key.table.0, &document) {
+            Some(Loss::UpdateOfDeletedRow) if !is_all_unfit() => "update_delete",
+            Some(_) => "schema",
+            None => return Ok(()),
+        };
         late.extend(document.has_unseen_delete().then_some(ColumnId::DELETED));
         // The erased cells that still have a value are the row's key, unless a conversion has taken their place.
         let key_cells = self

@@ -1,6 +1,6 @@
 //! Conflicts that show in one document, with no look at any other.
 
-use siding_store::{BlobRef, Cell, ColumnId, Document};
+use siding_store::{BlobRef, Cell, ColumnId, Document, RowKey};
 use siding_values::{NoSession, Value, cell};
 use smallvec::SmallVec;
 
@@ -8,7 +8,7 @@ use crate::schema::catalog::identity::{COLUMN_CELLS, WITNESS_CELLS};
 use crate::schema::catalog::{Catalog, Expression, Oid, Table};
 use crate::schema::large::ByteUse;
 use crate::schema::late_defaults::FILLED_AT;
-use crate::schema::layout::{LazyRow, cell_for_overwritten, evaluate};
+use crate::schema::layout::{LazyRow, RowBuffers, cell_for_overwritten, evaluate};
 use crate::schema::renumbering::{is_same_write, write_number};
 use crate::schema::scopes::refuses_null;
 use crate::schema::witness::Witness;
@@ -73,6 +73,24 @@ impl Table {
                 .iter()
                 .any(|it| WITNESS_CELLS.contains(&it.column.0))
     }
+}
+
+/// The cells of a row that no query could show as they were written, since they came late for a migration.
+pub(crate) fn listed_cells(catalog: &Catalog, key: RowKey, document: &Document) -> Vec<ColumnId> {
+    let Some(table) = catalog.table(key.table.0) else {
+        return Vec::new();
+    };
+    let (mut buffers, mut listed) = (RowBuffers::default(), Vec::new());
+    for flaw in in_row(&mut LazyRow::new(table, key.row, document, &mut buffers)) {
+        match flaw {
+            Flaw::Retired(cell) => listed.push(cell),
+            Flaw::Unfit(position) | Flaw::BehindFence(position) => {
+                listed.push(table.columns[position].storage.cell)
+            }
+            _ => {}
+        }
+    }
+    listed
 }
 
 pub(crate) fn in_row(row: &mut LazyRow) -> SmallVec<[Flaw; 2]> {

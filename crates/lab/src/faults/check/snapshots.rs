@@ -41,6 +41,7 @@ pub fn check(history: &History<'_>, node: usize, verdict: &mut Verdict) {
         snapshot.check_halves();
         snapshot.check_conflicts();
         snapshot.check_late_writes(&expected);
+        snapshot.check_removals(&expected, member.holds_everything());
         for (by_index, by_table) in read
             .probes
             .iter()
@@ -236,6 +237,18 @@ impl Snapshot<'_> {
         }
     }
 
+    /// Only a full depot lists that a drop has removed peers' writes, and only of a column that it shows as dropped.
+    fn check_removals(&mut self, expected: &Expected, is_full_depot: bool) {
+        for &Conflict { made, .. } in self.read.conflicts.iter().filter(|it| it.kind == "removed") {
+            if !is_full_depot || !expected.deleted.contains_key(&Thing::Addition { made }) {
+                (self.violate)(
+                    Promise::ConflictsListed,
+                    format!("column {made} is wrongly listed as `removed`"),
+                );
+            }
+        }
+    }
+
     /// The list must be exactly what the snapshot's own rows call for.
     fn check_conflicts(&mut self) {
         let (mut codes, mut sites) = (HashMap::<u32, u32>::new(), HashSet::new());
@@ -269,7 +282,8 @@ impl Snapshot<'_> {
             it.kind == "incomplete"
                 || (it.kind == "salvage" && self.history.log_lost_at < self.read.end)
                 || (it.table == "photos" && it.kind == "update_delete")
-                || (it.table == "sites" && ["update_delete", "schema"].contains(&&*it.kind))
+                || (it.table == "sites"
+                    && ["update_delete", "schema", "removed"].contains(&&*it.kind))
         };
         let mut found = Vec::from_iter(
             self.read

@@ -21,6 +21,7 @@ TABLE listed;
 --> foreign_key | children_x_y_fkey | {"x": 1, "y": "a"} | tablet
 --> foreign_key | children_x_y_fkey | {"x": 2, "y": "b"} | tablet
 --> not_null | log_must_not_null | {"a": null, "d": 1, "s": 1, "id": 3, "must": null} | tablet
+--> schema | NULL | {"m": "bee", "n": 1.26, "v": "ok", "x": 8, "y": "z"} | tablet
 --> schema | NULL | {"m": "bee", "n": 1234.56, "v": "too long", "x": 7, "y": "z"} | tablet
 --> unique | users_k_key | {"k": null} | depot
 --> unique | users_k_key | {"k": null} | tablet
@@ -30,4 +31,4 @@ SELECT * FROM parents ORDER BY x;
 --> 7 | z | NULL | bee | NULL
 --> 8 | z | ok | bee | 1.3
 SELECT count(*) FILTER (WHERE siding.dismiss(row_id)) FROM siding.conflicts;
---> 2
+--> 3

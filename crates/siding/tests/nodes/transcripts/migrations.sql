@@ -38,6 +38,7 @@ SELECT id, former, name, code, seen, grade, km, number IS NOT NULL FROM sites OR
 SELECT count(*) FROM visits;
 --> 2
 SELECT kind, row_data->'id', row_data->>'grade', row_data->'km', siding.dismiss(row_id) FROM siding.conflicts;
+--> schema | 1 | bad | 3.14159 | t
 --> schema | 3 | unheard of | 10000000000 | t
 
 -- ADD COLUMN sends a peer the column and no row.
@@ -59,8 +60,9 @@ UPDATE big SET n = -n;
 -- @depot
 TRUNCATE big;
 -- @sync
-SELECT count(*) FROM siding.conflicts WHERE siding.dismiss(row_id);
---> 3000
+SELECT kind, count(*) FROM siding.conflicts WHERE siding.dismiss(row_id) GROUP BY 1 ORDER BY 1;
+--> removed | 1
+--> update_delete | 3000
 
 -- Two depots make one table with different types. Neither's values are lost.
 CREATE TABLE clash (id int PRIMARY KEY, what int, mine int); INSERT INTO clash VALUES (1, 1, 1);
@@ -75,6 +77,9 @@ SELECT kind, row_data->'what' FROM siding.conflicts ORDER BY 1;
 --> not_null | null
 --> schema | 1
 DROP TABLE clash;
+SELECT kind, table_name, siding.dismiss(row_id) FROM siding.conflicts;
+--> removed | NULL | t
+--> schema | clash | t
 
 -- A view's column, and a column's type, are dropped under them.
 CREATE TABLE base (a int, b int); CREATE TYPE doomed AS ENUM ('x');

@@ -58,5 +58,5 @@ SELECT siding.set_scope_column('crews', 'region', freeze => true);
 -- @take
 ALTER TABLE crews DROP spare;
 -- @sync
-SELECT count(*) FROM siding.conflicts;
---> 0
+SELECT kind, row_data->>'column', siding.dismiss(row_id) FROM siding.conflicts;
+--> removed | spare | t

@@ -194,6 +194,7 @@ UPDATE stock SET mass = mass + 4 WHERE id = 2;
 ALTER TABLE stock DROP mass;
 -- @sync
 SELECT kind, row_data->'id', row_data->'mass', row_data->'_added' FROM listed;
+--> removed | NULL | NULL | NULL
 --> schema | 2 | 4.0 | ["mass"]
 SELECT old_data->'mass' FROM siding.history WHERE old_data->>'id' = '5' AND NOT new_data ? 'mass';
 --> 124.2
@@ -222,6 +223,8 @@ UPDATE bins SET qty = qty + 1;
 -- @sync
 SELECT qty FROM bins;
 --> 4
+-- @depot other
 DROP TABLE bins, stock;
-TABLE listed;
---> nothing
+SELECT kind, row_data->>'table' FROM listed ORDER BY 2;
+--> removed | bins
+--> removed | stock

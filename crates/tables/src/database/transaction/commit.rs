@@ -23,7 +23,7 @@ use super::set_aside::Cause;
 use super::{Transaction, copies, twins};
 use crate::conflicts::{self, removals};
 use crate::database::moving::itinerary::Itinerary;
-use crate::derive::flaws::{self, Flaw};
+use crate::derive::flaws;
 use crate::derive::lost_updates::{Columns, repeats};
 use crate::derive::{catalog_of, refreshes};
 use crate::errors::from_store;
@@ -37,7 +37,7 @@ use crate::schema::catalog::{Catalog, Oid, Table, identity};
 use crate::schema::conversions;
 use crate::schema::keys::Link;
 use crate::schema::large::HeldBlob;
-use crate::schema::layout::{CellSource, LazyRow, RowBuffers};
+use crate::schema::layout::CellSource;
 use crate::schema::row_version::RowVersion;
 use crate::schema::scopes;
 use crate::sequences::Uses;
@@ -661,19 +661,7 @@ impl Transaction {
 
 /// A row without the cells that no query shows as they were written.
 fn without_listed_values(catalog: &Catalog, key: RowKey, document: Document) -> Document {
-    let Some(table) = catalog.table(key.table.0) else {
-        return document;
-    };
-    let (mut buffers, mut listed) = (RowBuffers::default(), Vec::new());
-    for flaw in flaws::in_row(&mut LazyRow::new(table, key.row, &document, &mut buffers)) {
-        match flaw {
-            Flaw::Retired(cell) => listed.push(cell),
-            Flaw::Unfit(position) | Flaw::BehindFence(position) => {
-                listed.push(table.columns[position].storage.cell)
-            }
-            _ => {}
-        }
-    }
+    let listed = flaws::listed_cells(catalog, key, &document);
     let mut cells = document.into_cells();
     cells.retain(|cell| !listed.contains(&cell.column));
     Document::from_cells(cells)
