@@ -173,7 +173,11 @@ impl Commit {
         } = &undecided[&self.id];
         let is_storing = matches!(self.phase, Phase::Storing { .. });
         let votes = if is_storing { stored } else { applied };
-        let vote_of = |peer: &Required| peer.node.filter(|node| votes.contains(node));
+        // Sync brings rows without their attachments, so only a peer that has stored the copy is sure to have those.
+        let has_voted = |node: &NodeId| {
+            votes.contains(node) && (self.blobs.is_empty() || stored.contains(node))
+        };
+        let vote_of = |peer: &Required| peer.node.filter(has_voted);
         let missed =
             Vec::from_iter((0..peers.len()).filter(|index| vote_of(&peers[*index]).is_none()));
         let distinct = BTreeSet::from_iter(peers.iter().filter_map(vote_of)).len();
