@@ -6,8 +6,8 @@
 
 **Cause.** A depot told `pg_dump` only of the plain count. The restored database makes up for that from integer columns, and here it had none.
 
-**Fix.** Unless the sequence is known to fill integer columns alone, a full depot shows the furthest value that any node's marks cover.
+**Fix.** Unless the sequence is known to fill integer columns alone, a full depot shows the furthest value that any node's marks cover. The first fix counted any integer column, so `DEFAULT -nextval(...)` still repeated keys. A default must now be the bare call.
 
 **Tests.** `--case OPS-11`.
 
-**Cost, and what is left.** Such a sequence goes on from a large value after a restore, if any other node had used it. An integer column that holds a function of the value, such as its negative, is still taken to show it.
+**Cost.** Such a sequence goes on from a large value after a restore, if any other node had used it.

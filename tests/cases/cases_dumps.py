@@ -64,3 +64,8 @@ def fleet_from_a_dump_repeats_the_values_of_a_sequence(f):
 @case("held")
 def fleet_from_a_dump_repeats_no_integer_key(f):
     keys_after_a_dump(f, "int DEFAULT nextval('numbers')")
+
+
+@case("wrong", "OPS-11")
+def fleet_from_a_dump_repeats_negated_values_of_a_sequence(f):
+    keys_after_a_dump(f, "int DEFAULT -nextval('numbers')")

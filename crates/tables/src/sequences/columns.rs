@@ -48,10 +48,19 @@ impl<'a> Columns<'a> {
         columns
     }
 
-    /// Whether the values are known to end up in integer columns alone, where a restored database finds them.
+    /// Whether the values are known to end up unchanged in integer columns alone, where a restored database finds them.
     pub fn show_values_of(&self, sequence: Oid) -> bool {
         let all = self.filled.get(&sequence);
-        all.is_some_and(|all| all.len() == self.filled_by(sequence).len())
+        let takes_it_as_it_is = |column: &Column| {
+            let is_bare_call =
+                |sql: &str| sql.starts_with("nextval(") && sql.find(')') == Some(sql.len() - 1);
+            column.data_type.base().is_integer()
+                && column.default.as_deref().is_none_or(is_bare_call)
+        };
+        all.is_some_and(|all| {
+            all.iter()
+                .all(|(table, at)| takes_it_as_it_is(&table.columns[*at]))
+        })
     }
 
     /// The other integer columns that begin a unique index, and that code or a client may fill from the sequence.
