@@ -35,14 +35,12 @@ Of its 9 runs of the ledger load, 2 failed by rules that 0.5.0 has changed.
 ## Leads
 
 - In four probes, none of a depot's urgent transactions passed its backlog, although all of a tablet's did.
-- A paused tablet that mends itself syncs, and is left in the mode `rows`. `DROP USER` fails on a full disk. A depot that was backed up before anybody joined answers at once when it is restored.
-- A restored depot does not pass a held revocation on to its regional depots. A moved depot on a full disk refuses logins, and names a tablet that is connected.
+- `DROP USER` fails on a full disk. A depot that was backed up before anybody joined answers at once when it is restored.
 - A private copy stays behind when its parent moves. Dropping a sum that a `USING` has read lists a needless `update_update`. A large late text is listed even if its `USING` leaves it as it is.
 - Dumped comparisons of `citext` rows by `<` or `IN (SELECT ...)` do not restore in PostgreSQL. The export leaves a `regclass` value stale after a rename. `ON CONFLICT DO NOTHING` beside a deferrable key gives `55000`.
 - Set up on an old release and then upgraded, `values_that_are_put_off_are_handed_out_last` (0.1.0) fails, and was not traced. So does `drop_breaks_the_default_of_a_kept_functions_parameter` (0.2.0):
   after the fork, the old function's type is not kept, so the function and the default are dropped and listed.
   Two more are no bugs of the upgrade, since their definitions answer as they did on 0.1.0 and 0.2.0: `later_namesake_takes_a_stored_call_of_a_built_in` and `stored_calls_of_one_name_keep_their_own_functions`.
-- A folder of 0.4.0 with a spoilt `FORMAT` and no `node.key` opens without an upgrade. An interrupted backup leaves files that the next does not remove.
 - `pg_restore -a` fails on a scope child that comes before its parent, even with `--disable-triggers`, with which PostgreSQL takes it.
 - An upsert through a view, onto a row that it hides, gives `55000`.
 - With an `updated_at` trigger, the transaction that sets a scope rule cannot change a scope column.

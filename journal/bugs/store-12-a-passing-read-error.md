@@ -9,4 +9,7 @@ sound, the mark goes and compaction is on again. A lack of descriptors at a star
 
 **Tests.** `passing_read_error_stops_compaction_for_ever`, `running_node_gets_over_a_passing_read_error`.
 
-**Cost.** A node that really is damaged reads as far as the damage at each look. A bad Bloom filter is not seen by the look, so the mark can go and come back.
+**Cost.** A node that really is damaged reads as far as the damage at each look.
+
+**A suspicion that was not reproduced.** The look does not check Bloom filters, so the mark might go and come back. One bit was flipped at each of twelve places in the last 50 kB of a lone depot's table file.
+In none did a look take the mark off. Near the file's end the node refused logins at first, and at the four such places where we waited it then answered rightly. At the others it answered rightly at once.
