@@ -273,7 +273,7 @@ pub(super) fn to_write(
     let mut cells = column.storage.history.cells(column.oid);
     let fits = match bytes_of(column.storage.cell) {
         // The text was listed whole. What is left of it must not pass for what its author wrote.
-        Some(bytes) if column.had_lost_text(bytes, timestamp(entry.transaction.time.micros)) => {
+        Some(bytes) if column.had_lost_part(bytes, timestamp(entry.transaction.time.micros)) => {
             false
         }
         Some(bytes) => {
