@@ -18,4 +18,4 @@ changes of scopes, in notices. The node keeps them, and its own operator's revoc
 **Cost.** A notice and a file. Each connection to a full node carries about 150 bytes for each revocation, and for each node of their common scopes whose scopes were ever changed.
 
 **Limits.** The file holds about 200. More of them, and a list of scopes that is longer than the file, last only until a restart, and a list of over 256 kB is not told.
-A file system that copies on write may refuse the file too, and `siding.revoke` then fails with `53100`. `set_scopes` and `distrust` still do on any full disk.
+A file system that copies on write may refuse the file too, and `siding.revoke` then fails with `53100`. `set_scopes` and `distrust` still do on any full disk, and so does a regional depot's revocation of a full one, unless it is forced.

@@ -245,7 +245,12 @@ impl Network {
                 }
             }
         }
-        let keep = |revocations| node.keep_own_revocations(revocations).is_ok();
+        // The guard for the last full depot reads only the roster, so it would miss that an earlier call had taken another.
+        let named = node.membership.roster().named(name).unwrap_or_default();
+        let needs_roster = last == LastFullDepot::Keep
+            && !node.holds_everything(node.id)
+            && named.iter().any(|it| node.holds_everything(*it));
+        let keep = |revocations| !needs_roster && node.keep_own_revocations(revocations).is_ok();
         Ok(node.membership.revoke_with(name, last, keep)?)
     }
 

@@ -23,22 +23,22 @@ pub(crate) struct Undecided(Arc<Mutex<Times>>);
 #[derive(Default)]
 struct Times {
     /// Each with its generation.
-    open: BTreeMap<u64, u64>,
+    open: BTreeMap<u64, u32>,
     last_opened: u64,
     latest_committed: u64,
     /// How often the writers have been renewed because of refusals.
-    generation: u64,
+    generation: u32,
     /// The open ones that a peer has been sent a copy of.
     copied: BTreeSet<u64>,
     /// The refused ones that a peer was sent a copy of, for the generations that may yet commit.
-    refused: BTreeMap<u64, Vec<u64>>,
+    refused: BTreeMap<u32, Vec<u64>>,
 }
 
 /// Keeps a transaction among the undecided until it is committed or dropped.
 pub(crate) struct Ticket {
     times: Arc<Mutex<Times>>,
     micros: u64,
-    generation: u64,
+    generation: u32,
     /// Whether the clock was set back since the transaction before it, or the writers have too many refusals to name.
     pub(crate) needs_new_writers: bool,
 }
@@ -52,7 +52,7 @@ impl Undecided {
             .get(&times.generation)
             .is_some_and(|it| it.len() >= REFUSED_MAX);
         if is_full {
-            times.generation += 1;
+            times.generation = times.generation.wrapping_add(1);
             (times.refused).retain(|generation, _| times.open.values().any(|it| it == generation));
         }
         times.open.insert(micros, times.generation);

@@ -54,8 +54,8 @@ use siding_values::{Result, bail};
 
 pub use attachments::Attachment;
 pub use change_type::Using;
-pub use constraints::{DueChecks, PendingChecks};
 pub(crate) use client_copies::FirstReads;
+pub use constraints::{DueChecks, PendingChecks};
 pub(crate) use copies::{CopiedVectors, SessionCopies};
 pub use copies::{Copying, Flow, Showing};
 pub use locking::{Locked, LockedRow};
