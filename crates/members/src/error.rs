@@ -26,6 +26,11 @@ pub enum Error {
          longer warns of that, or if it is stolen, add force => true"
     )]
     LastKeeper(String),
+    #[error(
+        "the disk is full, so the revocation is not saved. This node refuses \"{0}\" already, and tells its peers; \
+         repeat the call on another depot, or here once there is room"
+    )]
+    RevocationNotSaved(String),
     #[error("{0}")]
     Invalid(&'static str),
     #[error(transparent)]
@@ -44,6 +49,7 @@ impl Error {
         match self {
             Self::BadInvite | Self::Invalid(_) => "22023",
             Self::NotEnrolled | Self::LastFullDepot(_) | Self::LastKeeper(_) => "55000",
+            Self::RevocationNotSaved(_) => "53100",
             Self::Denied(_) => "42501",
             Self::UnknownNode(_) => "42704",
             Self::SharedName { .. } => "42P09",

@@ -470,7 +470,7 @@ impl Membership {
     }
 
     /// [`Self::revoke`], which may also take the fleet's last full depot. If the disk is full, `keep` is given the
-    /// revocations, and tells whether it has made them last in another way.
+    /// revocations, and tells whether it heeds them all the same.
     pub fn revoke_with(
         &self,
         name: &str,
@@ -525,12 +525,21 @@ impl Membership {
             let (now, fleet) = ((self.store.options().clock)(), self.store.fleet());
             let sign = |invite| Revocation::sign(invite, now, fleet, self.store.key());
             if keep(invites.into_iter().map(sign).collect()) {
-                return Ok(revoked);
+                return Err(Error::RevocationNotSaved(name.to_owned()));
             }
         }
         committed?;
         self.review_revocations()?;
         Ok(revoked)
+    }
+
+    /// Shuts out a node whose enrolment is in a batch that is held back.
+    pub fn revoke_newcomer(&self, invite: RowKey) -> Result<()> {
+        let (_turn, mut change) = (self.turn.lock(), Change::default());
+        self.administrator()?;
+        change.state(invite, layout::REVOKED, &());
+        self.commit(change)?;
+        self.review_revocations()
     }
 
     /// Writes down a revocation that no batch has brought. The caller has checked it as for [`Self::adopt`].

@@ -230,12 +230,16 @@ impl Network {
         (member.shut_out).or_else(|| self.node.authority.expelled_for(member.node))
     }
 
-    /// [`Membership::revoke_with`], which works on a full disk too. Like the last full depot, it spares a depot whose
+    /// [`Membership::revoke_with`], which refuses a tablet even if the disk is full. Like the last full depot, it spares a depot whose
     /// attachments this one is still taking over.
     pub fn revoke(&self, name: &str, last: LastFullDepot) -> Result<BTreeSet<NodeId>> {
         let node = &self.node;
         if last == LastFullDepot::Keep && node.is_depot(node.id) {
-            for peer in node.membership.roster().named(name)? {
+            let named = match node.membership.roster().named(name) {
+                Err(siding_members::Error::UnknownNode(_)) => BTreeSet::new(),
+                outcome => outcome?,
+            };
+            for peer in named {
                 if node.is_depot(peer)
                     && self
                         .blobs()
@@ -245,13 +249,30 @@ impl Network {
                 }
             }
         }
-        // The guard for the last full depot reads only the roster, so it would miss that an earlier call had taken another.
+<<<<<<< HEAD
+        // A depot's invites, and the guard for the last full one, go by the roster alone.
         let named = node.membership.roster().named(name).unwrap_or_default();
-        let needs_roster = last == LastFullDepot::Keep
-            && !node.holds_everything(node.id)
-            && named.iter().any(|it| node.holds_everything(*it));
-        let keep = |revocations| !needs_roster && node.keep_own_revocations(revocations).is_ok();
+        let is_tablet = !named.iter().any(|it| node.is_depot(*it));
+        let keep = |revocations| is_tablet && node.keep_own_revocations(revocations).is_ok();
         Ok(node.membership.revoke_with(name, last, keep)?)
+=======
+        let keep = |revocations| node.keep_own_revocations(revocations).is_ok();
+        let news = node.authority.depot_news();
+        let newcomers = Vec::from_iter(news.invites.iter().filter(|(key, _)| {
+            let foreseen = node.authority.foreseen_member(**key);
+            node.authority.member(**key).is_none()
+                && foreseen.is_some_and(|it| it.name == name || key.to_string() == name)
+        }));
+        let mut revoked = match node.membership.revoke_with(name, last, keep) {
+            Err(siding_members::Error::UnknownNode(_)) if !newcomers.is_empty() => BTreeSet::new(),
+            outcome => outcome?,
+        };
+        for (key, invite) in newcomers {
+            node.membership.revoke_newcomer(*invite)?;
+            revoked.insert(*key);
+        }
+        Ok(revoked)
+>>>>>>> main
     }
 
     /// How many attachments a keeper lacks, at the least, that are older than its scopes. Their authors may have let go of them.
