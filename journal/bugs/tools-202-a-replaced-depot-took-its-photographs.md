@@ -13,4 +13,4 @@ until two keepers have them, and a busy fleet always has some on the way, so a s
 
 **Cost.** Revoking a connected depot can wait for a scan of the attachments. The warning also stands while an old attachment is only on an absent tablet.
 
-**Limit.** A depot that is out of reach can be revoked, since it may be dead. Only the warning tells then.
+**Limit.** A depot that is out of reach can be revoked, since it may be dead. Only the warning tells then. Nor does a third depot know what the new one lacks, so the manual has the new one make the call.

@@ -100,7 +100,7 @@ impl Exchange {
         Ok(count)
     }
 
-    /// Whether `peer` is connected, and may be the only keeper with some of those.
+    /// Whether `peer` is connected, and may be the only keeper with some of those, or with some that it has written.
     pub fn has_yet_to_fetch_from(&self, peer: NodeId, since: u64) -> Result<bool> {
         let is_source = |link: &Link| link.peer == peer && !link.is_closed && !link.is_silent;
         if !self.state.lock().links.values().any(is_source) {
@@ -108,16 +108,26 @@ impl Exchange {
         }
         self.finish_scan()?;
         let state = self.state.lock();
-        Ok(state.old_wants(since).any(|(_, want)| {
-            let answers = || {
-                want.answers
-                    .iter()
-                    .map(|(link, answer)| (&state.links[link], *answer))
+        let is_its_own = |it: &&Want| {
+            state.role.is_keeper
+                && it.own_priority.is_some()
+                && it.write.is_some()
+                && it.author == Some(peer)
+        };
+        let old = state.old_wants(since).map(|(_, want)| want);
+        let mut at_stake = old.chain(state.wants.values().filter(is_its_own));
+        Ok(at_stake.any(|want| {
+            let is_safe = |(link, answer): (_, &Answer)| {
+                let link: &Link = &state.links[link];
+                if link.peer == peer {
+                    *answer == Answer::Lacks && !link.role.is_rows_only
+                } else {
+                    *answer == Answer::Has { is_here: true } && link.role.is_keeper
+                }
             };
-            let has_other = answers().any(|(link, answer)| {
-                link.peer != peer && link.role.is_keeper && answer == Answer::Has { is_here: true }
-            });
-            !has_other && answers().any(|(link, answer)| is_source(link) && answer != Answer::Lacks)
+            let mut links = state.links.values();
+            links.any(|it| is_source(it) && it.holds_any(&want.scopes))
+                && !want.answers.iter().any(is_safe)
         }))
     }
 
