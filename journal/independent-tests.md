@@ -40,12 +40,6 @@ Of its 9 runs of the ledger load, 2 failed by rules that 0.5.0 has changed.
 - Set up on 0.1.0 and then upgraded, `values_that_are_put_off_are_handed_out_last` fails only because its tablet then has loans, which lie at random. No value repeats.
   Set up on 0.2.0, `drop_breaks_the_default_of_a_kept_functions_parameter` has its function and default dropped and listed, as a fork may do.
   Two more are no bugs of the upgrade, since their definitions answer as they did on 0.1.0 and 0.2.0: `later_namesake_takes_a_stored_call_of_a_built_in` and `stored_calls_of_one_name_keep_their_own_functions`.
-<<<<<<< HEAD
-- `pg_restore -a` fails on a scope child that comes before its parent, even with `--disable-triggers`, with which PostgreSQL takes it.
-- An upsert through a view, onto a row that it hides, gives `55000`.
-=======
-- A folder of 0.4.0 with a spoilt `FORMAT` and no `node.key` opens without an upgrade. An interrupted backup leaves files that the next does not remove.
->>>>>>> main
 - With an `updated_at` trigger, the transaction that sets a scope rule cannot change a scope column.
 - Gaining a scope takes 4 to 5 s of CPU for each million stored rows since LEDGER-12's fix, against 0.1 s.
 

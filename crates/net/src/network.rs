@@ -249,14 +249,10 @@ impl Network {
                 }
             }
         }
-<<<<<<< HEAD
         // A depot's invites, and the guard for the last full one, go by the roster alone.
         let named = node.membership.roster().named(name).unwrap_or_default();
         let is_tablet = !named.iter().any(|it| node.is_depot(*it));
         let keep = |revocations| is_tablet && node.keep_own_revocations(revocations).is_ok();
-        Ok(node.membership.revoke_with(name, last, keep)?)
-=======
-        let keep = |revocations| node.keep_own_revocations(revocations).is_ok();
         let news = node.authority.depot_news();
         let newcomers = Vec::from_iter(news.invites.iter().filter(|(key, _)| {
             let foreseen = node.authority.foreseen_member(**key);
@@ -272,7 +268,6 @@ impl Network {
             revoked.insert(*key);
         }
         Ok(revoked)
->>>>>>> main
     }
 
     /// How many attachments a keeper lacks, at the least, that are older than its scopes. Their authors may have let go of them.
