@@ -55,7 +55,7 @@ def revocation_on_a_full_disk_outlasts_a_crash_and_is_written_down_later(f):
     depot.stop()
     with small_disk(f, depot, 60) as disk:
         fill(f, depot.start(), disk, 2)
-        depot.rows("SELECT siding.revoke('tablet')")
+        f.expect((state := depot.state("SELECT siding.revoke('tablet')")) == "53100", f"not-confirmed: {state}")
         depot.kill()
         refuses_one(f, depot.start())
         refuses_one(f, lost.start())

@@ -85,6 +85,11 @@ impl Revocation {
         cell
     }
 
+    /// Whether its author's disk did not take it, so that no batch may ever bring it.
+    pub fn was_never_stored(&self) -> bool {
+        self.version.author == Version::STAND_IN.author
+    }
+
     pub fn shuts_out(&self, bearer: &Credential) -> bool {
         self.row() == invite_row(bearer.certificate().claim.invite)
     }
