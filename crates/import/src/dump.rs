@@ -29,6 +29,7 @@ impl Section {
     }
 }
 
+#[derive(serde::Deserialize)]
 pub(crate) struct Step {
     /// For people, and to find it by: see [`object`].
     pub object: String,

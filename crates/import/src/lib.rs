@@ -79,6 +79,7 @@ impl Import {
         let rules = Rules::new(&options, &source, &tables)?;
         let mut before = dump::steps(&source.dump(Section::BeforeRows, &tables)?);
         let mut after = dump::steps(&source.dump(Section::AfterRows, &tables)?);
+        before.extend(source.owners_of_definers()?);
         let mut partitioned = Vec::new();
         for table in tables.iter().filter(|table| table.partitions.is_some()) {
             partitioned.push((

@@ -221,6 +221,16 @@ impl Source {
         Ok(process)
     }
 
+    /// The only owners that count, since `current_user` names them.
+    pub fn owners_of_definers(&self) -> Result<Vec<crate::dump::Step>> {
+        self.rows(
+            "SELECT 'the owner of ' || oid::regprocedure AS object, false AS is_required,
+                    format('ALTER ROUTINE %s OWNER TO %I', oid::regprocedure, pg_get_userbyid(proowner)) AS sql
+             FROM pg_proc p WHERE prosecdef AND pronamespace::regnamespace::text !~ '^pg_'
+                 AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_proc'::regclass AND objid = p.oid AND deptype = 'e')",
+        )
+    }
+
     /// Each sequence's name, with the arguments of its `setval`.
     pub fn sequence_positions(&self) -> Result<Vec<(String, i64, bool)>> {
         let list = format!("SELECT c.oid::regclass FROM {USERS_RELATIONS} AND c.relkind = 'S'");

@@ -586,19 +586,26 @@ impl Runner {
             );
         }
         let actual = |(index, ty): (usize, &Type)| {
-            if ty.is_polymorphic() || call.ty(index).collation().is_some() {
+            if ty.is_polymorphic() {
                 call.ty(index).clone()
+            } else if let Some(collation) = call.ty(index).collation() {
+                ty.inheriting(collation)
             } else {
                 ty.clone()
             }
         };
-        let types: Vec<Type> = call
-            .function
-            .arguments
-            .iter()
-            .enumerate()
-            .map(actual)
-            .collect();
+        let mut types = Vec::from_iter(call.function.arguments.iter().enumerate().map(actual));
+        let mut values = std::borrow::Cow::Borrowed(call.values);
+        // Such a body got its collations when it was created.
+        if routine.bound_body.is_some() {
+            for (index, declared) in call.function.arguments.iter().enumerate() {
+                if types[index].collation() != declared.collation() {
+                    values.to_mut()[index] =
+                        convert(self, values[index].clone(), &types[index], declared)?;
+                    types[index] = declared.clone();
+                }
+            }
+        }
         let wanted = Wanted {
             ty: call.result,
             set: routine.returns_set,
@@ -610,10 +617,10 @@ impl Runner {
             Body::Sql(script) if routine.is_procedure => script.run(
                 self,
                 &inputs_among(routine, &types),
-                &inputs_among(routine, call.values),
+                &inputs_among(routine, &values),
                 wanted,
             ),
-            Body::Sql(script) => script.run(self, &types, call.values, wanted),
+            Body::Sql(script) => script.run(self, &types, &values, wanted),
             Body::Procedural(program) => {
                 let mut frame = Frame::new(
                     self,
@@ -653,7 +660,7 @@ impl Runner {
                         passed.unwrap_or((Value::Null, declared)),
                         is_output(parameter),
                     );
-                    frame.inherit_collation(slot, self.current(&parameter.data_type))?;
+                    frame.inherit_collation(slot)?;
                 }
                 self.session
                     .secrets

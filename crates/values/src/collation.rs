@@ -11,7 +11,7 @@ use std::sync::{Arc, OnceLock};
 
 pub use rules::CollationRules;
 
-use crate::{Definition, Error, Result, Text, Type, Value, error, oid};
+use crate::{Definition, Error, Expr, ExprKind, Result, Text, Type, Value, error, oid};
 
 const FIRST_PREDEFINED_OID: u32 = 14_000;
 
@@ -81,6 +81,35 @@ impl Type {
         self.collation().is_none_or(|it| it.rules.is_deterministic)
     }
 
+    /// As [`Self::with_collation`], but a domain stays one. Its checks go on comparing as they did.
+    pub fn inheriting(&self, collation: &Collation) -> Self {
+        if !self.is_collatable() {
+            return self.clone();
+        }
+        let Some(domain) = self.as_domain() else {
+            return match self.element().filter(|it| it.as_domain().is_some()) {
+                Some(element) => element
+                    .inheriting(collation)
+                    .array()
+                    .expect("it has an array"),
+                None => self.with_collation(Some(collation)),
+            };
+        };
+        let mut domain = domain.clone();
+        domain.base = domain.base.inheriting(collation);
+        for (_, check) in &mut domain.checks {
+            check.walk_mut(&mut |part| {
+                if part.as_column().is_some() {
+                    part.kind = ExprKind::Cast {
+                        operand: Box::new(Expr::column(0, domain.base.clone())),
+                        explicit: false,
+                    };
+                }
+            });
+        }
+        Self::new_domain(domain)
+    }
+
     /// Only strings and their arrays can have one, and other types stay as they are. A domain gives way to its base.
     pub fn with_collation(&self, collation: Option<&Collation>) -> Self {
         if self.collation() == collation {
@@ -142,9 +171,14 @@ impl CollatedText {
         }
     }
 
+    /// The form in which it is compared and hashed.
+    pub(crate) fn compared(&self) -> &str {
+        self.folded.as_deref().unwrap_or(self.unpadded())
+    }
+
     /// ICU's sort key, and then what breaks a tie. Comparisons and index keys are both made of these, so they cannot disagree.
     pub(crate) fn sort_key(&self) -> (&[u8], &str) {
-        let text = self.folded.as_deref().unwrap_or(self.unpadded());
+        let text = self.compared();
         let key = self.key.get_or_init(|| self.rules.sort_key(text));
         // The equality of `citext` heeds no collation.
         let breaks_ties = self.rules.is_deterministic || self.ignoring == Ignoring::Case;

@@ -33,7 +33,7 @@ pub struct Effects {
     catalog: Arc<Catalog>,
     checks: DueChecks,
     writers: Vec<Writer>,
-    /// For each writer.
+    /// For each of the writers' tallies.
     written: Vec<Written>,
     queue: VecDeque<Queued>,
     /// The tables that the statement itself inserts into or updates.
@@ -43,7 +43,7 @@ pub struct Effects {
     reservation: Reservation,
 }
 
-/// What one writer has done.
+/// What the writers of one relation and event have done. They differ in their `UPDATE OF` triggers.
 #[derive(Default)]
 struct Written {
     /// Its old and its new rows, if an AFTER trigger needs them.
@@ -75,6 +75,8 @@ enum Queued {
 #[derive(Clone)]
 pub struct Writer {
     number: usize,
+    /// Which [`Written`] it adds to.
+    tally: usize,
     target: WriteTarget,
     event: Event,
     /// If it has triggers: those, and the type of its rows.
@@ -254,12 +256,14 @@ impl Effects {
             .filter(applies)
             .cloned()
             .collect();
-        let is_same = |known: &&Writer| {
+        let mut alike = self.writers.iter().filter(|known| {
             (known.target.oid(), known.event) == (target.oid(), event)
-                && !self.written[known.number].is_closed
-                && known.triggers.as_ref().map_or(&[][..], |all| &all.0) == triggers
-        };
-        if let Some(known) = self.writers.iter().find(is_same) {
+                && !self.written[known.tally].is_closed
+        });
+        let open_tally = alike.clone().next().map(|it| it.tally);
+        if let Some(known) =
+            alike.find(|it| it.triggers.as_ref().map_or(&[][..], |all| &all.0) == triggers)
+        {
             return Ok(known.clone());
         }
         let ty = (!triggers.is_empty())
@@ -267,11 +271,15 @@ impl Effects {
             .flatten();
         let writer = Writer {
             number: self.writers.len(),
+            tally: open_tally.unwrap_or(self.written.len()),
             target: target.clone(),
             event,
             triggers: ty.map(|ty| Rc::new((triggers, ty))),
         };
         self.writers.push(writer.clone());
+        if open_tally.is_some() {
+            return Ok(writer);
+        }
         self.written.push(Default::default());
         writer
             .firings(Timing::Before, false)
@@ -409,7 +417,7 @@ impl Effects {
         if writer.keeps_rows() {
             let old = old_row.map(|it| &it.values[..]);
             let end = host.transaction().start_writing();
-            let [olds, news] = &mut self.written[writer.number].rows;
+            let [olds, news] = &mut self.written[writer.tally].rows;
             for (trigger, firing) in writer.firings(Timing::After, true).enumerate() {
                 if !host.trigger_condition_holds(Firing { old, new, ..firing })? {
                     continue;
@@ -440,15 +448,15 @@ impl Effects {
     }
 
     /// Queues a writer's AFTER triggers for the statement.
-    fn note_end(&mut self, host: &dyn Host, writer: usize) {
-        if self.writers[writer]
-            .firings(Timing::After, false)
-            .next()
-            .is_some()
-        {
+    pub fn note_end(&mut self, host: &dyn Host, writer: &Writer) {
+        // One that has none still cancels those of another writer.
+        if self.has_statement_triggers(writer.target.oid()) {
             let checked = host.transaction().start_writing();
-            self.written[writer].queued_ends += 1;
-            self.queue.push_back(Queued::End { writer, checked });
+            self.written[writer.tally].queued_ends += 1;
+            self.queue.push_back(Queued::End {
+                writer: writer.number,
+                checked,
+            });
         }
     }
 
@@ -634,7 +642,7 @@ impl Effects {
             };
             self.update(host, &writer, &child, &mut new, set)?;
         }
-        self.note_end(host, writer.number);
+        self.note_end(host, &writer);
         Ok(())
     }
 
@@ -690,7 +698,7 @@ impl Effects {
         writer: usize,
         row: Option<usize>,
     ) -> Result<()> {
-        let [old_table, new_table] = &self.written[writer].rows;
+        let [old_table, new_table] = &self.written[self.writers[writer].tally].rows;
         let [old, new] = [old_table, new_table].map(|rows| Some(&rows.get(row?)?[..]));
         host.fire_trigger(Firing {
             old,
@@ -705,9 +713,6 @@ impl Effects {
     /// Ends the statement.
     pub fn finish(mut self, host: &dyn Host) -> Result<()> {
         let transaction = host.transaction();
-        for writer in (0..self.writers.len()).rev() {
-            self.note_end(host, writer);
-        }
         while let Some(next) = self.queue.pop_front() {
             match next {
                 Queued::Action(orphans) => {
@@ -731,14 +736,15 @@ impl Effects {
                     )?;
                 }
                 Queued::End { writer, checked } => {
-                    self.written[writer].queued_ends -= 1;
-                    if self.written[writer].queued_ends > 0 {
+                    let tally = self.writers[writer].tally;
+                    self.written[tally].queued_ends -= 1;
+                    if self.written[tally].queued_ends > 0 {
                         continue;
                     }
                     transaction.check_constraints_until(&mut self.checks, checked)?;
                     for firing in self.writers[writer].firings(Timing::After, false) {
                         let trigger = firing.trigger;
-                        self.written[writer].is_closed |=
+                        self.written[tally].is_closed |=
                             trigger.old_table.is_some() || trigger.new_table.is_some();
                         self.fire(host, firing, writer, None)?;
                     }
@@ -811,7 +817,8 @@ impl Loader {
     }
 
     /// Ends the statement, and says how many rows it inserted.
-    pub fn finish(self, host: &dyn Host) -> Result<u64> {
+    pub fn finish(mut self, host: &dyn Host) -> Result<u64> {
+        self.effects.note_end(host, &self.writer);
         self.effects.finish(host).map(|()| self.count)
     }
 }

@@ -490,6 +490,9 @@ impl<'p> Operator<'p> for WriteRows<'p> {
         loop {
             self.overwritten.put_back(frame);
             if !self.input.next(run, frame)? {
+                for writer in self.writers.iter_mut().rev().filter_map(Option::take) {
+                    effects(run).note_end(run.session(), &writer);
+                }
                 return Ok(false);
             }
             if !self.apply(run, frame)? {

@@ -177,6 +177,11 @@ impl Runner {
         }
         *allowance = allowance.checked_sub(1)?;
         let mut written = only_expression(&stored)?;
+        let as_seen = |(argument, declared): (&Expr, &Type)| match stored.routine.bound_body {
+            Some(_) => argument.clone().collate(declared.collation(), false),
+            None => argument.clone(),
+        };
+        let arguments = &Vec::from_iter(arguments.iter().zip(&function.arguments).map(as_seen));
         let named = stored.routine.parameters.iter().zip(arguments).enumerate();
         let columns: Vec<Field> = named
             .map(|(index, (parameter, argument))| {

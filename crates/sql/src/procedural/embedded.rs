@@ -127,9 +127,6 @@ impl Frame<'_> {
                 variable.name
             );
         } else {
-            if let Some(domain) = self.domains.get(&slot) {
-                convert(self.runner, value.clone(), &ty, domain)?;
-            }
             let mut value = convert(self.runner, value, &ty, &self.types[slot])?;
             // A variable of its own is there to be used, perhaps in a loop.
             if let Value::Large(large) = &value {
@@ -323,7 +320,16 @@ impl Frame<'_> {
                 })?;
                 let secrets = &self.runner.session.secrets;
                 let secrecy_of_text = secrets.borrow().latest();
-                let arguments = arguments.iter().map(|argument| self.evaluate(argument));
+                let arguments = arguments.iter().map(|argument| {
+                    // A parameter has the collation of its type, and not that of its expression.
+                    let (value, ty) = self.evaluate(argument)?;
+                    let own = match ty.definition() {
+                        Some(_) if ty.collation().is_some() => self.runner.current(&ty),
+                        _ => ty.with_collation(None),
+                    };
+                    let value = if value.is_null() { value } else { convert(self.runner, value, &ty, &own)? };
+                    Ok((value, own))
+                });
                 let (values, types): (Vec<Value>, Vec<Type>) = arguments.collect::<Result<_>>()?;
                 secrets.borrow_mut().execute(secrecy_of_text);
                 // Each byte of a statement takes about as long to parse and plan as a step takes.

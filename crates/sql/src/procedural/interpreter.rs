@@ -29,8 +29,6 @@ pub struct Frame<'a> {
     pub types: Vec<Type>,
     /// That of the call's arguments.
     pub collation: Option<siding_values::Collation>,
-    /// The declared types of the variables whose domains have given way to that.
-    pub domains: std::collections::BTreeMap<Slot, Type>,
     /// The rows that the last statement touched.
     pub row_count: u64,
     /// The error that the innermost running handler caught.
@@ -119,7 +117,6 @@ impl<'a> Frame<'a> {
             row_count: 0,
             caught: None,
             collation: None,
-            domains: Default::default(),
             dynamic_memory: None,
             name,
             wanted,
@@ -209,21 +206,13 @@ impl<'a> Frame<'a> {
     }
 
     /// Gives a variable the collation of the call.
-    pub fn inherit_collation(&mut self, slot: Slot, declared: Type) -> Result<()> {
-        let Some(collation) = &self.collation else {
-            return Ok(());
-        };
-        let collated = self.types[slot].with_collation(Some(collation));
-        if collated.collation().is_some() {
-            if siding_tables::catalog::is_users(declared.oid()) {
-                self.domains.insert(slot, declared);
-            }
-            let value = convert(
-                self.runner,
-                self.values[slot].clone(),
-                &self.types[slot],
-                &collated,
-            )?;
+    pub fn inherit_collation(&mut self, slot: Slot) -> Result<()> {
+        if let Some(collation) = &self.collation {
+            let collated = self.types[slot].inheriting(collation);
+            let value = match self.values[slot].clone() {
+                Value::Null => Value::Null,
+                value => convert(self.runner, value, &self.types[slot], &collated)?,
+            };
             self.give(slot, (value, collated), false);
         }
         Ok(())
@@ -231,12 +220,8 @@ impl<'a> Frame<'a> {
 
     pub fn declare(&mut self, slot: Slot, default: Option<&Sql>) -> Result<()> {
         self.initialise(slot, default)?;
-        match self.program.variables[slot].declared_type {
-            DeclaredType::Named(_) => self.inherit_collation(slot, self.types[slot].clone())?,
-            DeclaredType::LikeVariable(other) if let Some(domain) = self.domains.get(&other) => {
-                self.domains.insert(slot, domain.clone());
-            }
-            _ => {}
+        if let DeclaredType::Named(_) = self.program.variables[slot].declared_type {
+            self.inherit_collation(slot)?;
         }
         Ok(())
     }

@@ -227,7 +227,7 @@ impl Hash for Value {
             Self::Date(days) => state.write_i32(*days),
             Self::Text(text) => text.as_str().hash(state),
             Self::Collated(collated) if collated.rules.is_deterministic => {
-                collated.unpadded().hash(state)
+                collated.compared().hash(state)
             }
             Self::Bool(value) => value.hash(state),
             Self::Uuid(bytes) => state.write(bytes),
