@@ -696,7 +696,8 @@ fn a_tablets_values_fit_every_column_that_stores_them_or_refers_to_them() {
         tablet.run(add_site);
     }
     tablet.wait_for_sync().unwrap();
-    depot.expect("SELECT count(*) FROM siding.conflicts", &["0"]);
+    // Each drop of `visits` took a row of the tablet's.
+    depot.expect("SELECT kind FROM siding.conflicts", &["removed"; 2]);
 
     depot.run("SELECT setval('in_values', 5000000000)");
     tablet.wait_for_sync().unwrap();

@@ -36,6 +36,10 @@ pub(crate) struct Terms {
     pub(crate) returned: Vec<Dependency>,
 }
 
+#[allow(
+    clippy::large_enum_variant,
+    reason = "there is one for each write, and it is hardly moved"
+)]
 pub(crate) enum Source {
     Local {
         checked_at: Option<u64>,
