@@ -10,7 +10,10 @@
 
 **Tests.** `--case upgrades_names`, with 0.3.0's binary.
 
-**Cost, and what is left.** 0.4.0 recorded nothing, so its namesakes come first too; its views and indexes keep their meaning. A built-in function that fits the arguments better still takes a call. 0.3.0 and 0.4.0 store `point(numeric, numeric)` alike, and `point(1, 2)` calls it in one and the built-in in the other,
-so no rule is right for both. That has an expected failure. A dump does not say which of two namesakes came first.
+**Cost, and what is left.** 0.4.0 recorded nothing, so its namesakes come first too; its views and indexes keep their meaning. A dump does not say which of two namesakes came first.
 
 **Second fix.** A materialized view that `version` made ambiguous could not be refreshed. A view's text, which refreshes and dumps use, now selects only the columns of `siding`'s relations that the view knows.
+
+**Third fix.** A built-in function that fitted the arguments better still took a call. 0.3.0 and 0.4.0 store `point(numeric, numeric)` alike, which was wrongly taken for a proof that nothing tells them apart.
+Since 0.4.0 each writer of definitions also leaves a link of the right to change the schema, and every node has those. So a function whose writer has none takes every call that it can.
+A run of 0.4.0 that changed its writer between two changes of the schema may pass for 0.3.0. That was not tried.

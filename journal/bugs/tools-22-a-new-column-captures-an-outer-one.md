@@ -12,5 +12,4 @@
 
 **Cost.** Such a view is bound once more. The time was not measured.
 
-**What is left.** A view that uses the outer column elsewhere too has the same record either way. 0.3.0 and 0.4.0 store it alike and mean different columns, so no rule over the definition is right for both. Only a node that upgrades
-straight from 0.3.0 could know, and it would then answer otherwise than its peers. Qualify the column. One case is expected to fail.
+**Second fix.** A view that uses the outer column elsewhere too has the same record either way. Its writer [tells its release](ops-8-new-names-hid-an-applications-own.md), and one from before 0.4.0 never sees the new column.

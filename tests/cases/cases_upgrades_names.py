@@ -3,7 +3,7 @@ import os
 import subprocess
 from pathlib import Path
 
-from rig import Skip, answer, by_hand, case, expected_failure
+from rig import Skip, answer, by_hand, case
 
 NEEDS_BINARY = "it needs an earlier release's binary"
 
@@ -97,7 +97,6 @@ def new_names_hide_a_function_and_a_table_after_an_upgrade(f):
     ], ["SELECT point(1, 2)", "SELECT two()"])
 
 
-@expected_failure
 @by_hand(NEEDS_BINARY)
 @case("wrong", "OPS-8")
 def new_function_that_fits_better_takes_a_call_after_an_upgrade(f):

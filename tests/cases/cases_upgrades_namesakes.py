@@ -1,6 +1,6 @@
 """Stored SQL that names an application's own type, when a release has a built-in one of that name."""
 from cases_upgrades_names import NEEDS_BINARY, same_after_the_upgrade
-from rig import answer, by_hand, case, expected_failure
+from rig import answer, by_hand, case
 
 NEEDS_0_4 = "it needs OLD_BINARY to be that of 0.4.0"
 REFRESH = "CREATE FUNCTION refresh() RETURNS int LANGUAGE plpgsql AS 'BEGIN REFRESH MATERIALIZED VIEW due; RETURN 1; END'"
@@ -71,7 +71,6 @@ def other_outer_columns_mean_the_same_in_a_view(f):
     view_with_an_outer_column(f, "build")
 
 
-@expected_failure
 @by_hand(NEEDS_BINARY)
 @case("wrong", "TOOLS-22")
 def new_column_of_the_nodes_hides_an_outer_one_that_the_view_also_shows(f):

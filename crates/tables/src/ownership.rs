@@ -20,7 +20,7 @@
 
 pub(crate) mod casualties;
 mod chain;
-mod records;
+pub(crate) mod records;
 mod steward;
 #[cfg(test)]
 mod tests;

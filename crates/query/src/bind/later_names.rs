@@ -57,7 +57,13 @@ impl Binder<'_> {
             return *count;
         }
         let (mut best, mut fewest_missed) = (0, usize::MAX);
-        for count in 0..=LATER_COLUMNS.len() {
+        // The newest came with 0.4.0. If the store cannot be read, neither can the relation.
+        let predates_newest = self
+            .host
+            .transaction()
+            .predates_links(view.oid)
+            .unwrap_or(false);
+        for count in usize::from(predates_newest)..=LATER_COLUMNS.len() {
             let mut trial = Binder::new(self.host, self.parameters);
             trial.depth_of_dependencies = 1;
             trial.unknown_columns = take(&mut self.unknown_columns);

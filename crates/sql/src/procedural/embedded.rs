@@ -327,7 +327,11 @@ impl Frame<'_> {
                         Some(_) if ty.collation().is_some() => self.runner.current(&ty),
                         _ => ty.with_collation(None),
                     };
-                    let value = if value.is_null() { value } else { convert(self.runner, value, &ty, &own)? };
+                    let value = if value.is_null() {
+                        value
+                    } else {
+                        convert(self.runner, value, &ty, &own)?
+                    };
                     Ok((value, own))
                 });
                 let (values, types): (Vec<Value>, Vec<Type>) = arguments.collect::<Result<_>>()?;

@@ -115,6 +115,26 @@ impl Transaction {
         Ok(ticket.is_some())
     }
 
+    /// Whether a function got its name, or a view its query, from a release before 0.4.0. Since then, each writer of
+    /// definitions leaves a link.
+    pub fn predates_links(&self, oid: crate::schema::catalog::Oid) -> Result<bool> {
+        use crate::schema::catalog::stored::{cells_for, key};
+        let Some(cell) = self.catalog().cell_of_unknown_release(oid) else {
+            return Ok(false);
+        };
+        let stored = self.stored();
+        let definition = stored
+            .document(key(oid))
+            .map_err(crate::errors::from_store)?;
+        let Some(writer) = cells_for(&definition, cell)
+            .next()
+            .map(|it| it.version.author)
+        else {
+            return Ok(false);
+        };
+        crate::ownership::records::has_link_of(&stored, writer).map(|it| !it)
+    }
+
     /// Has the check's commit list these in `siding.conflicts`.
     pub fn list_casualties(&self, casualties: Vec<Casualty>) {
         self.state.lock().schema_right.casualties = casualties;

@@ -3,6 +3,8 @@
 //! `pg_catalog` comes first in the search path, so a new built-in would hide the type or function that an application has
 //! made under its name. The one that had the name first keeps it. A release that adds a built-in adds its name here.
 
+use siding_store::ColumnId;
+
 use super::stored::{self, Cells};
 use super::{Catalog, Definition, Oid};
 
@@ -28,14 +30,30 @@ fn has_later_name(definition: &Definition) -> bool {
     }
 }
 
-/// Adds to a definition's changed `cells` that the built-in was there first, if they give it such a name.
+/// The cell whose meaning depends on the built-in names that its writer knew.
+fn telling_cell(definition: &Definition) -> Option<ColumnId> {
+    match definition {
+        Definition::View(_) => Some(stored::VIEW_QUERY),
+        Definition::Table(table) if table.materialized.is_some() => Some(stored::KIND),
+        _ => has_later_name(definition).then_some(stored::NAME),
+    }
+}
+
+/// Adds to a definition's changed `cells` that the built-in was there first, if they give it such a name or a query.
 pub(crate) fn note_builtin_namesake(definition: &Definition, cells: &mut Cells) {
-    if cells.contains_key(&stored::NAME) && has_later_name(definition) {
+    if telling_cell(definition).is_some_and(|it| cells.contains_key(&it)) {
         cells.insert(stored::FOLLOWS_BUILTIN, vec![1]);
     }
 }
 
 impl Catalog {
+    /// That cell of an object, unless it is known to have been written with all of today's names.
+    pub(crate) fn cell_of_unknown_release(&self, oid: Oid) -> Option<ColumnId> {
+        let object = self.objects.get(oid)?;
+        telling_cell(self.objects.any(oid)?)
+            .filter(|_| !object.cells.contains_key(&stored::FOLLOWS_BUILTIN))
+    }
+
     /// Whether this type or function of a user's comes before the built-in one of its name.
     pub fn precedes_builtin(&self, oid: Oid) -> bool {
         let object = self.objects.get(oid);

@@ -10,7 +10,7 @@
 //! 22        the digest of a function as a superuser last wrote it; it is as good as whoever signed the cell
 //! 23        the names of a dropped extension's functions (see `kept.rs`)
 //! 24        the scopes of a function's earlier authors, if an earlier release's `ALTER FUNCTION` has signed their code anew
-//! 25        present if it was given its name when a built-in had that already (see `later_names.rs`)
+//! 25        present if it was given its name or its query with today's built-in names known (see `later_names.rs`)
 //! 26        present if it is a column that was created in format 2
 //! 27        the functions that are written out in an index or a generated column, each with its body of that time
 //! 28        present once a table is local, which no other branch of a fork can then undo
@@ -71,6 +71,8 @@ pub(crate) const OF_FORMAT_4: ColumnId = ColumnId(31);
 pub(super) const NAME: ColumnId = ColumnId(32);
 /// A function's body and options, as listed below.
 pub(crate) const ROUTINE: ColumnId = ColumnId(34);
+/// A view's query, as listed below.
+pub(super) const VIEW_QUERY: ColumnId = ColumnId(34);
 /// A table's scope rule, as listed below.
 pub(crate) const SCOPE: ColumnId = ColumnId(34);
 /// The fields of a table's [`Replication`], which earlier releases did not write.
