@@ -1,0 +1,114 @@
+"""The copies that tablets keep of rows that have moved to their first scopes, and return if that move is lost."""
+from rig import case, expected_failure, skewed
+from steps_holds import ALL, asks_for_a_release, reaches
+from steps_privacy import SECRET, expect_not_in_folder, files_with
+from steps_promises import QUICK_COLLECTION
+from steps_sync import DEFECTS, back_up, comes_to, founder, restore
+
+LATE_ROW = "INSERT INTO defects VALUES (2, 3, 'late')"
+
+
+def lose_the_move(f, depot, author, write):
+    """The depot moves the author's late `write` to region 3, and is restored to before it had that."""
+    f.settle()
+    author.cut()
+    depot.rows("SELECT siding.set_scope_column('defects', 'region', freeze => true)")
+    back_up(f, depot)
+    author.rows(write)
+    author.heal()
+    reaches(f, author, ALL, [])
+    f.sync()
+    restore(f, depot)
+    asks_for_a_release(f, depot)
+
+
+def author_is_ahead(f, seconds):
+    depot = founder(f, DEFECTS[0])
+    tablet = f.add("tablet", [depot], (1,), start=False)
+    tablet.env = skewed(seconds)
+    lose_the_move(f, depot, tablet.enrol(), LATE_ROW)
+    depot.rows("SELECT siding.release('tablet')")
+    f.sync()
+    return depot
+
+
+@expected_failure
+@case("loss", "CORE-250")
+def spare_of_a_tablet_with_a_fast_clock_is_thrown_away(f):
+    """The tablet's clock is 30 s ahead of the depot's. Its row must come back after the release."""
+    comes_to(f, "kept", author_is_ahead(f, 30), ALL, [("2", "late")], 10)
+
+
+@case("held")
+def control_spare_of_a_tablet_with_a_right_clock(f):
+    comes_to(f, "kept", author_is_ahead(f, 0), ALL, [("2", "late")])
+
+
+def newcomer_is_there_at_the_release(f, scopes):
+    depot, tablet = f.pair(DEFECTS[0], scopes=(2,))
+    lose_the_move(f, depot, tablet, f"INSERT INTO defects VALUES (2, 3, '{SECRET}')")
+    newcomer = f.add("newcomer", [depot], scopes)
+    f.sync(newcomer)
+    f.require(not files_with(newcomer, SECRET), "set-up: the newcomer has the value before the release")
+    depot.rows("SELECT siding.release('tablet')")
+    reaches(f, depot, ALL, [("2", SECRET)])
+    expect_not_in_folder(f, depot, newcomer)
+
+
+@expected_failure
+@case("hole", "CORE-251")
+def returned_spare_reaches_a_tablet_of_another_region(f):
+    """A tablet of region 2 returns a row of region 3. One of regions 1 and 2, which joined after the move, must not be sent it."""
+    newcomer_is_there_at_the_release(f, (1, 2))
+
+
+@case("held")
+def control_newcomer_shares_no_scope_with_the_author(f):
+    newcomer_is_there_at_the_release(f, (1,))
+
+
+def author_is_given_scopes(f, grant):
+    depot, tablet = f.pair(DEFECTS[0])
+    lose_the_move(f, depot, tablet, LATE_ROW)
+    tablet.stop()
+    depot.run(["SELECT siding.release('tablet')", grant])
+    tablet.start()
+    f.sync()
+    return depot
+
+
+@expected_failure
+@case("loss", "CORE-252")
+def node_that_is_given_all_scopes_returns_no_spare(f):
+    """The author hears of the release together with its promotion."""
+    comes_to(f, "kept", author_is_given_scopes(f, "SELECT siding.set_all_scopes('tablet')"), ALL, [("2", "late")], 10)
+
+
+@case("held")
+def control_node_that_is_given_one_scope_returns_its_spare(f):
+    comes_to(f, "kept", author_is_given_scopes(f, "SELECT siding.set_scopes('tablet', ARRAY['1', '3'])"), ALL, [("2", "late")])
+
+
+def author_returns_after_a_collection(f, size):
+    depot, tablet = f.pair(DEFECTS[0], "ALTER TABLE defects ADD plan text", f"INSERT INTO defects VALUES (2, 3, 'open', repeat('x', {size}))",
+                           flags=QUICK_COLLECTION)
+    lose_the_move(f, depot, tablet, "UPDATE defects SET note = 'late'")
+    tablet.stop()
+    depot.rows("SELECT siding.release('tablet')")
+    reaches(f, depot, "SELECT length(md5(plan)) FROM defects", [("32",)])
+    depot.stop(), depot.start()
+    tablet.start()
+    f.sync()
+    return depot
+
+
+@expected_failure
+@case("loss", "CORE-253")
+def spare_is_refused_for_a_large_value_that_the_depot_has(f):
+    """The row's 50 kB plan is in the backup, and the tablet has changed only its note."""
+    comes_to(f, "kept", author_returns_after_a_collection(f, 50_000), ALL, [("2", "late")], 10)
+
+
+@case("held")
+def control_spare_of_a_row_with_small_values(f):
+    comes_to(f, "kept", author_returns_after_a_collection(f, 20_000), ALL, [("2", "late")])
