@@ -2,7 +2,7 @@
 from contextlib import suppress
 
 from cases_sync_held_work import lose_a_tablet_whose_work_is_held
-from rig import Profile, by_hand, case, expected_failure, skewed, until
+from rig import Profile, by_hand, case, skewed, until
 from steps_holds import ALL, asks_for_a_release, reaches
 from steps_sync import DEFECTS, TWO_DEFECTS, bulk, comes_to, founder, leave, listening
 
@@ -46,7 +46,6 @@ def own_commit_follows_held_work(f, rows):
 
 
 @by_hand("it takes over 20 s")
-@expected_failure
 @case("stuck", "CORE-254")
 def own_commit_waits_behind_a_batch_that_is_passed_on(f):
     """The mate uploads 3 MB that the depot can only hold back, at 250 kbit/s. Its unrelated commit must not wait those two minutes."""
@@ -80,7 +79,6 @@ def link_lasts_for_half_of_the_batch(f, breaks):
 
 
 @by_hand("it takes 40 s")
-@expected_failure
 @case("stuck", "CORE-255")
 def batch_that_is_passed_on_starts_again_after_each_break(f):
     """Only passing on can deliver a batch of a lost scope. Four connections that each carry half of it must be enough."""
@@ -106,7 +104,6 @@ def release_comes_later(f, days):
 
 
 @by_hand("it takes over 20 s")
-@expected_failure
 @case("loss", "CORE-256")
 def depot_discards_held_work_when_its_carriers_rights_lapse(f):
     """The mate gave its copy up on the depot's word, 31 days ago. The author has lost no right."""
@@ -131,7 +128,6 @@ def lost_author_is_revoked(f, days):
     return depot
 
 
-@expected_failure
 @case("loss", "CORE-257")
 def held_work_that_came_before_a_revocation_lapses(f):
     """The depot had the batch before its lost author was revoked. Only work that comes after the lapse is to be refused."""

@@ -1,5 +1,5 @@
 """The copies that tablets keep of rows that have moved to their first scopes, and return if that move is lost."""
-from rig import case, expected_failure, skewed
+from rig import case, skewed
 from steps_holds import ALL, asks_for_a_release, reaches
 from steps_privacy import SECRET, expect_not_in_folder, files_with
 from steps_promises import QUICK_COLLECTION
@@ -32,7 +32,6 @@ def author_is_ahead(f, seconds):
     return depot
 
 
-@expected_failure
 @case("loss", "CORE-250")
 def spare_of_a_tablet_with_a_fast_clock_is_thrown_away(f):
     """The tablet's clock is 30 s ahead of the depot's. Its row must come back after the release."""
@@ -51,11 +50,13 @@ def newcomer_is_there_at_the_release(f, scopes):
     f.sync(newcomer)
     f.require(not files_with(newcomer, SECRET), "set-up: the newcomer has the value before the release")
     depot.rows("SELECT siding.release('tablet')")
+    if 2 in scopes:
+        f.sync()
+        depot.rows("SELECT siding.set_scopes('tablet', ARRAY['2', '99'])")
     reaches(f, depot, ALL, [("2", SECRET)])
     expect_not_in_folder(f, depot, newcomer)
 
 
-@expected_failure
 @case("hole", "CORE-251")
 def returned_spare_reaches_a_tablet_of_another_region(f):
     """A tablet of region 2 returns a row of region 3. One of regions 1 and 2, which joined after the move, must not be sent it."""
@@ -77,7 +78,6 @@ def author_is_given_scopes(f, grant):
     return depot
 
 
-@expected_failure
 @case("loss", "CORE-252")
 def node_that_is_given_all_scopes_returns_no_spare(f):
     """The author hears of the release together with its promotion."""
@@ -102,7 +102,6 @@ def author_returns_after_a_collection(f, size):
     return depot
 
 
-@expected_failure
 @case("loss", "CORE-253")
 def spare_is_refused_for_a_large_value_that_the_depot_has(f):
     """The row's 50 kB plan is in the backup, and the tablet has changed only its note."""

@@ -73,6 +73,11 @@ pub trait Authority: Send + Sync {
         false
     }
 
+    /// Whether its rights have lapsed at once, so that even what it sent before is not to be applied.
+    fn is_distrusted(&self, _peer: &NodeId) -> bool {
+        false
+    }
+
     /// Whether this peer's right to write in some of `scopes` has lapsed. It may have had it when it
     /// sent a batch that is still waiting.
     fn has_lapsed(&self, _peer: &NodeId, _scopes: &ScopeSet) -> bool {

@@ -364,6 +364,11 @@ impl siding_sync::Authority for Authority {
         self.mending.lock().contains(peer)
     }
 
+    fn is_distrusted(&self, peer: &NodeId) -> bool {
+        self.member(*peer)
+            .is_some_and(|member| member.has_lapsed(0))
+    }
+
     fn has_lapsed(&self, peer: &NodeId, scopes: &ScopeSet) -> bool {
         self.member(*peer).is_some_and(|member| {
             let keeps_them =

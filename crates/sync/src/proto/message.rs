@@ -100,6 +100,10 @@ pub(crate) enum Body {
     },
     /// The answer, and any later change to it.
     Keeps(Keeping),
+    /// A piece of a batch that you pass on has begun to arrive. A round's first also names those that I have already.
+    Piece {
+        earlier: Vec<Token>,
+    },
 }
 
 /// How a node stands with the heads that a peer holds back. One that is on its way is in neither list.

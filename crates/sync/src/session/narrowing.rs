@@ -2,7 +2,7 @@
 //!
 //! Two regional depots overlap, and each holds back a batch that also has a region which the other
 //! lacks. A snapshot without some of its scopes is what any node with fewer scopes is sent, so the
-//! spans, heads, live sets and rows of those scopes are simply left out.
+//! spans, heads, live sets and rows of those scopes are simply left out. So are the rows outside one [piece](super::pieces).
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -14,6 +14,7 @@ use crate::error::{Error, Result};
 use crate::proto::chunk::{self, Builder};
 use crate::proto::frame::{Frame, LiveSetPiece};
 use crate::proto::manifest::{Cursor, Manifest};
+use crate::session::pieces;
 
 /// Where `cursor` of the `whole` batch is once only the spans in `scopes` are left.
 pub(super) fn narrow_cursor(whole: &Manifest, scopes: &ScopeSet, cursor: Cursor) -> Cursor {
@@ -30,6 +31,8 @@ pub(super) fn narrow_cursor(whole: &Manifest, scopes: &ScopeSet, cursor: Cursor)
 pub(super) struct Narrowing {
     whole: Arc<Manifest>,
     scopes: ScopeSet,
+    /// Where the piece begins in the batch that is left with only those.
+    start: Cursor,
     /// How far the whole batch has been read, and how far the narrower one has been written.
     read: Cursor,
     written: Cursor,
@@ -44,7 +47,6 @@ pub(super) struct Narrowing {
 /// What is left of one frame.
 #[derive(Default)]
 pub(super) struct Narrowed {
-    /// At least one.
     pub frames: VecDeque<Bytes>,
     /// The ordinary large values that their rows refer to.
     pub blobs: Vec<BlobId>,
@@ -53,10 +55,11 @@ pub(super) struct Narrowed {
 }
 
 impl Narrowing {
-    pub(super) fn new(whole: Arc<Manifest>, scopes: ScopeSet) -> Self {
+    pub(super) fn new(whole: Arc<Manifest>, scopes: ScopeSet, start: Cursor) -> Self {
         Self {
             whole,
             scopes,
+            start,
             read: Cursor::default(),
             written: Cursor::default(),
             live_set_start: Vec::new(),
@@ -69,7 +72,10 @@ impl Narrowing {
     pub(super) fn next(&mut self, narrow: &Manifest, frame: Frame) -> Result<Narrowed> {
         let end = frame.reach.unwrap_or(self.whole.end());
         for (span, head) in self.whole.begun_between(self.read, end).zip(frame.heads) {
-            if self.scopes.contains(span.lane.0) {
+            if narrow
+                .find(span.lane)
+                .is_some_and(|index| narrow.spans[index].len() > 0)
+            {
                 self.heads.push_back(head);
             }
         }
@@ -86,12 +92,22 @@ impl Narrowing {
                 narrowed.frames.push_back(frame);
             }
         }
+        let end = narrow_cursor(&self.whole, &self.scopes, end);
+        if end < self.start {
+            return Ok(narrowed);
+        }
+        let stop = narrow.passed_on.as_ref().and_then(|it| it.reach);
+        let end = pieces::within(end, self.start).min(stop.unwrap_or(narrow.end()));
         let mut builder = Builder::default();
         if !frame.chunk.is_empty() {
             chunk::decode(frame.chunk, |item| {
                 let Some(index) = narrow.find((item.scope, item.place.writer)) else {
                     return Ok(());
                 };
+                let part = narrow.part_before(index, end);
+                if item.place.position <= part.from || part.to < item.place.position {
+                    return Ok(());
+                }
                 // The batch's maker may have packed its chunks more tightly than this node does.
                 if builder.len() > 0 && !builder.has_room_for(&item) {
                     let before = narrow.cursor_at(index, item.place.position - 1);
@@ -107,7 +123,6 @@ impl Narrowing {
                 Ok(())
             })?;
         }
-        let end = narrow_cursor(&self.whole, &self.scopes, end);
         narrowed.frames.push_back(self.write(narrow, end, builder)?);
         narrowed.is_last = end == narrow.end() || narrow.stops_at(Some(end));
         Ok(narrowed)

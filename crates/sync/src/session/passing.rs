@@ -37,13 +37,14 @@ use crate::authority::Authority;
 use crate::blobs::Loan;
 use crate::error::{Error, Result};
 use crate::proto::frame::Frame;
-use crate::proto::manifest::{Lane, Manifest, PassedOn, Span};
+use crate::proto::manifest::{Cursor, Lane, Manifest, PassedOn, Span, Token};
 use crate::proto::message::{Body, Keeping, Want, Way};
 use crate::reconcile::sets::is_within;
 use crate::replica::Replica;
 use crate::replica::wants::{Moment, returning_scopes};
 use crate::session::narrowing::{Narrowing, narrow_cursor};
 use crate::session::offering::Offering;
+use crate::session::pieces::{self, NAMES_MAX};
 use crate::session::receiver::Receiver;
 use crate::staging::files::OpenFile;
 use crate::staging::transfer::{Transfer, TransferId};
@@ -262,11 +263,26 @@ impl Passer {
                 || lacking.any(|it| brings(transfer, it.lane, it.from, it.to))
                 || receiver.has_peer_lost(transfer, &view)?;
             if is_news && self.passed.insert(transfer.id) {
-                bundles.push(Bundle::new(transfer, &view, scopes)?);
+                bundles.extend(Bundle::of(
+                    transfer,
+                    &view,
+                    scopes,
+                    self.bytes_to_cut(transfer),
+                )?);
             }
         }
         self.passed.retain(|id| view.transfers.get(*id).is_some());
         Ok(bundles)
+    }
+
+    /// The size of `transfer` if it may go in [pieces], and otherwise 0. Each piece would need all of a live set.
+    fn bytes_to_cut(&self, transfer: &Transfer) -> u64 {
+        let is_a_piece = pieces::name(&transfer.manifest).is_some();
+        if self.is_depot(self.replica.store.node()) || transfer.has_live_set || is_a_piece {
+            return 0;
+        }
+        let file = OpenFile::staged(&self.replica.config().staging_directory, transfer.id);
+        file.and_then(|it| it.length()).unwrap_or(0)
     }
 
     /// Whether the peer takes the held work `transfer` nearer to a full depot, which can end any wait.
@@ -426,7 +442,7 @@ fn brings(transfer: &Transfer, lane: Lane, from: Seq, to: Seq) -> bool {
     part.is_some_and(|part| part.from.max(from) < part.to.min(to))
 }
 
-/// A transfer that is to be passed on.
+/// A transfer that is to be passed on, or a piece of one.
 pub(crate) struct Bundle {
     /// The peer must first be sent this node's own rows as of this sequence.
     sequence: u64,
@@ -437,7 +453,12 @@ pub(crate) struct Bundle {
 }
 
 impl Bundle {
-    fn new(transfer: &Transfer, view: &InboxView, scopes: &ScopeSet) -> Result<Self> {
+    fn of(
+        transfer: &Transfer,
+        view: &InboxView,
+        scopes: &ScopeSet,
+        bytes: u64,
+    ) -> Result<Vec<Self>> {
         let mut conditions = Vec::new();
         let earlier = view.transfers.heads_before(transfer);
         for head in earlier.iter().chain(transfer.conditions.iter()) {
@@ -458,17 +479,27 @@ impl Bundle {
             conditions,
             reach: (!is_complete).then_some(reach),
         };
-        Ok(Self {
-            sequence: view.snapshot.sequence(),
-            id: transfer.id,
-            manifest: Manifest {
-                spans,
-                is_relayed: true,
-                passed_on: Some(passed_on),
-                ..Manifest::default()
-            },
-            narrowing: is_narrowed.then(|| Narrowing::new(whole.clone(), scopes.clone())),
-        })
+        let last_stop = passed_on.reach;
+        let manifest = Manifest {
+            spans,
+            is_relayed: true,
+            passed_on: Some(passed_on),
+            ..Manifest::default()
+        };
+        let cuts = pieces::cuts(&manifest, last_stop.unwrap_or(manifest.end()), bytes);
+        let is_as_it_came = !is_narrowed && cuts.is_empty();
+        let (mut bundles, mut start) = (Vec::new(), Cursor::default());
+        for stop in cuts.into_iter().map(Some).chain([last_stop]) {
+            bundles.push(Self {
+                sequence: view.snapshot.sequence(),
+                id: transfer.id,
+                manifest: pieces::piece(&manifest, start, stop),
+                narrowing: (!is_as_it_came)
+                    .then(|| Narrowing::new(whole.clone(), scopes.clone(), start)),
+            });
+            start = stop.unwrap_or(manifest.end());
+        }
+        Ok(bundles)
     }
 }
 
@@ -476,11 +507,22 @@ impl Bundle {
 #[derive(Default)]
 pub(crate) struct Bundles {
     pub queue: VecDeque<Bundle>,
+    /// Whether the peer has yet to say that the last piece has begun to arrive.
+    awaits_word: bool,
+    /// The pieces that it has from earlier rounds.
+    peer_has: BTreeSet<Token>,
     /// They let the peer fetch the large values of those that were sent, while those are staged here.
     loans: Arc<Mutex<Vec<(TransferId, Loan)>>>,
 }
 
 impl Bundles {
+    /// Takes in that a piece has begun to arrive, and which others the peer has.
+    pub(crate) fn hear_of_piece(&mut self, earlier: Vec<Token>) {
+        self.awaits_word = false;
+        let room = NAMES_MAX.saturating_sub(self.peer_has.len());
+        self.peer_has.extend(earlier.into_iter().take(room));
+    }
+
     /// Begins the next, if `may_follow` says that the peer has been sent the rows of its sequence.
     pub(crate) fn begin_next(
         &mut self,
@@ -488,7 +530,13 @@ impl Bundles {
         (peer, round): (NodeId, u64),
         may_follow: impl Fn(u64) -> bool,
     ) -> Option<Passing> {
-        while let Some(bundle) = self.queue.pop_front_if(|it| may_follow(it.sequence)) {
+        while !self.awaits_word
+            && let Some(bundle) = self.queue.pop_front_if(|it| may_follow(it.sequence))
+        {
+            let name = pieces::name(&bundle.manifest);
+            if name.is_some_and(|it| self.peer_has.contains(&it)) {
+                continue;
+            }
             let inbox = replica.inbox.lock();
             let transfers = inbox.transfers.clone();
             drop(inbox);
@@ -517,6 +565,7 @@ impl Bundles {
                 let fetches = transfer.requirements.blobs.iter();
                 lend(&Vec::from_iter(fetches.flat_map(|fetch| fetch.ids())));
             }
+            self.awaits_word = name.is_some();
             return Some(Passing {
                 made: VecDeque::from([Frame::heading(round, &bundle.manifest)]),
                 is_all_made: false,
@@ -551,7 +600,7 @@ enum Frames {
 impl Passing {
     /// The next frame, and the rest if there are more.
     pub(crate) fn next(mut self: Box<Self>) -> Result<(Bytes, Option<Box<Self>>)> {
-        if self.made.is_empty() {
+        while self.made.is_empty() {
             self.make_frames()?;
         }
         let bytes = self.made.pop_front().expect("a frame has been made");

@@ -394,6 +394,7 @@ impl Round {
                 self.passer.hurry(now);
             }
             (Body::Keeps(answer), _) => self.passer.hear_answer(answer, now)?,
+            (Body::Piece { earlier }, Some(sender)) => sender.bundles.hear_of_piece(earlier),
             (Body::Way(way), _) => self.passer.hear_way(way),
             (Body::GcEpochs { news }, _) => {
                 self.setting

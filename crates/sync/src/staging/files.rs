@@ -355,6 +355,10 @@ impl OpenFile {
         Ok(Self(file))
     }
 
+    pub(crate) fn length(&self) -> Result<u64> {
+        Ok(self.0.metadata()?.len())
+    }
+
     /// The next frame.
     pub(crate) fn read_frame(&mut self) -> Result<Vec<u8>> {
         Ok(read_record(&mut self.0)?.frame)

@@ -326,7 +326,7 @@ pub(crate) struct Transfer {
     /// How much of the frame after the cursor is in its file.
     pub partial_bytes: usize,
     pub has_last_frame: bool,
-    has_live_set: bool,
+    pub has_live_set: bool,
     pub positions_done: u64,
     pub positions: u64,
     pub items: u64,
@@ -560,11 +560,13 @@ impl Transfer {
         }
     }
 
-    /// Whether its sender may no longer write what it brings.
+    /// Whether its sender has been distrusted with what it brings. It came in time, so the mere end of a grace does not count.
     pub(crate) fn has_lapsed(&self, authority: &dyn Authority) -> bool {
         let scopes = self.manifest.repairs.as_ref().unwrap_or(&self.scopes);
         let senders = [self.peer, self.first_sender()];
-        senders.iter().any(|it| authority.has_lapsed(it, scopes))
+        senders
+            .iter()
+            .any(|it| authority.is_distrusted(it) && authority.has_lapsed(it, scopes))
     }
 
     /// Whether the session that has `handle` may add to it.

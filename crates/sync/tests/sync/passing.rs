@@ -434,3 +434,59 @@ fn one_release_covers_a_later_part_that_a_tablet_holds() {
     wait(&mut fleet, 10);
     assert_eq!([DEPOT, MATE].map(|it| fleet.rows(it)), [3; 2]);
 }
+
+/// The holder's link breaks, or the depot restarts, whenever a third of the rows have crossed.
+#[test]
+fn a_large_held_batch_goes_in_pieces_between_its_holders_own_commits() {
+    const ROWS: usize = 12_000;
+    for (tuning, restarts) in [
+        (Tuning::ONE_PIECE, false),
+        (
+            Tuning {
+                chunk_positions: 500,
+                ..Tuning::ONE_PIECE
+            },
+            true,
+        ),
+    ] {
+        let mut fleet = Fleet::new(tuning, &["all", "ac", "abc", "all"]);
+        fleet.insert(3, "ab", 1);
+        fleet.sync(TABLET, 3);
+        fleet.insert(TABLET, "*ac", ROWS / 3);
+        let photograph = fleet.photograph(TABLET, 'a', &noise(1, 100_000), false);
+        fleet.sync(TABLET, MATE);
+        let mut own = 0;
+        while fleet.nodes[&DEPOT]
+            .replica
+            .awaited(&fleet.id(TABLET))
+            .is_empty()
+        {
+            assert!(own < 10, "it starts again each time");
+            let link = fleet.connect(MATE, DEPOT);
+            let fly_until = |fleet: &mut Fleet, rows: usize| {
+                for _ in 0..20 {
+                    if fleet.status(link, 1).rows_received < rows as u64 {
+                        fleet.flight().unwrap();
+                        fleet.pass(Duration::from_secs(1));
+                    }
+                }
+            };
+            fly_until(&mut fleet, 100);
+            fleet.insert(MATE, "b", 1);
+            own += 1;
+            fly_until(&mut fleet, ROWS / 3);
+            assert_eq!(fleet.rows(DEPOT), own, "its own commit has waited");
+            assert!(fleet.status(link, 1).rows_received < ROWS as u64);
+            fleet.restart(if restarts { DEPOT } else { MATE });
+            fleet.settle();
+        }
+        fleet.connect(MATE, DEPOT);
+        wait(&mut fleet, 10);
+        fleet.links.clear();
+        let replica = &fleet.nodes[&DEPOT].replica;
+        release(fleet.store(DEPOT), &replica.releasable(&fleet.id(TABLET)));
+        fleet.settle();
+        assert!(fleet.agree(TABLET, DEPOT, "ac") && fleet.has(DEPOT, photograph));
+        assert_eq!(fleet.rows(DEPOT), ROWS as u64 + 1 + own);
+    }
+}

@@ -20,8 +20,8 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use siding_members::{RELEASES, Roster};
 use siding_store::{
-    ColumnId, Departure, Document, Location, NodeId, RowKey, ScopeId, ScopeSet, Snapshot, Store,
-    Successor, TableId, WriteSet, WriterId,
+    BlobId, Ceiling, Cell, ColumnId, Departure, Document, Location, NodeId, RowKey, ScopeId,
+    ScopeSet, Snapshot, Store, Successor, TableId, WriteSet, WriterId,
 };
 use siding_values::Result;
 
@@ -94,8 +94,10 @@ impl Spares {
     /// Returns those whose move is lost, and drops those that are no longer needed.
     pub(crate) fn review(&self, store: &Store) -> Result<()> {
         let (stored, now) = (store.snapshot(), (store.options().clock)());
-        let ScopeSet::Only(shown) = stored.shown_scopes() else {
-            return Ok(());
+        let shown = match stored.shown_scopes() {
+            ScopeSet::Only(shown) => shown,
+            // It may have been a tablet at the move.
+            ScopeSet::Everything => BTreeSet::from([ScopeId::DEPOTS]),
         };
         let counts = [RELEASES, itinerary::TABLE].map(|table| stored.row_count(table));
         let state = ([counts[0], counts[1], now / DAY_MICROS], shown.clone());
@@ -229,7 +231,13 @@ pub(crate) fn take_back(
     }
     let (stored, mut returned) = (store.snapshot(), Vec::new());
     for &carrier in carriers {
-        returned.extend(unpack(&stored, carrier)?);
+        if let Some(spare) = unpack(&stored, carrier)? {
+            let cells = Vec::from_iter(spare.row.all_cells().cloned());
+            let has_possible_times = store
+                .is_under(Ceiling::Low, spare.key, &cells)
+                .map_err(from_store)?;
+            returned.extend(has_possible_times.then_some(spare));
+        }
     }
     let moves = moves_of(&stored, returned.iter().map(|it| it.key).collect())?;
     let catalog = Database::catalog_of(&stored);
@@ -307,19 +315,23 @@ fn merge(
     else {
         return Ok(());
     };
-    // It must override nothing that has been written since the move.
-    let is_too_new = row
-        .all_cells()
-        .any(|it| it.version.time > lost.version.time);
-    if is_too_new
-        || has_joined_after_rule(stored, table, *sender)?
-        || row.lacks_ordinary_value(*key, |id| stored.blob_store().has(id))
-    {
+    if has_joined_after_rule(stored, table, *sender)? {
         return Ok(());
     }
+    let is_here = |id: &BlobId| stored.blob_store().has(id);
     if let Some(successor) = stored.visible_successor(*key).map_err(from_store)? {
-        let scope = stored.document(successor).map_err(from_store)?.scope();
-        let copy = row.copy_for(scope.expect("a visible row has a scope"), |_| true);
+        let present = stored.document(successor).map_err(from_store)?;
+        // It must override nothing that has been written since the move. A copied cell is beside the root, or at another writer's place.
+        let root = present.cell(ColumnId::LOCATION).map(|it| it.place);
+        let is_newer = |it: &&Cell| it.place.writer == it.version.author && Some(it.place) != root;
+        let is_lacking = |it: &&Cell| matches!(it.blob(*key), Some((id, false)) if !is_here(&id));
+        let left_out = present
+            .all_cells()
+            .filter(is_newer)
+            .chain(row.all_cells().filter(is_lacking));
+        let left_out = BTreeSet::from_iter(left_out.map(|it| it.column));
+        let scope = present.scope().expect("a visible row has a scope");
+        let copy = row.copy_for(scope, |column| !left_out.contains(&column));
         for (blob, _) in copy.all_cells().filter_map(|cell| cell.blob(*key)) {
             let _pin = stored.blob_store().pin(blob);
             if stored.blob_store().has(&blob) {
@@ -329,7 +341,7 @@ fn merge(
         return draft.adopt(successor, copy).map_err(from_store);
     }
     // Otherwise it has had a successor, which has been deleted.
-    if moves.iter().all(|it| it.is_lost) {
+    if moves.iter().all(|it| it.is_lost) && !row.lacks_ordinary_value(*key, is_here) {
         let mut locator = Locator::new(snapshot.catalog(), snapshot, Default::default());
         let by_rule = locator.by_rule(table, key.row, row, row).ok().flatten();
         let (scope, parent) = (lost.scope, by_rule.and_then(|it| it.parent));
