@@ -3,7 +3,7 @@
 - **Found by:** an independent model-run test of FIELD-4's fix.
 - **How it showed:** A late text that `left` had cut was listed. Its row was deleted, and the undo put back only the cut text. The whole is in the history.
 - **Cause:** Undo wrote the value as it read, and did not ask whether it was late.
-- **Fix:** Such a value does not fit, just as one that a cast would cut. The undo fails with `55000`, or for a mass delete warns and gives NULL. A text that was deleted before the migration is not late, and is cut as asked.
-- **Not chosen:** Writing the old cell as it was would list the text again. A statement's own write would then be late, which nothing else allows.
+- **Fix:** A deleted row gets its late cell back, so it reads and is listed as before. A value that was deleted before the migration is not late, and is converted as asked.
+- **What failed:** Such a value was first treated as one that does not fit. Once rounded numbers were listed too, the undo of a mass delete gave NULL for them, even in keys.
 - **Test:** `--case CORE-141`.
-- **Cost:** One more refusal.
+- **Cost:** The undo of an update of such a value fails with `55000`. So does that of a delete if the value is large, or for a mass delete it warns.

@@ -51,3 +51,18 @@ def undo_does_not_pass_off_a_text_that_a_function_cut(f):
 @case("held", "CORE-141")
 def undo_does_not_pass_off_a_text_that_a_cast_cut(f):
     undo_a_delete(f, "body::varchar(5)")
+
+
+@case("wrong", "CORE-141")
+def undo_brings_a_rounded_value_back_as_it_read_and_lists_it_again(f):
+    depot, tablet = f.pair("CREATE TABLE posts (km numeric PRIMARY KEY)", "INSERT INTO posts VALUES (1)")
+    tablet.cut()
+    tablet.run(["INSERT INTO posts VALUES (12.25)"])
+    depot.run(["ALTER TABLE posts ALTER km TYPE int"])
+    comes_back(f, tablet)
+    depot.run(["DELETE FROM posts"])
+    depot.run([f"SELECT siding.undo('{last_id(depot)}')"])
+    f.settle()
+    for node in depot, tablet:
+        found = node.rows("TABLE posts ORDER BY 1")
+        f.expect(found == [(1,), (12,)] and "12.25" in str(listed(node)), f"exact: {node.name} has {found}, and lists {listed(node)}")

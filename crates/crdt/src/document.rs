@@ -988,4 +988,35 @@ mod tests {
             prop_assert_eq!(joined(&a, &b), Document::from_cells(a.all_cells().chain(b.all_cells()).cloned().collect()));
         }
     }
+
+    proptest::proptest! {
+        #[test]
+        fn the_two_latest_deletes_stay_however_they_meet(
+            times in proptest::collection::vec(2..6u64, 1..8),
+            share in 1..4usize,
+        ) {
+            let delete = |time: &u64| Cell {
+                scope: ScopeId::GLOBAL,
+                column: ColumnId::DELETED,
+                version: Version {
+                    time: crate::HybridTimestamp::at(1000 * time),
+                    author: crate::WriterId(*time),
+                },
+                place: Dot::new(crate::WriterId(*time), 1),
+                erased: false,
+                value: CellValue::new(),
+                seal: None,
+                edit: None,
+            };
+            let of = |times: &[u64]| Document::from_cells(times.iter().map(delete).collect());
+            let mut merged = Document::default();
+            for part in times.chunks(share).rev() {
+                merged.join(of(part));
+            }
+            assert_eq!(merged, of(&times));
+            assert!(!merged.join(of(&times[..1])));
+            let latest = BTreeSet::from_iter(&times).into_iter().rev().take(2);
+            assert!(merged.deleters().eq(latest.map(|it| delete(it).version)));
+        }
+    }
 }

@@ -457,6 +457,7 @@ impl Undo<'_> {
         let row = (self.by).insert_completed(table, &mut values, location, self.context);
         self.by.state.lock().rescoping.restores_global_row = false;
         let row = row?;
+        self.restore_late_cells(table, row, delete)?;
         self.dismiss_applied_updates(table, delete)?;
         self.by.restore_marks(table, (row, &values), delete)?;
         self.by.record_undone(record, Record::RestoredAs(row))?;

@@ -1,14 +1,16 @@
 //! What changes of the schema since a transaction mean for its undo.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use siding_store::{ColumnId, HistoryEntry, HistoryValue, Operation};
+use siding_store::{BlobRef, ColumnId, HistoryEntry, HistoryValue, Operation, RowId};
 use siding_values::{Coercion, Result, Value, cell};
 
-use super::Undo;
 use super::shortfalls::Shortfall;
+use super::{Undo, values};
 use crate::errors::from_store;
-use crate::schema::catalog::{Column, Oid, stored};
+use crate::schema::catalog::{Column, Oid, Table, stored};
+use crate::schema::row_version::push_change;
 
 impl Undo<'_> {
     /// Notes the rows in which the transaction changed a column that has been dropped, if another may be its copy.
@@ -53,6 +55,35 @@ impl Undo<'_> {
             .iter()
             .map(|(column, _)| column.storage.cell)
             .collect())
+    }
+
+    /// Gives `row`, which has just come back with its values as they read, the late cells that it had. They are listed again.
+    pub(super) fn restore_late_cells(
+        &mut self,
+        table: &Arc<Table>,
+        row: RowId,
+        delete: &HistoryEntry,
+    ) -> Result<()> {
+        let mut changes = Vec::new();
+        for column in &table.columns {
+            match values::late_cell(column, delete) {
+                // The file belongs to the old row.
+                Some(bytes) if BlobRef::decode(bytes).is_some() => {
+                    self.shortfalls.note(Shortfall::ChangedType, delete.key)
+                }
+                Some(bytes) => {
+                    push_change(&mut changes, column.storage.cell, |out| out.extend(bytes))
+                }
+                None => {}
+            }
+        }
+        if !changes.is_empty() {
+            let version = self.by.latest().version(table, row)?.unwrap_or_default();
+            self.by
+                .log(table, row, version.changed(&mut changes), false)?;
+            self.by.state.lock().keeps_notes = true;
+        }
+        Ok(())
     }
 
     /// A statement's values meet their domains as they are cast. An old value may be from before one of the constraints.

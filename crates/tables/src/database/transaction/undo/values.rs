@@ -98,6 +98,9 @@ impl Comparison<'_> {
         } else if is_old_unknown {
             return Ok(Reversal::Unknown(Shortfall::NeverHere));
         }
+        if late_cell(column, entry).is_some() {
+            return Ok(Reversal::Unknown(Shortfall::ChangedType));
+        }
         let old = old_values(table, entry)?.swap_remove(position);
         Ok(to_write(column, entry, old).map_or_else(Reversal::Unknown, Reversal::Set))
     }
@@ -260,6 +263,19 @@ impl Comparison<'_> {
     }
 }
 
+/// The entry's old cell of `column`, if that was listed because a conversion loses a part of it.
+pub(super) fn late_cell<'e>(column: &Column, entry: &'e HistoryEntry) -> Option<&'e [u8]> {
+    let value = entry
+        .values
+        .iter()
+        .find(|it| it.column == column.storage.cell)?;
+    let time = timestamp(entry.transaction.time.micros);
+    value
+        .old
+        .as_deref()
+        .filter(|it| column.had_lost_part(it, time))
+}
+
 /// What puts `old` back, which is the value of `column` among the entry's [`old_values`], or else why nothing can.
 pub(super) fn to_write(
     column: &Column,
@@ -272,10 +288,6 @@ pub(super) fn to_write(
     };
     let mut cells = column.storage.history.cells(column.oid);
     let fits = match bytes_of(column.storage.cell) {
-        // The text was listed whole. What is left of it must not pass for what its author wrote.
-        Some(bytes) if column.had_lost_part(bytes, timestamp(entry.transaction.time.micros)) => {
-            false
-        }
         Some(bytes) => {
             BlobRef::decode(bytes).is_some()
                 || column.try_read(bytes).is_ok()
