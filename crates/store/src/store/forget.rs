@@ -11,6 +11,7 @@ use crate::read::snapshot::Snapshot;
 use crate::rocks::collected_places::CollectedPlaces;
 use crate::size::Size;
 use crate::store::Store;
+use crate::upgrade::Locals;
 use crate::write::changes::Changes;
 use crate::write::merge::Publisher;
 use crate::write::terms::Terms;
@@ -38,15 +39,24 @@ impl Store {
         publisher.finish(Terms::default(), |_, _| Ok(())).map(drop)
     }
 
-    /// Hides what was hidden when the backup was made that this store was restored from.
+    /// Hides what was hidden when the backup with these `locals` was made. Call it before that is loaded, or the load would take
+    /// those scopes to be up to date.
+    pub fn hide_scopes_of_backup(&self, locals: &Locals) -> Result<()> {
+        self.hide_listed(locals.get(TO_HIDE))
+    }
+
+    /// The same for a folder that a release before 0.5.0 has restored, and that has not been started since.
     pub fn hide_restored_scopes(&self) -> Result<()> {
-        let snapshot = self.snapshot();
-        let Some(encoded) = snapshot.local(TO_HIDE)? else {
+        self.hide_listed(self.snapshot().local(TO_HIDE)?.as_ref())
+    }
+
+    fn hide_listed(&self, list: Option<&Vec<u8>>) -> Result<()> {
+        let Some(encoded) = list else {
             return Ok(());
         };
-        let mut scopes: BTreeSet<ScopeId> = postcard::from_bytes(&encoded)
+        let mut scopes: BTreeSet<ScopeId> = postcard::from_bytes(encoded)
             .map_err(|_| Error::damaged("the list of hidden scopes"))?;
-        let shown = snapshot.shown_scopes();
+        let shown = self.snapshot().shown_scopes();
         scopes.retain(|scope| shown.contains(*scope));
         if scopes.is_empty() {
             return Ok(());
