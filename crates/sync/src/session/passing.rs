@@ -297,7 +297,10 @@ impl Passer {
         // Its maker can send the others just what they lack. This node would send all of a first copy.
         let maker = transfer.first_sender();
         let is_in_reach = || wants.depots_in_reach.lock().values().any(|it| *it == maker);
-        if is_above(maker) && is_in_reach() {
+        // But a regional depot that is in doubt itself has no full one in reach.
+        let needs_help =
+            transfer.doubt().is_some() && authority.role(&maker) == NodeRole::RegionalDepot;
+        if is_above(maker) && is_in_reach() && !needs_help {
             return maker == self.peer;
         }
         if is_above(self.peer) {

@@ -45,6 +45,7 @@ impl Simulation {
             end.session.follow(true);
         }
         self.wait_a_minute();
+        self.trace_waits();
         for node in 0..NODES.len() {
             if self.troubles.losses && self.release_what_no_node_has(node) {
                 self.wait_a_minute();
@@ -100,7 +101,7 @@ impl Simulation {
                 let position = self.fleet.heads(node).get(&last.lane()).copied();
                 assert!(
                     position <= Some(surviving),
-                    "node {node} has some of what is given up after {surviving}: {last:?}"
+                    "node {node} has up to {position:?} of what is given up after {surviving}: {last:?}"
                 );
             }
         }
@@ -118,4 +119,9 @@ fn a_release_spares_what_is_staged_further_down_the_tree() {
     for seed in [1180, 1345] {
         Simulation::chained(seed, false).run();
     }
+}
+
+#[test]
+fn a_tablet_takes_a_regional_depots_doubt_to_a_full_one() {
+    Simulation::chained(60000846, false).run();
 }
