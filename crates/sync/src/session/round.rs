@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
-use siding_store::{NodeId, ScopeSet, Snapshot, Store, without_hidden};
+use siding_store::{NodeId, NodeRole, ScopeSet, Snapshot, Store, without_hidden};
 
 use crate::authority::scopes_of_visitor;
 use crate::error::{Error, Result};
@@ -103,9 +103,11 @@ impl Permissions {
         let may_hand_over =
             !is_within(&involved, &keep) && authority.may_take_over(peer) && !peer_may_go_back;
         ours.read = new_scopes_first(&snapshot, ours.read, &theirs.read)?;
-        // A peer that can take the hidden scopes over needs nothing carried to itself.
+        // A peer that can take the hidden scopes over needs nothing carried to itself. But a regional depot may be held up
+        // too, and have the rows that a full one awaits.
         let mut fetches = ours.read.clone();
-        if !hidden.is_empty() && !may_hand_over {
+        let is_regional = authority.role(peer) == NodeRole::RegionalDepot;
+        if !hidden.is_empty() && (!may_hand_over || is_regional) {
             fetches = fetches.union(&to_carry);
         }
         // The new scopes may wait for a tablet's rows of one that was put off for them. Depots still offer them without it.

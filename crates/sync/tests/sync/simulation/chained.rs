@@ -125,3 +125,8 @@ fn a_release_spares_what_is_staged_further_down_the_tree() {
 fn a_tablet_takes_a_regional_depots_doubt_to_a_full_one() {
     Simulation::chained(60000846, false).run();
 }
+
+#[test]
+fn a_node_carries_a_scope_that_it_hides_from_a_regional_depot_to_a_full_one() {
+    Simulation::chained(60000480, false).run();
+}
