@@ -3,7 +3,7 @@ import os
 import shutil
 import time
 
-from rig import LAN, Profile, answer, by_hand, case, errors, expected_failure, fleet, listed, until
+from rig import LAN, Profile, answer, by_hand, case, errors, fleet, listed, until
 from steps_schema import take_schema
 from steps_promises import DEFECTS, scope_taken_while_away, siding
 
@@ -352,6 +352,20 @@ def late_row_is_lost_with_the_only_depot_of_its_new_scope(f):
     depot.rows("SELECT siding.release('tablet')")
     f.sync(seconds=30)
     f.expect(until(lambda: depot.rows("SELECT 1 FROM defects WHERE id = 1"), 10), "kept: the late row is gone")
+
+
+@case("loss", "PROM-14")
+def returned_row_does_not_go_by_a_mate_that_never_had_it(f):
+    """The mate joins after the rule. The row waits until its author has a scope of its own."""
+    depot, tablet = depot_restored_after_late_row(f, 3)
+    until(lambda: depot.rows("SELECT 1 FROM siding.peers WHERE held_back"), 60)
+    f.add("mate", [depot], (1,))
+    f.require(until(lambda: tablet.rows("SELECT 1 FROM siding.nodes WHERE name = 'mate'"), 30), "set-up: the tablet has not heard")
+    depot.rows("SELECT siding.release('tablet')")
+    f.sync(seconds=30)
+    f.expect(not until(lambda: depot.rows("SELECT 1 FROM defects WHERE id = 1"), 5), "private: the row has gone through the mate's scope")
+    depot.rows("SELECT siding.set_scopes('tablet', ARRAY['1', '99'])")
+    f.expect(until(lambda: depot.rows("SELECT 1 FROM defects WHERE id = 1"), 60), "kept: the late row is gone")
 
 
 @case("loss", "PROM-14")

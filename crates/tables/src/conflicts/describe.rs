@@ -308,13 +308,18 @@ impl<'a> Describer<'a> {
     }
 
     fn add_loss(&mut self, key: RowKey, document: Document) -> Result<()> {
-        let kind = match flaws::outside_tables(self.catalog, key.table.0, &document) {
-            Some(Loss::UpdateOfDeletedRow) => "update_delete",
-            Some(Loss::WriteToDroppedTable | Loss::UnseenDelete) => "schema",
-            None => return Ok(()),
-        };
         let late = flaws::lost_writes(self.catalog, key.table.0, &document);
         let mut late = Vec::from_iter(late.map(|cell| cell.column));
+        // Such values were listed before the delete, or would have been without it.
+        let is_all_unfit = || {
+            let unfit = flaws::listed_cells(self.catalog, key, &document);
+            late.iter().all(|cell| unfit.contains(cell))
+        };
+        let kind = match flaws::outside_tables(self.catalog, key.table.0, &document) {
+            Some(Loss::UpdateOfDeletedRow) if !is_all_unfit() => "update_delete",
+            Some(_) => "schema",
+            None => return Ok(()),
+        };
         late.extend(document.has_unseen_delete().then_some(ColumnId::DELETED));
         // The erased cells that still have a value are the row's key, unless a conversion has taken their place.
         let key_cells = self
@@ -480,7 +485,6 @@ impl<'a> Describer<'a> {
                 }
             }
         }
-        data.extend(self.added(key.table.0, listed.iter().map(|(cell, _)| *cell)));
         data.extend(self.with_distinct_names(key.table.0, listed));
         let fields = data.iter();
         Ok(Json::object(
@@ -497,8 +501,14 @@ impl<'a> Describer<'a> {
     ) -> Vec<(String, Json)> {
         let mut names = HashSet::from_iter(values.iter().map(|(_, (name, _))| name.clone()));
         if names.len() == values.len() {
-            return values.into_iter().map(|(_, field)| field).collect();
+            let added = self.added(table, values.iter().map(|(cell, _)| *cell));
+            return values
+                .into_iter()
+                .map(|(_, field)| field)
+                .chain(added)
+                .collect();
         }
+        let mut amounts = Vec::new();
         let (mut fields, mut columns) = (Vec::<(String, Json)>::new(), HashSet::default());
         for (cell, mut field) in values.into_iter().rev() {
             let column = self.column_ever(table, cell).map(|it| it.oid);
@@ -510,7 +520,16 @@ impl<'a> Describer<'a> {
                 let free = numbered.find(|it| names.insert(it.clone()));
                 field.0 = free.expect("there are more numbers than columns");
             }
+            if self.sum_with_tallies(table, cell).is_some() {
+                amounts.push(Json::String(field.0.as_str().into()));
+            }
             fields.push(field);
+        }
+        if !amounts.is_empty() {
+            fields.push((
+                "_added".to_owned(),
+                Json::Array(amounts.into_iter().collect()),
+            ));
         }
         fields
     }
