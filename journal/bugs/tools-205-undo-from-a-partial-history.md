@@ -8,7 +8,7 @@ Half of a mass delete stayed deleted, and the sound depot then took the transact
 **Cause.** A step of the history said whether it had all that had changed on its node, which is what the feed asks. Undo took that for all that its transactions had done.
 
 **Fix.** A step also says whether it may lack parts of those: its node did not show every scope, it came with a live set whose horizon was past the node's head, a copy lost one of its pages, or its entries of a scope were removed.
-Undo then refuses. A mass delete is refused only if another full depot made it. Otherwise no depot may have more, so it is undone, and a record lets any other depot put back the rows that are left.
+Undo then refuses. No depot may have more of a mass delete, so that is undone with a warning, and a record lets any other depot put back the rows that are left.
 
 **Tests.** `cases_undo_partial_histories.py` and `--case CORE-210`.
 

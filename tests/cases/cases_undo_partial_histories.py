@@ -1,5 +1,7 @@
-"""Undo on a full depot whose history has only a part of the transaction. It must be exact, or refuse."""
-from rig import answer, case, until
+"""Undo on a full depot whose history has only a part of the transaction. It must be exact, refuse, or say where the rest is."""
+import psycopg
+
+from rig import answer, case, connect, until
 from steps_photos import PROMPT
 from steps_store import flip, tables
 from steps_strict import restart
@@ -9,7 +11,7 @@ ROWS = "SELECT * FROM defects ORDER BY id"
 
 
 def make_mistake(f, depot, author, sql):
-    """Returns what takes it back on some node, and on the depot if that one refuses."""
+    """Returns what takes it back on some node, and on the depot if that one refuses or says so."""
     f.settle()
     before = answer(depot, ROWS)
     author.rows(sql)
@@ -18,8 +20,14 @@ def make_mistake(f, depot, author, sql):
 
     def undo_on(node):
         f.agree([depot, node], [ROWS])
-        said = answer(node, undo)
-        if isinstance(said, str):
+        warnings = []
+        with connect(node.port) as session:
+            session.add_notice_handler(lambda notice: warnings.append(notice.message_primary))
+            try:
+                said = session.execute(undo).fetchall()
+            except psycopg.Error as error:
+                said = str(error)
+        if isinstance(said, str) or any("run the same undo there" in it for it in warnings):
             said = answer(depot, undo)
         f.sync()
         wrong = {row[0] for row in set(before) ^ set(answer(depot, ROWS))}

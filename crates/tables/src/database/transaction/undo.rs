@@ -17,7 +17,6 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use siding_members::{Member, Roster};
 use siding_store::{
     Attempt, ColumnId, HistoryEntry, HistorySearch, Location, MassDelete, Operation, RowId, RowKey,
     ScopeId, Store, Version, WriteSet,
@@ -33,7 +32,7 @@ use crate::conflicts::{late_deletes, transaction_id};
 use crate::database::locks::{RowLock, Subject, TableLock, Wait};
 use crate::database::upkeep::late_default;
 use crate::derive::undone;
-use crate::errors::{from_members, from_store};
+use crate::errors::from_store;
 use crate::read::set_aside::Duplicates;
 use crate::read::snapshot::Snapshot;
 use crate::schema::catalog::{Catalog, Oid, ScopeRule, Table};
@@ -91,9 +90,6 @@ impl Transaction {
         let is_unknown = |it: &HistoryEntry| it.operation == Operation::DeleteOfUnknownRow;
         let leaves_remainder =
             is_mass_delete && (work.has_gap || work.entries.iter().any(is_unknown));
-        if leaves_remainder {
-            self.leave_to_author(transaction)?;
-        }
         let follows_own_undo = !self.state.lock().undone.is_empty();
         let mut undo = Undo {
             follows_own_undo,
@@ -141,36 +137,12 @@ impl Transaction {
                 self.record_undone(undone::key(transaction, scope), Record::Done)?;
             }
             if leaves_remainder {
+                let advice = "another full depot may know more of the deleted rows; run the same undo there to bring those back";
+                self.state.lock().warnings.push(advice.to_owned());
                 self.record_undone(undone::key_of_remainder(transaction), Record::Done)?;
             }
         }
         Ok(rows)
-    }
-
-    /// Fails if another full depot has made `transaction`, and so has all of it.
-    fn leave_to_author(&self, transaction: Version) -> Result<()> {
-        let stored = &self.latest().stored;
-        let author = stored
-            .node_of(transaction.author, ScopeId::GLOBAL)
-            .map_err(from_store)?;
-        let (roster, own) = (
-            Roster::new(stored),
-            self.connection.0.database.store().node(),
-        );
-        let members = roster.members().and_then(|all| roster.standing(all, own));
-        let is_author =
-            |it: &Member| Some(it.node) == author && it.node != own && it.may_change_schema();
-        let Some(Member { name, .. }) = members.map_err(from_members)?.into_iter().find(is_author)
-        else {
-            return Ok(());
-        };
-        let error = error!(
-            OBJECT_NOT_IN_PREREQUISITE_STATE,
-            "this depot's history may lack some of the transaction's rows"
-        );
-        Err(error.with_hint(format!(
-            "Undo it on \"{name}\", which made it. If that depot is lost, revoke it first."
-        )))
     }
 
     /// Whether `row` has duplicates in a key that sets those aside, and this transaction has written them all.
