@@ -125,7 +125,13 @@ impl Transaction {
         }
         // As after a merge, the notes have the rows listed.
         self.state.lock().keeps_notes |= shortfalls.has_violation();
-        let warnings = shortfalls.into_warnings(&catalog)?;
+        let mut warnings = shortfalls.into_warnings(&catalog)?;
+        if leaves_remainder
+            && let Some(first) = warnings.first_mut()
+            && has_other_depot(&self.latest().stored, self.database().store().node())?
+        {
+            first.push_str("; another full depot may know more of the deleted rows, so run the same undo there");
+        }
         self.check_constraints(checks)?;
         for (link, child, parent) in strays {
             self.leave_listed(link, child, parent)?;
@@ -137,8 +143,6 @@ impl Transaction {
                 self.record_undone(undone::key(transaction, scope), Record::Done)?;
             }
             if leaves_remainder {
-                let advice = "another full depot may know more of the deleted rows; run the same undo there to bring those back";
-                self.state.lock().warnings.push(advice.to_owned());
                 self.record_undone(undone::key_of_remainder(transaction), Record::Done)?;
             }
         }
