@@ -3,15 +3,17 @@
 //! A migration's later steps need to know, so that they erase nothing which arrived after the copy.
 
 pub(crate) mod flows;
+mod same_row;
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use siding_tables::{Copying, Flow, Oid, Showing, Table, TableLock};
-use siding_values::{Expr, ExprKind};
+use siding_values::{Context, Expr, ExprKind};
 
 use crate::Command;
 use crate::bind::Bound;
-use crate::plan::{Action, Plan, Slot, Step, SubqueryKind, Write, WriteTarget};
+use crate::plan::{Action, Plan, Slot, Step, SubqueryKind, TableSlots, Write, WriteTarget};
 
 /// Traces values back to the columns that they are made of. What only chooses rows is not among those.
 struct Origins<'a> {
@@ -170,9 +172,15 @@ impl<'a> Origins<'a> {
     }
 }
 
-/// Whether `value` is computed from one row's `column` under another name, as `old.qty - 5` is. A mere copy is not, and nor
-/// is a total over rows.
-pub(crate) fn is_computed_from(plan: &Plan, value: &Expr, column: Oid) -> bool {
+/// Whether `value` is computed from the column at `position` of the `own` row under another name, as `old.qty - 5` is. A
+/// mere copy is not, and nor is a total over rows, or what comes from another row.
+pub(crate) fn is_computed_from(
+    plan: &Plan,
+    value: &Expr,
+    own: &TableSlots,
+    position: usize,
+    context: &dyn Context,
+) -> bool {
     let mut origins = Origins::new(plan);
     plan.walk(&mut |node| match &node.step {
         Step::Aggregate(groups) => origins
@@ -184,12 +192,20 @@ pub(crate) fn is_computed_from(plan: &Plan, value: &Expr, column: Oid) -> bool {
         _ => {}
     });
     let (mut is_computed, mut is_part_of_row) = (false, false);
-    let (sources, _) = origins.trace([value], |part| {
+    let (_, slots) = origins.trace([value], |part| {
         is_computed |= matches!(part.kind, ExprKind::Call { .. });
         is_part_of_row |= matches!(part.kind, ExprKind::Field { .. });
     });
     // The trace of one field has the sources of all.
-    is_computed && !is_part_of_row && sources.iter().any(|(it, _)| *it == column)
+    if !is_computed || is_part_of_row {
+        return false;
+    }
+    let ties = LazyCell::new(|| same_row::Ties::new(&origins, context));
+    slots.difference(&origins.excluded).any(|&slot| {
+        matches!(&plan.slots[slot].source, Some((table, at)) if (table.oid, *at) == (own.table.oid, position))
+            && !origins.dead_ends.contains(&slot)
+            && ties.is_one_row(&own.table, (own.first, slot - position), position)
+    })
 }
 
 /// The tables and columns that the result's values are made of, each with its table.

@@ -14,7 +14,9 @@ use super::lock::still_qualifies;
 use super::scan::{as_row_id, row_id_value};
 use super::{Input, Operator, Run, evaluate_lazily_into};
 use crate::copying::is_computed_from;
-use crate::plan::{Action, Clause, OnConflict, Plan, Slot, Write, WriteTarget, reads_any};
+use crate::plan::{
+    Action, Clause, OnConflict, Plan, Slot, TableSlots, Write, WriteTarget, reads_any,
+};
 use crate::{Command, Event};
 
 pub struct WriteRows<'p> {
@@ -274,7 +276,12 @@ impl<'p> WriteRows<'p> {
                         is_computed_from(
                             plan,
                             own_output(value, (shared, plan)).unwrap_or(value),
-                            table.columns[position].oid,
+                            &TableSlots {
+                                table: table.clone(),
+                                first: self.write.first,
+                            },
+                            position,
+                            run,
                         )
                     };
                     self.is_unread(value, position, (shared, plan))
@@ -482,6 +489,7 @@ impl<'p> Operator<'p> for WriteRows<'p> {
                     Some(effects(run).begin(run.session(), &self.write.target, event, &updated)?);
             }
         }
+        self.reads_by_alias.get_mut().clear();
         self.overwritten.forget();
         self.input.open(run, frame)
     }
