@@ -72,6 +72,27 @@ def undo_heeds_the_check_of_a_domain(f):
     undo_against_a_new_check(f, "ALTER DOMAIN depth ADD CHECK (VALUE > 0)")
 
 
+@case("wrong", "CORE-206")
+def undo_heeds_a_domain_within_an_array_or_a_record(f):
+    """PostgreSQL adds no check to such a domain, so the check is made on the other side of a fork."""
+    depot = f.add("depot")
+    depot.rows("CREATE DOMAIN depth AS int")
+    second = f.add("second", [depot])
+    f.settle()
+    second.cut()
+    depot.rows("CREATE TYPE span AS (note text, mm depth)")
+    repairs = {}
+    for n, (kind, value) in enumerate([("depth[]", "{1,-1}"), ("span", "(a,-1)"), ("span[]", '{"(a,-1)"}')]):
+        depot.run([f"CREATE TABLE readings{n} (mm {kind})", f"INSERT INTO readings{n} VALUES ('{value}')", f"UPDATE readings{n} SET mm = NULL"])
+        repairs[kind] = last_id(depot)
+    second.run(["SELECT siding.take_schema()", "ALTER DOMAIN depth ADD CHECK (VALUE > 0)"])
+    second.heal()
+    f.sync()
+    for kind, repair in repairs.items():
+        state = depot.state(f"SELECT siding.undo('{repair}')")
+        f.expect(state in ("23514", "55000"), f"checks: the undo of a {kind} gave {state}")
+
+
 @case("held", "CORE-206")
 def undo_heeds_the_check_of_a_table(f):
     undo_against_a_new_check(f, "ALTER TABLE readings ADD CHECK (mm > 0)")

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use siding_store::{BlobRef, ColumnId, HistoryEntry, HistoryValue, Operation, RowId};
-use siding_values::{Coercion, Result, Value, cell};
+use siding_values::{Coercion, Context, Result, Type, Value, cell};
 
 use super::shortfalls::Shortfall;
 use super::{Undo, values};
@@ -88,13 +88,27 @@ impl Undo<'_> {
 
     /// A statement's values meet their domains as they are cast. An old value may be from before one of the constraints.
     pub(super) fn check_domain(&mut self, column: &Column, value: &Value) -> Result<()> {
-        let domain = &column.data_type;
-        if domain.as_domain().is_none() || value.is_lazy() || column.generated.is_some() {
+        if value.is_lazy() || column.generated.is_some() {
             return Ok(());
         }
-        let checked = value
-            .clone()
-            .cast(domain.base(), domain, Coercion::Assignment, self.context);
-        self.shortfalls.judge(checked.map(drop))
+        let checked = check_domains_in(value, &column.data_type, self.context);
+        self.shortfalls.judge(checked)
     }
+}
+
+/// Checks the domain that `ty` is, and those of its elements and fields.
+fn check_domains_in(value: &Value, ty: &Type, context: &dyn Context) -> Result<()> {
+    if let (Some(array), Some(element)) = (value.as_array(), ty.element()) {
+        for part in array.elements() {
+            check_domains_in(part, &element, context)?;
+        }
+    } else if let (Some(record), Some(fields)) = (value.as_record(), ty.fields()) {
+        for (part, field) in record.values.iter().zip(fields) {
+            check_domains_in(part, &field.ty, context)?;
+        }
+    }
+    if ty.as_domain().is_some() {
+        (value.clone()).cast(ty.base(), ty, Coercion::Assignment, context)?;
+    }
+    Ok(())
 }
