@@ -7,4 +7,3 @@
 - **What failed:** It first dismissed other values too, even one that no longer fitted its column (CORE-232, from an independent model-run test). Those now stay listed.
 - **Test:** `--case CORE-202 --case CORE-232`, and the seeded `undo_keeps_or_lists_all_concurrent_writes`.
 - **Cost:** In a table with a sum, one more look-up for each restored row, and a search of the history for each that has a late update.
-- **Still open, as CORE-233:** A deleted row's entry has all that its node has added since it started. If only some of that came back, the entry overstates what is lost. A tally is one cell, which can be dismissed only whole, and its next form can arrive after the undo.

@@ -62,23 +62,35 @@ def late_update_is_listed_after_the_undo_of_an_undo(f):
     expect_note(f, depot)
 
 
-def undo_between_additions(f, is_first_early):
+def undo_between_additions(f, is_first_early, is_undo_early=False, is_read_on_tablet=False):
     depot, tablet, faulty = two_offline_tablets(f, SUM)
     faulty.rows("DELETE FROM stock WHERE id = 1")
     tablet.rows("UPDATE stock SET qty = qty - 5 WHERE id = 1")
     deliver(f, *[tablet] * is_first_early)
     tablet.rows("UPDATE stock SET qty = qty - 7 WHERE id = 1")
-    deliver(f, faulty, tablet)
+    deliver(f, faulty, *[tablet] * (not is_undo_early))
     undo_last(depot, "delete")
-    shown = depot.one("SELECT qty FROM stock WHERE id = 1")
-    lost = depot.one("SELECT coalesce(sum((row_data->>'qty')::int), 0) FROM siding.conflicts")
+    deliver(f, *[tablet] * (is_undo_early or is_read_on_tablet))
+    reader = tablet if is_read_on_tablet else depot
+    shown = reader.one("SELECT qty FROM stock WHERE id = 1")
+    lost = reader.one("SELECT coalesce(sum((row_data->>'qty')::int), 0) FROM siding.conflicts")
     f.expect(shown + lost == 88, f"counts-once: 12 of 100 were taken, the row has {shown}, and {lost} is listed as not applied")
+
+
+@case("wrong", "CORE-233")
+def additions_on_both_sides_of_an_undone_delete_count_once(f):
+    undo_between_additions(f, True)
+
+
+@case("wrong", "CORE-233")
+def addition_that_arrives_after_the_undo_is_listed_alone(f):
+    undo_between_additions(f, True, is_undo_early=True)
 
 
 @expected_failure
 @case("wrong", "CORE-233")
-def additions_on_both_sides_of_an_undone_delete_count_once(f):
-    undo_between_additions(f, True)
+def tablet_lists_only_the_additions_that_an_undo_has_not_brought_back(f):
+    undo_between_additions(f, True, is_read_on_tablet=True)
 
 
 @case("held", "CORE-233")

@@ -15,9 +15,9 @@ use siding_store::{
 };
 use siding_values::{BlobSource, Context, Json, LargeValue, NoSession, Result, Type, Value, cell};
 
-use super::Conflict;
 use super::hearing::Hearing;
 use super::verify::{Suspect, index_of};
+use super::{Conflict, undone};
 use crate::derive::flaws::{self, Flaw, Loss};
 use crate::errors::{from_members, from_store, vanished};
 use crate::read::snapshot::Snapshot;
@@ -475,7 +475,8 @@ impl<'a> Describer<'a> {
             }
             Shown::Cells(columns) => {
                 for cell in columns.iter().filter_map(|it| document.cell(*it)) {
-                    listed.push((cell.column, self.value(key, cell.column, &cell.value)));
+                    let bytes = self.without_restored(key, cell)?;
+                    listed.push((cell.column, self.value(key, cell.column, &bytes)));
                 }
                 if document.has_unseen_delete() {
                     data.push((
@@ -490,6 +491,17 @@ impl<'a> Describer<'a> {
         Ok(Json::object(
             fields.map(|(name, value)| (name.as_str(), value.clone())),
         ))
+    }
+
+    /// A deleted row's cell, less the additions that an undo has brought back if it is a tally.
+    fn without_restored<'c>(&self, key: RowKey, late: &'c Cell) -> Result<Cow<'c, [u8]>> {
+        if self.sum_with_tallies(key.table.0, late.column).is_some()
+            && let Some(restored) = undone::restored_of(&self.snapshot.stored, key, late)?
+            && let Some(total) = sums::finite(&sums::amount_of(&late.value))
+        {
+            return Ok(cell::to_vec(&total.subtract(&restored)?.into()).into());
+        }
+        Ok(Cow::Borrowed(&late.value))
     }
 
     /// Of two values of one column, the later counts. But a dropped column and its successor can have one name, and

@@ -12,12 +12,13 @@
 use std::collections::BTreeSet;
 
 use siding_store::{
-    ColumnId, Document, Location, RowId, RowKey, ScopeId, Snapshot, TableId, Version, WriteSet,
-    WriterId,
+    Cell, ColumnId, Document, Location, RowId, RowKey, ScopeId, Snapshot, TableId, Version,
+    WriteSet, WriterId,
 };
-use siding_values::{Result, Type, Value, cell};
+use siding_values::{Numeric, Result, Type, Value, cell};
 
 use crate::errors::from_store;
+use crate::schema::sums;
 
 const TABLE: TableId = TableId(30);
 const ROWS: TableId = TableId(31);
@@ -54,6 +55,25 @@ pub(crate) fn key_of_sums(transaction: Version, row: RowKey) -> RowKey {
     RowKey::new(ROWS, RowId::named(&[&name]))
 }
 
+/// The record of how much of the additions in a deleted row's `tally` came back with that row.
+pub(crate) fn key_of_tally(row: RowKey, tally: &Cell) -> RowKey {
+    let (column, run) = (
+        tally.column.0.to_be_bytes(),
+        tally.version.author.0.to_be_bytes(),
+    );
+    let name = RowId::named(&[&key_of_restored(row).to_bytes(), &column, &run]);
+    RowKey::new(ROWS, name)
+}
+
+/// The amount in that record.
+pub(crate) fn restored_of(stored: &Snapshot, row: RowKey, tally: &Cell) -> Result<Option<Numeric>> {
+    let record = stored
+        .document(key_of_tally(row, tally))
+        .map_err(from_store)?;
+    let first = record.columns().min_by_key(|cell| cell.version);
+    Ok(first.and_then(|it| sums::decode_number(&it.value)))
+}
+
 /// The id under which an undo has put the deleted `row` back.
 pub(crate) fn restored_as(stored: &Snapshot, row: RowKey) -> Result<Option<RowId>> {
     Ok(new_id(
@@ -80,12 +100,11 @@ pub(crate) fn has(stored: &Snapshot, key: RowKey) -> Result<bool> {
 }
 
 pub(crate) fn write(
-    (key, new_id): (RowKey, Option<RowId>),
+    (key, value): (RowKey, Value),
     writer: WriterId,
     draft: &mut WriteSet,
 ) -> Result<()> {
     let column = ColumnId(ColumnId::FIRST_USER.0 + writer.0 as u32 % COLUMNS);
-    let value = new_id.map_or(Value::Bool(true), |id| Value::Uuid(id.0.to_be_bytes()));
     let values = [(column, cell::to_vec(&value))];
     let written = draft.update(key, Document::EMPTY, Location::of(ScopeId::DEPOTS), values);
     written.map_err(from_store)

@@ -192,7 +192,7 @@ fn encode_number(number: &Numeric) -> Vec<u8> {
     cell::to_vec(&number.clone().into())
 }
 
-fn decode_number(bytes: &[u8]) -> Option<Numeric> {
+pub(crate) fn decode_number(bytes: &[u8]) -> Option<Numeric> {
     let bytes = Some(bytes).filter(|it| !it.is_empty())?;
     finite(&cell::decode(bytes, &Type::NUMERIC).ok()?)
 }
@@ -237,6 +237,11 @@ fn seen_in(base: &[u8]) -> Numeric {
 /// The total of the tally with these bytes, as a `numeric`.
 pub(crate) fn amount_of(tally: &[u8]) -> Value {
     Tally::decode(tally).map(|it| it.total).into()
+}
+
+/// Whether the writer of this tally knew of no set, so that all which it has done to the sum is in it.
+pub(crate) fn follows_no_set(tally: &Cell) -> bool {
+    Tally::of(tally).since_set.is_none()
 }
 
 /// The greatest or the least value of a type of numbers.

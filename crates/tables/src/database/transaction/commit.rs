@@ -346,7 +346,7 @@ impl Transaction {
             let records = state
                 .undone
                 .iter()
-                .map(|(key, (_, record))| (*key, *record));
+                .map(|(key, (_, record))| (*key, record.clone()));
             super::undo::write_records(self.database().store(), records, &mut draft)?;
         }
         let hidden_deletes = state.hidden_deletes.clone();

@@ -21,7 +21,7 @@ use siding_store::{
     Attempt, ColumnId, HistoryEntry, HistorySearch, Location, MassDelete, Operation, RowId, RowKey,
     ScopeId, Store, Version, WriteSet,
 };
-use siding_values::{Context, Error, Result, Value, cell, error};
+use siding_values::{Context, Error, Numeric, Result, Value, cell, error};
 
 use self::shortfalls::{Shortfall, Shortfalls};
 use self::values::{Comparison, Reversal};
@@ -56,10 +56,12 @@ struct Undo<'a> {
 }
 
 /// What an undo leaves in the depots' scope.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(super) enum Record {
     Done,
     RestoredAs(RowId),
+    /// So much of a tally has come back with its row.
+    Amount(Numeric),
     /// This other transaction has deleted that row too.
     OtherDelete(RowKey, Version),
 }
@@ -555,8 +557,11 @@ pub(super) fn write_records(
     let writer = store.writers()[0];
     let mut write = |draft: &mut WriteSet| {
         records.try_for_each(|(key, record)| match record {
-            Record::Done => undone::write((key, None), writer, draft),
-            Record::RestoredAs(row) => undone::write((key, Some(row)), writer, draft),
+            Record::Done => undone::write((key, Value::Bool(true)), writer, draft),
+            Record::RestoredAs(row) => {
+                undone::write((key, Value::Uuid(row.0.to_be_bytes())), writer, draft)
+            }
+            Record::Amount(amount) => undone::write((key, amount.into()), writer, draft),
             Record::OtherDelete(row, delete) => late_deletes::write(row, delete, draft),
         })
     };

@@ -1,18 +1,21 @@
 //! Additions that a delete did not see, but that reached this depot before it. They come back with the row, so whoever
 //! went by their entry would count them twice. Other values do no harm by staying listed.
 
-use siding_store::{Cell, HistoryEntry, Version};
-use siding_values::Result;
+use std::sync::Arc;
 
-use super::Undo;
+use siding_store::{Cell, HistoryEntry, Version};
+use siding_values::{Numeric, Result};
+
+use super::{Record, Undo, undone, values};
 use crate::errors::from_store;
 use crate::schema::catalog::Table;
+use crate::schema::sums;
 
 impl Undo<'_> {
     /// To be called when the row of `delete` has been put back.
     pub(super) fn dismiss_applied_updates(
         &self,
-        table: &Table,
+        table: &Arc<Table>,
         delete: &HistoryEntry,
     ) -> Result<()> {
         if table.layout.sums.is_empty() {
@@ -34,10 +37,46 @@ impl Undo<'_> {
                     .iter()
                     .any(|it| it.transaction == cell.version.transaction())
         };
+        for (position, sum) in table.sums() {
+            for tally in row.all_cells() {
+                if tally.column != sum.cells.tallies || !is_late(tally) {
+                    continue;
+                }
+                // Even one that is dismissed is listed again when its run's next addition arrives.
+                let amount = match is_applied(tally) {
+                    true => sums::finite(&sums::amount_of(&tally.value)),
+                    false => applied_part(table, position, tally, &updates)?,
+                };
+                if let Some(amount) = amount.filter(|it| !it.is_zero()) {
+                    let record = undone::key_of_tally(delete.key, tally);
+                    self.by.record_undone(record, Record::Amount(amount))?;
+                }
+            }
+        }
         row.retain(|cell| !is_late(cell) || is_applied(cell));
         if row.all_cells().any(is_late) {
             self.by.dismiss_part(table, delete.key, row);
         }
         Ok(())
     }
+}
+
+/// What the run of `tally` had added to the living row, by that row's `updates`. `None` if one of those may be a set.
+fn applied_part(
+    table: &Arc<Table>,
+    position: usize,
+    tally: &Cell,
+    updates: &[HistoryEntry],
+) -> Result<Option<Numeric>> {
+    let (cell, mut amount) = (table.columns[position].storage.cell, Numeric::ZERO);
+    for update in updates {
+        if update.transaction.author == tally.version.author
+            && update.transaction < tally.version.transaction()
+            && update.values.iter().any(|it| it.column == cell)
+            && let Some(change) = values::change_of_sum(table, update, position)?
+        {
+            amount = amount.add(&change)?;
+        }
+    }
+    Ok(sums::follows_no_set(tally).then_some(amount))
 }

@@ -109,13 +109,8 @@ impl Comparison<'_> {
     fn reversal_of_sum(&self, position: usize) -> Result<Option<Reversal>> {
         let (row, entry) = (self.row, self.entry);
         let column = &row.table.columns[position];
-        let (old, new) = (
-            old_values(&row.table, entry)?,
-            new_values(&row.table, entry)?,
-        );
-        let [Some(old), Some(new), Some(now)] =
-            [&old, &new, &row.values].map(|values| sums::finite(&values[position]))
-        else {
+        let change = change_of_sum(&row.table, entry, position)?;
+        let Some((change, now)) = change.zip(sums::finite(&row.values[position])) else {
             return Ok(None);
         };
         let is_set_here = CellList::SET.has(&row.version, column.storage.cell)
@@ -139,14 +134,8 @@ impl Comparison<'_> {
             }
             _ => {}
         }
-        let recorded = (entry.values.iter()).find(|it| it.column == column.storage.cell);
-        let exact = |shown: Numeric, bytes: Option<&CellValue>| {
-            shown.add(&bytes.map_or(Numeric::ZERO, |it| RecordedSum::excess(it)))
-        };
-        let old = exact(old, recorded.and_then(|it| it.old.as_ref()))?;
-        let new = exact(new, recorded.and_then(|it| it.new.as_ref()))?;
         let excess = excess(row, position)?;
-        let total = now.add(&excess)?.add(&old.subtract(&new)?)?;
+        let total = now.add(&excess)?.subtract(&change)?;
         let total = sums::fit(total, &column.data_type)?;
         // A set is taken back by a set. After an overflow, an addition would be only the step from the type's limit.
         Ok(Some(if setter == Writer::Earlier && excess.is_zero() {
@@ -261,6 +250,26 @@ impl Comparison<'_> {
         let written = new_values(&self.row.table, self.entry)?;
         Ok(written[position].is_identical(&self.row.values[position]))
     }
+}
+
+/// By how much an update has raised the sum at `position`. `None` if a total is no number.
+pub(super) fn change_of_sum(
+    table: &Arc<Table>,
+    entry: &HistoryEntry,
+    position: usize,
+) -> Result<Option<Numeric>> {
+    let column = &table.columns[position];
+    let totals = [old_values(table, entry)?, new_values(table, entry)?];
+    let [Some(old), Some(new)] = totals.map(|values| sums::finite(&values[position])) else {
+        return Ok(None);
+    };
+    let recorded = (entry.values.iter()).find(|it| it.column == column.storage.cell);
+    let exact = |shown: Numeric, bytes: Option<&CellValue>| {
+        shown.add(&bytes.map_or(Numeric::ZERO, |it| RecordedSum::excess(it)))
+    };
+    let old = exact(old, recorded.and_then(|it| it.old.as_ref()))?;
+    let new = exact(new, recorded.and_then(|it| it.new.as_ref()))?;
+    new.subtract(&old).map(Some)
 }
 
 /// The entry's old cell of `column`, if that was listed because a conversion loses a part of it.
