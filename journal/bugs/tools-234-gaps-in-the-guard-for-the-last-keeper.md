@@ -11,3 +11,15 @@
 **Tests.** `cases_photos_retired_keepers.py`.
 
 **Cost.** A connected depot that keeps writing attachments can be revoked only by force.
+
+## From a third depot
+
+**How it showed.** A depot with `--attachments-mb` revoked the old keeper, whose successor had 0 of 30 photographs.
+
+**Cause.** The guard went by what the revoker has yet to fetch, and such a depot fetches nothing.
+
+**Fix.** If it knows of any attachment, it refuses to revoke a connected keeper, unless another connected one has had those scopes for as long. The error says to revoke on the successor.
+
+**Cost.** It refuses even when the successor has everything, since no message tells it so.
+
+**What is left.** A revoker that has no connection to the keeper cannot tell it from a dead one, which must stay revocable. An expected failure shows that. And an older keeper is taken to have what the revoked one has just written.

@@ -1,6 +1,6 @@
 """Ways in which a connected keeper is revoked, without force, before its successor has the photographs."""
-from rig import Profile, case
-from steps_photos import ATTACH, MB, SCOPE, TABLE, local, set_mode, siding, take
+from rig import Profile, case, expected_failure
+from steps_photos import ATTACH, MB, SCOPE, TABLE, local, read, set_mode, siding, take
 from steps_strict import restart
 from steps_sync import founder
 
@@ -45,3 +45,42 @@ def restarted_successor_spares_the_last_keeper_of_earlier_photographs(f):
     restart(new)
     f.sync()
     is_refused(f, new, new)
+
+
+def add_third(f, *peers):
+    third = f.add("third", list(peers), flags=["--attachments-mb", "1"])
+    f.settle()
+    return third
+
+
+@case("loss", "TOOLS-235")
+def depot_that_keeps_no_attachments_revokes_the_last_keeper(f):
+    old, new = old_and_new(f, PHOTOS)
+    third = add_third(f, old)
+    assert read(third, 0) == read(old, 0)
+    is_refused(f, third, new)
+    f.expect(third.state("SELECT siding.revoke('old', force => true)") != "55000", "forced: it is still refused")
+
+
+@case("held", "TOOLS-235")
+def depot_that_keeps_no_attachments_revokes_a_later_keeper(f):
+    old, new = old_and_new(f, [0])
+    new.stop()
+    third = f.add("third", [old, new], flags=["--attachments-mb", "1"])
+    assert read(third, 0) == read(old, 0)
+    new.start()
+    f.sync()
+    third.rows("SELECT siding.revoke('new')")
+
+
+@case("held", "TOOLS-235")
+def depot_that_keeps_no_attachments_revokes_a_keeper_of_none(f):
+    old, _ = old_and_new(f, [])
+    add_third(f, old).rows("SELECT siding.revoke('old')")
+
+
+@expected_failure
+@case("loss", "TOOLS-235")
+def third_depot_that_reaches_only_the_successor_revokes_the_last_keeper(f):
+    old, new = old_and_new(f, PHOTOS)
+    is_refused(f, add_third(f, new), new)

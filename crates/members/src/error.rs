@@ -27,6 +27,11 @@ pub enum Error {
     )]
     LastKeeper(String),
     #[error(
+        "this depot is no keeper of attachments, so it cannot tell whether \"{0}\" is the last to have some; revoke it on \
+         the keeper that succeeds it, or if it is stolen, add force => true"
+    )]
+    UnjudgedKeeper(String),
+    #[error(
         "the disk is full, so the revocation is not saved. This node refuses \"{0}\" already, and tells its peers; \
          repeat the call on another depot, or here once there is room"
     )]
@@ -48,7 +53,10 @@ impl Error {
     pub fn sqlstate(&self) -> &'static str {
         match self {
             Self::BadInvite | Self::Invalid(_) => "22023",
-            Self::NotEnrolled | Self::LastFullDepot(_) | Self::LastKeeper(_) => "55000",
+            Self::NotEnrolled
+            | Self::LastFullDepot(_)
+            | Self::LastKeeper(_)
+            | Self::UnjudgedKeeper(_) => "55000",
             Self::RevocationNotSaved(_) => "53100",
             Self::Denied(_) => "42501",
             Self::UnknownNode(_) => "42704",

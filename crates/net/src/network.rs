@@ -246,6 +246,8 @@ impl Network {
                         .has_yet_to_fetch_from(peer, self.has_scopes_since())?
                 {
                     return Err(siding_members::Error::LastKeeper(name.to_owned()).into());
+                } else if self.cannot_judge_keeper(peer)? {
+                    return Err(siding_members::Error::UnjudgedKeeper(name.to_owned()).into());
                 }
             }
         }
@@ -268,6 +270,30 @@ impl Network {
             revoked.insert(*key);
         }
         Ok(revoked)
+    }
+
+    /// A depot that is no keeper does not know how far one has got in fetching from another. So this tells whether `peer` is a
+    /// connected keeper in a fleet with attachments, and no other has had its scopes for as long.
+    fn cannot_judge_keeper(&self, peer: NodeId) -> Result<bool> {
+        let (node, keepers) = (&self.node, self.blobs().connected_keepers());
+        let is_open = !keepers.contains(&node.id) && keepers.contains(&peer);
+        let Some(leaving) = node.authority.member(peer).filter(|_| is_open) else {
+            return Ok(false);
+        };
+        let mut members = keepers.iter().filter_map(|it| node.authority.member(*it));
+        if members.any(|it| {
+            it.node != peer
+                && it.holdings.includes(&leaving.holdings)
+                && it.has_scopes_since() <= leaving.has_scopes_since()
+        }) {
+            return Ok(false);
+        }
+        for blob in node.store.snapshot().blobs(None) {
+            if let (_, true) = blob? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// How many attachments a keeper lacks, at the least, that are older than its scopes. Their authors may have let go of them.

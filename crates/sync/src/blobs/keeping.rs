@@ -100,6 +100,14 @@ impl Exchange {
         Ok(count)
     }
 
+    /// The keepers that this node hears from, and itself if it is one.
+    pub fn connected_keepers(&self) -> Vec<NodeId> {
+        let is_heard = |it: &&Link| it.role.is_keeper && !it.is_closed && !it.is_silent;
+        let state = self.state.lock();
+        let peers = state.links.values().filter(is_heard).map(|it| it.peer);
+        Vec::from_iter(peers.chain(state.role.is_keeper.then(|| self.store.node())))
+    }
+
     /// Whether `peer` is connected, and may be the only keeper with some of those, or with some that it has written.
     pub fn has_yet_to_fetch_from(&self, peer: NodeId, since: u64) -> Result<bool> {
         let is_source = |link: &Link| link.peer == peer && !link.is_closed && !link.is_silent;
