@@ -10,4 +10,4 @@
 
 **Tests.** `--case CORE-40`.
 
-**Cost.** The original of a masked sum still goes with its row.
+**Cost.** A migration now replaces what its `USING` masks. But a sum's original still goes with its row if a cast has only rounded it, or an earlier release masked it. Both have expected failures.

@@ -11,7 +11,7 @@
 | 235 | A statement trigger fired twice beside an `UPDATE OF` trigger. | Each set of triggers had its own end. | A table and an event share one. |
 | 236 | That of an unread `WITH` query fired too early. | All ends were queued together. | Each is queued when its write ends. |
 | 237 | An imported definer named the importer. | The import leaves owners out. | It sets those of definers. |
-| 238 | An imported partition's trigger gets the parent as `TG_TABLE_NAME`. | Partitions become views. | None. The report names it among the differences. |
+| 238 | An imported partition's trigger gets the parent as `TG_TABLE_NAME`. | Partitions become views. | None. The report names it among the differences, and an expected failure shows it. |
 
 **Tests.** Each has cases under its number.
 

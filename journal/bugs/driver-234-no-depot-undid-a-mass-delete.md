@@ -11,3 +11,5 @@
 **Tests.** `--case DRIVER-234` and `--case DRIVER-239`. TOOLS-206's cases now repeat the call on that warning too, and still demand every row.
 
 **Cost.** A mass undo on a restored depot can take two calls.
+
+**What is left of TOOLS-206.** The second call puts back only deleted rows. `second_depot_takes_back_a_mass_deletes_update_that_the_first_lacked` is its expected failure.

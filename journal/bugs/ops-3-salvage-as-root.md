@@ -10,4 +10,4 @@
 
 **Tests.** `--case OPS-3`, and `--case TOOLS-3` with 0.4.0's binary.
 
-**Cost, and what is left.** If root's salvage is killed, it must be run again before the service starts. Changing to the owner's user would cover that, but fails where only root can reach the folder, as with a container's volume.
+**Cost, and what is left.** If root's salvage is killed, it must be run again before the service starts. Changing to the owner's user would cover that, but fails where only root can reach the folder, as with a container's volume. `service_does_not_start_after_roots_salvage_is_killed` is its expected failure.

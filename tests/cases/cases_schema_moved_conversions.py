@@ -1,9 +1,13 @@
 """A row that moves keeps the values which a change of type has converted."""
 
-from rig import case, listed
+from cases_upgrades_rolling import NEEDS_BINARY, old_release
+from rig import by_hand, case, expected_failure, listed
+from steps_privacy import SHARED, files_with
+from steps_strict import restart
 from steps_sync import DEFECTS, founder
 
 ROUNDED, CAST = "round(qty)", "qty::int"
+SUM = "SELECT siding.set_merge('pay', 'total', 'sum')"
 
 
 def move_stock(f, using, *moves):
@@ -30,6 +34,47 @@ def new_scope_rule_keeps_a_sum_that_was_once_rounded(f):
 @case("held")
 def moves_keep_a_sum_that_was_once_cast(f):
     move_stock(f, CAST, "UPDATE stock SET region = 2", "SELECT siding.set_scope_column('stock', 'store')")
+
+
+def move_a_masked_number(f, *policy, using="round(total, -4)", upgrade_to=None):
+    exact = "48213.739182645509172836451927"
+    depot, tablet = f.pair("CREATE TABLE pay (id int PRIMARY KEY, region int NOT NULL, note text, total numeric NOT NULL)",
+                           "SELECT siding.set_scope_column('pay', 'region')", f"INSERT INTO pay VALUES (1, 2, '{SHARED}', {exact})")
+    depot.rows(f"ALTER TABLE pay ALTER total TYPE int USING {using}")
+    if upgrade_to:
+        f.opts.bin = upgrade_to
+        restart(depot)
+        restart(tablet)
+    depot.run([*policy, "UPDATE pay SET region = 1"])
+    f.sync()
+    assert tablet.one("SELECT total FROM pay") == depot.one(f"SELECT {using} FROM (VALUES ({exact})) pay (total)")
+    tablet.kill()
+    assert files_with(tablet, SHARED), "the folder cannot be searched"
+    f.expect(not files_with(tablet, exact), f"private: the tablet has the original, in {files_with(tablet, exact)}")
+
+
+@case("hole", "CORE-40")
+def row_moves_without_the_original_of_a_masked_sum(f):
+    move_a_masked_number(f, SUM)
+
+
+@expected_failure
+@case("hole", "CORE-40")
+def row_moves_without_what_a_cast_has_rounded_off_a_sum(f):
+    move_a_masked_number(f, SUM, using="total::int")
+
+
+@expected_failure
+@by_hand(NEEDS_BINARY)
+@case("hole", "CORE-40")
+def row_moves_without_the_original_of_a_sum_that_an_earlier_release_masked(f):
+    new, f.opts.bin = f.opts.bin, old_release()[1]
+    move_a_masked_number(f, SUM, upgrade_to=new)
+
+
+@case("held", "CORE-40")
+def row_moves_without_the_original_of_a_masked_number(f):
+    move_a_masked_number(f)
 
 
 def convert_on_both_sides(f, update, using="trim(note)", note=" 7"):
