@@ -1,5 +1,5 @@
 """Late values under a change of type."""
-from rig import answer, case
+from rig import answer, case, until
 
 
 def shortened(f, using, to="varchar(11)"):
@@ -108,3 +108,20 @@ def late_value_of_any_type_is_listed_whole_unless_it_survives(f):
             f.expect(values[:2] == values[2:], f"converted: {conversion} gives {values}")
             entries = node.rows(f"SELECT row_data FROM siding.conflicts WHERE table_name = 't{n}'")
             f.expect(entries == whole[n], f"listed: {conversion} lists {entries}")
+
+
+@case("held", "FIELD-4")
+def value_that_a_migration_has_rounded_is_never_listed_later(f):
+    depot, tablet = f.pair("CREATE TABLE gaps (id int PRIMARY KEY, region int, mm numeric NOT NULL, cm int)", "CREATE INDEX ON gaps (mm)", scopes=(1, 2))
+    tablet.run(["INSERT INTO gaps VALUES (1, 1, 12.6)"])
+    f.sync()
+    undo = "SELECT siding.undo((SELECT transaction_id FROM siding.history WHERE operation = 'delete' ORDER BY written_at DESC LIMIT 1))"
+    for step in [["ALTER TABLE gaps ALTER mm TYPE int"], ["ALTER TABLE gaps ALTER mm TYPE bigint"], ["SELECT siding.set_scope_column('gaps', 'region', freeze => true)"],
+                 ["UPDATE gaps SET region = 2"], ["ALTER TABLE gaps ALTER cm TYPE int USING mm / 10"], ["DELETE FROM gaps", undo],
+                 ["SELECT siding.set_merge('gaps', 'mm', 'sum')", "UPDATE gaps SET mm = mm + 1", "UPDATE gaps SET mm = mm - 1"]]:
+        depot.run(step)
+        f.require(until(lambda: not depot.rows("SELECT FROM siding.rules WHERE rule = 'closed_rows'"), 60), "set-up: the row is still closed")
+        f.sync()
+        for node in f.nodes:
+            got = node.rows("SELECT mm FROM gaps WHERE mm = 13"), node.rows("TABLE siding.conflicts"), node.rows("SELECT * FROM siding.check()")
+            f.expect(got == ([(13,)], [], []), f"converted: after {step}, {node.name} has {got}")
