@@ -63,6 +63,6 @@ Those, a drop in another session, and a `DELETE` after an export (SCHEMA-28) sti
 Five controls demanded an empty list after such a drop. They now demand that no row is listed. A look-up by key counts in its own session too, by a version vector that may be a second old.
 It costs an entry to dismiss, and a look at the writer of each cell that is dropped, which was not measured.
 
-What remains: the values themselves last only as long as the history. And a write that an unnoticed copy missed gets no entry if a later, noticed copy has read it.
+What remains: the values themselves last only as long as the history. And a write that an unnoticed copy missed gets no entry if a later, noticed copy has its column.
 
 A second reader agreed to the changes of tests.

@@ -1,5 +1,5 @@
 """A row is deleted while it has a late value that reads as converted and is listed whole."""
-from rig import case, expected_failure, listed
+from rig import case, listed
 from steps_schema import migrated_while_offline
 
 NOTE = "safe to run: NO, the rail is broken"
@@ -18,7 +18,6 @@ def stays_listed_whole(f, sql):
     f.expect(NOTE in str(listed(depot)), f"listed-whole: the depot lists {listed(depot)}")
 
 
-@expected_failure
 @case("loss", "CORE-271")
 def cut_text_stays_listed_whole_after_its_row_is_deleted(f):
     stays_listed_whole(f, "DELETE FROM notes")

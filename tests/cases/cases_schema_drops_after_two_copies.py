@@ -2,7 +2,7 @@
 import time
 
 from fleet import connect
-from rig import case, expected_failure, listed
+from rig import case, listed
 
 
 def missed_by_a_clients_copy(f):
@@ -28,13 +28,11 @@ def drop_after(f, sql):
     expect_an_entry(f, depot)
 
 
-@expected_failure
 @case("loss", "CORE-272")
 def drop_after_a_copy_of_the_keys_alone_leaves_an_entry(f):
     drop_after(f, "CREATE TABLE migrated AS SELECT id FROM notes")
 
 
-@expected_failure
 @case("loss", "CORE-272")
 def drop_after_a_rewrite_of_the_column_leaves_an_entry(f):
     drop_after(f, "ALTER TABLE notes ALTER body TYPE text USING body || id")
@@ -57,7 +55,6 @@ def drop_after_a_second_write(f, query):
     expect_an_entry(f, depot)
 
 
-@expected_failure
 @case("loss", "CORE-272")
 def drop_after_a_look_up_of_one_row_leaves_an_entry(f):
     drop_after_a_second_write(f, "SELECT * FROM notes WHERE id = 2")

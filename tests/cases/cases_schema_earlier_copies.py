@@ -21,7 +21,7 @@ def around_a_late_write(f, copy, removal, note="'cracked'"):
 
 def expect_only_the_late_write(f):
     for node in f.nodes:
-        f.expect(len(entries := listed(node)) == 1 and "cracked" in str(entries), f"listed: {node.name} has {entries}")
+        f.expect(len(entries := [it for it in listed(node) if it[0] != "removed"]) == 1 and "cracked" in str(entries), f"listed: {node.name} has {entries}")
 
 
 @case("loss", "SCHEMA-1")

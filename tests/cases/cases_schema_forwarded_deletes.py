@@ -1,5 +1,5 @@
 """A restored tablet edits and then deletes a row that has got its first scope, and that a depot has edited too."""
-from rig import answer, case, expected_failure, listed, until
+from rig import answer, case, listed, until
 from steps_expiry import LOST
 from steps_sync import back_up, restore
 
@@ -20,7 +20,6 @@ def delete_a_moved_row(f, *before):
     f.expect("broken rail" in str(entries), f"listed: the tablet never saw the depot's note, and the conflicts and lost updates are {entries}")
 
 
-@expected_failure
 @case("loss", "CORE-274")
 def forwarded_delete_after_an_edit_lists_the_write_that_it_had_not_seen(f):
     delete_a_moved_row(f, "UPDATE jobs SET note = 'done' WHERE id = 1")

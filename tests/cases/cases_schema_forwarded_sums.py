@@ -1,6 +1,6 @@
 """A restored tablet goes on adding to a sum while it hears that the row has got its first scope."""
 from fleet import connect
-from rig import by_hand, case, expected_failure, listed, until
+from rig import by_hand, case, listed, until
 from steps_schema import ask
 from steps_sync import back_up, comes_to, restore
 
@@ -50,9 +50,8 @@ def addition_that_commits_before_the_move_arrives_is_counted(f):
 
 
 @by_hand("it needs a commit between the move's arrival and the forwarding, which most runs have")
-@expected_failure
 @case("loss", "CORE-270")
-def additions_that_race_with_their_forwarding_are_counted(f):
+def additions_that_race_with_their_forwarding_are_counted_or_listed(f):
     depot, tablet = add_five_offline(f)
     tablet.heal()
     total, ids, after_move = 5, set(), 0
@@ -61,4 +60,7 @@ def additions_that_race_with_their_forwarding_are_counted(f):
             if not isinstance(rows := ask(session, f"{ADD} RETURNING _row_id"), str):
                 ids.update(map(str, rows))
                 total, after_move = total + len(rows), after_move + (len(ids) > 1)
-    expect_total(f, depot, total)
+    f.sync()
+    both = "SELECT n + (SELECT coalesce(sum((row_data->>'n')::numeric), 0)::int FROM siding.conflicts) FROM jobs WHERE id = 1"
+    comes_to(f, "counted-or-listed", depot, both, [(str(total),)], 10)
+    f.note((depot.rows("TABLE jobs"), listed(depot)))

@@ -1,5 +1,5 @@
 """Conversions that are taken to keep a late value whole, and do not."""
-from rig import answer, case, expected_failure, listed
+from rig import answer, case, listed
 from steps_schema import migrated_while_offline
 
 
@@ -13,7 +13,6 @@ def expect_listed_whole(f, *conversions):
         f.expect(value in str(listed(depot)), f"listed: {using} makes {answer(depot, f'SELECT v FROM t{n}')} of {value}, which is not listed")
 
 
-@expected_failure
 @case("loss", "CORE-273")
 def late_text_that_is_rounded_as_it_is_parsed_is_listed(f):
     expect_listed_whole(f, ("text", "89014103211118510720", "float8", "v::float8"), ("text", "0.0049", "money", "v::money"),
@@ -22,7 +21,6 @@ def late_text_that_is_rounded_as_it_is_parsed_is_listed(f):
                         ("text", "[2026-01-01 10:00,2026-01-01 12:00)", "daterange", "v::daterange"))
 
 
-@expected_failure
 @case("loss", "CORE-273")
 def late_value_that_arithmetic_rounds_or_wraps_is_listed(f):
     expect_listed_whole(f, ("money", "1.49", "money", "v / 100"), ("interval", "30:00:00", "time", "time '00:00' + v"),

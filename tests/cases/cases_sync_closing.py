@@ -131,7 +131,7 @@ def emptied_tablet_is_not_awaited_under_its_old_key(f):
 
 @case("held")
 def revocation_ends_a_roll_call(f):
-    """If the tablet is let in again, its new row moves too, and its edit and its delete are listed."""
+    """If the tablet is let in again, its new row moves too, and its delete is applied. Its edit in a scope that it lacks is listed."""
     depot, tablet, away = with_one_away(f)
     away.run(["UPDATE defects SET note = 'late' WHERE id = 1", "DELETE FROM defects WHERE id = 2", "INSERT INTO defects VALUES (3, 1, 'late')"])
     tablet.stop()  # So the old rows are not collected.
@@ -141,10 +141,10 @@ def revocation_ends_a_roll_call(f):
     away.stop()
     away.invite = depot.one("SELECT siding.create_invite(ARRAY['2'])")
     away.heal()
-    comes_to(f, "moved", away.start(), ALL, [("2", "2", "open")])
+    comes_to(f, "moved", away.start(), ALL, [])
     comes_to(f, "moved", tablet.start(), ALL, [("1", "1", "open"), ("3", "1", "late")])
-    got = answer(depot, "SELECT kind, row_data ->> 'id', row_data ->> 'note' FROM siding.conflicts ORDER BY 2")
-    f.expect(len(got) == 2 and got[0] == ("update_delete", "1", "late") and got[1][1] == "2", f"listed: {got}")
+    comes_to(f, "applied", depot, ALL, [("1", "1", "open"), ("3", "1", "late")])
+    comes_to(f, "listed", depot, "SELECT kind, row_data ->> 'id', row_data ->> 'note' FROM siding.conflicts", [("update_delete", "1", "late")])
 
 
 @case("held")

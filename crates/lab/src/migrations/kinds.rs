@@ -178,7 +178,11 @@ pub fn loss(from: Kind, to: Kind, using: Option<&str>) -> Option<String> {
         "$" => format!("$::{to}::{from} <> $"),
         using if is_string(from) => {
             let finest = match to {
-                "float8" => return None,
+                "float8" => {
+                    return Some(format!(
+                        "{using}::numeric <> nullif(trim($), '')::numeric AND to_json({using})::text <> trim($)"
+                    ));
+                }
                 _ if TIMES.contains(&to) => "timestamptz",
                 _ => "numeric",
             };

@@ -47,12 +47,16 @@ impl Snapshot {
     /// The deleted rows that are the row `key` under an earlier or a later id.
     pub fn graves_under_other_ids(&self, key: RowKey) -> Result<Vec<(RowKey, crate::Document)>> {
         let mut graves = Vec::new();
-        for steps in (0..STEPS_SEARCHED).chain((1..STEPS_SEARCHED).map(|it| it.wrapping_neg())) {
-            for grave in self
-                .graves_in(key.table, key.row.range_after(steps))
-                .documents()
-            {
-                graves.push(grave?);
+        // Each batch of late writes is listed under a further id, so the search goes on for as long as it finds any.
+        for direction in [1, u32::MAX] {
+            let (mut steps, mut end) = (u32::from(direction != 1), STEPS_SEARCHED);
+            while steps < end {
+                let ids = key.row.range_after(steps.wrapping_mul(direction));
+                for grave in self.graves_in(key.table, ids).documents() {
+                    graves.push(grave?);
+                    end = steps + STEPS_SEARCHED;
+                }
+                steps += 1;
             }
         }
         graves.retain(|(found, _)| *found != key);

@@ -397,6 +397,7 @@ impl<'a> Describer<'a> {
         let table = self.catalog.table(key.table.0);
         let mut columns = table.into_iter().flat_map(|table| &table.columns);
         if let Some(column) = columns.find(|column| column.storage.cell == cell)
+            && !column.loses_part(bytes)
             && let Ok(bytes) = self.with_bytes(key, bytes)
             && let Ok(value) = column.try_read(&bytes)
         {

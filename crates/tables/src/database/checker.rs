@@ -256,6 +256,9 @@ impl Work {
     /// A crash may have come between a move of rows and that of their archived lost updates.
     fn finish_moves(&self) -> Result<()> {
         let snapshot = self.snapshot();
+        if let Some(upkeep) = self.upkeep(&snapshot) {
+            upkeep.open_rows_of_earlier_releases(&self.store)?;
+        }
         let tables = snapshot.catalog().tables();
         let mut scoped = tables.filter(|it| it.scope != ScopeRule::Global);
         scoped.try_for_each(|it| archive::follow_successors(&self.store, it.oid))
@@ -308,10 +311,15 @@ impl Work {
 
     fn forward_own_writes(&self, pages: &[NotePage]) -> Result<()> {
         let notes = pages.iter().flat_map(NotePage::notes);
-        let mut notes = notes.filter(|it| it.starts_with(&[OVERTAKEN])).peekable();
-        if notes.peek().is_none() {
+        let notes = Vec::from_iter(notes.filter(|it| it.starts_with(&[OVERTAKEN])));
+        if notes.is_empty() {
             return Ok(());
         }
+        let database = self.database.get().and_then(Weak::upgrade);
+        let Some(_locks) = database.and_then(|it| moving::forwarding::lock_tables(&it, &notes))
+        else {
+            return Ok(());
+        };
         let (_settling, stored) = (self.settling.lock(), self.store.snapshot());
         let mut draft = self.store.draft(&stored);
         draft.skip_gate();

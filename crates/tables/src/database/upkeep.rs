@@ -95,6 +95,48 @@ impl Upkeep<'_> {
         self.relocate(table, key, document, draft)
     }
 
+    /// 0.4.0 left a late row in its former scope if it belonged on every node. This looks for those once in each folder.
+    pub fn open_rows_of_earlier_releases(&self, store: &siding_store::Store) -> Result<()> {
+        const DONE: &[u8] = b"opened rows";
+        let (stored, catalog) = (&self.snapshot.stored, self.snapshot.catalog());
+        let tables = Vec::from_iter(
+            catalog
+                .tables()
+                .filter(|it| closing::has_open_rows(catalog, it)),
+        );
+        if tables.is_empty() || stored.local(DONE).map_err(from_store)?.is_some() {
+            return Ok(());
+        }
+        for table in tables {
+            for row in stored.rows(siding_store::TableId(table.oid)).documents() {
+                self.snapshot.check_interrupt()?;
+                let (key, document) = row.map_err(from_store)?;
+                if document.scope() != Some(ScopeId::GLOBAL)
+                    && (self.belongs_everywhere(table, key.row, &document)
+                        || self
+                            .rightful_location(table, key.row, &document)?
+                            .is_some_and(|it| it.scope == ScopeId::GLOBAL))
+                {
+                    // The scan may be long, so the row is judged again as it is now.
+                    let reader = &self.snapshot.reader;
+                    let snapshot = &Snapshot::committed(
+                        store.snapshot(),
+                        &reader.interrupt,
+                        reader.interpreter.clone(),
+                    );
+                    let mut draft = store.draft(&snapshot.stored);
+                    draft.skip_gate();
+                    Upkeep { snapshot }.settle(key, &mut draft)?;
+                    store.commit(draft).map_err(from_store)?;
+                }
+            }
+        }
+        let mut draft = store.draft(stored);
+        draft.skip_gate();
+        draft.put_local(DONE, &[]);
+        store.commit(draft).map(drop).map_err(from_store)
+    }
+
     /// Closes the rows that were written under the closed rows of `tables`, by nodes that took those for open.
     pub fn close_late_children(&self, tables: &[Arc<Table>], draft: &mut WriteSet) -> Result<()> {
         let (stored, catalog) = (&self.snapshot.stored, self.snapshot.catalog());

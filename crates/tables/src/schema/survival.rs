@@ -38,10 +38,7 @@ fn restated(expression: &Expr) -> Option<&Expr> {
         }
         ExprKind::Cast { .. } => is_spelt(from) && finer_type(to).is_none() && !takes_a_part(to),
         ExprKind::Call { function, .. } => match function.name.as_str() {
-            "+" | "-" => matches!(
-                to.category(),
-                Category::Numeric | Category::DateTime | Category::Timespan
-            ),
+            "+" | "-" => matches!(to.category(), Category::Numeric | Category::Timespan),
             "||" => is_text(to) || to.is_array() || to.is(&Type::BYTEA),
             "upper" | "lower" | "initcap" => is_text(from),
             "btrim" | "ltrim" | "rtrim" => is_first && text.is_some_and(|it| it.trim().is_empty()),
@@ -146,6 +143,13 @@ impl Trial<'_> {
                 });
             }
             (ExprKind::Call { function, .. }, Some(fixed)) => match function.name.as_str() {
+                // A time wraps at midnight, and several days can have the same day a month later.
+                "+" | "-" if to.category() == Category::DateTime => {
+                    let has_months =
+                        |it: &Value| matches!(it, Value::Interval(it) if it.months != 0);
+                    return Some(!takes_a_part(to) && !has_months(&fixed) && !has_months(&before));
+                }
+                "*" | "/" if to.is(&Type::MONEY) => {}
                 "/" if to.is_integer() => {
                     return Some(after.as_int()?.checked_mul(fixed.as_int()?) == before.as_int());
                 }
@@ -154,7 +158,12 @@ impl Trial<'_> {
                 }
                 // They pass over what follows their pattern.
                 "to_date" | "to_timestamp" | "to_number" => {
-                    return Some(before.as_str()?.trim().len() <= fixed.as_str()?.len());
+                    let (text, result) =
+                        (before.as_str()?.trim(), self.cast(&after, to, &Type::TEXT)?);
+                    return Some(
+                        text.len() <= fixed.as_str()?.len()
+                            && has_numbers_of(result.as_str()?, text),
+                    );
                 }
                 _ => {}
             },
@@ -188,10 +197,8 @@ impl Trial<'_> {
             Some(String::from_iter(text.as_str()?.split_whitespace()).to_uppercase())
         };
         let (old, new) = (spelling(before, from)?, spelling(after, to)?);
-        if old == new || is_text(to) {
+        if old == new || is_text(to) || is_spelt(from) && takes_a_part(to) {
             return Some(new.contains(&old));
-        } else if is_spelt(from) && takes_a_part(to) {
-            return Some(old.len() <= new.len());
         }
         if is_spelt(from)
             && let Some(finer) = finer_type(to)
@@ -210,7 +217,7 @@ fn is_unique<'a>(result: &Expr, all: impl Iterator<Item = &'a Expr>) -> bool {
 fn finer_type(to: &Type) -> Option<Type> {
     if to.is(&Type::DATE) || to.is(&Type::TIMESTAMP) {
         Some(Type::TIMESTAMPTZ)
-    } else if to.is(&Type::FLOAT4) {
+    } else if is_float(to) || to.is(&Type::MONEY) {
         Some(Type::NUMERIC)
     } else {
         (to.typmod() >= 0).then(|| to.without_typmod())
@@ -222,6 +229,26 @@ fn takes_a_part(to: &Type) -> bool {
     [Type::TIME, Type::TIMETZ, Type::CHAR]
         .iter()
         .any(|it| to.is(it))
+        || to.category() == Category::Range
+        || to.is_record()
+        || to
+            .element()
+            .is_some_and(|it| takes_a_part(it.base()) || finer_type(it.base()).is_some())
+}
+
+/// Whether `result` has each run of digits that `text` has, apart from leading zeros.
+fn has_numbers_of(result: &str, text: &str) -> bool {
+    let [has, wanted] = [result, text].map(|it| {
+        let runs = it.split(|it: char| !it.is_ascii_digit());
+        Vec::from_iter(
+            runs.map(|it| it.trim_start_matches('0'))
+                .filter(|it| !it.is_empty()),
+        )
+    });
+    let count = |runs: &[&str], run| runs.iter().filter(|it| **it == run).count();
+    wanted
+        .iter()
+        .all(|run| count(&has, *run) >= count(&wanted, *run))
 }
 
 pub(crate) fn is_hash(expression: &Expr) -> bool {

@@ -9,10 +9,38 @@
 //! | 'w' | table: 4 | row id: 16 | the document before the merge |     the author's note
 //! ```
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
 use siding_store::{Cell, ColumnId, Document, NodeId, Result, RowKey, Snapshot, WriteSet};
 
 use super::rescue::decode;
+use crate::derive::catalog_of;
 use crate::derive::closing::{FORWARDED, OVERTAKEN};
+use crate::schema::catalog::ScopeRule;
+use crate::schema::scopes;
+use crate::{Database, Isolation, TableLock, Transaction, Wait};
+
+/// How long the forwarding waits for the node's own writers. After that the writes stay listed.
+const PATIENCE: Duration = Duration::from_millis(500);
+
+/// Keeps the node's sessions from writing the tables of these notes. One that had read a row before the forwarding would
+/// replace the forwarded cells as their own author, and so unlisted.
+pub(crate) fn lock_tables(database: &Arc<Database>, notes: &[&[u8]]) -> Option<Transaction> {
+    let connection = database.connect();
+    connection.interrupt().set_lock_timeout(Some(PATIENCE));
+    let transaction = connection.begin(Isolation::ReadCommitted);
+    let tables = notes
+        .iter()
+        .filter_map(|it| Some(decode(OVERTAKEN, it)?.0.table.0));
+    for table in BTreeSet::from_iter(tables) {
+        transaction
+            .lock_table(table, TableLock::Exclusive, Wait::Block)
+            .ok()?;
+    }
+    Some(transaction)
+}
 
 /// For the author: forwards the writes in `note`, if it is such a note. Doing so twice does no harm.
 pub(crate) fn forward(
@@ -48,14 +76,25 @@ pub(crate) fn forward(
 
     if own.iter().any(|it| it.column == ColumnId::DELETED) {
         // What the delete had not seen stays, and is listed.
+        let insert = former.cell(ColumnId::LOCATION).map(|it| it.version);
         let was_seen = |cell: &Cell| {
-            former
-                .cell(cell.column)
-                .is_some_and(|it| it.version >= cell.version)
+            let erased = former.cell(cell.column).map(|it| it.version);
+            [erased, insert].contains(&Some(cell.version))
         };
         successor.retain(|cell| !cell.column.is_user() || was_seen(cell));
         draft.delete(new_key, &successor, &stored.schema().key_columns(key.table))?;
     } else {
+        // A new parent would need a new location too.
+        if let Some(table) = catalog_of(stored).table(key.table.0)
+            && matches!(table.scope, ScopeRule::Parent(_))
+            && let mut deciding = scopes::deciding_columns(table).iter()
+            && deciding.any(|at| {
+                own.iter()
+                    .any(|it| it.column == table.columns[*at].storage.cell && it.edit.is_some())
+            })
+        {
+            return Ok(());
+        }
         // The cells keep their versions and their marks of what they replaced, so they merge as if the row had not moved.
         let copy = former.copy_for(scope, |column| own.iter().any(|it| it.column == column));
         let blobs = Vec::from_iter(copy.all_cells().filter_map(|cell| Some(cell.blob(key)?.0)));
@@ -87,12 +126,14 @@ pub(crate) fn end_entries(
     row: &Document,
     draft: &mut WriteSet,
 ) -> Result<()> {
-    if row.cell(FORWARDED).is_none() {
+    let Some(sign) = row.cell(FORWARDED) else {
         return Ok(());
-    }
+    };
     let has_come = |cell: &Cell| {
         let mut cells = row.all_cells().filter(|it| it.column == cell.column);
-        cells.any(|it| it.version == cell.version && it.value == cell.value)
+        // The author may have overwritten it since.
+        cell.version.author == sign.version.author && cell.version <= sign.version
+            || cells.any(|it| it.version == cell.version && it.value == cell.value)
     };
     for (old_key, mut grave) in stored.graves_under_other_ids(key)? {
         if row.is_deleted() || !grave.has_unseen_delete() {

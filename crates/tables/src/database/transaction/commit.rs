@@ -581,11 +581,10 @@ impl Transaction {
             SweepKind::EraseDropped(at) => Some(&table.columns[*at]),
             _ => None,
         };
-        let drops_only_copy = (is_dropped || column.is_some())
-            && table.materialized.is_none()
-            && self.has_peers()
-            && !late.as_ref().is_some_and(LateWrites::follows_earlier_copy)
-            && !self.has_copied(column.map_or(table.oid, |it| it.oid));
+        let is_drop =
+            (is_dropped || column.is_some()) && table.materialized.is_none() && self.has_peers();
+        let copied =
+            self.copied_cells(table, late.as_ref().map_or(&[], LateWrites::earlier_copies));
         let (authors, mut rows_of_peers) = (self.authors(seen), 0);
         for row in seen.rows(TableId(table.oid)).documents() {
             self.reader.interrupt.check()?;
@@ -615,8 +614,9 @@ impl Transaction {
             if flawed.contains(&key) && !matches!(kind, SweepKind::EraseConverted(_)) {
                 document = without_listed_values(catalog_of(seen), key, document);
             }
-            if drops_only_copy {
-                let is_removed = |cell| column.is_none() || cells.contains(&cell);
+            if is_drop {
+                let is_removed =
+                    |cell| (column.is_none() || cells.contains(&cell)) && !copied.contains(&cell);
                 rows_of_peers += u64::from(authors.has_peers_write(&document, is_removed)?);
             }
             match kind {

@@ -25,7 +25,7 @@ use foldhash::HashMap;
 use siding_store::{BlobRef, Cell, ColumnId, Document, NodeId, Record, RowId, RowKey, TableId};
 use siding_values::Result;
 
-use super::copy_records::EarlierCopies;
+use super::copy_records::{CopyRecord, EarlierCopies};
 use super::{Isolation, LockedRow, State, Transaction};
 use crate::database::locks::TableLock;
 use crate::derive::catalog_of;
@@ -558,6 +558,10 @@ impl LateWrites {
     /// Whether some may have arrived before the transaction began.
     pub fn follows_earlier_copy(&self) -> bool {
         self.authors.seen_by_copy.is_some()
+    }
+
+    pub fn earlier_copies(&self) -> &[CopyRecord] {
+        self.authors.seen_by_copy.as_deref().unwrap_or_default()
     }
 
     /// The cells that keep those late values of a row's `cells` which `version` overwrites, so that they are listed.
