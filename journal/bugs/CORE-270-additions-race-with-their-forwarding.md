@@ -4,5 +4,6 @@
 - **How it showed:** A total came out short, and entries showed additions that had been counted.
 - **Cause:** By reading, a session that had read the row before the forwarding replaced the forwarded tally. And a depot ended an entry only if the row still had that very cell.
 - **Fix:** The forwarding locks the table's writers out, and a depot goes by the sign's version. If a session has written the row first, or the lock takes over half a second, the writes stay listed and are not applied. The case now accepts that.
+- **Still open:** In five of five runs, an entry showed a running total of which all but one had been counted, or several entries showed running totals. It seems that a commit which was checked before the move arrived lands on the old id after it. Nothing is unlisted, but to apply such entries counts too much. The case is expected to fail.
 - **Cost:** A short lock.
 - **Test:** `--case CORE-270`. The race is run by hand.

@@ -26,3 +26,10 @@ def cut_text_stays_listed_whole_after_its_row_is_deleted(f):
 @case("held", "CORE-271")
 def cut_text_stays_listed_whole_after_its_row_is_renumbered(f):
     stays_listed_whole(f, "UPDATE notes SET id = 2")
+
+
+@case("loss", "CORE-271")
+def rounded_key_stays_listed_whole_after_its_row_is_deleted(f):
+    depot = migrated_while_offline(f, ["CREATE TABLE posts (km numeric PRIMARY KEY)"], ["INSERT INTO posts VALUES (12.25)"], ["ALTER TABLE posts ALTER km TYPE int"])
+    depot.run(["DELETE FROM posts"])
+    f.expect("12.25" in str(listed(depot)), f"listed-whole: the depot lists {listed(depot)}")

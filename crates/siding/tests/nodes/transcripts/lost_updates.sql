@@ -161,8 +161,9 @@ DROP TABLE defects;
 SELECT table_name, row_data, siding.dismiss_update(row_id) FROM siding.lost_updates;
 --> defects | {"id": 16, "depth": 100} | t
 --> defects | {"id": 17, "note": "last words"} | t
-SELECT kind, row_data->>'table', siding.dismiss(row_id) FROM siding.conflicts;
---> removed | defects | t
+SELECT kind, row_data->>'column', siding.dismiss(row_id) FROM siding.conflicts ORDER BY 2;
+--> removed | depth | t
+--> removed | NULL | t
 
 -- Policies.
 CREATE TABLE "odd's" (a int, "b c" int, twice int GENERATED ALWAYS AS (2 * a) STORED);
