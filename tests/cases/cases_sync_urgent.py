@@ -75,5 +75,6 @@ def steps_and_urgent_transactions_are_whole_and_right_under_any_migration(f):
         tablet.heal(FAST)
     f.sync()
     f.expect(not (wrong := depot.rows(WRONG)), f"right: {wrong[:3]}")
-    f.agree(nodes, ["SELECT md5(string_agg(work::text, '' ORDER BY txn, part)) FROM work", "SELECT count(*) FROM siding.conflicts"])
+    # Only full depots list that a drop has removed peers' writes.
+    f.agree(nodes, ["SELECT md5(string_agg(work::text, '' ORDER BY txn, part)) FROM work", "SELECT count(*) FROM siding.conflicts WHERE kind <> 'removed'"])
     f.sound()
