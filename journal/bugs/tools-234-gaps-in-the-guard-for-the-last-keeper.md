@@ -11,3 +11,5 @@
 **Tests.** `cases_photos_retired_keepers.py`.
 
 **Cost.** A connected depot that keeps writing attachments can be revoked only by force.
+
+The set-up of `revoked_depot_says_its_attachments_have_reached_a_depot` revokes such a depot on purpose, so it now passes `force`. Its assertions are the same. A model that had not written the fix made that change.

@@ -65,7 +65,7 @@ def revoked_depot_says_its_attachments_have_reached_a_depot(f):
     retired.heal(Profile(1, 100, 0))
     take(retired, range(5), MB)
     f.sync()
-    staying.rows("SELECT siding.revoke('retired')")
+    staying.rows("SELECT siding.revoke('retired', force => true)")
     f.require(until(lambda: "revoked" in str(errors(retired)), 30), f"shut-out: {errors(retired)}")
     f.expect(not delivered(retired) or local(staying) == 5, f"reached_depot: true while the only other depot has {local(staying)} of 5 photographs")
 
