@@ -8,13 +8,13 @@ The promises' ids are the review's, and not those of docs/promises.md. `--case` 
 
 | verdict | known bugs | limits | checks | promises | all |
 | --- | --- | --- | --- | --- | --- |
-| [Fixed](#fixed) | 28 | 4 | 5 | 1 | 38 |
-| [Tried and not reproduced](#tried-and-not-reproduced) | 9 | 0 | 0 | 0 | 9 |
-| [Shown to have no fix](#shown-to-have-no-fix) | 11 | 5 | 0 | 4 | 20 |
+| [Fixed](#fixed) | 28 | 4 | 5 | 0 | 37 |
+| [Tried and not reproduced](#tried-and-not-reproduced) | 10 | 0 | 0 | 0 | 10 |
+| [Shown to have no fix](#shown-to-have-no-fix) | 9 | 5 | 0 | 3 | 17 |
 | [No bug](#no-bug) | 2 | 1 | 0 | 10 | 13 |
-| [Open, with an expected failure](#open-with-an-expected-failure) | 24 | 13 | 1 | 9 | 47 |
-| [Open, no test](#open-no-test) | 37 | 6 | 18 | 32 | 93 |
-| [Not tried](#not-tried) | 44 | 1 | 1 | 1 | 47 |
+| [Open, with an expected failure](#open-with-an-expected-failure) | 32 | 14 | 1 | 9 | 56 |
+| [Open, no test](#open-no-test) | 40 | 5 | 18 | 34 | 97 |
+| [Not tried](#not-tried) | 34 | 1 | 1 | 1 | 37 |
 | All | 155 | 30 | 25 | 57 | 267 |
 
 ## Fixed
@@ -58,7 +58,6 @@ The promises' ids are the review's, and not those of docs/promises.md. `--case` 
 | CHECK-5 | check | No lost depot had written a moving row | The fault run keeps its narrowing. `cases_promises_lost_depot.py` covers what that leaves out: 25 seeds were clean, 3 needed a release |
 | CHECK-20 | check | The recorders were not in CI | `cases_promises_recorded.py` runs each for 20 s |
 | CHECK-25 | check | The history, feed and quorum were not in CI's seed | Seed 30 has them |
-| C52 | weaker | Set-aside rows were deleted unlisted, and left out of dumps | [CORE-2](bugs/CORE-2-write-deletes-an-unmeant-duplicate.md), [LIMIT-22](bugs/LIMIT-22-dump-and-salvage-omit-rows.md) |
 
 ## Tried and not reproduced
 
@@ -66,7 +65,8 @@ That is no proof of absence.
 
 | row | kind | what | test, page or reason |
 | --- | --- | --- | --- |
-| LEFT-6 | wrong answer | A row that is settled twice, or a collected one of 0.1.0, comes back | `--case LEFT-6` settles twice in four ways. The row of 0.1.0 was not tried |
+| STORE-170 | loss | A loss goes unlisted if one of two mending depots is lost | Tried once: [STORE-170](bugs/store-170-a-loss-that-was-mended-stays-listed.md) |
+| LEFT-9 | wrong answer | Two nodes list a late write under different kinds | `--case LEFT-9`, without a salvage: [LEFT-9](bugs/left-9-two-kinds-for-one-late-write.md) |
 | LEFT-21 | stall | Memory outside the limits | With a limit of 1,024 MB, casts took 489 MB, an index on large values 272, and a move of 1.5M rows 419 |
 | STORE-12 | stall | A bad Bloom filter goes unseen | 12 flipped bits: [STORE-12](bugs/store-12-a-passing-read-error.md) |
 | LEFT-26 | promise | A fork leaves a definition that fails | None in a third set of 465 pairs. Three of their dumps did not restore in PostgreSQL |
@@ -85,9 +85,7 @@ Each rests on an argument, most often that two histories leave a node the same b
 | row | kind | what | test, page or reason |
 | --- | --- | --- | --- |
 | STRICT-11 | loss | An unconfirmed strict commit is dropped | Beaten values are fixed. No peer can know when to warn after a snapshot: [STRICT-11](bugs/strict-11-unconfirmed-commit-is-dropped.md) |
-| SYNC-42, PROM-100 | loss | An attachment is lost with all its copies | No node has the bytes, and the loss is listed: [SYNC-42](bugs/sync-42-both-keepers-lost.md) |
 | LEFT-4 | loss | Two losses were never listed | Local rows are fixed (`--case LEFT-4`). 0.3.0 did not record what an update saw: [LEFT-4](bugs/left-4-lost-local-rows-were-not-listed.md) |
-| STORE-11 | wrong answer | A salvage shows the readable part of a transaction | The rest exists nowhere, and to hide the part would lose more. It is listed: [STORE-11](bugs/store-11-losses-are-listed.md) |
 | STRICT-2, 10, SCHEMA-94 | wrong answer | Serial keys repeat after a restore | They are listed: [STRICT-10](bugs/strict-10-restored-tablet-repeats-a-week.md) |
 | SCHEMA-71 | wrong answer | A tablet's cascade leaves a listed orphan | [SCHEMA-71](bugs/schema-71-tablet-cascade-spares-older-children.md) |
 | DEFAULT-2 | hole | An old dump has no scopes | [DEFAULT-2](bugs/default-2-a-restored-dump-has-no-scopes.md) |
@@ -102,7 +100,6 @@ Each rests on an argument, most often that two histories leave a node the same b
 | LIMIT-27 | limit | A restored node repeats serial values | As STRICT-10 |
 | B14, C15 | weaker | A lost half blocks, and a release or salvage shows parts | As LIMIT-23. The rest of the transaction exists nowhere |
 | C75 | weaker | A lost large value reads `XX001` | As SYNC-42 |
-| O5 | default | A restore loses commits that no peer has | No copy of them is left |
 
 ## No bug
 
@@ -129,10 +126,17 @@ The brief asks for it, or PostgreSQL does it too. For the promises this is one m
 | row | kind | what | test, page or reason |
 | --- | --- | --- | --- |
 | SCHEMA-1, 28, 50, 76 | loss | A write that a copy missed is erased unlisted | 76 is fixed. 1 and 50 leave one entry, with the values only in the history. 28: `delete_lists_what_came_after_an_earlier_transactions_export`; [SCHEMA-28](bugs/schema-28-copy-and-delete-destroyed-merged-rows.md) argues that it has no fix |
-| PROM-3 | loss | `reached_depot()` stays true of a restored depot | `reached_depot_stays_true_while_a_restored_depot_is_out_of_reach`; [PROM-3](bugs/prom-3-reached-depot-wrongly-true.md) argues that it has no fix |
+| SCHEMA-7 | loss | A cascade takes a twin's child from before 0.4.0 | `cascade_takes_a_child_that_0_3_0_wrote_in_sight_of_twins`, by hand |
+| PROM-3 | loss | `reached_depot()` stays true of a restored depot | `reached_depot_stays_true_while_a_restored_depot_is_out_of_reach`, which by [PROM-3](bugs/prom-3-reached-depot-wrongly-true.md) has no fix, and `reached_depot_counts_a_depot_that_has_shed_and_retaken_the_scope`, which may have one |
 | STORE-23, 162, 163 | wrong answer | A salvage revives a deleted row | `row_whose_only_delete_is_lost_reaches_a_new_tablet`; [LIMIT-15](bugs/limit-15-a-salvage-revived-a-deleted-row.md) argues that it has no fix |
+| LEFT-6 | wrong answer | A row that is settled twice, or a collected one of 0.1.0, comes back | `late_move_revives_a_collected_row_of_0_1_0`, by hand. Settling twice was tried in four ways and did not show it |
 | LEFT-7 | wrong answer | A restored node answers from old data | Fixed after `siding restore`. `tablet_that_is_put_back_by_hand_answers_offline`; [REGION-4](bugs/region-4-new-and-restored-nodes-answered-too-early.md) argues that this has no fix |
 | SYNC-63 | wrong answer | A child stays in its old parent's scope | `child_stays_with_a_collected_parent_after_a_second_rule`; [SYNC-63](bugs/sync-63-child-scoped-by-its-old-parent.md) argues that it has no safe fix |
+| PROM-310 | wrong answer | A moved row's replaced urgent value is listed | `late_parcel_lists_a_replaced_value_of_a_moved_row`, by hand |
+| SYNC-600 | wrong answer | An urgent update that a delete saw is listed | `restored_depot_lists_an_urgent_value_that_it_deleted`, by hand |
+| KNOWN-6, PROM-70 | wrong answer | A seen or beaten update of a collected row is listed | `restored_depot_lists_a_settled_value_that_it_deleted`, `restored_depot_lists_a_beaten_update_as_late` |
+| SCHEMA-302 | wrong answer | An old index keeps a function's old body after a fork | `index_of_0_3_0_keeps_a_body_that_a_fork_has_replaced`, by hand |
+| PROM-18 | wrong answer | A row that 0.3.0 showed in part stays so | `row_that_0_3_0_showed_in_part_stays_so_after_an_update`, by hand |
 | LEFT-11 | wrong answer | Other lexemes than PostgreSQL's | `rare_words_have_postgresqls_lexemes` |
 | DEFAULT-1, SEC-300 | hole | Scoped values are copied to every tablet | Fixed on depots, but for copies through a client. Tablets: `--case LIMIT-4` |
 | SEC-19, 41 | hole | A latecomer deletes rows that 0.3.0 scoped | `a_latecomer_cannot_delete_rows_that_0_3_0_scoped_through_a_mates_first_copy`. 41 has none of its own |
@@ -149,6 +153,7 @@ The brief asks for it, or PostgreSQL does it too. For the promises this is one m
 | STORE-6 | stall | A damaged tablet refuses logins during a copy | `slow_copy_locks_a_damaged_tablet_out` |
 | SYNC-1, 9, 10 | stall | Live sets start again, and must fit in memory | `a_live_set_arrives_over_connections_that_are_each_too_short_for_it`. The memory was not tried |
 | PHOTO-23 | stall | Memory for each large value | `memory_grows_with_the_number_of_values` |
+| STORE-13, 40 | stall | Damaged tablets with no depot wait | `two_damaged_tablets_wait_for_a_depot`, by hand. 40 was not tried |
 | PHOTO-22 | promise | A moved row's old large values stay | `removed_photograph_of_a_moved_row_is_never_freed` |
 | GROWTH-4 | cost | A table adds 8 kB to a first sync | `a_table_adds_little_to_a_first_sync` |
 | SYNC-290 | cost | A move writes heads for each scope visited | `a_move_writes_no_more_heads_for_the_scopes_that_the_row_has_visited` |
@@ -160,6 +165,7 @@ The brief asks for it, or PostgreSQL does it too. For the promises this is one m
 | LIMIT-8 | limit | A restored node serves old data | As LEFT-7 |
 | LIMIT-10 | limit | A half stops a crew between depots | As SYNC-500 |
 | LIMIT-15 | limit | A salvage revives a deleted row | As STORE-23 |
+| LIMIT-17 | limit | Replaced values are listed as lost | As PROM-310 and KNOWN-6. PROM-320 has no expected failure |
 | LIMIT-22 | limit | Gaps beside merge policies | Three of four are fixed. `additions_to_a_row_that_is_set_aside_do_not_count` |
 | LIMIT-24 | limit | `reached_depot()` rests on one depot | As PROM-3 |
 | LIMIT-25 | limit | Revoked or distrusted work is held | As STRICT-100 |
@@ -180,6 +186,8 @@ These are known to happen, and no test fails for them. Some have a passing test 
 | row | kind | what | test, page or reason |
 | --- | --- | --- | --- |
 | PROM-14 | loss | A moved late row is lost with its only depot | Mostly fixed (`late_row_is_lost_with_the_only_depot_of_its_new_scope`). Still lost and listed with a large value, with no author, or after 30 days |
+| SYNC-42, PROM-100 | loss | An attachment is lost with all its copies | The loss is listed. [SYNC-42](bugs/sync-42-both-keepers-lost.md) has no fix once no node has the bytes. None was tried for [PROM-100](bugs/prom-100-attachment-freed-before-the-log-was-cut.md) |
+| STORE-11 | wrong answer | A salvage shows the readable part of a transaction | By design, since that part is evidence too. It is listed: [STORE-11](bugs/store-11-losses-are-listed.md) |
 | STRICT-130 | wrong answer | A sequence gives a value that is in use | Fixed for a replaced sequence (`--case STRICT-130`). An application's own keys in a lane were not tried |
 | PROM-320, SYNC-321 | wrong answer | A value that a collected delete saw is listed | Traced, and kept since each fix would store something for good: [PROM-320](bugs/prom-320-a-collected-delete-forgets-two-kinds-of-copy.md) |
 | SYNC-312 | wrong answer | A moved row shows old values until a repair | The price of a fix: [SYNC-312](bugs/sync-312-an-open-move-pulls-a-row-back.md) |
@@ -190,6 +198,7 @@ These are known to happen, and no test fails for them. Some have a passing test 
 | SYNC-114 | hole | Newly scoped rows stay everywhere until all have answered | By design: [closing](closing.md) |
 | SEC-5, 6 | hole | A thief gets a new allowance through each node | [SEC-5](bugs/sec-5-stored-and-never-sent.md) |
 | LEFT-19 | stall | Slow commits on an overloaded depot | Measured before, and not again |
+| PHOTO-6, 9, 10, 32 | stall | A lost large value fails backups and scans | By design (`backup_that_lacks_a_value_says_so`): [PHOTO-10](bugs/photo-10-one-damaged-value-stops-all.md) |
 | PROM-77, SYNC-60 | stall | A returned scope waits for the tablet's own writes | Chosen over a wrong answer: [PROM-77](bugs/prom-77-scope-comes-back-without-own-write.md) |
 | LEFT-22 | stall | A dead depot keeps the right to change the schema | By design, until it is taken: [schema-ownership](schema-ownership.md) |
 | LEFT-23 | stall | An endless INSERT under Wine | Seen before, and not run again: [embedding](embedding.md) |
@@ -210,9 +219,8 @@ These are known to happen, and no test fails for them. Some have a passing test 
 | LIMIT-1 | limit | A drop erases what an unnoticed copy missed | It now leaves an entry (`drop_of_peers_rows_that_no_known_copy_has_leaves_an_entry`). The values last only as long as the history |
 | LIMIT-9 | limit | A restore to before a scope rule loses rows | As PROM-14. SYNC-310 is fixed |
 | LIMIT-11 | limit | Newly scoped rows stay on every node | Orphans are now listed (`--case LIMIT-11`). The wait is SYNC-114 |
-| LIMIT-12 | limit | A restored node's edits of newly scoped rows are only listed | Mostly fixed (`--case LIMIT-12`). Still so if the author lacks the new scope: [LIMIT-12](bugs/LIMIT-12-edit-of-a-moved-row-is-only-listed.md) |
+| LIMIT-12 | limit | A restored node's edits of newly scoped rows are only listed | Mostly fixed (`--case LIMIT-12`). Still so if the author lacks the new scope, or changes a scope parent: [LIMIT-12](bugs/LIMIT-12-edit-of-a-moved-row-is-only-listed.md) |
 | LIMIT-13 | limit | A transaction can show before what it read | The promise is still the narrower one: [lane-ties](lane-ties.md) |
-| LIMIT-17 | limit | Replaced values are listed as lost | As PROM-310, PROM-320 and KNOWN-6 |
 | CHECK-4 | check | Checks stop after a release or a salvage | Tears are now checked after a release, but not causes or policies: [second-reading](second-reading.md) |
 | CHECK-7 | check | Missing causes are excused too widely | Narrowed, but an excuse still holds on every node: [second-reading](second-reading.md) |
 | CHECK-8 | check | Two excuses for torn transactions | Unchanged. A second reader had accepted them |
@@ -241,6 +249,7 @@ These are known to happen, and no test fails for them. Some have a passing test 
 | C7 | weaker | A restore across a scoping move loses rows | As PROM-14 |
 | C26 | weaker | Local tables differ between nodes | By design, for a table that is declared so |
 | C44 | weaker | Only full depots list old entries | By design: [lost-updates](lost-updates.md) |
+| C52 | weaker | Set-aside rows go with the visible row, and were in no dump | Dumps have them now ([LIMIT-22](bugs/LIMIT-22-dump-and-salvage-omit-rows.md)). Deleting or rekeying the visible row still deletes them, by design |
 | C76 | weaker | Rows show before their attachments | By design, for a column that is declared so |
 | C86 | weaker | Work across regions waits for the head office | By design: [regional-depots](regional-depots.md) |
 | Q4 | default | Dumps lack values that are only listed | Unchanged |
@@ -255,6 +264,7 @@ These are known to happen, and no test fails for them. Some have a passing test 
 | S15 | default | A row with a foretold key gets the child | Unchanged |
 | S24 | default | Who reads overwritten values | Later tablets no longer do (LIMIT-14). Every login still does |
 | S25 | default | The status page shows names, and has no TLS | Unchanged |
+| O5 | default | A restore loses commits that no peer has | No copy of them is left. The backup's logins still return |
 | O6, O17 | default | Work can show before what it read | As LIMIT-13 |
 | O7 | default | A backup without `--as-seed` makes a clone | Unchanged |
 | O19 | default | Keys repeat without `OWNED BY` | As STRICT-130 |
@@ -269,18 +279,10 @@ These were reasoned, or seen once, and nobody has tried to reproduce them since.
 
 | row | kind | what | test, page or reason |
 | --- | --- | --- | --- |
-| SCHEMA-7 | loss | A cascade takes a twin's child from before 0.4.0 | [SCHEMA-7](bugs/schema-7-cascade-deletes-children-of-twin.md) |
-| STORE-170 | loss | A loss goes unlisted if one of two mending depots is lost | [STORE-170](bugs/store-170-a-loss-that-was-mended-stays-listed.md) |
 | LEFT-3 | loss | A live set spreads a loss that another bug caused | No such bug is known |
 | LEFT-5 | loss | Durability on Windows | Only ever run under Wine |
-| LEFT-9 | wrong answer | Two nodes list a late write under different kinds | [salvaged-heads](salvaged-heads.md) |
-| PROM-310 | wrong answer | A moved row's replaced urgent value is listed | [PROM-310](bugs/prom-310-a-late-parcel-lists-a-replaced-value.md) |
-| SYNC-600 | wrong answer | An urgent update that a delete saw is listed | [SYNC-600](bugs/sync-600-an-urgent-value-outlives-its-collected-row.md) |
-| KNOWN-6, PROM-70 | wrong answer | A seen or beaten update of a collected row is listed | [KNOWN-6](bugs/known-6-seen-update-listed.md) |
 | UPGRADE-21 | wrong answer | Queries pass over a doubly unreadable definition | [UPGRADE-21](bugs/upgrade-21-queries-left-out-an-unreadable-column.md) |
-| SCHEMA-302 | wrong answer | An old index keeps a function's old body after a fork | [SCHEMA-302](bugs/schema-302-the-check-changes-generated-values.md) |
 | LEFT-10 | wrong answer | A later release could replay a change of type differently | [schema-changes](schema-changes.md) |
-| PROM-18 | wrong answer | A row that 0.3.0 showed in part stays so | [PROM-18](bugs/prom-18-late-row-moved-twice-reads-null.md) |
 | STORE-62, 63, 67, 69, 70, 100 | wrong answer | A salvage lists a loss where there was none | [listed-losses](listed-losses.md) |
 | PHOTO-6 | wrong answer | A backup overlooks a file that was deleted just before a crash | [PHOTO-6](bugs/photo-6-backup-replaces-the-last-copy.md) |
 | SEC-43 | hole | A relay alters rows | [SEC-43](bugs/sec-43-last-writes-lost-with-a-mate.md) |
@@ -295,8 +297,6 @@ These were reasoned, or seen once, and nobody has tried to reproduce them since.
 | LEFT-15 | hole | Scopes' 24-bit hashes collide | [row-identity](row-identity.md) |
 | LEFT-16 | hole | A watcher follows a connection id | [discovery](discovery.md) |
 | STRESS-3, the rest | stall | A small commit drags newly merged children | [STRESS-3](bugs/stress-3-a-moved-parent-stalled-every-merge.md) |
-| PHOTO-6, 9, 10, 32 | stall | A lost large value fails backups and scans | [PHOTO-10](bugs/photo-10-one-damaged-value-stops-all.md) |
-| STORE-13, 40 | stall | Damaged tablets with no depot wait | [STORE-13](bugs/store-13-two-damaged-nodes.md) |
 | LEFT-24 | stall | A restart waits for a large merge | [embedding](embedding.md) |
 | SEC-1 | stall | A thread panics at one row for ever | No such row is known |
 | STORE-133 | promise | A repair reads a whole scope's keys | [STORE-133](bugs/store-133-every-repair-surveyed-its-scope.md) |

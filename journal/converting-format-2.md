@@ -58,8 +58,8 @@ the inserts, and so had forgotten the rows' first fragments. Only such fleets lo
 | A late edit (UPGRADE-22) | A tablet that wrote the root again linked it only to the scopes that it knew, and that made the other fragments unproven. | Such a root is no start for the proof. |
 | A row that had moved back to its first scope just before the upgrade | 0.1.0 wrote the root again under its real author, whose horizon had passed it. | The converter takes the author away, as today's moves do. |
 
-The first fix has a price. An old row that today's release moves has no such link either. If it was collected meanwhile, and the move's half in the first
-scope is lost for good and released, the row comes back. That was reasoned and not run. We preferred it to writing roots anew in the conversion, which would
+The first fix has a price. An old row that today's release moves has no such link either. If it was collected meanwhile,
+the row can [come back](bugs/left-6-a-late-move-revives-a-row-of-0.1.0.md). We preferred it to writing roots anew in the conversion, which would
 put a stub of each such row on every tablet. Rows that 0.1.0 has already taken for collected stay deleted.
 
 After the fixes 14 fleets of 14 agreed with the model. Some list more orphans than 0.1.0 did, and each of those does lack its parent.

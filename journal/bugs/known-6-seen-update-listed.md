@@ -39,3 +39,5 @@ That does not show that no fix is possible. If a keeper's heads named the transa
 A mistake there drops a late write unlisted, as two earlier forms of this fix did, where the bug only lists one too many.
 
 **How it ended.** A depot keeps the erased updates of the rows that it collects ([the rule](../salvaged-heads.md)), and the open test passes unchanged. The update is listed as before once no depot has the record, which lasts a year.
+
+**The rest, reproduced** by a model-run test on real nodes. The record is in no backup. `restored_depot_lists_a_settled_value_that_it_deleted` is expected to fail, and passes without the restore. To put the records into backups might close this, PROM-70 and SYNC-600 for a backup from after the collection. That was not tried.

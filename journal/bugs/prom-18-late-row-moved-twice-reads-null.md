@@ -37,3 +37,5 @@ The simpler rule, to wait while any column has only a withdrawal, was dropped on
 that had copies in its own scope saw no need for NULLs. A row is now whole as well if it has been written in its new scope by another transaction than its move, or has been moved back. And a depot writes the NULLs whatever copies it has.
 
 A row that 0.3.0 showed in part, and that a user updated in that state, has the same cells as a rescued one on its tablet. So it stays as 0.3.0 showed it until a depot has heard of it.
+
+**The rest, reproduced** by a model-run test on real nodes. On 0.3.0 the user moved such a row to the tablet's scope and wrote it again. After the upgrade its other column reads NULL until a depot has heard. `row_that_0_3_0_showed_in_part_stays_so_after_an_update` is expected to fail. A row that was only updated in the global scope did not show in part. No fix was tried.

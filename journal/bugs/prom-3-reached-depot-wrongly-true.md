@@ -28,3 +28,7 @@ No fix for that is possible. Take two runs in which the tablet delivers and then
 tablet receives the same bytes in both, so it gives the same answer. To say false in both, as with a lease, would make the function useless offline, and
 the restore could still come just after the wipe. Asking for two depots only moves the fault to two restores, and is never true with one depot.
 `reached_depot_stays_true_while_a_restored_depot_is_out_of_reach` shows it, and is expected to fail.
+
+**A placed scope that is shed and taken on again** was reproduced by a model-run test on real nodes. The depot sheds the scope to another, which is lost, and then takes it on empty. A tablet that hears of all this from a mate still says true.
+The argument above does not cover this, since the tablet does get news. A count of each depot's placements could end it, as in [TOOLS-25](tools-25-a-former-holders-mark-counted-again.md), and was not built.
+`reached_depot_counts_a_depot_that_has_shed_and_retaken_the_scope` is expected to fail, and passes if the scope is not taken on again.

@@ -16,3 +16,5 @@ it now first announces the key from them (`epitaph_from_old_cells` in `store/src
 
 **How it ended.** A depot keeps the erased updates of the rows that it collects ([the rule](../salvaged-heads.md)). The beaten update is now a lost update, with its key, and the case demands that too.
 The fault run's excuse stays, since a restored depot has no such records.
+
+**The rest, reproduced** by a model-run test on real nodes. `restored_depot_lists_a_beaten_update_as_late` is expected to fail. The value is listed, under the wrong kind.

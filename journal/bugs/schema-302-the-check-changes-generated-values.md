@@ -11,3 +11,5 @@ The cells' times would have needed no record, but in a fork the replacement can 
 **Test.** `check_binds_anew_only_what_calls_a_replaced_function`. The check was also run after the DDL of the SQL scripts, statement by statement, and listed nothing.
 
 **What is left.** Earlier releases recorded nothing, so their indexes keep an old body, as they did then.
+
+**The rest, reproduced** by a model-run test on real nodes. A unique index that 0.3.0 made in a fork takes two rows for which the function now gives one value, and nothing is listed. A query by that function answered rightly. `index_of_0_3_0_keeps_a_body_that_a_fork_has_replaced` is expected to fail. No fix was tried.

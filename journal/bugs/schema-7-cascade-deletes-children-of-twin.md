@@ -47,3 +47,5 @@ The children of a twin that is renumbered with no cascade point to the other twi
 
 **Since then** a renumbering gives a twin no children (OTHER-240). A child that takes its scope from twins is noted as in doubt like any other, where a cascade had deleted it unlisted:
 `child_that_takes_its_scope_from_twins_goes_with_one_of_them`. An insert has already looked its parents up, so that costs a look-up only when such a child's key is updated. Children from before 0.4.0 lack the note.
+
+**The rest, reproduced** by a model-run test on real nodes. Of 40 ways to renumber and delete twins after an upgrade from 0.3.0, eight deleted the child. In each it took its scope from its parent, and a twin was renumbered first. `cascade_takes_a_child_that_0_3_0_wrote_in_sight_of_twins` is expected to fail. By reasoning, such a child has the same cells as one whose writer saw only that twin, and which must go with it.

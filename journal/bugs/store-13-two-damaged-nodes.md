@@ -34,3 +34,5 @@ But 300 s is looser than it need be. The four cases mend in 5 to 6 s, so a mendi
 They wait as long as at first again: for 150 looks at the nodes, which take 30 s on an idle machine and longer on a busy one. They also fail as soon as a node gives up a copy or an offer, or if a second offer is made.
 
 **Second reading (2ee537f4).** That is stricter than before, and keeps every check. The four cases passed 15 of 15 runs each on overloaded cores, where the slowest mended in 12 s.
+
+**Two tablets** took no logins for 30 s in a model-run test, and were whole once their depot was back. `two_damaged_tablets_wait_for_a_depot` is expected to fail.

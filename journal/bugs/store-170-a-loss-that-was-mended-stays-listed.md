@@ -16,3 +16,5 @@ with `rows/OWN-HEADS`, and lists what the other depot never got. What the trial 
 
 **Second reading (5f7b271f).** The case checks what it did, and both passed 10 of 10 runs on a busy machine. But in the control a later record has the head of the lost commit, so the trial lists that itself.
 `commit_that_is_lost_with_its_head_is_listed_after_two_depots_have_mended_each_other` leaves it to the second salvage. By hand, the loss was also listed if the record was the log's last, and if `rows/OWN-HEADS` was gone.
+
+**The cost, tried once.** In the steps of that last case, the depot that made the offer was killed before its second salvage. The other still listed the loss. A second form, with the lost record as the log's last, led to no offer and so showed nothing.

@@ -1,0 +1,144 @@
+"""Rows and definitions of early releases lack the notes that later fixes go by. OLD_BINARY must be 0.3.0's."""
+import os
+
+from cases_collected_late_writes import OPEN, rejoin, shows
+from cases_schema_cascades import CASCADE
+from cases_upgrades_names import NEEDS_BINARY, old_depot
+from fleet import free_port
+from rig import Skip, by_hand, case, expected_failure, listed, until
+from steps_expiry import PROMPT, collected
+from steps_sync import DEFECTS
+
+NEEDS_0_1 = "it needs FIRST_BINARY to be that of 0.1.0"
+
+
+def old_node(f, name, peers, scopes=None):
+    node = f.runs(f.add(name, peers, scopes, start=False), peers[0].fleet.opts.bin)
+    node.sync_port = node.sync_port or free_port()
+    return node.enrol()
+
+
+def upgrade(f):
+    for node in f.nodes:
+        node.stop()
+    for node in f.nodes:
+        f.runs(node, f.opts.bin).start(wait=False)
+    for node in f.nodes:
+        node.ready()
+
+
+def old_depots_apart(f, schema, on_north, on_south):
+    north = old_depot(f)
+    north.run(schema)
+    south = old_node(f, "south", [north])
+    f.settle()
+    south.cut()
+    north.run(on_north)
+    south.run(on_south)
+    return north, south
+
+
+@by_hand(NEEDS_BINARY)
+@expected_failure
+@case("loss", "SCHEMA-7")
+def cascade_takes_a_child_that_0_3_0_wrote_in_sight_of_twins(f):
+    """The remark takes its scope from a key that two defects have. Both are renumbered and one is deleted. It may be the other's."""
+    schema = ["CREATE TABLE defects (id int PRIMARY KEY, note text, region int NOT NULL DEFAULT 1)", "CREATE TABLE remarks (defect int)", CASCADE,
+              "SELECT siding.set_scope_column('defects', 'region'), siding.set_scope_parent('remarks', 'defect')"]
+    north, south = old_depots_apart(f, schema, *([f"INSERT INTO defects VALUES (7, '{name}')"] for name in ("north", "south")))
+    south.heal()
+    f.settle()
+    north.rows("INSERT INTO remarks VALUES (7)")
+    upgrade(f)
+    f.settle()
+    north.run(["UPDATE defects SET id = 8 WHERE note = 'north'", "UPDATE defects SET id = 9 WHERE note = 'south'", "DELETE FROM defects WHERE note = 'north'"])
+    f.expect(north.rows("TABLE remarks") or listed(north), "kept-or-listed: the remark is gone, and nothing is listed")
+
+
+@by_hand(NEEDS_BINARY)
+@expected_failure
+@case("wrong", "SCHEMA-302")
+def index_of_0_3_0_keeps_a_body_that_a_fork_has_replaced(f):
+    function = "CREATE OR REPLACE FUNCTION band(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1 / {}'".format
+    north, south = old_depots_apart(f, [function(1), "CREATE TABLE t (a int)", "INSERT INTO t VALUES (10), (20)"],
+                                    ["CREATE UNIQUE INDEX ON t (band(a))"], [function(10)])
+    upgrade(f)
+    south.heal()
+    f.settle()
+    north.rows("SELECT siding.take_schema()")
+    f.require(north.one("SELECT band(10)") == 1, "set-up: the function was not replaced")
+    f.expect((found := north.rows("SELECT a FROM t WHERE band(a) = 1")) == [(10,)], f"answer: {found}")
+    f.expect(north.state("INSERT INTO t VALUES (11)") == "23505" or listed(north), f"unique: {north.rows('SELECT band(a) FROM t')}, and nothing is listed")
+
+
+@by_hand(NEEDS_BINARY)
+@expected_failure
+@case("wrong", "PROM-18")
+def row_that_0_3_0_showed_in_part_stays_so_after_an_update(f):
+    """The depot puts a late remark into region 3, while a tablet gives it a parent with no scope. The tablet hears of that from a mate."""
+    depot = old_depot(f)
+    depot.run(["CREATE TABLE defects (id int PRIMARY KEY, region int)", "INSERT INTO defects VALUES (2, 3), (3, 3), (4, 1)",
+               "CREATE TABLE remarks (id int PRIMARY KEY, defect int, note text)"])
+    mate = old_node(f, "mate", [depot], (1,))
+    tablet = old_node(f, "tablet", [depot, mate], (1,))
+    f.settle()
+    mate.cut()
+    tablet.links["mate"].cut()
+    mate.run(["INSERT INTO defects VALUES (1, NULL)", "INSERT INTO remarks VALUES (0, 2, 'typo')", "UPDATE remarks SET id = 1, defect = 3, note = 'open'"])
+    depot.run(["ALTER TABLE remarks ADD FOREIGN KEY (defect) REFERENCES defects",
+               "SELECT siding.set_scope_column('defects', 'region'), siding.set_scope_parent('remarks', 'defect')"])
+    f.require(until(lambda: len(tablet.rows("TABLE siding.scope_rules")) == 2, 30), "set-up: the rule did not reach the tablet")
+    tablet.cut()
+    tablet.links["mate"].heal()
+    f.require(until(lambda: tablet.rows("TABLE remarks"), 30), "set-up: the row did not reach the tablet")
+    tablet.cut()
+    mate.heal()
+    f.require(until(lambda: not mate.rows("TABLE remarks"), 30), "set-up: the depot did not move the row")
+    mate.cut()
+    tablet.rows("UPDATE remarks SET defect = 1")
+    tablet.links["mate"].heal()
+    f.require(until(lambda: tablet.rows("SELECT id FROM remarks") == [(None,)], 30), f"set-up: 0.3.0 shows {tablet.rows('TABLE remarks')}")
+    tablet.run(["UPDATE remarks SET id = 1, defect = 4", "UPDATE remarks SET id = 2"])
+    upgrade(f)
+    f.expect((found := tablet.rows("TABLE remarks")) in ([], [(2, 4, "open")]), f"whole: the tablet shows {found}")
+    mate.heal()
+    f.expect(until(lambda: tablet.rows("TABLE remarks") == [(2, 4, "open")], 30), f"mended: {tablet.rows('TABLE remarks')}")
+
+
+def move_a_collected_row(f, is_old):
+    """A tablet moves the row to its mate's region. It is deleted and collected without both, and only the mate comes back."""
+    if "FIRST_BINARY" not in os.environ:
+        raise Skip("FIRST_BINARY is not set")
+    depot = f.runs(f.add("depot", start=False), os.environ["FIRST_BINARY"]).start()
+    depot.run([*DEFECTS, OPEN] if is_old else DEFECTS)
+    mate = old_node(f, "mate", [depot], (2,))
+    tablet = old_node(f, "tablet", [depot, mate], (1, 2))
+    f.settle()
+    depot.flags = PROMPT
+    upgrade(f)
+    if not is_old:
+        depot.rows(OPEN)
+    f.settle()
+    mate.cut()
+    tablet.links["depot"].cut()
+    tablet.rows("UPDATE defects SET region = 2")
+    shows(f, mate, "open")
+    tablet.stop()
+    mate.stop()
+    depot.run(["DELETE FROM defects", "SELECT siding.revoke('tablet'), siding.revoke('mate')"])
+    collected(f, depot)
+    rejoin(f, depot, mate)
+    f.expect(until(lambda: not depot.rows("TABLE defects"), 5), f"stays-deleted: the row is back, and {listed(depot)} is listed")
+
+
+@by_hand(NEEDS_0_1)
+@expected_failure
+@case("wrong", "LEFT-6")
+def late_move_revives_a_collected_row_of_0_1_0(f):
+    move_a_collected_row(f, is_old=True)
+
+
+@by_hand(NEEDS_0_1)
+@case("held", "LEFT-6")
+def late_move_revives_no_collected_row_from_after_the_upgrade(f):
+    move_a_collected_row(f, is_old=False)
