@@ -230,7 +230,7 @@ impl Network {
         (member.shut_out).or_else(|| self.node.authority.expelled_for(member.node))
     }
 
-    /// [`Membership::revoke_with`], which works on a full disk too. Like the last full depot, it spares a depot whose
+    /// [`Membership::revoke_with`], which refuses a tablet even if the disk is full. Like the last full depot, it spares a depot whose
     /// attachments this one is still taking over.
     pub fn revoke(&self, name: &str, last: LastFullDepot) -> Result<BTreeSet<NodeId>> {
         let node = &self.node;
@@ -249,7 +249,10 @@ impl Network {
                 }
             }
         }
-        let keep = |revocations| node.keep_own_revocations(revocations).is_ok();
+        // A depot's invites, and the guard for the last full one, go by the roster alone.
+        let named = node.membership.roster().named(name).unwrap_or_default();
+        let is_tablet = !named.iter().any(|it| node.is_depot(*it));
+        let keep = |revocations| is_tablet && node.keep_own_revocations(revocations).is_ok();
         let news = node.authority.depot_news();
         let newcomers = Vec::from_iter(news.invites.iter().filter(|(key, _)| {
             let foreseen = node.authority.foreseen_member(**key);

@@ -113,6 +113,11 @@ impl Node {
         {
             return Ok(());
         }
+        if let Restriction::Revocation(revocation) = &restriction
+            && revocation.was_never_stored()
+        {
+            self.write_down(|| self.membership.adopt_revocation(revocation))?;
+        }
         self.change_hearsay(|kept| add(kept, restriction, informant));
         Ok(())
     }
@@ -157,8 +162,7 @@ impl Node {
                     connection.restrictions.tell(hearsay.restriction.clone());
                 }
                 let is_overdue = !awaits_batch && hearsay.awaited_since.elapsed() > ADOPTION_DELAY;
-                let is_own = hearsay.restriction.signer() == self.id;
-                if is_overdue || (is_own && !news.revocations.contains(revocation)) {
+                if is_overdue || revocation.was_never_stored() {
                     self.write_down(|| self.membership.adopt_revocation(revocation))?;
                 }
             }
