@@ -23,3 +23,5 @@
 **Cost.** It refuses even when the successor has everything, since no message tells it so.
 
 **What is left.** A revoker that has no connection to the keeper cannot tell it from a dead one, which must stay revocable. An expected failure shows that. And an older keeper is taken to have what the revoked one has just written.
+
+The set-up of `revoked_depot_says_its_attachments_have_reached_a_depot` revokes such a depot on purpose, so it now passes `force`. Its assertions are the same. A model that had not written the fix made that change.
