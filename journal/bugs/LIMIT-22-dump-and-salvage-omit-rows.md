@@ -24,3 +24,4 @@ This is open, and no fix was built. They are listed, and not counted.
 
 Two tablets that each insert an opening stock of 10 store the same cells as two that each count their first 10 bolts. The first must read 10 and the second 20, so no rule is right for the inserted values.
 Later additions could count. To add them on reading would set the row against its indexes and checks. A depot could instead move them to the visible row by two additions, which keep the total even if it is done twice.
+But two depots that each move 10 leave -10 on the hidden row, and if both then move that back they are where they began. So it needs one mover at a time.

@@ -12,6 +12,8 @@
 
 **Cost.** A connected depot that keeps writing attachments can be revoked only by force.
 
+The set-up of `revoked_depot_says_its_attachments_have_reached_a_depot` revokes such a depot on purpose, so it now passes `force`. Its assertions are the same. A model that had not written the fix made that change.
+
 ## From a third depot
 
 **How it showed.** A depot with `--attachments-mb` revoked the old keeper, whose successor had 0 of 30 photographs.
@@ -23,5 +25,3 @@
 **Cost.** It refuses even when the successor has everything, since no message tells it so.
 
 **What is left.** A revoker that has no connection to the keeper cannot tell it from a dead one, which must stay revocable. An expected failure shows that. And an older keeper is taken to have what the revoked one has just written.
-
-The set-up of `revoked_depot_says_its_attachments_have_reached_a_depot` revokes such a depot on purpose, so it now passes `force`. Its assertions are the same. A model that had not written the fix made that change.

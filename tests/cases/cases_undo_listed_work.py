@@ -62,8 +62,14 @@ def late_update_is_listed_after_the_undo_of_an_undo(f):
     expect_note(f, depot)
 
 
-def undo_between_additions(f, is_first_early, is_undo_early=False, is_read_on_tablet=False):
-    depot, tablet, faulty = two_offline_tablets(f, SUM)
+def undo_between_additions(f, is_first_early, is_undo_early=False, is_read_on_tablet=False, earlier=()):
+    depot, tablet, faulty = two_offline_tablets(f, *[] if earlier else [SUM])
+    if earlier:
+        tablet.run(earlier)
+        deliver(f, tablet)
+        depot.rows(SUM)
+        deliver(f, tablet, faulty)
+    start = depot.one("SELECT qty FROM stock WHERE id = 1")
     faulty.rows("DELETE FROM stock WHERE id = 1")
     tablet.rows("UPDATE stock SET qty = qty - 5 WHERE id = 1")
     deliver(f, *[tablet] * is_first_early)
@@ -74,7 +80,7 @@ def undo_between_additions(f, is_first_early, is_undo_early=False, is_read_on_ta
     reader = tablet if is_read_on_tablet else depot
     shown = reader.one("SELECT qty FROM stock WHERE id = 1")
     lost = reader.one("SELECT coalesce(sum((row_data->>'qty')::int), 0) FROM siding.conflicts")
-    f.expect(shown + lost == 88, f"counts-once: 12 of 100 were taken, the row has {shown}, and {lost} is listed as not applied")
+    f.expect(shown + lost == start - 12, f"counts-once: 12 of {start} were taken, the row has {shown}, and {lost} is listed as not applied")
 
 
 @case("wrong", "CORE-233")
@@ -85,6 +91,12 @@ def additions_on_both_sides_of_an_undone_delete_count_once(f):
 @case("wrong", "CORE-233")
 def addition_that_arrives_after_the_undo_is_listed_alone(f):
     undo_between_additions(f, True, is_undo_early=True)
+
+
+@expected_failure
+@case("wrong", "CORE-233")
+def additions_to_an_updated_value_on_both_sides_of_an_undone_delete_count_once(f):
+    undo_between_additions(f, True, earlier=["UPDATE stock SET qty = 60"])
 
 
 @expected_failure
