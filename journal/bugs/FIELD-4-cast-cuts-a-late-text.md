@@ -25,7 +25,7 @@
 - **Fix:** One rule replaces the comparison of texts (`schema/survival.rs`). A value survives if the result still tells what it was, which is judged along the expression. What is not shown to survive counts as lost. The migration writes such cells, so the others are late, and are listed whole. A hash is not listed, on purpose.
 - **First attempt:** the migration wrote the converted value. A cast to `int` that lost a fork to one to `text` would then have rounded every row, unlisted. So where only the last cast loses, the cell keeps its value and gets a name that says it was seen (`cast_that_loses_a_fork_has_rounded_nothing`).
 - **Not chosen:** a mark in a cell of its own. By the write's number it may not outlive a new row id, and by a hash of the value it would give a masked value away.
-- **Tests:** `late_value_of_any_type_is_listed_whole_unless_it_survives` has 39 conversions. The random comparison with PostgreSQL now works out in SQL which late values lose a part, and demands that just those are listed whole. It found that `concat` of a float was listed needlessly.
+- **Tests:** `late_value_of_any_type_is_listed_whole_unless_it_survives` has 39 conversions. The random comparison with PostgreSQL now works out in SQL which late values lose a part, and demands that just those are listed whole. It found that `concat` of a float was listed needlessly, and so was a volatile default that a depot had filled in (seeds 80 and 106).
 - **Cost:** A migration writes, sends and keeps in the history each value that does not survive, as an `UPDATE` would. An unknown function lists late values even if it loses nothing. If a masking `USING` loses a fork to another formula, its rows read NULL and are listed as masked, and the originals are in the history.
 - **Limit:** conversions that earlier releases stored list nothing, since they did not write the rows that they saw.
 

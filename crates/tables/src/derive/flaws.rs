@@ -219,8 +219,16 @@ fn in_computed_column(row: &mut LazyRow, position: usize) -> SmallVec<[Flaw; 2]>
             if column.is_behind_fence(document) {
                 flaws.push(Flaw::BehindFence(position));
             }
+            // A default that a depot filled in before it knew of the migration is nobody's write.
+            let is_default = || {
+                document
+                    .cell(column.storage.cell)
+                    .is_some_and(|it| it.version.time == FILLED_AT)
+            };
             row.read(column, bytes, ByteUse::Always)
-                .filter(|_| !column.is_cut_short(bytes) && !column.loses_part(bytes))
+                .filter(|_| {
+                    !column.is_cut_short(bytes) && (!column.loses_part(bytes) || is_default())
+                })
                 .ok_or(Flaw::Unfit(position))
         }
         (None, None) if table.layout.needs_cell[position] => Err(Flaw::Unfit(position)),
