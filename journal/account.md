@@ -9,12 +9,12 @@ The promises' ids are the review's, and not those of docs/promises.md. `--case` 
 | verdict | known bugs | limits | checks | promises | all |
 | --- | --- | --- | --- | --- | --- |
 | [Fixed](#fixed) | 28 | 4 | 5 | 0 | 37 |
-| [Tried and not reproduced](#tried-and-not-reproduced) | 10 | 0 | 0 | 0 | 10 |
+| [Tried and not reproduced](#tried-and-not-reproduced) | 11 | 0 | 0 | 0 | 11 |
 | [Shown to have no fix](#shown-to-have-no-fix) | 9 | 5 | 0 | 3 | 17 |
 | [No bug](#no-bug) | 2 | 1 | 0 | 10 | 13 |
 | [Open, with an expected failure](#open-with-an-expected-failure) | 32 | 14 | 1 | 9 | 56 |
 | [Open, no test](#open-no-test) | 40 | 5 | 18 | 34 | 97 |
-| [Not tried](#not-tried) | 34 | 1 | 1 | 1 | 37 |
+| [Not tried](#not-tried) | 33 | 1 | 1 | 1 | 36 |
 | All | 155 | 30 | 25 | 57 | 267 |
 
 ## Fixed
@@ -67,6 +67,7 @@ That is no proof of absence.
 | --- | --- | --- | --- |
 | STORE-170 | loss | A loss goes unlisted if one of two mending depots is lost | Tried once: [STORE-170](bugs/store-170-a-loss-that-was-mended-stays-listed.md) |
 | LEFT-9 | wrong answer | Two nodes list a late write under different kinds | `--case LEFT-9`, without a salvage: [LEFT-9](bugs/left-9-two-kinds-for-one-late-write.md) |
+| LEFT-10 | wrong answer | A later release could replay a change of type differently | 39 conversions in `conversions_of_an_earlier_release_read_as_they_did`, by hand. That says nothing of future releases |
 | LEFT-21 | stall | Memory outside the limits | With a limit of 1,024 MB, casts took 489 MB, an index on large values 272, and a move of 1.5M rows 419 |
 | STORE-12 | stall | A bad Bloom filter goes unseen | 12 flipped bits: [STORE-12](bugs/store-12-a-passing-read-error.md) |
 | LEFT-26 | promise | A fork leaves a definition that fails | None in a third set of 465 pairs. Three of their dumps did not restore in PostgreSQL |
@@ -185,7 +186,7 @@ These are known to happen, and no test fails for them. Some have a passing test 
 
 | row | kind | what | test, page or reason |
 | --- | --- | --- | --- |
-| PROM-14 | loss | A moved late row is lost with its only depot | Mostly fixed (`late_row_is_lost_with_the_only_depot_of_its_new_scope`). Still lost and listed with a large value, with no author, or after 30 days |
+| PROM-14 | loss | A moved late row is lost with its only depot | Mostly fixed (`late_row_is_lost_with_the_only_depot_of_its_new_scope`). Still lost and listed with a large value, with no author, or after 30 days. A late delete is not returned: [PROM-14](bugs/prom-14-lost-scoping-of-a-late-row.md) |
 | SYNC-42, PROM-100 | loss | An attachment is lost with all its copies | The loss is listed. [SYNC-42](bugs/sync-42-both-keepers-lost.md) has no fix once no node has the bytes. None was tried for [PROM-100](bugs/prom-100-attachment-freed-before-the-log-was-cut.md) |
 | STORE-11 | wrong answer | A salvage shows the readable part of a transaction | By design, since that part is evidence too. It is listed: [STORE-11](bugs/store-11-losses-are-listed.md) |
 | STRICT-130 | wrong answer | A sequence gives a value that is in use | Fixed for a replaced sequence (`--case STRICT-130`). An application's own keys in a lane were not tried |
@@ -282,7 +283,6 @@ These were reasoned, or seen once, and nobody has tried to reproduce them since.
 | LEFT-3 | loss | A live set spreads a loss that another bug caused | No such bug is known |
 | LEFT-5 | loss | Durability on Windows | Only ever run under Wine |
 | UPGRADE-21 | wrong answer | Queries pass over a doubly unreadable definition | [UPGRADE-21](bugs/upgrade-21-queries-left-out-an-unreadable-column.md) |
-| LEFT-10 | wrong answer | A later release could replay a change of type differently | [schema-changes](schema-changes.md) |
 | STORE-62, 63, 67, 69, 70, 100 | wrong answer | A salvage lists a loss where there was none | [listed-losses](listed-losses.md) |
 | PHOTO-6 | wrong answer | A backup overlooks a file that was deleted just before a crash | [PHOTO-6](bugs/photo-6-backup-replaces-the-last-copy.md) |
 | SEC-43 | hole | A relay alters rows | [SEC-43](bugs/sec-43-last-writes-lost-with-a-mate.md) |
