@@ -20,28 +20,43 @@ Each was run by a model that had not written the code, on real nodes. The kinds 
 | 6 | Those of transactions, migrations and SQL | CORE-140 to 144 | 1 | 2 | 2 |
 | 6 | Those of readiness, receipts and links | TOOLS-120 to 126 | 0 | 4 | 3 |
 | 7 | The fixes of the sixth wave's bugs | TOOLS-140 to 143 | 0 | 1 | 3 |
+| 8 | The core | CORE-200 to 215 | 1 | 13 | 2 |
+| 8 | Clients and connectors | DRIVER-200 to 211 | 3 | 4 | 5 |
+| 8 | The operator's tools | TOOLS-200 to 210 | 4 | 6 | 1 |
+| 9 | The fixes of undo, sums and private rows | CORE-230 to 239 | 5 | 4 | 1 |
+| 9 | Those of revocations, receipts and seeds | TOOLS-230 to 232, 234 to 236 | 2 | 3 | 1 |
+| 9 | Those of held batches and lost moves | CORE-250 to 257 | 5 | 1 | 2 |
+| 9 | Those of conversions, drops and scope rules | CORE-270 to 275 | 5 | 1 | 0 |
+| 9 | Those of SQL, and of undo from a partial history | DRIVER-230 to 239 | 3 | 6 | 1 |
+| 10 | The ninth wave's fixes of held batches and lost moves | CORE-300 to 306 | 3 | 3 | 1 |
 
 The fixes themselves caused 26 of the third wave's 34 bugs, although their own cases passed. Five of the fourth wave's seven are again in rows that merge under an open transaction, so that was [redesigned](open-transactions.md).
 The sixth wave found nothing in the redesign. About half of its bugs came from other fixes, and four lie in the rows that a tablet keeps private.
-The seventh wave lasted 20 minutes. These fixes have had no independent test: TOOLS-142, CORE-112 to 115 and 120 to 125, MERGE-27 and 28, DRIVER-106, and SCHEMA-1 and 50.
+The seventh wave lasted 20 minutes.
+The fixes caused 21 of the ninth wave's 40 bugs. Nine bugs of the last two waves lie in one mechanism, the spares of [PROM-14](bugs/prom-14-lost-scoping-of-a-late-row.md).
 
 **The record.** The second wave checked 57 fault runs, with 33,351 commits, against the core's promises. 54 passed. In seeds 7019 and 7123 a depot's history had one write twice, as won and as lost, after a move;
 that is LEDGER-20. Seed 7021 listed a plain cascade as a `schema` conflict, which may be RESYNC-12, and has not been traced.
 The fifth wave checked 17 runs. Seeds 7710102, 7710105, 7710106 and 7710111 listed children that had their parents, each just after a row got its first scope, which is CORE-109. After its fix the first three passed, and so did five new seeds.
 Of its 9 runs of the ledger load, 2 failed by rules that 0.5.0 has changed.
+The eighth wave checked 35 new seeds, and 30 passed. 91209 and 91215 met undo's documented `55000`. 91110 held batches while a depot was away, and 91205 and 91219 had entries that the checker does not know.
+Those three look like documented behaviour, and were not traced.
 
 **Upgrades.** About 900 cases' end states went through a backup, a restore and new nodes, some after an upgrade from 0.1.0 or 0.4.0. 500 random chains of type changes from each of 0.1.0 and 0.2.0 read the same afterwards.
 
 ## Leads
 
-- In four probes, none of a depot's urgent transactions passed its backlog, although all of a tablet's did.
-- `DROP USER` fails on a full disk. A depot that was backed up before anybody joined answers at once when it is restored.
+- `DROP USER` fails on a full disk. A depot that was backed up before anybody joined answers at once when it is restored. A paused tablet with a bad block goes on giving `XX001`.
 - A private copy stays behind when its parent moves. Dropping a sum that a `USING` has read lists a needless `update_update`. A large late text is listed even if its `USING` leaves it as it is.
-- Set up on 0.1.0 and then upgraded, `values_that_are_put_off_are_handed_out_last` fails only because its tablet then has loans, which lie at random. No value repeats.
-  Set up on 0.2.0, `drop_breaks_the_default_of_a_kept_functions_parameter` has its function and default dropped and listed, as a fork may do.
-  Two more are no bugs of the upgrade, since their definitions answer as they did on 0.1.0 and 0.2.0: `later_namesake_takes_a_stored_call_of_a_built_in` and `stored_calls_of_one_name_keep_their_own_functions`.
+- Undoing a delete does not bring back the row's listed lost updates. A late child is stranded after a delete, its undo and a move. `INSERT ... SELECT` with a `DELETE` lists a peer's delete as `schema`.
+- `coalesce((SELECT ...), qty)` adds to a `sum_or_set`. A tablet lists a broken check if its function looks for a row of another scope. After `unset_scope`, a restored tablet's edit is only listed.
+- A returned spare's attachment may have lost its bytes, and then replaces a readable one. That is listed. Nobody has tried two full depots that take back one spare, or a quota that runs out between two pieces of a batch.
+- Each was seen once: a `foreign_key` conflict vanished in an upgrade from 0.3.0, and a hub stayed held back after one from 0.1.0. A check of 0.4.0 that passes collated text to a function failed in a dump's restore.
+- Set up on 0.2.0 and then upgraded, `drop_breaks_the_default_of_a_kept_functions_parameter` fails: after the fork, the old function's type is not kept, so the function and the default are dropped and listed.
 - With an `updated_at` trigger, the transaction that sets a scope rule cannot change a scope column.
 - Gaining a scope takes 4 to 5 s of CPU for each million stored rows since LEDGER-12's fix, against 0.1 s.
+
+One lead said that a depot's urgent transactions never pass its backlog. They passed within 4 s in four tries: behind one large commit or 50, and committed before or after the link came up.
 
 ## Tests that failed once, with no cause found
 
@@ -56,6 +71,6 @@ They were in one run, with a load average of about 170 on 32 cores.
 
 ## What has not been checked
 
-- Some remainders have neither an expected failure nor a line in the README. Their pages name them: CORE-25 and 40, DISK-4, OPS-3 and OPS-11.
+- Some remainders have neither an expected failure nor a line in the README. Their pages name them, such as those of DISK-4 and CORE-254 to 257. [The account](account.md) has the older ones.
 - These fixes have no test that fails without them: FLAKY-2, the flush of held batches, and SYNC-910's change to `siding.distrust`.
 - `return` and `writes` were timed at f76e016a, before the last fixes.
