@@ -1,6 +1,6 @@
 """Assignments to a `sum_or_set` that choose a branch, and read the column under another name."""
 from cases_policies_batched_assignments import both_run
-from rig import case
+from rig import case, expected_failure
 from steps_merges import pause, resume
 
 PICK = "WITH picked AS (SELECT id, qty - 5 AS rest FROM stock) UPDATE stock SET qty = {} FROM picked WHERE picked.id = stock.id"
@@ -72,3 +72,9 @@ def value_from_another_row_sets_and_from_the_same_row_adds(f):
             f.expect(got == (90 if join in SAME_ROW else 95), f"sum-or-set: {got} after {form.format(table, join)}")
             depot.rows(f"UPDATE {table} SET qty = 100 WHERE id = 1")
         f.sync()
+
+
+@expected_failure
+@case("loss", "DRIVER-205")
+def subtraction_counts_if_its_alias_is_joined_by_an_expression(f):
+    both_run(f, "UPDATE stock SET qty = old.qty - 5 FROM stock old WHERE abs(old.id) = abs(stock.id)", 90)
