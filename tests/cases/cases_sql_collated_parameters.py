@@ -1,0 +1,57 @@
+"""What a collated argument must not do to the function's other parameters."""
+from rig import case, expected_failure
+from steps_queries import same_as_postgresql
+
+CASELESS = "CREATE COLLATION caseless (provider = icu, locale = 'und-u-ks-level2', deterministic = false)"
+
+
+def close_an_account(f, collation):
+    same_as_postgresql(
+        f, CASELESS, f"CREATE TABLE accounts (login name, email text {collation})", "INSERT INTO accounts VALUES ('Ann', 'a'), ('ann', 'b')",
+        "CREATE FUNCTION shut(who name, notify text) RETURNS void LANGUAGE plpgsql AS 'BEGIN DELETE FROM accounts WHERE login = who; END'",
+        "SELECT shut(login, email) FROM accounts WHERE email = 'a'", "TABLE accounts")
+
+
+@expected_failure
+@case("loss", "TOOLS-301")
+def name_parameter_compares_by_bytes_beside_a_caseless_column(f):
+    close_an_account(f, "COLLATE caseless")
+
+
+@case("held", "TOOLS-301")
+def name_parameter_compares_by_bytes_beside_a_plain_column(f):
+    close_an_account(f, "")
+
+
+@expected_failure
+@case("wrong", "TOOLS-301")
+def literal_for_a_caseless_domain_stays_caseless_beside_a_collated_column(f):
+    same_as_postgresql(
+        f, CASELESS, "CREATE DOMAIN email AS text COLLATE caseless", 'CREATE TABLE notes (body text COLLATE "und-x-icu")', "INSERT INTO notes VALUES ('')",
+        "CREATE FUNCTION is_ann(who email, note text) RETURNS bool LANGUAGE plpgsql AS $$BEGIN RETURN who = 'ann'; END$$",
+        "SELECT is_ann('ANN', body) FROM notes")
+
+
+def label_parts(f, collation, constraint):
+    same_as_postgresql(
+        f, "CREATE DOMAIN code AS text", f"CREATE TABLE parts (id int, title text {collation})", "CREATE TABLE codes (id int, code code)",
+        "INSERT INTO parts VALUES (1, 'bolt'), (2, 'nut')", "INSERT INTO codes VALUES (1, 'old')", f"ALTER DOMAIN code {constraint}",
+        "CREATE FUNCTION label(code, text) RETURNS text RETURN coalesce($1, $2)",
+        "SELECT label(code, title) FROM parts LEFT JOIN codes USING (id) ORDER BY id")
+
+
+@expected_failure
+@case("promise", "TOOLS-302")
+def null_of_an_outer_join_passes_as_its_domain_beside_a_collated_column(f):
+    label_parts(f, 'COLLATE "und-x-icu"', "SET NOT NULL")
+
+
+@expected_failure
+@case("promise", "TOOLS-302")
+def value_from_before_a_check_passes_as_its_domain_beside_a_collated_column(f):
+    label_parts(f, 'COLLATE "und-x-icu"', "ADD CHECK (VALUE <> 'old') NOT VALID")
+
+
+@case("held", "TOOLS-302")
+def null_of_an_outer_join_passes_as_its_domain_beside_a_plain_column(f):
+    label_parts(f, "", "SET NOT NULL")
