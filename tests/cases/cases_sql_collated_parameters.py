@@ -1,5 +1,5 @@
 """What a collated argument must not do to the function's other parameters."""
-from rig import case, expected_failure
+from rig import case
 from steps_queries import same_as_postgresql
 
 CASELESS = "CREATE COLLATION caseless (provider = icu, locale = 'und-u-ks-level2', deterministic = false)"
@@ -12,7 +12,6 @@ def close_an_account(f, collation):
         "SELECT shut(login, email) FROM accounts WHERE email = 'a'", "TABLE accounts")
 
 
-@expected_failure
 @case("loss", "TOOLS-301")
 def name_parameter_compares_by_bytes_beside_a_caseless_column(f):
     close_an_account(f, "COLLATE caseless")
@@ -23,7 +22,6 @@ def name_parameter_compares_by_bytes_beside_a_plain_column(f):
     close_an_account(f, "")
 
 
-@expected_failure
 @case("wrong", "TOOLS-301")
 def literal_for_a_caseless_domain_stays_caseless_beside_a_collated_column(f):
     same_as_postgresql(
@@ -40,13 +38,11 @@ def label_parts(f, collation, constraint):
         "SELECT label(code, title) FROM parts LEFT JOIN codes USING (id) ORDER BY id")
 
 
-@expected_failure
 @case("promise", "TOOLS-302")
 def null_of_an_outer_join_passes_as_its_domain_beside_a_collated_column(f):
     label_parts(f, 'COLLATE "und-x-icu"', "SET NOT NULL")
 
 
-@expected_failure
 @case("promise", "TOOLS-302")
 def value_from_before_a_check_passes_as_its_domain_beside_a_collated_column(f):
     label_parts(f, 'COLLATE "und-x-icu"', "ADD CHECK (VALUE <> 'old') NOT VALID")
@@ -55,3 +51,25 @@ def value_from_before_a_check_passes_as_its_domain_beside_a_collated_column(f):
 @case("held", "TOOLS-302")
 def null_of_an_outer_join_passes_as_its_domain_beside_a_plain_column(f):
     label_parts(f, "", "SET NOT NULL")
+
+
+@case("wrong", "TOOLS-301")
+def parameters_inherit_only_a_collation_that_the_arguments_agree_on(f):
+    bodies = ["sql AS $$SELECT concat($1 = 'ann'::text, $2 < 'B')$$", "plpgsql AS $$BEGIN RETURN concat($1 = 'ann'::text, $2 < 'B'); END$$"]
+    seconds = ["'a'", "sorted", "'a' COLLATE \"und-x-icu\"", "lower('a' COLLATE \"und-x-icu\")"]
+    calls = [f"SELECT seen({first}, {second}) FROM t" for first in ("'ANN'", "plain", "login", "mail") for second in seconds]
+    same_as_postgresql(
+        f, CASELESS, "CREATE DOMAIN email AS text COLLATE caseless",
+        'CREATE TABLE t (plain text, login name, mail email, sorted text COLLATE "und-x-icu")', "INSERT INTO t VALUES ('ANN', 'ANN', 'ANN', 'a')",
+        *(sql for kind in ("text", "name", "email") for body in bodies
+          for sql in (f"CREATE FUNCTION seen({kind}, text) RETURNS text LANGUAGE {body}", *(f"{it} -- {kind}" for it in calls), "DROP FUNCTION seen")))
+
+
+@case("promise", "TOOLS-302")
+def no_kind_of_body_checks_a_domain_argument_again(f):
+    bodies = ["RETURN concat($1, $2)", "LANGUAGE sql AS 'SELECT concat($1, $2)'", "LANGUAGE plpgsql AS 'BEGIN RETURN concat($1, $2); END'",
+              "LANGUAGE plpgsql AS $$DECLARE r text; BEGIN EXECUTE 'SELECT concat($1, $2)' INTO r USING $1, $2; RETURN r; END$$"]
+    same_as_postgresql(
+        f, "CREATE DOMAIN code AS text", 'CREATE TABLE t (code code, title text COLLATE "und-x-icu")', "INSERT INTO t VALUES ('old', 'a')",
+        "ALTER DOMAIN code ADD CHECK (VALUE <> 'old') NOT VALID",
+        *(sql for body in bodies for sql in (f"CREATE OR REPLACE FUNCTION label(code, text) RETURNS text {body}", "SELECT label(code, title) FROM t")))

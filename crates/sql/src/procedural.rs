@@ -150,6 +150,18 @@ fn convert(runner: &Runner, value: Value, from: &Type, to: &Type) -> Result<Valu
     }
 }
 
+/// [`convert`] between types that differ only in their collations. It checks no domain again.
+fn recollate(runner: &Runner, value: Value, from: &Type, to: &Type) -> Result<Value> {
+    let plain = |ty: &Type| match ty.element().filter(|it| it.as_domain().is_some()) {
+        Some(element) => element.base().array().unwrap_or(ty.clone()),
+        None => ty.base().clone(),
+    };
+    if value.is_null() {
+        return Ok(value);
+    }
+    convert(runner, value, &plain(from), &plain(to))
+}
+
 /// Loads a composite value that is large as a whole, so that its fields can be reached.
 fn with_fields(runner: &Runner, value: Value, ty: &Type) -> Result<Value> {
     match &value {
@@ -601,7 +613,7 @@ impl Runner {
             for (index, declared) in call.function.arguments.iter().enumerate() {
                 if types[index].collation() != declared.collation() {
                     values.to_mut()[index] =
-                        convert(self, values[index].clone(), &types[index], declared)?;
+                        recollate(self, values[index].clone(), &types[index], declared)?;
                     types[index] = declared.clone();
                 }
             }
@@ -628,7 +640,16 @@ impl Runner {
                     super::ddl::with_arguments(&function.name, routine),
                     wanted,
                 );
-                frame.collation = types.iter().find_map(Type::collation).cloned();
+                let is_shared = |it: &_| {
+                    let has_it =
+                        |ty: &Type| ty.with_collation(Some(it)).collation() == ty.collation();
+                    types.iter().all(has_it)
+                };
+                frame.collation = types
+                    .iter()
+                    .find_map(Type::collation)
+                    .cloned()
+                    .filter(is_shared);
                 let mut arguments = call.values.iter().cloned().zip(types);
                 let polymorphic = routine
                     .parameters

@@ -8,7 +8,7 @@ use siding_values::{Coercion, Error, Expr, Result, Subscript, Type, Value, bail,
 
 use super::interpreter::Frame;
 use super::program::{DeclaredType, Into, Part, Slot, Source, Sql, Target};
-use super::{convert, record_type, with_fields};
+use super::{convert, recollate, record_type, with_fields};
 use crate::memory::{Budget, LARGE_VARIABLE_BYTES};
 use crate::statement::{Inputs, PlanCache, Results};
 
@@ -327,12 +327,7 @@ impl Frame<'_> {
                         Some(_) if ty.collation().is_some() => self.runner.current(&ty),
                         _ => ty.with_collation(None),
                     };
-                    let value = if value.is_null() {
-                        value
-                    } else {
-                        convert(self.runner, value, &ty, &own)?
-                    };
-                    Ok((value, own))
+                    Ok((recollate(self.runner, value, &ty, &own)?, own))
                 });
                 let (values, types): (Vec<Value>, Vec<Type>) = arguments.collect::<Result<_>>()?;
                 secrets.borrow_mut().execute(secrecy_of_text);

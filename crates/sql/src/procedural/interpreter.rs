@@ -12,7 +12,7 @@ use siding_values::{
 use super::program::{
     Action, Block, DeclaredType, Handlers, Loop, Program, Slot, Source, Sql, Step, Target,
 };
-use super::{Wanted, convert, make_record, row_as};
+use super::{Wanted, convert, make_record, recollate, row_as};
 use crate::memory::{Budget, LARGE_VARIABLE_BYTES};
 use crate::runner::Runner;
 use crate::statement::Results;
@@ -209,10 +209,12 @@ impl<'a> Frame<'a> {
     pub fn inherit_collation(&mut self, slot: Slot) -> Result<()> {
         if let Some(collation) = &self.collation {
             let collated = self.types[slot].inheriting(collation);
-            let value = match self.values[slot].clone() {
-                Value::Null => Value::Null,
-                value => convert(self.runner, value, &self.types[slot], &collated)?,
-            };
+            let value = recollate(
+                self.runner,
+                self.values[slot].clone(),
+                &self.types[slot],
+                &collated,
+            )?;
             self.give(slot, (value, collated), false);
         }
         Ok(())

@@ -362,6 +362,7 @@ impl<'a> Candidate<'a> {
         let mut function = Arc::clone(self.function);
         let declared = function.arguments.len();
         let mut placed: Vec<_> = self.slots.into_iter().zip(arguments.values).collect();
+        let inherited = function.is_users().then(|| inherited_collation(&placed));
         for (position, default) in (declared - function.defaults.len()..).zip(&function.defaults) {
             if !placed.iter().any(|((_, taken), _)| *taken == position) {
                 placed.push((
@@ -401,11 +402,12 @@ impl<'a> Candidate<'a> {
             false => {
                 let value = value.coerce(&actual(&wanted)?, Coercion::Implicit, context)?;
                 // After the cast, so that a domain is checked.
-                let inherits = collation.is_some() && function.is_users();
-                Ok(if inherits {
-                    value.collate(collation.as_ref(), false)
-                } else {
-                    value
+                Ok(match &inherited {
+                    Some(Some(inherited)) => value.collate(Some(inherited), false),
+                    Some(None) if !wanted.is_polymorphic() => {
+                        value.collate(wanted.collation(), false)
+                    }
+                    _ => value,
                 })
             }
         };
@@ -447,6 +449,38 @@ impl<'a> Candidate<'a> {
             },
             ty,
         ))
+    }
+}
+
+/// The collation that a user's function takes from the arguments of a call. If they disagree, each parameter keeps its own.
+fn inherited_collation(given: &[((Type, usize), Expr)]) -> Option<Collation> {
+    let mut implicit = Vec::new();
+    for ((wanted, _), value) in given {
+        let own = value.ty.collation();
+        let mut has_clause = false;
+        if own.is_some() {
+            value.walk(&mut |part| {
+                has_clause |= part.ty.collation() == own
+                    && part.ty.as_domain().is_none()
+                    && matches!(&part.kind, ExprKind::Cast { operand, explicit: true } if operand.ty.collation() != own);
+            });
+        }
+        if has_clause {
+            return own.cloned();
+        }
+        let ty = match value.ty.is_unknown() || wanted.collation().is_some() {
+            true => wanted,
+            false => &value.ty,
+        };
+        // That of `name` is "C", which does not yield as the default does.
+        if ty.collation().is_some() || ty.base().is(&Type::NAME) {
+            implicit.push(ty.collation());
+        }
+    }
+    implicit.dedup();
+    match implicit[..] {
+        [only] => only.cloned(),
+        _ => None,
     }
 }
 
