@@ -1,6 +1,6 @@
 """The old depot is given other scopes while its successor still fetches the photographs."""
 from cases_photos_retired_keepers import PHOTOS, old_and_new
-from rig import LAN, case, expected_failure, listed, until
+from rig import LAN, case, listed, until
 from steps_photos import PROMPT, local
 
 
@@ -19,7 +19,6 @@ def narrow_the_old_depot(f, is_revoked):
     f.expect(local(new) == len(PHOTOS), f"kept: the revocation gave {state}, and {len(listed(new))} photographs are listed as lost")
 
 
-@expected_failure
 @case("loss", "TOOLS-304")
 def depot_that_still_hands_over_a_former_scopes_photographs_is_spared(f):
     narrow_the_old_depot(f, is_revoked=True)

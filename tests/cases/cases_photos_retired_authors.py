@@ -1,6 +1,6 @@
 """A depot is replaced, and the tablet that took photographs meanwhile is retired. Both follow the manual."""
 from cases_photos_retired_keepers import PHOTOS, is_refused
-from rig import Profile, case, expected_failure, until
+from rig import Profile, case, until
 from steps_photos import ATTACH, MB, SCOPE, TABLE, delivered, siding, take
 from steps_sync import founder
 
@@ -21,7 +21,6 @@ def replace_the_depot(f, earlier, later):
         is_refused(f, new, new)
 
 
-@expected_failure
 @case("loss", "TOOLS-300")
 def last_keeper_of_a_retired_tablets_later_photographs_is_spared(f):
     replace_the_depot(f, [], PHOTOS)

@@ -7,6 +7,8 @@
 //! A row that has moved leaves its cells in the old scope, where nobody hears that they have been overwritten. A
 //! keeper of only that scope therefore takes such an attachment when it is offered, and never misses it.
 
+use std::collections::BTreeSet;
+
 use siding_store::{BlobId, NodeId, ScopeId, ScopeSet, Snapshot};
 
 use super::link::Link;
@@ -108,22 +110,24 @@ impl Exchange {
         Vec::from_iter(peers.chain(state.role.is_keeper.then(|| self.store.node())))
     }
 
-    /// Whether `peer` is connected, and may be the only keeper with some of those, or with some that it has written.
+    /// Whether `peer` is connected, and may be the only keeper with some of those, or with some whose author is itself or revoked.
     pub fn has_yet_to_fetch_from(&self, peer: NodeId, since: u64) -> Result<bool> {
         let is_source = |link: &Link| link.peer == peer && !link.is_closed && !link.is_silent;
         if !self.state.lock().links.values().any(is_source) {
             return Ok(false);
         }
         self.finish_scan()?;
+        let members = self.authority.members();
+        let others = BTreeSet::from_iter(members.iter().map(|it| it.0).filter(|it| *it != peer));
         let state = self.state.lock();
-        let is_its_own = |it: &&Want| {
+        let has_no_author_left = |it: &&Want| {
             state.role.is_keeper
                 && it.own_priority.is_some()
                 && it.write.is_some()
-                && it.author == Some(peer)
+                && it.author.is_none_or(|author| !others.contains(&author))
         };
         let old = state.old_wants(since).map(|(_, want)| want);
-        let mut at_stake = old.chain(state.wants.values().filter(is_its_own));
+        let mut at_stake = old.chain(state.wants.values().filter(has_no_author_left));
         Ok(at_stake.any(|want| {
             let is_safe = |(link, answer): (_, &Answer)| {
                 let link: &Link = &state.links[link];
@@ -133,9 +137,11 @@ impl Exchange {
                     *answer == Answer::Has { is_here: true } && link.role.is_keeper
                 }
             };
-            let mut links = state.links.values();
-            links.any(|it| is_source(it) && it.holds_any(&want.scopes))
-                && !want.answers.iter().any(is_safe)
+            // A depot that has given up a scope still has its attachments in custody.
+            let may_have = |(id, link): (_, &Link)| {
+                is_source(link) && (link.holds_any(&want.scopes) || want.answers.contains_key(id))
+            };
+            state.links.iter().any(may_have) && !want.answers.iter().any(is_safe)
         }))
     }
 
