@@ -37,6 +37,13 @@ It does not lack what another node is sending. With that, every held batch is of
 A release now reaches, in each of its lanes, as far as any batch is known to wait. The chained runs release once on each full depot that asks, and no longer three times.
 It does not reach the writer's other lanes, which may only be late.
 
+New seeds then found two stalls, which the code before this change has too. In both, a depot's only way to a full one is through a lesser node.
+
+| seed | cause | what changed |
+| --- | --- | --- |
+| 60000846 | A tablet held the batch of a regional depot that was in doubt, and offered it only to that depot. | It offers such a batch to its other depots too. |
+| 60000480 | A node with a hidden scope fetched none of it from a regional depot, which held its batch back and had what the full depot awaited. | It carries awaited rows from a regional depot, as from a tablet. |
+
 ## What we did not build
 
 A tablet does not merge a depot's batch in doubt.

@@ -12,6 +12,8 @@ Found by an independent model-run test of [tablets passing held work on](../endi
 **Fix.** A tablet cuts the batch into pieces of about 32 kB, and at most 128 (`sync/src/session/pieces.rs`). Each is an interrupted transfer that the next goes on from, so the rule for applying them is unchanged.
 To cut at the batch's own frames would not have done, since one of those takes many seconds on such a link.
 
+With pieces of 400 bytes, 3 of 120 chained runs then stalled. A merge that was called off threw away every transfer that lacked its last frame, and nobody sent those again. One that no session was adding to now stays.
+
 Rights are checked when a batch comes. One that came in time now goes only if its sender is distrusted.
 
 **Tests.** `cases_sync_carried_work.py` and `a_large_held_batch_goes_in_pieces_between_its_holders_own_commits`.

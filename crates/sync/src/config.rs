@@ -24,6 +24,8 @@ pub struct Config {
     /// More compress better; fewer
     /// lose less when a link breaks.
     pub chunk_positions: u64,
+    /// About the size of the pieces in which a tablet passes a held batch on.
+    pub piece_bytes: u64,
     /// How the node deals with attachments.
     pub blobs: BlobConfig,
 }
@@ -38,6 +40,7 @@ impl Config {
             daily_bytes_per_scope: 4 << 30,
             chunk_cache_bytes: 0,
             chunk_positions: 1 << 15,
+            piece_bytes: 32 << 10,
             blobs: BlobConfig::default(),
         }
     }

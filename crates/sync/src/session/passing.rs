@@ -267,7 +267,7 @@ impl Passer {
                     transfer,
                     &view,
                     scopes,
-                    self.bytes_to_cut(transfer),
+                    self.count_pieces(transfer),
                 )?);
             }
         }
@@ -275,14 +275,14 @@ impl Passer {
         Ok(bundles)
     }
 
-    /// The size of `transfer` if it may go in [pieces], and otherwise 0. Each piece would need all of a live set.
-    fn bytes_to_cut(&self, transfer: &Transfer) -> u64 {
+    /// How many [pieces] `transfer` is worth. Each would need all of a live set.
+    fn count_pieces(&self, transfer: &Transfer) -> u64 {
         let is_a_piece = pieces::name(&transfer.manifest).is_some();
         if self.is_depot(self.replica.store.node()) || transfer.has_live_set || is_a_piece {
-            return 0;
+            return 1;
         }
         let file = OpenFile::staged(&self.replica.config().staging_directory, transfer.id);
-        file.and_then(|it| it.length()).unwrap_or(0)
+        file.and_then(|it| it.length()).unwrap_or(0) / self.replica.config().piece_bytes
     }
 
     /// Whether the peer takes the held work `transfer` nearer to a full depot, which can end any wait.
@@ -402,7 +402,9 @@ fn choose<'a>(
 ) -> Result<Vec<&'a Transfer>> {
     let is_wanted = |transfer: &Transfer| {
         let is_stuck = transfer.is_held_back() || transfer.is_interrupted();
-        let has_some = |want: &Span| brings(transfer, want.lane, want.from, want.to);
+        let has_some = |want: &Span| {
+            brings(transfer, want.lane, want.from, want.to) || completes(transfer, want)
+        };
         let mut wants = wants.iter().filter(|want| scopes.contains(want.lane.0));
         is_stuck && wants.any(has_some)
     };
@@ -439,6 +441,14 @@ fn choose<'a>(
     Ok(chosen)
 }
 
+/// Whether `transfer` is the end of a batch whose earlier pieces have some of `want`. Without it, those would not count as held work.
+fn completes(transfer: &Transfer, want: &Span) -> bool {
+    let part = transfer.received(want.lane);
+    transfer.is_held_work()
+        && transfer.manifest.is_passed_on()
+        && part.is_some_and(|it| it.len() == 0 && want.from < it.to)
+}
+
 /// Whether `transfer` has any of the positions of `lane` after `from`, up to `to`.
 fn brings(transfer: &Transfer, lane: Lane, from: Seq, to: Seq) -> bool {
     let part = transfer.received(lane);
@@ -460,7 +470,7 @@ impl Bundle {
         transfer: &Transfer,
         view: &InboxView,
         scopes: &ScopeSet,
-        bytes: u64,
+        count: u64,
     ) -> Result<Vec<Self>> {
         let mut conditions = Vec::new();
         let earlier = view.transfers.heads_before(transfer);
@@ -489,7 +499,7 @@ impl Bundle {
             passed_on: Some(passed_on),
             ..Manifest::default()
         };
-        let cuts = pieces::cuts(&manifest, last_stop.unwrap_or(manifest.end()), bytes);
+        let cuts = pieces::cuts(&manifest, last_stop.unwrap_or(manifest.end()), count);
         let is_as_it_came = !is_narrowed && cuts.is_empty();
         let (mut bundles, mut start) = (Vec::new(), Cursor::default());
         for stop in cuts.into_iter().map(Some).chain([last_stop]) {

@@ -7,17 +7,16 @@
 use crate::proto::codec::short_hash;
 use crate::proto::manifest::{Cursor, Manifest, Token};
 
-const PIECE_BYTES: u64 = 32 << 10;
 /// Each piece takes a round trip, and has the holder read its file again.
 const PIECES_MAX: u64 = 128;
 /// For one message.
 pub(super) const NAMES_MAX: usize = 1 << 12;
 
-/// Where each piece but the last ends, for a batch of so many `bytes` that reaches to `end`.
-pub(super) fn cuts(manifest: &Manifest, end: Cursor, bytes: u64) -> Vec<Cursor> {
+/// Where each piece but the last ends, if a batch that reaches to `end` is to go in about `count`.
+pub(super) fn cuts(manifest: &Manifest, end: Cursor, count: u64) -> Vec<Cursor> {
     let parts = || manifest.between(Cursor::default(), end);
     let positions: u64 = parts().map(|(_, part)| part.len()).sum();
-    let step = positions.div_ceil((bytes / PIECE_BYTES).clamp(1, PIECES_MAX));
+    let step = positions.div_ceil(count.clamp(1, PIECES_MAX));
     let (mut cuts, mut before, mut next) = (Vec::new(), 0, step);
     for (index, part) in parts() {
         while next <= before + part.len() && next < positions {

@@ -507,6 +507,7 @@ impl Inbox {
         let mut claimed = Vec::new();
         for judged in group {
             let transfer = self.transfers.get_mut(judged.id).expect("checked above");
+            transfer.was_interrupted = transfer.is_interrupted();
             transfer.set_state(TransferState::Applying);
             let payload = self.payloads.remove(&judged.id).expect("it is not lent");
             claimed.push((transfer.clone(), payload));
@@ -528,6 +529,9 @@ impl Inbox {
             let state = match outcome(id) {
                 Some(state) => state,
                 None if transfer.has_last_frame && payload.is_intact() => TransferState::Complete,
+                None if transfer.was_interrupted && payload.is_intact() => {
+                    TransferState::Interrupted
+                }
                 // It may have missed frames while its payload was away.
                 None => TransferState::Discarded,
             };

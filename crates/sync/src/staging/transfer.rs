@@ -5,7 +5,7 @@
 //! Receiving -------------> Complete <->| Blocked |
 //!   |  ^                    |   ^      +---------+
 //!   v  | resumed            v   | called off
-//! Interrupted ----------> Applying ---> Applied
+//! Interrupted <---------> Applying ---> Applied
 //! ```
 //!
 //! Any state may end as `Discarded` or `Failed`, or as `Applied` if other transfers have brought
@@ -317,6 +317,8 @@ pub(crate) struct Transfer {
     pub is_stranded: bool,
     /// Whether a merge of it has been [called off](super::called_off).
     pub was_called_off: bool,
+    /// Whether no session had it when its last merge began.
+    pub was_interrupted: bool,
     /// What kept it from being applied at the last attempt. An administrator may have accepted it since.
     pub late_change: Option<Arc<LateChange>>,
 
@@ -366,6 +368,7 @@ impl Transfer {
             is_overtaken: false,
             is_stranded: false,
             was_called_off: false,
+            was_interrupted: false,
             late_change: None,
             is_resumable: manifest.snapshot_id.is_some(),
             cursor: Cursor::default(),
@@ -423,6 +426,7 @@ impl Transfer {
             (_, Applied | Discarded | Failed(_)) => true,
             (Receiving, Interrupted) | (Interrupted, Receiving) => self.is_on_disk,
             (Receiving | Applying | Complete | Blocked(_), Complete) => self.has_last_frame,
+            (Applying, Interrupted) => self.was_interrupted,
             (Complete | Blocked(_), Blocked(_)) => true,
             (Receiving | Interrupted | Complete | Blocked(_), Applying) => !self.is_lent,
             _ => false,

@@ -123,6 +123,7 @@ pub struct Node {
 #[derive(Clone, Copy)]
 pub struct Tuning {
     pub chunk_positions: u64,
+    pub piece_bytes: u64,
     pub small_rows: usize,
     pub cut_rows: u64,
     pub cut_bytes: Option<u64>,
@@ -133,6 +134,7 @@ pub struct Tuning {
 impl Tuning {
     pub const REAL: Self = Self {
         chunk_positions: 1 << 15,
+        piece_bytes: 32 << 10,
         small_rows: 512,
         cut_rows: 2048,
         cut_bytes: None,
@@ -241,6 +243,7 @@ impl Fleet {
         let wall_clock = self.wall_clock.clone();
         let Tuning {
             chunk_positions,
+            piece_bytes,
             small_rows,
             cut_rows,
             cut_bytes,
@@ -282,6 +285,7 @@ impl Fleet {
             staging_bytes_per_peer,
             chunk_cache_bytes: 4 << 20,
             chunk_positions,
+            piece_bytes,
             daily_bytes_per_scope,
             blobs: self.blob_configs.get(&node).copied().unwrap_or_default(),
             ..Config::new(staging_directory)

@@ -130,3 +130,10 @@ fn a_tablet_takes_a_regional_depots_doubt_to_a_full_one() {
 fn a_node_carries_a_scope_that_it_hides_from_a_regional_depot_to_a_full_one() {
     Simulation::chained(60000480, false).run();
 }
+
+#[test]
+fn the_pieces_of_a_batch_outlast_a_merge_that_is_called_off() {
+    for seed in [63000008, 63000023] {
+        Simulation::chained(seed, false).run();
+    }
+}
