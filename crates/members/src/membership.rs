@@ -470,7 +470,7 @@ impl Membership {
     }
 
     /// [`Self::revoke`], which may also take the fleet's last full depot. If the disk is full, `keep` is given the
-    /// revocations, and tells whether it has made them last in another way.
+    /// revocations, and tells whether it heeds them all the same.
     pub fn revoke_with(
         &self,
         name: &str,
@@ -525,7 +525,7 @@ impl Membership {
             let (now, fleet) = ((self.store.options().clock)(), self.store.fleet());
             let sign = |invite| Revocation::sign(invite, now, fleet, self.store.key());
             if keep(invites.into_iter().map(sign).collect()) {
-                return Ok(revoked);
+                return Err(Error::RevocationNotSaved(name.to_owned()));
             }
         }
         committed?;
