@@ -14,6 +14,8 @@ To cut at the batch's own frames would not have done, since one of those takes m
 
 With pieces of 400 bytes, 3 of 120 chained runs then stalled. A merge that was called off threw away every transfer that lacked its last frame, and nobody sent those again. One that no session was adding to now stays.
 
+A second such test found that many batches which are too small to be cut still went at once (CORE-305, `cases_sync_carried_commits.py`). A tablet now waits for word of each, which costs it a round trip.
+
 Rights are checked when a batch comes. One that came in time now goes only if its sender is distrusted.
 
 **Tests.** `cases_sync_carried_work.py` and `a_large_held_batch_goes_in_pieces_between_its_holders_own_commits`.

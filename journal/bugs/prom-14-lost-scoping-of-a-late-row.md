@@ -33,6 +33,6 @@ A second reading found that a mate which had joined after the rule would get tha
 **Tests.** `returned_row_does_not_go_by_a_mate_that_never_had_it`, `late_row_is_lost_with_the_only_depot_of_its_new_scope` and `lost_move_takes_two_tablets_updates_and_children`.
 
 **Cost.** An answer reads the closed rows once. For 30 days a tablet's disk has the rows of other scopes that it wrote while they were unscoped.
-Cells are not signed, so after such a release altered software on a tablet that once had the table could return false values. They override nothing that was written since the move.
+Cells are not signed, so after such a release altered software on a tablet that once had the table could return false values.
 
 **What is left.** As before, the release only lists the loss if the row has a value over 32 kB that the depot lacks, if its author is gone, or after those 30 days. A late delete is not returned, so that row is as the backup had it.

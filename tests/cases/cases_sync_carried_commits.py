@@ -1,6 +1,6 @@
 """Held work that has reached its carrier one commit at a time."""
 from cases_sync_carried_work import mate_holds_work, mate_returns, staged_bytes
-from rig import Profile, by_hand, case, expected_failure, until
+from rig import Profile, by_hand, case, until
 from steps_holds import ALL
 from steps_sync import DEFECTS, bulk, comes_to, founder
 
@@ -20,7 +20,6 @@ def own_commit_follows_held_commits(f, commits):
 
 
 @by_hand("it takes a minute")
-@expected_failure
 @case("stuck", "CORE-305")
 def own_commit_waits_behind_many_batches_that_are_passed_on(f):
     """Twenty held batches of 50 kB are each too small to be cut, so all go at once, at 250 kbit/s. An unrelated commit must pass them."""

@@ -1,6 +1,6 @@
 """How a returned spare merges with its row's successor."""
 from cases_sync_spares import lose_the_move
-from rig import answer, case, expected_failure, until
+from rig import answer, case, until
 from steps_holds import reaches
 from steps_sync import DEFECTS, comes_to
 
@@ -29,7 +29,6 @@ def parts_are_taken(f, meanwhile, wanted):
     comes_to(f, "counted", depot, "SELECT qty FROM defects WHERE id = 2", [(wanted,)], 3)
 
 
-@expected_failure
 @case("loss", "CORE-300")
 def returned_addition_is_dropped_after_another_addition(f):
     """The tablet has taken 20 of 100, and the depot takes 1 before that is returned. Both must count."""
@@ -48,14 +47,12 @@ def late_note_is_shown_or_listed(f, meanwhile):
     comes_to(f, "listed", depot, sql, [("t",)], 3)
 
 
-@expected_failure
 @case("loss", "CORE-301")
 def returned_value_that_loses_is_not_listed(f):
     """The depot writes the note without having seen the tablet's, which must then be a lost update."""
     late_note_is_shown_or_listed(f, "UPDATE defects SET note = 'seen'")
 
 
-@expected_failure
 @case("loss", "CORE-302")
 def repeated_value_beats_a_returned_one(f):
     """The depot saves every column, as an ORM does, and changes only the quantity. The note that it repeats must not win."""
@@ -75,7 +72,6 @@ def note_and_plan_are_returned(f, size):
     f.expect(got in ([("late", str(size))], [("open", "4")]), f"together: nobody wrote {got}")
 
 
-@expected_failure
 @case("wrong", "CORE-303")
 def returned_spare_splits_columns_that_belong_together(f):
     """The depot lacks the new plan of 50 kB. It must not show the new note with the old plan."""

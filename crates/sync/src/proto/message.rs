@@ -100,7 +100,7 @@ pub(crate) enum Body {
     },
     /// The answer, and any later change to it.
     Keeps(Keeping),
-    /// A piece of a batch that you pass on has begun to arrive. A round's first also names those that I have already.
+    /// A batch that you pass on, or a piece of one, has begun to arrive. A round's first also names those that I have already.
     Piece {
         earlier: Vec<Token>,
     },

@@ -578,7 +578,9 @@ impl Bundles {
                 let fetches = transfer.requirements.blobs.iter();
                 lend(&Vec::from_iter(fetches.flat_map(|fetch| fetch.ids())));
             }
-            self.awaits_word = name.is_some();
+            // Many small batches would take a tablet's link up just as a large one does.
+            self.awaits_word =
+                name.is_some() || !replica.authority.role(&replica.store.node()).is_depot();
             return Some(Passing {
                 made: VecDeque::from([Frame::heading(round, &bundle.manifest)]),
                 is_all_made: false,

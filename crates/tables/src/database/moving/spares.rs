@@ -321,15 +321,18 @@ fn merge(
     let is_here = |id: &BlobId| stored.blob_store().has(id);
     if let Some(successor) = stored.visible_successor(*key).map_err(from_store)? {
         let present = stored.document(successor).map_err(from_store)?;
-        // It must override nothing that has been written since the move. A copied cell is beside the root, or at another writer's place.
-        let root = present.cell(ColumnId::LOCATION).map(|it| it.place);
-        let is_newer = |it: &&Cell| it.place.writer == it.version.author && Some(it.place) != root;
         let is_lacking = |it: &&Cell| matches!(it.blob(*key), Some((id, false)) if !is_here(&id));
-        let left_out = present
-            .all_cells()
-            .filter(is_newer)
-            .chain(row.all_cells().filter(is_lacking));
-        let left_out = BTreeSet::from_iter(left_out.map(|it| it.column));
+        let mut left_out = BTreeSet::new();
+        for cell in row.all_cells().filter(is_lacking) {
+            // Without a value that would show, the rest would be a part of its transaction.
+            if present
+                .cell(cell.column)
+                .is_none_or(|it| it.version < cell.version)
+            {
+                return Ok(());
+            }
+            left_out.insert(cell.column);
+        }
         let scope = present.scope().expect("a visible row has a scope");
         let copy = row.copy_for(scope, |column| !left_out.contains(&column));
         for (blob, _) in copy.all_cells().filter_map(|cell| cell.blob(*key)) {
