@@ -12,7 +12,7 @@ Found by an independent model-run test of [tablets passing held work on](../endi
 **Fix.** A tablet cuts the batch into pieces of about 32 kB, and at most 128 (`sync/src/session/pieces.rs`). Each is an interrupted transfer that the next goes on from, so the rule for applying them is unchanged.
 To cut at the batch's own frames would not have done, since one of those takes many seconds on such a link.
 
-With pieces of 400 bytes, 3 of 120 chained runs then stalled. A merge that was called off threw away every transfer that lacked its last frame, and nobody sent those again. One that no session was adding to now stays.
+With pieces of 400 bytes, 3 of 120 chained runs then stalled. A merge that was called off threw away every transfer that lacked its last frame, and nobody sent those again. A piece now stays.
 
 A second such test found that many batches which are too small to be cut still went at once (CORE-305, `cases_sync_carried_commits.py`). A tablet now waits for word of each, which costs it a round trip.
 

@@ -507,7 +507,8 @@ impl Inbox {
         let mut claimed = Vec::new();
         for judged in group {
             let transfer = self.transfers.get_mut(judged.id).expect("checked above");
-            transfer.was_interrupted = transfer.is_interrupted();
+            transfer.is_piece_at_rest =
+                transfer.is_interrupted() && transfer.manifest.is_passed_on();
             transfer.set_state(TransferState::Applying);
             let payload = self.payloads.remove(&judged.id).expect("it is not lent");
             claimed.push((transfer.clone(), payload));
@@ -529,7 +530,7 @@ impl Inbox {
             let state = match outcome(id) {
                 Some(state) => state,
                 None if transfer.has_last_frame && payload.is_intact() => TransferState::Complete,
-                None if transfer.was_interrupted && payload.is_intact() => {
+                None if transfer.is_piece_at_rest && payload.is_intact() => {
                     TransferState::Interrupted
                 }
                 // It may have missed frames while its payload was away.

@@ -317,8 +317,8 @@ pub(crate) struct Transfer {
     pub is_stranded: bool,
     /// Whether a merge of it has been [called off](super::called_off).
     pub was_called_off: bool,
-    /// Whether no session had it when its last merge began.
-    pub was_interrupted: bool,
+    /// Whether it was passed on, and no session had it when its last merge began. No new round would fetch it again.
+    pub is_piece_at_rest: bool,
     /// What kept it from being applied at the last attempt. An administrator may have accepted it since.
     pub late_change: Option<Arc<LateChange>>,
 
@@ -368,7 +368,7 @@ impl Transfer {
             is_overtaken: false,
             is_stranded: false,
             was_called_off: false,
-            was_interrupted: false,
+            is_piece_at_rest: false,
             late_change: None,
             is_resumable: manifest.snapshot_id.is_some(),
             cursor: Cursor::default(),
@@ -426,7 +426,7 @@ impl Transfer {
             (_, Applied | Discarded | Failed(_)) => true,
             (Receiving, Interrupted) | (Interrupted, Receiving) => self.is_on_disk,
             (Receiving | Applying | Complete | Blocked(_), Complete) => self.has_last_frame,
-            (Applying, Interrupted) => self.was_interrupted,
+            (Applying, Interrupted) => self.is_piece_at_rest,
             (Complete | Blocked(_), Blocked(_)) => true,
             (Receiving | Interrupted | Complete | Blocked(_), Applying) => !self.is_lent,
             _ => false,

@@ -530,3 +530,32 @@ fn a_tablet_that_moves_rows_in_every_round_trip_keeps_receiving() {
     assert_eq!(fleet.rows(TABLET), 61);
     assert!(meanwhile > 1, "it has received nothing");
 }
+
+/// The node updates a row of a, and hands that scope to the second depot. The first has meanwhile moved the row to b.
+fn shows_a_row_without_its_own_write(is_regional_depot: bool) -> bool {
+    const SECOND: usize = 2;
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "ab", "all"]);
+    if is_regional_depot {
+        fleet.make_regional_depot(TABLET);
+    }
+    let row = fleet.insert(DEPOT, "a", 1)[0];
+    fleet.sync(TABLET, DEPOT);
+    fleet.update(TABLET, &[row], b"own");
+    scatter(&fleet, DEPOT, &[(row, 'b')]);
+    fleet.set_scopes(TABLET, "b");
+    (DEPOT..=SECOND).for_each(|node| fleet.inform(node));
+    fleet.sync(TABLET, SECOND);
+    fleet.sync(TABLET, DEPOT);
+    let is_readable = fleet.store(TABLET).snapshot().tables_in_doubt().is_empty();
+    is_readable && fleet.rows(TABLET) == 1 && !shows(&fleet, TABLET, row, b"own")
+}
+
+#[test]
+#[should_panic(expected = "it shows an older value than it wrote")] // Open bug: SYNC-960
+fn a_regional_depot_waits_for_its_own_write_in_a_scope_that_it_has_given_up() {
+    assert!(!shows_a_row_without_its_own_write(false));
+    assert!(
+        !shows_a_row_without_its_own_write(true),
+        "it shows an older value than it wrote"
+    );
+}
