@@ -19,7 +19,7 @@ listed no lost update (CORE-301), let a repeated value win (CORE-302) and split 
 A spare is a concurrent state of the row, so it is now simply joined. If it has a newer large value that the depot lacks, none of it is. The tests are in `cases_sync_spares_merges.py`.
 The cost is that a false spare can beat a later write, as any late edit can.
 
-## CORE-306 (open)
+## CORE-306
 
-The same test found that a spare brings back a row which has moved on to a surviving scope, and been deleted there. Spares caused this.
-We had the depot look first for the tombstone or death record of a successor that was born in the lost scope. The case still failed, so that was taken out. It is in `cases_sync_spares_deleted.py`, and is expected to fail.
+The same test found that a spare brought back a row which had moved on to a surviving scope, and been deleted there. A depot now looks for the successor's tombstone or death record first,
+which costs a look-up in each scope. The test is in `cases_sync_spares_deleted.py`, and covers the tombstone.

@@ -1,5 +1,5 @@
 """The spare of a row that has moved on to its author's scope, and been written there."""
-from rig import case, expected_failure
+from rig import case
 from steps_holds import ALL, asks_for_a_release, reaches
 from steps_sync import DEFECTS, back_up, comes_to, restore
 
@@ -24,7 +24,6 @@ def author_writes_the_successor(f, write, wanted):
     comes_to(f, "kept", depot, ALL, [*wanted, ("5", "late")], 3)
 
 
-@expected_failure
 @case("loss", "CORE-306")
 def spare_brings_back_a_row_that_its_author_has_deleted(f):
     """The delete is in the tablet's own scope, of which nothing was lost."""

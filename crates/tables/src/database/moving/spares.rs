@@ -344,7 +344,10 @@ fn merge(
         return draft.adopt(successor, copy).map_err(from_store);
     }
     // Otherwise it has had a successor, which has been deleted.
-    if moves.iter().all(|it| it.is_lost) && !row.lacks_ordinary_value(*key, is_here) {
+    if moves.iter().all(|it| it.is_lost)
+        && !row.lacks_ordinary_value(*key, is_here)
+        && !has_dead_successor(stored, *key, lost.scope)?
+    {
         let mut locator = Locator::new(snapshot.catalog(), snapshot, Default::default());
         let by_rule = locator.by_rule(table, key.row, row, row).ok().flatten();
         let (scope, parent) = (lost.scope, by_rule.and_then(|it| it.parent));
@@ -358,6 +361,21 @@ fn merge(
         itinerary.add(*key, scope, draft)?;
     }
     Ok(())
+}
+
+/// Whether the row's successor, which was born in the scope `lost`, has been deleted. It may first have moved to one that survives.
+fn has_dead_successor(stored: &Snapshot, key: RowKey, lost: ScopeId) -> Result<bool> {
+    let graves = stored.graves_under_other_ids(key).map_err(from_store)?;
+    let successor = RowKey::new(key.table, key.row.born_in(lost));
+    for scope in stored.scopes().map_err(from_store)? {
+        if stored
+            .has_death_record(scope, successor)
+            .map_err(from_store)?
+        {
+            return Ok(true);
+        }
+    }
+    Ok(graves.iter().any(|(grave, _)| grave.row.is_born_in(lost)))
 }
 
 /// Whether `node` cannot have written the table's closed rows.
