@@ -321,15 +321,18 @@ fn merge(
     let is_here = |id: &BlobId| stored.blob_store().has(id);
     if let Some(successor) = stored.visible_successor(*key).map_err(from_store)? {
         let present = stored.document(successor).map_err(from_store)?;
-        // It must override nothing that has been written since the move. A copied cell is beside the root, or at another writer's place.
-        let root = present.cell(ColumnId::LOCATION).map(|it| it.place);
-        let is_newer = |it: &&Cell| it.place.writer == it.version.author && Some(it.place) != root;
         let is_lacking = |it: &&Cell| matches!(it.blob(*key), Some((id, false)) if !is_here(&id));
-        let left_out = present
-            .all_cells()
-            .filter(is_newer)
-            .chain(row.all_cells().filter(is_lacking));
-        let left_out = BTreeSet::from_iter(left_out.map(|it| it.column));
+        let mut left_out = BTreeSet::new();
+        for cell in row.all_cells().filter(is_lacking) {
+            // Without a value that would show, the rest would be a part of its transaction.
+            if present
+                .cell(cell.column)
+                .is_none_or(|it| it.version < cell.version)
+            {
+                return Ok(());
+            }
+            left_out.insert(cell.column);
+        }
         let scope = present.scope().expect("a visible row has a scope");
         let copy = row.copy_for(scope, |column| !left_out.contains(&column));
         for (blob, _) in copy.all_cells().filter_map(|cell| cell.blob(*key)) {
@@ -341,7 +344,10 @@ fn merge(
         return draft.adopt(successor, copy).map_err(from_store);
     }
     // Otherwise it has had a successor, which has been deleted.
-    if moves.iter().all(|it| it.is_lost) && !row.lacks_ordinary_value(*key, is_here) {
+    if moves.iter().all(|it| it.is_lost)
+        && !row.lacks_ordinary_value(*key, is_here)
+        && !has_dead_successor(stored, *key, lost.scope)?
+    {
         let mut locator = Locator::new(snapshot.catalog(), snapshot, Default::default());
         let by_rule = locator.by_rule(table, key.row, row, row).ok().flatten();
         let (scope, parent) = (lost.scope, by_rule.and_then(|it| it.parent));
@@ -355,6 +361,21 @@ fn merge(
         itinerary.add(*key, scope, draft)?;
     }
     Ok(())
+}
+
+/// Whether the row's successor, which was born in the scope `lost`, has been deleted. It may first have moved to one that survives.
+fn has_dead_successor(stored: &Snapshot, key: RowKey, lost: ScopeId) -> Result<bool> {
+    let graves = stored.graves_under_other_ids(key).map_err(from_store)?;
+    let successor = RowKey::new(key.table, key.row.born_in(lost));
+    for scope in stored.scopes().map_err(from_store)? {
+        if stored
+            .has_death_record(scope, successor)
+            .map_err(from_store)?
+        {
+            return Ok(true);
+        }
+    }
+    Ok(graves.iter().any(|(grave, _)| grave.row.is_born_in(lost)))
 }
 
 /// Whether `node` cannot have written the table's closed rows.
