@@ -1,9 +1,26 @@
 # What the fixes after 0.4.0 cost
 
+Release 0.4.0 (c5757dc3) against e7169366, by [the method below](#method). `return` sends the same bytes. It and small commits are 4 to 5% slower by their medians, with ranges that overlap.
+A whole run takes 5% more CPU, with ranges that do not. All six runs ended with every answer right.
+
+| | Before | After |
+|---|---|---|
+| `return`, s | 4.02, 3.80, 3.88 | 4.09, 4.05, 3.95 |
+| Its bytes for each changed row | 13.51, 13.53, 13.48 | 13.52, 13.54, 13.55 |
+| Its CPU on both nodes, s | 6.0, 6.1, 4.8 | 6.3, 4.1, 5.9 |
+| Inserts a second, 32 clients: median and range of nine | 13,989 (13,475 to 15,151) | 13,446 (12,362 to 16,014) |
+| TPC-B, 8 clients | 965 (883 to 1,042) | 915 (705 to 1,014) |
+| TPC-B, 32 clients | 950 (810 to 1,001) | 911 (738 to 1,007) |
+| A whole run's CPU, s | 177, 184, 175 | 188, 186, 185 |
+
+These runs do not show what it costs to pass held batches on, to rebuild the indexes in an upgrade from 0.4.0, or to scan for checks that read tables (LEFT-8).
+
+## Earlier, at f76e016a
+
 Release 0.4.0 (c5757dc3) against f76e016a. `return` is no slower, and sends the same bytes. Small commits are 3 to 15% slower by their medians, while PostgreSQL's in the same runs are 1 to 11% slower.
 A whole run takes 7% more CPU. Three runs cannot settle a cost of under about a tenth.
 
-## Method
+### Method
 
 Each commit ran its own `siding-lab` three times, in turn with the other and with no warm-up, on an otherwise idle virtual machine with 32 AMD EPYC cores. A run was:
 
@@ -12,7 +29,7 @@ Each commit ran its own `siding-lab` three times, in turn with the other and wit
 
 All six ended with every answer right. No other scenario shared the disk, so the rates cannot be compared with [the earlier ones](#earlier-at-0fe0b935).
 
-## Sync
+### Sync
 
 | | Before | After |
 |---|---|---|
@@ -21,7 +38,7 @@ All six ended with every answer right. No other scenario shared the disk, so the
 | Its CPU on both nodes, s | 4.5, 5.8, 4.3 | 4.3, 6.2, 5.8 |
 | Its tablet's peak memory, MB | 296, 295, 276 | 287, 285, 295 |
 
-## Small commits
+### Small commits
 
 Commits a second, as the median and range of nine measures of one second.
 
@@ -32,7 +49,7 @@ Commits a second, as the median and range of nine measures of one second.
 | TPC-B, 8 clients | 878 (775 to 1,111) | 852 (657 to 1,009) | -3% | 1,632 and 1,533: -6% |
 | TPC-B, 32 clients | 865 (742 to 888) | 739 (656 to 864) | -15% | 1,359 and 1,269: -7% |
 
-## Whole runs
+### Whole runs
 
 These include loading the tables, the checks, the lab itself and PostgreSQL. Their ranges do not overlap. Where the extra time goes was not traced.
 
@@ -41,7 +58,7 @@ These include loading the tables, the checks, the lab itself and PostgreSQL. The
 | Time, s | 68.3, 68.0, 69.9 | 70.7, 75.1, 70.4 |
 | The machine's CPU, s | 176, 175, 178 | 188, 197, 189 |
 
-## What this does not show
+### What this does not show
 
 - The median of `return`'s CPU is higher by 29%, as it was by 38% at 0fe0b935. TPC-B with 32 clients fell by twice as much as on PostgreSQL. The ranges overlap, but both may be real costs, and need measuring at full size.
 - `windows` and `week-end` were last timed at 0fe0b935. No fix after f76e016a is in these figures.

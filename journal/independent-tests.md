@@ -29,6 +29,7 @@ Each was run by a model that had not written the code, on real nodes. The kinds 
 | 9 | Those of conversions, drops and scope rules | CORE-270 to 275 | 5 | 1 | 0 |
 | 9 | Those of SQL, and of undo from a partial history | DRIVER-230 to 239 | 3 | 6 | 1 |
 | 10 | The ninth wave's fixes of held batches and lost moves | CORE-300 to 306 | 3 | 3 | 1 |
+| 10 | Its fixes of SQL, revocations and undo | TOOLS-300 to 304 | 3 | 1 | 1 |
 
 The fixes themselves caused 26 of the third wave's 34 bugs, although their own cases passed. Five of the fourth wave's seven are again in rows that merge under an open transaction, so that was [redesigned](open-transactions.md).
 The sixth wave found nothing in the redesign. About half of its bugs came from other fixes, and four lie in the rows that a tablet keeps private.
@@ -67,10 +68,13 @@ They were in one run, with a load average of about 170 on 32 cores.
 | `a_download_outlives_a_mate_that_is_killed_with_its_pieces` | The tablet was not in sync after 120 s. | It passed 42 times of 42. FLAKY-7 may have been the cause. |
 | `the_links_of_a_crew_with_a_hotspot_carry_each_byte_about_once` | 2.4 times the bytes went up, against a bound of 2, and the upload took 62 s. | It passed four times. At a load of 90 the ratio was 1.0, and the upload took 6 s. |
 
-`every_promise_holds_while_nodes_fail`, unchanged, passed 84 times of 84, on two builds, at loads of up to 280. The count was stopped short of 100 to free the machine.
+`every_promise_holds_while_nodes_fail`, unchanged, passed 84 times of 84 on two builds, at loads of up to 280.
+At df8d264b the same run, started by `siding-lab faults`, passed 100 times of 100, at loads of up to 400. By then its checker had learnt the kind `removed`.
 
 ## What has not been checked
 
 - Some remainders have neither an expected failure nor a line in the README. Their pages name them, such as those of DISK-4 and CORE-254 to 257. [The account](account.md) has the older ones.
 - These fixes have no test that fails without them: FLAKY-2, the flush of held batches, and SYNC-910's change to `siding.distrust`.
-- `return` and `writes` were timed at f76e016a, before the last fixes.
+- These fixes have had no independent test: CORE-233, 270 to 275 and 300 to 306, TOOLS-235 and 300 to 304, and the last form of DRIVER-205. Those of TOOLS-121, 142, 143 and 203 were read and not run.
+- The stricter simulation has run 2,000 new seeds, and not the 20,000 that were planned. Two failed, and are fixed. None ran after the last changes to sync.
+- `return` and `writes` were timed at e7169366, before the last fixes.
