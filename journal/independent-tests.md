@@ -78,3 +78,4 @@ At df8d264b the same run, started by `siding-lab faults`, passed 100 times of 10
 - These fixes have had no independent test: CORE-233, 270 to 275 and 300 to 306, TOOLS-235 and 300 to 304, and the last form of DRIVER-205. Those of TOOLS-121, 142, 143 and 203 were read and not run.
 - The stricter simulation has run 2,000 new seeds, and not the 20,000 that were planned. Two failed, and are fixed. None ran after the last changes to sync.
 - `return` and `writes` were timed at e7169366, before the last fixes.
+- Sync has three new messages, but still the version 8. Only the greeting's new version keeps 0.4.0 from meeting them.
