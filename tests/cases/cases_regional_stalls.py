@@ -158,10 +158,12 @@ def reassign_the_last_crew(f, scopes):
     tablet.cut()
     tablet.stop()
     tablet.start().rows("INSERT INTO jobs VALUES (10, 5, 'offline')")
+    tablet.stop()  # Or it would call west as a stand-in after 10 s, which the cut does not prevent.
     office.rows("SELECT siding.set_scopes('tablet', %s::text[])", [scopes])
     until(lambda: not jobs(east, 5) and not jobs(west, 5), 10)
     office.kill()
     tablet.heal()
+    tablet.start()
     f.expect(until(lambda: is_safe(tablet), 60), f"reached_depot: false after 60 s; {waits(tablet)}")
 
 
