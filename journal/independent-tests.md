@@ -79,3 +79,8 @@ At df8d264b the same run, started by `siding-lab faults`, passed 100 times of 10
 - The stricter simulation has run 2,000 new seeds, and not the 20,000 that were planned. Two failed, and are fixed. None ran after the last changes to sync.
 - `return` and `writes` were timed at e7169366, before the last fixes.
 - Sync has three new messages, but still the version 8. Only the greeting's new version keeps 0.4.0 from meeting them.
+- The eighth wave's testers were given an hour, and ended after 35 to 50 minutes.
+- LEFT-2's test was not run without its fix, and STRICT-5's wording has no test. Most pages give a fix's cost by reasoning, and nobody has checked that each gives one.
+- `simulation/scattered.rs` has had no second reading. Of the changes to the lab's `migrations.rs`, only those for rounded values have. The simulation's changes for SYNC-954 and for pieces have had none.
+- Nobody has read the manual's new sentences for promises that have become weaker.
+- One test in `crates/libsiding/tests/embedding.rs` is ignored because it takes minutes.
