@@ -128,7 +128,7 @@ The brief asks for it, or PostgreSQL does it too. For the promises this is one m
 | --- | --- | --- | --- |
 | SCHEMA-1, 28, 50, 76 | loss | A write that a copy missed is erased unlisted | 76 is fixed. 1 and 50 leave one entry, with the values only in the history. 28: `delete_lists_what_came_after_an_earlier_transactions_export`; [SCHEMA-28](bugs/schema-28-copy-and-delete-destroyed-merged-rows.md) argues that it has no fix |
 | SCHEMA-7 | loss | A cascade takes a twin's child from before 0.4.0 | `cascade_takes_a_child_that_0_3_0_wrote_in_sight_of_twins`, by hand |
-| PROM-3 | loss | `reached_depot()` stays true of a restored depot | `reached_depot_stays_true_while_a_restored_depot_is_out_of_reach`, which by [PROM-3](bugs/prom-3-reached-depot-wrongly-true.md) has no fix, and `reached_depot_counts_a_depot_that_has_shed_and_retaken_the_scope`, which may have one |
+| PROM-3 | loss | `reached_depot()` stays true of a restored depot | `reached_depot_stays_true_while_a_restored_depot_is_out_of_reach`, which by [PROM-3](bugs/prom-3-reached-depot-wrongly-true.md) has no fix. It is fixed for a depot that has shed a scope and taken it on again |
 | STORE-23, 162, 163 | wrong answer | A salvage revives a deleted row | `row_whose_only_delete_is_lost_reaches_a_new_tablet`; [LIMIT-15](bugs/limit-15-a-salvage-revived-a-deleted-row.md) argues that it has no fix |
 | LEFT-6 | wrong answer | A row that is settled twice, or a collected one of 0.1.0, comes back | `late_move_revives_a_collected_row_of_0_1_0`, by hand. Settling twice was tried in four ways and did not show it |
 | LEFT-7 | wrong answer | A restored node answers from old data | Fixed after `siding restore`. `tablet_that_is_put_back_by_hand_answers_offline`; [REGION-4](bugs/region-4-new-and-restored-nodes-answered-too-early.md) argues that this has no fix |

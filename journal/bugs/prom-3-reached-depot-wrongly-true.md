@@ -29,6 +29,15 @@ tablet receives the same bytes in both, so it gives the same answer. To say fals
 the restore could still come just after the wipe. Asking for two depots only moves the fault to two restores, and is never true with one depot.
 `reached_depot_stays_true_while_a_restored_depot_is_out_of_reach` shows it, and is expected to fail.
 
-**A placed scope that is shed and taken on again** was reproduced by a model-run test on real nodes. The depot sheds the scope to another, which is lost, and then takes it on empty. A tablet that hears of all this from a mate still says true.
-The argument above does not cover this, since the tablet does get news. A count of each depot's placements could end it, as in [TOOLS-25](tools-25-a-former-holders-mark-counted-again.md), and was not built.
-`reached_depot_counts_a_depot_that_has_shed_and_retaken_the_scope` is expected to fail, and passes if the scope is not taken on again.
+## A placed scope that is shed and taken on again
+
+A model-run test on real nodes reproduced it. The depot shed the scope to another, which was lost, and then took it on empty. A tablet that heard of all this from a mate still said true.
+The argument above does not cover this, since the tablet does get news.
+
+**Cause.** Each of a depot's statements replaces the last, so its scopes looked as they had before.
+
+**Fix.** A depot that takes a scope on again overwrites one more cell in its row. A tablet treats a new time there as a change of scopes, as in [TOOLS-25](tools-25-a-former-holders-mark-counted-again.md).
+
+**Tests.** `reached_depot_counts_a_depot_that_has_shed_and_retaken_the_scope` and `a_depot_says_each_time_that_it_takes_a_scope_on_again`.
+
+**Cost.** The cell does not name the scope. So each tablet that is not connected to that depot says false until some depot confirms its work. A retaking under 0.4.0 left no cell.

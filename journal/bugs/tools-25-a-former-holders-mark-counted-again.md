@@ -14,4 +14,4 @@
 
 **Both changes at once.** A tablet that never saw the depot without the scope still believed it. Counting only copies that are stated as complete was rejected, since it makes the answer false for a new depot that has the work. Now a tablet notes the latest change of each depot's scopes. If that changes while the two are not connected, it forgets what the depot had, and asks again. `reached_depot_counts_an_empty_depot_if_it_hears_of_both_changes_at_once` fails without that. It costs a false `reached_depot()` until some depot answers, also where the change only added a scope.
 
-**Open.** Placement keeps no such number, so a depot that sheds a placed scope and takes it on again, all unseen, is believed until it is reached. That is PROM-3's limit.
+[PROM-3](prom-3-reached-depot-wrongly-true.md) has the same fix for a scope that placement sheds and takes on again.

@@ -1,6 +1,6 @@
 """What a tablet believes of a depot that has shed a placed scope and taken it on again."""
 from fleet import free_port
-from rig import case, expected_failure, until
+from rig import case, until
 from steps_region import JOBS, calls, head_office, holders, is_safe, jobs, regional, tablet_of, waits
 
 
@@ -38,7 +38,6 @@ def shed_a_placed_scope_unseen(f, is_retaken):
     f.expect(until(lambda: not is_safe(tablet), 3 if is_retaken else 60), "reached_depot: true, and the commit is on no depot")
 
 
-@expected_failure
 @case("loss", "PROM-3")
 def reached_depot_counts_a_depot_that_has_shed_and_retaken_the_scope(f):
     shed_a_placed_scope_unseen(f, is_retaken=True)

@@ -19,6 +19,7 @@
 //!                            namesake(node)       NodeId        the node itself
 //!                            placed(hash)         names         a depot, about itself: scopes that it takes on for the first time
 //!                          * DEPOT_STATE          DepotState    the same
+//!                          * RETAKEN              -             the same: its time is when it last took a scope on again
 //!                          * COPY_POLICY          StatedPolicy  the same
 //!                          * ABSENT               u32           any other depot
 //! INVITES   invite           BOOKING              Booking       the same
@@ -77,9 +78,12 @@ pub(crate) const ABSENT: ColumnId = ColumnId(27);
 /// The latest terms under which the node has handed over all that it had lost.
 pub(crate) const HANDED_OVER: ColumnId = ColumnId(28);
 
+/// See [`Member::retaken_at`](crate::Member::retaken_at).
+pub(crate) const RETAKEN: ColumnId = ColumnId(29);
+
 /// Whether a depot writes the column of [`NODES`] with no operator.
 pub(crate) fn is_routine(column: ColumnId) -> bool {
-    [DEPOT_STATE, ABSENT, HANDED_OVER].contains(&column) || Kind::Placed.has(column)
+    [DEPOT_STATE, ABSENT, HANDED_OVER, RETAKEN].contains(&column) || Kind::Placed.has(column)
 }
 
 /// This node's own [`Enrolment`](crate::admission::Enrolment), in the store's local key space.

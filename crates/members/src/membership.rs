@@ -682,8 +682,13 @@ impl Membership {
             change.replace(*absent, layout::ABSENT, returns);
         }
         if let Some(state) = &statements.state {
+            let history = self.roster().history(node)?;
+            let taken_on = &state.placed - &history.depot_state.placed;
+            if !taken_on.is_disjoint(&history.ever_placed) {
+                change.replace(node, layout::RETAKEN, &());
+            }
             // What it writes there must stay valid for good, even if an old folder's state replaces this one.
-            let new = &state.placed - &self.roster().history(node)?.ever_placed;
+            let new = &state.placed - &history.ever_placed;
             if !new.is_empty() {
                 change.state(node_row(node), Kind::Placed.column(&new), &new);
             }

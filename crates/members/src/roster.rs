@@ -56,6 +56,8 @@ pub struct Member {
     pub ever_held: ScopeSet,
     /// The number of the latest change of its scopes.
     pub rescoping: Option<u32>,
+    /// When it last took on a placed scope that it had shed, in microseconds since 1970. Its scopes alone do not show that.
+    pub retaken_at: Option<u64>,
     /// When the scopes and rights that it has lost stop counting, in seconds since 1970, if that is settled.
     pub lapses_at: Option<u64>,
     pub rights: Rights,
@@ -384,6 +386,7 @@ impl Roster {
             stated_policy: history.stated_policy,
             ever_held: history.ever_held(),
             rescoping: history.latest_change(invite).map(|it| it.number),
+            retaken_at: history.micros_of(layout::RETAKEN),
             lapses_at: self.lapses_at(&history, certificate, shut_out.is_some())?,
             rights,
             shut_out,
@@ -444,7 +447,7 @@ pub(crate) struct History {
     handed_over: Option<Relinquishment>,
     namesakes: Vec<NodeId>,
     pub ever_placed: BTreeSet<String>,
-    depot_state: DepotState,
+    pub depot_state: DepotState,
     stated_policy: Option<StatedPolicy>,
     mark: Option<u32>,
     /// When each statement was made, in microseconds since 1970.

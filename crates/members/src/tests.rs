@@ -289,6 +289,28 @@ fn a_scope_that_was_placed_on_a_depot_stays_writable_whatever_it_states_later() 
 }
 
 #[test]
+fn a_depot_says_each_time_that_it_takes_a_scope_on_again() {
+    let founder = Node::founder();
+    let terms = Terms {
+        may_invite: true,
+        ..Terms::new(Scopes::only(["1"]))
+    };
+    let depot = Node::with(&founder.membership.create_invites(&terms, 1).unwrap()[0]);
+    let (mut last, mut retaken) = (None, Vec::new());
+    for placed in ["2", "23", "3", "32", "324", "", "3"] {
+        let mut statements = crate::Statements::default();
+        statements.state.get_or_insert_default().placed =
+            placed.chars().map(String::from).collect();
+        depot.membership.state(&statements).unwrap();
+        let own = depot.membership.roster().local().unwrap().unwrap();
+        if std::mem::replace(&mut last, own.retaken_at) != own.retaken_at {
+            retaken.push(placed);
+        }
+    }
+    assert_eq!(retaken, ["32", "3"]);
+}
+
+#[test]
 fn the_directory_says_what_reading_every_member_would() {
     use rand::seq::IndexedRandom;
     use rand::{Rng, SeedableRng};

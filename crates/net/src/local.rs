@@ -11,7 +11,7 @@
 //! net/run/ | node          the latest run of that node that we met      Run
 //! net/restored/ | node     the id of its latest run on an old folder     u64
 //! net/incarnation/ | node  the one that its receipts were judged by      u64
-//! net/rescoping/ | node    the change of its scopes that we last saw     u32
+//! net/rescoping/ | node    its last change and retaking of scopes        (Option<u32>, Option<u64>)
 //! net/backlog/ | node      how far rows to and from that node have come  backlogs::Pair
 //! net/dial/ | address      who answered there, and when we last synced  peers::Acquaintance
 //! ```

@@ -195,14 +195,15 @@ impl Node {
         });
     }
 
-    /// Only the latest change of a depot's scopes is kept, so before that it may have given any scope up. Unless sync
-    /// with it shows what it has, it has to say so again.
+    /// Only the latest change of a depot's scopes is kept, whether by an operator or by placement, so before that it may have
+    /// given any scope up. Unless sync with it shows what it has, it has to say so again.
     fn forget_if_rescoped(&self, peer: NodeId) {
         let depot = self
             .authority
             .member(peer)
             .filter(|it| it.role().is_depot());
-        let Some(latest) = depot.and_then(|it| it.rescoping) else {
+        let latest = depot.map(|it| (it.rescoping, it.retaken_at));
+        let Some(latest) = latest.filter(|it| *it != (None, None)) else {
             return;
         };
         let key = local::rescoping_key(peer);
