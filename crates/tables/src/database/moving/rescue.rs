@@ -113,7 +113,9 @@ fn insert_collected(
         let Some(scope) = destinations.get(&key).copied().unwrap_or(guess) else {
             return Ok(());
         };
-        if stored.visible_successor(key).map_err(from_store)?.is_some() {
+        if stored.visible_successor(key).map_err(from_store)?.is_some()
+            || has_dead_successor(stored, key, scope)?
+        {
             return Ok(());
         }
         // It gets the id that the move gave it. If its older values belong in another scope, upkeep takes it there.
@@ -128,6 +130,21 @@ fn insert_collected(
         itinerary.add(key, scope, draft)
     })?;
     itinerary.write(draft)
+}
+
+/// Whether the row's successor, which was born in the scope `lost`, has been deleted. It may first have moved to one that survives.
+pub(super) fn has_dead_successor(stored: &Snapshot, key: RowKey, lost: ScopeId) -> Result<bool> {
+    let graves = stored.graves_under_other_ids(key).map_err(from_store)?;
+    let successor = RowKey::new(key.table, key.row.born_in(lost));
+    for scope in stored.scopes().map_err(from_store)? {
+        if stored
+            .has_death_record(scope, successor)
+            .map_err(from_store)?
+        {
+            return Ok(true);
+        }
+    }
+    Ok(graves.iter().any(|(grave, _)| grave.row.is_born_in(lost)))
 }
 
 /// For each row that a depot has recorded as moved: the scope of its lost successor, or `None` if one has come.

@@ -26,7 +26,7 @@ use siding_store::{
 use siding_values::Result;
 
 use super::itinerary::{self, Itinerary};
-use super::rescue::{Move, for_each_move};
+use super::rescue::{Move, for_each_move, has_dead_successor};
 use crate::database::Database;
 use crate::derive::closing::{closed_rows, rule_chain};
 use crate::errors::{from_members, from_store};
@@ -361,21 +361,6 @@ fn merge(
         itinerary.add(*key, scope, draft)?;
     }
     Ok(())
-}
-
-/// Whether the row's successor, which was born in the scope `lost`, has been deleted. It may first have moved to one that survives.
-fn has_dead_successor(stored: &Snapshot, key: RowKey, lost: ScopeId) -> Result<bool> {
-    let graves = stored.graves_under_other_ids(key).map_err(from_store)?;
-    let successor = RowKey::new(key.table, key.row.born_in(lost));
-    for scope in stored.scopes().map_err(from_store)? {
-        if stored
-            .has_death_record(scope, successor)
-            .map_err(from_store)?
-        {
-            return Ok(true);
-        }
-    }
-    Ok(graves.iter().any(|(grave, _)| grave.row.is_born_in(lost)))
 }
 
 /// Whether `node` cannot have written the table's closed rows.
