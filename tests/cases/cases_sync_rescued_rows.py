@@ -1,6 +1,7 @@
 """What a depot shows while a release has it rescue the rows of a lost move."""
 from cases_sync_spares import lose_the_move
-from rig import by_hand, case, connect, expected_failure, until
+from rig import by_hand, case, connect, until
+from steps_schema import ask
 from steps_sync import DEFECTS, bulk
 
 ROWS, LATE = 30_000, "UPDATE defects SET note = 'late' WHERE id = 100"
@@ -18,7 +19,6 @@ def shows_all_rows_until_the_late_one(f, depot):
 
 
 @by_hand("it must catch a gap of about a second")
-@expected_failure
 @case("wrong", "CORE-304")
 def table_is_empty_between_a_release_and_the_rescue(f):
     """The merge takes the closed rows away, and only a later commit inserts their successors."""
@@ -26,6 +26,29 @@ def table_is_empty_between_a_release_and_the_rescue(f):
     lose_the_move(f, depot, tablet, LATE)
     depot.rows("SELECT siding.release('tablet')")
     shows_all_rows_until_the_late_one(f, depot)
+
+
+def answers_or_times_out(f, sql, wanted):
+    depot, tablet = f.pair(DEFECTS[0], bulk(3, ROWS))
+    lose_the_move(f, depot, tablet, LATE)
+    with connect(depot.port) as client:
+        def is_over():
+            f.require((got := ask(client, sql)) in (wanted, "ERROR 57014"), f"shown: nobody has deleted a row, and the depot says {got}")
+            return ask(client, "SELECT note FROM defects WHERE id = 100") == [("late",)]
+        client.execute("SELECT siding.release('tablet'); SET statement_timeout = 50")
+        f.require(until(is_over, 60, 0.01), "set-up: the late update has not come")
+
+
+@by_hand("it must catch a gap of about a second")
+@case("wrong", "CORE-304")
+def count_that_times_out_before_the_rescue_fails(f):
+    answers_or_times_out(f, "SELECT count(*) FROM defects", [(str(ROWS),)])
+
+
+@by_hand("it must catch a gap of about a second")
+@case("wrong", "CORE-304")
+def look_up_that_times_out_before_the_rescue_fails(f):
+    answers_or_times_out(f, "SELECT region FROM defects WHERE id = 101", [("3",)])
 
 
 @case("held")

@@ -397,6 +397,8 @@ impl Prepared {
 
     /// Starts the statement, once it is locked. Nothing is read or written until the first row is asked for.
     pub fn run(&self, host: &dyn Host, snapshot: Snapshot, parameters: Vec<Value>) -> Result<Rows> {
+        // An interrupt may have cut short the wait for a snapshot that has all rows.
+        snapshot.check_interrupt()?;
         let locks = self.bound.uses.locks.iter();
         let read = locks.filter(|(oid, mode)| *mode != TableLock::RowExclusive || self.scans(*oid));
         let tables = read.map(|(oid, _)| *oid);

@@ -302,6 +302,7 @@ impl Store {
             row_ids: Arc::new(Mutex::new(RowIds::new(epoch, random.random()))),
             gate,
             sequel: OnceLock::new(),
+            running_merges: Default::default(),
             own_merges: AtomicU64::new(0),
             survey_turn: Mutex::default(),
             salvage_turn,

@@ -18,9 +18,12 @@
 //! a closed row's entry:   | 7: 4 | table's OID: 4 | row id: 16 |
 //! ```
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Instant;
 
+use parking_lot::Mutex;
 use siding_members::RELEASES;
 use siding_store::{
     Cell, ColumnId, Derived, Direction, Document, Location, RowId, RowKey, ScopeId, Snapshot,
@@ -51,6 +54,8 @@ pub(crate) struct Signs {
     has_releases: AtomicBool,
     /// Whether one of those is sure to have been here before any merge that is running.
     pub has_earlier_releases: AtomicBool,
+    /// When each table last had a row [noted](Self::note_replaced) for a rescue.
+    replaced_at: Mutex<BTreeMap<TableId, Instant>>,
     pub private_rows: super::private_rows::PrivateRows,
 }
 
@@ -104,7 +109,16 @@ impl Signs {
         let mut note = [&[tag][..], &key.to_bytes()].concat();
         old.encode(&mut note);
         out.note(&note);
+        self.replaced_at.lock().insert(key.table, Instant::now());
         true
+    }
+
+    /// The tables that have had such a note in this run, each with the time of its last.
+    pub fn last_replacements(&self) -> BTreeMap<TableId, Instant> {
+        if !self.has_releases.load(Ordering::Relaxed) {
+            return BTreeMap::new();
+        }
+        self.replaced_at.lock().clone()
     }
 
     /// Says how a row's entry changes.

@@ -2,10 +2,17 @@
 //!
 //! A depot that holds only some scopes applies a batch even if rows that have moved then lack their part of a transaction (`borders.rs`
 //! in the store). No statement reads such a table: it waits for a later snapshot, and its scan fails if none comes in time.
+//!
+//! On a full depot, a merge can take rows away that its sequel then puts back (`moving/rescue.rs`). A statement waits for that too.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
+use siding_store::{ScopeSet, TableId};
+
 use super::Transaction;
+use crate::Isolation;
+use crate::derive::closing::Signs;
 use crate::read::doubts::is_in_doubt;
 use crate::schema::catalog::Oid;
 
@@ -23,7 +30,7 @@ impl Transaction {
     pub(super) fn stored_without_doubt(&self) -> siding_store::Snapshot {
         let mut began = None;
         loop {
-            let stored = self.stored();
+            let stored = self.stored_after_rescues();
             if stored.tables_in_doubt().is_empty() {
                 return stored;
             }
@@ -35,5 +42,47 @@ impl Transaction {
             }
             std::thread::sleep(PAUSE);
         }
+    }
+
+    /// The newest snapshot, once no table of the next statement awaits a rescue. A merge waits for no transaction for long, so this ends.
+    fn stored_after_rescues(&self) -> siding_store::Snapshot {
+        let (store, mut rescued) = (self.database().store(), BTreeMap::new());
+        loop {
+            let stored = self.stored();
+            let replacements = self.replacements_in(&stored);
+            if replacements == rescued || self.reader.interrupt.check().is_err() {
+                return stored;
+            }
+            let is_running = |&(noted_at, last_merge): &(Instant, u64)| {
+                let before = store.sequence_before_merges_running_since(noted_at);
+                before.is_some_and(|it| it < last_merge)
+            };
+            if replacements.values().any(is_running) {
+                std::thread::sleep(PAUSE);
+            } else {
+                // The rescue may have ended after this snapshot was taken, so only the next one is sure to have it.
+                rescued = replacements;
+            }
+        }
+    }
+
+    /// The next statement's tables that have had rows noted for a rescue, each with when that last was, and with its last merge.
+    fn replacements_in(
+        &self,
+        stored: &siding_store::Snapshot,
+    ) -> BTreeMap<TableId, (Instant, u64)> {
+        let mut replacements = BTreeMap::new();
+        if *stored.holdings() == ScopeSet::Everything {
+            for (table, noted_at) in Signs::of(stored).last_replacements() {
+                let state = self.state.lock();
+                // A snapshot that is to be pinned serves later statements too.
+                if state.isolation != Isolation::ReadCommitted
+                    || state.expected_reads.contains(&table.0)
+                {
+                    replacements.insert(table, (noted_at, stored.last_merge_into(table)));
+                }
+            }
+        }
+        replacements
     }
 }

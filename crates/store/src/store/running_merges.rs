@@ -1,0 +1,41 @@
+//! The merges that have begun, and whose [sequels](Store::follow_merges) have not ended.
+
+use std::time::Instant;
+
+use parking_lot::Mutex;
+
+use crate::store::Store;
+
+/// When a merge began, and the sequence of the newest snapshot then.
+type Start = (Instant, u64);
+
+#[derive(Default)]
+pub(crate) struct RunningMerges(Mutex<Vec<Start>>);
+
+/// A merge counts as running until this is dropped.
+pub(super) struct Running<'a>(&'a RunningMerges, Start);
+
+impl RunningMerges {
+    pub(super) fn enter(&self, start: Start) -> Running<'_> {
+        self.0.lock().push(start);
+        Running(self, start)
+    }
+}
+
+impl Drop for Running<'_> {
+    fn drop(&mut self) {
+        let Self(RunningMerges(merges), start) = self;
+        let mut merges = merges.lock();
+        let index = merges.iter().position(|it| it == start);
+        merges.swap_remove(index.expect("it has entered"));
+    }
+}
+
+impl Store {
+    /// The sequence of a snapshot that has none of the merges which had begun by `time` and are still running, if there are any.
+    pub fn sequence_before_merges_running_since(&self, time: Instant) -> Option<u64> {
+        let merges = self.running_merges.0.lock();
+        let earlier = merges.iter().filter(|(began, _)| *began <= time);
+        earlier.map(|(_, sequence)| *sequence).min()
+    }
+}
