@@ -1,6 +1,6 @@
 """A restored tablet goes on adding to a sum while it hears that the row has got its first scope."""
 from fleet import connect
-from rig import by_hand, case, expected_failure, listed, until
+from rig import by_hand, case, listed, until
 from steps_schema import ask
 from steps_sync import back_up, comes_to, restore
 
@@ -50,7 +50,6 @@ def addition_that_commits_before_the_move_arrives_is_counted(f):
 
 
 @by_hand("it needs a commit between the move's arrival and the forwarding, which most runs have")
-@expected_failure
 @case("wrong", "CORE-270")
 def additions_that_race_with_their_forwarding_are_counted_or_listed(f):
     depot, tablet = add_five_offline(f)

@@ -52,13 +52,9 @@ pub(crate) fn forward(
     let Some((key, former)) = decode(OVERTAKEN, note) else {
         return Ok(());
     };
-    let (former, mut own) = (Document::decode(former)?, Vec::new());
-    for cell in former.all_cells() {
-        let is_write = cell.column == ColumnId::DELETED || cell.column.is_user() && !cell.erased;
-        if is_write && stored.is_local_write(node, &former, cell)? {
-            own.push(cell);
-        }
-    }
+    let mut former = Document::decode(former)?;
+    former.join(updates_since_merge(stored, node, key, &former)?);
+    let own = own_writes(stored, node, &former)?;
     let Some(last) = own.iter().copied().max_by_key(|it| it.version) else {
         return Ok(());
     };
@@ -117,6 +113,39 @@ pub(crate) fn forward(
         ..last.clone()
     };
     draft.adopt(new_key, Document::from_cells(vec![sign]))
+}
+
+/// The node's updates that `former` lacks. A commit that was checked before the merge can land on the old id after it.
+///
+/// A delete there does not count, since that is also how an entry is dismissed or archived.
+fn updates_since_merge(
+    stored: &Snapshot,
+    node: NodeId,
+    key: RowKey,
+    former: &Document,
+) -> Result<Document> {
+    let grave = stored.document(key)?;
+    let own = own_writes(stored, node, &grave)?;
+    let changes = own.iter().filter(|it| it.is_change());
+    let mut updates = BTreeSet::from_iter(changes.map(|it| it.version.transaction()));
+    for cell in former.all_cells() {
+        updates.remove(&cell.version.transaction());
+    }
+    let is_late = |it: &&Cell| it.column.is_user() && updates.contains(&it.version.transaction());
+    Ok(Document::from_cells(
+        own.into_iter().filter(is_late).cloned().collect(),
+    ))
+}
+
+fn own_writes<'a>(stored: &Snapshot, node: NodeId, row: &'a Document) -> Result<Vec<&'a Cell>> {
+    let mut own = Vec::new();
+    for cell in row.all_cells() {
+        let is_write = cell.column == ColumnId::DELETED || cell.column.is_user() && !cell.erased;
+        if is_write && stored.is_local_write(node, row, cell)? {
+            own.push(cell);
+        }
+    }
+    Ok(own)
 }
 
 /// For a full depot: ends the entries that the row `key` has under other ids, as far as their writes have reached it.
