@@ -132,7 +132,6 @@ def move_a_collected_row(f, is_old):
 
 
 @by_hand(NEEDS_0_1)
-@expected_failure
 @case("wrong", "LEFT-6")
 def late_move_revives_a_collected_row_of_0_1_0(f):
     move_a_collected_row(f, is_old=True)

@@ -180,6 +180,9 @@ pub(crate) fn forward(
             }
         }
     }
+    if is_home_informed {
+        copies.extend(link_to_first_scope(key, document, home));
+    }
     // A move that has lost a race leaves only its link, by which others learn where else the row may have been written.
     for &scope in to_redo
         .iter()
@@ -197,6 +200,18 @@ pub(crate) fn forward(
         document.join_cell(list);
     }
     Ok(sources)
+}
+
+/// For a row of 0.1.0 whose real root is being copied to `home`: the link that 0.1.0 wrote with such a copy. It tells that the
+/// root was not [forgotten](forgotten_root), so a node that has had the insert and lacks the root has collected the row.
+fn link_to_first_scope(key: RowKey, row: &Document, home: ScopeId) -> Option<Cell> {
+    if !key.row.is_of_format_2() || row.cell_in(home, ColumnId::LOCATION).is_some() {
+        return None;
+    }
+    let first = Location::decode(row.value(ColumnId::LOCATION)?)?.scope;
+    let root = row.cell_in(first, ColumnId::LOCATION)?;
+    let is_real = root.version.author != siding_crdt::WriterId::MIN;
+    is_real.then(|| unsigned_link(home, first))
 }
 
 /// A lone node of 0.1.0 that changed a scope rule forgot its rows' first fragments. A move of such a `row` back there
