@@ -104,7 +104,12 @@ impl<'a> Doubter<'a> {
             return doubts;
         }
         if self.authority.may_be_in_doubt(&self.view.borders.node()) {
-            doubts.retain(|doubt| doubt.arrival.is_none() || is_of_a_stray_part(doubt, transfers));
+            // What it has handed over puts no table in doubt, so it waits for that as a tablet does.
+            doubts.retain(|doubt| {
+                doubt.arrival.is_none()
+                    || doubt.is_handed_over
+                    || is_of_a_stray_part(doubt, transfers)
+            });
         }
         // A depot that has released a position clears it if some head depends on it. None does on what this node has handed over.
         let membership = self.authority.review(&catalog_of(transfers));

@@ -551,7 +551,6 @@ fn shows_a_row_without_its_own_write(is_regional_depot: bool) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "it shows an older value than it wrote")] // Open bug: SYNC-960
 fn a_regional_depot_waits_for_its_own_write_in_a_scope_that_it_has_given_up() {
     assert!(!shows_a_row_without_its_own_write(false));
     assert!(
