@@ -32,13 +32,13 @@ pub(crate) struct Wants {
     pub ways: Mutex<Ways>,
     /// By the number of each one's `Passer`.
     pub depots_in_reach: Mutex<BTreeMap<u64, NodeId>>,
-    /// The scopes in which peers have waited for something since this node began to hide a scope.
+    /// The scopes in which peers have waited for something since this node began to hide a scope, each with such a peer.
     ///
     /// A hidden scope that is given back is not fetched before a depot has taken it over. But the
     /// depot may hold this node's batch back for rows of that very scope, from a tablet that reaches
     /// it only through this node. So those rows are fetched, and are passed on if they cannot be applied.
     /// The same goes for one of the [`returning_scopes`], which is not fetched before the other new ones are gained.
-    pub scopes_to_carry: Mutex<BTreeSet<ScopeId>>,
+    pub scopes_to_carry: Mutex<BTreeSet<(ScopeId, NodeId)>>,
     survey: Mutex<Option<Arc<Survey>>>,
 }
 

@@ -108,6 +108,7 @@ impl Passer {
         if snapshot.hidden_scopes().is_empty() {
             to_carry = &to_carry & &returning_scopes(&snapshot)?;
         }
+        let to_carry = to_carry.into_iter().map(|scope| (scope, self.peer));
         self.replica.wants.scopes_to_carry.lock().extend(to_carry);
         let mut heard = self.replica.wants.heard.lock();
         if wants.is_empty() {

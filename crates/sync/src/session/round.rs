@@ -70,8 +70,8 @@ impl Permissions {
         };
         let (mut ours, theirs) = (rights(&store.node(), "this node")?, rights(peer, "it")?);
         let shared = ours.read.intersection(&theirs.read);
-        let to_carry = ScopeSet::only(replica.wants.scopes_to_carry.lock().iter().copied());
-        let to_carry = to_carry.intersection(&ours.read);
+        let mut awaited = replica.wants.scopes_to_carry.lock().clone();
+        awaited.retain(|(scope, _)| ours.read.contains(*scope));
         let snapshot = store.snapshot();
         let involved = snapshot.holdings().union(&ours.read);
         // A hidden scope has fallen behind. If it is given back, it is handed over and fetched anew. But a
@@ -103,11 +103,14 @@ impl Permissions {
         let may_hand_over =
             !is_within(&involved, &keep) && authority.may_take_over(peer) && !peer_may_go_back;
         ours.read = new_scopes_first(&snapshot, ours.read, &theirs.read)?;
-        // A peer that can take the hidden scopes over needs nothing carried to itself. But a regional depot may be held up
+        // A peer that can take the hidden scopes over needs nothing carried to itself. But a depot may be held up
         // too, and have the rows that a full one awaits.
         let mut fetches = ours.read.clone();
-        let is_regional = authority.role(peer) == NodeRole::RegionalDepot;
-        if !hidden.is_empty() && (!may_hand_over || is_regional) {
+        if !hidden.is_empty() && may_hand_over && authority.role(peer) != NodeRole::RegionalDepot {
+            awaited.retain(|(_, by)| by != peer && authority.role(by) == NodeRole::FullDepot);
+        }
+        let to_carry = ScopeSet::only(awaited.iter().map(|(scope, _)| *scope));
+        if !hidden.is_empty() {
             fetches = fetches.union(&to_carry);
         }
         // The new scopes may wait for a tablet's rows of one that was put off for them. Depots still offer them without it.

@@ -132,6 +132,13 @@ fn a_node_carries_a_scope_that_it_hides_from_a_regional_depot_to_a_full_one() {
 }
 
 #[test]
+fn a_node_carries_a_scope_that_it_hides_between_two_full_depots() {
+    for seed in [71002327, 71003707] {
+        Simulation::chained(seed, false).run();
+    }
+}
+
+#[test]
 fn the_pieces_of_a_batch_outlast_a_merge_that_is_called_off() {
     for seed in [63000008, 63000023] {
         Simulation::chained(seed, false).run();
