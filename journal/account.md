@@ -23,7 +23,7 @@ The promises' ids are the review's, and not those of docs/promises.md. `--case` 
 | --- | --- | --- | --- |
 | PROM-870 | loss | A losing value left the list | `a_dropped_mark_ends_no_later_edit` |
 | UPGRADE-20 | loss | A restart dropped a small held batch | `clean_restart_drops_a_small_held_batch` |
-| SYNC-310 | loss | A release erased or revived moved rows | `release_revives_a_row_that_was_deleted_after_the_backup`. Moves from before 0.5.0 have no record to go by |
+| SYNC-310 | loss | A release erased or revived moved rows | `release_revives_a_row_that_was_deleted_after_the_backup`. Moves from before 0.5.0 have no record to go by (`cases_upgrades_moves.py`) |
 | DEFAULT-5 | loss | A migration by a trigger's helper went unnoticed | `migration_by_a_triggers_helper_erases_a_late_update` |
 | LEFT-1 | loss | A tight disk or a wrong date dropped the history | `--case LEFT-1` |
 | SCHEMA-19 | loss | A delete removed listed values | `value_that_is_only_listed_outlasts_its_row_until_it_is_dismissed` |
@@ -130,7 +130,7 @@ The brief asks for it, or PostgreSQL does it too. For the promises this is one m
 | SCHEMA-7 | loss | A cascade takes a twin's child from before 0.4.0 | `cascade_takes_a_child_that_0_3_0_wrote_in_sight_of_twins`, by hand |
 | PROM-3 | loss | `reached_depot()` stays true of a restored depot | `reached_depot_stays_true_while_a_restored_depot_is_out_of_reach`, which by [PROM-3](bugs/prom-3-reached-depot-wrongly-true.md) has no fix. It is fixed for a depot that has shed a scope and taken it on again |
 | STORE-23, 162, 163 | wrong answer | A salvage revives a deleted row | `row_whose_only_delete_is_lost_reaches_a_new_tablet`; [LIMIT-15](bugs/limit-15-a-salvage-revived-a-deleted-row.md) argues that it has no fix |
-| LEFT-6 | wrong answer | A row that is settled twice, or a collected one of 0.1.0, comes back | `late_move_revives_a_collected_row_of_0_1_0`, by hand. Settling twice was tried in four ways and did not show it |
+| LEFT-6 | wrong answer | A row that is settled twice, or a collected one of 0.1.0, comes back | Fixed for moves from 0.5.0 on (`late_move_revives_a_collected_row_of_0_1_0`, by hand). Settling twice was tried in four ways and did not show it |
 | LEFT-7 | wrong answer | A restored node answers from old data | Fixed after `siding restore`. `tablet_that_is_put_back_by_hand_answers_offline`; [REGION-4](bugs/region-4-new-and-restored-nodes-answered-too-early.md) argues that this has no fix |
 | SYNC-63 | wrong answer | A child stays in its old parent's scope | `child_stays_with_a_collected_parent_after_a_second_rule`; [SYNC-63](bugs/sync-63-child-scoped-by-its-old-parent.md) argues that it has no safe fix |
 | PROM-310 | wrong answer | A moved row's replaced urgent value is listed | `late_parcel_lists_a_replaced_value_of_a_moved_row`, by hand |
@@ -186,7 +186,7 @@ These are known to happen, and no test fails for them. Some have a passing test 
 
 | row | kind | what | test, page or reason |
 | --- | --- | --- | --- |
-| PROM-14 | loss | A moved late row is lost with its only depot | Mostly fixed (`late_row_is_lost_with_the_only_depot_of_its_new_scope`). Still lost and listed with a large value, with no author, or after 30 days. A late delete is not returned: [PROM-14](bugs/prom-14-lost-scoping-of-a-late-row.md) |
+| PROM-14 | loss | A moved late row is lost with its only depot | Mostly fixed (`late_row_is_lost_with_the_only_depot_of_its_new_scope`). Still lost and listed with a large value, with no author, or after 30 days, each with a case: [PROM-14](bugs/prom-14-lost-scoping-of-a-late-row.md) |
 | SYNC-42, PROM-100 | loss | An attachment is lost with all its copies | The loss is listed. [SYNC-42](bugs/sync-42-both-keepers-lost.md) has no fix once no node has the bytes. None was tried for [PROM-100](bugs/prom-100-attachment-freed-before-the-log-was-cut.md) |
 | STORE-11 | wrong answer | A salvage shows the readable part of a transaction | By design, since that part is evidence too. It is listed: [STORE-11](bugs/store-11-losses-are-listed.md) |
 | STRICT-130 | wrong answer | A sequence gives a value that is in use | Fixed for a replaced sequence (`--case STRICT-130`). An application's own keys in a lane were not tried |
@@ -207,7 +207,7 @@ These are known to happen, and no test fails for them. Some have a passing test 
 | STRICT-2 | promise | Late tablets get few serial values | [growth](growth.md) |
 | PROM-4, 300, SCHEMA-3, 113, 171, PHOTO-51, SQL-201, 240 | promise | Refusals that PostgreSQL does not have | They guard against wrong answers: [remainders](remainders.md) |
 | LEFT-28 | promise | `PARTITION BY`, `ltree`, `$0` and PostGraphile 4 fail | Missing features: [real-schemas](real-schemas.md) |
-| LEFT-29 | promise | An urgent move goes with the backlog | One attempt failed: [urgent](urgent.md) |
+| LEFT-29 | promise | An urgent move goes with the backlog | `urgent_move_goes_with_the_backlog`. One attempt failed: [urgent](urgent.md) |
 | LEFT-30 | promise | Urgent work misses its targets from link-up | Not measured again: [urgent](urgent.md) |
 | KNOWN-12 | promise | Fingerprints differ until a repair | [KNOWN-12](bugs/known-12-repair-crawls-through-a-chain.md) |
 | False alarms | check | Seeds that fail by a checker's mistake | [SYNC-922](bugs/sync-922-the-check-does-not-excuse-a-promoted-tablets-lanes.md) and [SYNC-923](bugs/sync-923-the-check-misses-lanes-that-pass-during-a-salvage.md) are fixed. [PROM-84](bugs/prom-84-migrations-expect-a-value-that-no-depot-made.md), and seeds 7003 and 7011 of `record.py`, were not taken up |

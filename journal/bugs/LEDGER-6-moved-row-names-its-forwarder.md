@@ -7,4 +7,4 @@
 - **Not chosen:** A table of all writers would grow on every tablet with each restart in the fleet. One for each scope needs a later commit, and is wrong until then.
 - **Test:** `nodes_agree_on_who_wrote_a_moved_row`, `lost_update_of_a_moved_row_names_the_depot_as_its_writer`.
 - **Cost:** A moved row has one more cell, with 40 bytes for each writer that has no head in its new scope or the global one. A move looks those heads up. That was not timed.
-- **What is left:** A row that an earlier release moved gets the list only when a cell is next copied.
+- **What is left:** A row that an earlier release moved gets the list only when a cell is next copied. `row_that_0_4_0_has_moved_names_its_forwarder` is expected to fail.

@@ -22,5 +22,5 @@ Rights are checked when a batch comes. One that came in time now goes only if it
 
 **Cost.** One new message. Each piece takes a round trip, and its rows are encoded again.
 
-**What is left,** all by reading. A batch with a live set still goes whole, as does one that a depot passes on. Carried work counts towards its carrier's quota, as it would if it had been applied.
+**What is left.** Only the quota has been shown, by `carried_work_uses_up_its_carriers_quota`, which is expected to fail. A batch with a live set still goes whole, as does one that a depot passes on. Carried work counts towards its carrier's quota, as it would if it had been applied.
 A held batch with a move or a change of membership whose signer's rights have lapsed since is still refused.

@@ -35,4 +35,5 @@ A second reading found that a mate which had joined after the rule would get tha
 **Cost.** An answer reads the closed rows once. For 30 days a tablet's disk has the rows of other scopes that it wrote while they were unscoped.
 Cells are not signed, so after such a release altered software on a tablet that once had the table could return false values.
 
-**What is left.** As before, the release only lists the loss if the row has a value over 32 kB that the depot lacks, if its author is gone, or after those 30 days. A late delete is not returned, so that row is as the backup had it.
+**What is left.** As before, the release only lists the loss if the row has a value over 32 kB that the depot lacks, if its author is gone, or after those 30 days.
+Each has an expected failure in `cases_sync_spares.py`. We had thought that a late delete is lost too, but `late_delete_outlasts_the_loss_of_a_move` did not show that.

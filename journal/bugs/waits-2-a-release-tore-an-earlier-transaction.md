@@ -13,3 +13,4 @@ Found by an independent model-run test of 0.4.0.
 A salvage's record has the same bound, which is the head that it kept (`a_salvage_gives_up_nothing_that_it_has_kept`).
 
 **Cost, and what is left.** Both records have a third field. Those of 0.4.0 and before have no lower bound, and keep their meaning: nodes have applied batches by them, and would hold each other back if it changed.
+`release_by_0_4_0_tears_an_earlier_transaction` is expected to fail.

@@ -7,7 +7,7 @@ from rig import by_hand, case, connect, until
 from steps_merges import DEFECTS, pause, resume, two_transactions
 
 
-def author_of_a_moved_row(f, scopes):
+def author_of_a_moved_row(f, scopes, afterwards=lambda: None):
     depot, finder = f.pair(*DEFECTS)
     mender = f.add("mender", [depot], scopes)
     finder.rows("INSERT INTO defects VALUES (1, 1, 'open')")
@@ -18,6 +18,7 @@ def author_of_a_moved_row(f, scopes):
     finder.rows("UPDATE defects SET note = 'safe to run'")
     resume(finder)
     f.sync()
+    afterwards()
     f.agree([depot, mender], ["SELECT id, note, _written_by FROM defects WHERE region = 2"], 20)
 
 

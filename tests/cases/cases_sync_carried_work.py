@@ -2,7 +2,7 @@
 from contextlib import suppress
 
 from cases_sync_held_work import lose_a_tablet_whose_work_is_held
-from rig import Profile, by_hand, case, skewed, until
+from rig import Profile, by_hand, case, errors, expected_failure, skewed, until
 from steps_holds import ALL, asks_for_a_release, reaches
 from steps_sync import DEFECTS, TWO_DEFECTS, bulk, comes_to, founder, leave, listening
 
@@ -55,6 +55,30 @@ def own_commit_waits_behind_a_batch_that_is_passed_on(f):
 @case("held")
 def control_own_commit_passes_a_small_held_batch(f):
     own_commit_follows_held_work(f, 10)
+
+
+def own_commit_after_carried_work(f, quota_mb):
+    """The quota is for each of the three scopes of the mate, which carries over 10 MB of rows."""
+    depot = founder(f, *DEFECTS, flags=["--peer-quota-mb", str(quota_mb)])
+    mate = mate_holds_work(f, depot, bulk(1, 100_000))
+    mate_returns(f, depot, mate, None, 1)
+    size = staged_bytes(mate)
+    f.require(until(lambda: staged_bytes(depot) >= 0.95 * size or "quota" in str(errors(depot) + errors(mate)), 60), "set-up: the batch has stopped")
+    mate.rows("INSERT INTO defects VALUES (3, 3, 'own')")
+    return depot
+
+
+@by_hand("it takes over 20 s")
+@expected_failure
+@case("stuck", "CORE-254")
+def carried_work_uses_up_its_carriers_quota(f):
+    comes_to(f, "passes", own_commit_after_carried_work(f, 1), ALL, [("3", "own")], 20)
+
+
+@by_hand("it takes over 20 s")
+@case("held", "CORE-254")
+def own_commit_follows_carried_work_that_fits_the_quota(f):
+    comes_to(f, "passes", own_commit_after_carried_work(f, 4096), ALL, [("3", "own")], 20)
 
 
 def mate_that_loses_the_scope(f, rows):

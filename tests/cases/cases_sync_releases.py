@@ -9,7 +9,7 @@ HELD = "SELECT name FROM siding.peers WHERE held_back"
 COLLECT = ["--collect-every-ms", "200"]
 
 
-def earlier_transaction_and_a_release(f, is_released):
+def earlier_transaction_and_a_release(f, is_released, afterwards=lambda: None):
     depot = founder(f, *DEFECTS)
     mate = listening(f, "mate", [depot], (1,))
     writer, reader = f.add("writer", [depot, mate], (1, 2)), f.add("reader", [depot, mate], (1, 2))
@@ -26,6 +26,7 @@ def earlier_transaction_and_a_release(f, is_released):
         depot.rows("SELECT siding.release('mate')")
         reaches(f, depot, "SELECT count(*) FROM defects", [("3",)])
         mate.sync(5)
+    afterwards()
     on_depot = answer(depot, ALL)
     depot.stop()  # Or the reader would reach it by a tunnel.
     reader.links["mate"].heal()
@@ -82,7 +83,7 @@ def control_visitors_transaction_stays_whole_without_a_release(f):
     visitor_at_a_depot_of_another_region(f, False)
 
 
-def restore_to_before_a_rule(f, wanted, skew=0, meanwhile=()):
+def restore_to_before_a_rule(f, wanted, skew=0, meanwhile=(), before_the_restore=lambda: None):
     depot, tablet = f.pair(DEFECTS[0], "INSERT INTO defects VALUES (1, 1, 'a'), (2, 2, 'a'), (3, 1, 'a'), (4, 2, 'a')", flags=COLLECT)
     back_up(f, depot)
     depot.run(meanwhile)
@@ -95,6 +96,7 @@ def restore_to_before_a_rule(f, wanted, skew=0, meanwhile=()):
     reaches(f, tablet, "SELECT count(*) FROM defects WHERE region <> 1", [("0",)])
     reaches(f, tablet, "TABLE siding.collection", [], 90)
     depot.env = {}
+    before_the_restore()
     restore(f, depot)
     asks_for_a_release(f, depot)
     f.require(len(answer(depot, ALL)) == 4, "set-up: the backup lacks rows")

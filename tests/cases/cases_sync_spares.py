@@ -1,5 +1,7 @@
 """The copies that tablets keep of rows that have moved to their first scopes, and return if that move is lost."""
-from rig import case, skewed
+import time
+
+from rig import by_hand, case, expected_failure, skewed
 from steps_holds import ALL, asks_for_a_release, reaches
 from steps_privacy import SECRET, expect_not_in_folder, files_with
 from steps_promises import QUICK_COLLECTION
@@ -111,3 +113,55 @@ def spare_is_refused_for_a_large_value_that_the_depot_has(f):
 @case("held")
 def control_spare_of_a_row_with_small_values(f):
     comes_to(f, "kept", author_returns_after_a_collection(f, 20_000), ALL, [("2", "late")])
+
+
+def release_without_a_spare(f, write, meanwhile=lambda depot, tablet: None):
+    depot, tablet = f.pair(DEFECTS[0], "INSERT INTO defects VALUES (1, 3, 'open')")
+    lose_the_move(f, depot, tablet, write)
+    meanwhile(depot, tablet)
+    depot.rows("SELECT siding.release('tablet')")
+    reaches(f, depot, "SELECT count(*) FROM siding.peers WHERE held_back", [("0",)])
+    return depot
+
+
+@expected_failure
+@case("loss", "PROM-14")
+def late_row_is_lost_with_its_move_and_its_author(f):
+    depot = release_without_a_spare(f, LATE_ROW, lambda _, tablet: tablet.kill())
+    comes_to(f, "kept", depot, ALL, [("1", "open"), ("2", "late")], 5)
+
+
+@expected_failure
+@case("loss", "PROM-14")
+def late_row_with_a_large_value_is_lost_with_its_move(f):
+    depot = release_without_a_spare(f, "INSERT INTO defects VALUES (2, 3, repeat('x', 50000))")
+    comes_to(f, "kept", depot, "SELECT length(note) FROM defects WHERE id = 2", [("50000",)], 10)
+
+
+@case("held", "PROM-14")
+def late_delete_outlasts_the_loss_of_a_move(f):
+    depot = release_without_a_spare(f, f"WITH gone AS (DELETE FROM defects) {LATE_ROW}")
+    comes_to(f, "stays-deleted", depot, ALL, [("2", "late")])
+
+
+def release_comes_after(f, days):
+    def wait(depot, tablet):
+        depot.stop(), tablet.stop()
+        depot.env = tablet.env = skewed(days * 86400)
+        tablet.start()
+        time.sleep(8)
+        asks_for_a_release(f, depot.start())
+    return release_without_a_spare(f, LATE_ROW, wait)
+
+
+@by_hand("nothing shows when the tablet has reviewed its spares, so it waits for a time")
+@expected_failure
+@case("loss", "PROM-14")
+def late_row_is_lost_if_its_move_is_released_after_30_days(f):
+    comes_to(f, "kept", release_comes_after(f, 31), ALL, [("1", "open"), ("2", "late")], 20)
+
+
+@by_hand("its case is run by hand")
+@case("held", "PROM-14")
+def late_row_is_kept_if_its_move_is_released_after_29_days(f):
+    comes_to(f, "kept", release_comes_after(f, 29), ALL, [("1", "open"), ("2", "late")])

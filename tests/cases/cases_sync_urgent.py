@@ -2,7 +2,7 @@
 import itertools
 import random
 
-from rig import Profile, case, until
+from rig import Profile, case, expected_failure, until
 from steps_photos import ATTACH, SCOPE, TABLE
 from steps_sync import DEFECTS, comes_to, founder
 
@@ -23,6 +23,27 @@ def urgent_photograph_passes_a_backlog_of_rows(f):
     noise = "(SELECT decode(string_agg(md5(random()::text), ''), 'hex') FROM generate_series(1, 6000))"
     tablet.run([URGENT.format(f"INSERT INTO photos (id, region, jpeg) VALUES (1, 1, {noise})")])
     comes_to(f, "first", depot, "SELECT (SELECT count(*) FROM defects) FROM siding.attachments WHERE is_local", [("0",)])
+
+
+def urgent_update_behind_a_backlog(f, region):
+    depot, tablet = f.pair(*DEFECTS, "INSERT INTO defects VALUES (1, 1, 'open')", scopes=(1, 2))
+    tablet.cut()
+    tablet.rows(BACKLOG)
+    tablet.run([URGENT.format(f"UPDATE defects SET note = 'broken', region = {region} WHERE id = 1")])
+    tablet.heal(CRAWLING)
+    f.require(until(lambda: depot.one("SELECT sum(receiving_total) FROM siding.peers"), 60), "set-up: the backlog has not begun")
+    return depot
+
+
+@expected_failure
+@case("promise", "LEFT-29")
+def urgent_move_goes_with_the_backlog(f):
+    comes_to(f, "first", urgent_update_behind_a_backlog(f, 2), "SELECT count(*), min(note) FROM defects", [("1", "broken")], 10)
+
+
+@case("held", "LEFT-29")
+def urgent_update_within_its_scope_passes_the_backlog(f):
+    comes_to(f, "first", urgent_update_behind_a_backlog(f, 1), "SELECT count(*), min(note) FROM defects", [("1", "broken")])
 
 
 MIGRATIONS = [
