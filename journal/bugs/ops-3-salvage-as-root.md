@@ -10,4 +10,10 @@
 
 **Tests.** `--case OPS-3`, and `--case TOOLS-3` with 0.4.0's binary.
 
-**Cost, and what is left.** If root's salvage is killed, it must be run again before the service starts. Changing to the owner's user would cover that, but fails where only root can reach the folder, as with a container's volume. `service_does_not_start_after_roots_salvage_is_killed` is its expected failure.
+**Second fix.** A salvage that was killed still left root's files. Changing to the owner's user would fail where only root can reach the folder, as with a container's volume. So the command
+changes only the user that new files get (`setfsuid`), and keeps root's capabilities. The tests are `service_asks_for_another_salvage_after_roots_is_killed` and `root_salvages_a_folder_that_its_owner_cannot_reach`.
+
+**Cost.** Two calls into C.
+
+**What is left.** We had taken the files' owner for the whole cause. But whoever runs it, a killed salvage has set the database aside, and the node refuses logins until it is run again. It now says so.
+`service_does_not_start_after_roots_salvage_is_killed` is still expected to fail.

@@ -4,7 +4,7 @@ import shutil
 import signal
 import subprocess
 
-from rig import Skip, case, expected_failure
+from rig import Skip, answer, case, expected_failure, until
 from steps_store import READINGS, comes_back, flip, insert, log, salvage, tables
 
 NOBODY = 65534
@@ -16,7 +16,7 @@ def interrupt_a_salvage(f, node):
     assert done.returncode == -signal.SIGXFSZ, done
 
 
-def salvage_a_service(f, as_root, is_damaged, is_killed=False):
+def start_a_salvaged_service(f, as_root, is_damaged, is_killed):
     if os.geteuid() or not shutil.which("setpriv"):
         raise Skip("cannot run a node as another user")
     f.dir.chmod(0o755)
@@ -36,7 +36,11 @@ def salvage_a_service(f, as_root, is_damaged, is_killed=False):
         interrupt_a_salvage(f, depot)
     else:
         f.require(not salvage(f if as_root else depot.fleet, depot).returncode, "set-up: the salvage failed")
-    depot.start(wait=False)
+    return depot.start(wait=False)
+
+
+def salvage_a_service(f, as_root, is_damaged, is_killed=False):
+    depot = start_a_salvaged_service(f, as_root, is_damaged, is_killed)
     f.require(comes_back(depot, 15), f"starts: {log(depot).splitlines()[-2:]}")
     f.expect(depot.one("SELECT count(*) FROM readings") > 29000, "whole: rows are missing")
 
@@ -53,6 +57,13 @@ def sound_service_does_not_start_after_a_salvage_by_root(f):
     salvage_a_service(f, True, False)
 
 
+@case("crash", "OPS-3")
+def service_asks_for_another_salvage_after_roots_is_killed(f):
+    depot = start_a_salvaged_service(f, True, True, is_killed=True)
+    f.expect(until(lambda: "run `siding salvage`" in answer(depot, "SELECT 1"), 30), f"starts: {log(depot).splitlines()[-2:]}")
+    depot.stop()
+
+
 @expected_failure
 @case("crash", "OPS-3")
 def service_does_not_start_after_roots_salvage_is_killed(f):
@@ -62,3 +73,18 @@ def service_does_not_start_after_roots_salvage_is_killed(f):
 @case("held")
 def service_starts_after_a_salvage_by_its_own_user(f):
     salvage_a_service(f, False, True)
+
+
+@case("held", "OPS-3")
+def root_salvages_a_folder_that_its_owner_cannot_reach(f):
+    if os.geteuid():
+        raise Skip("cannot give a folder to another user")
+    f.dir.chmod(0o700)
+    depot = f.add("depot")
+    depot.run([*READINGS, insert(1, 30000)])
+    depot.stop()
+    flip(tables(depot)[-1], tables(depot)[-1].stat().st_size // 5)
+    subprocess.run(["chown", "-R", f"{NOBODY}:{NOBODY}", depot.dir], check=True)
+    f.expect("Kept" in salvage(f, depot).stdout, "salvages: it failed")
+    f.expect({it.lstat().st_uid for it in depot.dir.rglob("*")} == {NOBODY}, "owned: some files are root's")
+    depot.start()

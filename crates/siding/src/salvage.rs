@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use siding_members::Membership;
 use siding_node::open_store;
-use siding_platform::files::give_to_owner;
+use siding_platform::files::{create_as_owner, give_to_owner};
 use siding_store::{Error, Store, is_of_earlier_release};
 
 use crate::privacy::keep_files_private;
@@ -33,12 +33,13 @@ pub fn run(options: &Options) -> Result<()> {
         options.data.display()
     );
     keep_files_private(&options.data)?;
+    create_as_owner(&options.data).context("could not act for the folder's owner")?;
     let salvaged = salvage(options);
     let refusal = salvaged.as_ref().err().and_then(|it| it.downcast_ref());
     if matches!(refusal, Some(Error::InUse(_))) {
         return salvaged;
     }
-    // Merely opening the store makes files, so a salvage that failed has left some too.
+    // An earlier release's salvage, or a node that root ran, may have left files of root's.
     let given = give_to_owner(&options.data);
     salvaged.and(given.context("could not give the files to the folder's owner"))
 }

@@ -72,6 +72,23 @@ pub fn give_to_owner(directory: &Path) -> io::Result<()> {
     Ok(())
 }
 
+/// Has the files that root makes from now on belong to the owner of `directory`, in this thread and in those that it starts.
+#[allow(unsafe_code, reason = "rustix does not wrap these two calls")]
+pub fn create_as_owner(directory: &Path) -> io::Result<()> {
+    let owner = directory.metadata()?;
+    if rustix::process::geteuid().is_root() && owner.uid() != 0 {
+        let rights = rustix::thread::capabilities(None)?;
+        // SAFETY: both calls take only a number.
+        unsafe {
+            libc::setfsgid(owner.gid());
+            libc::setfsuid(owner.uid());
+        }
+        // That has taken away root's rights over files, and the owner may have no way to the directory.
+        rustix::thread::set_capabilities(None, rights)?;
+    }
+    Ok(())
+}
+
 /// Keeps a symbolic link at the path from leading to another file.
 pub fn follow_no_link(options: &mut OpenOptions) -> &mut OpenOptions {
     options.custom_flags(OFlags::NOFOLLOW.bits() as i32)

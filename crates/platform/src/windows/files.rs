@@ -67,6 +67,11 @@ pub fn give_to_owner(_: &Path) -> io::Result<()> {
     Ok(())
 }
 
+/// As for [`give_to_owner`].
+pub fn create_as_owner(_: &Path) -> io::Result<()> {
+    Ok(())
+}
+
 pub fn follow_no_link(options: &mut OpenOptions) -> &mut OpenOptions {
     options.custom_flags(FILE_FLAG_OPEN_REPARSE_POINT)
 }
