@@ -24,4 +24,17 @@ The set-up of `revoked_depot_says_its_attachments_have_reached_a_depot` revokes 
 
 **Cost.** It refuses even when the successor has everything, since no message tells it so.
 
-**What is left.** A revoker that has no connection to the keeper cannot tell it from a dead one, which must stay revocable. An expected failure shows that. And an older keeper is taken to have what the revoked one has just written.
+## With no connection
+
+**How it showed.** The old keeper was revoked while it was switched off, or on a depot that reached only its successor.
+
+**Cause.** Both guards let any depot go that was out of reach, so that a dead one could be revoked.
+
+**Fix.** Only the operator can tell a dead depot from an absent one, and says so with `force`. A keeper refuses while it lacks attachments from before its
+own scopes that no connected keeper has, and that are not listed as lost. Any other depot takes an absent one for a keeper.
+
+**Not chosen.** Going by when other depots last saw it. That news is up to five minutes old, and passes only between full depots.
+
+**Cost.** A depot that dies before its successor has its attachments is revoked only by force.
+
+**What is left.** An older keeper is taken to have what the revoked one has just written. As with a tablet, `siding.reached_depot()` tells of a depot's own work.

@@ -12,4 +12,4 @@
 
 **Cost.** Such a revocation waits for the transfer, or needs `force`.
 
-**What is left.** A successor that syncs only rows asks nobody, so it should miss such a depot. That was read in the code, and not tried.
+**Second fix.** If both depots synced only rows, nothing was asked or offered, and the revocation still succeeded. Every scope that the depot has ever held now counts.

@@ -1,7 +1,8 @@
 """The old depot is given other scopes while its successor still fetches the photographs."""
-from cases_photos_retired_keepers import PHOTOS, old_and_new
+from cases_photos_retired_keepers import PHOTOS, is_refused, old_and_new
 from rig import LAN, case, listed, until
-from steps_photos import PROMPT, local
+from steps_photos import PROMPT, local, set_mode
+from steps_strict import restart
 
 
 def narrow_the_old_depot(f, is_revoked):
@@ -27,3 +28,16 @@ def depot_that_still_hands_over_a_former_scopes_photographs_is_spared(f):
 @case("held", "TOOLS-304")
 def depot_hands_over_a_former_scopes_photographs(f):
     narrow_the_old_depot(f, is_revoked=False)
+
+
+@case("loss", "TOOLS-304")
+def successor_that_syncs_only_rows_spares_a_keeper_with_other_scopes(f):
+    old, new = old_and_new(f, PHOTOS)
+    set_mode(new, "rows")
+    f.sync()
+    new.rows("SELECT siding.set_scopes('old', ARRAY['2'])")
+    f.require(until(lambda: not old.one("SELECT count(*) FROM photos"), 60), "set-up: the old depot keeps its rows")
+    set_mode(old, "rows")
+    restart(new)
+    f.sync()
+    is_refused(f, new, new)

@@ -1,5 +1,5 @@
 """Ways in which a connected keeper is revoked, without force, before its successor has the photographs."""
-from rig import Profile, case, expected_failure
+from rig import LAN, Profile, case, until
 from steps_photos import ATTACH, MB, SCOPE, TABLE, local, read, set_mode, siding, take
 from steps_strict import restart
 from steps_sync import founder
@@ -79,8 +79,32 @@ def depot_that_keeps_no_attachments_revokes_a_keeper_of_none(f):
     add_third(f, old).rows("SELECT siding.revoke('old')")
 
 
-@expected_failure
 @case("loss", "TOOLS-235")
 def third_depot_that_reaches_only_the_successor_revokes_the_last_keeper(f):
     old, new = old_and_new(f, PHOTOS)
     is_refused(f, add_third(f, new), new)
+
+
+@case("loss", "TOOLS-235")
+def third_keeper_that_reaches_only_the_successor_revokes_the_last_keeper(f):
+    _, new = old_and_new(f, PHOTOS)
+    is_refused(f, f.add("third", [new]), new)
+
+
+@case("loss", "TOOLS-235")
+def successor_revokes_the_last_keeper_while_that_is_switched_off(f):
+    old, new = old_and_new(f, PHOTOS)
+    old.stop()
+    restart(new)
+    is_refused(f, new, new)
+    new.rows("SELECT siding.revoke('old', force => true)")
+
+
+@case("held", "TOOLS-235")
+def successor_with_every_photograph_revokes_a_keeper_that_is_switched_off(f):
+    old, new = old_and_new(f, [0, 1])
+    new.heal(LAN)
+    f.require(until(lambda: local(new) == 2, 60), "set-up: the photographs have not come")
+    old.stop()
+    restart(new)
+    new.rows("SELECT siding.revoke('old')")

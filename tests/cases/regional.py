@@ -181,7 +181,7 @@ class Run(crossed.Run):
             key, invite = self.papers(depot)
             self.lost_keys.append(key)
             self.start_empty(depot, invite)
-            self.nodes[OFFICE].rows(f"SELECT siding.revoke('{key}')")
+            self.nodes[OFFICE].rows(f"SELECT siding.revoke('{key}', force => true)")
             rig.until(depot.usable, 10)
 
     def replace_tablet(self, tablet, rng):
@@ -216,7 +216,7 @@ class Run(crossed.Run):
         if self.lost_keys:
             self.wait_for("the head office had all of the lost folders' work", "D7 D20", self.missing_at_the_office)
         for key in self.lost_keys:
-            office.state(f"SELECT siding.revoke('{key}')")
+            office.state(f"SELECT siding.revoke('{key}', force => true)")
         self.wait_for("agreed after the load", "B11 D20 D58", self.disagreements)
         self.wait_for("all was delivered and placed", "D7 D72", self.unfinished)
         for node in self.nodes.values():

@@ -23,14 +23,19 @@ pub enum Error {
     LastFullDepot(String),
     #[error(
         "this depot has yet to fetch attachments that \"{0}\" may be the last to have; wait until siding.attachments \
-         shows them here, or if it is stolen, add force => true"
+         shows them here, or if it is stolen or gone for good, add force => true"
     )]
     LastKeeper(String),
     #[error(
-        "this depot is no keeper of attachments, so it cannot tell whether \"{0}\" is the last to have some; revoke it on \
-         the keeper that succeeds it, or if it is stolen, add force => true"
+        "this depot does not keep all the attachments that \"{0}\" may have, so it cannot tell whether that is the last to have some; revoke it on \
+         the keeper that succeeds it, or if it is stolen or gone for good, add force => true"
     )]
     UnjudgedKeeper(String),
+    #[error(
+        "this depot is still receiving rows that \"{0}\" may be the last to have; call siding.wait_for_sync first, or if it is \
+         stolen, add force => true"
+    )]
+    StillSending(String),
     #[error(
         "the disk is full, so the revocation is not saved. This node refuses \"{0}\" already, and tells its peers; \
          repeat the call on another depot, or here once there is room"
@@ -56,6 +61,7 @@ impl Error {
             Self::NotEnrolled
             | Self::LastFullDepot(_)
             | Self::LastKeeper(_)
+            | Self::StillSending(_)
             | Self::UnjudgedKeeper(_) => "55000",
             Self::RevocationNotSaved(_) => "53100",
             Self::Denied(_) => "42501",

@@ -10,4 +10,5 @@ pub(crate) mod last_seen;
 pub(crate) mod mutual_mending;
 pub(crate) mod placement;
 pub(crate) mod restrictions;
+mod retirement;
 pub(crate) mod standing;

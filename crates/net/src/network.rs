@@ -231,7 +231,7 @@ impl Network {
     }
 
     /// [`Membership::revoke_with`], which refuses a tablet even if the disk is full. Like the last full depot, it spares a depot whose
-    /// attachments this one is still taking over.
+    /// rows or attachments this one is still taking over.
     pub fn revoke(&self, name: &str, last: LastFullDepot) -> Result<BTreeSet<NodeId>> {
         let node = &self.node;
         if last == LastFullDepot::Keep && node.is_depot(node.id) {
@@ -240,15 +240,7 @@ impl Network {
                 outcome => outcome?,
             };
             for peer in named {
-                if node.is_depot(peer)
-                    && self
-                        .blobs()
-                        .has_yet_to_fetch_from(peer, self.has_scopes_since())?
-                {
-                    return Err(siding_members::Error::LastKeeper(name.to_owned()).into());
-                } else if self.cannot_judge_keeper(peer)? {
-                    return Err(siding_members::Error::UnjudgedKeeper(name.to_owned()).into());
-                }
+                node.check_retirement(peer, name)?;
             }
         }
         // A depot's invites, and the guard for the last full one, go by the roster alone.
@@ -272,40 +264,11 @@ impl Network {
         Ok(revoked)
     }
 
-    /// A depot that is no keeper does not know how far one has got in fetching from another. So this tells whether `peer` is a
-    /// connected keeper in a fleet with attachments, and no other has had its scopes for as long.
-    fn cannot_judge_keeper(&self, peer: NodeId) -> Result<bool> {
-        let (node, keepers) = (&self.node, self.blobs().connected_keepers());
-        let is_open = !keepers.contains(&node.id) && keepers.contains(&peer);
-        let Some(leaving) = node.authority.member(peer).filter(|_| is_open) else {
-            return Ok(false);
-        };
-        let mut members = keepers.iter().filter_map(|it| node.authority.member(*it));
-        if members.any(|it| {
-            it.node != peer
-                && it.holdings.includes(&leaving.holdings)
-                && it.has_scopes_since() <= leaving.has_scopes_since()
-        }) {
-            return Ok(false);
-        }
-        for blob in node.store.snapshot().blobs(None) {
-            if let (_, true) = blob? {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-
     /// How many attachments a keeper lacks, at the least, that are older than its scopes. Their authors may have let go of them.
     pub fn attachments_to_take_over(&self) -> Result<usize> {
         Ok(self
             .blobs()
-            .old_attachments_to_fetch(self.has_scopes_since())?)
-    }
-
-    fn has_scopes_since(&self) -> u64 {
-        let own = self.node.authority.member(self.node.id);
-        own.map_or(0, |it| it.has_scopes_since())
+            .old_attachments_to_fetch(self.node.has_scopes_since())?)
     }
 
     /// `text` for someone who has not logged in: each `--peer` goes by its number.

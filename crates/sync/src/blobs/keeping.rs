@@ -30,6 +30,10 @@ fn can_settle(scopes: &ScopeSet, offer: &Offer) -> bool {
 }
 
 impl Link {
+    fn is_heard(&self) -> bool {
+        !self.is_closed && !self.is_silent
+    }
+
     pub(super) fn holds_any(&self, scopes: &[ScopeId]) -> bool {
         scopes.iter().any(|scope| self.scopes.contains(*scope))
     }
@@ -104,45 +108,59 @@ impl Exchange {
 
     /// The keepers that this node hears from, and itself if it is one.
     pub fn connected_keepers(&self) -> Vec<NodeId> {
-        let is_heard = |it: &&Link| it.role.is_keeper && !it.is_closed && !it.is_silent;
+        let is_heard = |it: &&Link| it.role.is_keeper && it.is_heard();
         let state = self.state.lock();
         let peers = state.links.values().filter(is_heard).map(|it| it.peer);
         Vec::from_iter(peers.chain(state.role.is_keeper.then(|| self.store.node())))
     }
 
-    /// Whether `peer` is connected, and may be the only keeper with some of those, or with some whose author is itself or revoked.
-    pub fn has_yet_to_fetch_from(&self, peer: NodeId, since: u64) -> Result<bool> {
-        let is_source = |link: &Link| link.peer == peer && !link.is_closed && !link.is_silent;
-        if !self.state.lock().links.values().any(is_source) {
-            return Ok(false);
-        }
+    /// Whether this keeper lacks an attachment that the depot `peer` may be the last to have.
+    ///
+    /// If `peer` is out of reach, one that was written after the time `since` is left to its author, unless that is `peer` or revoked.
+    /// A depot that has given up a scope still has its attachments in custody, so all that it `ever_held` count.
+    pub fn has_yet_to_fetch_from(
+        &self,
+        peer: NodeId,
+        ever_held: &ScopeSet,
+        since: u64,
+    ) -> Result<bool> {
         self.finish_scan()?;
         let members = self.authority.members();
         let others = BTreeSet::from_iter(members.iter().map(|it| it.0).filter(|it| *it != peer));
         let state = self.state.lock();
-        let has_no_author_left = |it: &&Want| {
-            state.role.is_keeper
-                && it.own_priority.is_some()
-                && it.write.is_some()
-                && it.author.is_none_or(|author| !others.contains(&author))
-        };
-        let old = state.old_wants(since).map(|(_, want)| want);
-        let mut at_stake = old.chain(state.wants.values().filter(has_no_author_left));
-        Ok(at_stake.any(|want| {
+        let is_connected = (state.links.values()).any(|it| it.peer == peer && it.is_heard());
+        let is_at_stake = |(_, want): &(&BlobId, &Want)| {
+            let is_kept = state.role.is_keeper && want.own_priority.is_some();
+            let Some((_, version)) = want.write.filter(|_| is_kept) else {
+                return false;
+            };
+            let is_late = version.time.micros >= since;
+            let author = want.author.filter(|it| is_late && others.contains(it));
             let is_safe = |(link, answer): (_, &Answer)| {
                 let link: &Link = &state.links[link];
                 if link.peer == peer {
-                    *answer == Answer::Lacks && !link.role.is_rows_only
-                } else {
-                    *answer == Answer::Has { is_here: true } && link.role.is_keeper
+                    return *answer == Answer::Lacks && !link.role.is_rows_only;
                 }
+                *answer == Answer::Has { is_here: true }
+                    && (link.role.is_keeper || author == Some(link.peer))
+                    && link.is_heard()
+                    && others.contains(&link.peer)
             };
-            // A depot that has given up a scope still has its attachments in custody.
-            let may_have = |(id, link): (_, &Link)| {
-                is_source(link) && (link.holds_any(&want.scopes) || want.answers.contains_key(id))
-            };
-            state.links.iter().any(may_have) && !want.answers.iter().any(is_safe)
-        }))
+            let may_have = want.scopes.iter().any(|it| ever_held.contains(*it))
+                || want.answers.keys().any(|it| state.links[it].peer == peer);
+            may_have && (is_connected || author.is_none()) && !want.answers.iter().any(is_safe)
+        };
+        let at_stake = Vec::from_iter(state.wants.iter().filter(is_at_stake).map(|(id, _)| *id));
+        drop(state);
+
+        // One that is listed as lost is wanted for good, and would stand in the way of revoking any dead depot.
+        let snapshot = self.store.snapshot();
+        for id in at_stake {
+            if is_connected || snapshot.loss_id(id)?.is_none() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Whether this node has all the large values that it keeps of `scope`, but for those that `peer` has said it lacks too.
