@@ -47,7 +47,6 @@ Those three look like documented behaviour, and were not traced.
 
 ## Leads
 
-- `DROP USER` fails on a full disk. A depot that was backed up before anybody joined answers at once when it is restored. A paused tablet with a bad block goes on giving `XX001`.
 - A private copy stays behind when its parent moves. Dropping a sum that a `USING` has read lists a needless `update_update`. A large late text is listed even if its `USING` leaves it as it is.
 - Undoing a delete does not bring back the row's listed lost updates. A late child is stranded after a delete, its undo and a move. `INSERT ... SELECT` with a `DELETE` lists a peer's delete as `schema`.
 - `coalesce((SELECT ...), qty)` adds to a `sum_or_set`. A tablet lists a broken check if its function looks for a row of another scope. After `unset_scope`, a restored tablet's edit is only listed.
@@ -58,6 +57,9 @@ Those three look like documented behaviour, and were not traced.
 - Gaining a scope takes 4 to 5 s of CPU for each million stored rows since LEDGER-12's fix, against 0.1 s.
 
 One lead said that a depot's urgent transactions never pass its backlog. They passed within 4 s in four tries: behind one large commit or 50, and committed before or after the link came up.
+
+Two leads were as the manual says (`cases_tools_disk_faults.py`). `DROP USER` gets `53100` on a full disk, like any write. A paused tablet with a bad block gives `XX001` until it may sync, and then mends itself.
+A third is now [OPS-30](bugs/ops-30-a-backup-that-knows-no-member.md).
 
 ## Tests that failed once, with no cause found
 

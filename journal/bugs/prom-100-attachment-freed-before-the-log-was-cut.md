@@ -11,3 +11,5 @@ A folder that is put back from a copy has the old file, and gets no such excuse.
 **Test.** `siding-lab check-record` finds this violation in that run's record before the change, and not after it.
 
 **Second reading.** The new excuse (7dd683a6) needs all of these: no depot had the attachment, its own author replaced or deleted it, and a cut of that author's log took that very change. The loss must still be listed. It is no wider than the promise.
+
+**What is left.** The loss itself, in `photograph_is_lost_with_the_log_that_has_its_replacement`. It needs `--history-days 0`. In the control, the tablet's history keeps the old file.

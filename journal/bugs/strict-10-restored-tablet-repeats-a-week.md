@@ -24,3 +24,5 @@ To give no value until a depot has been reached would be certain, but would have
 
 A second restore is the same, but that the copy knows what it is. It still cannot know where another copy of that backup has jumped to. Only to give no value until a depot has been reached would be certain,
 and a tablet that is restored in the field could then insert nothing. None of these was built.
+
+`offline_tablet_repeats_keys_after_a_disk_snapshot` shows the repeats, and is expected to fail.

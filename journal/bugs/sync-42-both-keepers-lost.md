@@ -14,3 +14,5 @@ that has one answers with a receipt, and no bytes move.
 none of them, until a keeper has answered.
 
 **What is left.** An attachment that its author has evicted is lost with both of its copies, and is listed as `incomplete`. No node has its bytes then, so there is nothing to mend it from.
+
+`evicted_photograph_is_lost_with_both_keepers` is its expected failure.

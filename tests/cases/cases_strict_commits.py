@@ -2,7 +2,7 @@
 import threading
 import time
 
-from rig import LAN, Profile, Skip, case, connect, errors, until
+from rig import LAN, Profile, Skip, case, connect, errors, expected_failure, until
 from steps_strict import DEFECTS, back_up, commit_unconfirmed, restore, revert_disk, snapshot_disk
 
 
@@ -153,6 +153,19 @@ def unconfirmed_commit_is_dropped_after_a_snapshot_in_its_midst(f):
     f.agree([depot, writer], ["TABLE defects ORDER BY id"])
     f.expect(writer.rows("SELECT * FROM defects WHERE id = 3"), "durable: the settled row is missing")
     f.expect(not depot.rows("TABLE siding.interrupted_commits"), "settles: the copy is still listed")
+
+
+@expected_failure
+@case("loss", "STRICT-11")
+def nothing_warns_of_an_unconfirmed_commit_after_a_snapshot_in_its_midst(f):
+    """Its copy is set aside as after a crash, so only an application that has logged its 08007 knows to settle it."""
+    depot, writer = strict_pair(f)
+    commit_unconfirmed(f, writer, depot, "INSERT INTO defects VALUES (3, 1, 'new')", lambda: snapshot_disk(writer))
+    revert_disk(writer)
+    writer.heal(LAN)
+    if writer.start().rows("SELECT * FROM defects WHERE id = 3"):
+        raise Skip("the snapshot was taken after the commit")
+    f.expect(not until(lambda: not depot.rows("TABLE siding.in_doubt"), 120), "durable: a committed row is neither shown nor in doubt")
 
 
 @case("held", "STRICT-11")

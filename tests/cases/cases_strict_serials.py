@@ -4,7 +4,7 @@ import shutil
 import subprocess
 import time
 
-from rig import LAN, Link, answer, case, until
+from rig import LAN, Link, answer, case, expected_failure, until
 from steps_strict import DEFECTS, add_defects, back_up, restart, restore, revert_disk, snapshot_disk
 from steps_schema import take_schema
 
@@ -370,3 +370,17 @@ def keys_that_a_second_restore_repeats_are_listed(f):
     def count_listed():
         return founder.one("SELECT count(*) FROM siding.conflicts WHERE kind = 'unique'")
     f.expect(until(lambda: count_listed() == shared, 60, 0.2), f"listed: {count_listed()} of {shared} rows")
+
+
+@expected_failure
+@case("wrong", "STRICT-2")
+def offline_tablet_repeats_keys_after_a_disk_snapshot(f):
+    _, tablet = f.pair(*DEFECTS)
+    tablet.rows(add_defects(1))
+    snapshot_disk(tablet)
+    delivered = set(tablet.rows(f"{add_defects(20_000)} RETURNING id"))
+    f.sync()
+    tablet.cut()
+    revert_disk(tablet)
+    repeated = delivered & set(tablet.start().rows(f"{add_defects(10)} RETURNING id"))
+    f.expect(not repeated, f"serial-keys: {len(repeated)} of 10 are repeats")

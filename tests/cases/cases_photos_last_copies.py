@@ -1,0 +1,60 @@
+"""Faults that take every copy of an attachment."""
+import os
+
+from rig import case, expected_failure, until
+from steps_photos import ATTACH, FORGETFUL, PROMPT, SCOPE, TABLE, back_up, delivered, digest, files, read, restore, retake, set_mode, take
+from steps_store import records
+
+
+def lose_both_keepers(f):
+    first = f.add("first", flags=PROMPT)
+    first.run([TABLE, SCOPE, ATTACH])
+    second = f.add("second", [first], flags=PROMPT)
+    tablet = f.add("tablet", [first], (1,), ["--attachments-mb", "0", *PROMPT])
+    f.settle()
+    assert back_up(f, first).returncode == 0
+    take(tablet, [1])
+    assert until(lambda: delivered(tablet) and not files(tablet), 120)
+    second.kill()
+    restore(f, first)
+    first.rows("SELECT siding.revoke('second', force => true)")
+    f.sync(tablet, first)
+    return first
+
+
+@expected_failure
+@case("loss", "SYNC-42")
+def evicted_photograph_is_lost_with_both_keepers(f):
+    f.expect((found := read(lose_both_keepers(f), 1)) == digest(1), f"kept: {found}")
+
+
+def lose_a_replacement_with_the_log(f, flags):
+    depot = f.add("depot")
+    depot.run([TABLE, SCOPE, ATTACH])
+    tablet = f.add("tablet", [depot], (1,), flags)
+    set_mode(tablet, "rows")
+    take(tablet, [1])
+    f.sync()
+    depot.stop()
+    log = max((tablet.dir / "rows").glob("*.log"))
+    (first,), (_, end) = files(tablet), records(log)[-1]
+    assert not retake(tablet, 1, 2)
+    until(lambda: not first.exists(), 120 if flags is FORGETFUL else 5)
+    tablet.kill()
+    os.truncate(log, end)
+    depot.start()
+    set_mode(tablet.start(), "all")
+    f.sync()
+    f.expect((found := read(depot, 1)) in (digest(1), digest(2)), f"kept: neither photograph is left: {found}")
+
+
+@expected_failure
+@case("loss", "PROM-100")
+def photograph_is_lost_with_the_log_that_has_its_replacement(f):
+    """The tablet keeps no history, so it has freed the first one."""
+    lose_a_replacement_with_the_log(f, FORGETFUL)
+
+
+@case("held", "PROM-100")
+def history_keeps_a_photograph_whose_replacement_is_lost_with_the_log(f):
+    lose_a_replacement_with_the_log(f, PROMPT)
