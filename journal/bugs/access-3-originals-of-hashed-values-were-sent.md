@@ -21,3 +21,5 @@ Such a migration sends every row to the peers again.
 **What is left.** Rounding, and any other function, still leaves the original for a node that joins the scope. A late write, or a value that an earlier release masked, keeps its original until its row is written or moved.
 
 **Third fix.** The migration now replaces [each value that does not survive](FIELD-4-cast-cuts-a-late-text.md#every-type) its `USING`, whatever the function. What only the cast to the new type rounds off stays in the cell.
+
+**Cost**, by reasoning. A change of rule or a move writes the masked cells again.

@@ -12,3 +12,5 @@
 
 **Still open.** A copy that no trigger makes has no known source row, and takes the tablet's first scope. `copy_by_a_query_is_in_the_scope_of_its_source` is expected to fail. Plans say which tables a value is made of, and not which rows,
 and a total over two scopes belongs in neither. A scope that only one tablet and the depots hold would close it. That was not built, since it adds a scope for each tablet.
+
+**Cost**, by reasoning. The memory named above.

@@ -12,3 +12,5 @@ Found by an independent model-run test of the fix of RESYNC-4, which caused it.
 
 **What is left.** A later update of an older row's key still makes it wait, and that case is expected to fail. The update may have replaced the one that freed the key, and with no footprint nothing says what it replaced.
 To leave it out would bring RESYNC-4 back.
+
+**Cost**, by reasoning. None: the fix only removes a dependency.

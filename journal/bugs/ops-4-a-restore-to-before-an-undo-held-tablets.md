@@ -14,3 +14,5 @@ We did not move the record to the rows' scope, where a stolen tablet could forge
 **What is left.** The restored depot does not know that the undo was done, as was so after the release. With a second full depot the dependency stays, so that neither undoes a transaction twice.
 A record that is lost before that depot has it still takes a release.
 [Passing held work on](../ending-waits.md) does not help, since no survivor has the record. Nor can the second depot tell a lost record from a late one, and without it would take the same additions back again.
+
+**Cost**, by reasoning. With one full depot, an undo's rows can reach a node without its record.

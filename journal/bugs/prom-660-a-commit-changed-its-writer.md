@@ -14,3 +14,5 @@ A merge never takes a former writer, since it may bring that writer's heads back
 If a scope is dropped and comes back, all while one commit waits, that commit still takes the new writer. The old one would count from 1 there.
 
 The case is `strict_commit_that_waits_while_the_clock_is_set_back_has_an_author`.
+
+**Cost**, by reasoning. A group of commits with two writers is written one commit at a time.

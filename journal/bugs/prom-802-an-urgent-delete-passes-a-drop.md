@@ -10,3 +10,5 @@ The record does not have the entry, so that this bug was the cause rests on a ca
 **Fix.** The delete of a live row rests on the erasures that it finds there (`write_delete`). It could instead have erased them again, but every delete of an old row would then pay for all dropped columns.
 
 **Test.** `urgent_delete_lists_no_value_of_a_dropped_column`.
+
+**Cost**, by reasoning. An urgent delete of a row with an erased column takes that drop along.

@@ -18,3 +18,5 @@ It has not been tried on real nodes, and neither has the advice to restart, whic
 That needs no hook where marks are dropped, and no new format. Such edits may have numbers of a byte or two more.
 
 **Test.** `a_dropped_mark_ends_no_later_edit` runs that seed.
+
+**Cost**, by reasoning. The 4,096 counters, and the longer numbers.

@@ -11,3 +11,5 @@ Found by an independent model-run test of resync in 0.4.0.
 **Test.** `urgent_large_value_goes_ahead_although_it_was_corrected`.
 
 **What failed.** At first the shelf also pinned the values, for nodes with no history. The simulation found that deleted values were then not freed, which is a promise too. On such a node the parcel still stays behind once its value is freed.
+
+**Cost**, by reasoning. An overwritten large value is sent with its urgent transaction.

@@ -9,3 +9,5 @@ Found by an independent model-run test of resync in 0.4.0.
 **Fix.** Beyond 128 scopes the heads name only a head in the global scope, which names them all (`sync/src/replica/reissue.rs`).
 
 **Test.** `urgent_transaction_of_3000_scopes_goes_ahead_in_little_memory`.
+
+**Cost**, by reasoning. One more head in the global scope for such a transaction.

@@ -9,3 +9,5 @@ A lead of the independent model-run test of resync in 0.4.0.
 **Fix.** Its transactions are then packed one by one (`sync/src/replica/packer.rs`).
 
 **Test.** `urgent_transaction_that_is_too_large_keeps_no_other_behind`.
+
+**Cost**, by reasoning. Those transactions are packed a second time.

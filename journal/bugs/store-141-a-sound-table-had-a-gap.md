@@ -11,3 +11,5 @@ The salvage also listed losses, and had lost no cell. The seed fails at c5757dc3
 But a sound database should give up nothing, so that was taken out again, and the check is unchanged.
 
 The test is `a_salvage_finds_no_gap_in_a_sound_table`.
+
+**Cost**, by reasoning. One read of the file's properties in a salvage.

@@ -9,3 +9,5 @@ When the rest came, no head said anything new of the border, so nobody looked at
 **Fix.** The clerk also looks at a border when a lane advances that was short of what has been handed over. The same goes for a departure that a handed-over crossing waits for, which we found by reading.
 
 **Test.** `a_depot_clears_a_handed_over_write_that_comes_after_the_word_of_it` fails without either half.
+
+**Cost**, by reasoning. A border is looked at more often while a hand-over is open.

@@ -11,3 +11,5 @@ It had to be judging batches at the moment of the stop, which is likely only whe
 **Fix.** The loop yields after each publication.
 
 **Test.** `a_node_that_stops_while_a_batch_becomes_ready_lets_go_of_it`.
+
+**Cost**, by reasoning. One yield for each publication.

@@ -13,3 +13,5 @@ Our first guess was that the child had been looked at a round before its parent 
 
 **Test.** `a_child_comes_back_from_a_move_that_has_lost_in_a_merge_of_any_size` fails without the fix, and needs no restore, collection or urgent transaction.
 A first form of it, with two linked nodes, passed either way. Probably the loser brought the child back itself.
+
+**Cost**, by reasoning. A search for children for each such row of a large merge.

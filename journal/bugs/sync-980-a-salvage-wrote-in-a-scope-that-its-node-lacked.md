@@ -12,3 +12,5 @@ and announced the delete again in the row's home. A client writes only rows of s
 **Fix.** `Sieve::add_key_if_collected` says nothing in a scope that is not shown. A node that this has already stopped needs `siding.release`.
 
 **Test.** `a_salvage_takes_no_position_in_a_scope_that_the_node_lacks`, which is that seed.
+
+**Cost**, by reasoning. None: a salvage writes less.

@@ -11,3 +11,5 @@ Found by an independent model-run test of 0.4.0.
 **Tests.** `release_erases_rows_if_the_rule_was_made_with_a_fast_clock`.
 
 **What is left.** By reasoning, that rule could bring back rows that were deleted after the move. Moves now [leave a record](sync-310-release-after-the-old-rows-were-collected.md), so it serves only for those of earlier releases.
+
+**Cost**, by reasoning. None: heads are compared in place of times.
