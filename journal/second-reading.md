@@ -311,3 +311,16 @@ Four changes are weaker. Three follow a documented rule, and the fourth excuses 
 | `chained`, and the seeds 5375091 and 5495028 | They only add runs. `chained` is off in the others, and no seed was removed. |
 
 The manual disagrees with itself on one of these rules. docs/collection.md says that revoking the node frees the kept tombstones, and docs/corner-cases.md that they stay if it "is revoked or loses a scope". Which is right was not traced.
+
+## Scattered runs, reloads and cut texts
+
+These were read by a model that had written none of them.
+
+| change | verdict |
+| --- | --- |
+| `simulation/scattered.rs` | It only adds runs. It leaves out those that lose forwarded writes, and uses the hub only if scopes do not change, so neither is tried in that shape. |
+| `simulation/reloading.rs` | It only adds a check. It skips a node that already has a table in doubt, and CI runs one seed. |
+| One release on each full depot in `chained` | Stricter. Three were allowed, and there are two full depots. |
+| `halved` | Stricter. Only this round's rows relate two tablets, and runs of large commits are judged too. Seed 107 fails by it, and is an expected failure. |
+| `piece_bytes` | No check changes. One seed in 15 takes another course, so a directed seed that leaves 8 may no longer meet the bug that it was kept for. |
+| `cut_texts` in the lab's `migrations.rs` | It follows FIELD-4's rule. Only a text that is late for every runner is taken from PostgreSQL, and it must then be listed. |
