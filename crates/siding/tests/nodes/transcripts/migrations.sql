@@ -37,7 +37,7 @@ SELECT id, former, name, code, seen, grade, km, number IS NOT NULL FROM sites OR
 --> 3 | three | unnamed | 33 | NULL | NULL | NULL | t
 SELECT count(*) FROM visits;
 --> 2
-SELECT kind, row_data->'id', row_data->>'grade', row_data->'km', siding.dismiss(row_id) FROM siding.conflicts;
+SELECT kind, row_data->'id', row_data->>'grade', row_data->'km', siding.dismiss(row_id) FROM siding.conflicts ORDER BY 2;
 --> schema | 1 | bad | 3.14159 | t
 --> schema | 3 | unheard of | 10000000000 | t
 
