@@ -1,10 +1,11 @@
 """A depot is revoked without force, on a depot whose status has no warning, while it has the only copy of something."""
 import json
+import shutil
 import time
 
 from cases_photos_retired_keepers import PHOTOS, is_refused, old_and_new
 from rig import LAN, Profile, case, until
-from steps_photos import ATTACH, MB, SCOPE, TABLE, count, delivered, local, siding, take
+from steps_photos import ATTACH, MB, SCOPE, TABLE, back_up, count, delivered, files, forget_damage, local, siding, take
 from steps_sync import founder, regional_depot
 
 SLOW = Profile(1, 20, 0)
@@ -102,3 +103,28 @@ def successor_has_no_warning_of_later_photographs_that_only_the_old_depot_has(f)
 @case("held", "TOOLS-404")
 def successor_warns_of_earlier_photographs_that_only_the_old_depot_has(f):
     switch_off_and_revoke(f, PHOTOS, [])
+
+
+def seed_without_the_values(f, *rules):
+    """Only the backup's file is carried to the new machine, which is left to fetch the large values."""
+    old = founder(f, TABLE, SCOPE, *rules, name="old")
+    take(old, PHOTOS, MB)
+    assert back_up(f, old).returncode == 0
+    shutil.rmtree(f.dir / "nightly.backup.blobs")
+    new = f.add("new", [old], start=False)
+    assert siding(f, "restore", "--as-seed", "--skip-missing", "--data", new.dir, f.dir / "nightly.backup").returncode == 0
+    new.invite = old.one("SELECT siding.create_invite()")
+    new.heal(SLOW)
+    has_warned, state = bool(warns(f, new.start())), new.state("SELECT siding.revoke('old')")
+    f.expect(state == "55000", f"kept: warned {has_warned}, the revocation gave {state}, and the only node left has {len(files(new))} files")
+    forget_damage(f)
+
+
+@case("loss", "TOOLS-406")
+def depot_is_revoked_while_its_successor_is_fetching_ordinary_values(f):
+    seed_without_the_values(f)
+
+
+@case("held", "TOOLS-406")
+def depot_is_spared_while_its_seeded_successor_is_fetching_attachments(f):
+    seed_without_the_values(f, ATTACH)

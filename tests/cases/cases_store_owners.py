@@ -4,7 +4,7 @@ import shutil
 import signal
 import subprocess
 
-from rig import Skip, answer, case, expected_failure, until
+from rig import Skip, case, expected_failure, until
 from steps_store import READINGS, comes_back, flip, insert, log, salvage, tables
 
 NOBODY = 65534
@@ -60,7 +60,7 @@ def sound_service_does_not_start_after_a_salvage_by_root(f):
 @case("crash", "OPS-3")
 def service_asks_for_another_salvage_after_roots_is_killed(f):
     depot = start_a_salvaged_service(f, True, True, is_killed=True)
-    f.expect(until(lambda: "run `siding salvage`" in answer(depot, "SELECT 1"), 30), f"starts: {log(depot).splitlines()[-2:]}")
+    f.expect(until(lambda: not depot.usable() and "run `siding salvage`" in str(depot.refusal), 60), f"starts: {depot.refusal}")
     depot.stop()
 
 

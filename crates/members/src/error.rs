@@ -22,8 +22,8 @@ pub enum Error {
     )]
     LastFullDepot(String),
     #[error(
-        "this depot has yet to fetch attachments that \"{0}\" may be the last to have; wait until siding.attachments \
-         shows them here, or if it is stolen or gone for good, add force => true"
+        "this depot has yet to fetch attachments or other large values that \"{0}\" may be the last to have; \
+         keep the two connected and try later, or if it is stolen or gone for good, add force => true"
     )]
     LastKeeper(String),
     #[error(

@@ -114,9 +114,9 @@ impl Exchange {
         Vec::from_iter(peers.chain(state.role.is_keeper.then(|| self.store.node())))
     }
 
-    /// Whether this keeper lacks an attachment that the depot `peer` may be the last to have.
+    /// Whether this depot lacks a large value of its own to keep that the depot `peer` may be the last to have.
     ///
-    /// If `peer` is out of reach, one that was written after the time `since` is left to its author, unless that is `peer` or revoked.
+    /// If `peer` is out of reach, an attachment from after the time `since` is left to its author, unless that is `peer` or revoked.
     /// A depot that has given up a scope still has its attachments in custody, so all that it `ever_held` count.
     pub fn has_yet_to_fetch_from(
         &self,
@@ -130,11 +130,12 @@ impl Exchange {
         let state = self.state.lock();
         let is_connected = (state.links.values()).any(|it| it.peer == peer && it.is_heard());
         let is_at_stake = |(_, want): &(&BlobId, &Want)| {
-            let is_kept = state.role.is_keeper && want.own_priority.is_some();
-            let Some((_, version)) = want.write.filter(|_| is_kept) else {
+            let is_ordinary = want.write.is_none();
+            let is_kept = want.own_priority.is_some() && (is_ordinary || state.role.is_keeper);
+            if !is_kept || !want.had_row() {
                 return false;
-            };
-            let is_late = version.time.micros >= since;
+            }
+            let is_late = want.write.is_some_and(|(_, it)| it.time.micros >= since);
             let author = want.author.filter(|it| is_late && others.contains(it));
             let is_safe = |(link, answer): (_, &Answer)| {
                 let link: &Link = &state.links[link];
