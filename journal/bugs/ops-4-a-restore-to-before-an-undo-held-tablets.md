@@ -15,3 +15,5 @@ We did not move the record to the rows' scope, where a stolen tablet could forge
 A record that is lost before that depot has it still takes a release.
 [Passing held work on](../ending-waits.md) does not help, since no survivor has the record. Nor can the second depot tell a lost record from a late one, and without it would take the same additions back again.
 `undo_that_is_lost_before_a_second_depot_has_it_holds_tablets_back` is expected to fail.
+
+**Cost**, by reasoning. With one full depot, an undo's rows can reach a node without its record.
