@@ -324,3 +324,7 @@ These were read by a model that had written none of them.
 | `halved` | Stricter. Only this round's rows relate two tablets, and runs of large commits are judged too. Seed 107 fails by it, and is an expected failure. |
 | `piece_bytes` | No check changes. One seed in 15 takes another course, so a directed seed that leaves 8 may no longer meet the bug that it was kept for. |
 | `cut_texts` in the lab's `migrations.rs` | It follows FIELD-4's rule. Only a text that is late for every runner is taken from PostgreSQL, and it must then be listed. |
+
+## Hooks for an upgrade
+
+Three helpers of `cases_sync_releases.py` and `cases_history_authors.py` got a hook, by which `cases_upgrades_moves.py` upgrades their fleets halfway. No assertion changed, and a model that had not written the change agreed to it.

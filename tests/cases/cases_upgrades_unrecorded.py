@@ -7,7 +7,7 @@ from cases_upgrades_names import NEEDS_BINARY, old_depot
 from fleet import free_port
 from rig import Skip, by_hand, case, expected_failure, listed, until
 from steps_expiry import PROMPT, collected
-from steps_sync import DEFECTS
+from steps_sync import DEFECTS, bulk, comes_to
 
 NEEDS_0_1 = "it needs FIRST_BINARY to be that of 0.1.0"
 
@@ -141,3 +141,31 @@ def late_move_revives_a_collected_row_of_0_1_0(f):
 @case("held", "LEFT-6")
 def late_move_revives_no_collected_row_from_after_the_upgrade(f):
     move_a_collected_row(f, is_old=False)
+
+
+@by_hand(NEEDS_0_1)
+@case("held", "LEFT-6")
+def moved_rows_of_0_1_0_stay_when_their_neighbours_are_collected(f):
+    """0.1.0 has forgotten the roots of the first ten. Nodes then get the rows' old and new scopes in each order."""
+    if "FIRST_BINARY" not in os.environ:
+        raise Skip("FIRST_BINARY is not set")
+    depot = f.runs(f.add("depot", start=False), os.environ["FIRST_BINARY"]).start()
+    depot.run([DEFECTS[0], bulk(1, 10, 0), DEFECTS[1], bulk(1, 10, 10)])
+    tablet = old_node(f, "tablet", [depot], (1, 2))
+    old_node(f, "first", [depot], (1,)), old_node(f, "second", [depot], (2,))
+    f.settle()
+    depot.flags = PROMPT
+    upgrade(f)
+    tablet.cut()
+    tablet.rows("UPDATE defects SET region = 2 WHERE id % 5 IN (1, 3)")
+    depot.run(["UPDATE defects SET region = 2 WHERE id % 5 IN (2, 3)", "DELETE FROM defects WHERE id % 5 = 4"])
+    tablet.heal()
+    f.sync()
+    collected(f, depot)
+    depot.run([f"SELECT siding.set_scopes('{name}', ARRAY['1', '2'])" for name in ("first", "second")])
+    f.add("newcomer", [depot], (1, 2))
+    tablet.rows("UPDATE defects SET region = 1 WHERE id % 5 = 2")
+    f.sync()
+    for node in f.nodes:
+        comes_to(f, "kept", node, "SELECT region, count(*) FROM defects GROUP BY 1 ORDER BY 1", [("1", "8"), ("2", "8")])
+    f.sound()
