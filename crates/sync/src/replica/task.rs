@@ -203,9 +203,19 @@ fn drop_scopes(replica: &Replica, scopes: &ScopeDrop) -> Result<()> {
     let mut inbox = replica.inbox.lock();
     inbox.is_dropping = false;
     inbox.epoch += 1;
+    drop(inbox);
     match dropped {
         // The new rounds deliver the rest, and then it is tried again.
-        Err(Error::Store(siding_store::Error::ScopeChanged)) => Ok(()),
+        Err(Error::Store(siding_store::Error::ScopeChanged)) => {
+            // That too may fail, and the held batches may need rows of these scopes, which no peer sends any more.
+            if let ScopeSet::Only(mut lost) = replica.store.snapshot().shown_scopes()
+                && !held.is_empty()
+            {
+                lost.retain(|scope| !scopes.keep.contains(*scope));
+                replica.hide_scopes(lost);
+            }
+            Ok(())
+        }
         other => other,
     }
 }

@@ -153,3 +153,26 @@ fn such_a_batch_does_not_give_its_holder_the_lost_scope() {
     assert_eq!(*fleet.store(HOLDER).snapshot().holdings(), holdings("c"));
     assert_eq!(fleet.rows(HOLDER), 1);
 }
+
+#[test]
+fn a_scope_that_changes_during_each_hand_over_holds_no_batch_back() {
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "ab"]);
+    fleet.insert(DEPOT, "a", 1);
+    fleet.sync(HOLDER, DEPOT);
+    fleet.insert(DEPOT, "ab", 1);
+    set_scopes(&mut fleet, HOLDER, "b");
+    fleet.connect(HOLDER, DEPOT);
+    // Its commits stand for the records and reissues that can still move a lost scope's heads.
+    fleet.store(HOLDER).set_writable(holdings("ab"));
+    let shows_a = |fleet: &Fleet| fleet.store(HOLDER).snapshot().shown_scopes() != holdings("b");
+    let mut written = 0;
+    while shows_a(&fleet) {
+        assert!(written < 200, "it has received nothing");
+        fleet.insert(HOLDER, "a", 1);
+        written += 1;
+        fleet.flight().unwrap();
+    }
+    wait(&mut fleet, 10);
+    assert_holds_only(&fleet, HOLDER, "b");
+    assert_eq!([HOLDER, DEPOT].map(|it| fleet.rows(it)), [1, 3 + written]);
+}
