@@ -2,7 +2,7 @@
 
 use siding_syntax::ast::{self, ConflictAction, ConflictTarget};
 use siding_tables::Table;
-use siding_tables::catalog::{Expression, Index, KeySource};
+use siding_tables::catalog::{Expression, Index};
 use siding_values::{Error, Expr, ExprKind, Field, Result, Type, bail, error};
 
 use super::Binder;
@@ -123,20 +123,13 @@ impl Binder<'_> {
             .expressions()
             .any(has_collation)
             .then(|| index.clone())?;
-        let keys = index
-            .keys
-            .iter_mut()
-            .filter_map(|key| match &mut key.source {
-                KeySource::Expression(expression, _) => Some(expression),
-                KeySource::Column(_) => None,
-            });
         let fields = Vec::from_iter(
             table
                 .columns
                 .iter()
                 .map(|it| Field::new(&it.name, it.data_type.clone())),
         );
-        for expression in keys.chain(&mut index.predicate) {
+        for expression in index.expressions_mut() {
             let written = siding_syntax::parse_expression(&expression.sql).ok()?;
             expression.bound = Binder::new(self.host, &Default::default())
                 .bind_stored(&written, &table.name, &fields, "index expressions")

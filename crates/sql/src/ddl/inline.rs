@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use siding_syntax::ast;
 use siding_syntax::visit::{Visitor, walk_expression};
-use siding_tables::catalog::{Definition, Expression, Function, KeySource, ParameterMode};
+use siding_tables::catalog::{Definition, Expression, Function, ParameterMode};
 use siding_tables::{Oid, Table};
 use siding_values::{Body, Error, Expr, ExprKind, Field, Result, Test, Type, Volatility};
 
@@ -92,19 +92,8 @@ fn unless_null(argument: &Expr, value: Expr) -> Expr {
 
 /// Those expressions of a table that are computed during a merge.
 fn merged_expressions(table: &Table) -> impl Iterator<Item = &Expression> {
-    let keys = table
-        .indexes
-        .iter()
-        .flat_map(|index| &index.keys)
-        .filter_map(|key| match &key.source {
-            KeySource::Expression(expression, _) => Some(expression),
-            KeySource::Column(_) => None,
-        });
-    let predicates = table
-        .indexes
-        .iter()
-        .filter_map(|index| index.predicate.as_ref());
-    keys.chain(predicates).chain(
+    let of_indexes = table.indexes.iter().flat_map(|index| index.expressions());
+    of_indexes.chain(
         table
             .columns
             .iter()

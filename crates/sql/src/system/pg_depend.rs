@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use siding_tables::catalog::{
-    Column, ConstraintKind, Definition, KeySource, Relation, UserType, array_type_oid, row_type_oid,
+    Column, ConstraintKind, Definition, Relation, UserType, array_type_oid, row_type_oid,
 };
 use siding_tables::{Oid, Table};
 use siding_values::{Expr, ExprKind};
@@ -175,11 +175,7 @@ impl Dependencies<'_> {
                 self.add(object, constraint.oid, INTERNAL);
                 continue;
             }
-            let keys = index.keys.iter().filter_map(|key| match &key.source {
-                KeySource::Expression(expression, _) => Some(expression),
-                KeySource::Column(_) => None,
-            });
-            for expression in keys.chain(&index.predicate) {
+            for expression in index.expressions() {
                 self.on_expression(object, &self.reader.runner.as_declared(table, expression));
                 self.on_columns(object, table, expression.bound.columns(), AUTOMATIC);
             }

@@ -193,11 +193,7 @@ impl Transaction {
             .position(|index| index.oid == oid)
             .ok_or_else(|| vanished(oid))?;
         let index = &table.indexes[place];
-        let keys = index.keys.iter().filter_map(|part| match &part.source {
-            KeySource::Expression(expression, _) => Some(expression),
-            KeySource::Column(_) => None,
-        });
-        let expressions: Vec<_> = keys.chain(&index.predicate).collect();
+        let expressions: Vec<_> = index.expressions().collect();
         expressions
             .iter()
             .try_for_each(|expression| require_portable(&expression.bound, "an index"))?;

@@ -310,16 +310,7 @@ pub(super) fn texts(definition: &mut Definition) -> Vec<(ColumnId, Texts<'_>)> {
                 (40, sql(&mut column.generated)),
             ]
         }
-        Definition::Index(index) => {
-            let keys = index
-                .keys
-                .iter_mut()
-                .filter_map(|key| match &mut key.source {
-                    KeySource::Expression(expression, _) => Some(expression),
-                    KeySource::Column(_) => None,
-                });
-            vec![(34, sql(keys.chain(&mut index.predicate)))]
-        }
+        Definition::Index(index) => vec![(34, sql(index.expressions_mut()))],
         Definition::Constraint(Constraint {
             kind: ConstraintKind::Check(check),
             ..

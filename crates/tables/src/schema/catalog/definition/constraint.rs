@@ -35,6 +35,17 @@ impl Index {
         keys.chain(&self.predicate)
     }
 
+    pub fn expressions_mut(&mut self) -> impl Iterator<Item = &mut Expression> {
+        let keys = self
+            .keys
+            .iter_mut()
+            .filter_map(|key| match &mut key.source {
+                KeySource::Expression(expression, _) => Some(expression),
+                KeySource::Column(_) => None,
+            });
+        keys.chain(&mut self.predicate)
+    }
+
     /// False if it casts a column back from a type that another node has given it, and that cast depends on settings.
     /// The index was computed under fixed ones, so a query with the same expression may mean something else.
     pub fn is_immutable(&self) -> bool {
