@@ -1,5 +1,5 @@
 """What a collated argument must not do to the function's other parameters."""
-from rig import case
+from rig import case, expected_failure
 from steps_queries import same_as_postgresql
 
 CASELESS = "CREATE COLLATION caseless (provider = icu, locale = 'und-u-ks-level2', deterministic = false)"
@@ -73,3 +73,24 @@ def no_kind_of_body_checks_a_domain_argument_again(f):
         f, "CREATE DOMAIN code AS text", 'CREATE TABLE t (code code, title text COLLATE "und-x-icu")', "INSERT INTO t VALUES ('old', 'a')",
         "ALTER DOMAIN code ADD CHECK (VALUE <> 'old') NOT VALID",
         *(sql for body in bodies for sql in (f"CREATE OR REPLACE FUNCTION label(code, text) RETURNS text {body}", "SELECT label(code, title) FROM t")))
+
+
+@case("wrong", "TOOLS-301")
+def bytewise_column_does_not_yield_and_a_repeated_clause_prevails(f):
+    bodies = ["sql AS $$SELECT concat($1 = 'ann', $2 = 'ann')$$", "plpgsql AS $$BEGIN RETURN concat($1 = 'ann', $2 = 'ann'); END$$"]
+    arguments = ["code, mail", "mail, code", "code || '', mail", "code, mail COLLATE caseless", 'plain COLLATE "C", mail', "plain, mail",
+                 "length(code)::text, mail", "login, mail COLLATE caseless", "b => mail COLLATE caseless, a => code"]
+    same_as_postgresql(
+        f, CASELESS, 'CREATE TABLE t (plain text, login name, code text COLLATE "C", mail text COLLATE caseless)',
+        "INSERT INTO t VALUES ('ANN', 'ANN', 'ANN', 'ANN')",
+        *(sql for body in bodies for sql in (f"CREATE OR REPLACE FUNCTION seen(a text, b text) RETURNS text LANGUAGE {body}",
+                                             *(f"SELECT seen({it}) FROM t" for it in arguments))))
+
+
+@expected_failure
+@case("wrong", "TOOLS-301")
+def bytewise_domain_does_not_yield_to_another_argument(f):
+    same_as_postgresql(
+        f, CASELESS, 'CREATE DOMAIN code AS text COLLATE "C"', "CREATE TABLE t (code code, mail text COLLATE caseless)",
+        "INSERT INTO t VALUES ('ANN', '')", "CREATE FUNCTION is_ann(text, text) RETURNS bool LANGUAGE plpgsql AS $$BEGIN RETURN $1 = 'ann'; END$$",
+        "SELECT is_ann(code, mail) FROM t")

@@ -41,6 +41,20 @@ impl Binder<'_> {
         }
         Ok(operand.collate(Some(&collation), true))
     }
+
+    /// Whether a text is made of a table's column that was declared with `COLLATE "C"` or its like.
+    pub(super) fn is_bytewise(&self, value: &siding_values::Expr) -> bool {
+        if !value.ty.is_collatable() || value.ty.collation().is_some() {
+            return false;
+        }
+        let source = value
+            .as_column()
+            .and_then(|slot| self.slots.get(slot)?.source.as_ref());
+        match source.and_then(|(table, position)| table.columns.get(*position)) {
+            Some(column) => column.collation.is_some(),
+            None => value.children().into_iter().any(|it| self.is_bytewise(it)),
+        }
+    }
 }
 
 /// The operands of an expression whose own collations yield to another operand's COLLATE clause.

@@ -22,6 +22,10 @@ pub struct Arguments {
     pub names: Vec<String>,
     /// Whether the last value was written with `VARIADIC`.
     pub variadic: bool,
+    /// The place of a value that has a `COLLATE` clause. Its type does not tell.
+    pub with_collate_clause: Option<usize>,
+    /// Whether a value is a column that was declared with `COLLATE "C"`. Its type is that of one without.
+    pub has_bytewise_column: bool,
 }
 
 impl From<Vec<Expr>> for Arguments {
@@ -362,7 +366,12 @@ impl<'a> Candidate<'a> {
         let mut function = Arc::clone(self.function);
         let declared = function.arguments.len();
         let mut placed: Vec<_> = self.slots.into_iter().zip(arguments.values).collect();
-        let inherited = function.is_users().then(|| inherited_collation(&placed));
+        let inherited = function.is_users().then(|| {
+            match arguments.with_collate_clause.and_then(|at| placed.get(at)) {
+                Some((_, value)) => value.ty.collation().cloned(),
+                None => inherited_collation(&placed, arguments.has_bytewise_column),
+            }
+        });
         for (position, default) in (declared - function.defaults.len()..).zip(&function.defaults) {
             if !placed.iter().any(|((_, taken), _)| *taken == position) {
                 placed.push((
@@ -453,8 +462,11 @@ impl<'a> Candidate<'a> {
 }
 
 /// The collation that a user's function takes from the arguments of a call. If they disagree, each parameter keeps its own.
-fn inherited_collation(given: &[((Type, usize), Expr)]) -> Option<Collation> {
-    let mut implicit = Vec::new();
+fn inherited_collation(
+    given: &[((Type, usize), Expr)],
+    has_bytewise_column: bool,
+) -> Option<Collation> {
+    let mut implicit = Vec::from_iter(has_bytewise_column.then_some(None));
     for ((wanted, _), value) in given {
         let own = value.ty.collation();
         let mut has_clause = false;
