@@ -1,4 +1,4 @@
-# TOOLS-303: a renamed column hides a view's release (open)
+# TOOLS-303: a renamed column hides a view's release
 
 **Found by** an independent model-run test of the second fix of TOOLS-22.
 
@@ -6,6 +6,8 @@
 
 **Cause.** A view's release is told by the writer of the cell with its query. The names of its columns are in the same cell, so a rename makes it this release's.
 
-**No fix was tried.** The release would need a cell of its own, or the rename would have to store a text that hides the later columns. Until then, qualify the outer column with `CREATE OR REPLACE VIEW`.
+**Fix.** The rename stores a text that hides the later columns, as a dump has it.
 
-**Tests.** `--case TOOLS-303` is an expected failure, and needs 0.3.0's binary.
+**Tests.** `--case TOOLS-303`, which needs 0.3.0's binary.
+
+**Cost.** Such a view is bound once more when it is renamed.

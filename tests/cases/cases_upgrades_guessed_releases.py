@@ -1,6 +1,6 @@
 """A view must not be taken for one of another release than that which wrote its query."""
 from cases_upgrades_names import NEEDS_BINARY, old_depot
-from rig import answer, by_hand, case, expected_failure
+from rig import answer, by_hand, case
 
 
 def answers_as_before(f, depot, queries, afterwards=()):
@@ -17,7 +17,6 @@ def alter_an_old_view(f, change):
     answers_as_before(f, depot, ["TABLE due"], [f"ALTER VIEW due {change}"])
 
 
-@expected_failure
 @by_hand(NEEDS_BINARY)
 @case("wrong", "TOOLS-303")
 def old_view_keeps_its_outer_column_when_its_own_is_renamed(f):

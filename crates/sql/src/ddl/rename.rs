@@ -184,6 +184,7 @@ impl Runner {
             }
             Some(Relation::View(view)) => {
                 let mut renamed = View::clone(&view);
+                renamed.query = self.query_to_store_again(view.oid, &view.query)?;
                 let Some(column) = renamed
                     .query
                     .columns

@@ -85,6 +85,18 @@ impl Runner {
         Ok(())
     }
 
+    /// The `stored` query of a view, in a form that keeps its meaning if this release writes it. Only its writer tells that a
+    /// view from before 0.4.0 must not see the later columns of the schema `siding`.
+    pub(super) fn query_to_store_again(&self, view: Oid, stored: &ViewQuery) -> Result<ViewQuery> {
+        if stored.sql.contains("siding.")
+            && self.transaction.predates_links(view)?
+            && let Some(query) = crate::system::view_query(self, view)
+        {
+            return Ok(self.view_query(&query, &[])?.0);
+        }
+        Ok(stored.clone())
+    }
+
     /// A view's query as it is stored, and whether it reads a temporary relation. As in PostgreSQL, a sequence that is
     /// only named in a string does not count for that.
     pub(super) fn view_query(
