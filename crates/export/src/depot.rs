@@ -12,6 +12,10 @@ use crate::table::Table;
 /// PostgreSQL may lack a type that is not built in, so its values go as text. An attachment's bytes can be days behind
 /// its row, and nothing must wait for them.
 const TABLES: &str = "
+    WITH RECURSIVE domains (oid, base, modifier) AS (
+        SELECT d.oid, d.typbasetype, d.typtypmod FROM pg_type d JOIN pg_type b ON b.oid = d.typbasetype
+        WHERE d.typtype = 'd' AND b.typtype <> 'd'
+        UNION SELECT d.oid, b.base, b.modifier FROM pg_type d JOIN domains b ON b.oid = d.typbasetype)
     SELECT c.oid, n.nspname::text, c.relname::text,
            coalesce(array_agg(a.name ORDER BY a.number) FILTER (WHERE a.name IS NOT NULL), '{}'),
            coalesce(array_agg(a.type ORDER BY a.number) FILTER (WHERE a.name IS NOT NULL), '{}')
@@ -20,12 +24,12 @@ const TABLES: &str = "
     LEFT JOIN (
         SELECT a.attrelid, a.attnum AS number, a.attname::text AS name,
                CASE WHEN base.typnamespace = 'pg_catalog'::regnamespace AND base.typname !~ '^_?reg'
-                    THEN format_type(base.oid, CASE WHEN base.oid = t.oid THEN a.atttypmod ELSE t.typtypmod END)
+                    THEN format_type(base.oid, coalesce(d.modifier, a.atttypmod))
                     WHEN base.typcategory = 'A' THEN 'text[]'
                     ELSE 'text' END AS type
         FROM pg_attribute a
-        JOIN pg_type t ON t.oid = a.atttypid
-        JOIN pg_type base ON base.oid = CASE WHEN t.typtype = 'd' THEN t.typbasetype ELSE t.oid END
+        LEFT JOIN domains d ON d.oid = a.atttypid
+        JOIN pg_type base ON base.oid = coalesce(d.base, a.atttypid)
         WHERE a.attnum > 0 AND NOT a.attisdropped AND (a.attrelid, a.attname::text) NOT IN (
             SELECT objoid, rule ->> 1 FROM pg_seclabel, jsonb_array_elements(label::jsonb) rule
             WHERE provider = 'siding' AND rule ->> 0 = 'attachment')

@@ -115,6 +115,20 @@ pub(crate) fn reshape<'t>(round: &mut Transaction, wanted: &'t [Table]) -> Resul
     Ok(changed)
 }
 
+/// Frees `name` if PostgreSQL has given it to the key of one of the export's tables.
+fn move_key_aside(round: &mut Transaction, name: &str) -> Result<()> {
+    let query = "
+        SELECT indexrelid FROM pg_index WHERE indexrelid = to_regclass($1) AND indisprimary
+        AND indrelid IN (SELECT to_regclass(format('%I.%I', schema_name, table_name)) FROM siding_export.tables)";
+    if let Some(row) = round.query_opt(query, &[&name])? {
+        let oid: u32 = row.try_get(0)?;
+        round.batch_execute(&format!(
+            "ALTER INDEX {name} RENAME TO siding_export_key_{oid}"
+        ))?;
+    }
+    Ok(())
+}
+
 /// A table that is there is altered, so that it keeps the indexes, views and grants that somebody has given it.
 fn define(round: &mut Transaction, earlier: Option<&Table>, table: &Table) -> Result<()> {
     let name = table.sql_name();
@@ -125,6 +139,7 @@ fn define(round: &mut Transaction, earlier: Option<&Table>, table: &Table) -> Re
         if round.query_one(query, &[&schema])?.try_get(0)? {
             round.batch_execute(&format!("CREATE SCHEMA {schema}"))?;
         }
+        move_key_aside(round, &name)?;
         round.batch_execute(&format!("CREATE TABLE {name} (_row_id uuid PRIMARY KEY)"))?;
     }
     let had = Vec::from_iter(earlier.into_iter().flat_map(Table::definitions));
