@@ -6,7 +6,10 @@ use anyhow::Result;
 use serde::Deserialize;
 
 use crate::dump::{Step, object};
-use crate::source::{Source, Table, literal};
+use crate::source::{DATABASE, Source, Table, literal};
+
+/// The OID of PostgreSQL's collation "default".
+const DEFAULT_COLLATION: u32 = 100;
 
 #[derive(Deserialize)]
 struct Partition {
@@ -16,6 +19,8 @@ struct Partition {
     columns: String,
     /// What its rows meet, with the bounds of those above it.
     condition: String,
+    /// Whether those are words that the database's collation orders. Digits and hyphens are in the order of their bytes anyway.
+    has_collated_bounds: bool,
     /// Those that it does not share with its parent.
     unique_indexes: Vec<UniqueIndex>,
     other_rules: Vec<String>,
@@ -37,6 +42,10 @@ pub(crate) fn add_steps(
 ) -> Result<Vec<String>> {
     let partitions: Vec<Partition> = source.rows(&format!(
         "SELECT relid::text AS sql_name, coalesce(pg_get_partition_constraintdef(relid), 'true') AS condition,
+            EXISTS (SELECT FROM pg_partition_ancestors(parentrelid) above (id) JOIN pg_partitioned_table ON partrelid = id
+                    JOIN pg_inherits ON inhparent = id JOIN pg_class ON oid = inhrelid
+                    WHERE partstrat = 'r' AND {DEFAULT_COLLATION} = ANY (partcollation) AND NOT (SELECT is_by_bytes FROM {DATABASE})
+                    AND regexp_replace(pg_get_expr(relpartbound, oid), $$'[-0123456789]*'$$, '', 'g') ~ $$'$$) AS has_collated_bounds,
             (SELECT relname FROM pg_class WHERE oid = relid AND NOT isleaf) AS name_if_parent,
             (SELECT string_agg(quote_ident(attname), ', ' ORDER BY attnum) FROM pg_attribute
              WHERE attrelid = relid AND attnum > 0 AND NOT attisdropped) AS columns,
@@ -77,14 +86,15 @@ pub(crate) fn add_steps(
         name_if_parent,
         columns,
         condition,
+        has_collated_bounds,
         unique_indexes,
         other_rules,
     } in partitions
     {
         lost.extend(other_rules);
         entry.extend(name_if_parent);
-        // Only PostgreSQL can compute its hashes.
-        if condition.contains("satisfies_hash_partition(") {
+        // Only PostgreSQL can compute its hashes, or compare as its locale does.
+        if has_collated_bounds || condition.contains("satisfies_hash_partition(") {
             lost.push(sql_name);
             lost.extend(unique_indexes.into_iter().map(|index| index.sql_name));
             continue;

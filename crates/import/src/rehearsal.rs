@@ -8,7 +8,7 @@ use serde::Deserialize;
 
 use crate::causes::Causes;
 use crate::dump::Step;
-use crate::source::{Source, Table};
+use crate::source::{DATABASE, Source, Table};
 use crate::target::{Advice, Failure, Target};
 
 static NAME_IS_TAKEN: LazyLock<[SqlState; 4]> = LazyLock::new(|| {
@@ -110,6 +110,7 @@ fn attempt(target: &mut Target, sql: &str) -> Result<Option<Failure>> {
 #[derive(Deserialize)]
 struct Surroundings {
     collation: String,
+    is_by_bytes: bool,
     character_classes: String,
     time_zone: String,
     large_objects: u64,
@@ -209,7 +210,7 @@ impl Findings {
     }
 
     pub(crate) fn add_what_no_dump_has(&mut self, source: &Source) -> Result<()> {
-        let query = format!("SELECT coalesce(icu, datcollate) AS collation, coalesce(icu, datctype) AS character_classes,
+        let query = format!("SELECT coalesce(icu, datcollate) AS collation, coalesce(icu, datctype) AS character_classes, is_by_bytes,
                 current_setting('timezone') AS time_zone,
                 (SELECT count(*) FROM pg_largeobject_metadata) AS large_objects,
                 ARRAY(SELECT rolname FROM pg_roles WHERE rolcanlogin AND oid <> 10 ORDER BY 1) AS logins,
@@ -221,11 +222,10 @@ impl Findings {
                 ARRAY(SELECT p.oid::regprocedure::text FROM pg_proc p, pg_settings s
                     WHERE s.name = 'standard_conforming_strings' AND s.reset_val = 'off'
                     AND p.oid >= 16384 AND strpos(p.prosrc, chr(92)) > 0 ORDER BY 1) AS escaping_functions
-            FROM pg_database d, to_jsonb(d) fields, LATERAL (SELECT CASE fields ->> 'datlocprovider' WHEN 'i'
-                THEN 'ICU ' || coalesce(fields ->> 'daticulocale', fields ->> 'datlocale') END) provider (icu)
-            WHERE datname = current_database()");
+            FROM {DATABASE}");
         for Surroundings {
             collation,
+            is_by_bytes,
             character_classes,
             time_zone,
             large_objects,
@@ -245,7 +245,6 @@ impl Findings {
                 self.different
                     .extend(applies.then(|| Finding::new(object, reason)));
             };
-            let is_by_bytes = ["C", "POSIX", "C.UTF-8", "C.utf8"].contains(&collation.as_str());
             note(
                 !is_by_bytes,
                 format!("collation {collation}"),

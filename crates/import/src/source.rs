@@ -20,6 +20,12 @@ const BEGIN: &str =
     SET synchronize_seqscans = off; SET standard_conforming_strings = on;
     BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY;";
 
+/// For a FROM clause: the database's row `d`, its `icu` locale if it has one, and whether its collation `is_by_bytes`.
+pub(crate) const DATABASE: &str = "pg_database d, to_jsonb(d) fields, LATERAL (SELECT CASE fields ->> 'datlocprovider' WHEN 'i'
+        THEN 'ICU ' || coalesce(fields ->> 'daticulocale', fields ->> 'datlocale') END) provider (icu),
+    LATERAL (SELECT coalesce(icu, datcollate) IN ('C', 'POSIX', 'C.UTF-8', 'C.utf8')) sorting (is_by_bytes)
+    WHERE datname = current_database()";
+
 /// How a dump says whether backslashes in its strings are plain characters.
 const STRINGS_SETTING: &str = "SET standard_conforming_strings ";
 

@@ -20,6 +20,7 @@ mod literals;
 mod materialized;
 mod naming;
 mod object;
+mod partitions;
 mod recheck;
 mod rename;
 mod routine;
