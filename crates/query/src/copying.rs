@@ -5,7 +5,6 @@
 pub(crate) mod flows;
 mod same_row;
 
-use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use siding_tables::{Copying, Flow, Oid, Showing, Table, TableLock};
@@ -173,14 +172,14 @@ impl<'a> Origins<'a> {
 }
 
 /// Whether `value` is computed from the column at `position` of the `own` row under another name, as `old.qty - 5` is. A
-/// mere copy is not, and nor is a total over rows, or what comes from another row.
+/// mere copy is not, and nor is a total over rows. `None` if that name may or may not stand for this row.
 pub(crate) fn is_computed_from(
     plan: &Plan,
     value: &Expr,
     own: &TableSlots,
     position: usize,
     context: &dyn Context,
-) -> bool {
+) -> Option<bool> {
     let mut origins = Origins::new(plan);
     plan.walk(&mut |node| match &node.step {
         Step::Aggregate(groups) => origins
@@ -196,16 +195,18 @@ pub(crate) fn is_computed_from(
         is_computed |= matches!(part.kind, ExprKind::Call { .. });
         is_part_of_row |= matches!(part.kind, ExprKind::Field { .. });
     });
-    // The trace of one field has the sources of all.
-    if !is_computed || is_part_of_row {
-        return false;
+    let mut aliases = Vec::from_iter(slots.difference(&origins.excluded).copied());
+    aliases.retain(|slot| {
+        matches!(&plan.slots[*slot].source, Some((table, at)) if (table.oid, *at) == (own.table.oid, position))
+            && !origins.dead_ends.contains(slot)
+    });
+    if !is_computed || aliases.is_empty() {
+        return Some(false);
     }
-    let ties = LazyCell::new(|| same_row::Ties::new(&origins, context));
-    slots.difference(&origins.excluded).any(|&slot| {
-        matches!(&plan.slots[slot].source, Some((table, at)) if (table.oid, *at) == (own.table.oid, position))
-            && !origins.dead_ends.contains(&slot)
-            && ties.is_one_row(&own.table, (own.first, slot - position), position)
-    })
+    let ties = same_row::Ties::new(&origins, context);
+    let is_own = |slot: &Slot| ties.is_one_row(&own.table, (own.first, slot - position));
+    // The trace of one field has the sources of all.
+    (!is_part_of_row && aliases.iter().any(is_own)).then_some(true)
 }
 
 /// The tables and columns that the result's values are made of, each with its table.

@@ -1,18 +1,35 @@
 //! Telling whether a statement's conditions make another name of its table stand for the very row that it updates.
 
+use std::collections::BTreeMap;
+
 use siding_tables::Table;
+use siding_tables::catalog::IndexKey;
 use siding_values::{Comparison, Context, Expr, ExprKind, Value};
 
 use super::Origins;
-use crate::plan::{Access, KeyValues, Plan, Scan, Slot, Slots, Step, add_reads};
+use crate::plan::{
+    Access, Action, Arbiters, KeyValues, Plan, Scan, Slot, Slots, Step, SubqueryKind, Write,
+    WriteTarget,
+};
+use crate::planner::key_expression;
 
 /// One side of an equality.
-#[derive(PartialEq)]
 enum Term {
     Slot(Slot),
     /// Two parameters can have the same.
     Fixed(Value),
-    Formula(ExprKind),
+    Formula(Expr),
+}
+
+impl PartialEq for Term {
+    fn eq(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Slot(one), Self::Slot(other)) => one == other,
+            (Self::Fixed(one), Self::Fixed(other)) => one == other,
+            (Self::Formula(one), Self::Formula(other)) => one.kind == other.kind,
+            _ => false,
+        }
+    }
 }
 
 /// What a plan's conditions say of its slots.
@@ -21,8 +38,6 @@ pub(super) struct Ties<'a> {
     context: &'a dyn Context,
     /// Pairs that have one value.
     equal: Vec<(Term, Term)>,
-    /// The slots that a condition reads.
-    tested: Slots,
 }
 
 impl<'a> Ties<'a> {
@@ -31,7 +46,6 @@ impl<'a> Ties<'a> {
             plan: origins.plan,
             context,
             equal: Vec::new(),
-            tested: Slots::new(),
         };
         for (&reader, &slot) in &origins.aliases {
             (ties.equal).push((Term::Slot(reader), Term::Slot(slot)));
@@ -49,12 +63,49 @@ impl<'a> Ties<'a> {
             Step::Join(join) => {
                 join.conditions.iter().for_each(|it| self.add_test(it));
                 for (left, right) in join.hash.iter().flatten() {
-                    self.equate(left, right);
+                    self.equate(self.bare(left), right);
                 }
             }
+            Step::Values(values) if let [row] = &values.rows[..] => {
+                for (slot, value) in values.slots.iter().zip(row) {
+                    self.assign(*slot, value);
+                }
+            }
+            Step::Write(write) => self.add_upsert(write),
             _ => {}
         }
         step.for_each_expression(&mut |it| self.add_arguments(it));
+    }
+
+    /// `excluded` is the row that was to be inserted, and has the key of the row that is updated instead.
+    fn add_upsert(&mut self, write: &Write) {
+        let (WriteTarget::Table(table), Some(conflict)) = (&write.target, &write.on_conflict)
+        else {
+            return;
+        };
+        for clause in &write.clauses {
+            if let Action::Insert(values) = &clause.action {
+                for (slot, value) in (conflict.excluded..).zip(values) {
+                    self.assign(slot, value);
+                }
+            }
+        }
+        let keys = match &conflict.arbiters {
+            Arbiters::Described { keys, .. } => keys.clone(),
+            Arbiters::Known(indexes) => {
+                let keys = indexes
+                    .iter()
+                    .filter_map(|it| table.index(*it))
+                    .flat_map(|it| &it.keys);
+                keys.map(|key| key_expression(table, key, write.first))
+                    .collect()
+            }
+        };
+        for key in keys {
+            let mut excluded = key.clone();
+            excluded.map_columns(|slot| slot + conflict.excluded - write.first);
+            self.equate(self.bare(&key), &excluded);
+        }
     }
 
     fn add_arguments(&mut self, value: &Expr) {
@@ -72,55 +123,42 @@ impl<'a> Ties<'a> {
 
     fn add_scan(&mut self, scan: &Scan) {
         match &scan.access {
-            Access::Rows(ids) => self.add_key(scan.slots.row_id(), Some(ids)),
-            Access::Index { ranges, .. } => {
-                for range in ranges {
-                    let is_bounded = range.lower.is_some() || range.upper.is_some();
-                    let used = range.equal.len() + usize::from(is_bounded);
-                    for (part, key) in range.index.keys.iter().enumerate().take(used) {
-                        if let Some(position) = key.position() {
-                            let values = range.equal.get(part).filter(|_| ranges.len() == 1);
-                            self.add_key(scan.slots.first + position, values);
-                        }
-                    }
-                }
-            }
-            Access::Full | Access::Search(_) => {}
-        }
-    }
-
-    fn add_key(&mut self, slot: Slot, values: Option<&KeyValues>) {
-        self.tested.insert(slot);
-        if let Some(KeyValues::List(list)) = values
-            && let [value] = &list[..]
-        {
-            add_reads(value, &mut self.tested);
-            self.assign(slot, value);
-        }
-    }
-
-    fn add_test(&mut self, condition: &Expr) {
-        add_reads(condition, &mut self.tested);
-        match &condition.kind {
-            ExprKind::And(parts) => parts.iter().for_each(|it| self.add_test(it)),
-            ExprKind::Compare {
-                comparison: Comparison::Equal,
-                left,
-                right,
-            } => self.equate(left, right),
-            ExprKind::Not(operand) => {
-                if let ExprKind::Distinct { left, right } = &operand.kind {
-                    self.equate(left, right);
+            Access::Rows(ids) => self.add_key(Term::Slot(scan.slots.row_id()), ids),
+            Access::Index { ranges, .. } if let [range] = &ranges[..] => {
+                for (key, values) in range.index.keys.iter().zip(&range.equal) {
+                    let key = key_expression(&scan.slots.table, key, scan.slots.first);
+                    self.add_key(self.bare(&key), values);
                 }
             }
             _ => {}
         }
     }
 
-    fn equate(&mut self, left: &Expr, right: &Expr) {
-        add_reads(left, &mut self.tested);
-        add_reads(right, &mut self.tested);
-        self.equal.push((self.bare(left), self.bare(right)));
+    fn add_key(&mut self, key: Term, values: &KeyValues) {
+        if let KeyValues::List(list) = values
+            && let [value] = &list[..]
+        {
+            self.equate(key, value);
+        }
+    }
+
+    fn add_test(&mut self, condition: &Expr) {
+        match &condition.kind {
+            ExprKind::And(parts) => parts.iter().for_each(|it| self.add_test(it)),
+            ExprKind::Compare {
+                comparison: Comparison::Equal,
+                left,
+                right,
+            } => self.equate(self.bare(left), right),
+            ExprKind::Not(operand) if let ExprKind::Distinct { left, right } = &operand.kind => {
+                self.equate(self.bare(left), right)
+            }
+            _ => {}
+        }
+    }
+
+    fn equate(&mut self, left: Term, right: &Expr) {
+        self.equal.push((left, self.bare(right)));
     }
 
     fn assign(&mut self, slot: Slot, value: &Expr) {
@@ -131,18 +169,23 @@ impl<'a> Ties<'a> {
         match &value.kind {
             ExprKind::Relabel(operand) | ExprKind::Cast { operand, .. } => self.bare(operand),
             ExprKind::Column(slot) => Term::Slot(*slot),
-            kind @ (ExprKind::Parameter(_) | ExprKind::Constant(_)) => {
-                let fixed = value.eval(&[], self.context);
-                fixed.map_or_else(|_| Term::Formula(kind.clone()), Term::Fixed)
+            ExprKind::Subquery { id, .. }
+                if let Some(subquery) = &self.plan.subqueries[*id]
+                    && subquery.kind == SubqueryKind::Scalar =>
+            {
+                self.bare(&subquery.result)
             }
-            kind => Term::Formula(kind.clone()),
+            ExprKind::Parameter(_) | ExprKind::Constant(_) => {
+                let fixed = value.eval(&[], self.context);
+                fixed.map_or_else(|_| Term::Formula(value.clone()), Term::Fixed)
+            }
+            _ => Term::Formula(value.clone()),
         }
     }
 
-    /// The slots that have the value of `slot`, which is one of them.
-    fn equals_of(&self, slot: Slot) -> Slots {
-        let start = Term::Slot(slot);
-        let (mut found, mut done) = (vec![&start], 0);
+    /// The terms that have the value of `start`, which is one of them.
+    fn terms_equal_to<'t>(&'t self, start: &'t Term) -> Vec<&'t Term> {
+        let (mut found, mut done) = (vec![start], 0);
         while let Some(&known) = found.get(done) {
             for (from, to) in self.equal.iter().flat_map(|(a, b)| [(a, b), (b, a)]) {
                 if from == known && !found.contains(&to) {
@@ -151,27 +194,58 @@ impl<'a> Ties<'a> {
             }
             done += 1;
         }
-        let slots = found.into_iter().filter_map(|it| match it {
-            Term::Slot(slot) => Some(*slot),
-            _ => None,
-        });
+        found
+    }
+
+    /// The slots that have the value of `slot`, which is one of them.
+    fn equals_of(&self, slot: Slot) -> Slots {
+        let start = Term::Slot(slot);
+        let slots = self
+            .terms_equal_to(&start)
+            .into_iter()
+            .filter_map(|it| match it {
+                Term::Slot(slot) => Some(*slot),
+                _ => None,
+            });
         slots.collect()
     }
 
-    /// Whether the rows of `table` whose slots start at `own` and at `alias` are one. They are if they are joined by a key, or
-    /// by some columns while nothing else but the `sum` at that position chooses the alias's row.
-    pub(super) fn is_one_row(&self, table: &Table, (own, alias): (Slot, Slot), sum: usize) -> bool {
-        let row_id = table.columns.len();
+    /// A formula with positions for its slots, if it reads nothing but the row of `table` whose slots start at `first`.
+    fn formula_of_row(&self, term: &Term, table: &Table, first: Slot) -> Option<Term> {
+        let Term::Formula(formula) = term else {
+            return None;
+        };
+        let mut positions = BTreeMap::new();
+        for slot in formula.columns() {
+            let equals = self.equals_of(slot);
+            let in_row = equals.range(first..=first + table.columns.len()).next()?;
+            positions.insert(slot, in_row - first);
+        }
+        let mut formula = formula.clone();
+        formula.map_columns(|slot| positions[&slot]);
+        (!positions.is_empty()).then_some(Term::Formula(formula))
+    }
+
+    /// Whether the rows of `table` whose slots start at `own` and at `alias` have the same id or unique key.
+    pub(super) fn is_one_row(&self, table: &Table, (own, alias): (Slot, Slot)) -> bool {
         let is_tied = |at: usize| self.equals_of(alias + at).contains(&(own + at));
-        let is_tested = |at: &usize| !self.equals_of(alias + at).is_disjoint(&self.tested);
-        let mut unique = table.indexes.iter().filter(|it| it.unique);
-        let chosen_by = Vec::from_iter((0..=row_id).filter(|at| *at != sum && is_tested(at)));
-        is_tied(row_id)
-            || unique.any(|it| {
-                it.keys
-                    .iter()
-                    .all(|key| key.position().is_some_and(is_tied))
-            })
-            || (!chosen_by.is_empty() && chosen_by.into_iter().all(is_tied))
+        let is_key_tied = |key: &IndexKey| match self.bare(&key_expression(table, key, 0)) {
+            Term::Slot(position) => is_tied(position),
+            formula => {
+                let is_of = |term, first| {
+                    self.formula_of_row(term, table, first).as_ref() == Some(&formula)
+                };
+                let terms = self.equal.iter().flat_map(|(left, right)| [left, right]);
+                let of_alias = terms.filter(|it| is_of(*it, alias));
+                of_alias
+                    .flat_map(|it| self.terms_equal_to(it))
+                    .any(|it| is_of(it, own))
+            }
+        };
+        let mut unique = table
+            .indexes
+            .iter()
+            .filter(|it| it.unique && it.predicate.is_none());
+        is_tied(table.columns.len()) || unique.any(|it| it.keys.iter().all(is_key_tied))
     }
 }

@@ -1,8 +1,10 @@
 //! Telling an assignment that only adds to a column, whatever that holds. Any form that is not known here does not.
 
-use siding_values::{Context, Expr, ExprKind, Value, Volatility};
+use siding_values::{Context, Error, Expr, ExprKind, Value, error};
 
-use crate::plan::{Node, Plan, Slot, Slots, Step, Subquery, Window, reads_any, substitute};
+use crate::plan::{
+    Node, Plan, Slot, Slots, Step, Subquery, Window, is_volatile, reads_any, substitute,
+};
 
 /// Whether `value` is the `total` in that slot, plus or minus amounts that do not read it. `shared` are the rows of
 /// `SET (a, b) = (SELECT ...)`.
@@ -153,24 +155,25 @@ fn output_of(row: &Expr, index: usize, total: Slot, plan: &Plan) -> Option<(Expr
 pub fn branch_taken<'e>(
     value: &'e Expr,
     total: Slot,
+    plan: &Plan,
     frame: &[Value],
     context: &dyn Context,
 ) -> &'e Expr {
     let is_unread = |part: &Expr| !reads_any(part, |slot| slot == total);
     let evaluate = |part: &Expr| {
-        let has_subquery = part.any(&mut |it| matches!(it.kind, ExprKind::Subquery { .. }));
-        let can_be_repeated = part.volatility() != Volatility::Volatile && !has_subquery;
+        let can_be_repeated = !is_volatile(part, &plan.subqueries);
         (is_unread(part) && can_be_repeated).then(|| part.eval(frame, context).ok())?
     };
     let chosen = || match &value.kind {
         ExprKind::Relabel(operand) | ExprKind::Cast { operand, .. } => Some(&**operand),
         ExprKind::Coalesce(choices) => {
-            for choice in choices {
+            let (last, others) = choices.split_last()?;
+            for choice in others {
                 if !evaluate(choice)?.is_null() {
                     return Some(choice);
                 }
             }
-            None
+            Some(last)
         }
         ExprKind::Case {
             branches,
@@ -198,7 +201,92 @@ pub fn branch_taken<'e>(
         }
         _ => None,
     };
-    chosen().map_or(value, |it| branch_taken(it, total, frame, context))
+    chosen().map_or(value, |it| branch_taken(it, total, plan, frame, context))
+}
+
+/// Whether `value` reads the `total` in the branches that this row takes. `None` if a choice that cannot be repeated decides that.
+pub fn reads_total(
+    value: &Expr,
+    total: Slot,
+    plan: &Plan,
+    frame: &[Value],
+    context: &dyn Context,
+) -> Option<bool> {
+    let may_read = |part: &&Expr| reads_any(part, |slot| slot == total);
+    if !may_read(&value) {
+        return Some(false);
+    }
+    let value = branch_taken(value, total, plan, frame, context);
+    if let Some((tests, results)) = parts_of_choice(value) {
+        let is_certain = tests.iter().any(may_read) || results.iter().all(may_read);
+        return (is_certain || !may_read(&value)).then_some(is_certain);
+    }
+    let mut verdict = Some(value.kind == ExprKind::Column(total));
+    for part in value.children() {
+        match reads_total(part, total, plan, frame, context) {
+            Some(true) => return Some(true),
+            Some(false) => {}
+            None => verdict = None,
+        }
+    }
+    verdict
+}
+
+/// The one branch of a choice that can have changed the `total`, since all others are that itself. The total must have no part
+/// in choosing.
+pub fn only_changing_branch(value: &Expr, total: Slot) -> Option<&Expr> {
+    fn is_total(value: &Expr, total: Slot) -> bool {
+        match &value.kind {
+            ExprKind::Relabel(operand)
+            | ExprKind::Cast {
+                operand,
+                explicit: false,
+            } => is_total(operand, total),
+            kind => *kind == ExprKind::Column(total),
+        }
+    }
+    let (tests, mut results) = parts_of_choice(value)?;
+    results.retain(|it| !is_total(it, total));
+    let is_by_total = tests.iter().any(|it| reads_any(it, |slot| slot == total));
+    (results.len() == 1 && !is_by_total).then(|| results[0])
+}
+
+/// What a `coalesce` or a `CASE` chooses by, and what it chooses among.
+fn parts_of_choice(value: &Expr) -> Option<(Vec<&Expr>, Vec<&Expr>)> {
+    Some(match &value.kind {
+        ExprKind::Coalesce(choices) => (
+            choices.split_last()?.1.iter().collect(),
+            choices.iter().collect(),
+        ),
+        ExprKind::Case {
+            branches,
+            otherwise,
+        } => (
+            branches.iter().map(|it| &it.0).collect(),
+            branches
+                .iter()
+                .map(|it| &it.1)
+                .chain([&**otherwise])
+                .collect(),
+        ),
+        ExprKind::Switch {
+            operand,
+            branches,
+            otherwise,
+        } => (
+            branches
+                .iter()
+                .map(|it| &it.0)
+                .chain([&**operand])
+                .collect(),
+            branches
+                .iter()
+                .map(|it| &it.2)
+                .chain([&**otherwise])
+                .collect(),
+        ),
+        _ => return None,
+    })
 }
 
 /// If `value` is an output of a shared row, that output as its subquery has it.
@@ -213,4 +301,10 @@ pub fn own_output<'p>(
         .iter()
         .find(|it| record.kind == ExprKind::Column(it.0))?;
     Some(parts_of(row, *index, plan)?.1)
+}
+
+pub fn neither_added_nor_set(column: &str) -> Error {
+    error!(FEATURE_NOT_SUPPORTED, "cannot tell whether this adds to column \"{column}\" or sets it, which its policy sum_or_set needs")
+        .with_hint("To add, compute from the updated row's own column, or join its alias by a unique key. \
+            To set, compute the value in an earlier statement.")
 }

@@ -4,10 +4,14 @@ use std::cell::{RefCell, RefMut};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use siding_tables::catalog::MergePolicy;
 use siding_tables::{Locked, LockedRow, RowId, RowLock, SetColumns, Table, Wait};
 use siding_values::{Body, Expr, ExprKind, Result, Value, bail, error, require_computed};
 
-use super::additions::{adds_to, branch_taken, is_output_without, own_output};
+use super::additions::{
+    adds_to, branch_taken, is_output_without, neither_added_nor_set, only_changing_branch,
+    own_output, reads_total,
+};
 use super::buffer::Overwritten;
 use super::effects::{Effects, Writer};
 use super::lock::still_qualifies;
@@ -27,7 +31,7 @@ pub struct WriteRows<'p> {
     /// Whether working out a row's new values can write rows too.
     values_may_write: bool,
     /// For the values that sums have been given so far, whether each reads its column under another name.
-    reads_by_alias: RefCell<BTreeMap<*const Expr, bool>>,
+    reads_by_alias: RefCell<BTreeMap<*const Expr, Option<bool>>>,
     /// By [`Event`], for those that the clauses have.
     writers: [Option<Writer>; 3],
     /// The new row, or the old one if it was deleted.
@@ -200,7 +204,7 @@ impl<'p> WriteRows<'p> {
                 let is_done = match &old {
                     Old::Stored(old) => {
                         let is_same = |at: usize| self.row[at].is_identical(&old.values[at]);
-                        let replaced = self.set_replaced(shared, columns, old, run, frame);
+                        let replaced = self.set_replaced(shared, columns, old, run, frame)?;
                         let set = SetColumns {
                             by_action: &[],
                             repeated: &self.set_unread((shared, run.shared.plan), columns, is_same),
@@ -255,7 +259,7 @@ impl<'p> WriteRows<'p> {
     }
 
     /// The columns that an update changes without reading them. A sum goes by the branch that this row takes, and can be read
-    /// under any name.
+    /// under any name. Fails if that leaves it open whether a `sum_or_set` is added to or set.
     fn set_replaced(
         &self,
         shared: &[(Slot, Expr)],
@@ -263,7 +267,7 @@ impl<'p> WriteRows<'p> {
         old: &LockedRow,
         run: &Run,
         frame: &[Value],
-    ) -> Vec<usize> {
+    ) -> Result<Vec<usize>> {
         let (plan, mut replaced) = (run.shared.plan, Vec::new());
         for &(position, ref value) in columns {
             if self.row[position].is_identical(&old.values[position]) {
@@ -271,7 +275,9 @@ impl<'p> WriteRows<'p> {
             }
             let is_unread = match &self.write.target {
                 WriteTarget::Table(table) if old.is_sum(position) => {
-                    let value = branch_taken(value, self.write.first + position, frame, run);
+                    let total = self.write.first + position;
+                    let value = branch_taken(value, total, plan, frame, run);
+                    let value = only_changing_branch(value, total).unwrap_or(value);
                     let find = || {
                         is_computed_from(
                             plan,
@@ -284,18 +290,25 @@ impl<'p> WriteRows<'p> {
                             run,
                         )
                     };
-                    self.is_unread(value, position, (shared, plan))
-                        && !*self
-                            .reads_by_alias
-                            .borrow_mut()
-                            .entry(value)
-                            .or_insert_with(find)
+                    let mut is_read = Some(!self.is_unread(value, position, (shared, plan)));
+                    if is_read == Some(true) && reads_any(value, |slot| slot == total) {
+                        is_read = reads_total(value, total, plan, frame, run);
+                    }
+                    if is_read == Some(false) {
+                        let mut known = self.reads_by_alias.borrow_mut();
+                        is_read = *known.entry(value).or_insert_with(find);
+                    }
+                    let column = &table.columns[position];
+                    if is_read.is_none() && column.merge == Some(MergePolicy::SumOrSet) {
+                        return Err(neither_added_nor_set(&column.name));
+                    }
+                    is_read != Some(true)
                 }
                 _ => self.is_unread(value, position, (shared, plan)),
             };
             replaced.extend(is_unread.then_some(position));
         }
-        replaced
+        Ok(replaced)
     }
 
     /// The sums among an update's `columns` that `is_wanted` picks by their expressions and their old values' slots.
