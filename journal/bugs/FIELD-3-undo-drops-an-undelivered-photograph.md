@@ -9,6 +9,5 @@
 - **What failed:** The depot's backup took the attachment for one that it had written and lost.
 - **Test:** `--case FIELD-3`.
 - **Cost:** A tablet keeps such a file for 30 days. After each merge with large values it looks up what it owes. A keeper reads its history's list of large values when nobody can supply a depot's write. None of that was timed.
-- **What is left:** If the tablet is wiped or loses the scope before it hears of the undo, the row may stay listed as `incomplete`. CORE-130 shows that for its own delete, which only its history keeps.
-  No fix can bring back the only copy from a wiped tablet. For a lost scope, keeping the file was tried: it stayed, but the tablet never hears of the new row, and no depot asks it. That needs a question by content, to nodes outside the scope.
+- **What is left** is in [CORE-130](CORE-130-an-undo-out-of-a-tablets-sight.md).
 - **On a strict depot** such an undo failed with `58000`, since the peers asked for the bytes. Each part of a strict commit now names the attachments that its writer lacks too, and nobody waits for those.

@@ -10,4 +10,4 @@
 
 **Tests.** `tablet_supplies_a_photograph_that_it_deleted_in_a_former_scope`.
 
-**Cost.** Once CORE-130 is fixed, that wait may take its whole minute.
+**Cost.** Since CORE-130 was fixed, that wait takes its whole minute, so the case is run by hand.

@@ -1,5 +1,5 @@
 """A tablet supplies a photograph that it has deleted, and that an undo has put back in a scope which it has left."""
-from rig import case, expected_failure, until
+from rig import by_hand, case, until
 from steps_photos import ATTACH, PROMPT, SCOPE, TABLE, delivered, digest, files, read, set_mode, take
 
 
@@ -21,7 +21,7 @@ def undo_a_tablets_delete(f, scopes):
     f.expect(has_come, f"supplied: the tablet has {len(files(tablet))} files, and reached_depot() is {delivered(tablet)}")
 
 
-@expected_failure
+@by_hand("it waits a minute for the tablet to free a file that it must keep")
 @case("loss", "CORE-130")
 def tablet_supplies_a_photograph_that_it_deleted_in_a_former_scope(f):
     undo_a_tablets_delete(f, ["2"])

@@ -3,17 +3,23 @@
 //! The undo writes only the reference, as a rule in a row with a new id. Whoever has the old file gives it its new name.
 //! A keeper finds that in its history. Any other node remembers an attachment whose row has let go of it before a keeper
 //! had it, as a *leftover*, and owes it again once a row refers to the same bytes.
+//!
+//! But the node may never hear of the undo. So it goes on offering a leftover that a peer has removed, or whose scope it drops,
+//! and a keeper takes that into its history before it calls it obsolete.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use siding_store::{BlobId, NodeId, Snapshot, TableId};
+use siding_store::{BlobId, Dependency, NodeId, ScopeId, ScopeSet, Snapshot, TableId, Version};
 
 use super::Exchange;
-use super::records::{self, LEFTOVER, Record, Stage, Writes};
+use super::losses::PATIENCE_REVIEWS;
+use super::message::{MAX_HOPS, Offer, encode};
+use super::records::{self, LEFTOVER, Record, Stage, UNKNOWN_DOT, Writes};
 use super::reference::Reference;
 use super::tend::Chores;
+use super::wants::Answer;
 use crate::error::Result;
 
 /// What an old blob shares with the one that an undo makes of it.
@@ -55,6 +61,55 @@ impl Leftovers {
     }
 }
 
+/// False only if the row shows that nobody but `node` has written it since this `version` of the attachment.
+fn is_removed_by_peer(
+    snapshot: &Snapshot,
+    id: BlobId,
+    version: Version,
+    node: Option<NodeId>,
+) -> Result<bool> {
+    let (document, mut has_own_write) = (snapshot.document(id.row)?, false);
+    for cell in document.all_cells() {
+        if cell.version > version {
+            if snapshot.written_by(&document, cell)? != node {
+                return Ok(true);
+            }
+            has_own_write = true;
+        }
+    }
+    Ok(!has_own_write || snapshot.refers_to(&id)?)
+}
+
+/// The scope in which this node last had the row of `id`. If that has been collected, its id may tell.
+fn last_scope(snapshot: &Snapshot, id: BlobId) -> Result<ScopeId> {
+    let (document, held) = (snapshot.document(id.row)?, snapshot.holdings());
+    let birthplace = || match held {
+        ScopeSet::Only(held) => held
+            .iter()
+            .copied()
+            .chain([ScopeId::GLOBAL])
+            .find(|it| id.row.row.is_born_in(*it)),
+        ScopeSet::Everything => None,
+    };
+    let mut known = document
+        .scope()
+        .into_iter()
+        .chain(document.cells().iter().map(|it| it.scope));
+    let scope = known.find(|it| held.contains(*it)).or_else(birthplace);
+    Ok(scope.unwrap_or(UNKNOWN_DOT.scope))
+}
+
+/// The record by which a leftover is offered to the keepers of `scope`.
+fn orphan(record: Record, scope: ScopeId) -> Record {
+    Record {
+        dropped_at: Some(Dependency {
+            scope,
+            ..UNKNOWN_DOT
+        }),
+        ..record
+    }
+}
+
 impl Exchange {
     /// Reads the records of the leftovers, and forgets those whose files have been freed.
     pub(super) fn review_leftovers(&self, chores: &mut Chores, snapshot: &Snapshot) -> Result<()> {
@@ -76,13 +131,35 @@ impl Exchange {
         id: BlobId,
         record: Record,
     ) -> Result<()> {
-        let is_kept = self.is_removed_by_peer(snapshot, id, record)?;
+        let is_kept = is_removed_by_peer(snapshot, id, record.version, Some(self.store.node()))?;
         let leftover = Leftover {
             is_own: record.commit.is_some(),
             kept_since: is_kept.then(|| self.wall_clock()),
         };
         chores.leftovers.insert(id, leftover);
         chores.writes.put(records::key(LEFTOVER, id), &leftover);
+        Ok(())
+    }
+
+    /// Keeps an owed attachment in custody although no row refers to it, if that is a peer's doing.
+    pub(super) fn keep_if_removed_by_peer(
+        &self,
+        snapshot: &Snapshot,
+        id: BlobId,
+        record: Record,
+    ) -> Result<()> {
+        let dot = self.state.lock().custody.dots.get(&id).copied();
+        let scope = dot.map_or_else(|| last_scope(snapshot, id), |it| Ok(it.scope))?;
+        // Only a full depot could answer for the global scope, and no tablet may have to wait for one.
+        if scope != ScopeId::GLOBAL
+            && self.store.blobs().has(&id)
+            && self.keeps_leftover(snapshot, id, Some(record))?
+        {
+            let orphan = orphan(record, scope);
+            // On a full disk the record alone must do.
+            _ = self.store.blobs().keep(&[(id, encode(&orphan).into())]);
+            self.state.lock().custody.set(id, Some(orphan));
+        }
         Ok(())
     }
 
@@ -96,25 +173,12 @@ impl Exchange {
         let life = Duration::from_secs(u64::from(self.store.options().history_days) * 24 * 3600);
         // The collector can come to it before the tender has.
         if let Some(record) = custody.filter(|it| it.stage == Stage::Owed) {
-            return Ok(!life.is_zero() && self.is_removed_by_peer(snapshot, id, record)?);
+            return Ok(!life.is_zero()
+                && is_removed_by_peer(snapshot, id, record.version, Some(self.store.node()))?);
         }
         let leftover = records::read::<Leftover>(snapshot, &records::key(LEFTOVER, id))?;
         let age = |since| Duration::from_micros(self.wall_clock().saturating_sub(since));
         Ok(leftover.is_some_and(|it| it.kept_since.is_some_and(|since| age(since) < life)))
-    }
-
-    /// False only if the row shows that nobody but this node has written it since the attachment.
-    fn is_removed_by_peer(&self, snapshot: &Snapshot, id: BlobId, record: Record) -> Result<bool> {
-        let (document, mut has_own_write) = (snapshot.document(id.row)?, false);
-        for cell in document.all_cells() {
-            if cell.version > record.version {
-                if snapshot.written_by(&document, cell)? != Some(self.store.node()) {
-                    return Ok(true);
-                }
-                has_own_write = true;
-            }
-        }
-        Ok(!has_own_write || snapshot.refers_to(&id)?)
     }
 
     /// Only a depot can undo. Anybody else who knows a hash must not get another row's bytes for it.
@@ -152,6 +216,85 @@ impl Exchange {
             }));
         }
         Ok(None)
+    }
+
+    /// The leftovers of the scopes that are about to be dropped, each with the record of an orphan. `keep` are the scopes that stay.
+    pub(super) fn orphaned_leftovers(
+        &self,
+        chores: &Chores,
+        before: &Snapshot,
+        keep: &ScopeSet,
+    ) -> Result<Vec<(BlobId, Record)>> {
+        let mut orphans = Vec::new();
+        for (id, leftover) in chores.leftovers.0.values().flatten() {
+            let scope = last_scope(before, *id)?;
+            if !keep.contains(scope)
+                && self.store.blobs().has(id)
+                && !before.refers_to(id)?
+                && self.state.lock().custody.get(*id).is_none()
+            {
+                let record = Record {
+                    commit: leftover.is_own.then_some(0),
+                    ..Record::of_unknown_write()
+                };
+                orphans.push((*id, orphan(record, scope)));
+            }
+        }
+        Ok(orphans)
+    }
+
+    /// The attachments that this keeper lacks, and that an undo may have made of `old`.
+    fn wanted_copies(&self, old: BlobId) -> Vec<BlobId> {
+        let state = self.state.lock();
+        let alike = (state.wants.iter())
+            .filter(|(id, want)| want.write.is_some() && content(**id) == content(old));
+        let mut copies = Vec::from_iter(alike.map(|(id, want)| (*id, want.author)));
+        drop(state);
+        copies.retain(|(id, author)| *id != old && self.may_have_undone(*author));
+        Vec::from_iter(copies.into_iter().map(|(id, _)| id))
+    }
+
+    /// Whether this keeper must fetch an offered attachment although no row refers to it, since an undo could not get it later.
+    pub(super) fn needs_for_undo(&self, snapshot: &Snapshot, id: BlobId) -> Result<bool> {
+        let state = self.state.lock();
+        let (want, mut offers) = (state.wants.get(&id), Vec::<Offer>::new());
+        for (link_id, link) in state.links.iter().filter(|_| state.role.is_keeper) {
+            // Its holder's copy may be damaged, and must not be owed for ever.
+            let is_in_vain = |offer: &Offer| {
+                want.is_some_and(|want| {
+                    want.answers.get(link_id) == Some(&Answer::Lacks)
+                        && !link.role.is_rows_only
+                        && (offer.hops_left == MAX_HOPS
+                            || want.hopeless_reviews >= PATIENCE_REVIEWS)
+                })
+            };
+            let is_first = |it: &&Offer| it.first_keeper.is_none() && !is_in_vain(it);
+            offers.extend(link.offers.of(id).filter(is_first));
+        }
+        drop(state);
+        if offers.is_empty() || self.store.blobs().has(&id) {
+            return Ok(false);
+        }
+        let mut is_needed = false;
+        for offer in offers {
+            let scope = offer.written_at.map_or(ScopeId::GLOBAL, |dot| dot.scope);
+            let author = snapshot.node_of(offer.version.author, scope)?;
+            is_needed |=
+                offer.is_orphan || is_removed_by_peer(snapshot, id, offer.version, author)?;
+        }
+        is_needed &= snapshot.history_refers_to(&id)?;
+        for copy in self.wanted_copies(id) {
+            is_needed |= snapshot.refers_to(&copy)?;
+        }
+        Ok(is_needed)
+    }
+
+    /// Gives the file of `old`, which has just come and has no row, the names that an undo has made for it. Returns those.
+    pub(super) fn supply_copies(&self, old: BlobId) -> Vec<BlobId> {
+        let mut copies = self.wanted_copies(old);
+        // On a full disk that is left to a search of the history.
+        copies.retain(|copy| self.store.blobs().copy(old, copy.row).is_ok());
+        copies
     }
 
     /// A keeper's part: makes those of the `hopeless` wants whose bytes are old values of its history.

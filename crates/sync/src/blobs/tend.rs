@@ -301,7 +301,11 @@ impl Exchange {
     }
 
     /// Examines those of `ids` that no row refers to any more.
-    fn examine_unreferenced(&self, chores: &mut Chores, ids: BTreeSet<BlobId>) -> Result<()> {
+    pub(super) fn examine_unreferenced(
+        &self,
+        chores: &mut Chores,
+        ids: BTreeSet<BlobId>,
+    ) -> Result<()> {
         let snapshot = self.store.snapshot();
         for id in ids {
             if !snapshot.refers_to(&id)? {
@@ -380,6 +384,7 @@ impl Exchange {
                 known.filter(|it| it.stage == Stage::Owed && it.dropped_at.is_none())
             {
                 self.note_leftover(chores, &snapshot, id, record)?;
+                self.keep_if_removed_by_peer(&snapshot, id, record)?;
             }
             lacking_heir = self.lacking_heir(&snapshot, id)?;
         } else if reference.is_some_and(|it| it.scopes.contains(&ScopeId::GLOBAL)) {
@@ -396,6 +401,15 @@ impl Exchange {
             self.store.blobs().copy(id, heir.row)?;
             self.examine(chores, heir, Cause::Other)?;
         }
+        if reference.is_none()
+            && matches!(cause, Cause::Arrived { .. })
+            && self.state.lock().is_offered(id)
+        {
+            for copy in self.supply_copies(id) {
+                self.examine(chores, copy, cause)?;
+            }
+        }
+        let is_for_undo = reference.is_none() && self.needs_for_undo(&snapshot, id)?;
 
         let mut state = self.state.lock();
         let is_here = state.blobs.has(&id);
@@ -430,13 +444,13 @@ impl Exchange {
             chores.rewritten.remove(&id);
         }
 
-        let has_offer = state.links.values().any(|it| it.offers.has(id));
+        let has_offer = state.is_offered(id);
         let priority = match reference {
             Some(reference) if !reference.is_attachment => Some(Priority::Rows),
             Some(it) if state.seeks(it) || (is_kept && has_offer) || record.is_some() => {
                 Some(Priority::Background)
             }
-            None if lacking_heir.is_some() => Some(Priority::Background),
+            None if lacking_heir.is_some() || is_for_undo => Some(Priority::Background),
             _ => None,
         };
         // What a change has just brought goes ahead of what a scan may find again.
