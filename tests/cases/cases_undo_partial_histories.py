@@ -1,7 +1,7 @@
 """Undo on a full depot whose history has only a part of the transaction. It must be exact, refuse, or say where the rest is."""
 import psycopg
 
-from rig import answer, case, connect, expected_failure, until
+from rig import answer, case, connect, until
 from steps_photos import PROMPT
 from steps_store import flip, tables
 from steps_strict import restart
@@ -121,7 +121,6 @@ def second_depot_brings_back_the_rest_of_a_tablets_mass_delete(f):
     comes_to(f, "all-back", tablet, "SELECT count(*) FROM defects", [("350",)])
 
 
-@expected_failure
 @case("loss", "TOOLS-206")
 def second_depot_takes_back_a_mass_deletes_update_that_the_first_lacked(f):
     """The restored depot never had the value that the update replaced."""

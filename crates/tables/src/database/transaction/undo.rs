@@ -73,7 +73,7 @@ struct Work {
     /// Those of the changes that brought it.
     positions: BTreeSet<u64>,
     has_gap: bool,
-    /// Whether it has deletes that an earlier undo did not know.
+    /// Whether it has entries that an earlier undo may not have known.
     is_remainder: bool,
     other_deletes: BTreeMap<RowKey, Version>,
 }
@@ -89,7 +89,10 @@ impl Transaction {
         let scopes = BTreeSet::from_iter(work.entries.iter().map(|entry| Some(entry.scopes.0)));
 
         let is_mass_delete = work.is_remainder || is_mass_delete(&work.entries);
-        let is_unknown = |it: &HistoryEntry| it.operation == Operation::DeleteOfUnknownRow;
+        let is_unknown = |it: &HistoryEntry| {
+            it.operation == Operation::DeleteOfUnknownRow
+                || (it.operation == Operation::Update && it.is_partial)
+        };
         let leaves_remainder =
             is_mass_delete && (work.has_gap || work.entries.iter().any(is_unknown));
         let follows_own_undo = !self.state.lock().undone.is_empty();
@@ -97,7 +100,11 @@ impl Transaction {
             follows_own_undo,
             by: self,
             context,
-            undoers: undone::undoers(&self.latest().stored)?,
+            // Or it would take back again what the undo of that earlier undo has put back.
+            undoers: match work.is_remainder {
+                true => BTreeSet::new(),
+                false => undone::undoers(&self.latest().stored)?,
+            },
             shortfalls: Shortfalls::new(is_mass_delete, work.has_gap),
             awaited: 0,
             other_deletes: work.other_deletes,
@@ -110,7 +117,8 @@ impl Transaction {
             undo.note_untraced_additions(transaction, position)?;
         }
         let checks = self.start_writing();
-        let (rows, keys) = self.postponing_keys(|| undo.take_back(&mut work.entries))?;
+        let (rows, keys) =
+            self.postponing_keys(|| undo.take_back(&mut work.entries, work.has_gap))?;
         let catalog = self.catalog();
         let strays = undo.find_strays(&catalog, &work.entries)?;
         let mut shortfalls = undo.shortfalls;
@@ -132,7 +140,9 @@ impl Transaction {
             && let Some(first) = warnings.first_mut()
             && has_other_depot(&self.latest().stored, self.database().store().node())?
         {
-            first.push_str("; another full depot may know more of the deleted rows, so run the same undo there");
+            first.push_str(
+                "; another full depot may know more of the rows, so run the same undo there",
+            );
         }
         self.check_constraints(checks)?;
         for (link, child, parent) in strays {
@@ -210,13 +220,8 @@ impl Transaction {
                 work.has_gap |= !applied.is_whole;
                 work.positions.insert(applied.position);
                 work.entries.push(entry);
-            } else if has_remainder
-                && matches!(
-                    entry.operation,
-                    Operation::Delete | Operation::RepeatedDelete
-                )
-                && !self.has_undone(undone::key_of_restored(entry.key))?
-            {
+            } else if has_remainder && !self.has_undone(undone::key_of_restored(entry.key))? {
+                work.has_gap |= !applied.is_whole;
                 work.is_remainder = true;
                 work.entries.push(entry);
             }
@@ -281,7 +286,7 @@ impl Undo<'_> {
         Ok(())
     }
 
-    fn take_back(&mut self, entries: &mut Vec<HistoryEntry>) -> Result<u64> {
+    fn take_back(&mut self, entries: &mut Vec<HistoryEntry>, has_gap: bool) -> Result<u64> {
         let mut depths = BTreeMap::new();
         for table in BTreeSet::from_iter(entries.iter().map(|entry| entry.key.table.0)) {
             (self.by).lock_table(table, TableLock::RowExclusive, Wait::Block)?;
@@ -299,14 +304,29 @@ impl Undo<'_> {
         entries.dedup_by_key(|it| (it.operation, it.key));
 
         let (catalog, snapshot) = (self.by.catalog(), self.by.snapshot());
-        let (mut rows, mut dropped) = (0, 0);
+        let table_of =
+            |it: &HistoryEntry| catalog.table(it.key.table.0).filter(|it| !it.is_local());
+        let stays_deleted = |it: &HistoryEntry| match it.operation {
+            Operation::Delete => table_of(it).is_none(),
+            other => other == Operation::DeleteOfUnknownRow,
+        };
+        let keeps_copies = has_gap || entries.iter().any(stays_deleted);
+        let deletes = entries
+            .iter()
+            .filter(|it| it.operation == Operation::Delete);
+        let refilled = BTreeSet::from_iter(deletes.map(|it| it.key.table));
+        let mut rows = 0;
         for entry in entries {
             self.by.reader.interrupt.check()?;
-            let Some(table) = catalog.table(entry.key.table.0).filter(|it| !it.is_local()) else {
-                dropped += 1;
+            let Some(table) = table_of(entry) else {
+                self.shortfalls.note(Shortfall::DroppedTable, entry.key);
                 continue;
             };
             rows += u64::from(match entry.operation {
+                Operation::Insert if keeps_copies && !refilled.contains(&entry.key.table) => {
+                    self.shortfalls.note(Shortfall::PossibleCopy, entry.key);
+                    false
+                }
                 Operation::Insert => self.delete_again(&snapshot, table, entry)?,
                 Operation::Update => self.revert(&snapshot, table, entry)?,
                 Operation::Delete => self.insert_again(table, entry)?,
@@ -321,11 +341,6 @@ impl Undo<'_> {
             self.by.state.lock().warnings.push(format!(
                 "this depot lacks the bytes of {} attachments, which can be read once a node that has them has synced",
                 self.awaited
-            ));
-        }
-        if dropped > 0 {
-            self.by.state.lock().warnings.push(format!(
-                "{dropped} of the transaction's rows are of a table that has been dropped or made local, and stay as they are"
             ));
         }
         Ok(rows)

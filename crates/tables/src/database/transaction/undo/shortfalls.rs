@@ -22,6 +22,8 @@ pub(super) enum Shortfall {
     ConcurrentSet,
     OtherParent,
     ReplacedColumn,
+    DroppedTable,
+    PossibleCopy,
 }
 
 impl Shortfall {
@@ -50,6 +52,12 @@ impl Shortfall {
             }
             Self::ReplacedColumn => {
                 "of the transaction's rows had a value in a column that has been dropped, and whose place a newer one may have taken"
+            }
+            Self::DroppedTable => {
+                "of the transaction's rows are of a table that has been dropped or made local"
+            }
+            Self::PossibleCopy => {
+                "rows that the transaction inserted must stay, since they may be copies of rows that cannot come back"
             }
             Self::RestoredSum => {
                 "of the transaction's rows have a sum that another undo has put back with later changes in it, which must be undone first"
@@ -129,7 +137,12 @@ fn names(catalog: &Catalog, rows: &BTreeSet<RowKey>) -> Result<String> {
     for key in rows.iter().take(NAMED_ROWS_MAX) {
         let id = Value::Uuid(key.row.0.to_be_bytes());
         let id = id.cast(&Type::UUID, &Type::TEXT, Coercion::Explicit, &NoSession)?;
-        let table = catalog.table(key.table.0).map_or("", |table| &table.name);
+        let table = catalog.objects.tables().find(|it| it.oid == key.table.0);
+        let table = catalog
+            .table(key.table.0)
+            .map(|it| &it.name)
+            .or(table.map(|it| &it.name));
+        let table = table.map_or("", String::as_str);
         names.push(format!("{table} {}", id.as_str().unwrap_or_default()));
     }
     if rows.len() > NAMED_ROWS_MAX {
