@@ -7,4 +7,6 @@
 - **Not chosen:** Each depot could work it out from its own history. But the delete may have reached it at another point than the depot that undid it.
 - **Test:** `--case CORE-233`.
 - **Cost:** One record for each such tally, and a look-up when it is listed.
-- **What is left:** A tablet still lists the whole tally, since the records of undo are in the depots' scope. So does a depot, if the sum had been set and the tally grew between the delete and the undo: the history cannot always tell a set from an addition. Both have expected failures. Nor is an addition taken off once the history has dropped it.
+- **After a set,** the history cannot always tell that from an addition. The tally names the latest set that its run knew, so the undo starts from what was added before that, and adds up only the later entries.
+- **What is left:** A tablet still lists the whole tally, since the records of undo are in the depots' scope. That has an expected failure. By reading, a depot lists it all too if the run added both before and after another node's set, and again between the delete and the undo.
+  Nor is an addition taken off once the history has dropped it.

@@ -93,7 +93,6 @@ def addition_that_arrives_after_the_undo_is_listed_alone(f):
     undo_between_additions(f, True, is_undo_early=True)
 
 
-@expected_failure
 @case("wrong", "CORE-233")
 def additions_to_an_updated_value_on_both_sides_of_an_undone_delete_count_once(f):
     undo_between_additions(f, True, earlier=["UPDATE stock SET qty = 60"])

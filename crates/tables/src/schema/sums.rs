@@ -239,9 +239,11 @@ pub(crate) fn amount_of(tally: &[u8]) -> Value {
     Tally::decode(tally).map(|it| it.total).into()
 }
 
-/// Whether the writer of this tally knew of no set, so that all which it has done to the sum is in it.
-pub(crate) fn follows_no_set(tally: &Cell) -> bool {
-    Tally::of(tally).since_set.is_none()
+/// The digest of the latest set that the writer of this tally knew, and what it had added until then.
+pub(crate) fn before_latest_set(tally: &Cell) -> Option<([u8; 4], Numeric)> {
+    let tally = Tally::of(tally);
+    let (digest, since) = tally.since_set?;
+    Some((digest, add(&tally.total, &since.negated())))
 }
 
 /// The greatest or the least value of a type of numbers.

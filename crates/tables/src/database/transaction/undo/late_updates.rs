@@ -69,8 +69,21 @@ fn applied_part(
     updates: &[HistoryEntry],
 ) -> Result<Option<Numeric>> {
     let (cell, mut amount) = (table.columns[position].storage.cell, Numeric::ZERO);
+    let mut set = None;
+    if let Some((digest, before)) = sums::before_latest_set(tally) {
+        set = updates
+            .iter()
+            .map(|it| it.transaction)
+            .find(|it| it.digest() == digest);
+        // Nothing says when the run heard of another's set, and so which of its additions came before that.
+        if !set.is_some_and(|it| it.author == tally.version.author || before.is_zero()) {
+            return Ok(None);
+        }
+        amount = before;
+    }
     for update in updates {
         if update.transaction.author == tally.version.author
+            && Some(update.transaction) > set
             && update.transaction < tally.version.transaction()
             && update.values.iter().any(|it| it.column == cell)
             && let Some(change) = values::change_of_sum(table, update, position)?
@@ -78,5 +91,5 @@ fn applied_part(
             amount = amount.add(&change)?;
         }
     }
-    Ok(sums::follows_no_set(tally).then_some(amount))
+    Ok(Some(amount))
 }
