@@ -166,7 +166,7 @@ The brief asks for it, or PostgreSQL does it too. For the promises this is one m
 | LIMIT-8 | limit | A restored node serves old data | As LEFT-7 |
 | LIMIT-10 | limit | A half stops a crew between depots | As SYNC-500 |
 | LIMIT-15 | limit | A salvage revives a deleted row | As STORE-23 |
-| LIMIT-17 | limit | Replaced values are listed as lost | As PROM-310 and KNOWN-6. PROM-320 has no expected failure |
+| LIMIT-17 | limit | Replaced values are listed as lost | As PROM-310 and KNOWN-6, and PROM-320 |
 | LIMIT-22 | limit | Gaps beside merge policies | Three of four are fixed. `additions_to_a_row_that_is_set_aside_do_not_count` |
 | LIMIT-24 | limit | `reached_depot()` rests on one depot | As PROM-3 |
 | LIMIT-25 | limit | Revoked or distrusted work is held | As STRICT-100 |

@@ -7,3 +7,4 @@
 - **What failed:** The first fix went by the total that the set saw. It refused when the missed addition was somebody else's, and took missed additions that came to zero for seen. A set of 0.4.0 has no receipt, and is still judged so.
 - **Test:** `--case CORE-107`.
 - **Cost:** Each set of a sum writes one more cell, with 16 bytes for each tally of the row.
+- **The rest, reproduced** after an upgrade from 0.4.0: `undo_misses_no_addition_that_a_set_of_0_4_0_had_not_seen` is expected to fail.

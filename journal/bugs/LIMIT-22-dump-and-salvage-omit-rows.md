@@ -20,8 +20,21 @@
 
 ## Additions to a row that is set aside
 
-This is open, and no fix was built. They are listed, and not counted.
+This is open. They are listed, and not counted.
 
 Two tablets that each insert an opening stock of 10 store the same cells as two that each count their first 10 bolts. The first must read 10 and the second 20, so no rule is right for the inserted values.
 Later additions could count. To add them on reading would set the row against its indexes and checks. A depot could instead move them to the visible row by two additions, which keep the total even if it is done twice.
 But two depots that each move 10 leave -10 on the hidden row, and if both then move that back they are where they began. So it needs one mover at a time.
+
+**That was built, and undone.** In each round of its checker, the schema's owner moved a hidden row's additions to the visible row, in one transaction. On real nodes, a tablet inserted 0 bolts and added 10, and an earlier twin then reached the depot:
+
+| Meanwhile | Without the mover | With it |
+| --- | --- | --- |
+| Nothing | 0 bolts, 10 listed | 10 bolts |
+| The tablet adds 5 more | 0 bolts, 15 listed | 15 bolts |
+| The tablet renames its row to nuts | 0 bolts, 10 nuts | 10 bolts, 0 nuts, and nothing listed |
+| The tablet deletes its row | 0 bolts | 10 bolts, -10 listed |
+| A crew adds the listed amount, and discards the row | 10 bolts | 20 bolts, -10 listed |
+
+A row is hidden only on the nodes that have its twin, and for as long as both keep the key. So any move can turn out wrong, and it made a listed shortfall into a wrong total that nobody is told of.
+The expected failure's inserted 10 would not have counted either.

@@ -21,3 +21,5 @@ Such a migration sends every row to the peers again.
 **What is left.** Rounding, and any other function, still leaves the original for a node that joins the scope. A late write, or a value that an earlier release masked, keeps its original until its row is written or moved.
 
 **Third fix.** The migration now replaces [each value that does not survive](FIELD-4-cast-cuts-a-late-text.md#every-type) its `USING`, whatever the function. What only the cast to the new type rounds off stays in the cell.
+
+**The rest, reproduced.** `later_tablet_is_not_sent_what_a_change_of_type_has_rounded_off` and `later_tablet_is_not_sent_the_value_that_an_earlier_release_has_masked` are expected to fail.

@@ -16,3 +16,5 @@ To show the loser's result would be a guess that the two mean the same. It is li
 **Tests.** `--case CORE-41`.
 
 **Cost.** A move evaluates the `USING` again.
+
+**The rest, reproduced.** `value_that_the_loser_of_a_fork_has_masked_takes_the_winners_formula` is expected to fail.

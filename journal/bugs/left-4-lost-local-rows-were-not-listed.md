@@ -13,3 +13,4 @@
 **Cost.** A lost record of the log may have had any key, so it lists every local table. The rows cannot be named, since a local row's id is stored only with it.
 
 **The other half** has no fix: a losing value that 0.3.0 or an earlier release wrote is not listed. Those releases did not record what an update had seen, so an unseen value cannot be told from one that was replaced on purpose.
+`losing_value_that_0_3_0_wrote_is_listed` shows that, and is expected to fail. It passes with the binary of 0.4.0.

@@ -33,3 +33,4 @@ Both are of `urgent_transactions_tear_nothing_and_lose_nothing_in_any_kind_of_ru
 | Never collect a fragment that has ended another scope's edit | Such rows would stay for good in every scope, of dropped tables too. |
 
 We kept the limit. It errs towards one entry too many, all nodes agree on it, and it can be dismissed.
+`a_value_that_a_collected_delete_saw_in_another_scope_is_not_listed` is its expected failure.

@@ -28,3 +28,5 @@ The tests are the cases whose names begin with `restored_tablets_delete`, and `l
 
 **A node that never catches up.** Nothing was listed if the late node handed its delete over and was lost before it had the live set. Whoever has collected the row now marks such a delete as it arrives
 (`is_late_delete_of_copied_row`). The test is `restored_tablets_delete_is_undone_if_it_never_catches_up`. It costs one look-up for each delete of a row that the receiver does not have.
+
+**Needless entries, reproduced.** Two cases in `cases_undo_entries.py` are expected to fail. In one, nobody had copied the dropped table. In the other, a transaction deleted a row that a tablet had deleted too, and its `INSERT ... SELECT` had read only the greatest key.

@@ -11,3 +11,4 @@ since a third node may have the row. The node first waits for a copy that covers
 **Tests.** `a_collected_delete_whose_head_is_lost_still_reaches_the_restored_depot`, `a_collected_delete_whose_head_is_lost_is_listed_if_the_copy_lacks_its_row`.
 
 **Cost.** That listing is false if every such row was in the copy, or if another node has the delete.
+`a_collected_delete_whose_head_is_lost_is_not_listed_if_the_copy_has_its_row` is the expected failure for that.

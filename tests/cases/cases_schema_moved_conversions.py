@@ -122,3 +122,17 @@ def cast_that_loses_a_fork_has_rounded_nothing(f):
     second.heal()
     f.sync()
     f.expect((got := (depot.one("TABLE gaps"), listed(depot))) == ("12.66", []), f"kept: {got}")
+
+
+@expected_failure
+@case("wrong", "CORE-41")
+def value_that_the_loser_of_a_fork_has_masked_takes_the_winners_formula(f):
+    depot = founder(f, *DEFECTS, "INSERT INTO defects VALUES (1, 1, '7mm')")
+    second = f.add("second", [depot])
+    f.settle()
+    second.cut()
+    depot.run(["ALTER TABLE defects ALTER note TYPE int USING replace(note, 'mm', '')::int", "UPDATE defects SET region = 2"])
+    second.run(["SELECT siding.take_schema()", "ALTER TABLE defects ALTER note TYPE text USING note || ' deep'"])
+    second.heal()
+    f.sync()
+    f.expect((note := depot.one("SELECT note FROM defects")) == "7mm deep", f"kept: it became {note}, and the depot lists {listed(depot)}")

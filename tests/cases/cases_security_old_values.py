@@ -1,7 +1,7 @@
 """Values that a change of type has hidden."""
 
-from rig import case
-from steps_privacy import DEFECTS, SECRET, expect_not_in_folder
+from rig import case, expected_failure
+from steps_privacy import DEFECTS, SECRET, expect_not_in_folder, files_with
 
 
 def mask_and_publish(f, mask):
@@ -62,3 +62,14 @@ def two_depots_that_change_a_unit_differently_keep_the_values(f):
 @case("held")
 def tablet_is_not_sent_the_values_that_an_update_has_hashed(f):
     mask_and_publish(f, "UPDATE staff SET pin = md5(pin)")
+
+
+@expected_failure
+@case("hole", "ACCESS-3")
+def later_tablet_is_not_sent_what_a_change_of_type_has_rounded_off(f):
+    exact, depot = "48213.739182645509172836451927", f.add("depot")
+    depot.run(["CREATE TABLE pay (total numeric)", f"INSERT INTO pay VALUES ({exact})", "ALTER TABLE pay ALTER total TYPE int"])
+    tablet = f.add("newcomer", [depot], (1,))
+    f.settle()
+    tablet.kill()
+    f.expect(not files_with(tablet, exact), f"private: the tablet has the original, in {files_with(tablet, exact)}")

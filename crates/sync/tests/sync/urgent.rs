@@ -637,50 +637,64 @@ fn a_late_move_by_a_tablet_that_then_loses_the_scope_lists_only_what_the_collect
     }
 }
 
+/// Whether a lost value is listed although a collected delete has ended it, once all who knew but the `witness` are restored.
+fn lists_what_a_collected_delete_saw(birthplace: &str, witness: Option<usize>) -> bool {
+    let (mut fleet, _) = fleet_of(&["all", "a", "b", "all"]);
+    let key = fleet.insert(DEPOT, birthplace, 1)[0];
+    relocate(&mut fleet, DEPOT, key, 'b');
+    fleet.sync(MATE, DEPOT);
+    fleet.commit_with(MATE, |it, draft| it.note(MATE, draft, key, b"cracked"));
+    fleet.pass(Duration::from_secs(60));
+    fleet.commit_with(DEPOT, |it, draft| it.note(DEPOT, draft, key, b"mended"));
+    fleet.sync(MATE, DEPOT);
+    fleet.sync(OTHER_DEPOT, DEPOT);
+    assert!(lists(&fleet, key, b"cracked"));
+    let mut restored = vec![DEPOT, OTHER_DEPOT, MATE];
+    restored.retain(|node| Some(*node) != witness);
+    for node in &restored {
+        fleet.back_up(*node);
+    }
+
+    relocate(&mut fleet, DEPOT, key, 'a');
+    fleet.sync(TABLET, DEPOT);
+    delete(&mut fleet, TABLET, &[key]);
+    fleet.connect_all();
+    collect(&mut fleet, Duration::from_secs(20));
+    let on_tablet = fleet.store(TABLET).snapshot().document(key).unwrap();
+    assert!(on_tablet.is_empty());
+
+    for node in &restored {
+        fleet.restore(*node);
+    }
+    fleet.links.clear();
+    fleet.sync(TABLET, DEPOT);
+    fleet.connect_all();
+    collect(&mut fleet, Duration::from_secs(20));
+    assert!(fleet.agree(DEPOT, OTHER_DEPOT, "*ab") && fleet.agree(DEPOT, MATE, "*b"));
+    let row = fleet.store(DEPOT).snapshot().document(key).unwrap();
+    assert!(row.is_empty() || row.is_deleted());
+    lists(&fleet, key, b"cracked")
+}
+
 /// With no witness, this is the limit that docs/lost-updates.md states.
 #[test]
 fn a_value_that_a_collected_delete_saw_in_another_scope_is_listed_only_if_no_witness_is_left() {
     for birthplace in ["a", "*"] {
         for witness in [Some(DEPOT), Some(OTHER_DEPOT), Some(MATE), None] {
-            let (mut fleet, _) = fleet_of(&["all", "a", "b", "all"]);
-            let key = fleet.insert(DEPOT, birthplace, 1)[0];
-            relocate(&mut fleet, DEPOT, key, 'b');
-            fleet.sync(MATE, DEPOT);
-            fleet.commit_with(MATE, |it, draft| it.note(MATE, draft, key, b"cracked"));
-            fleet.pass(Duration::from_secs(60));
-            fleet.commit_with(DEPOT, |it, draft| it.note(DEPOT, draft, key, b"mended"));
-            fleet.sync(MATE, DEPOT);
-            fleet.sync(OTHER_DEPOT, DEPOT);
-            assert!(lists(&fleet, key, b"cracked"));
-            let mut restored = vec![DEPOT, OTHER_DEPOT, MATE];
-            restored.retain(|node| Some(*node) != witness);
-            for node in &restored {
-                fleet.back_up(*node);
-            }
-
-            relocate(&mut fleet, DEPOT, key, 'a');
-            fleet.sync(TABLET, DEPOT);
-            delete(&mut fleet, TABLET, &[key]);
-            fleet.connect_all();
-            collect(&mut fleet, Duration::from_secs(20));
-            let on_tablet = fleet.store(TABLET).snapshot().document(key).unwrap();
-            assert!(on_tablet.is_empty());
-
-            for node in &restored {
-                fleet.restore(*node);
-            }
-            fleet.links.clear();
-            fleet.sync(TABLET, DEPOT);
-            fleet.connect_all();
-            collect(&mut fleet, Duration::from_secs(20));
-            assert!(fleet.agree(DEPOT, OTHER_DEPOT, "*ab") && fleet.agree(DEPOT, MATE, "*b"));
-            let row = fleet.store(DEPOT).snapshot().document(key).unwrap();
-            assert!(row.is_empty() || row.is_deleted());
             assert_eq!(
-                lists(&fleet, key, b"cracked"),
+                lists_what_a_collected_delete_saw(birthplace, witness),
                 witness.is_none(),
                 "born in {birthplace}, with the witness {witness:?}"
             );
         }
     }
+}
+
+#[test]
+#[should_panic(expected = "the delete had ended it")] // Open bug: PROM-320
+fn a_value_that_a_collected_delete_saw_in_another_scope_is_not_listed() {
+    assert!(
+        !lists_what_a_collected_delete_saw("a", None),
+        "the delete had ended it"
+    );
 }

@@ -1,0 +1,49 @@
+"""Writes of earlier releases lack the marks that today's go by. OLD_BINARY must be 0.4.0's, or 0.3.0's where a case says so."""
+from cases_undo_concurrent_work import STOCK, UNDO
+from cases_upgrades_names import NEEDS_BINARY, old_depot
+from cases_upgrades_unrecorded import old_depots_apart, upgrade
+from rig import by_hand, case, expected_failure
+from steps_policies import entries
+from steps_privacy import DEFECTS, expect_not_in_folder
+
+
+def meet_and_upgrade(f, schema, on_depot, on_south):
+    depot, south = old_depots_apart(f, schema, on_depot, on_south)
+    south.heal()
+    f.settle()
+    upgrade(f)
+    f.settle()
+    return depot
+
+
+@by_hand(NEEDS_BINARY)
+@expected_failure
+@case("wrong", "CORE-107")
+def undo_misses_no_addition_that_a_set_of_0_4_0_had_not_seen(f):
+    """The additions that the set has missed come to zero."""
+    moves = ["UPDATE stock SET qty = qty + 30 WHERE id = 1", "UPDATE stock SET qty = qty - 30 WHERE id = 1; UPDATE stock SET qty = qty + 30 WHERE id = 2"]
+    depot = meet_and_upgrade(f, STOCK, moves, ["UPDATE stock SET qty = 90 WHERE id = 1"])
+    outcome = depot.state(UNDO), depot.one("SELECT array_agg(qty ORDER BY id) FROM stock")
+    f.expect(outcome in [("55000", [90, 130]), (None, [120, 100])], f"exact: the undo gave {outcome}")
+
+
+@by_hand("it needs OLD_BINARY to be that of 0.3.0")
+@expected_failure
+@case("loss", "LEFT-4")
+def losing_value_that_0_3_0_wrote_is_listed(f):
+    depot, south = old_depots_apart(f, DEFECTS, *([f"UPDATE defects SET note = '{note}'"] for note in ("cracked", "sound")))
+    upgrade(f)
+    south.heal()
+    f.settle()
+    found = f"{depot.rows('TABLE defects')} and {entries(depot)}"
+    f.expect("cracked" in found and "sound" in found, f"kept-or-listed: the rows and the lists have {found}")
+
+
+@by_hand(NEEDS_BINARY)
+@expected_failure
+@case("hole", "ACCESS-3")
+def later_tablet_is_not_sent_the_value_that_an_earlier_release_has_masked(f):
+    depot = old_depot(f)
+    depot.run([*DEFECTS, "UPDATE defects SET region = 1", "ALTER TABLE defects ALTER note TYPE text USING md5(note)"])
+    upgrade(f)
+    expect_not_in_folder(f, depot, f.add("newcomer", [depot], (1,)))
