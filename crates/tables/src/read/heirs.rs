@@ -20,6 +20,7 @@
 //!   its present scope only if they are written while it alone has the key.
 //! - A row that was inserted with the key in an orphan's scope takes the orphan along when it leaves.
 //! - A depot that gives a row a key itself gives it the children that it has, wherever they are.
+//! - A row that an undo has put back gets the children that were written under it.
 //!
 //! Those protect a child whose location came from its key. A node that has not heard of the scope rule writes a key and no such
 //! location. The child then goes to the row that was named with the key (`schema/parent_notes.rs`). If none was, and it follows
@@ -31,6 +32,7 @@ use siding_store::{
 use siding_values::Result;
 
 use super::snapshot::Snapshot;
+use crate::derive::undone;
 use crate::errors::from_store;
 use crate::portions::Portions;
 use crate::schema::keys::{Link, Reference};
@@ -185,7 +187,8 @@ impl Snapshot {
 
         if let [only] = parents[..]
             && (self.has_given_key(link, only)?
-                || self.has_brought_key_from(link, only, location.scope)?)
+                || self.has_brought_key_from(link, only, location.scope)?
+                || self.is_back_as(location.parent, only)?)
         {
             return Ok(Succession::Heir(Parent::Row(only)));
         }
@@ -203,6 +206,18 @@ impl Snapshot {
             return Ok(Succession::Waiting);
         }
         Ok(Succession::Stranded)
+    }
+
+    /// Whether undos have put the deleted row `former` back as `row`. Only a full depot can write that, or know it.
+    fn is_back_as(&self, mut former: Option<RowKey>, row: RowId) -> Result<bool> {
+        while let Some(key) = former {
+            let restored = undone::restored_as(&self.stored, key)?;
+            if restored == Some(row) {
+                return Ok(true);
+            }
+            former = restored.map(|it| RowKey::new(key.table, it));
+        }
+        Ok(false)
     }
 
     /// Whether a row was inserted in `scope` with the key that it has now, and has left since. Only a holder of the scope can
