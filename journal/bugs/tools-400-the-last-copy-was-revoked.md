@@ -1,4 +1,4 @@
-# TOOLS-400 to 404, and 406: the depot with the last copy was revoked without force
+# TOOLS-400 to 404, 406 and 407: the depot with the last copy was revoked without force
 
 **Found by** an independent model-run test of the operator's tools.
 
@@ -10,11 +10,12 @@
 | 403 | Rows were still crossing. | The guard looked only at attachments. |
 | 404 | The old depot was switched off, with photographs of its own. | A depot that was out of reach was taken for dead. |
 | 406 | A successor from `--skip-missing` was fetching ordinary large values. | As 403. |
+| 407 | The old depot had been made a tablet. | The guard went by its present role. |
 
 **Fix.** The guard is now in `net/src/fleet/retirement.rs`. For a connected depot, every missing large value counts, unless that depot says that it lacks it too, or
 a connected member that is a keeper or its author has it. The call waits up to 10 s for rows that are crossing, and then refuses. The manual says to keep the old depot running.
 
-**Tests.** `cases_photos_evicting_authors.py` and `cases_photos_unguarded_revocations.py`.
+**Tests.** `cases_photos_evicting_authors.py`, `cases_photos_demoted_keepers.py` and `cases_photos_unguarded_revocations.py`.
 
 **Cost.** A depot that keeps receiving photographs is revoked only between two of them, or by force. So is a dead one that had written some of its own. The call takes 4 s for a depot that has only just fallen silent.
 
@@ -23,3 +24,5 @@ a connected member that is a keeper or its author has it. The call waits up to 1
 **What is left.** If the old depot is out of reach, nobody knows of its unsent rows, nor which photographs their tablets have evicted. To refuse whenever one is still on a tablet would
 make `force` the rule for every dead depot. `keeper_of_evicted_photographs_is_revoked_while_it_is_switched_off` is expected to fail. A batch that is held back does not count as crossing, and a
 regional depot with no attachment in its own scopes knows of none.
+
+`regional.py` now passes `force` when it revokes a depot whose folder it has destroyed. Two models that had not written the change agreed with it.

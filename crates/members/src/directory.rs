@@ -56,6 +56,8 @@ struct Listing {
     crews: BTreeMap<Arc<Scopes>, usize>,
     /// The tablets that have yet to hand over scopes that they have lost, each with all that it ever held.
     handing_over: BTreeMap<NodeId, ScopeSet>,
+    /// The depots that are shut out or replaced.
+    former_depots: BTreeSet<NodeId>,
     /// A policy outlasts its setter.
     policies: BTreeMap<NodeId, StatedPolicy>,
 }
@@ -121,9 +123,16 @@ impl Directory {
                 changes_census |= self.listing.policies.insert(member.node, policy) != Some(policy);
             }
         }
+        let depots = members.iter().filter(|it| it.role().is_depot());
+        let depots = Vec::from_iter(depots.map(|it| it.node));
         let standing = roster.standing(members, own)?.into_iter();
         let mut standing = BTreeMap::from_iter(standing.map(|it| (it.node, it)));
         for node in nodes {
+            if depots.contains(&node) && !standing.contains_key(&node) {
+                self.listing.former_depots.insert(node);
+            } else {
+                self.listing.former_depots.remove(&node);
+            }
             changes_census |= self.listing.set(node, standing.remove(&node));
         }
         if changes_census {
@@ -163,6 +172,11 @@ impl Directory {
             .iter()
             .map(|(node, it)| (*node, it.scopes().holdings()));
         Vec::from_iter(depots.chain(tablets.iter().map(|(node, it)| (*node, it.holdings()))))
+    }
+
+    /// The depots that are shut out or replaced.
+    pub fn former_depots(&self) -> BTreeSet<NodeId> {
+        self.listing.former_depots.clone()
     }
 
     /// It is the same one for as long as nothing in it changes.

@@ -169,6 +169,7 @@ pub(crate) async fn keep_enquiring(node: Arc<Node>) {
 impl Node {
     /// The clients' commits that no node of that kind, and in good standing, was last seen to have.
     pub fn unsynced(&self, reached: Reached) -> Option<Unsynced> {
+        self.note_departures();
         self.forget_former_holders();
         self.store.unsynced_in(&|peer| {
             if self.authority.has_left(&peer) {
@@ -179,6 +180,16 @@ impl Node {
             let member = self.authority.member(peer)?;
             (reached == Reached::Peer || self.is_depot(peer)).then(|| member.holdings.clone())
         })
+    }
+
+    /// A keeper that this node has never met may have signed receipts for it.
+    fn note_departures(&self) {
+        let former_depots = self.membership.directory().map(|it| it.former_depots());
+        for depot in former_depots.unwrap_or_default() {
+            if depot != self.id {
+                self.note_departure(depot);
+            }
+        }
     }
 
     fn forget_former_holders(&self) {
@@ -389,6 +400,7 @@ impl Node {
     }
 
     fn review_enquiries(&self) -> Result<()> {
+        self.note_departures();
         if !self.is_depot(self.id) {
             self.forget_former_holders();
         }

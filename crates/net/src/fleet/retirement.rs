@@ -5,7 +5,7 @@
 use std::time::{Duration, Instant};
 
 use siding_members::{Error, Member};
-use siding_store::NodeId;
+use siding_store::{NodeId, ScopeSet};
 
 use crate::Result;
 use crate::node::Node;
@@ -18,8 +18,12 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(4);
 impl Node {
     /// Fails if `peer`, which the operator has called `name`, is a depot that may have the last copy of something.
     pub fn check_retirement(&self, peer: NodeId, name: &str) -> Result<()> {
-        let is_other_depot = peer != self.id && self.is_depot(peer);
-        let Some(leaving) = self.authority.member(peer).filter(|_| is_other_depot) else {
+        // A full depot that has been made a tablet still has its attachments in custody.
+        let was_depot = |it: &Member| it.role().is_depot() || it.ever_held == ScopeSet::Everything;
+        let leaving = self.authority.member(peer);
+        let Some(leaving) =
+            leaving.filter(|it| peer != self.id && it.shut_out.is_none() && was_depot(it))
+        else {
             return Ok(());
         };
         // First, since it is the rows that tell of attachments.

@@ -172,7 +172,12 @@ impl Node {
             .filter_map(|it| self.authority.foreseen_member(it));
         let mut holders = Vec::from_iter(holders);
         holders.sort_by_key(|it| !it.role().is_depot());
-        let names = listed(holders.iter().map(|it| &it.name))?;
+        let names = listed(holders.iter().map(|it| &it.name)).or_else(|| {
+            let is_founder = own.inviter == self.id;
+            let may_have_members =
+                is_founder && self.listens && self.membership.roster().has_only_invites();
+            may_have_members.then(|| "any that have used its invites".to_owned())
+        })?;
         let is_full = self.connections().iter().any(|it| it.status().out_of_room);
         let obstacle = if is_full {
             ", and its disk has no room for that"
