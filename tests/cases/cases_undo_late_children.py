@@ -28,6 +28,18 @@ def late_child_follows_a_parent_that_was_put_back_and_then_moved(f):
     expect_late_child_to_follow(f, [DELETE, UNDO, MOVE])
 
 
-@case("wrong", "UNDO-501")
+@case("held", "UNDO-501")
 def late_child_follows_a_parent_that_was_moved_and_then_put_back(f):
     expect_late_child_to_follow(f, [MOVE, DELETE, UNDO])
+
+
+@case("wrong", "UNDO-501")
+def late_child_follows_a_parent_that_was_put_back_and_moved_in_one_transaction(f):
+    expect_late_child_to_follow(f, [DELETE, "BEGIN", UNDO, MOVE, "COMMIT"])
+
+
+@case("wrong", "UNDO-501")
+def earlier_update_is_undone_in_a_row_that_was_put_back_and_moved_in_one_transaction(f):
+    depot, _ = f.pair(*READINGS, "ALTER TABLE defects ADD note text")
+    depot.run(["UPDATE defects SET note = 'wrong'", DELETE, "BEGIN", UNDO, MOVE, "COMMIT", UNDO.replace("'delete'", "'update'")])
+    f.expect((rows := depot.rows("TABLE defects")) == [(1, 2, None)], f"exact: {rows}")

@@ -306,6 +306,7 @@ impl Transaction {
 
     fn draft(&self, catalog: &Catalog, rescoped: &[Oid]) -> Result<Drafted> {
         let latest = self.latest();
+        let records = self.records_of_undo(&latest)?.into_iter();
         let mut state = self.state.lock();
         let parents = std::mem::take(&mut state.parents);
         let mut draft = self
@@ -343,10 +344,6 @@ impl Transaction {
         let (mut sweeps, dismissed) = (state.sweeps.clone(), state.dismissed.clone());
         let is_undo = !state.undone.is_empty();
         if is_undo {
-            let records = state
-                .undone
-                .iter()
-                .map(|(key, (_, record))| (*key, record.clone()));
             super::undo::write_records(self.database().store(), records, &mut draft)?;
         }
         let hidden_deletes = state.hidden_deletes.clone();

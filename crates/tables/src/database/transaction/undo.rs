@@ -33,6 +33,7 @@ use crate::database::locks::{RowLock, Subject, TableLock, Wait};
 use crate::database::upkeep::late_default;
 use crate::derive::undone;
 use crate::errors::from_store;
+use crate::read::locator::Locator;
 use crate::read::set_aside::Duplicates;
 use crate::read::snapshot::Snapshot;
 use crate::schema::catalog::{Catalog, Oid, ScopeRule, Table};
@@ -59,7 +60,7 @@ struct Undo<'a> {
 #[derive(Clone)]
 pub(super) enum Record {
     Done,
-    RestoredAs(RowId),
+    RestoredAs(RowKey),
     /// So much of a tally has come back with its row.
     Amount(Numeric),
     /// This other transaction has deleted that row too.
@@ -186,6 +187,27 @@ impl Transaction {
         Ok(())
     }
 
+    /// What the commit is to record. A row that has come back gets another id if the transaction has moved it since.
+    pub(super) fn records_of_undo(&self, latest: &Snapshot) -> Result<Vec<(RowKey, Record)>> {
+        let state = self.state.lock();
+        let mut records = Vec::from_iter(state.undone.iter().map(|(key, it)| (*key, it.1.clone())));
+        drop(state);
+        let (catalog, mut locator) = (latest.catalog(), None);
+        for (_, record) in &mut records {
+            if let Record::RestoredAs(key) = record
+                && let Some(table) = catalog.table(key.table.0)
+                && latest.version(table, key.row)?.is_some()
+            {
+                let locator = locator
+                    .get_or_insert_with(|| Locator::new(catalog, latest, Default::default()));
+                // If the row has no place, it is for the commit to say so.
+                let location = locator.under(table, key.row).ok();
+                *key = location.and_then(|it| it.parent).unwrap_or(*key);
+            }
+        }
+        Ok(records)
+    }
+
     fn has_undone(&self, record: RowKey) -> Result<bool> {
         let is_own = self.state.lock().undone.contains_key(&record);
         Ok(is_own || undone::has(&self.latest().stored, record)?)
@@ -194,8 +216,8 @@ impl Transaction {
     /// The id under which an undo has put the deleted `row` back.
     fn restored_as(&self, row: RowKey) -> Result<Option<RowId>> {
         let record = undone::key_of_restored(row);
-        if let Some((_, Record::RestoredAs(new_id))) = self.state.lock().undone.get(&record) {
-            return Ok(Some(*new_id));
+        if let Some((_, Record::RestoredAs(new))) = self.state.lock().undone.get(&record) {
+            return Ok(Some(new.row));
         }
         undone::restored_as(&self.latest().stored, row)
     }
@@ -453,7 +475,8 @@ impl Undo<'_> {
         self.restore_late_cells(table, row, delete)?;
         self.dismiss_applied_updates(table, delete)?;
         self.by.restore_marks(table, (row, &values), delete)?;
-        self.by.record_undone(record, Record::RestoredAs(row))?;
+        self.by
+            .record_undone(record, Record::RestoredAs(table.key(row)))?;
         if let Some(other) = self.other_deletes.get(&delete.key) {
             let record = Record::OtherDelete(delete.key, *other);
             self.by
@@ -573,7 +596,7 @@ pub(super) fn write_records(
     let mut write = |draft: &mut WriteSet| {
         records.try_for_each(|(key, record)| match record {
             Record::Done => undone::write((key, Value::Bool(true)), writer, draft),
-            Record::RestoredAs(row) => {
+            Record::RestoredAs(RowKey { row, .. }) => {
                 undone::write((key, Value::Uuid(row.0.to_be_bytes())), writer, draft)
             }
             Record::Amount(amount) => undone::write((key, amount.into()), writer, draft),
