@@ -1,13 +1,14 @@
 //! The merges that have begun, and whose [sequels](Store::follow_merges) have not ended.
 
+use std::thread::{self, ThreadId};
 use std::time::Instant;
 
 use parking_lot::Mutex;
 
 use crate::store::Store;
 
-/// When a merge began, and the sequence of the newest snapshot then.
-type Start = (Instant, u64);
+/// When a merge began, the sequence of the newest snapshot then, and its thread.
+type Start = (Instant, u64, ThreadId);
 
 #[derive(Default)]
 pub(crate) struct RunningMerges(Mutex<Vec<Start>>);
@@ -16,7 +17,8 @@ pub(crate) struct RunningMerges(Mutex<Vec<Start>>);
 pub(super) struct Running<'a>(&'a RunningMerges, Start);
 
 impl RunningMerges {
-    pub(super) fn enter(&self, start: Start) -> Running<'_> {
+    pub(super) fn enter(&self, began: Instant, sequence: u64) -> Running<'_> {
+        let start = (began, sequence, thread::current().id());
         self.0.lock().push(start);
         Running(self, start)
     }
@@ -33,9 +35,13 @@ impl Drop for Running<'_> {
 
 impl Store {
     /// The sequence of a snapshot that has none of the merges which had begun by `time` and are still running, if there are any.
+    /// A sequel is told of none, so that it never waits for itself.
     pub fn sequence_before_merges_running_since(&self, time: Instant) -> Option<u64> {
         let merges = self.running_merges.0.lock();
-        let earlier = merges.iter().filter(|(began, _)| *began <= time);
-        earlier.map(|(_, sequence)| *sequence).min()
+        if merges.iter().any(|(.., it)| *it == thread::current().id()) {
+            return None;
+        }
+        let earlier = merges.iter().filter(|(began, ..)| *began <= time);
+        earlier.map(|(_, sequence, _)| *sequence).min()
     }
 }

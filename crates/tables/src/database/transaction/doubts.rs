@@ -11,7 +11,6 @@ use std::time::{Duration, Instant};
 use siding_store::{ScopeSet, TableId};
 
 use super::Transaction;
-use crate::Isolation;
 use crate::derive::closing::Signs;
 use crate::read::doubts::is_in_doubt;
 use crate::schema::catalog::Oid;
@@ -44,12 +43,13 @@ impl Transaction {
         }
     }
 
-    /// The newest snapshot, once no table of the next statement awaits a rescue. A merge waits for no transaction for long, so this ends.
+    /// The newest snapshot, once no table awaits a rescue, since a function or a foreign key may read any.
+    /// A merge waits for no transaction for long, so this ends.
     fn stored_after_rescues(&self) -> siding_store::Snapshot {
         let (store, mut rescued) = (self.database().store(), BTreeMap::new());
         loop {
             let stored = self.stored();
-            let replacements = self.replacements_in(&stored);
+            let replacements = replacements_in(&stored);
             if replacements == rescued || self.reader.interrupt.check().is_err() {
                 return stored;
             }
@@ -65,24 +65,15 @@ impl Transaction {
             }
         }
     }
+}
 
-    /// The next statement's tables that have had rows noted for a rescue, each with when that last was, and with its last merge.
-    fn replacements_in(
-        &self,
-        stored: &siding_store::Snapshot,
-    ) -> BTreeMap<TableId, (Instant, u64)> {
-        let mut replacements = BTreeMap::new();
-        if *stored.holdings() == ScopeSet::Everything {
-            for (table, noted_at) in Signs::of(stored).last_replacements() {
-                let state = self.state.lock();
-                // A snapshot that is to be pinned serves later statements too.
-                if state.isolation != Isolation::ReadCommitted
-                    || state.expected_reads.contains(&table.0)
-                {
-                    replacements.insert(table, (noted_at, stored.last_merge_into(table)));
-                }
-            }
+/// The tables that have had rows noted for a rescue, each with when that last was, and with its last merge.
+fn replacements_in(stored: &siding_store::Snapshot) -> BTreeMap<TableId, (Instant, u64)> {
+    let mut replacements = BTreeMap::new();
+    if *stored.holdings() == ScopeSet::Everything {
+        for (table, noted_at) in Signs::of(stored).last_replacements() {
+            replacements.insert(table, (noted_at, stored.last_merge_into(table)));
         }
-        replacements
     }
+    replacements
 }
