@@ -1,7 +1,7 @@
 //! COLLATE. Collations travel in types, which do not say whether a clause has chosen them. That shows only in the syntax.
 
 use siding_syntax::ast::{Expr, Name};
-use siding_values::{Category, Coercion, Error, Result, Type, bail};
+use siding_values::{Category, Coercion, Error, ExprKind, Result, Type, bail};
 
 use super::Binder;
 
@@ -46,6 +46,22 @@ impl Binder<'_> {
     pub(super) fn is_bytewise(&self, value: &siding_values::Expr) -> bool {
         if !value.ty.is_collatable() || value.ty.collation().is_some() {
             return false;
+        }
+        // What only chooses the value has no say in its collation.
+        match &value.kind {
+            ExprKind::Subquery { id, .. } => {
+                let subquery = self.subqueries.get(*id).and_then(Option::as_ref);
+                return subquery.is_some_and(|it| self.is_bytewise(&it.result));
+            }
+            ExprKind::Switch {
+                branches,
+                otherwise,
+                ..
+            } => {
+                let results = branches.iter().map(|(.., result)| result);
+                return results.chain([&**otherwise]).any(|it| self.is_bytewise(it));
+            }
+            _ => {}
         }
         let source = value
             .as_column()
