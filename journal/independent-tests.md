@@ -78,7 +78,8 @@ At df8d264b the same run, started by `siding-lab faults`, passed 100 times of 10
 - Some remainders have neither an expected failure nor a line in the README. Their pages name them, such as those of DISK-4 and CORE-254 to 257. [The account](account.md) has the older ones.
 - These fixes have no test that fails without them: FLAKY-2, the flush of held batches, and SYNC-910's change to `siding.distrust`.
 - These fixes have had no independent test: CORE-233, 270 to 275 and 300 to 306, TOOLS-235 and 300 to 304, and the last form of DRIVER-205. Those of TOOLS-121, 142, 143 and 203 were read and not run.
-- The stricter simulation has run 2,000 new seeds, and not the 20,000 that were planned. Two failed, and are fixed. None ran after the last changes to sync.
+- The stricter simulation has run 7,000 new seeds, and not the 20,000 that were planned, since the machine was full. Four failed, and are fixed: two of the first 2,000, and [two](bugs/sync-961-a-promoted-depot-between-two-full-ones.md) of 4,000 from seed 71000000.
+  The 1,000 from seed 72000000 ran after those fixes, and passed. None ran after the fix of SYNC-962.
 - `return` and `writes` were timed at e7169366, before the last fixes.
 - Sync has three new messages, but still the version 8. Only the greeting's new version keeps 0.4.0 from meeting them.
 - The eighth wave's testers were given an hour, and ended after 35 to 50 minutes.
