@@ -3,10 +3,12 @@
 //! Their types and functions are compiled in. Creating an extension stores only its name and schema, which gives its
 //! type a name in that schema, lets its functions be named with that schema, and puts it into dumps.
 
+use std::sync::Arc;
+
 use siding_syntax::ast::Name;
 use siding_tables::catalog::{Definition, Extension, ObjectKind};
 use siding_tables::{Catalog, Oid};
-use siding_values::{Error, Result, Type, error};
+use siding_values::{Error, Function, Result, Type, builtins, error};
 
 use crate::runner::Runner;
 
@@ -175,6 +177,16 @@ pub fn of_function<'a>(catalog: &'a Catalog, name: &str) -> Option<&'a Extension
         .map(|(extension, _)| extension)
 }
 
+/// The same, unless PostgreSQL has such a function without it.
+pub fn of_own_function<'a>(catalog: &'a Catalog, name: &str) -> Option<&'a Extension> {
+    installed(catalog).find_map(|(extension, available)| {
+        available
+            .own_functions()
+            .contains(&name)
+            .then_some(extension)
+    })
+}
+
 /// Whether the built-in functions of this name belong to an extension that has not been created.
 pub fn is_dormant(catalog: &Catalog, name: &str) -> bool {
     // PostgreSQL has this one itself, as well as in `pgcrypto`.
@@ -192,7 +204,37 @@ pub fn missing_function(catalog: &Catalog, name: &str) -> Option<Error> {
     lacks.then(|| Error::unsupported(format_args!("the function {name}")))
 }
 
+/// The functions of this name that an extension can have brought.
+pub fn compiled_functions(name: &str) -> impl Iterator<Item = &'static Arc<Function>> {
+    builtins()
+        .named(name)
+        .iter()
+        .chain(crate::functions::library().named(name))
+}
+
 impl Runner {
+    /// Fails if an extension's function would hide one that `schema` has already.
+    fn check_no_namesakes(&self, available: &Available, schema: Oid) -> Result<()> {
+        let catalog = self.catalog();
+        for name in available.own_functions() {
+            for function in catalog.functions_named(schema, name) {
+                let own = self.signature(function)?.arguments;
+                if compiled_functions(name).any(|it| {
+                    it.arguments
+                        .iter()
+                        .map(Type::oid)
+                        .eq(own.iter().map(Type::oid))
+                }) {
+                    return Err(error!(
+                        DUPLICATE_FUNCTION,
+                        "function \"{name}\" already exists with same argument types"
+                    ));
+                }
+            }
+        }
+        Ok(())
+    }
+
     pub fn create_extension(
         &self,
         name: &str,
@@ -215,6 +257,7 @@ impl Runner {
             },
             false,
         )?;
+        self.check_no_namesakes(available, schema)?;
         let oid = self.transaction.new_oid(ObjectKind::Extension, 0, name)?;
         self.transaction.define(
             Definition::Extension(Extension {

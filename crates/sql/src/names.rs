@@ -456,8 +456,7 @@ impl Runner {
                     && extensions::of_function(&catalog, &name.name)
                         .is_some_and(|it| it.schema == schema)
                 {
-                    found.extend_from_slice(builtins().named(&name.name));
-                    found.extend_from_slice(functions::library().named(&name.name));
+                    found.extend(extensions::compiled_functions(&name.name).cloned());
                 }
                 for function in catalog.functions_named(schema, &name.name) {
                     if !function.routine.is_procedure || self.binding_call.get() {
@@ -468,6 +467,16 @@ impl Runner {
         }
         // Of those with the same parameters, the first counts.
         found.sort_by_key(|function| !catalog.precedes_builtin(function.oid));
+        // An extension's functions have the place of its schema, or the last if that is not on the path.
+        if let Some(extension) = extensions::of_own_function(&catalog, &name.name) {
+            let schemas = self.schemas_for(name)?.into_iter();
+            let earlier = Vec::from_iter(schemas.take_while(|it| *it != extension.schema));
+            found.sort_by_key(|it| {
+                !catalog
+                    .function(it.oid)
+                    .is_some_and(|it| earlier.contains(&it.schema))
+            });
+        }
         Ok(found)
     }
 }
