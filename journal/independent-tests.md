@@ -49,11 +49,11 @@ Those three look like documented behaviour, and were not traced.
 
 - A private copy stays behind when its parent moves. Dropping a sum that a `USING` has read lists a needless `update_update`. A large late text is listed even if its `USING` leaves it as it is.
 - Undoing a delete does not bring back the row's listed lost updates. A late child is stranded after a delete, its undo and a move. `INSERT ... SELECT` with a `DELETE` lists a peer's delete as `schema`.
-- `coalesce((SELECT ...), qty)` adds to a `sum_or_set`. A tablet lists a broken check if its function looks for a row of another scope. After `unset_scope`, a restored tablet's edit is only listed.
+- A tablet lists a broken check if its function looks for a row of another scope. After `unset_scope`, a restored tablet's edit is only listed.
 - A returned spare's attachment may have lost its bytes, and then replaces a readable one. That is listed. Nobody has tried two full depots that take back one spare, or a quota that runs out between two pieces of a batch.
-- Each was seen once: a `foreign_key` conflict vanished in an upgrade from 0.3.0, and a hub stayed held back after one from 0.1.0. A check of 0.4.0 that passes collated text to a function failed in a dump's restore.
+- Each was seen once: a `foreign_key` conflict vanished in an upgrade from 0.3.0, and a hub stayed held back after one from 0.1.0.
 - Set up on 0.2.0 and then upgraded, `drop_breaks_the_default_of_a_kept_functions_parameter` fails: after the fork, the old function's type is not kept, so the function and the default are dropped and listed.
-- With an `updated_at` trigger, the transaction that sets a scope rule cannot change a scope column.
+- With an `updated_at` trigger, the transaction that sets a scope rule could not change a scope column. That did not repeat with a `timestamptz` that the trigger sets to `now()`.
 - Gaining a scope takes 4 to 5 s of CPU for each million stored rows since LEDGER-12's fix, against 0.1 s.
 
 One lead said that a depot's urgent transactions never pass its backlog. They passed within 4 s in four tries: behind one large commit or 50, and committed before or after the link came up.

@@ -1,0 +1,20 @@
+"""A check of 0.4.0 passes collated text to a function, which did not inherit the collation then."""
+from cases_dumps_restoring import restore
+from cases_sql_collated_parameters import CASELESS
+from cases_upgrades_names import old_depot
+from rig import answer, by_hand, case, expected_failure
+from steps_client import url_of
+
+
+@expected_failure
+@by_hand("it needs 0.4.0's binary as OLD_BINARY")
+@case("promise", "DUMP-2")
+def dump_restores_an_old_check_that_passes_collated_text_to_a_function(f):
+    depot = old_depot(f)
+    depot.run([CASELESS, "CREATE FUNCTION is_free(text) RETURNS bool IMMUTABLE LANGUAGE plpgsql AS $$BEGIN RETURN $1 <> 'ann'; END$$",
+               "CREATE TABLE logins (name text COLLATE caseless CHECK (is_free(name)))", "INSERT INTO logins VALUES ('ANN')"])
+    depot.stop()
+    f.runs(depot, f.opts.bin).start()
+    new = f.add("new")
+    errors = restore(f, depot, url_of(new))
+    f.expect(answer(new, "TABLE logins") == [("ANN",)], f"restores: {errors}")
