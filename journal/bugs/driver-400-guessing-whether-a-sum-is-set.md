@@ -10,10 +10,10 @@
 
 **Fix.** An alias is the row only if a whole unique key or the row's id joins them, which an upsert's conflict does too. What is computed from any other alias is refused with `0A000`.
 The guess "joined by some columns, and chosen by nothing else" is gone. A choice is followed through subqueries, and inside calls such as `greatest`.
-One that a volatile function makes is known if only one branch can change the value, and is refused if it chooses between adding and setting.
+One that a volatile function makes is known if only one branch can change the value, and is refused if it chooses between adding and setting. So is one inside a subquery or `jsonb_populate_record`.
 
 **What failed.** The first try extended the guess to joins by formulas. It was dropped when CORE-400 and 401 showed errors in both directions.
 
-**Tests.** The cases of these numbers and of DRIVER-205. Those that expected another row's value to set, or a join by columns that are no key to add, now expect `0A000`.
+**Tests.** The cases of these numbers and of DRIVER-205. Those that expected another row's value to set, or a join by columns that are no key to add, now expect `0A000`. A model that had not written the change agreed.
 
 **Cost.** `SET qty = other.qty + 1` set in 0.4.0, and now fails. A subquery in a choice is asked again, but remembers its last result.

@@ -9,6 +9,6 @@
 
 **Not chosen.** An ICU collation in the view would only come close to that of the C library.
 
-**Tests.** Each has cases under its number. That of 405 accepted `0A000`, and now accepts a missing view that the report names.
+**Tests.** Each has cases under its number. That of 405 accepted `0A000`, and now accepts a missing view that the report names. A model that had not written the change agreed.
 
 **Cost.** A partition is known by its shape, so a user's view of all the table's columns `WITH CHECK OPTION` gains the column too.

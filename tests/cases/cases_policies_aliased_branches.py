@@ -96,13 +96,19 @@ def count_from_a_subquery_or_a_volatile_function_sets(f):
               "CASE WHEN counted() > 0 THEN 60 ELSE qty END": 60, "CASE counted() WHEN 0 THEN qty ELSE 60 END": 60,
               "coalesce((SELECT n FROM counts WHERE id < 0), qty - 5)": 90, "coalesce((SELECT qty - 5), qty)": 90,
               "coalesce((SELECT o.qty - 5 FROM stock o WHERE o.id = stock.id), qty)": 90, f"greatest(coalesce({look_up}, qty), 0)": 60,
-              "coalesce(nullif(id, id), qty) - 5": 90, "greatest(qty - 5, 0)": 90, "qty - CASE WHEN counted() > 0 THEN 5 ELSE qty END": 90,
+              "coalesce(nullif(id, id), qty) - 5": 90, "greatest(qty - 5, 0)": 90, "(SELECT qty - coalesce(max(n) / 12, 0) FROM counts)": 90,
+              "(SELECT CASE WHEN qty > 5 THEN qty - 5 ELSE 0 END FROM counts LIMIT 1)": 90, "qty - CASE WHEN counted() > 0 THEN 5 ELSE qty END": 90,
               "CASE WHEN counted() > 0 THEN qty - 5 ELSE qty END": 90, f"CASE WHEN EXISTS {look_up} THEN qty - 5 ELSE 0 END": 90}
     depot, tablet = f.pair(
         "CREATE TABLE stock (id int PRIMARY KEY, qty int NOT NULL)", "SELECT siding.set_merge('stock', 'qty', 'sum_or_set')",
         "INSERT INTO stock SELECT generate_series(0, 20), 100", "CREATE TABLE counts AS SELECT id, 60 AS n FROM stock",
         "CREATE FUNCTION counted() RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN 60; END'")
-    f.expect((state := tablet.state("UPDATE stock SET qty = coalesce(counted(), qty - 5)")) == "0A000", f"refused: {state}")
+    for undecided in ("qty = coalesce(counted(), qty - 5)", "qty = (SELECT coalesce(max(n), qty) FROM counts)",
+                      "(id, qty) = (SELECT id, coalesce(n, qty) FROM counts WHERE id = stock.id)",
+                      "qty = (WITH c AS MATERIALIZED (SELECT coalesce(max(n) * 2, qty) AS total FROM counts) TABLE c)",
+                      "qty = o.qty - 5 FROM (stock FULL JOIN counts USING (id)) o WHERE o.id = stock.id",
+                      """(id, qty) = (SELECT id, qty FROM jsonb_populate_record(stock, '{"qty": 60}'))"""):
+        f.expect((state := tablet.state(f"UPDATE stock SET {undecided}")) == "0A000", f"refused: {state} for {undecided}")
     pause(tablet)
     for node in depot, tablet:
         node.run([f"UPDATE stock SET qty = {value} WHERE id = {n}" for n, value in enumerate(totals)])

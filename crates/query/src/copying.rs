@@ -3,6 +3,7 @@
 //! A migration's later steps need to know, so that they erase nothing which arrived after the copy.
 
 pub(crate) mod flows;
+pub(crate) mod hidden_choices;
 mod same_row;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -114,6 +115,12 @@ impl<'a> Origins<'a> {
         }
     }
 
+    /// Whether `slot` has the column at `position` of some row of `table`.
+    fn is_column(&self, slot: Slot, table: &Table, position: usize) -> bool {
+        matches!(&self.plan.slots[slot].source, Some((it, at)) if (it.oid, *at) == (table.oid, position))
+            && !self.excluded.contains(&slot)
+    }
+
     /// The columns that `values` are made of, and their tables, in the form of [`Copying::sources`].
     /// A table of which only the key is taken is left out.
     fn of(&self, values: impl IntoIterator<Item = &'a Expr>) -> BTreeSet<(Oid, Oid)> {
@@ -171,6 +178,22 @@ impl<'a> Origins<'a> {
     }
 }
 
+/// Each slot in which a subquery has a value of its outer query, with that value.
+fn outer_values(plan: &Plan) -> Vec<(Slot, &Expr)> {
+    let mut values = Vec::from_iter(plan.subqueries.iter().flatten().map(|it| &it.result));
+    plan.walk(&mut |node| node.step.for_each_expression(&mut |it| values.push(it)));
+    let mut found = Vec::new();
+    while let Some(value) = values.pop() {
+        if let ExprKind::Subquery { id, arguments } = &value.kind
+            && let Some(subquery) = &plan.subqueries[*id]
+        {
+            found.extend(subquery.outer.iter().copied().zip(arguments));
+        }
+        values.extend(value.children());
+    }
+    found
+}
+
 /// Whether `value` is computed from the column at `position` of the `own` row under another name, as `old.qty - 5` is. A
 /// mere copy is not, and nor is a total over rows. `None` if that name may or may not stand for this row.
 pub(crate) fn is_computed_from(
@@ -195,10 +218,9 @@ pub(crate) fn is_computed_from(
         is_computed |= matches!(part.kind, ExprKind::Call { .. });
         is_part_of_row |= matches!(part.kind, ExprKind::Field { .. });
     });
-    let mut aliases = Vec::from_iter(slots.difference(&origins.excluded).copied());
+    let mut aliases = slots;
     aliases.retain(|slot| {
-        matches!(&plan.slots[*slot].source, Some((table, at)) if (table.oid, *at) == (own.table.oid, position))
-            && !origins.dead_ends.contains(slot)
+        origins.is_column(*slot, &own.table, position) && !origins.dead_ends.contains(slot)
     });
     if !is_computed || aliases.is_empty() {
         return Some(false);

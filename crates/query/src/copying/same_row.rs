@@ -50,6 +50,9 @@ impl<'a> Ties<'a> {
         for (&reader, &slot) in &origins.aliases {
             (ties.equal).push((Term::Slot(reader), Term::Slot(slot)));
         }
+        for (slot, argument) in super::outer_values(origins.plan) {
+            ties.assign(slot, argument);
+        }
         origins.plan.walk(&mut |node| ties.add_step(&node.step));
         ties
     }
@@ -74,7 +77,6 @@ impl<'a> Ties<'a> {
             Step::Write(write) => self.add_upsert(write),
             _ => {}
         }
-        step.for_each_expression(&mut |it| self.add_arguments(it));
     }
 
     /// `excluded` is the row that was to be inserted, and has the key of the row that is updated instead.
@@ -105,19 +107,6 @@ impl<'a> Ties<'a> {
             let mut excluded = key.clone();
             excluded.map_columns(|slot| slot + conflict.excluded - write.first);
             self.equate(self.bare(&key), &excluded);
-        }
-    }
-
-    fn add_arguments(&mut self, value: &Expr) {
-        if let ExprKind::Subquery { id, arguments } = &value.kind
-            && let Some(subquery) = &self.plan.subqueries[*id]
-        {
-            for (slot, argument) in subquery.outer.iter().zip(arguments) {
-                self.assign(*slot, argument);
-            }
-        }
-        for part in value.children() {
-            self.add_arguments(part);
         }
     }
 

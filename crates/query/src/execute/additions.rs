@@ -2,6 +2,7 @@
 
 use siding_values::{Context, Error, Expr, ExprKind, Value, error};
 
+use crate::copying::hidden_choices::parts_of_choice;
 use crate::plan::{
     Node, Plan, Slot, Slots, Step, Subquery, Window, is_volatile, reads_any, substitute,
 };
@@ -251,44 +252,6 @@ pub fn only_changing_branch(value: &Expr, total: Slot) -> Option<&Expr> {
     (results.len() == 1 && !is_by_total).then(|| results[0])
 }
 
-/// What a `coalesce` or a `CASE` chooses by, and what it chooses among.
-fn parts_of_choice(value: &Expr) -> Option<(Vec<&Expr>, Vec<&Expr>)> {
-    Some(match &value.kind {
-        ExprKind::Coalesce(choices) => (
-            choices.split_last()?.1.iter().collect(),
-            choices.iter().collect(),
-        ),
-        ExprKind::Case {
-            branches,
-            otherwise,
-        } => (
-            branches.iter().map(|it| &it.0).collect(),
-            branches
-                .iter()
-                .map(|it| &it.1)
-                .chain([&**otherwise])
-                .collect(),
-        ),
-        ExprKind::Switch {
-            operand,
-            branches,
-            otherwise,
-        } => (
-            branches
-                .iter()
-                .map(|it| &it.0)
-                .chain([&**operand])
-                .collect(),
-            branches
-                .iter()
-                .map(|it| &it.2)
-                .chain([&**otherwise])
-                .collect(),
-        ),
-        _ => return None,
-    })
-}
-
 /// If `value` is an output of a shared row, that output as its subquery has it.
 pub fn own_output<'p>(
     value: &Expr,
@@ -306,5 +269,5 @@ pub fn own_output<'p>(
 pub fn neither_added_nor_set(column: &str) -> Error {
     error!(FEATURE_NOT_SUPPORTED, "cannot tell whether this adds to column \"{column}\" or sets it, which its policy sum_or_set needs")
         .with_hint("To add, compute from the updated row's own column, or join its alias by a unique key. \
-            To set, compute the value in an earlier statement.")
+            To set, compute the value in an earlier statement. Choose between the two in SET itself, by nothing volatile.")
 }

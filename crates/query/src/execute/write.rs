@@ -17,11 +17,15 @@ use super::effects::{Effects, Writer};
 use super::lock::still_qualifies;
 use super::scan::{as_row_id, row_id_value};
 use super::{Input, Operator, Run, evaluate_lazily_into};
+use crate::copying::hidden_choices::has_hidden_choice;
 use crate::copying::is_computed_from;
 use crate::plan::{
     Action, Clause, OnConflict, Plan, Slot, TableSlots, Write, WriteTarget, reads_any,
 };
 use crate::{Command, Event};
+
+/// A value that a sum is given, and whether it reads the updated row's own column.
+type TracedValue = (*const Expr, bool);
 
 pub struct WriteRows<'p> {
     input: Input<'p>,
@@ -30,8 +34,8 @@ pub struct WriteRows<'p> {
     is_main: bool,
     /// Whether working out a row's new values can write rows too.
     values_may_write: bool,
-    /// For the values that sums have been given so far, whether each reads its column under another name.
-    reads_by_alias: RefCell<BTreeMap<*const Expr, Option<bool>>>,
+    /// For the values that sums have been given so far, whether each reads its column under any name, if that is known.
+    traces: RefCell<BTreeMap<TracedValue, Option<bool>>>,
     /// By [`Event`], for those that the clauses have.
     writers: [Option<Writer>; 3],
     /// The new row, or the old one if it was deleted.
@@ -72,7 +76,7 @@ impl<'p> WriteRows<'p> {
             write,
             is_main,
             values_may_write: write.all_clauses().any(may_write_meanwhile),
-            reads_by_alias: RefCell::default(),
+            traces: RefCell::default(),
             writers: [None, None, None],
             row: Vec::new(),
             overwritten: Overwritten::default(),
@@ -278,25 +282,36 @@ impl<'p> WriteRows<'p> {
                     let total = self.write.first + position;
                     let value = branch_taken(value, total, plan, frame, run);
                     let value = only_changing_branch(value, total).unwrap_or(value);
-                    let find = || {
-                        is_computed_from(
-                            plan,
-                            own_output(value, (shared, plan)).unwrap_or(value),
-                            &TableSlots {
-                                table: table.clone(),
-                                first: self.write.first,
-                            },
-                            position,
-                            run,
-                        )
-                    };
                     let mut is_read = Some(!self.is_unread(value, position, (shared, plan)));
                     if is_read == Some(true) && reads_any(value, |slot| slot == total) {
                         is_read = reads_total(value, total, plan, frame, run);
                     }
-                    if is_read == Some(false) {
-                        let mut known = self.reads_by_alias.borrow_mut();
-                        is_read = *known.entry(value).or_insert_with(find);
+                    if let Some(reads_own) = is_read
+                        && !adds_to(value, total, (shared, plan))
+                    {
+                        let trace = || {
+                            let own = TableSlots {
+                                table: table.clone(),
+                                first: self.write.first,
+                            };
+                            let output = own_output(value, (shared, plan));
+                            let traced = output.unwrap_or(value);
+                            let is_read =
+                                reads_own || is_computed_from(plan, traced, &own, position, run)?;
+                            (!is_read
+                                || !has_hidden_choice(
+                                    plan,
+                                    (traced, output.is_some()),
+                                    &own,
+                                    position,
+                                ))
+                            .then_some(is_read)
+                        };
+                        is_read = *self
+                            .traces
+                            .borrow_mut()
+                            .entry((value, reads_own))
+                            .or_insert_with(trace);
                     }
                     let column = &table.columns[position];
                     if is_read.is_none() && column.merge == Some(MergePolicy::SumOrSet) {
@@ -502,7 +517,7 @@ impl<'p> Operator<'p> for WriteRows<'p> {
                     Some(effects(run).begin(run.session(), &self.write.target, event, &updated)?);
             }
         }
-        self.reads_by_alias.get_mut().clear();
+        self.traces.get_mut().clear();
         self.overwritten.forget();
         self.input.open(run, frame)
     }
