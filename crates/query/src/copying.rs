@@ -115,6 +115,24 @@ impl<'a> Origins<'a> {
         }
     }
 
+    /// Lets traces go on from what `write` returns to the values that it has written.
+    fn look_through(&mut self, write: &'a Write) {
+        let mut formulas = Vec::from_iter(write.returning.iter().map(|it| (it.0, &it.1)));
+        for clause in write.all_clauses() {
+            match &clause.action {
+                Action::Insert(values) => formulas.extend((write.first..).zip(values)),
+                Action::Update { columns, .. } => {
+                    formulas.extend(columns.iter().map(|it| (write.first + it.0, &it.1)))
+                }
+                Action::Nothing | Action::Delete => {}
+            }
+        }
+        for (slot, value) in formulas {
+            self.dead_ends.remove(&slot);
+            self.formulas.entry(slot).or_default().push(value);
+        }
+    }
+
     /// Whether `slot` has the column at `position` of some row of `table`.
     fn is_column(&self, slot: Slot, table: &Table, position: usize) -> bool {
         matches!(&self.plan.slots[slot].source, Some((it, at)) if (it.oid, *at) == (table.oid, position))
@@ -211,21 +229,22 @@ pub(crate) fn is_computed_from(
         Step::Window(window) => origins
             .dead_ends
             .extend(window.calls.iter().map(|it| it.slot)),
+        Step::Write(write) if write.first != own.first => origins.look_through(write),
         _ => {}
     });
     let (mut is_computed, mut is_part_of_row) = (false, false);
     let (_, slots) = origins.trace([value], |part| {
         is_computed |= matches!(part.kind, ExprKind::Call { .. });
-        is_part_of_row |= matches!(part.kind, ExprKind::Field { .. });
+        is_part_of_row |= matches!(&part.kind, ExprKind::Field { record, .. } if !matches!(record.kind, ExprKind::Parameter(_)));
     });
-    let mut aliases = slots;
+    let mut aliases = slots.clone();
     aliases.retain(|slot| {
         origins.is_column(*slot, &own.table, position) && !origins.dead_ends.contains(slot)
     });
     if !is_computed || aliases.is_empty() {
         return Some(false);
     }
-    let ties = same_row::Ties::new(&origins, context);
+    let ties = same_row::Ties::new(plan, &slots, context)?;
     let is_own = |slot: &Slot| ties.is_one_row(&own.table, (own.first, slot - position));
     // The trace of one field has the sources of all.
     (!is_part_of_row && aliases.iter().any(is_own)).then_some(true)

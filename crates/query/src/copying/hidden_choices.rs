@@ -24,7 +24,7 @@ struct Search<'a> {
 /// Whether such a choice decides if `value` is made of the column at `position`, under any name.
 pub(crate) fn has_hidden_choice(
     plan: &Plan,
-    (value, is_in_subquery): (&Expr, bool),
+    (value, is_hidden): (&Expr, bool),
     own: &TableSlots,
     position: usize,
 ) -> bool {
@@ -37,10 +37,10 @@ pub(crate) fn has_hidden_choice(
         .chain([own.first + position])
         .map(|slot| (slot, Reading::Always))
         .collect();
-    Search { origins, known }.of_value(value, is_in_subquery) == Reading::Sometimes
+    Search { origins, known }.of_value(value, is_hidden) == Reading::Sometimes
 }
 
-/// What a `coalesce` or a `CASE` chooses by, and what it chooses among.
+/// What a `coalesce` or a `CASE` chooses by, in order, and what it chooses among.
 pub(crate) fn parts_of_choice(value: &Expr) -> Option<(Vec<&Expr>, Vec<&Expr>)> {
     Some(match &value.kind {
         ExprKind::Coalesce(choices) => (
@@ -63,10 +63,9 @@ pub(crate) fn parts_of_choice(value: &Expr) -> Option<(Vec<&Expr>, Vec<&Expr>)> 
             branches,
             otherwise,
         } => (
-            branches
-                .iter()
-                .map(|it| &it.0)
-                .chain([&**operand])
+            [&**operand]
+                .into_iter()
+                .chain(branches.iter().map(|it| &it.0))
                 .collect(),
             branches
                 .iter()
@@ -90,7 +89,8 @@ impl Search<'_> {
     fn of_value(&mut self, value: &Expr, is_hidden: bool) -> Reading {
         if is_hidden && let Some((tests, results)) = parts_of_choice(value) {
             let results = Vec::from_iter(results.iter().map(|it| self.of_value(it, true)));
-            let tests = tests.iter().map(|it| self.of_value(it, true));
+            // Only the first test is sure to be made.
+            let tests = tests.iter().take(1).map(|it| self.of_value(it, true));
             return tests.fold(one_of(&results), Reading::max);
         }
         match &value.kind {

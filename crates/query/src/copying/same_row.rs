@@ -6,9 +6,8 @@ use siding_tables::Table;
 use siding_tables::catalog::IndexKey;
 use siding_values::{Comparison, Context, Expr, ExprKind, Value};
 
-use super::Origins;
 use crate::plan::{
-    Access, Action, Arbiters, KeyValues, Plan, Scan, Slot, Slots, Step, SubqueryKind, Write,
+    Access, Action, Arbiters, KeyValues, Node, Plan, Scan, Slot, Slots, Step, SubqueryKind, Write,
     WriteTarget,
 };
 use crate::planner::key_expression;
@@ -41,20 +40,52 @@ pub(super) struct Ties<'a> {
 }
 
 impl<'a> Ties<'a> {
-    pub(super) fn new(origins: &Origins<'a>, context: &'a dyn Context) -> Self {
+    /// For a value that comes through the slots `traced`. `None` if those can be of several rows of one WITH query.
+    pub(super) fn new(plan: &'a Plan, traced: &Slots, context: &'a dyn Context) -> Option<Self> {
         let mut ties = Self {
-            plan: origins.plan,
+            plan,
             context,
             equal: Vec::new(),
         };
-        for (&reader, &slot) in &origins.aliases {
-            (ties.equal).push((Term::Slot(reader), Term::Slot(slot)));
+        let is_traced = |slots: &[Slot]| slots.iter().any(|it| traced.contains(it));
+        let (mut readers, mut recurs) = (BTreeMap::<usize, Vec<&[Slot]>>::new(), false);
+        plan.walk(&mut |node| match &node.step {
+            Step::Common(scan) => readers.entry(scan.id).or_default().push(&scan.slots),
+            Step::Work { slots, .. } => recurs |= is_traced(slots),
+            step => ties.add_step(step),
+        });
+        for (id, mut readers) in readers {
+            let query = plan.common_tables[id].as_ref()?;
+            // The query's slots can stand for the row of only one reader.
+            if readers.len() > 1 && !ties.has_one_row(&query.node) {
+                readers.retain(|it| is_traced(it));
+                if readers.len() > 1 {
+                    return None;
+                }
+            }
+            for (reader, slot) in readers.iter().flat_map(|it| it.iter().zip(&query.slots)) {
+                ties.equal.push((Term::Slot(*reader), Term::Slot(*slot)));
+            }
         }
-        for (slot, argument) in super::outer_values(origins.plan) {
+        for (slot, argument) in super::outer_values(plan) {
             ties.assign(slot, argument);
         }
-        origins.plan.walk(&mut |node| ties.add_step(&node.step));
-        ties
+        (!recurs).then_some(ties)
+    }
+
+    /// Whether a query ends in `LIMIT 1`.
+    fn has_one_row(&self, node: &Node) -> bool {
+        match &node.step {
+            Step::Limit(limit) => {
+                limit.ties.is_empty()
+                    && limit
+                        .count
+                        .as_ref()
+                        .is_some_and(|it| self.bare(it) == Term::Fixed(1i64.into()))
+            }
+            Step::Project(_) => self.has_one_row(&node.inputs[0]),
+            _ => false,
+        }
     }
 
     fn add_step(&mut self, step: &Step) {

@@ -219,7 +219,11 @@ pub fn reads_total(
     }
     let value = branch_taken(value, total, plan, frame, context);
     if let Some((tests, results)) = parts_of_choice(value) {
-        let is_certain = tests.iter().any(may_read) || results.iter().all(may_read);
+        // The first test that could not be repeated.
+        let untold = tests
+            .iter()
+            .find(|it| may_read(it) || is_volatile(it, &plan.subqueries));
+        let is_certain = untold.is_some_and(may_read) || results.iter().all(may_read);
         return (is_certain || !may_read(&value)).then_some(is_certain);
     }
     let mut verdict = Some(value.kind == ExprKind::Column(total));

@@ -301,7 +301,7 @@ impl<'p> WriteRows<'p> {
                             (!is_read
                                 || !has_hidden_choice(
                                     plan,
-                                    (traced, output.is_some()),
+                                    (traced, output.is_some() || !reads_own),
                                     &own,
                                     position,
                                 ))
