@@ -172,7 +172,8 @@ def crash_in_the_midst_of_a_commit_leaves_nothing_in_doubt(f):
     f.agree([depot, writer], ["TABLE defects ORDER BY id"])
     again = "INSERT INTO defects VALUES (3, 1, 'new') ON CONFLICT DO NOTHING"
     f.require(until(lambda: not writer.state(again), 60), "blocks-nothing: the client cannot run it again")
-    depot.rows("SELECT siding.settle(id, true) FROM siding.in_doubt")
+    # It is refused for as long as the depot still has the copy of that second commit.
+    f.require(until(lambda: not depot.state("SELECT siding.settle(id, true) FROM siding.in_doubt"), 60), "settles: a copy stays")
     f.expect(depot.one("SELECT count(*) FROM defects") == 2, "once: settling all that is in doubt has doubled a row")
 
 
