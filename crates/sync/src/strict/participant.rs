@@ -362,6 +362,8 @@ impl Participant {
         let Replica {
             store, authority, ..
         } = self.replica();
+        // Before the snapshot, which must have all that the exchange has brought.
+        let exchanged = session.exchanged();
         let (snapshot, rights) = (store.snapshot(), authority.rights(&store.node()));
         let is_lost = |dependency: &Dependency| {
             rights.as_ref().is_some_and(|it| {
@@ -385,7 +387,7 @@ impl Participant {
                 }
                 // The scope has been taken from this node, which will never apply the transaction.
                 Wait::Reach(needs) if needs.iter().any(is_lost) => ended.push(id),
-                Wait::Sync(ticket, needs) if session.has_exchanged(*ticket) => {
+                Wait::Sync(ticket, needs) if *ticket <= exchanged => {
                     let kept = Vec::from_iter(
                         needs
                             .iter()
@@ -403,7 +405,7 @@ impl Participant {
                         ended.push(id);
                     }
                 }
-                Wait::Forgotten(ticket) if session.has_exchanged(*ticket) => {
+                Wait::Forgotten(ticket) if *ticket <= exchanged => {
                     if prepared::is_worth_keeping(&snapshot, PreparedKey { writer, id })? {
                         let forgotten = &self.channel.coordinator.forgotten;
                         forgotten.lock().insert((writer, id));
