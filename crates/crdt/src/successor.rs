@@ -107,7 +107,17 @@ impl Document {
         let seen = self
             .proven_cells()
             .filter(|it| it.column.is_user() && self.was_seen_by_delete(it));
-        let digests = BTreeSet::from_iter(seen.map(|cell| cell.version.digest()));
+        let mut digests = BTreeSet::from_iter(seen.map(|cell| cell.version.digest()));
+        // A digest stands for a whole transaction, of which the delete may have left one listed value.
+        let is_left =
+            |it: &&Cell| it.column.is_user() && !it.erased && !self.was_seen_by_delete(it);
+        for source in self
+            .proven_cells()
+            .filter(is_left)
+            .flat_map(|it| it.version.sources())
+        {
+            digests.remove(&source.digest());
+        }
         let delete = self.cell(ColumnId::DELETED).map(|cell| cell.version);
         let delete = Cell {
             scope,
