@@ -186,12 +186,20 @@ impl Want {
         Some(Answer::Has { is_here })
     }
 
-    fn is_worth_asking(&self, id: BlobId, link_id: LinkId, link: &Link) -> bool {
+    /// `keeper` is this node, if it is one.
+    fn is_worth_asking(
+        &self,
+        id: BlobId,
+        (link_id, link): (LinkId, &Link),
+        keeper: Option<NodeId>,
+    ) -> bool {
         // The bytes may have stayed with a depot of a scope that the row has left, and its cells here do not say which.
         let has_moved = self.scopes.iter().any(|it| !id.row.row.is_born_in(*it));
         let holds_row = link.holds_any(&self.scopes) || (has_moved && link.is_depot);
         let is_author = self.author == Some(link.peer);
-        let is_likely = is_author || (holds_row && (link.is_hub() || self.is_author_gone));
+        let has_no_author_to_ask =
+            self.is_author_gone || (keeper.is_some() && self.author == keeper);
+        let is_likely = is_author || (holds_row && (link.is_hub() || has_no_author_to_ask));
         let is_possible = is_author || holds_row || self.scopes.is_empty();
         for fetch in self.fetches() {
             match fetch.purpose {
@@ -323,9 +331,11 @@ impl State {
             return;
         }
         if !want.answers.contains_key(&link_id) {
+            let keeper = self.role.is_keeper.then_some(self.node);
             if let Some(answer) = want.foresee(id, link) {
                 want.answers.insert(link_id, answer);
-            } else if (want.is_worth_asking(id, link_id, link) || want.doubts_offer(id, link))
+            } else if (want.is_worth_asking(id, (link_id, link), keeper)
+                || want.doubts_offer(id, link))
                 && !(is_background && link.is_silent)
             {
                 want.answers.insert(link_id, Answer::Awaited);
@@ -334,7 +344,7 @@ impl State {
                     search: want.search,
                     hops_left: MAX_HOPS,
                     is_background,
-                    keeper: self.role.is_keeper.then_some(self.node),
+                    keeper,
                     author: want.author,
                     write: want.write,
                 }));
