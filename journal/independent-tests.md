@@ -48,7 +48,6 @@ Those three look like documented behaviour, and were not traced.
 ## Leads
 
 - A private copy stays behind when its parent moves. Dropping a sum that a `USING` has read lists a needless `update_update`. A large late text is listed even if its `USING` leaves it as it is.
-- Undoing a delete does not bring back the row's listed lost updates. A late child is stranded after a delete, its undo and a move. `INSERT ... SELECT` with a `DELETE` lists a peer's delete as `schema`.
 - `coalesce((SELECT ...), qty)` adds to a `sum_or_set`. A tablet lists a broken check if its function looks for a row of another scope. After `unset_scope`, a restored tablet's edit is only listed.
 - A returned spare's attachment may have lost its bytes, and then replaces a readable one. That is listed. Nobody has tried two full depots that take back one spare, or a quota that runs out between two pieces of a batch.
 - Each was seen once: a `foreign_key` conflict vanished in an upgrade from 0.3.0, and a hub stayed held back after one from 0.1.0. A check of 0.4.0 that passes collated text to a function failed in a dump's restore.

@@ -38,3 +38,20 @@ def second_delete_is_not_listed_for_an_insert_that_has_only_read_the_greatest_ke
     delete = "DELETE FROM stock WHERE id = 1"
     depot = work_apart(f, STOCK, delete, [f"INSERT INTO stock SELECT max(id) + 1, 1 FROM stock; {delete}"])
     f.expect(entries(depot) == "[]", f"only-losses: {entries(depot)}")
+
+
+def overwrite_and_delete(f, using):
+    depot = work_apart(f, STOCK, "UPDATE stock SET note = 'cracked' WHERE id = 1",
+                       [f"ALTER TABLE stock ALTER note TYPE text USING {using}", "UPDATE stock SET note = 'sound'", "DELETE FROM stock"])
+    f.expect("cracked" in entries(depot), f"kept-or-listed: nobody has seen the late value, and the lists have {entries(depot)}")
+
+
+@expected_failure
+@case("loss", "SCHEMA-500")
+def late_update_of_a_rewritten_column_is_listed_after_a_later_update_and_a_delete(f):
+    overwrite_and_delete(f, "note || id")
+
+
+@case("held", "SCHEMA-500")
+def late_update_of_a_converted_column_is_listed_after_a_later_update_and_a_delete(f):
+    overwrite_and_delete(f, "note")
