@@ -89,7 +89,7 @@ def photograph_that_its_tablet_deleted_in_a_former_scope_outlasts_it(f):
 @case("held", "CORE-130")
 def damaged_photograph_of_a_moved_and_deleted_row_is_not_owed_for_ever(f):
     _, tablet = change_before_the_bytes_come(f, [MOVE, DELETE])
-    flip_a_bit(files(tablet)[0])
+    flip_a_bit(next(it for it in files(tablet) if it.suffix != ".kept"))
     deliver(f, tablet)
     tablet.stop()
 

@@ -158,7 +158,9 @@ impl Exchange {
             let orphan = orphan(record, scope);
             // On a full disk the record alone must do.
             _ = self.store.blobs().keep(&[(id, encode(&orphan).into())]);
-            self.state.lock().custody.set(id, Some(orphan));
+            let mut state = self.state.lock();
+            state.custody.set(id, Some(orphan));
+            (state.wake_tender)();
         }
         Ok(())
     }
@@ -279,8 +281,9 @@ impl Exchange {
         for offer in offers {
             let scope = offer.written_at.map_or(ScopeId::GLOBAL, |dot| dot.scope);
             let author = snapshot.node_of(offer.version.author, scope)?;
-            is_needed |=
-                offer.is_orphan || is_removed_by_peer(snapshot, id, offer.version, author)?;
+            is_needed |= offer.is_orphan
+                || self.may_have_undone(author)
+                || is_removed_by_peer(snapshot, id, offer.version, author)?;
         }
         is_needed &= snapshot.history_refers_to(&id)?;
         for copy in self.wanted_copies(id) {

@@ -379,7 +379,7 @@ impl Exchange {
         let mut lacking_heir = None;
         if reference.is_none() {
             self.keep_if_withdrawn(&snapshot, id, stored)?;
-            let known = self.state.lock().custody.get(id).or(stored);
+            let known = self.state.lock().custody.get_or(id, stored);
             if let Some(record) =
                 known.filter(|it| it.stage == Stage::Owed && it.dropped_at.is_none())
             {
@@ -420,7 +420,7 @@ impl Exchange {
         } else if is_here && reference.is_some_and(|it| it.is_attachment) {
             chores.writes.put(records::key(STORED, id), &());
         }
-        let known = state.custody.get(id).or(stored);
+        let known = state.custody.get_or(id, stored);
         let record = match reference {
             _ if chores.is_dropping && known.is_some_and(|it| it.dropped_at.is_some()) => known,
             Some(reference) if reference.is_attachment && !is_kept => {
@@ -501,7 +501,12 @@ impl Exchange {
     ) -> Result<bool> {
         let key = records::key(ARRIVED, id);
         let arrival = records::read(snapshot, &key)?;
-        if is_referenced || cause == Cause::Merged {
+        let is_for_history =
+            matches!(cause, Cause::Arrived { .. }) && self.state.lock().is_offered(id);
+        if is_referenced
+            || cause == Cause::Merged
+            || (is_for_history && snapshot.history_refers_to(&id)?)
+        {
             chores.writes.delete(key);
         } else if let Cause::Arrived {
             from,

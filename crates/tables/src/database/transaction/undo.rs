@@ -242,7 +242,10 @@ impl Transaction {
                 work.has_gap |= !applied.is_whole;
                 work.positions.insert(applied.position);
                 work.entries.push(entry);
-            } else if has_remainder && !self.has_undone(undone::key_of_restored(entry.key))? {
+            } else if has_remainder
+                && entry.operation != Operation::Insert
+                && !self.has_undone(undone::key_of_restored(entry.key))?
+            {
                 work.has_gap |= !applied.is_whole;
                 work.is_remainder = true;
                 work.entries.push(entry);
@@ -328,15 +331,13 @@ impl Undo<'_> {
         let (catalog, snapshot) = (self.by.catalog(), self.by.snapshot());
         let table_of =
             |it: &HistoryEntry| catalog.table(it.key.table.0).filter(|it| !it.is_local());
-        let stays_deleted = |it: &HistoryEntry| match it.operation {
-            Operation::Delete => table_of(it).is_none(),
+        let loses_values = |it: &HistoryEntry| match it.operation {
+            Operation::Delete => it.is_partial || table_of(it).is_none(),
+            Operation::Update => drops_values(&catalog, it),
             other => other == Operation::DeleteOfUnknownRow,
         };
-        let keeps_copies = has_gap || entries.iter().any(stays_deleted);
-        let deletes = entries
-            .iter()
-            .filter(|it| it.operation == Operation::Delete);
-        let refilled = BTreeSet::from_iter(deletes.map(|it| it.key.table));
+        let keeps_copies = has_gap || entries.iter().any(loses_values);
+        let refilled = refilled_tables(&catalog, entries);
         let mut rows = 0;
         for entry in entries {
             self.by.reader.interrupt.check()?;
@@ -345,7 +346,7 @@ impl Undo<'_> {
                 continue;
             };
             rows += u64::from(match entry.operation {
-                Operation::Insert if keeps_copies && !refilled.contains(&entry.key.table) => {
+                Operation::Insert if keeps_copies && !refilled.contains(&entry.key.table.0) => {
                     self.shortfalls.note(Shortfall::PossibleCopy, entry.key);
                     false
                 }
@@ -563,6 +564,42 @@ impl Undo<'_> {
                 Locked::Deleted | Locked::WrittenHere | Locked::Skipped => None,
             },
         )
+    }
+}
+
+/// Whether an update is the drop of a column in which its row had a value.
+fn drops_values(catalog: &Catalog, update: &HistoryEntry) -> bool {
+    let mut erased = update
+        .values
+        .iter()
+        .filter(|it| it.old.is_some() && it.new.is_none());
+    erased.any(|it| {
+        let mut columns = catalog.columns_ever(update.key.table.0);
+        columns.any(|(column, is_dropped)| is_dropped && column.storage.cell == it.column)
+    })
+}
+
+/// The tables in which a transaction has both deleted and inserted, and those whose inserted rows may descend from theirs.
+fn refilled_tables(catalog: &Catalog, entries: &[HistoryEntry]) -> BTreeSet<Oid> {
+    let [inserted, deleted] = [Operation::Insert, Operation::Delete].map(|operation| {
+        let entries = entries.iter().filter(|it| it.operation == operation);
+        BTreeSet::from_iter(entries.map(|it| it.key.table.0))
+    });
+    let mut refilled = &inserted & &deleted;
+    loop {
+        let has_parent = |table: &&Arc<Table>| {
+            let parents = table.foreign_keys().map(|(_, key)| key.parent);
+            parents
+                .chain(scopes::parent_tables(table))
+                .any(|it| refilled.contains(&it))
+        };
+        let mut others = inserted
+            .difference(&refilled)
+            .filter_map(|it| catalog.table(*it));
+        let Some(child) = others.find(has_parent) else {
+            return refilled;
+        };
+        refilled.insert(child.oid);
     }
 }
 
