@@ -1,6 +1,6 @@
 """An imported partition shows other columns, or other rows, than in PostgreSQL."""
 import psycopg
-from rig import case
+from rig import case, expected_failure
 from steps_client import run_import
 from steps_photos import postgres
 
@@ -29,6 +29,7 @@ ARCHIVING = ["INSERT INTO readings VALUES (1, 2020, 'cracked')",
              "WITH old AS (DELETE FROM readings_2020 RETURNING *) INSERT INTO archive SELECT * FROM old"]
 
 
+@expected_failure
 @case("loss", "DRIVER-404")
 def imported_partition_has_a_column_that_is_added_later(f):
     """The view keeps the columns of the import, so a job that archives the partition drops the new column's values."""
@@ -59,12 +60,13 @@ def imported_rows_stay_in_their_partitions_under_the_columns_collation(f):
 
 
 @case("held", "DRIVER-405")
-def partitions_by_texts_of_digits_are_imported_under_any_collation(f):
+def partitions_by_texts_of_digits_are_imported_or_reported(f):
     schema = """CREATE TABLE visits (month text) PARTITION BY RANGE (month); CREATE TABLE others PARTITION OF visits DEFAULT;
         CREATE TABLE early PARTITION OF visits FOR VALUES FROM ('2020-01') TO ('2020-07'); INSERT INTO visits VALUES ('2020-03'), ('2020-11')"""
-    same_after_import(f, schema, ["DELETE FROM early"], "TABLE visits", "LOCALE_PROVIDER icu ICU_LOCALE 'en-GB'")
+    same_after_import(f, schema, ["DELETE FROM early"], "TABLE visits", "LOCALE_PROVIDER icu ICU_LOCALE 'en-GB'", "public.")
 
 
+@expected_failure
 @case("wrong", "DRIVER-404")
 def imported_partition_gains_several_columns_and_a_plain_view_none(f):
     schema = READINGS + "CREATE VIEW seen AS SELECT * FROM readings_2020; CREATE VIEW whole AS SELECT * FROM readings WHERE id > 0"

@@ -25,11 +25,15 @@ const TABLES: &str = "
         SELECT a.attrelid, a.attnum AS number, a.attname::text AS name,
                CASE WHEN base.typnamespace = 'pg_catalog'::regnamespace AND base.typname !~ '^_?reg'
                     THEN format_type(base.oid, coalesce(d.modifier, a.atttypmod))
+                    WHEN element.typnamespace = 'pg_catalog'::regnamespace AND element.typname !~ '^(_|reg)'
+                    THEN format_type(e.base, e.modifier) || '[]'
                     WHEN base.typcategory = 'A' THEN 'text[]'
                     ELSE 'text' END AS type
         FROM pg_attribute a
         LEFT JOIN domains d ON d.oid = a.atttypid
         JOIN pg_type base ON base.oid = coalesce(d.base, a.atttypid)
+        LEFT JOIN domains e ON e.oid = base.typelem
+        LEFT JOIN pg_type element ON element.oid = e.base
         WHERE a.attnum > 0 AND NOT a.attisdropped AND (a.attrelid, a.attname::text) NOT IN (
             SELECT objoid, rule ->> 1 FROM pg_seclabel, jsonb_array_elements(label::jsonb) rule
             WHERE provider = 'siding' AND rule ->> 0 = 'attachment')

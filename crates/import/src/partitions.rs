@@ -19,7 +19,7 @@ struct Partition {
     columns: String,
     /// What its rows meet, with the bounds of those above it.
     condition: String,
-    /// Whether those are words that the database's collation orders. Digits and hyphens are in the order of their bytes anyway.
+    /// Whether those are texts that the database's collation orders.
     has_collated_bounds: bool,
     /// Those that it does not share with its parent.
     unique_indexes: Vec<UniqueIndex>,
@@ -45,7 +45,7 @@ pub(crate) fn add_steps(
             EXISTS (SELECT FROM pg_partition_ancestors(parentrelid) above (id) JOIN pg_partitioned_table ON partrelid = id
                     JOIN pg_inherits ON inhparent = id JOIN pg_class ON oid = inhrelid
                     WHERE partstrat = 'r' AND {DEFAULT_COLLATION} = ANY (partcollation) AND NOT (SELECT is_by_bytes FROM {DATABASE})
-                    AND regexp_replace(pg_get_expr(relpartbound, oid), $$'[-0123456789]*'$$, '', 'g') ~ $$'$$) AS has_collated_bounds,
+                    AND pg_get_expr(relpartbound, oid) ~ $$'$$) AS has_collated_bounds,
             (SELECT relname FROM pg_class WHERE oid = relid AND NOT isleaf) AS name_if_parent,
             (SELECT string_agg(quote_ident(attname), ', ' ORDER BY attnum) FROM pg_attribute
              WHERE attrelid = relid AND attnum > 0 AND NOT attisdropped) AS columns,

@@ -20,7 +20,6 @@ mod literals;
 mod materialized;
 mod naming;
 mod object;
-mod partitions;
 mod recheck;
 mod rename;
 mod routine;

@@ -47,7 +47,7 @@ impl Node {
         own.map_or(0, |it| it.has_scopes_since())
     }
 
-    /// Waits a little for the rows that are crossing. A held batch would not come of waiting, nor that of a dead peer.
+    /// Waits a little for the rows that are crossing. A held batch would not come of waiting, nor that of a peer which is silent already.
     fn keeps_receiving_from(&self, peer: NodeId) -> bool {
         let mut connections = self.connections().into_iter();
         let Some(connection) = connections.find(|it| it.peer == peer) else {
@@ -56,14 +56,15 @@ impl Node {
         let ticket = connection.session.ask();
         connection.wake();
         let began = Instant::now();
-        let mut received_at = began;
+        let mut received_at = None;
         while !connection.session.is_answered(ticket) {
             let status = connection.status();
             let is_alive = connection.line.reading().heard_at.elapsed() < LONGEST_PAUSE;
             if is_alive && status.receiving.is_some() && !status.holding_back {
-                received_at = Instant::now();
-            } else if received_at.elapsed() > LONGEST_PAUSE {
-                return false;
+                received_at = Some(Instant::now());
+            } else if received_at.unwrap_or(began).elapsed() > LONGEST_PAUSE {
+                // A backlog that the link has cut short has not arrived.
+                return received_at.is_some() && !status.holding_back;
             }
             if began.elapsed() > ROWS_PATIENCE {
                 return true;

@@ -205,7 +205,6 @@ impl Runner {
                     return self.fail_or_skip(error, *if_not_exists);
                 }
                 self.add_column(table.oid, column)?;
-                self.add_to_partitions(table, &column.name)?;
                 let constraints =
                     constraint::in_order_of_creation(column.constraints.iter().collect());
                 constraints
