@@ -1,4 +1,4 @@
-# DRIVER-406: a repeated attachment won
+# DRIVER-406: a repeated attachment won (open)
 
 **Found by** an independent model-run test of clients.
 
@@ -6,10 +6,8 @@
 
 **Cause.** [PHOTO-2](photo-2-writing-a-lost-value-again.md) takes the same bytes for a repair whenever the node has no sound copy.
 
-**Fix.** On a tablet, an `UPDATE` that sets other columns too only repeats another node's attachment, unless that is damaged there or listed as lost.
+**What failed.** A tablet's `UPDATE` that sets other columns too was taken only to repeat another node's attachment, unless that was known to be damaged or lost.
+The wrong guess was that another node then has the bytes. An independent model-run test let the author die first, and the save dropped the only copy (TOOLS-433). That is worse, so it was undone.
+A fix must keep the bytes in custody without writing the cell.
 
-**Tests.** `--case DRIVER-406`.
-
-**Cost.** Such a save no longer repairs a loss that the tablet has not heard of. The row stays listed, and an `UPDATE` of that column alone repairs it.
-
-**What is left.** The bytes are still written anew by the tablet that took the photograph and has evicted it, and by a depot that lacks it, since they may be the only copy. No test shows that.
+**Tests.** `--case DRIVER-406` is an expected failure, and `--case TOOLS-433` passes.

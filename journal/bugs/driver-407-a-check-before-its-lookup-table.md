@@ -1,4 +1,4 @@
-# DRIVER-407: a check was imported before the rows that it reads
+# DRIVER-407: a check was imported before the rows that it reads (open)
 
 **Found by** an independent model-run test of the import.
 
@@ -6,10 +6,9 @@
 
 **Cause.** Checks came with their tables, and the other table was still empty.
 
-**Fix.** A table's check that calls a user's function is added after the rows.
+A function that uses a bare name fails in the same way, since the import's search path is empty (TOOLS-430).
 
-**Tests.** `--case DRIVER-407`.
+**What failed.** Checks that call a user's function were added after the rows. An independent model-run test then found two imports that had worked and now failed:
+`pg_dump` puts some such checks off itself (TOOLS-431), and a check that counts its table's rows saw its own (TOOLS-432). It was undone.
 
-**Cost.** Such a table is read once more.
-
-**What is left.** A domain's check is not put off. No test shows that.
+**Tests.** DRIVER-407 and TOOLS-430 have expected failures. The cases of TOOLS-431 and 432 pass.

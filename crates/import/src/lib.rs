@@ -80,9 +80,6 @@ impl Import {
         let mut before = dump::steps(&source.dump(Section::BeforeRows, &tables)?);
         let mut after = dump::steps(&source.dump(Section::AfterRows, &tables)?);
         before.extend(source.owners_of_definers()?);
-        let [drops, additions] = source.checks_to_put_off()?;
-        before.extend(drops);
-        after.extend(additions);
         let mut partitioned = Vec::new();
         for table in tables.iter().filter(|table| table.partitions.is_some()) {
             partitioned.push((

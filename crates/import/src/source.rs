@@ -237,29 +237,6 @@ impl Source {
         )
     }
 
-    /// The steps that drop the checks which call a user's function, and those that add them again. Such a function may read a
-    /// table whose rows are yet to come.
-    pub fn checks_to_put_off(&self) -> Result<[Vec<crate::dump::Step>; 2]> {
-        let steps = |sql: &str| {
-            self.rows(&format!(
-                "SELECT format('check constraint %s %s', conrelid::regclass, conname) AS object, false AS is_required,
-                        format({}, conrelid::regclass, conname, pg_get_constraintdef(c.oid), obj_description(c.oid, 'pg_constraint')) AS sql
-                 FROM pg_constraint c JOIN pg_class t ON t.oid = conrelid
-                 WHERE contype = 'c' AND convalidated AND relkind IN ('r', 'p') AND NOT relispartition AND relpersistence <> 't'
-                     AND EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_constraint'::regclass AND objid = c.oid
-                                 AND refclassid = 'pg_proc'::regclass)
-                 ORDER BY c.oid",
-                literal(sql)
-            ))
-        };
-        Ok([
-            steps("ALTER TABLE IF EXISTS %s DROP CONSTRAINT %I")?,
-            steps(
-                "ALTER TABLE %1$s ADD CONSTRAINT %2$I %3$s; COMMENT ON CONSTRAINT %2$I ON %1$s IS %4$L",
-            )?,
-        ])
-    }
-
     /// Each sequence's name, with the arguments of its `setval`.
     pub fn sequence_positions(&self) -> Result<Vec<(String, i64, bool)>> {
         let list = format!("SELECT c.oid::regclass FROM {USERS_RELATIONS} AND c.relkind = 'S'");

@@ -57,14 +57,6 @@ impl Snapshot {
         Ok(Some(RowId::named(&parts)))
     }
 
-    /// The node that wrote the blob which its row shows.
-    pub fn author_of_blob(&self, id: BlobId) -> Result<Option<NodeId>> {
-        match self.shown_write(id)? {
-            Some(write) => self.node_of(write.author, siding_crdt::ScopeId::GLOBAL),
-            None => Ok(None),
-        }
-    }
-
     /// The newest write of the blob among the cells that queries see. One that has been overwritten
     /// since a move stays behind in the old scope, and does not count.
     fn shown_write(&self, id: BlobId) -> Result<Option<Version>> {

@@ -311,25 +311,6 @@ pub(crate) fn would_restore(old: &Value, new: &Value) -> bool {
     !is_same_blob && !blobs.verify(&id).unwrap_or(false)
 }
 
-/// Whether `value` is another node's attachment, of which no damage or loss is known.
-pub(crate) fn is_kept_elsewhere(
-    value: &Value,
-    stored: &siding_store::Snapshot,
-    this_node: siding_store::NodeId,
-) -> Result<bool> {
-    let (Value::Large(large), Some((blobs, id))) = (value, stored_blob(value)) else {
-        return Ok(false);
-    };
-    if !Source::of(large).is_attachment
-        || blobs.is_damaged(&id)
-        || stored.loss_id(id).map_err(from_store)?.is_some()
-    {
-        return Ok(false);
-    }
-    let author = stored.author_of_blob(id).map_err(from_store)?;
-    Ok(author.is_some_and(|it| it != this_node))
-}
-
 /// The committed blob that a lazy value is read from.
 fn stored_blob(value: &Value) -> Option<(&Blobs, BlobId)> {
     let Value::Large(large) = value else {

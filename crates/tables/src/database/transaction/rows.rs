@@ -99,11 +99,10 @@ fn let_go_of_bytes(table: &Table, values: &mut [Value], stand_ins: Vec<(usize, V
 
 /// An application that writes back what it read has not changed a large value, so `new` gets the old
 /// one. But if that is lost or damaged here, the same bytes are its repair, and must be written like
-/// any others, unless it `is_repeated` at its position. Returns the positions of those.
+/// any others. Returns the positions of those.
 fn reuse_large_values(
     old: &[Value],
     new: &mut [Value],
-    is_repeated: impl Fn(usize) -> Result<bool>,
     context: &dyn Context,
 ) -> Result<Vec<usize>> {
     let mut restored = Vec::new();
@@ -111,7 +110,7 @@ fn reuse_large_values(
         if !old.is_lazy() || !old.is_identical(new) {
             continue;
         }
-        if !large::would_restore(old, new) || is_repeated(position)? {
+        if !large::would_restore(old, new) {
             new.clone_from(old);
             continue;
         }
@@ -265,16 +264,7 @@ impl Transaction {
             };
         }
 
-        // A tablet lacks most attachments, and a row that is saved whole repairs none of those.
-        let is_repeated = |position: usize| {
-            let is_saved_whole =
-                set.repeated.contains(&position) && set.repeated.len() + set.replaced.len() > 1;
-            let this_node = self.database().store().node();
-            Ok(is_saved_whole
-                && self.is_on_tablet()?
-                && large::is_kept_elsewhere(&row.values[position], &self.stored(), this_node)?)
-        };
-        let restored = reuse_large_values(&row.values, values, is_repeated, context)?;
+        let restored = reuse_large_values(&row.values, values, context)?;
         self.complete(table, Some(row), values, context)?;
         if let Some(write) = self.own_write(table, row.id)
             && Some(write.tick) != row.tick
