@@ -14,6 +14,6 @@
 **The fix of 404 was undone.** It had `ADD COLUMN` extend the partitions' views. After a rename, a write to a partition then went to the wrong column (DRIVER-434). It also took its locks in the
 opposite order to clients' (DRIVER-442), and did not survive a fork (DRIVER-439). Without it such a write fails with `42703`. The cases of 404 and 439, and one of 434, are expected to fail.
 
-**A wrong guess.** The fix of 405 spared bounds of digits and hyphens, but the values need not be digits (DRIVER-435). Those are left out too. The control that demanded their import now accepts the report.
+**A wrong guess.** The fix of 405 spared bounds of digits and hyphens, but the values need not be digits (DRIVER-435). Those are left out too. The control that demanded their import now accepts the report. A model that had not written that change agreed.
 
 **Cost.** A table that is partitioned by months as text gets no views, unless its collation is explicit or by bytes.

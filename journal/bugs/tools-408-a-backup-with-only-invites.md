@@ -13,3 +13,4 @@
 **Cost.** If none of those invites was ever used, it needs `siding skip-absent-peers`, and says so.
 
 **What is left.** A backup from before any invite: [OPS-30](ops-30-a-backup-that-knows-no-member.md).
+And the wait for invited nodes ends with the first other member, even a revoked or a new one (`--case TOOLS-437`, expected to fail). To wait for every open invite would stop each restore of a fleet with a spare one.

@@ -14,3 +14,8 @@
 A new keeper's question through a relay that lacks the attachment has the same effect.
 
 **What is left.** Between such a keeper's restore and its question, the tablet cannot know. That is [PROM-3](../../README.md#known-issues).
+
+**TOOLS-435.** A keeper that had been made a tablet before its revocation was passed over. Every node that was ever a full depot now counts (`--case TOOLS-435`).
+
+**TOOLS-434** is the cost above, and is expected to fail: in the sync mode `rows`, the departure of another region's depot leaves `reached_depot()` false. To skip depots that never held the tablet's scopes
+would be wrong for a row that has moved to theirs.

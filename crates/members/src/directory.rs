@@ -123,7 +123,7 @@ impl Directory {
                 changes_census |= self.listing.policies.insert(member.node, policy) != Some(policy);
             }
         }
-        let depots = members.iter().filter(|it| it.role().is_depot());
+        let depots = members.iter().filter(|it| it.was_depot());
         let depots = Vec::from_iter(depots.map(|it| it.node));
         let standing = roster.standing(members, own)?.into_iter();
         let mut standing = BTreeMap::from_iter(standing.map(|it| (it.node, it)));

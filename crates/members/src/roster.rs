@@ -88,6 +88,11 @@ impl Member {
         self.joined_at.max(changed_at)
     }
 
+    /// A full depot that has been made a tablet may have signed receipts, and still has its attachments in custody.
+    pub fn was_depot(&self) -> bool {
+        self.role().is_depot() || self.ever_held == ScopeSet::Everything
+    }
+
     /// Only a full depot may, since the schema says where the rows of every scope go.
     pub fn may_change_schema(&self) -> bool {
         self.role().does_chores()

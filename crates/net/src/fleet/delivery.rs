@@ -260,7 +260,7 @@ impl Node {
         let key = local::restored_key(peer);
         let is_known = local::read(&self.store, &key).is_ok_and(|known| known == Some(run));
         let member = self.authority.member(peer);
-        if member.is_some_and(|it| it.role().is_depot()) && !is_known {
+        if member.is_some_and(|it| it.was_depot()) && !is_known {
             // If the doubt is lost in a crash, the keeper's incarnation brings it back.
             self.replica.blobs().doubt_keeper(peer);
             _ = local::write(&self.store, &key, &run);

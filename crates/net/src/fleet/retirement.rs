@@ -5,7 +5,7 @@
 use std::time::{Duration, Instant};
 
 use siding_members::{Error, Member};
-use siding_store::{NodeId, ScopeSet};
+use siding_store::NodeId;
 
 use crate::Result;
 use crate::node::Node;
@@ -18,11 +18,9 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(4);
 impl Node {
     /// Fails if `peer`, which the operator has called `name`, is a depot that may have the last copy of something.
     pub fn check_retirement(&self, peer: NodeId, name: &str) -> Result<()> {
-        // A full depot that has been made a tablet still has its attachments in custody.
-        let was_depot = |it: &Member| it.role().is_depot() || it.ever_held == ScopeSet::Everything;
         let leaving = self.authority.member(peer);
         let Some(leaving) =
-            leaving.filter(|it| peer != self.id && it.shut_out.is_none() && was_depot(it))
+            leaving.filter(|it| peer != self.id && it.shut_out.is_none() && it.was_depot())
         else {
             return Ok(());
         };
