@@ -33,6 +33,7 @@ use crate::database::locks::{RowLock, Subject, TableLock, Wait};
 use crate::database::upkeep::late_default;
 use crate::derive::undone;
 use crate::errors::from_store;
+use crate::read::locator::Locator;
 use crate::read::set_aside::Duplicates;
 use crate::read::snapshot::Snapshot;
 use crate::schema::catalog::{Catalog, Oid, ScopeRule, Table};
@@ -59,7 +60,7 @@ struct Undo<'a> {
 #[derive(Clone)]
 pub(super) enum Record {
     Done,
-    RestoredAs(RowId),
+    RestoredAs(RowKey),
     /// So much of a tally has come back with its row.
     Amount(Numeric),
     /// This other transaction has deleted that row too.
@@ -186,6 +187,27 @@ impl Transaction {
         Ok(())
     }
 
+    /// What the commit is to record. A row that has come back gets another id if the transaction has moved it since.
+    pub(super) fn records_of_undo(&self, latest: &Snapshot) -> Result<Vec<(RowKey, Record)>> {
+        let state = self.state.lock();
+        let mut records = Vec::from_iter(state.undone.iter().map(|(key, it)| (*key, it.1.clone())));
+        drop(state);
+        let (catalog, mut locator) = (latest.catalog(), None);
+        for (_, record) in &mut records {
+            if let Record::RestoredAs(key) = record
+                && let Some(table) = catalog.table(key.table.0)
+                && latest.version(table, key.row)?.is_some()
+            {
+                let locator = locator
+                    .get_or_insert_with(|| Locator::new(catalog, latest, Default::default()));
+                // If the row has no place, it is for the commit to say so.
+                let location = locator.under(table, key.row).ok();
+                *key = location.and_then(|it| it.parent).unwrap_or(*key);
+            }
+        }
+        Ok(records)
+    }
+
     fn has_undone(&self, record: RowKey) -> Result<bool> {
         let is_own = self.state.lock().undone.contains_key(&record);
         Ok(is_own || undone::has(&self.latest().stored, record)?)
@@ -194,8 +216,8 @@ impl Transaction {
     /// The id under which an undo has put the deleted `row` back.
     fn restored_as(&self, row: RowKey) -> Result<Option<RowId>> {
         let record = undone::key_of_restored(row);
-        if let Some((_, Record::RestoredAs(new_id))) = self.state.lock().undone.get(&record) {
-            return Ok(Some(*new_id));
+        if let Some((_, Record::RestoredAs(new))) = self.state.lock().undone.get(&record) {
+            return Ok(Some(new.row));
         }
         undone::restored_as(&self.latest().stored, row)
     }
@@ -220,7 +242,10 @@ impl Transaction {
                 work.has_gap |= !applied.is_whole;
                 work.positions.insert(applied.position);
                 work.entries.push(entry);
-            } else if has_remainder && !self.has_undone(undone::key_of_restored(entry.key))? {
+            } else if has_remainder
+                && entry.operation != Operation::Insert
+                && !self.has_undone(undone::key_of_restored(entry.key))?
+            {
                 work.has_gap |= !applied.is_whole;
                 work.is_remainder = true;
                 work.entries.push(entry);
@@ -306,15 +331,13 @@ impl Undo<'_> {
         let (catalog, snapshot) = (self.by.catalog(), self.by.snapshot());
         let table_of =
             |it: &HistoryEntry| catalog.table(it.key.table.0).filter(|it| !it.is_local());
-        let stays_deleted = |it: &HistoryEntry| match it.operation {
-            Operation::Delete => table_of(it).is_none(),
+        let loses_values = |it: &HistoryEntry| match it.operation {
+            Operation::Delete => it.is_partial || table_of(it).is_none(),
+            Operation::Update => drops_values(&catalog, it),
             other => other == Operation::DeleteOfUnknownRow,
         };
-        let keeps_copies = has_gap || entries.iter().any(stays_deleted);
-        let deletes = entries
-            .iter()
-            .filter(|it| it.operation == Operation::Delete);
-        let refilled = BTreeSet::from_iter(deletes.map(|it| it.key.table));
+        let keeps_copies = has_gap || entries.iter().any(loses_values);
+        let refilled = refilled_tables(&catalog, entries);
         let mut rows = 0;
         for entry in entries {
             self.by.reader.interrupt.check()?;
@@ -323,7 +346,7 @@ impl Undo<'_> {
                 continue;
             };
             rows += u64::from(match entry.operation {
-                Operation::Insert if keeps_copies && !refilled.contains(&entry.key.table) => {
+                Operation::Insert if keeps_copies && !refilled.contains(&entry.key.table.0) => {
                     self.shortfalls.note(Shortfall::PossibleCopy, entry.key);
                     false
                 }
@@ -453,7 +476,8 @@ impl Undo<'_> {
         self.restore_late_cells(table, row, delete)?;
         self.dismiss_applied_updates(table, delete)?;
         self.by.restore_marks(table, (row, &values), delete)?;
-        self.by.record_undone(record, Record::RestoredAs(row))?;
+        self.by
+            .record_undone(record, Record::RestoredAs(table.key(row)))?;
         if let Some(other) = self.other_deletes.get(&delete.key) {
             let record = Record::OtherDelete(delete.key, *other);
             self.by
@@ -543,6 +567,42 @@ impl Undo<'_> {
     }
 }
 
+/// Whether an update is the drop of a column in which its row had a value.
+fn drops_values(catalog: &Catalog, update: &HistoryEntry) -> bool {
+    let mut erased = update
+        .values
+        .iter()
+        .filter(|it| it.old.is_some() && it.new.is_none());
+    erased.any(|it| {
+        let mut columns = catalog.columns_ever(update.key.table.0);
+        columns.any(|(column, is_dropped)| is_dropped && column.storage.cell == it.column)
+    })
+}
+
+/// The tables in which a transaction has both deleted and inserted, and those whose inserted rows may descend from theirs.
+fn refilled_tables(catalog: &Catalog, entries: &[HistoryEntry]) -> BTreeSet<Oid> {
+    let [inserted, deleted] = [Operation::Insert, Operation::Delete].map(|operation| {
+        let entries = entries.iter().filter(|it| it.operation == operation);
+        BTreeSet::from_iter(entries.map(|it| it.key.table.0))
+    });
+    let mut refilled = &inserted & &deleted;
+    loop {
+        let has_parent = |table: &&Arc<Table>| {
+            let parents = table.foreign_keys().map(|(_, key)| key.parent);
+            parents
+                .chain(scopes::parent_tables(table))
+                .any(|it| refilled.contains(&it))
+        };
+        let mut others = inserted
+            .difference(&refilled)
+            .filter_map(|it| catalog.table(*it));
+        let Some(child) = others.find(has_parent) else {
+            return refilled;
+        };
+        refilled.insert(child.oid);
+    }
+}
+
 /// How long the longest chain of foreign keys from a table is. A cycle ends where it closes.
 fn depth_of(catalog: &Catalog, oid: Oid, depths: &mut BTreeMap<Oid, usize>) -> usize {
     if let Some(depth) = depths.get(&oid) {
@@ -573,7 +633,7 @@ pub(super) fn write_records(
     let mut write = |draft: &mut WriteSet| {
         records.try_for_each(|(key, record)| match record {
             Record::Done => undone::write((key, Value::Bool(true)), writer, draft),
-            Record::RestoredAs(row) => {
+            Record::RestoredAs(RowKey { row, .. }) => {
                 undone::write((key, Value::Uuid(row.0.to_be_bytes())), writer, draft)
             }
             Record::Amount(amount) => undone::write((key, amount.into()), writer, draft),
