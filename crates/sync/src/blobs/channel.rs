@@ -443,12 +443,11 @@ impl BlobChannel {
             return Ok(true);
         }
         let others = state.links.values().filter(|link| link.peer != self.peer);
-        let mut offers = others.flat_map(|link| link.offers.of(id));
         let is_only_passed_on = state.custody.get(id).is_none()
-            && offers.any(|it| {
-                it.written_at
-                    .is_some_and(|dot| rights.read.contains(dot.scope))
-            });
+            && others
+                .flat_map(|link| link.offers.of(id))
+                .filter_map(|offer| offer.written_at)
+                .any(|dot| rights.read.contains(dot.scope));
         drop(state);
         // A depot fetches the attachment of a deleted row for an undo. Its holder decides who may have it.
         if is_only_passed_on && self.exchange.is_depot(&self.peer) && !snapshot.refers_to(&id)? {
