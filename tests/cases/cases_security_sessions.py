@@ -6,6 +6,15 @@ from steps_security import log_in
 from steps_privacy import DEFECTS
 
 
+def is_refused(f, conn, whose, *statements):
+    for sql in statements:
+        try:
+            conn.execute(sql)
+        except psycopg.Error:
+            continue
+        f.expect(False, f"rights: {whose} session has run {sql}")
+
+
 def demote_an_administrator(f, *own_statements):
     depot = f.add("depot")
     depot.run(["CREATE USER leaver SUPERUSER PASSWORD 'leaver'"])
@@ -14,12 +23,7 @@ def demote_an_administrator(f, *own_statements):
             leaver.execute(sql)
         for number, change in enumerate(["ALTER ROLE leaver NOSUPERUSER", "DROP ROLE leaver"]):
             depot.run([change])
-            for sql in ["SELECT siding.create_invite()", f"CREATE USER spare{number} SUPERUSER PASSWORD 'spare'"]:
-                try:
-                    leaver.execute(sql)
-                except psycopg.Error:
-                    continue
-                f.expect(False, f"rights: after {change}, its session has run {sql}")
+            is_refused(f, leaver, f"after {change}, its", "SELECT siding.create_invite()", f"CREATE USER spare{number} SUPERUSER PASSWORD 'spare'")
 
 
 @case("hole", "ACCESS-1")
@@ -38,12 +42,7 @@ def drop_a_reader(f, next_name):
     depot.run([*DEFECTS, "CREATE USER sam PASSWORD 'old'"])
     with log_in(depot, "sam", "old") as dropped:
         depot.run(["DROP USER sam", f"CREATE USER {next_name} SUPERUSER PASSWORD 'new'"])
-        for sql in ["DELETE FROM defects", "SELECT siding.create_invite()"]:
-            try:
-                dropped.execute(sql)
-            except psycopg.Error:
-                continue
-            f.expect(False, f"rights: a dropped reader's session has run {sql}")
+        is_refused(f, dropped, "a dropped reader's", "DELETE FROM defects", "SELECT siding.create_invite()")
 
 
 @case("hole", "ACCESS-2")

@@ -6,35 +6,9 @@ import threading
 import psycopg
 from fleet import PASSWORD
 from rig import answer, case, connect, until
+from steps_queries import outcome, script, session
 
 SMALL = ("--cache-mb", "64", "--memory-mb", "1024")
-
-
-def outcome(conn, sql):
-    """The last statement's rows as `a|b;c|d`, or its tag if it has no columns, or `ERROR sqlstate`."""
-    result = conn.pgconn.exec_(sql.encode())
-    if result.status == psycopg.pq.ExecStatus.FATAL_ERROR:
-        return f"ERROR {(result.error_field(ord('C')) or b'08006').decode()}"
-    if not result.nfields:
-        return result.command_status.decode()
-    cell = lambda r, c: "NULL" if (v := result.get_value(r, c)) is None else bytes(v).decode()  # noqa: E731
-    return ";".join("|".join(cell(r, c) for c in range(result.nfields)) for r in range(result.ntuples))
-
-
-def script(f, conn, *steps):
-    """A step is a statement that must succeed, or a statement and its answer."""
-    for step in steps:
-        if isinstance(step, str):
-            found = outcome(conn, step)
-            f.require(not found.startswith("ERROR"), f"set-up: {step[:200]} gave {found}")
-        else:
-            found = outcome(conn, step[0])
-            f.expect(found == step[1], f"answer {f.report.checks}: got {found[:120]}, not {step[1]}, for {' '.join(step[0].split())}")
-
-
-def session(f, *steps):
-    with connect(f.add("node").port) as conn:
-        script(f, conn, *steps)
 
 
 def copy_in(conn, sql, data):

@@ -1,6 +1,6 @@
 """An upsert or a join that misses a written row, which has left the node's scopes, lets no passing value commit."""
-import psycopg
 from rig import case, connect
+from steps_queries import commit_or_roll_back
 
 JOBS = ["CREATE TABLE jobs (id int PRIMARY KEY, region int NOT NULL, name text UNIQUE)", "SELECT siding.set_scope_column('jobs', 'region')",
         "CREATE TABLE tasks (id int PRIMARY KEY, job int NOT NULL REFERENCES jobs, position int)", "SELECT siding.set_scope_parent('tasks', 'job')",
@@ -15,10 +15,7 @@ def swap(f, region, last_step):
         conn.execute("BEGIN; UPDATE tasks SET position = -1 WHERE id = 1")
         depot.run([f"UPDATE jobs SET region = {region} WHERE id = 1"])
         f.settle()
-        try:
-            conn.execute(f"UPDATE tasks SET position = 1 WHERE id = 2; {last_step}; COMMIT")
-        except psycopg.errors.SerializationFailure:
-            conn.execute("ROLLBACK")
+        commit_or_roll_back(conn, f"UPDATE tasks SET position = 1 WHERE id = 2; {last_step}")
     f.sync()
     tasks = depot.rows("SELECT id, position FROM tasks WHERE id < 3 ORDER BY id")
     f.expect(tasks in ([(1, 2), (2, 1)], [(1, 1), (2, 2)]), f"all-or-nothing: the tasks are {tasks}")

@@ -1,7 +1,7 @@
 """An update that only falls back on a column's old value erases nothing that has merged into its locked row."""
-import psycopg
 from rig import case, connect
 from steps_policies import STOCK, SUM, entries
+from steps_queries import commit_or_roll_back
 
 
 def assign_after_a_merge(f, merged, assignment):
@@ -10,10 +10,7 @@ def assign_after_a_merge(f, merged, assignment):
         conn.execute("BEGIN; UPDATE stock SET opened = true WHERE id = 1 RETURNING *")
         tablet.run([f"UPDATE stock SET {merged} WHERE id = 1"])
         f.settle()
-        try:
-            conn.execute(f"UPDATE stock SET {assignment} WHERE id = 1; COMMIT")
-        except psycopg.errors.SerializationFailure:
-            conn.execute("ROLLBACK")
+        commit_or_roll_back(conn, f"UPDATE stock SET {assignment} WHERE id = 1")
     f.sync()
     return depot
 

@@ -27,7 +27,15 @@ def script(f, conn, *steps):
             f.require(not found.startswith("ERROR"), f"set-up: {step[:200]} gave {found}")
         else:
             found = outcome(conn, step[0])
-            f.expect(found == step[1], f"answer {f.report.checks}: got {found[:120]}, not {step[1]}, for {step[0]}")
+            f.expect(found == step[1], f"answer {f.report.checks}: got {found[:120]}, not {step[1]}, for {' '.join(step[0].split())}")
+
+
+def commit_or_roll_back(conn, sql):
+    """Ends an open transaction with `sql`. Only a serialization failure may stop it."""
+    try:
+        conn.execute(f"{sql}; COMMIT")
+    except psycopg.errors.SerializationFailure:
+        conn.execute("ROLLBACK")
 
 
 def session(f, *steps):
