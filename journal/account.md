@@ -12,8 +12,8 @@ The promises' ids are the review's, and not those of docs/promises.md. `--case` 
 | [Tried and not reproduced](#tried-and-not-reproduced) | 11 | 0 | 0 | 0 | 11 |
 | [Shown to have no fix](#shown-to-have-no-fix) | 9 | 5 | 0 | 3 | 17 |
 | [No bug](#no-bug) | 2 | 1 | 0 | 10 | 13 |
-| [Open, with an expected failure](#open-with-an-expected-failure) | 32 | 14 | 1 | 9 | 56 |
-| [Open, no test](#open-no-test) | 40 | 5 | 18 | 34 | 97 |
+| [Open, with an expected failure](#open-with-an-expected-failure) | 33 | 14 | 1 | 9 | 57 |
+| [Open, no test](#open-no-test) | 39 | 5 | 18 | 34 | 96 |
 | [Not tried](#not-tried) | 33 | 1 | 1 | 1 | 36 |
 | All | 155 | 30 | 25 | 57 | 267 |
 
@@ -130,6 +130,7 @@ The brief asks for it, or PostgreSQL does it too. For the promises this is one m
 | SCHEMA-7 | loss | A cascade takes a twin's child from before 0.4.0 | `cascade_takes_a_child_that_0_3_0_wrote_in_sight_of_twins`, by hand |
 | PROM-3 | loss | `reached_depot()` stays true of a restored depot | `reached_depot_stays_true_while_a_restored_depot_is_out_of_reach`, which by [PROM-3](bugs/prom-3-reached-depot-wrongly-true.md) has no fix. It is fixed for a depot that has shed a scope and taken it on again |
 | STORE-23, 162, 163 | wrong answer | A salvage revives a deleted row | `row_whose_only_delete_is_lost_reaches_a_new_tablet`; [LIMIT-15](bugs/limit-15-a-salvage-revived-a-deleted-row.md) argues that it has no fix |
+| SYNC-42, PROM-100 | loss | An attachment is lost with all its copies | `--case SYNC-42`, `--case PROM-100`. The loss is listed. [SYNC-42](bugs/sync-42-both-keepers-lost.md) has no fix once no node has the bytes. None was tried for [PROM-100](bugs/prom-100-attachment-freed-before-the-log-was-cut.md) |
 | LEFT-6 | wrong answer | A row that is settled twice, or a collected one of 0.1.0, comes back | Fixed for moves from 0.5.0 on (`late_move_revives_a_collected_row_of_0_1_0`, by hand). Settling twice was tried in four ways and did not show it |
 | LEFT-7 | wrong answer | A restored node answers from old data | Fixed after `siding restore`. `tablet_that_is_put_back_by_hand_answers_offline`; [REGION-4](bugs/region-4-new-and-restored-nodes-answered-too-early.md) argues that this has no fix |
 | SYNC-63 | wrong answer | A child stays in its old parent's scope | `child_stays_with_a_collected_parent_after_a_second_rule`; [SYNC-63](bugs/sync-63-child-scoped-by-its-old-parent.md) argues that it has no safe fix |
@@ -182,12 +183,11 @@ The brief asks for it, or PostgreSQL does it too. For the promises this is one m
 
 ## Open, no test
 
-These are known to happen, and no test fails for them. Some have a passing test that asserts the limit. "By design" is no proof that a fix is impossible.
+These are known to happen, and no test fails for them. PROM-320, SCHEMA-5 and LEFT-29 are exceptions, and so is STORE-62 in the next table: they now have expected failures. Some have a passing test that asserts the limit. "By design" is no proof that a fix is impossible.
 
 | row | kind | what | test, page or reason |
 | --- | --- | --- | --- |
 | PROM-14 | loss | A moved late row is lost with its only depot | Mostly fixed (`late_row_is_lost_with_the_only_depot_of_its_new_scope`). Still lost and listed with a large value, with no author, or after 30 days, each with a case: [PROM-14](bugs/prom-14-lost-scoping-of-a-late-row.md) |
-| SYNC-42, PROM-100 | loss | An attachment is lost with all its copies | The loss is listed. [SYNC-42](bugs/sync-42-both-keepers-lost.md) has no fix once no node has the bytes. None was tried for [PROM-100](bugs/prom-100-attachment-freed-before-the-log-was-cut.md) |
 | STORE-11 | wrong answer | A salvage shows the readable part of a transaction | By design, since that part is evidence too. It is listed: [STORE-11](bugs/store-11-losses-are-listed.md) |
 | STRICT-130 | wrong answer | A sequence gives a value that is in use | Fixed for a replaced sequence (`--case STRICT-130`). An application's own keys in a lane were not tried |
 | PROM-320, SYNC-321 | wrong answer | A value that a collected delete saw is listed | Traced, and kept since each fix would store something for good: [PROM-320](bugs/prom-320-a-collected-delete-forgets-two-kinds-of-copy.md) |

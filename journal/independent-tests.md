@@ -30,11 +30,19 @@ Each was run by a model that had not written the code, on real nodes. The kinds 
 | 9 | Those of SQL, and of undo from a partial history | DRIVER-230 to 239 | 3 | 6 | 1 |
 | 10 | The ninth wave's fixes of held batches and lost moves | CORE-300 to 306 | 3 | 3 | 1 |
 | 10 | Its fixes of SQL, revocations and undo | TOOLS-300 to 304 | 3 | 1 | 1 |
+| 11 | The core | CORE-400 to 404 | 3 | 2 | 0 |
+| 11 | Clients and connectors | DRIVER-400 to 408 | 2 | 5 | 2 |
+| 11 | The operator's tools | TOOLS-400 to 412 | 11 | 2 | 0 |
+| 12 | The fixes of undo, photographs and revocations | CORE-430 to 439 | 7 | 1 | 2 |
+| 12 | Those of rescues, moves and regional depots | CORE-450 to 455 | 1 | 4 | 1 |
+| 12 | Those of sums, partitions and collations | DRIVER-430 to 442 | 1 | 8 | 4 |
+| 13 | Those of receipts, imports and extensions | TOOLS-430 to 438 | 2 | 2 | 5 |
 
 The fixes themselves caused 26 of the third wave's 34 bugs, although their own cases passed. Five of the fourth wave's seven are again in rows that merge under an open transaction, so that was [redesigned](open-transactions.md).
 The sixth wave found nothing in the redesign. About half of its bugs came from other fixes, and four lie in the rows that a tablet keeps private.
 The seventh wave lasted 20 minutes.
-The fixes caused 21 of the ninth wave's 40 bugs. Nine bugs of the last two waves lie in one mechanism, the spares of [PROM-14](bugs/prom-14-lost-scoping-of-a-late-row.md).
+The fixes caused 21 of the ninth wave's 40 bugs. Nine bugs of the ninth and tenth lie in one mechanism, the spares of [PROM-14](bugs/prom-14-lost-scoping-of-a-late-row.md).
+Fifteen of the last two waves' 38 bugs were regressions. Three fixes were undone for that: those of DRIVER-404, 406 and 407. Every wave has found new bugs, so more remain.
 
 **The record.** The second wave checked 57 fault runs, with 33,351 commits, against the core's promises. 54 passed. In seeds 7019 and 7123 a depot's history had one write twice, as won and as lost, after a move;
 that is LEDGER-20. Seed 7021 listed a plain cascade as a `schema` conflict, which may be RESYNC-12, and has not been traced.
@@ -42,11 +50,25 @@ The fifth wave checked 17 runs. Seeds 7710102, 7710105, 7710106 and 7710111 list
 Of its 9 runs of the ledger load, 2 failed by rules that 0.5.0 has changed.
 The eighth wave checked 35 new seeds, and 30 passed. 91209 and 91215 met undo's documented `55000`. 91110 held batches while a depot was away, and 91205 and 91219 had entries that the checker does not know.
 Those three look like documented behaviour, and were not traced.
+The last three waves ran 45 seeds, at loads of 100 to 300, and 34 passed. `rush --lose tablets --seed 714004` led to SYNC-962. None of the other ten was traced:
+
+| Runs | What happened |
+| --- | --- |
+| `regional --roaming --seed 95106 --seconds 60` | A tablet whose clock was an hour behind was not in sync after 120 s, nor after a crash of all nodes (CORE-456). |
+| `crossed` 714001 and 714009 | The lists had entries that the checker did not expect. |
+| `record` 714006, 714010 and 7440 | A strict commit answered after 5.9 to 6.6 s. |
+| `record` 714014 | A late delete was listed as `schema`. |
+| `regional` 714015 | An addition failed once with `42501`. |
+| `regional` 7442 and `crossed` 7451 | They had not ended after 280 s. |
 
 **Upgrades.** About 900 cases' end states went through a backup, a restore and new nodes, some after an upgrade from 0.1.0 or 0.4.0. 500 random chains of type changes from each of 0.1.0 and 0.2.0 read the same afterwards.
 
+**A clean machine.** At 35c9a75b, `scripts/demo` built and ran on a minimal Debian 12 that had only Rust and a cache of crates.
+
 ## Leads
 
+- `siding.revoke` ignores `statement_timeout` while it waits for rows. A restored founder waits even if its only invite has expired unused. A subtraction through a function that reads the table, or through an `INSTEAD OF` trigger, sets a `sum_or_set`.
+- A mass undo that refills its archive table deletes the copies of a dropped table. A regional keeper that has given up a scope does not supply its history's photograph to an undo.
 - A private copy stays behind when its parent moves. Dropping a sum that a `USING` has read lists a needless `update_update`. A large late text is listed even if its `USING` leaves it as it is.
 - A tablet lists a broken check if its function looks for a row of another scope. After `unset_scope`, a restored tablet's edit is only listed.
 - A returned spare's attachment may have lost its bytes, and then replaces a readable one. That is listed. Nobody has tried two full depots that take back one spare, or a quota that runs out between two pieces of a batch.
@@ -76,13 +98,12 @@ At df8d264b the same run, started by `siding-lab faults`, passed 100 times of 10
 
 - Some remainders have neither an expected failure nor a line in the README. Their pages name them, such as those of DISK-4 and CORE-254 to 257. [The account](account.md) has the older ones.
 - These fixes have no test that fails without them: FLAKY-2, the flush of held batches, and SYNC-910's change to `siding.distrust`.
-- These fixes have had no independent test: CORE-233, 270 to 275 and 300 to 306, TOOLS-235 and 300 to 304, and the last form of DRIVER-205. Those of TOOLS-121, 142, 143 and 203 were read and not run.
+- These fixes have had no independent test: CORE-271 to 275, 300 to 303, 305, 404, 430 to 432, 434, 436 to 439, 450 and 451, DRIVER-430 to 433, 435, 436, 438 and 440, TOOLS-300, 302, 412 and 435, SYNC-962 and FLAKY-15. Those of TOOLS-121, 142, 143 and 203, SYNC-961 and the last of PROM-3 were read and not tried.
 - The stricter simulation has run 7,000 new seeds, and not the 20,000 that were planned, since the machine was full. Four failed, and are fixed: two of the first 2,000, and [two](bugs/sync-961-a-promoted-depot-between-two-full-ones.md) of 4,000 from seed 71000000.
   The 1,000 from seed 72000000 ran after those fixes, and passed. None ran after the fix of SYNC-962.
 - `return` and `writes` were timed at e7169366, before the last fixes.
 - Sync has three new messages, but still the version 8. Only the greeting's new version keeps 0.4.0 from meeting them.
-- The eighth wave's testers were given an hour, and ended after 35 to 50 minutes.
-- LEFT-2's test was not run without its fix, and STRICT-5's wording has no test. Most pages give a fix's cost by reasoning, and nobody has checked that each gives one.
-- `simulation/scattered.rs` has had no second reading. Of the changes to the lab's `migrations.rs`, only those for rounded values have. The simulation's changes for SYNC-954 and for pieces have had none.
-- Nobody has read the manual's new sentences for promises that have become weaker.
+- The eighth wave's testers were given an hour, and ended after 35 to 50 minutes. Two of the twelfth's were given 30 minutes, and ended after about 15.
+- LEFT-2's test was not run without its fix, and STRICT-5's wording has no test. Most pages give a fix's cost only by reasoning.
+- No fix was built for these losses and wrong answers: SCHEMA-7 and 500, UNDO-500, CORE-433, 435, 453 and 454, DRIVER-238, TOOLS-436 and 437, and LEFT-11.
 - One test in `crates/libsiding/tests/embedding.rs` is ignored because it takes minutes.

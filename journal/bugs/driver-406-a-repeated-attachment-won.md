@@ -10,4 +10,4 @@
 The wrong guess was that another node then has the bytes. An independent model-run test let the author die first, and the save dropped the only copy (TOOLS-433). That is worse, so it was undone.
 A fix must keep the bytes in custody without writing the cell.
 
-**Tests.** `--case DRIVER-406` is an expected failure, and `--case TOOLS-433` passes.
+**Tests.** `--case DRIVER-406` is an expected failure, and `--case TOOLS-433` passes. So does `--case TOOLS-438`, in which that fix made an offline save fail with `58P01`.
