@@ -1,5 +1,18 @@
 # What the fixes after 0.4.0 cost
 
+Release 0.4.0 (c5757dc3) against 4744fa42, by [the method below](#method). By their medians, `return` is 3% slower and small commits are 2 to 7% slower. All ranges overlap, and every answer was right.
+
+| | Before | After |
+|---|---|---|
+| `return`, s | 3.34, 3.93, 3.68 | 3.83, 3.68, 3.79 |
+| Its bytes for each changed row | 13.51, 13.52, 13.52 | 13.54, 13.51, 13.50 |
+| Inserts a second, 32 clients: median and range of nine | 15,210 (12,271 to 16,651) | 14,592 (12,433 to 16,529) |
+| TPC-B, 8 clients | 1,064 (949 to 1,150) | 993 (803 to 1,128) |
+| TPC-B, 32 clients | 930 (908 to 1,108) | 914 (735 to 1,070) |
+| A whole run's CPU, s | 187, 173, 167 | 184, 185, 175 |
+
+## Earlier, at e7169366
+
 Release 0.4.0 (c5757dc3) against e7169366, by [the method below](#method). `return` sends the same bytes. It and small commits are 4 to 5% slower by their medians, with ranges that overlap.
 A whole run takes 5% more CPU, with ranges that do not. All six runs ended with every answer right.
 

@@ -63,6 +63,15 @@ The last three waves ran 45 seeds, at loads of 100 to 300, and 34 passed. `rush 
 
 **Upgrades.** About 900 cases' end states went through a backup, a restore and new nodes, some after an upgrade from 0.1.0 or 0.4.0. 500 random chains of type changes from each of 0.1.0 and 0.2.0 read the same afterwards.
 
+**The last check**, at 4744fa42, is incomplete. It ran at loads of 240 to 430, and no run that ended showed a loss or a wrong answer.
+
+| Check | Result |
+| --- | --- |
+| Eight records | Seven passed. In `record` 91801, four commits took 3.7 to 6.5 s. |
+| Twenty fault runs of 20 nodes and 45 s, from seed 91811 | Twelve passed, and five did not finish. In 91811 and 91816, collection was still going on at its time limit. In 91818 a tablet was not ready when the lab wanted to give it its scopes. |
+| The 148 cases that are run by hand | 55 passed, and one failed as expected. 92 have no result. |
+| A small `week-end` | It was stopped during its set-up. |
+
 **A clean machine.** At 35c9a75b, `scripts/demo` built and ran on a minimal Debian 12 that had only Rust and a cache of crates.
 
 ## Leads
@@ -94,6 +103,16 @@ They were in one run, with a load average of about 170 on 32 cores.
 `every_promise_holds_while_nodes_fail`, unchanged, passed 84 times of 84 on two builds, at loads of up to 280.
 At df8d264b the same run, started by `siding-lab faults`, passed 100 times of 100, at loads of up to 400. By then its checker had learnt the kind `removed`.
 
+CI's short recorded runs were repeated at loads of 100 to 300. `regional.py` failed 5 times in about 60, and `crossed.py` 3 times in about 55. Only the first cause is mended.
+
+| Times | What happened |
+| --- | --- |
+| 2 | An undo left a row that its transaction had inserted. By reading, the fix of CORE-432 did that. |
+| 2 | `add_to_a_sum` got `42501`. Probably a merge took its locked parent away before it inserted the child, which should give `40001` (FLAKY-16). |
+| 2 | A read of a photograph got `58P01`. In one of these a tablet also stayed out of sync, as in CORE-456. |
+| 1 | A value was listed as lost, and was not. |
+| 1 | The history's check failed (D57). |
+
 ## What has not been checked
 
 - Some remainders have neither an expected failure nor a line in the README. Their pages name them, such as those of DISK-4 and CORE-254 to 257. [The account](account.md) has the older ones.
@@ -101,9 +120,9 @@ At df8d264b the same run, started by `siding-lab faults`, passed 100 times of 10
 - These fixes have had no independent test: CORE-271 to 275, 300 to 303, 305, 404, 430 to 432, 434, 436 to 439, 450 and 451, DRIVER-430 to 433, 435, 436, 438 and 440, TOOLS-300, 302, 412 and 435, SYNC-962 and FLAKY-15. Those of TOOLS-121, 142, 143 and 203, SYNC-961 and the last of PROM-3 were read and not tried.
 - The stricter simulation has run 7,000 new seeds, and not the 20,000 that were planned, since the machine was full. Four failed, and are fixed: two of the first 2,000, and [two](bugs/sync-961-a-promoted-depot-between-two-full-ones.md) of 4,000 from seed 71000000.
   The 1,000 from seed 72000000 ran after those fixes, and passed. None ran after the fix of SYNC-962.
-- `return` and `writes` were timed at e7169366, before the last fixes.
+- `depots_first_and_tablets_as_they_return` cannot be set up with 0.4.0, so it checks no rolling upgrade from that release.
 - Sync has three new messages, but still the version 8. Only the greeting's new version keeps 0.4.0 from meeting them.
 - The eighth wave's testers were given an hour, and ended after 35 to 50 minutes. Two of the twelfth's were given 30 minutes, and ended after about 15.
 - LEFT-2's test was not run without its fix, and STRICT-5's wording has no test. Most pages give a fix's cost only by reasoning.
-- No fix was built for these losses and wrong answers: SCHEMA-7 and 500, UNDO-500, CORE-433, 435, 453 and 454, DRIVER-238, TOOLS-436 and 437, and LEFT-11.
+- No fix was built for these losses and wrong answers: SCHEMA-7 and 500, UNDO-500, CORE-433, 435 and 454, DRIVER-238, TOOLS-436 and 437, and LEFT-11.
 - One test in `crates/libsiding/tests/embedding.rs` is ignored because it takes minutes.

@@ -1,7 +1,7 @@
 """Statements that reach a table without naming it, while a release has the depot rescue that table's rows."""
 from cases_sync_rescued_rows import LATE, ROWS
 from cases_sync_spares import lose_the_move
-from rig import by_hand, case, connect, expected_failure, until
+from rig import by_hand, case, connect, until
 from steps_schema import ask
 from steps_sync import DEFECTS, bulk
 
@@ -65,7 +65,6 @@ RETRY = ["BEGIN ISOLATION LEVEL REPEATABLE READ; SAVEPOINT a; SET LOCAL statemen
 
 
 @by_hand(GAP)
-@expected_failure
 @case("loss", "CORE-452")
 def change_of_type_before_the_rescue_empties_the_column(f):
     last_answer_is(f, NARROW, ROWS, is_in_gap=True)
@@ -78,7 +77,6 @@ def change_of_type_after_the_rescue_is_refused(f):
 
 
 @by_hand(GAP)
-@expected_failure
 @case("wrong", "CORE-452")
 def truncate_before_the_rescue_removes_nothing(f):
     last_answer_is(f, TRUNCATE, 0, is_in_gap=True)
@@ -91,7 +89,6 @@ def truncate_after_the_rescue_removes_all_rows(f):
 
 
 @by_hand(GAP)
-@expected_failure
 @case("wrong", "CORE-453")
 def snapshot_that_timed_out_before_the_rescue_stays_pinned(f):
     last_answer_is(f, RETRY, ROWS, is_in_gap=True)
