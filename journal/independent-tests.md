@@ -103,11 +103,11 @@ They were in one run, with a load average of about 170 on 32 cores.
 `every_promise_holds_while_nodes_fail`, unchanged, passed 84 times of 84 on two builds, at loads of up to 280.
 At df8d264b the same run, started by `siding-lab faults`, passed 100 times of 100, at loads of up to 400. By then its checker had learnt the kind `removed`.
 
-CI's short recorded runs were repeated at loads of 100 to 300. `regional.py` failed 5 times in about 60, and `crossed.py` 3 times in about 55. Only the first cause is mended.
+CI's short recorded runs were repeated at loads of 100 to 300. `regional.py` failed 5 times in about 60, and `crossed.py` 3 times in about 55. Only the first kind has been acted on.
 
 | Times | What happened |
 | --- | --- |
-| 2 | An undo left a row that its transaction had inserted. By reading, the fix of CORE-432 did that. |
+| 2 | An undo left a row that its transaction had inserted. By reading, the fix of CORE-432 did that, and it was undone after the last check. |
 | 2 | `add_to_a_sum` got `42501`. Probably a merge took its locked parent away before it inserted the child, which should give `40001` (FLAKY-16). |
 | 2 | A read of a photograph got `58P01`. In one of these a tablet also stayed out of sync, as in CORE-456. |
 | 1 | A value was listed as lost, and was not. |

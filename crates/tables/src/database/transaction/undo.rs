@@ -332,7 +332,7 @@ impl Undo<'_> {
         let table_of =
             |it: &HistoryEntry| catalog.table(it.key.table.0).filter(|it| !it.is_local());
         let loses_values = |it: &HistoryEntry| match it.operation {
-            Operation::Delete => it.is_partial || table_of(it).is_none(),
+            Operation::Delete => table_of(it).is_none(),
             Operation::Update => drops_values(&catalog, it),
             other => other == Operation::DeleteOfUnknownRow,
         };
