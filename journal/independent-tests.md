@@ -109,12 +109,15 @@ CI's short recorded runs were repeated at loads of 100 to 300. `regional.py` fai
 | --- | --- |
 | 2 | An undo left a row that its transaction had inserted. By reading, the fix of CORE-432 did that, and it was undone after the last check. |
 | 2 | `add_to_a_sum` got `42501`. Probably a merge took its locked parent away before it inserted the child, which should give `40001` (FLAKY-16). |
-| 2 | A read of a photograph got `58P01`. In one of these a tablet also stayed out of sync, as in CORE-456. |
+| 2 | A read of a photograph got `58P01`. In one of these a tablet also stayed out of sync, as in CORE-456. In the other it was listed as `incomplete` although `reached_depot()` was true, and FLAKY-15's fix has not been ruled out as the cause. |
 | 1 | A value was listed as lost, and was not. |
-| 1 | The history's check failed (D57). |
+| 1 | A depot's history lacked an old value that its own client had overwritten (D57). |
+| 1 | A tablet's insert got `23503`, probably as with `42501` above. |
 
 ## What has not been checked
 
+- The full CI last passed at 4744fa42, before the fix of CORE-432 was undone.
+- No test forces the race of FLAKY-14. FLAKY-16 and CORE-456 have no case and no page.
 - Some remainders have neither an expected failure nor a line in the README. Their pages name them, such as those of DISK-4 and CORE-254 to 257. [The account](account.md) has the older ones.
 - These fixes have no test that fails without them: FLAKY-2, the flush of held batches, and SYNC-910's change to `siding.distrust`.
 - These fixes have had no independent test: CORE-271 to 275, 300 to 303, 305, 404, 430 to 432, 434, 436 to 439, 450 and 451, DRIVER-430 to 433, 435, 436, 438 and 440, TOOLS-300, 302, 412 and 435, SYNC-962 and FLAKY-15. Those of TOOLS-121, 142, 143 and 203, SYNC-961 and the last of PROM-3 were read and not tried.
