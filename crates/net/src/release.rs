@@ -5,15 +5,16 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 /// The version of all that peers say to each other, sync's frames included.
-pub const VERSION: u16 = 7;
+pub const VERSION: u16 = 8;
 
 /// Each version of the greeting, with the first release that spoke it.
-const FIRST_RELEASES: [(u16, &str); 5] = [
+const FIRST_RELEASES: [(u16, &str); 6] = [
     (1, "0.1.0"),
     (3, "0.2.0"),
     (5, "0.3.0"),
     (6, "0.4.0"),
     (7, "0.5.0"),
+    (8, "0.6.0"),
 ];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -47,8 +47,10 @@ pub enum Format {
     Four,
     /// That of 0.3.0.
     Seven,
-    /// That of 0.4.0. The present one only has more kinds of cells and records.
+    /// That of 0.4.0. The next one only has more kinds of cells and records.
     Eight,
+    /// That of 0.5.0. The present one only has more kinds of cells and records.
+    Nine,
     Present,
 }
 
@@ -59,6 +61,7 @@ impl Format {
             4 => Ok(Self::Four),
             7 => Ok(Self::Seven),
             8 => Ok(Self::Eight),
+            9 => Ok(Self::Nine),
             FORMAT => Ok(Self::Present),
             found if found > FORMAT => Err(Error::NewerFormat { found }),
             found => Err(Error::OlderFormat { found }),
@@ -73,7 +76,7 @@ impl Format {
             Self::Four => postcard::from_bytes::<format_4::StoredHead>(bytes)
                 .map(|head| format_7::StoredHead::from(head).into()),
             Self::Seven => postcard::from_bytes::<format_7::StoredHead>(bytes).map(Head::from),
-            Self::Eight | Self::Present => postcard::from_bytes(bytes),
+            Self::Eight | Self::Nine | Self::Present => postcard::from_bytes(bytes),
         };
         head.map_err(|_| Error::damaged("a head"))
     }
